@@ -1,0 +1,86 @@
+// Moves every member's stream of bytes to every other member, at the rate that the links allow.
+//
+// It does no I/O and knows nothing of signatures or disks: events and `now` go in, actions come out.
+// Of a block it knows only that the first four bytes give its whole length, little-endian.
+// One thread at a time. After any number of events, call poll; call it again at next_deadline.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "multicast/events.h"
+#include "multicast/settings.h"
+#include "multicast/status.h"
+
+namespace tallyrun::multicast {
+
+inline constexpr std::size_t kNoteBytesMax = 200;
+inline constexpr std::size_t kLetterBytesMax = 1000;
+
+class Multicast {
+ public:
+  // `seed` must differ between runs of a node. Every stream, also its own, starts as wanted from offset 0.
+  Multicast(const Settings& settings, Group group, std::uint64_t seed, Instant now);
+  ~Multicast();
+
+  void set_group(Group group, Instant now);
+  void on_datagram(const Arrival& arrival, Instant now);
+  [[nodiscard]] Actions poll(Instant now);
+  Instant next_deadline() const;
+
+  // Receiving.
+
+  // Everything before `offset` is held (or trimmed) and nothing after it: forgets all unaccepted bytes
+  // and candidates, and goes on from there. For a start, a jump to a checkpoint, or a fence.
+  void seek(MemberId origin, Offset offset, Instant now);
+  // Stops gathering a stream until the next seek. What was accepted is still served.
+  void suspend(MemberId origin);
+  // The stream is verified and readable up to `end`. Until then its bytes count as memory here, so a
+  // slow disk or CPU turns into a smaller downlink.
+  void accept(MemberId origin, Offset end, Instant now);
+  // The first unaccepted candidate is not what the origin signed. Voids it and all later ones, fetches
+  // it again from members who vouch for it, and then names whoever altered it.
+  void reject(MemberId origin, Instant now);
+  // Fetches already accepted bytes again (at most block_bytes_max), to mend a store. Tries for ever, and
+  // answers once in Actions::refetched. If they prove wrong, call again: another holder is asked.
+  void refetch(MemberId origin, Range range, Instant now);
+  void cancel_refetch(MemberId origin, Range range);
+  // The range that a Read asked for, a prefix of it, or nothing if it is trimmed or damaged.
+  void on_read(std::uint64_t id, Slice bytes, Instant now);
+
+  // Sending.
+
+  // Bytes that clients offered, whether or not they will be admitted.
+  void on_offered(std::size_t bytes, Instant now);
+  // `waiting_bytes`: offered, and neither admitted nor refused yet.
+  Admission admission(std::size_t waiting_bytes, Instant now);
+  // A block of this size was sealed. Counts against the admission at once, before its sync.
+  void on_admitted(std::size_t bytes, Instant now);
+  // Forwards a block that is durable and acknowledged. It must begin where this node's own stream was
+  // last sought to, accepted or published; from then on that stream is no longer gathered from peers.
+  void publish(Slice block, Instant now);
+  // Before a planned stop: asks origins to use other relays. True once nothing is left to hand on.
+  void retire(Instant now);
+  bool retired(Instant now) const;
+
+  // Talking to one peer, directly or through a third member.
+
+  // The note goes out with every heartbeat to that peer until it is replaced; if `urgent`, also at once.
+  // Keep it to a few dozen bytes: all pairs exchange one.
+  void set_note(MemberId peer, Bytes note, bool urgent);
+  // Sent once, best effort.
+  void send_letter(MemberId peer, Bytes text);
+  // A quarter of a second in a small network, and several seconds among a thousand members.
+  Duration heartbeat_period() const;
+  // The largest round trip in the network, as far as it is known.
+  Duration round_trip_max() const;
+  bool is_live(MemberId peer, Instant now) const;
+
+  Status status(Instant now) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/rate.h"
+
+namespace tallyrun::multicast {
+
+struct Settings {
+  MemberId self{};
+  // What the operator declared, in whole IP packets. Only where measuring starts; zero is "unknown".
+  Rate uplink_hint;
+  Rate downlink_hint;
+  // The most plaintext in one datagram, and what IP, UDP and the seal add to each.
+  std::size_t datagram_bytes = 1449;
+  std::size_t datagram_overhead = 51;
+  // For all queues and partial blocks together. One block of `block_bytes_max` may come on top.
+  std::size_t memory_bytes = 128 << 20;
+  std::size_t block_bytes_max = 17 << 20;
+  // Off, a node sends its whole stream to every peer itself: the baseline for comparisons.
+  bool relaying = true;
+  // The operator's cap on this origin's stream.
+  Rate stream_rate_max = kUnlimited;
+};
+
+// A secret that only this node and one peer know. It protects what a third member carries between them.
+using PairKey = std::array<std::uint8_t, 16>;
+
+// What the multicast needs to know of the roster.
+struct Group {
+  struct Member {
+    MemberId id{};
+    double weight = 1;
+  };
+  std::vector<Member> members;  // including this node
+  // No receiver slows the network below this; a slower one lags and catches up from the stores.
+  Rate receiver_floor;
+  // Called at most once for each peer and group, and only when needed.
+  std::function<PairKey(MemberId peer)> pair_key;
+};
+
+}  // namespace tallyrun::multicast

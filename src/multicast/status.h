@@ -1,0 +1,52 @@
+// The multicast's view of itself and of the network, for people and for metrics.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/rate.h"
+
+namespace tallyrun::multicast {
+
+struct MemberStatus {
+  MemberId id{};
+  bool live = false;         // heard from lately, itself or through another member
+  bool direct = false;       // datagrams pass both ways between it and this node
+  bool catching_up = false;  // by its own word
+  Duration silent_for{};
+  Duration round_trip{};  // zero if never measured
+  // As the member reports them. Links count whole IP packets; the others count stream bytes.
+  Rate uplink, uplink_used, downlink, downlink_used, demand;
+  Rate fair_rate;
+  double relay_share = 0;   // the planned part of this node's stream that it relays; for self: sent directly
+  Rate relayed_for;         // how much of its stream it plans to relay through this node
+  bool path_congested = false;
+  std::uint64_t bytes_behind = 0;  // how much of its stream is known to exist but is not here yet
+  // Misconduct that this node has seen itself.
+  std::uint64_t altered_chunks = 0, withheld_chunks = 0, malformed_datagrams = 0, excess_requests = 0;
+  bool overstates_capacity = false;
+};
+
+enum class Limit { kDemand, kUplinks, kOwnUplink, kDownlink, kOperator };
+
+// Running totals. Bytes sent count whole IP packets.
+struct Counters {
+  std::uint64_t control_bytes_sent = 0, first_hop_bytes_sent = 0, fan_out_bytes_sent = 0, repair_bytes_sent = 0;
+  std::uint64_t bytes_received = 0, duplicate_bytes = 0, datagrams_lost = 0;
+  std::uint64_t repair_requests = 0, rerouted_bytes = 0, stalled_relays = 0;
+  std::uint64_t bytes_dropped_for_memory = 0, stale_relay_bytes = 0, blocks_rejected = 0;
+};
+
+struct Status {
+  std::vector<MemberStatus> members;  // including this node
+  Rate optimum;                       // stream bytes of all origins, on the reported links and demands
+  Rate allowance;                     // what this origin may send
+  Limit limit = Limit::kDemand;       // what holds this origin back
+  MemberId limiting_member{};         // for kDownlink
+  Duration round_trip_max{};
+  Duration relay_queue{};
+  std::size_t memory_bytes = 0;
+  Counters counters;
+};
+
+}  // namespace tallyrun::multicast
