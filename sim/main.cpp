@@ -1,0 +1,9 @@
+#include <CLI/CLI.hpp>
+
+int main(int argc, char** argv) {
+  CLI::App app{"Runs Tallyrun's real core over a simulated clock, network and disks.", "tallyrun-sim"};
+  int exit_code = 0;
+  // Each simulator adds its options or subcommands to `app`, and sets `exit_code` from its callback.
+  CLI11_PARSE(app, argc, argv);
+  return exit_code;
+}
