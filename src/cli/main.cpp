@@ -1,0 +1,31 @@
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+
+namespace tallyrun::cli {
+namespace {
+
+void add_all(Commands& commands) {
+  // Running a network.
+
+  // Using one.
+
+  // Planning.
+
+  // Auditing.
+}
+
+}  // namespace
+}  // namespace tallyrun::cli
+
+int main(int argc, char** argv) {
+  CLI::App program{"Tallyrun: every member's signed batches, delivered to every other member.", "tallyrun"};
+  program.set_version_flag("--version", "tallyrun " TALLYRUN_VERSION);
+  tallyrun::cli::Commands commands{program};
+  tallyrun::cli::add_all(commands);
+  CLI11_PARSE(program, argc, argv);
+
+  const absl::Status outcome = commands.run_chosen();
+  if (!outcome.ok()) fmt::print(stderr, "tallyrun: {}\n", std::string{outcome.message()});
+  return outcome.ok() ? 0 : 1;
+}

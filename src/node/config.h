@@ -1,0 +1,46 @@
+// A node's configuration file; docs/configuration.md describes it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/rate.h"
+
+namespace tallyrun::node {
+
+enum class LogLevel { kDebug, kInfo, kWarning, kError };
+
+struct Config {
+  std::filesystem::path key;
+  std::filesystem::path roster;
+
+  std::string listen;  // empty: every address, on the roster's port
+  Rate uplink;         // zero: not declared
+  Rate downlink;
+  std::size_t mtu = 1500;
+  bool relaying = true;
+  Rate stream_rate_max = kUnlimited;
+
+  std::string api_listen = "127.0.0.1:7401";
+  std::filesystem::path tls_certificate, tls_key, tls_client_ca;
+  std::string http_listen;  // empty: off
+
+  std::filesystem::path origin_log;
+  std::filesystem::path replicas;
+  Duration retention = 24h;
+
+  // Unset, they follow the declared links.
+  std::optional<std::size_t> memory_bytes;
+  std::optional<std::size_t> threads;
+
+  LogLevel log_level = LogLevel::kInfo;
+};
+
+absl::StatusOr<Config> load_config(const std::filesystem::path& file);
+// `file` is for error messages and relative paths only.
+absl::StatusOr<Config> parse_config(std::string_view text, const std::filesystem::path& file);
+std::string to_toml(const Config& config);
+
+}  // namespace tallyrun::node
