@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED)
+tallyrun_library(scenario USES base plan tomlplusplus::tomlplusplus)
