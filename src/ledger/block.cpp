@@ -1,0 +1,155 @@
+// block  = length:u32 origin incarnation height first_sequence batch_count previous:32 batch* signature:64
+// batch  = producer producer_sequence signature:64 payload_length payload
+// Fields without a size are varints. `length` counts the whole block.
+#include "ledger/block.h"
+
+namespace tallyrun::ledger {
+namespace {
+
+constexpr std::size_t kBatchBytesMin = 3 + sizeof(Signature);
+
+void write_header(Writer& writer, const BlockHeader& header) {
+  writer.varint(index_of(header.origin));
+  writer.varint(header.incarnation);
+  writer.varint(header.height);
+  writer.varint(header.first_sequence);
+  writer.varint(header.batch_count);
+  writer.bytes(header.previous);
+}
+
+BlockHeader read_header(Reader& reader) {
+  return {.origin = member_at(reader.varint(UINT16_MAX)),
+          .incarnation = reader.varint(),
+          .height = reader.varint(INT64_MAX),
+          .first_sequence = reader.varint(INT64_MAX),
+          .batch_count = reader.varint(UINT32_MAX),
+          .previous = reader.array<sizeof(Digest)>()};
+}
+
+void write_batch(Writer& writer, const Batch& batch) {
+  writer.varint(static_cast<std::uint32_t>(batch.producer));
+  writer.varint(batch.producer_sequence);
+  writer.bytes(batch.signature);
+  writer.sized_bytes(batch.payload.view());
+}
+
+Batch read_batch(Reader& reader, const Slice& block) {
+  Batch batch{.producer = static_cast<ProducerId>(reader.varint(UINT32_MAX)),
+              .producer_sequence = reader.varint(),
+              .signature = reader.array<sizeof(Signature)>()};
+  const ByteView payload = reader.sized_bytes();
+  if (reader.ok()) batch.payload = block.part(payload.data() - block.data(), payload.size());
+  return batch;
+}
+
+// Hashes the encoding up to the origin's signature, with each payload replaced by its batch's digest.
+Digest content_digest(const NetworkId& network, const HashedBlock& block) {
+  Hasher hasher{"tallyrun block v1", network};
+  const std::uint8_t* hashed = block.bytes.data();
+  for (std::size_t index = 0; index < block.batches.size(); ++index) {
+    const Slice& payload = block.batches[index].payload;
+    hasher.bytes({hashed, payload.data()}).bytes(block.digests[index]);
+    hashed = payload.data() + payload.size();
+  }
+  return hasher.bytes({hashed, block.bytes.data() + block.bytes.size() - sizeof(Signature)}).finish();
+}
+
+Digest chain_hash(const NetworkId& network, const HashedBlock& block) {
+  return Hasher{"tallyrun chain v1", network}.bytes(block.content).bytes(block.signature).finish();
+}
+
+// With zeros for the signature.
+Bytes encode(const BlockHeader& header, std::span<const HashedBatch> batches) {
+  std::size_t size_max = kBlockOverheadMax;
+  for (const HashedBatch& hashed : batches) size_max += encoded_size(hashed.batch);
+  TALLYRUN_CHECK(size_max <= UINT32_MAX);
+  Bytes bytes;
+  bytes.reserve(size_max);
+  Writer writer{bytes};
+  writer.fixed(std::uint32_t{0});
+  write_header(writer, header);
+  for (const HashedBatch& hashed : batches) write_batch(writer, hashed.batch);
+  writer.bytes(Signature{});
+  const auto length = static_cast<std::uint32_t>(bytes.size());
+  std::memcpy(bytes.data(), &length, sizeof length);
+  return bytes;
+}
+
+}  // namespace
+
+std::size_t encoded_size(const Batch& batch) {
+  return varint_size(static_cast<std::uint32_t>(batch.producer)) + varint_size(batch.producer_sequence) +
+         sizeof(Signature) + varint_size(batch.payload.size()) + batch.payload.size();
+}
+
+std::optional<BlockHeader> parse_block_header(ByteView bytes) {
+  Reader reader{bytes};
+  reader.fixed<std::uint32_t>();
+  const BlockHeader header = read_header(reader);
+  if (!reader.ok()) return std::nullopt;
+  return header;
+}
+
+absl::StatusOr<Block> parse_block(Slice bytes) {
+  Block block{.bytes = std::move(bytes)};
+  Reader reader{block.bytes.view()};
+  if (reader.fixed<std::uint32_t>() != block.bytes.size()) reader.fail();
+  block.header = read_header(reader);
+  if (block.header.batch_count > reader.left() / kBatchBytesMin) reader.fail();
+  if (reader.ok()) block.batches.reserve(block.header.batch_count);
+  while (reader.ok() && block.batches.size() < block.header.batch_count) {
+    block.batches.push_back(read_batch(reader, block.bytes));
+  }
+  block.signature = reader.array<sizeof(Signature)>();
+  if (!reader.done()) return absl::InvalidArgumentError("malformed block");
+  return block;
+}
+
+HashedBlock hash_block(const NetworkId& network, Block parsed) {
+  HashedBlock block{std::move(parsed)};
+  block.digests.reserve(block.batches.size());
+  for (const Batch& batch : block.batches) {
+    block.digests.push_back(batch_digest(network, block.header.origin, batch));
+  }
+  block.content = content_digest(network, block);
+  block.hash = chain_hash(network, block);
+  return block;
+}
+
+HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
+                       const SigningKey& key) {
+  const auto bytes = std::make_shared<Bytes>(encode({.origin = author.origin,
+                                                     .incarnation = author.incarnation,
+                                                     .height = tip.height + 1,
+                                                     .first_sequence = tip.next_sequence,
+                                                     .batch_count = batches.size(),
+                                                     .previous = tip.hash},
+                                                    batches));
+  absl::StatusOr<Block> parsed = parse_block({bytes, *bytes});
+  TALLYRUN_CHECK(parsed.ok());
+  HashedBlock block{*std::move(parsed)};
+  for (const HashedBatch& hashed : batches) block.digests.push_back(hashed.digest);
+  block.content = content_digest(author.network, block);
+  block.signature = key.sign(block.content);
+  std::copy(block.signature.begin(), block.signature.end(), bytes->end() - sizeof(Signature));
+  block.hash = chain_hash(author.network, block);
+  return block;
+}
+
+bool HashedBlock::signed_by(std::span<const PublicKey> origin_keys) const {
+  return verify(origin_keys, content, signature);
+}
+
+Tip HashedBlock::tip_after(const Tip& before) const {
+  return {.offset = before.offset + bytes.size(),
+          .height = header.height,
+          .next_sequence = header.next_sequence(),
+          .hash = hash,
+          .mark = batches.empty() ? before.mark : mark_of(hash)};
+}
+
+Receipt HashedBlock::receipt(std::size_t index) const {
+  return {header.origin, header.incarnation, header.first_sequence + index, digests[index]};
+}
+
+}  // namespace tallyrun::ledger

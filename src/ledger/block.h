@@ -1,0 +1,71 @@
+// One group commit of batches, chained to the block before and signed by its origin.
+//
+// Checking takes three steps of rising price: parse (structure), HashedBlock (every byte), and
+// signed_by. A block's hash covers its signature too, so when each of a run of blocks follows the one
+// before, the last signature vouches for every byte of them all.
+#pragma once
+
+#include <vector>
+
+#include "ledger/tip.h"
+
+namespace tallyrun::ledger {
+
+// Bounds on what a block and a batch add to the payloads. Usual figures are 110 and 70.
+inline constexpr std::size_t kBlockOverheadMax = 144;
+inline constexpr std::size_t kBatchOverheadMax = 84;
+
+// What this batch adds to a block, payload included.
+std::size_t encoded_size(const Batch& batch);
+
+struct BlockHeader {
+  MemberId origin{};
+  Incarnation incarnation = 0;
+  std::uint64_t height = 0;
+  Sequence first_sequence = 0;
+  std::uint64_t batch_count = 0;  // may be zero
+  Digest previous{};
+
+  Sequence next_sequence() const { return first_sequence + batch_count; }
+  bool follows(const Tip& tip) const {
+    return height == tip.height + 1 && first_sequence == tip.next_sequence && previous == tip.hash;
+  }
+};
+
+struct Block {
+  Slice bytes;  // the whole encoding, of which the payloads are parts
+  BlockHeader header;
+  std::vector<Batch> batches;
+  Signature signature{};
+};
+
+// Copies no payload. `bytes` must be exactly one block.
+absl::StatusOr<Block> parse_block(Slice bytes);
+// Needs only the first kBlockOverheadMax bytes.
+std::optional<BlockHeader> parse_block_header(ByteView bytes);
+
+struct HashedBlock : Block {
+  std::vector<Digest> digests;  // one for each batch
+  Digest content{};             // what the origin signs: all but its signature
+  Digest hash{};                // content and signature
+
+  [[nodiscard]] bool signed_by(std::span<const PublicKey> origin_keys) const;
+  // The tip after this block, which must follow `before`.
+  Tip tip_after(const Tip& before) const;
+  Receipt receipt(std::size_t index) const;
+};
+
+// Reads every payload once.
+HashedBlock hash_block(const NetworkId& network, Block block);
+
+struct Author {
+  NetworkId network{};
+  MemberId origin{};
+  Incarnation incarnation = 0;
+};
+
+// The block that follows `tip`. Copies each payload once, and hashes none.
+HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
+                       const SigningKey& key);
+
+}  // namespace tallyrun::ledger

@@ -1,0 +1,52 @@
+// checkpoint = origin tip count (producer high_water)* signature:64. Fields without a size are varints.
+#include "ledger/checkpoint.h"
+
+namespace tallyrun::ledger {
+namespace {
+
+Bytes encode_contents(const Checkpoint& checkpoint) {
+  Bytes bytes;
+  Writer writer{bytes};
+  writer.varint(index_of(checkpoint.origin));
+  write_tip(writer, checkpoint.tip);
+  writer.varint(checkpoint.high_water.size());
+  for (const auto& [producer, sequence] : checkpoint.high_water) {
+    writer.varint(static_cast<std::uint32_t>(producer));
+    writer.varint(sequence);
+  }
+  return bytes;
+}
+
+Digest digest_of(const NetworkId& network, const Checkpoint& checkpoint) {
+  return Hasher{"tallyrun checkpoint v1", network}.bytes(encode_contents(checkpoint)).finish();
+}
+
+}  // namespace
+
+void Checkpoint::sign(const NetworkId& network, const SigningKey& key) {
+  signature = key.sign(digest_of(network, *this));
+}
+
+bool Checkpoint::signed_by(const NetworkId& network, std::span<const PublicKey> origin_keys) const {
+  return verify(origin_keys, digest_of(network, *this), signature);
+}
+
+Bytes encode(const Checkpoint& checkpoint) {
+  Bytes bytes = encode_contents(checkpoint);
+  Writer{bytes}.bytes(checkpoint.signature);
+  return bytes;
+}
+
+absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes) {
+  Reader reader{bytes};
+  Checkpoint checkpoint{.origin = member_at(reader.varint(UINT16_MAX)), .tip = read_tip(reader)};
+  for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    const auto producer = static_cast<ProducerId>(reader.varint(UINT32_MAX));
+    if (!checkpoint.high_water.emplace(producer, reader.varint()).second) reader.fail();
+  }
+  checkpoint.signature = reader.array<sizeof(Signature)>();
+  if (!reader.done()) return absl::InvalidArgumentError("malformed checkpoint");
+  return checkpoint;
+}
+
+}  // namespace tallyrun::ledger

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+
+#include "ledger/tip.h"
+
+namespace tallyrun::ledger {
+
+// An origin's word that its stream before `tip` may be forgotten, with all that is needed to go on from
+// there.
+struct Checkpoint {
+  MemberId origin{};
+  Tip tip;
+  // Each producer's highest sequence before `tip`.
+  std::map<ProducerId, std::uint64_t> high_water;
+  Signature signature{};
+
+  void sign(const NetworkId& network, const SigningKey& key);
+  [[nodiscard]] bool signed_by(const NetworkId& network, std::span<const PublicKey> origin_keys) const;
+  bool operator==(const Checkpoint&) const = default;
+};
+
+// About 120 bytes, and five for each producer.
+Bytes encode(const Checkpoint& checkpoint);
+absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes);
+
+}  // namespace tallyrun::ledger

@@ -1,0 +1,71 @@
+// Who belongs to a network, as its operator signed it. Share it as a std::shared_ptr<const Roster>.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/rate.h"
+#include "ledger/batch.h"
+
+namespace tallyrun::ledger {
+
+struct Producer {
+  ProducerId id{};
+  std::string name;
+  PublicKey key{};
+  bool revoked = false;  // may submit no more; listed so that its old batches stay verifiable
+
+  bool operator==(const Producer&) const = default;
+};
+
+struct Member {
+  MemberId id{};
+  std::string name;
+  std::string address;  // "host:port" or "[IPv6]:port", for both UDP and TCP
+  double weight = 1;
+  // The present identity first, then those before it, so that old blocks stay verifiable.
+  std::vector<PublicKey> keys;
+  std::vector<Producer> producers;  // by rising id
+
+  const PublicKey& key() const { return keys.front(); }
+  const Producer* find(ProducerId producer) const;
+  bool operator==(const Member&) const = default;
+};
+
+struct Roster {
+  NetworkId network{};
+  std::uint64_t version = 1;
+  PublicKey operator_key{};
+  // No receiver slows the network below this. Zero is no floor.
+  Rate receiver_floor;
+  std::vector<Member> members;  // by rising id
+  // Those who left: their ids stay taken, and their streams verifiable.
+  std::vector<Member> former_members;
+  Signature signature{};
+
+  // Among the present members; null if there is none.
+  const Member* find(MemberId id) const;
+  const Member* find(std::string_view name) const;
+  const Member* find(const PublicKey& key) const;  // by any of its keys
+  // Of a present or former member; empty for a stranger.
+  std::span<const PublicKey> keys_of(MemberId id) const;
+  MemberId next_member_id() const;
+
+  Digest digest() const;
+  // Sorts members and producers, sets operator_key, and signs.
+  void sign(const SigningKey& operator_signing_key);
+  bool operator==(const Roster&) const = default;
+};
+
+// Ids, names and keys are unique, weights positive, and so on. Ignores the signature.
+absl::Status check_contents(const Roster& roster);
+// The contents, and the signature by the roster's own operator key.
+absl::Status check(const Roster& roster);
+// Whether `next` may replace `present`: it passes check, has the same network and operator, and is newer.
+absl::Status check_successor(const Roster& present, const Roster& next);
+
+// The canonical form, for the wire and the disk. Parsing includes check.
+Bytes encode(const Roster& roster);
+absl::StatusOr<Roster> parse_roster(ByteView bytes);
+
+}  // namespace tallyrun::ledger

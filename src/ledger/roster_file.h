@@ -1,0 +1,24 @@
+// The roster as people read and edit it: TOML. Errors name the file, the line and the remedy.
+#pragma once
+
+#include <filesystem>
+
+#include "ledger/roster.h"
+
+namespace tallyrun::ledger {
+
+// An edited roster is read with kIgnore, in order to sign it.
+enum class SignatureCheck { kRequire, kIgnore };
+
+std::string to_toml(const Roster& roster);
+absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view file_name,
+                                         SignatureCheck signature = SignatureCheck::kRequire);
+// Takes the TOML or the canonical form, which loads much faster.
+absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path,
+                                        SignatureCheck signature = SignatureCheck::kRequire);
+
+// A member's public entry: one [[member]] table, which it hands to the operator.
+std::string to_toml(const Member& member);
+absl::StatusOr<Member> parse_member_toml(std::string_view text, std::string_view file_name);
+
+}  // namespace tallyrun::ledger
