@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/rate.h"
+#include "base/time.h"
+
+namespace tallyrun::lab::wan {
+
+// Rates count whole IP packets.
+struct Access {
+  Rate uplink;
+  Rate downlink;
+};
+
+// The network as it is at the start.
+struct Topology {
+  std::vector<Access> sites;
+  std::function<Duration(std::size_t from, std::size_t to)> one_way_delay;
+  int mtu = 1500;
+  Duration buffer = 50ms;  // Of each drop-tail queue, at its current rate.
+  double loss = 0;         // The chance, from 0 to 1, that the core loses a packet.
+  Duration jitter{};       // The most extra delay in the core.
+  std::uint64_t seed = 1;
+};
+
+}  // namespace tallyrun::lab::wan
