@@ -1,0 +1,1 @@
+tallyrun_library(load USES base scenario OpenSSL::Crypto)

@@ -1,0 +1,71 @@
+#include "lab/load/producer.h"
+
+#include <fmt/format.h>
+
+namespace tallyrun::lab {
+
+Producer::Producer(const scenario::Scenario& scenario, std::size_t site, SiteHistory& history)
+    : site_{site},
+      deadline_{moment_of(scenario.deadline)},
+      history_{history},
+      payloads_{scenario.seed},
+      load_{scenario, site},
+      upcoming_{load_.next()} {}
+
+void Producer::advance(Moment now, Punctuality& punctuality) {
+  auto& offers = history_.offers;
+  for (; upcoming_ && upcoming_->due <= now; upcoming_ = load_.next()) {
+    offers.push_back(
+        {.due = moment_of(upcoming_->due), .bytes = static_cast<std::uint32_t>(upcoming_->bytes())});
+    punctuality.count(now - upcoming_->due);
+  }
+  for (; unsent_ < offers.size() && offers[unsent_].due + deadline_ < now; ++unsent_) {
+    offers[unsent_].outcome = Outcome::kRefused;
+    offers[unsent_].answer = {now, now};
+    ++progress_.refused;
+  }
+  if (!upcoming_ && unsent_ == offers.size() && unanswered_.empty()) progress_.finished = true;
+}
+
+std::optional<Producer::Attempt> Producer::next(Moment now) {
+  if (retries_.empty() && unsent_ == history_.offers.size()) return std::nullopt;
+  const Serial serial = retries_.empty() ? unsent_++ : retries_.extract(retries_.begin()).value();
+  unanswered_.insert(serial);
+  Offer& offer = history_.offers[serial];
+  offer.sent = std::min(offer.sent, now);
+  return Attempt{serial, offer.bytes - scenario::kSignatureBytes, std::max(offer.due + deadline_ - now, {})};
+}
+
+void Producer::signed_with(Serial serial, ByteView signature) {
+  history_.offers[serial].tag = tag_of(signature);
+}
+
+Offer* Producer::answer(Serial serial, Sighting sighting) {
+  if (unanswered_.erase(serial) == 0) {
+    complain(sighting.at, fmt::format("answered batch {}, which was waiting for no answer", serial));
+    return nullptr;
+  }
+  retries_.erase(serial);
+  history_.offers[serial].answer = sighting;
+  return &history_.offers[serial];
+}
+
+void Producer::saved(Serial serial, std::uint64_t incarnation, std::uint64_t sequence, Sighting sighting) {
+  Offer* offer = answer(serial, sighting);
+  if (offer == nullptr) return;
+  offer->outcome = Outcome::kSaved;
+  offer->incarnation = incarnation;
+  offer->sequence = sequence;
+  progress_.sequence_last = sequence;
+  progress_.saved_bytes += offer->bytes;
+  ++progress_.saved;
+}
+
+void Producer::refused(Serial serial, Sighting sighting) {
+  Offer* offer = answer(serial, sighting);
+  if (offer == nullptr) return;
+  offer->outcome = Outcome::kRefused;
+  ++progress_.refused;
+}
+
+}  // namespace tallyrun::lab

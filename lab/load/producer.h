@@ -1,0 +1,58 @@
+// One site's open-loop load, whatever the protocol: what is due, what is in doubt, and how it ended.
+#pragma once
+
+#include <atomic>
+#include <set>
+
+#include "lab/history/history.h"
+#include "lab/load/payloads.h"
+#include "lab/scenario/load.h"
+
+namespace tallyrun::lab {
+
+class Producer {
+ public:
+  struct Attempt {
+    Serial serial = 0;
+    std::size_t payload_bytes = 0;
+    Duration patience{};  // until its deadline; zero for a retry after that
+  };
+
+  Producer(const scenario::Scenario& scenario, std::size_t site, SiteHistory& history);
+
+  // For conversations. `next` gives retries first, in order; what it gives counts as sent.
+  std::optional<Attempt> next(Moment now);
+  void fill(Serial serial, MutableByteView payload) { payloads_.fill(site_, serial, payload); }
+  void signed_with(Serial serial, ByteView signature);
+  void saved(Serial serial, std::uint64_t incarnation, std::uint64_t sequence, Sighting sighting);
+  void refused(Serial serial, Sighting sighting);
+  void complain(Moment at, std::string what) { history_.failures.push_back({at, std::move(what)}); }
+
+  // Takes in what has fallen due, and gives up on what could not be sent before its deadline.
+  void advance(Moment now, Punctuality& punctuality);
+  // Everything unanswered will be tried again.
+  void connection_lost() { retries_ = unanswered_; }
+
+  // For any thread.
+  struct Progress {
+    std::atomic<std::uint64_t> saved_bytes = 0, saved = 0, refused = 0;
+    std::atomic<std::uint64_t> sequence_last = 0;  // of the latest receipt
+    std::atomic<bool> finished = false;            // the load has ended, and every offer has its outcome
+  };
+  const Progress& progress() const { return progress_; }
+
+ private:
+  Offer* answer(Serial serial, Sighting sighting);
+
+  std::size_t site_;
+  Moment deadline_;
+  SiteHistory& history_;
+  Payloads payloads_;
+  scenario::Load load_;
+  std::optional<scenario::Offer> upcoming_;
+  Serial unsent_ = 0;  // the first that has been neither sent nor given up
+  std::set<Serial> unanswered_, retries_;
+  Progress progress_;
+};
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,34 @@
+// One site's reader of every stream, whatever the protocol: checks each payload and records it.
+#pragma once
+
+#include <atomic>
+
+#include "lab/history/history.h"
+#include "lab/load/payloads.h"
+
+namespace tallyrun::lab {
+
+class Subscriber {
+ public:
+  Subscriber(std::uint64_t seed, std::size_t sites, SiteHistory& history);
+
+  struct Batch {
+    std::uint64_t origin = 0, sequence = 0, serial = 0;
+    ByteView payload, signature;
+  };
+  void delivered(const Batch& batch, Sighting sighting);
+  void complain(Moment at, std::string what) { history_.failures.push_back({at, std::move(what)}); }
+
+  // For any thread.
+  std::uint64_t sequence_last(std::size_t origin) const { return sequences_[origin]; }
+  std::uint64_t count() const { return count_; }
+  std::uint64_t bytes() const { return bytes_; }
+
+ private:
+  SiteHistory& history_;
+  Payloads payloads_;
+  std::vector<std::atomic<std::uint32_t>> sequences_;
+  std::atomic<std::uint64_t> count_ = 0, bytes_ = 0;
+};
+
+}  // namespace tallyrun::lab

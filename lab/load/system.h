@@ -1,0 +1,62 @@
+// A system under test: one process a site, and the protocol of its clients.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "absl/status/statusor.h"
+#include "lab/load/conversation.h"
+#include "lab/load/producer.h"
+#include "lab/load/subscriber.h"
+
+namespace tallyrun::lab {
+
+// Where a network is to be laid out. The lab makes the folders, and removes them afterwards.
+struct Grounds {
+  std::filesystem::path disk, memory;
+  std::vector<std::string> hosts;  // each site's IP address
+};
+
+struct Installation {
+  std::vector<std::string> command;
+  // What `power_loss`, `wipe` and `rollback` act on. The first holds the site's own saved batches.
+  std::vector<std::filesystem::path> data;
+  std::string client_address;  // IP:port, as seen from inside the site
+};
+
+// What a node says of itself.
+struct Claims {
+  bool ready = false;                          // to be given load
+  std::map<std::size_t, double> relay_shares;  // the parts of its stream, by the site that fans them out
+  std::string json;                            // all of it; only if asked for in full
+};
+
+// Lets another thread put a question to an observer.
+class Inquiry {
+ public:
+  virtual ~Inquiry() = default;
+
+  enum class Depth { kBrief, kPlan, kFull };
+  // Gives each question once.
+  virtual std::optional<Depth> question() = 0;
+  virtual void answer(Claims claims) = 0;
+};
+
+class System {
+ public:
+  virtual ~System() = default;
+
+  // Writes every site's keys and configuration.
+  virtual absl::StatusOr<std::vector<Installation>> install(const scenario::Scenario& scenario,
+                                                            const Grounds& grounds) = 0;
+  // For the report: where the data are, and what the system does not promise.
+  virtual std::string storage() const = 0;
+
+  // Each is called once a site, and the opener once a connection, so it can keep a cursor between them.
+  virtual Opener produce(std::size_t site, Producer& producer) = 0;
+  virtual Opener subscribe(std::size_t site, Subscriber& subscriber) = 0;
+  // A node that stops answering this has hung.
+  virtual Opener observe(std::size_t site, Inquiry& inquiry) = 0;
+};
+
+}  // namespace tallyrun::lab
