@@ -1,0 +1,53 @@
+// A connection to one node, and the calls that need no more than a request and an answer.
+#pragma once
+
+#include <filesystem>
+
+#include "absl/status/statusor.h"
+#include "base/time.h"
+#include "ledger/cursor.h"
+#include "tallyrun/v1/delivery.grpc.pb.h"
+#include "tallyrun/v1/monitoring.grpc.pb.h"
+#include "tallyrun/v1/operation.grpc.pb.h"
+#include "tallyrun/v1/submission.grpc.pb.h"
+
+namespace tallyrun::client {
+
+struct Endpoint {
+  std::string address = "127.0.0.1:7401";  // or "unix:PATH"
+  // PEM files: all three, or none for a node on loopback.
+  std::filesystem::path tls_ca, tls_certificate, tls_key;
+};
+
+// Cheap to copy, and safe to use from any thread. It connects when needed, and again after every break.
+class Node {
+ public:
+  // `timeout` is for each of the calls below, which block.
+  static absl::StatusOr<Node> at(const Endpoint& endpoint, Duration timeout = 10s);
+
+  absl::StatusOr<v1::Identity> describe(std::optional<ledger::ProducerId> producer = {}) const;
+  absl::StatusOr<v1::NodeStatus> status(bool brief = false) const;
+  absl::Status await(const ledger::Receipt& receipt, v1::Level level) const;
+
+  absl::StatusOr<v1::Run> fetch(MemberId origin, ledger::Sequence sequence) const;
+  // Changes only the streams that `cursor` names.
+  absl::Status commit(const std::string& consumer, const ledger::Cursor& cursor) const;
+  absl::StatusOr<std::map<std::string, ledger::Cursor>> consumers() const;
+  absl::Status remove_consumer(const std::string& consumer) const;
+
+  absl::Status waive(const std::vector<MemberId>& members) const;
+  // Returns the roster's version.
+  absl::StatusOr<std::uint64_t> apply_roster(const std::string& roster_toml) const;
+
+  // For the generated stubs. It takes the largest batches, and reconnects within a quarter of a second.
+  const std::shared_ptr<grpc::Channel>& channel() const { return channel_; }
+
+ private:
+  Node(std::shared_ptr<grpc::Channel> channel, Duration timeout)
+      : channel_{std::move(channel)}, timeout_{timeout} {}
+
+  std::shared_ptr<grpc::Channel> channel_;
+  Duration timeout_;
+};
+
+}  // namespace tallyrun::client
