@@ -1,0 +1,54 @@
+// Reading verified batches. Everything here is for any thread but the engine's, since it may read the disk.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "ledger/block.h"
+#include "ledger/cursor.h"
+
+namespace tallyrun::custody {
+
+// Consecutive batches of one block.
+struct Run {
+  std::shared_ptr<const ledger::Block> block;
+  std::span<const ledger::Batch> batches;
+  ledger::Sequence first_sequence = 0;
+  // After batches[i], the position is {first_sequence + i + 1, mark}.
+  ledger::Mark mark = 0;
+};
+
+// Where a stream that the cursor does not name begins.
+enum class Start { kBeginning, kOldest, kNew };
+
+struct Interest {
+  std::vector<MemberId> origins;  // empty: all, also those who join later
+  ledger::Cursor cursor;
+  Start start = Start::kBeginning;
+};
+
+// For one thread at a time. Must not outlive the engine.
+class Subscription {
+ public:
+  virtual ~Subscription() = default;
+
+  // The next batches: whole blocks, until they pass `bytes`. Its cost does not depend on the number of
+  // streams. After it has returned none, `wake` is called once, when there may be more. It fails with:
+  //   OUT_OF_RANGE          a position lies before what is retained
+  //   FAILED_PRECONDITION   a position comes from another history
+  //   DATA_LOSS             an origin that was asked for by name has forked
+  // A position ahead of the node waits, and so does a stream whose next block is being mended.
+  virtual absl::StatusOr<std::vector<Run>> read(std::size_t bytes) = 0;
+};
+
+class Delivery {
+ public:
+  virtual ~Delivery() = default;
+
+  // `wake` runs on the engine's thread, under a lock: it must be quick, and must not read or unsubscribe.
+  virtual std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) = 0;
+  // A run of one. NOT_FOUND: not here yet. OUT_OF_RANGE: trimmed. UNAVAILABLE: recovering or being mended.
+  virtual absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) = 0;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,71 @@
+// How a submission ends. docs/guarantees.md has the rules for retries.
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/status.h"
+#include "ledger/batch.h"
+
+namespace tallyrun::custody {
+
+enum class Reason {
+  // RESOURCE_EXHAUSTED, with a hint. The batch is not saved.
+  kNetworkBusy,  // the deadline came before the network had room
+  kQueueFull,
+  kDiskFull,
+  kNoMajority,  // too few members are in touch for saving to be safe
+  // UNAVAILABLE, with a hint. No refusal: whether the batch is saved is unknown, so send it again.
+  kRecovering,
+  kDiskFailed,
+  kStopping,
+  kUnchecked,  // its number is taken, and there is no room to compare the content now
+  // ALREADY_EXISTS: a batch of this number is saved, too long ago for its receipt to be remembered.
+  kAlreadySaved,
+  // OUT_OF_RANGE: the number is too old to tell whether it was saved. This attempt saved nothing.
+  kTooOld,
+  // INVALID_ARGUMENT
+  kBadSize,
+  kConflict,  // another batch is saved under this number
+  // PERMISSION_DENIED
+  kUnknownProducer,
+  kBadSignature,
+  // FAILED_PRECONDITION: this node's stream has forked, or the node has left the roster.
+  kHalted,
+};
+inline constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::kHalted) + 1;
+
+absl::StatusCode code_of(Reason reason);
+std::string_view name_of(Reason reason);   // such as "network_busy"
+std::string_view describe(Reason reason);  // for people
+
+struct Refusal {
+  Reason reason{};
+  Duration retry_after{};  // zero if trying again is of no use
+};
+
+// A block is forwarded when every hold on it is gone, or a short while after its receipts were handed out.
+// Drop it, on any thread but before the Workers are destroyed, once the receipt is written to the client.
+using ForwardingHold = std::shared_ptr<const void>;
+
+struct Saved {
+  ledger::Receipt receipt;
+  ForwardingHold hold;
+};
+
+using Outcome = std::variant<Saved, Refusal>;
+
+// Callbacks run once, on the engine's thread, perhaps inside the call that was given them. They must not
+// call the engine.
+using OnOutcome = absl::AnyInvocable<void(Outcome)>;
+using OnDone = absl::AnyInvocable<void(absl::Status)>;
+
+// How far a saved batch has spread.
+enum class Level {
+  kSaved,
+  kHeldByMajority,  // synced by more than half of the members, the origin included
+  kDeliveredToAll,  // synced by every member, and offered to its subscribers
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,81 @@
+// Custody's view of itself, for people and for metrics.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "custody/outcome.h"
+#include "ledger/cursor.h"
+
+namespace tallyrun::custody {
+
+enum class State {
+  kStarting,    // asking a majority whether its disk is current
+  kRecovering,  // its disk is empty, old or damaged: hearing every member, and fetching its own stream
+  kServing,
+  kNoMajority,  // out of touch with a majority: delivers, but does not save
+  kDiskFull,
+  kDiskFailed,  // until a restart
+  kHalted,      // its own stream has forked, or it has left the roster
+  kStopping,
+};
+std::string_view name_of(State state);
+
+struct StreamStatus {
+  MemberId origin{};
+  ledger::Sequence first_sequence = 0;  // the oldest that is retained
+  ledger::Sequence next_sequence = 0;   // the first that subscribers cannot have yet
+  Range retained;
+  Offset synced = 0;
+  bool fenced = false;  // its origin has restarted, and not yet said where it goes on
+  bool forked = false;
+  std::uint64_t damaged_bytes = 0;  // being fetched again
+  // What this member lacks, and what its named consumers have not passed, of the stream of this node.
+  std::uint64_t own_bytes_unheld = 0, own_bytes_unconsumed = 0;
+};
+
+struct Consumer {
+  std::string name;
+  ledger::Cursor cursor;
+  // The disk was rewound since its last commit, so it may have read further than `cursor`.
+  bool rewound = false;
+};
+
+// Stands in for the named consumers that were lost with a disk. It holds back all trimming until as many
+// have been created again, or until it is removed.
+inline constexpr std::string_view kLostConsumers = "(lost)";
+
+// Running totals.
+struct Counters {
+  std::uint64_t batches_saved = 0, bytes_saved = 0, blocks_saved = 0, retries_answered = 0;
+  std::uint64_t batches_received = 0, bytes_received = 0, blocks_rejected = 0, blocks_fenced = 0;
+  std::uint64_t blocks_mended = 0, checkpoints_signed = 0, jumps = 0, malformed_messages = 0;
+  std::array<std::uint64_t, kReasonCount> refusals{};  // by Reason
+};
+
+struct Status {
+  State state = State::kStarting;
+  std::string detail;                 // a sentence on why, and on what would help
+  std::vector<MemberId> waiting_for;  // whose answers or bytes the start lacks
+  ledger::Incarnation incarnation = 0;
+  std::uint64_t roster_version = 0;
+  std::size_t waiting_batches = 0, waiting_bytes = 0;
+  std::optional<Reason> last_refusal;
+
+  std::vector<MemberId> pinned_by;  // who keeps the origin log from being trimmed, past the retention
+  std::uint64_t origin_log_bytes = 0, origin_log_free_bytes = 0, replica_bytes = 0, replica_free_bytes = 0;
+  std::optional<Duration> full_in;  // at the present growth; nothing if the stores do not grow
+
+  std::vector<StreamStatus> streams;  // of every member, including this node
+  Counters counters;
+};
+
+// A line for the log.
+struct Notice {
+  enum class Severity { kInfo, kWarning, kError };
+  Severity severity{};
+  std::string_view topic;  // a constant, such as "fork"
+  std::string text;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,33 @@
+// Where slow work runs. The daemon gives the lanes threads; the simulator gives them delays.
+#pragma once
+
+#include "absl/functional/any_invocable.h"
+#include "base/time.h"
+
+namespace tallyrun::custody {
+
+// Jobs of a serial lane run one at a time, and complete, in the order given. Lanes may share a thread.
+enum class Lane {
+  kOriginLog,  // serial: seals, appends and syncs this node's own blocks
+  kReplicas,   // serial: appends others' blocks, and never syncs
+  kSync,       // serial: syncs in the background, trims
+  kReads,      // parallel: reads for peers
+  kCompute,    // parallel: hashes and checks signatures, and touches no disk
+};
+
+// Runs on the engine's thread, which then polls.
+using Completion = absl::AnyInvocable<void(Instant now)>;
+using Job = absl::AnyInvocable<Completion()>;
+
+// Stop the workers, dropping what has not run, before destroying the engine.
+class Workers {
+ public:
+  virtual ~Workers() = default;
+
+  // From the engine's thread. The job may run inside this call, but its completion never does.
+  virtual void run(Lane lane, Job job) = 0;
+  // From any thread. Never runs the completion inside this call.
+  virtual void post(Completion completion) = 0;
+};
+
+}  // namespace tallyrun::custody

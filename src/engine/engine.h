@@ -1,0 +1,111 @@
+// A whole node without its I/O: the multicast moves bytes, and custody answers for them.
+// The daemon and the simulator run it unchanged.
+//
+// One thread at a time, except for delivery(). After any number of calls and completions, call poll; call
+// it again at next_deadline.
+#pragma once
+
+#include "custody/delivery.h"
+#include "custody/settings.h"
+#include "custody/status.h"
+#include "custody/workers.h"
+#include "ledger/roster.h"
+#include "multicast/multicast.h"
+#include "store/directory.h"
+
+namespace tallyrun::engine {
+
+struct Settings {
+  multicast::Settings multicast;  // its `self` says which member this is
+  custody::Settings custody;
+  // The size of the stores' files; zero leaves it to them.
+  std::uint64_t segment_bytes = 0;
+};
+
+// What the daemon or the simulator provides. The directories and the workers must outlive the engine.
+struct Host {
+  store::Directory& origin_log;
+  store::Directory& replicas;
+  custody::Workers& workers;
+  // The member's present key, and during a rotation also its next or last: the roster says which signs.
+  std::vector<ledger::SigningKey> keys;
+  // A newer one that the node has stored takes its place.
+  std::shared_ptr<const ledger::Roster> roster;
+  std::uint64_t seed = 0;  // must differ between runs
+};
+
+struct Output {
+  std::vector<multicast::Train> trains;
+  std::vector<custody::Notice> notices;
+  // Set when another roster has come into force: the transport should follow it.
+  std::shared_ptr<const ledger::Roster> roster;
+};
+
+struct Status {
+  custody::Status custody;
+  multicast::Status multicast;
+};
+
+// Marks an empty directory as that of a member who has never run. Its first start then needs only a
+// majority; on an unmarked one it must hear from every member. Never use it to replace a lost disk.
+absl::Status format(store::Directory& origin_log);
+
+class Engine {
+ public:
+  // Opens the stores, on the calling thread.
+  static absl::StatusOr<std::unique_ptr<Engine>> open(const Settings& settings, Host host, Instant now);
+  ~Engine();
+
+  void on_datagram(const multicast::Arrival& arrival, Instant now);
+  [[nodiscard]] Output poll(Instant now);
+  Instant next_deadline() const;
+
+  // Saving.
+
+  // Neither hashes nor copies the payload. A batch that is not admitted by `deadline` is refused.
+  void submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now);
+  // NOT_FOUND: this node has saved no such batch. DEADLINE_EXCEEDED. RESOURCE_EXHAUSTED: too many wait.
+  void await(const ledger::Receipt& receipt, custody::Level level, Instant deadline, custody::OnDone on_done,
+             Instant now);
+  // The producer's highest saved sequence, or 0. UNAVAILABLE until the node has recovered.
+  absl::StatusOr<std::uint64_t> high_water(ledger::ProducerId producer) const;
+
+  // Reading.
+
+  custody::Delivery& delivery();
+
+  // Changes the positions that `cursor` names, and creates an unknown consumer. Done once it is on disk.
+  void commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
+              Instant now);
+  void remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now);
+  // Where a consumer that brings no cursor of its own goes on. NOT_FOUND: it is new. UNAVAILABLE: the node
+  // does not know yet whether its disk is current. FAILED_PRECONDITION: the cursor was, or may have been,
+  // rewound or lost with the disk; a commit puts that right.
+  absl::StatusOr<ledger::Cursor> resume(const std::string& consumer) const;
+  std::vector<custody::Consumer> consumers() const;
+
+  // Operating.
+
+  // Lets this recovery go on without these members. If one holds more of this node's stream than all the
+  // others, the stream forks.
+  absl::Status waive(const std::vector<MemberId>& members, Instant now);
+  // Takes a newer roster, stores it and spreads it.
+  absl::Status set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now);
+  std::shared_ptr<const ledger::Roster> roster() const;
+  // Adds to Host::keys, ahead of a roster that names it.
+  void add_key(const ledger::SigningKey& key, Instant now);
+  // Before a planned stop: admits no more, and hands over relay duty. True once nothing is left to do.
+  void retire(Instant now);
+  bool retired(Instant now) const;
+
+  custody::State state(Instant now) const;
+  // Takes time in proportion to the number of members.
+  Status status(Instant now) const;
+
+ private:
+  struct Parts;
+  explicit Engine(std::unique_ptr<Parts> parts);
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tallyrun::engine
