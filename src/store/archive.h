@@ -1,0 +1,115 @@
+// All that a node keeps on disk: the origin log, the replica store, and small named records.
+//
+// Every call may come from any thread, and there are no threads inside. Syncing blocks neither readers
+// nor appends, and the two stores never wait for each other. Destroying an Archive writes nothing.
+// Nothing damaged is ever returned: it is noted in damage() instead. Failures:
+//
+//   RESOURCE_EXHAUSTED  the disk is full; nothing has changed, and the call may be repeated
+//   INTERNAL            a sync or write failed, now or earlier; that store takes no writes until reopened
+//   OUT_OF_RANGE        trimmed
+//   DATA_LOSS           damaged, until it is mended
+#pragma once
+
+#include <optional>
+
+#include "store/file_system.h"
+#include "store/stream.h"
+
+namespace tallyrun::store {
+
+struct Settings {
+  Owner owner;
+  std::string origin_directory = "origin";  // also has the named records
+  std::string replica_directory = "replicas";
+  // Segments grow with their store, from this size to 64 times as much.
+  std::uint64_t segment_bytes = 8 << 20;
+  // For recent blocks, of both stores together. One block of any size may come on top for each.
+  std::size_t cache_bytes = 16 << 20;
+  // Opening reads all that was unsynced, and this much of each store's newest segments besides.
+  // In older ones it finds missing and truncated files, and leaves flipped bits to reads and to scrub.
+  std::uint64_t check_at_open_bytes = 256 << 20;
+};
+
+struct Opening {
+  // Made by format, and neither appended to nor given a record since: this member has no past.
+  bool fresh = false;
+  Findings origin;
+  Findings replicas;
+};
+
+class Archive {
+ public:
+  // For a member that has never run. Refuses directories that hold a store.
+  static absl::Status format(FileSystem& files, const Settings& settings);
+  // Begins anew in directories that are missing or empty. All that it finds is durable when it returns.
+  // FAILED_PRECONDITION if a directory is locked, somebody else's, or of a newer format.
+  static absl::StatusOr<std::unique_ptr<Archive>> open(FileSystem& files, const Settings& settings);
+  ~Archive();
+
+  const Opening& opening() const;
+  Store store_of(MemberId origin) const;
+  // All tips are Tip{} for a stream that was never written. These two never touch the disk.
+  Extent extent(MemberId origin) const;
+  std::vector<MemberId> origins() const;
+
+  // Writing.
+
+  // Blocks of one origin, all or none. INVALID_ARGUMENT unless each follows the one before, and the first
+  // the stream's end. Signatures are the caller's business.
+  absl::Status append(std::span<const ledger::HashedBlock> blocks);
+  absl::Status append(const ledger::HashedBlock& block) { return append({&block, 1}); }
+  // Makes all earlier changes durable, and removes segments that nothing needs. Free if there are none.
+  absl::Status sync(Store store);
+  // Forgets all after `tip`, which is a tip_at of this stream. Syncs its store.
+  absl::Status cut(MemberId origin, const ledger::Tip& tip);
+  // Forgets all before a checkpoint's tip. If that lies past the end, the stream jumps there. An old
+  // tip is ignored. Touches no disk: the next sync makes it durable.
+  void trim(MemberId origin, const ledger::Tip& tip);
+
+  // Reading. The node's own stream can be read only as far as it is durable, and others to their end.
+  // Past that, the answer is empty; before damage, it is short.
+
+  absl::StatusOr<Slice> read_bytes(MemberId origin, Range range);
+  // From the block that holds batch `from`, until `bytes_max` is reached. Leaves out blocks without batches.
+  absl::StatusOr<std::vector<StoredBlock>> read_batches(MemberId origin, ledger::Sequence from,
+                                                        std::size_t bytes_max);
+  // Every block from the one that holds byte `from`, until `bytes_max` is reached.
+  absl::StatusOr<std::vector<StoredBlock>> read_blocks(MemberId origin, Offset from, std::size_t bytes_max);
+  // NOT_FOUND unless `offset` is the stream's beginning or a block's end.
+  absl::StatusOr<ledger::Tip> tip_at(MemberId origin, Offset offset);
+
+  // Mending.
+
+  // All that is known, by origin and offset. Touches no disk, and is nearly free when there is none.
+  std::vector<Damage> damage() const;
+  // Takes bytes that nobody vouches for, from `offset` up to the END of a Damage's range: all of the
+  // range, or as much of its end as can be fetched at once. Keeps the whole blocks that the hash chain
+  // proves, from the end backwards. INVALID_ARGUMENT if there are none: ask another holder.
+  // OK also if that range needs no mending any more.
+  absl::Status mend(MemberId origin, Offset offset, const Slice& bytes);
+  // Reads about this much of each store from the disk, in search of damage. Goes round and round.
+  void scrub(std::size_t bytes);
+
+  // Named records. A name is any 1 to 80 bytes. Each is kept twice, so that damage to one file cannot bring
+  // back an older value. Their failures count as the origin log's.
+
+  // Atomic, and durable when it returns: two small writes in place, each synced.
+  absl::Status put(std::string_view name, ByteView value);
+  absl::Status erase(std::string_view name);
+  // From memory. NOT_FOUND if it was never put, and DATA_LOSS if both copies were damaged.
+  absl::StatusOr<Bytes> get(std::string_view name) const;
+  std::vector<std::string> names(std::string_view prefix = {}) const;
+
+  // Health.
+
+  Usage usage(Store store) const;
+  // OK, or the failure that stopped this store's writes.
+  absl::Status failure(Store store) const;
+
+ private:
+  struct Parts;
+  explicit Archive(std::unique_ptr<Parts> parts);
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tallyrun::store

@@ -1,0 +1,55 @@
+// All that the stores ask of a disk. Every call may come from any thread.
+// A full disk is RESOURCE_EXHAUSTED, and a missing file NOT_FOUND. Errors name the path.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/bytes.h"
+
+namespace tallyrun::store {
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Fills all of `to`, or fails; at the file's end with OUT_OF_RANGE.
+  virtual absl::Status read(std::uint64_t position, MutableByteView to) = 0;
+  // Writes the parts back to back. After a failure, any beginning of them may have been written.
+  virtual absl::Status write(std::uint64_t position, std::span<const ByteView> parts) = 0;
+  virtual absl::Status truncate(std::uint64_t size) = 0;
+  // Makes the contents durable, but not the name.
+  virtual absl::Status sync() = 0;
+  virtual absl::StatusOr<std::uint64_t> size() = 0;
+  // Until this File is destroyed. FAILED_PRECONDITION if another has the lock.
+  virtual absl::Status lock() = 0;
+};
+
+enum class Access { kRead, kWrite };  // kWrite also reads, and creates what is missing
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual absl::StatusOr<std::unique_ptr<File>> open(const std::string& path, Access access) = 0;
+  virtual absl::Status rename(const std::string& from, const std::string& to) = 0;
+  virtual absl::Status remove(const std::string& path) = 0;
+
+  // With its parents, durably. It may exist already.
+  virtual absl::Status make_directory(const std::string& directory) = 0;
+  // Makes the names in it durable.
+  virtual absl::Status sync_directory(const std::string& directory) = 0;
+  // The names of its files, sorted.
+  virtual absl::StatusOr<std::vector<std::string>> list(const std::string& directory) = 0;
+
+  virtual absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) = 0;
+  // Unpredictable on a real disk, and repeatable in a simulated one.
+  virtual std::uint32_t entropy() = 0;
+};
+
+// The real one.
+FileSystem& posix_file_system();
+
+}  // namespace tallyrun::store

@@ -1,0 +1,63 @@
+// A disk in memory that fails as real ones do, repeatably from a seed. For tests and the simulator.
+#pragma once
+
+#include "store/file_system.h"
+
+namespace tallyrun::store {
+
+class MemoryFileSystem final : public FileSystem {
+ public:
+  explicit MemoryFileSystem(std::uint64_t seed = 0);
+  ~MemoryFileSystem() override;
+
+  // Killing a process is just destroying its Archive, which writes nothing. For these, destroy it first.
+
+  enum class Loss { kRandom, kAllUnsynced };
+  // Unsynced writes are dropped, kept, or torn at any byte or sector; unsynced names come and go.
+  void lose_power(Loss loss = Loss::kRandom);
+  void wipe();
+  // What a backup would hold. Pages are shared, so it is cheap.
+  struct Image;
+  std::shared_ptr<const Image> snapshot() const;
+  void restore(const Image& image);
+
+  // Damage, at any time. It is durable at once, and a path or position that does not exist is ignored.
+
+  struct Listing {
+    std::string path;
+    std::uint64_t size = 0;
+  };
+  std::vector<Listing> files() const;
+  void flip_bit(const std::string& path, std::uint64_t bit);
+  void truncate_file(const std::string& path, std::uint64_t size);
+  void lose_file(const std::string& path);
+
+  // Failures.
+
+  // Files cannot grow past this total.
+  void set_capacity(std::uint64_t bytes);
+  std::uint64_t used_bytes() const;
+  // As on Linux, what a failed sync should have written stays readable, and no later sync writes it.
+  void fail_syncs(bool failing);
+  // After this many more writes, syncs and changes of names, all such calls fail, as if the process had
+  // died there. Lasts until revive or lose_power.
+  void die_after(std::uint64_t changes);
+  bool dead() const;
+  void revive();
+
+  absl::StatusOr<std::unique_ptr<File>> open(const std::string& path, Access access) override;
+  absl::Status rename(const std::string& from, const std::string& to) override;
+  absl::Status remove(const std::string& path) override;
+  absl::Status make_directory(const std::string& directory) override;
+  absl::Status sync_directory(const std::string& directory) override;
+  absl::StatusOr<std::vector<std::string>> list(const std::string& directory) override;
+  absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override;
+  std::uint32_t entropy() override;
+
+ private:
+  struct Disk;
+  class OpenFile;
+  std::shared_ptr<Disk> disk_;
+};
+
+}  // namespace tallyrun::store

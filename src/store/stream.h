@@ -1,0 +1,56 @@
+// What the stores say about the streams that they hold.
+#pragma once
+
+#include "ledger/block.h"
+
+namespace tallyrun::store {
+
+// The origin log has the node's own stream, and the replica store all others.
+enum class Store { kOrigin, kReplicas };
+
+struct Owner {
+  ledger::NetworkId network{};
+  MemberId member{};
+
+  bool operator==(const Owner&) const = default;
+};
+
+// Damage does not change an extent: it is what the store has taken on, not what it can read just now.
+struct Extent {
+  ledger::Tip begin;    // all before is trimmed
+  ledger::Tip durable;  // all before survives a power loss
+  ledger::Tip end;      // where the next block goes
+};
+
+struct StoredBlock : ledger::Block {
+  Offset offset = 0;
+  ledger::Digest hash{};
+
+  Range range() const { return {offset, offset + bytes.size()}; }
+};
+
+// Whole blocks within a stream's extent that cannot be read.
+struct Damage {
+  MemberId origin{};
+  Range range;
+
+  bool operator==(const Damage&) const = default;
+};
+
+struct Usage {
+  std::uint64_t used_bytes = 0;
+  std::uint64_t free_bytes = 0;  // of its disk
+  std::size_t segments = 0;
+};
+
+// What opening one store found. Lost blocks are told by Archive::damage.
+struct Findings {
+  // No store was there, or none that could be understood, so a new one was begun.
+  bool empty = false;
+  // Of writes that were never synced, and so never acknowledged.
+  std::uint64_t torn_bytes = 0;
+  // Sentences for the operator, about files that were damaged or set aside.
+  std::vector<std::string> warnings;
+};
+
+}  // namespace tallyrun::store
