@@ -1,0 +1,110 @@
+#include "clients/cpp/node.h"
+
+#include <grpcpp/create_channel.h>
+
+#include "rpc/convert.h"
+#include "rpc/tls.h"
+
+namespace tallyrun::client {
+namespace {
+
+grpc::ChannelArguments channel_arguments() {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(64 << 20);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 250);
+  // gRPC's own retries would keep a copy of what is sent, and a proxy has no business here.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, 1 << 20);
+  return arguments;
+}
+
+template <typename Stub, typename Request, typename Response>
+absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Duration timeout,
+                              grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+                              const Request& request) {
+  grpc::ClientContext context;
+  context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
+  Response response;
+  const grpc::Status status = (Stub{channel}.*method)(&context, request, &response);
+  if (!status.ok()) return rpc::from_grpc(status);
+  return response;
+}
+
+}  // namespace
+
+absl::StatusOr<Node> Node::at(const Endpoint& endpoint, Duration timeout) {
+  const auto tls = rpc::read_tls_files(endpoint.tls_ca, endpoint.tls_certificate, endpoint.tls_key);
+  if (!tls.ok()) return tls.status();
+  const auto credentials = tls->has_value() ? grpc::SslCredentials(**tls) : grpc::InsecureChannelCredentials();
+  return Node{grpc::CreateCustomChannel(endpoint.address, credentials, channel_arguments()), timeout};
+}
+
+absl::StatusOr<v1::Identity> Node::describe(std::optional<ledger::ProducerId> producer) const {
+  v1::DescribeRequest request;
+  if (producer) request.set_producer(static_cast<std::uint32_t>(*producer));
+  return call(channel_, timeout_, &v1::Submission::Stub::Describe, request);
+}
+
+absl::StatusOr<v1::NodeStatus> Node::status(bool brief) const {
+  v1::GetStatusRequest request;
+  request.set_brief(brief);
+  return call(channel_, timeout_, &v1::Monitoring::Stub::GetStatus, request);
+}
+
+absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level) const {
+  v1::AwaitRequest request;
+  *request.mutable_receipt() = rpc::to_message(receipt);
+  request.set_level(level);
+  return call(channel_, timeout_, &v1::Submission::Stub::Await, request).status();
+}
+
+absl::StatusOr<v1::Run> Node::fetch(MemberId origin, ledger::Sequence sequence) const {
+  v1::FetchRequest request;
+  request.set_origin(index_of(origin));
+  request.set_sequence(sequence);
+  return call(channel_, timeout_, &v1::Delivery::Stub::Fetch, request);
+}
+
+absl::Status Node::commit(const std::string& consumer, const ledger::Cursor& cursor) const {
+  v1::CommitRequest request;
+  request.set_consumer(consumer);
+  *request.mutable_cursor() = rpc::to_message(cursor);
+  return call(channel_, timeout_, &v1::Delivery::Stub::Commit, request).status();
+}
+
+absl::StatusOr<std::map<std::string, ledger::Cursor>> Node::consumers() const {
+  const auto response = call(channel_, timeout_, &v1::Delivery::Stub::ListConsumers, {});
+  if (!response.ok()) return response.status();
+  std::map<std::string, ledger::Cursor> consumers;
+  for (const auto& consumer : response->consumers()) {
+    absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(consumer.cursor());
+    if (!cursor.ok()) return cursor.status();
+    consumers.emplace(consumer.name(), *std::move(cursor));
+  }
+  return consumers;
+}
+
+absl::Status Node::remove_consumer(const std::string& consumer) const {
+  v1::RemoveConsumerRequest request;
+  request.set_consumer(consumer);
+  return call(channel_, timeout_, &v1::Delivery::Stub::RemoveConsumer, request).status();
+}
+
+absl::Status Node::waive(const std::vector<MemberId>& members) const {
+  v1::WaiveMembersRequest request;
+  for (const MemberId member : members) request.add_members(index_of(member));
+  return call(channel_, timeout_, &v1::Operation::Stub::WaiveMembers, request).status();
+}
+
+absl::StatusOr<std::uint64_t> Node::apply_roster(const std::string& roster_toml) const {
+  v1::ApplyRosterRequest request;
+  request.set_roster_toml(roster_toml);
+  const auto response = call(channel_, timeout_, &v1::Operation::Stub::ApplyRoster, request);
+  if (!response.ok()) return response.status();
+  return response->version();
+}
+
+}  // namespace tallyrun::client

@@ -1,0 +1,2 @@
+# What the API's server and its clients share.
+tallyrun_library(rpc USES ledger proto)

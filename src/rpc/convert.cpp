@@ -1,0 +1,64 @@
+#include "rpc/convert.h"
+
+#include <fmt/core.h>
+
+namespace tallyrun::rpc {
+
+v1::Batch to_message(const ledger::Batch& batch) {
+  v1::Batch message;
+  message.set_producer(static_cast<std::uint32_t>(batch.producer));
+  message.set_producer_sequence(batch.producer_sequence);
+  message.set_signature(batch.signature.data(), batch.signature.size());
+  message.set_payload(batch.payload.data(), batch.payload.size());
+  return message;
+}
+
+v1::Receipt to_message(const ledger::Receipt& receipt) {
+  v1::Receipt message;
+  message.set_origin(index_of(receipt.origin));
+  message.set_incarnation(receipt.incarnation);
+  message.set_sequence(receipt.sequence);
+  message.set_digest(receipt.digest.data(), receipt.digest.size());
+  return message;
+}
+
+v1::Cursor to_message(const ledger::Cursor& cursor) {
+  v1::Cursor message;
+  for (const auto& [origin, position] : cursor.positions) {
+    v1::Position& added = *message.add_positions();
+    added.set_origin(index_of(origin));
+    added.set_next_sequence(position.next);
+    added.set_mark(position.mark);
+  }
+  return message;
+}
+
+absl::StatusOr<MemberId> to_member(std::uint32_t number) {
+  if (index_of(member_at(number)) == number) return member_at(number);
+  return absl::InvalidArgumentError(fmt::format("{} is no member's number", number));
+}
+
+absl::StatusOr<ledger::Receipt> from_message(const v1::Receipt& message) {
+  const absl::StatusOr<MemberId> origin = to_member(message.origin());
+  if (!origin.ok()) return origin.status();
+  ledger::Receipt receipt{*origin, message.incarnation(), message.sequence()};
+  if (!copy_exactly(message.digest(), receipt.digest)) {
+    return absl::InvalidArgumentError("a receipt's digest has 32 bytes");
+  }
+  return receipt;
+}
+
+absl::StatusOr<ledger::Cursor> from_message(const v1::Cursor& message) {
+  ledger::Cursor cursor;
+  for (const v1::Position& position : message.positions()) {
+    const absl::StatusOr<MemberId> origin = to_member(position.origin());
+    if (!origin.ok()) return origin.status();
+    const ledger::Position value{std::max(position.next_sequence(), ledger::kFirstSequence), position.mark()};
+    if (!cursor.positions.emplace(*origin, value).second) {
+      return absl::InvalidArgumentError(fmt::format("the cursor names stream {} twice", position.origin()));
+    }
+  }
+  return cursor;
+}
+
+}  // namespace tallyrun::rpc
