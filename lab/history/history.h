@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/time.h"
+#include "lab/history/setup.h"
 
 namespace tallyrun::lab {
 
@@ -60,10 +61,10 @@ struct Delivery {
   std::uint16_t mark = kWrongPayload;
 };
 
-// What a search of an origin's disk found after a power loss, before the node could fetch anything back.
-struct DiskSearch {
-  Moment stopped{}, restarted{};  // no node was running in between
-  std::vector<Serial> absent;     // sent lately, and not on the disk
+// From then on, the batch would have survived a power loss at its origin.
+struct Durable {
+  Serial serial = 0;
+  Moment at{};
 };
 
 // A node died, hung, or gave an answer that the API does not allow.
@@ -90,7 +91,8 @@ struct Usage {
 struct SiteHistory {
   std::deque<Offer> offers;         // by serial
   std::deque<Delivery> deliveries;  // as its subscriber got them
-  std::vector<DiskSearch> searches;
+  bool disk_watched = false;
+  std::vector<Durable> durable;
   std::vector<Failure> failures;
   std::vector<PlanMove> plan_moves;
   std::vector<Usage> usage;
@@ -108,16 +110,6 @@ struct Punctuality {
 // When an event really took effect, and when it was undone.
 struct Occurrence {
   Moment begin{}, end{};
-};
-
-// The scenario file and the command line's changes to it.
-struct Setup {
-  std::string scenario_text;
-  std::uint64_t seed = 1;
-  double scale = 1, load_factor = 1;
-  double warmup_s = 0, measure_s = 0;
-  std::string system = "tallyrun";
-  std::string storage;
 };
 
 struct History {

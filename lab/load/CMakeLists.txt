@@ -1,1 +1,1 @@
-tallyrun_library(load USES base scenario OpenSSL::Crypto)
+tallyrun_library(load USES history OpenSSL::Crypto)

@@ -1,0 +1,1 @@
+tallyrun_library(history USES base scenario)

@@ -1,0 +1,76 @@
+#include "lab/judge/fates.h"
+
+namespace tallyrun::lab {
+
+Fates::Fates(const scenario::Scenario& scenario, const History& history)
+    : scenario_{scenario}, history_{history}, firsts_{0}, faults_(history.sites.size()) {
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const scenario::Event& event = scenario.events[index];
+    if (!event.is_fault()) continue;
+    for (const std::size_t site : event.sites) faults_[site].push_back({&event, history.events[index]});
+  }
+  for (std::uint16_t origin = 0; origin < sites(); ++origin) {
+    const SiteHistory& site = history.sites[origin];
+    Serial count = 0;
+    for (const Offer& offer : site.offers) fates_.push_back({&offer, origin, count++});
+    for (const Durable& durable : site.durable) {
+      if (durable.serial >= count) continue;
+      Moment& first = fates_[firsts_.back() + durable.serial].durable;
+      first = std::min(first, durable.at);
+    }
+    firsts_.push_back(fates_.size());
+  }
+  join_deliveries();
+  for (Fate& fate : fates_) fate.lost_with_disk = fate.saved() && !fate.seen_by_peer() && destroyed(fate);
+}
+
+std::optional<std::size_t> Fates::identify(const Delivery& delivery) const {
+  if (delivery.origin >= sites() || delivery.serial >= of(delivery.origin).size()) return std::nullopt;
+  const std::size_t index = firsts_[delivery.origin] + delivery.serial;
+  const Offer& offer = *fates_[index].offer;
+  if (offer.sent == kNotYet || delivery.mark != mark_of(offer.tag)) return std::nullopt;
+  return index;
+}
+
+std::vector<Moment> Fates::arrivals(std::size_t site) const {
+  std::vector<Moment> moments(fates_.size(), kNotYet);
+  for (const Delivery& delivery : history_.sites[site].deliveries) {
+    if (const auto index = identify(delivery)) moments[*index] = std::min(moments[*index], delivery.seen.at);
+  }
+  return moments;
+}
+
+void Fates::join_deliveries() {
+  struct Tally {
+    std::size_t peers = 0, peer_last = SIZE_MAX;
+    Moment latest{};
+  };
+  std::vector<Tally> tallies(fates_.size());
+  for (std::size_t site = 0; site < sites(); ++site) {
+    for (const Delivery& delivery : history_.sites[site].deliveries) {
+      const auto index = identify(delivery);
+      if (!index) continue;
+      Fate& fate = fates_[*index];
+      Tally& tally = tallies[*index];
+      if (site == fate.origin) fate.seen_at_origin = true;
+      if (site == fate.origin || site == tally.peer_last) continue;
+      fate.first = {std::min(fate.first.absent, delivery.seen.absent),
+                    std::min(fate.first.at, delivery.seen.at)};
+      tally = {tally.peers + 1, site, std::max(tally.latest, delivery.seen.at)};
+      if (tally.peers == sites() - 1) fate.delivered = tally.latest;
+    }
+  }
+}
+
+// Whether the receipt came from a disk that was wiped afterwards, or rewound to before it.
+bool Fates::destroyed(const Fate& fate) const {
+  const Offer& offer = *fate.offer;
+  return std::any_of(faults_[fate.origin].begin(), faults_[fate.origin].end(), [&](const Fault& fault) {
+    if (std::max(offer.sent, offer.answer.absent) > fault.when.end) return false;
+    if (fault.event->action == scenario::Action::kWipe) return true;
+    const Moment rewound_to = moment_of(fault.when.begin - fault.event->age);
+    return fault.event->action == scenario::Action::kRollback && offer.answer.at >= rewound_to;
+  });
+}
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,15 @@
+// From a history to its report, for programs and for people.
+#pragma once
+
+#include "lab/judge/report.h"
+
+namespace tallyrun::lab {
+
+absl::StatusOr<Report> judge(const History& history);
+
+// Whatever is infinite or was not measured is null.
+std::string to_json(const Report& report);
+// A few lines.
+std::string verdict(const Report& report);
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,53 @@
+#include <cmath>
+
+#include "lab/judge/scores.h"
+
+namespace tallyrun::lab {
+namespace {
+
+// A running total between two of its samples.
+template <typename Total>
+double total_at(std::span<const Usage> usage, Total Usage::*total, Duration time) {
+  const auto after = std::find_if(usage.begin(), usage.end(), [&](const Usage& u) { return u.at >= time; });
+  if (after == usage.end()) return static_cast<double>(usage.back().*total);
+  if (after == usage.begin()) return static_cast<double>(usage.front().*total);
+  const Usage& before = *std::prev(after);
+  return std::lerp(static_cast<double>(before.*total), static_cast<double>((*after).*total),
+                   ratio(time - before.at, after->at - before.at));
+}
+
+}  // namespace
+
+void score_costs(const Fates& fates, std::span<const Phase> phases, Report& report) {
+  const scenario::Scenario& scenario = fates.scenario();
+  double wire_bytes = 0;
+  for (std::size_t site = 0; site < fates.sites(); ++site) {
+    const std::span<const Usage> usage = fates.history().sites[site].usage;
+    if (usage.empty()) continue;
+    const auto scored = [&](auto total) {
+      return total_at(usage, total, scenario.load_end()) - total_at(usage, total, scenario.warmup);
+    };
+    double uplink_room = 0, downlink_room = 0;
+    for (const Phase& phase : phases) {
+      if (!scenario.scores(phase.begin)) continue;
+      uplink_room += phase.sites[site].uplink.bytes_in(phase.length());
+      downlink_room += phase.sites[site].downlink.bytes_in(phase.length());
+    }
+    SiteScore& score = report.sites[site];
+    score.uplink_use = scored(&Usage::uplink_bytes) / uplink_room;
+    score.downlink_use = scored(&Usage::downlink_bytes) / downlink_room;
+    score.cores = scored(&Usage::cpu_seconds) / to_seconds(scenario.measure);
+    score.peak_rss_mb = static_cast<double>(usage.back().rss_peak) / 1e6;
+    report.node_cores = std::max(report.node_cores, score.cores);
+    report.peak_rss_mb = std::max(report.peak_rss_mb, score.peak_rss_mb);
+    wire_bytes += scored(&Usage::uplink_bytes);
+  }
+  const double goodput_bytes = Rate::megabytes(report.goodput_mb_s).bytes_in(scenario.measure);
+  report.wire_expansion = wire_bytes / (static_cast<double>(fates.sites() - 1) * goodput_bytes);
+
+  // What nobody measured, as on other machines, must not pass for a cost of nothing.
+  if (wire_bytes == 0) report.wire_expansion = NAN;
+  if (report.peak_rss_mb == 0) report.peak_rss_mb = report.node_cores = NAN;
+}
+
+}  // namespace tallyrun::lab

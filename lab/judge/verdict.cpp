@@ -1,0 +1,43 @@
+#include <fmt/format.h>
+
+#include "lab/judge/judge.h"
+
+namespace tallyrun::lab {
+
+std::string verdict(const Report& report) {
+  const auto& events = report.scenario.events;
+  const auto faults =
+      std::count_if(events.begin(), events.end(), [](auto& event) { return event.is_fault(); });
+
+  std::string text = fmt::format("{}: {} on {} sites, seed {}\n", report.scenario.name, report.setup.system,
+                                 report.sites.size(), report.scenario.seed);
+  text += fmt::format("  goodput   {:.4g} of {:.4g} MB/s: {:.3f} of the optimum, worst origin {:.3f}\n",
+                      report.goodput_mb_s, report.optimum_mb_s, report.share_of_optimum,
+                      report.worst_origin_share);
+  text += fmt::format(
+      "  latency   p50 {:.0f}, p99 {:.0f}, max {:.0f} ms; worst origin's p99 {:.0f}, from offer {:.0f}\n",
+      report.p50_ms, report.p99_ms, report.max_ms, report.worst_origin_p99_ms, report.submit_p99_ms);
+  text += fmt::format("  batches   {} saved, {} refused, {} lost with a disk\n", report.saved, report.refused,
+                      report.lost_with_disk);
+  if (faults > 0) {
+    text += fmt::format("  faults    caught up in {:.1f} s; bystanders' p99 {:.0f}, max {:.0f} ms\n",
+                        report.catch_up_s, report.bystander_p99_ms, report.bystander_max_ms);
+  }
+  if (faults < std::ssize(events))
+    text += fmt::format("  changes   recovered in {:.1f} s\n", report.recovery_s);
+  text +=
+      fmt::format("  costs     wire {:.3f}, plan churn {:.3f}, {:.0f} MB and {:.2f} cores a node at most\n",
+                  report.wire_expansion, report.plan_churn, report.peak_rss_mb, report.node_cores);
+  text += fmt::format(
+      "  the lab   {}: late for {:.2f}% of packets, {:.2f}% of client work; {} orders undecided\n",
+      report.lab_valid ? "valid" : "NOT VALID", 100 * report.emulator.late_share(),
+      100 * report.clients.late_share(), report.order_undecided);
+
+  if (report.violations.count() == 0) return text + "No violations.\n";
+  for (const std::string& example : report.violations.examples) text += fmt::format("  ! {}\n", example);
+  text += fmt::format("{} VIOLATIONS:", report.violations.count());
+  for (const auto& [kind, count] : report.violations.by_kind) text += fmt::format(" {} {}", count, kind);
+  return text + "\n";
+}
+
+}  // namespace tallyrun::lab
