@@ -1,0 +1,115 @@
+#include "lab/wan/emulator.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <deque>
+#include <vector>
+
+#include "lab/wan/egress.h"
+#include "lab/wan/ingress.h"
+#include "lab/wan/network.h"
+#include "lab/wan/ticker.h"
+
+namespace tallyrun::lab::wan {
+namespace {
+
+// A write runs the receiver's network stack, and costs about twice as much as a read.
+constexpr std::size_t kCoresForEachIngress = 8;
+constexpr std::size_t kCoresForEachEgress = 4;
+
+std::size_t thread_count(std::size_t cores_for_each, std::size_t sites) {
+  cpu_set_t allowed;
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  return std::clamp<std::size_t>(CPU_COUNT(&allowed) / cores_for_each, 1, sites);
+}
+
+// The device should hold any burst that the uplink's queue would take, so that only the model drops.
+int device_queue_length(const Topology& topology, const Access& access) {
+  constexpr double kSmallPacket = 100;
+  return static_cast<int>(
+      std::clamp(access.uplink.bytes_in(topology.buffer) / kSmallPacket, 4096.0, 65536.0));
+}
+
+}  // namespace
+
+// Destroyed from the bottom up: threads first, and memory after the packets that use it.
+struct Emulator::Parts {
+  explicit Parts(const Topology& topology) : network{topology} {}
+
+  void start_threads() {
+    while (egresses.size() < thread_count(kCoresForEachEgress, sites.size()))
+      egresses.emplace_back(network, sites);
+    while (ingresses.size() < thread_count(kCoresForEachIngress, sites.size())) {
+      ingresses.emplace_back(network, egresses, pools.emplace_back());
+    }
+    for (std::size_t index = 0; index < sites.size(); ++index) {
+      ingresses[index % ingresses.size()].watch(index, sites[index].device());
+    }
+    for (Ingress& ingress : ingresses)
+      tickers.emplace_back("wan-ingress", std::bind_front(&Ingress::collect, &ingress));
+    for (Egress& egress : egresses)
+      tickers.emplace_back("wan-egress", std::bind_front(&Egress::deliver, &egress));
+  }
+
+  Network network;
+  std::vector<Site> sites;
+  std::deque<FramePool> pools;
+  std::deque<Egress> egresses;
+  std::deque<Ingress> ingresses;
+  std::deque<Ticker> tickers;
+};
+
+absl::StatusOr<std::unique_ptr<Emulator>> Emulator::start(const Topology& topology) {
+  TALLYRUN_CHECK(!topology.sites.empty());
+  auto parts = std::make_unique<Parts>(topology);
+  for (const Access& access : topology.sites) {
+    absl::StatusOr<Site> site =
+        Site::create(parts->sites.size(), topology.mtu, device_queue_length(topology, access));
+    if (!site.ok()) return site.status();
+    parts->sites.push_back(*std::move(site));
+  }
+  parts->start_threads();
+  return std::unique_ptr<Emulator>{new Emulator{std::move(parts)}};
+}
+
+Emulator::Emulator(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
+Emulator::~Emulator() = default;
+
+const Site& Emulator::site(std::size_t index) const { return parts_->sites.at(index); }
+
+void Emulator::set_uplink(std::size_t site, Rate rate) { parts_->network.uplink(site).set_rate(rate); }
+void Emulator::set_downlink(std::size_t site, Rate rate) { parts_->network.downlink(site).set_rate(rate); }
+void Emulator::set_loss(double chance) { parts_->network.set_loss(chance); }
+void Emulator::set_jitter(Duration most) { parts_->network.set_jitter(most); }
+void Emulator::set_cut(std::size_t from, std::size_t to, bool cut) {
+  parts_->network.path(from, to).cut = cut;
+}
+
+void Emulator::set_delay(std::size_t from, std::size_t to, Duration delay) {
+  parts_->network.path(from, to).delay = delay;
+}
+
+void Emulator::limit_path(std::size_t from, std::size_t to, Rate rate) {
+  parts_->network.limit_path(from, to, rate);
+}
+
+LinkCounters Emulator::uplink_counters(std::size_t site) const {
+  return parts_->network.uplink(site).counters();
+}
+LinkCounters Emulator::downlink_counters(std::size_t site) const {
+  return parts_->network.downlink(site).counters();
+}
+
+LinkCounters Emulator::path_counters(std::size_t from, std::size_t to) const {
+  const Link* bottleneck = parts_->network.path(from, to).bottleneck;
+  return bottleneck ? bottleneck->counters() : LinkCounters{};
+}
+
+Lateness Emulator::lateness() const {
+  Lateness total;
+  for (const Ticker& ticker : parts_->tickers) total += ticker.lateness();
+  return total;
+}
+
+}  // namespace tallyrun::lab::wan

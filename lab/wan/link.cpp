@@ -1,0 +1,26 @@
+#include "lab/wan/link.h"
+
+#include <algorithm>
+
+namespace tallyrun::lab::wan {
+
+std::optional<Instant> Link::admit(Packet& packet, Instant earliest, Instant now) {
+  const Rate rate = this->rate();
+  const Instant start = std::max(free_at_, earliest);
+  const Duration room = buffer_ - (start - now);
+  if (room < 0s || rate <= Rate{}) {
+    dropped_ += packet.segments();
+    return std::nullopt;
+  }
+  const auto fitting = 1 + static_cast<std::size_t>(rate.bytes_in(room) / packet.wire_bytes_a_segment());
+  if (fitting < packet.segments()) {
+    dropped_ += packet.segments() - fitting;
+    packet = packet.take(fitting);
+  }
+  bytes_ += packet.wire_bytes();
+  packets_ += packet.segments();
+  free_at_ = start + rate.time_for(packet.wire_bytes());
+  return std::max(free_at_, now);
+}
+
+}  // namespace tallyrun::lab::wan

@@ -1,0 +1,88 @@
+#include "lab/wan/network.h"
+
+#include <algorithm>
+
+#include "lab/wan/site.h"
+
+namespace tallyrun::lab::wan {
+namespace {
+
+// Segments travel together only while they take at most this long on the slowest link of their way. It
+// bounds how much later than its own time a segment arrives: once for each link.
+constexpr Duration kGrain = 250us;
+
+}  // namespace
+
+Network::Network(const Topology& topology)
+    : buffer_{topology.buffer},
+      loss_{topology.loss},
+      jitter_{topology.jitter},
+      paths_(topology.sites.size() * topology.sites.size()) {
+  Random seeds{topology.seed};
+  for (const Access& access : topology.sites) {
+    uplinks_.emplace_back(access.uplink, buffer_);
+    downlinks_.emplace_back(access.downlink, buffer_);
+    dice_.push_back({Random{seeds.next()}});
+  }
+  for (std::size_t from = 0; from < uplinks_.size(); ++from) {
+    for (std::size_t to = 0; to < uplinks_.size(); ++to)
+      path(from, to).delay = topology.one_way_delay(from, to);
+  }
+}
+
+void Network::limit_path(std::size_t from, std::size_t to, Rate rate) {
+  const std::lock_guard lock{bottlenecks_mutex_};
+  std::atomic<Link*>& bottleneck = path(from, to).bottleneck;
+  if (bottleneck == nullptr) bottleneck = &bottlenecks_.emplace_back(rate, buffer_);
+  bottleneck.load()->set_rate(rate);
+}
+
+void Network::send(std::size_t from, Packet packet, Instant earliest, Instant now,
+                   std::vector<Flight>& flights) {
+  const std::optional<std::size_t> to = site_at(packet.destination());
+  if (!to || *to >= downlinks_.size()) return;
+  const std::size_t together = segments_together(from, *to, packet);
+  while (packet.segments() > 0) {
+    Packet piece = packet.take(together);
+    if (const std::optional<Instant> left = uplinks_[from].admit(piece, earliest, now)) {
+      cross_core({*left, static_cast<std::uint16_t>(from), static_cast<std::uint16_t>(*to), std::move(piece)},
+                 flights);
+    }
+  }
+}
+
+std::size_t Network::segments_together(std::size_t from, std::size_t to, const Packet& packet) {
+  if (packet.segments() == 1 || jitter_.load() > 0s) return 1;
+  const Link* bottleneck = path(from, to).bottleneck;
+  const Rate slowest =
+      std::min({uplinks_[from].rate(), downlinks_[to].rate(), bottleneck ? bottleneck->rate() : kUnlimited});
+  return std::max<std::size_t>(1, slowest.bytes_in(kGrain) / packet.wire_bytes_a_segment());
+}
+
+void Network::cross_core(Flight flight, std::vector<Flight>& flights) {
+  const Path& way = path(flight.from, flight.to);
+  if (way.cut) return;
+  if (Link* bottleneck = way.bottleneck) {
+    const std::optional<Instant> left = bottleneck->admit(flight.packet, flight.due, flight.due);
+    if (!left) return;
+    flight.due = *left;
+  }
+  Random& random = dice_[flight.from].random;
+  const Instant due = flight.due + way.delay.load() + random.up_to(jitter_);
+  const double loss = loss_;
+  for (Packet& rest = flight.packet; rest.segments() > 0;) {
+    std::size_t survivors = 0;
+    while (survivors < rest.segments() && !random.chance(loss)) ++survivors;
+    if (survivors > 0) flights.push_back({due, flight.from, flight.to, rest.take(survivors)});
+    if (rest.segments() > 0) rest.take(1);  // The lost one.
+  }
+}
+
+bool Network::receive(Flight& flight) {
+  if (path(flight.from, flight.to).cut) return false;
+  const std::optional<Instant> left = downlinks_[flight.to].admit(flight.packet, flight.due, flight.due);
+  if (left) flight.due = *left;
+  return left.has_value();
+}
+
+}  // namespace tallyrun::lab::wan
