@@ -43,8 +43,8 @@ Batch read_batch(Reader& reader, const Slice& block) {
 }
 
 // Hashes the encoding up to the origin's signature, with each payload replaced by its batch's digest.
-Digest content_digest(const NetworkId& network, const HashedBlock& block) {
-  Hasher hasher{"tallyrun block v1", network};
+Digest content_digest(const HashedBlock& block) {
+  Hasher hasher{"tallyrun block v1", block.network};
   const std::uint8_t* hashed = block.bytes.data();
   for (std::size_t index = 0; index < block.batches.size(); ++index) {
     const Slice& payload = block.batches[index].payload;
@@ -52,10 +52,6 @@ Digest content_digest(const NetworkId& network, const HashedBlock& block) {
     hashed = payload.data() + payload.size();
   }
   return hasher.bytes({hashed, block.bytes.data() + block.bytes.size() - sizeof(Signature)}).finish();
-}
-
-Digest chain_hash(const NetworkId& network, const HashedBlock& block) {
-  return Hasher{"tallyrun chain v1", network}.bytes(block.content).bytes(block.signature).finish();
 }
 
 // With zeros for the signature.
@@ -106,13 +102,13 @@ absl::StatusOr<Block> parse_block(Slice bytes) {
 }
 
 HashedBlock hash_block(const NetworkId& network, Block parsed) {
-  HashedBlock block{std::move(parsed)};
+  HashedBlock block{std::move(parsed), network};
   block.digests.reserve(block.batches.size());
   for (const Batch& batch : block.batches) {
     block.digests.push_back(batch_digest(network, block.header.origin, batch));
   }
-  block.content = content_digest(network, block);
-  block.hash = chain_hash(network, block);
+  block.content = content_digest(block);
+  block.hash = block.seal().hash(network);
   return block;
 }
 
@@ -127,17 +123,17 @@ HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const Has
                                                     batches));
   absl::StatusOr<Block> parsed = parse_block({bytes, *bytes});
   TALLYRUN_CHECK(parsed.ok());
-  HashedBlock block{*std::move(parsed)};
+  HashedBlock block{*std::move(parsed), author.network};
   for (const HashedBatch& hashed : batches) block.digests.push_back(hashed.digest);
-  block.content = content_digest(author.network, block);
-  block.signature = key.sign(block.content);
+  block.content = content_digest(block);
+  block.signature = key.sign(block.seal().digest(author.network));
   std::copy(block.signature.begin(), block.signature.end(), bytes->end() - sizeof(Signature));
-  block.hash = chain_hash(author.network, block);
+  block.hash = block.seal().hash(author.network);
   return block;
 }
 
 bool HashedBlock::signed_by(std::span<const PublicKey> origin_keys) const {
-  return verify(origin_keys, content, signature);
+  return seal().signed_by(network, origin_keys);
 }
 
 Tip HashedBlock::tip_after(const Tip& before) const {

@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "ledger/seal.h"
 #include "ledger/tip.h"
 
 namespace tallyrun::ledger {
@@ -45,10 +46,12 @@ absl::StatusOr<Block> parse_block(Slice bytes);
 std::optional<BlockHeader> parse_block_header(ByteView bytes);
 
 struct HashedBlock : Block {
+  NetworkId network{};
   std::vector<Digest> digests;  // one for each batch
-  Digest content{};             // what the origin signs: all but its signature
+  Digest content{};             // of all but the origin's signature
   Digest hash{};                // content and signature
 
+  Seal seal() const { return {header.origin, header.incarnation, header.height, content, signature}; }
   [[nodiscard]] bool signed_by(std::span<const PublicKey> origin_keys) const;
   // The tip after this block, which must follow `before`.
   Tip tip_after(const Tip& before) const;

@@ -1,4 +1,4 @@
-// checkpoint = origin tip count (producer high_water)* signature:64. Fields without a size are varints.
+// checkpoint = origin tip producers_length producers signature:64. Fields without a size are varints.
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::ledger {
@@ -9,11 +9,7 @@ Bytes encode_contents(const Checkpoint& checkpoint) {
   Writer writer{bytes};
   writer.varint(index_of(checkpoint.origin));
   write_tip(writer, checkpoint.tip);
-  writer.varint(checkpoint.high_water.size());
-  for (const auto& [producer, sequence] : checkpoint.high_water) {
-    writer.varint(static_cast<std::uint32_t>(producer));
-    writer.varint(sequence);
-  }
+  writer.sized_bytes(checkpoint.producers);
   return bytes;
 }
 
@@ -40,10 +36,8 @@ Bytes encode(const Checkpoint& checkpoint) {
 absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes) {
   Reader reader{bytes};
   Checkpoint checkpoint{.origin = member_at(reader.varint(UINT16_MAX)), .tip = read_tip(reader)};
-  for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
-    const auto producer = static_cast<ProducerId>(reader.varint(UINT32_MAX));
-    if (!checkpoint.high_water.emplace(producer, reader.varint()).second) reader.fail();
-  }
+  const ByteView producers = reader.sized_bytes();
+  checkpoint.producers.assign(producers.begin(), producers.end());
   checkpoint.signature = reader.array<sizeof(Signature)>();
   if (!reader.done()) return absl::InvalidArgumentError("malformed checkpoint");
   return checkpoint;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "ledger/tip.h"
 
 namespace tallyrun::ledger {
@@ -11,8 +9,8 @@ namespace tallyrun::ledger {
 struct Checkpoint {
   MemberId origin{};
   Tip tip;
-  // Each producer's highest sequence before `tip`.
-  std::map<ProducerId, std::uint64_t> high_water;
+  // Which of its producers' sequences were saved before `tip`, encoded by the origin.
+  Bytes producers;
   Signature signature{};
 
   void sign(const NetworkId& network, const SigningKey& key);
@@ -20,7 +18,7 @@ struct Checkpoint {
   bool operator==(const Checkpoint&) const = default;
 };
 
-// About 120 bytes, and five for each producer.
+// About 120 bytes, besides `producers`.
 Bytes encode(const Checkpoint& checkpoint);
 absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes);
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/rate.h"
+#include "base/try.h"
 #include "ledger/batch.h"
 
 namespace tallyrun::ledger {
@@ -47,15 +48,23 @@ struct Roster {
   const Member* find(MemberId id) const;
   const Member* find(std::string_view name) const;
   const Member* find(const PublicKey& key) const;  // by any of its keys
+  const Member* find_present_or_former(MemberId id) const;
   // Of a present or former member; empty for a stranger.
   std::span<const PublicKey> keys_of(MemberId id) const;
   MemberId next_member_id() const;
 
   Digest digest() const;
-  // Sorts members and producers, sets operator_key, and signs.
+  void sort();  // members and producers, by id
+  // Sorts, sets operator_key, and signs.
   void sign(const SigningKey& operator_signing_key);
   bool operator==(const Roster&) const = default;
 };
+
+struct RosterFlaw {
+  const Member* member = nullptr;  // if it is one member's
+  std::string text;
+};
+std::optional<RosterFlaw> find_flaw(const Roster& roster);
 
 // Ids, names and keys are unique, weights positive, and so on. Ignores the signature.
 absl::Status check_contents(const Roster& roster);
@@ -65,6 +74,7 @@ absl::Status check(const Roster& roster);
 absl::Status check_successor(const Roster& present, const Roster& next);
 
 // The canonical form, for the wire and the disk. Parsing includes check.
+inline constexpr std::string_view kRosterMagic = "TRR1";
 Bytes encode(const Roster& roster);
 absl::StatusOr<Roster> parse_roster(ByteView bytes);
 

@@ -62,6 +62,8 @@ class Archive {
   absl::Status sync(Store store);
   // Forgets all after `tip`, which is a tip_at of this stream. Syncs its store.
   absl::Status cut(MemberId origin, const ledger::Tip& tip);
+  // Forgets the whole stream, which then begins and ends at `tip`, wherever that lies. Syncs its store.
+  absl::Status reset(MemberId origin, const ledger::Tip& tip);
   // Forgets all before a checkpoint's tip. If that lies past the end, the stream jumps there. An old
   // tip is ignored. Touches no disk: the next sync makes it durable.
   void trim(MemberId origin, const ledger::Tip& tip);
@@ -75,6 +77,8 @@ class Archive {
                                                         std::size_t bytes_max);
   // Every block from the one that holds byte `from`, until `bytes_max` is reached.
   absl::StatusOr<std::vector<StoredBlock>> read_blocks(MemberId origin, Offset from, std::size_t bytes_max);
+  // NOT_FOUND past the end.
+  absl::StatusOr<StoredBlock> read_block(MemberId origin, std::uint64_t height);
   // NOT_FOUND unless `offset` is the stream's beginning or a block's end.
   absl::StatusOr<ledger::Tip> tip_at(MemberId origin, Offset offset);
 

@@ -1,0 +1,154 @@
+#include "ledger/roster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace tallyrun::ledger {
+namespace {
+
+template <typename Entry, typename Id>
+const Entry* find_by_id(const std::vector<Entry>& entries, Id id) {
+  const auto found = std::partition_point(entries.begin(), entries.end(),
+                                          [&](const Entry& entry) { return entry.id < id; });
+  return found != entries.end() && found->id == id ? &*found : nullptr;
+}
+
+template <typename Entry>
+void sort_by_id(std::vector<Entry>& entries) {
+  std::stable_sort(entries.begin(), entries.end(), [](const Entry& a, const Entry& b) { return a.id < b.id; });
+}
+
+template <typename Entry>
+bool ids_rise(const std::vector<Entry>& entries) {
+  const auto out_of_order = [](const Entry& a, const Entry& b) { return a.id >= b.id; };
+  return std::adjacent_find(entries.begin(), entries.end(), out_of_order) == entries.end();
+}
+
+// Names end up in logs, metrics, web pages and file names.
+bool is_plain(std::string_view text, std::string_view punctuation, std::size_t size_max) {
+  return text.size() <= size_max && std::all_of(text.begin(), text.end(), [&](unsigned char letter) {
+           return (letter < 0x80 && std::isalnum(letter)) || punctuation.find(letter) != punctuation.npos;
+         });
+}
+
+std::optional<std::string> flaw_of(const Member& member) {
+  if (member.name.empty() || !is_plain(member.name, "-_.", 64)) {
+    return "needs a name of 1 to 64 letters, digits, '-', '_' or '.'";
+  }
+  if (!is_plain(member.address, "-_.:[]%", 260)) return "needs an address such as \"example.com:7400\"";
+  if (!(member.weight >= 1e-6 && member.weight <= 1e6)) return "needs a weight from 0.000001 to 1000000";
+  if (member.keys.empty()) return "needs a key";
+  if (!ids_rise(member.producers)) return "needs a different id for each producer, in rising order";
+  for (const Producer& producer : member.producers) {
+    if (!is_plain(producer.name, "-_.", 64)) {
+      return "needs producers' names of at most 64 letters, digits, '-', '_' or '.'";
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+const Producer* Member::find(ProducerId producer) const { return find_by_id(producers, producer); }
+
+const Member* Roster::find(MemberId id) const { return find_by_id(members, id); }
+
+const Member* Roster::find(std::string_view name) const {
+  for (const Member& member : members) {
+    if (member.name == name) return &member;
+  }
+  return nullptr;
+}
+
+const Member* Roster::find(const PublicKey& key) const {
+  for (const Member& member : members) {
+    if (std::find(member.keys.begin(), member.keys.end(), key) != member.keys.end()) return &member;
+  }
+  return nullptr;
+}
+
+const Member* Roster::find_present_or_former(MemberId id) const {
+  const Member* present = find(id);
+  return present ? present : find_by_id(former_members, id);
+}
+
+std::span<const PublicKey> Roster::keys_of(MemberId id) const {
+  const Member* member = find_present_or_former(id);
+  if (!member) return {};
+  return member->keys;
+}
+
+MemberId Roster::next_member_id() const {
+  std::size_t next = 0;
+  for (const auto* list : {&members, &former_members}) {
+    for (const Member& member : *list) next = std::max(next, index_of(member.id) + 1);
+  }
+  return member_at(next);
+}
+
+void Roster::sort() {
+  for (auto* list : {&members, &former_members}) {
+    sort_by_id(*list);
+    for (Member& member : *list) sort_by_id(member.producers);
+  }
+}
+
+void Roster::sign(const SigningKey& operator_signing_key) {
+  sort();
+  operator_key = operator_signing_key.public_key();
+  signature = operator_signing_key.sign(digest());
+}
+
+std::optional<RosterFlaw> find_flaw(const Roster& roster) {
+  if (roster.members.empty()) return RosterFlaw{nullptr, "the roster needs at least one member"};
+  if (!(roster.receiver_floor >= Rate{} && roster.receiver_floor <= kUnlimited)) {
+    return RosterFlaw{nullptr, "the receiver floor must be a rate, or zero for none"};
+  }
+  std::set<MemberId> ids;
+  std::set<std::string_view> names;
+  std::set<PublicKey> keys;
+  for (const auto* list : {&roster.members, &roster.former_members}) {
+    for (const Member& member : *list) {
+      std::optional<std::string> flaw = flaw_of(member);
+      if (!ids.insert(member.id).second) flaw = "has another member's id; give it one that was never used";
+      if (list == &roster.members && !names.insert(member.name).second) flaw = "needs a name of its own";
+      for (const PublicKey& key : member.keys) {
+        if (!keys.insert(key).second) flaw = "has a key that is listed already; each member makes its own";
+      }
+      if (flaw) return RosterFlaw{&member, fmt::format("member \"{}\" {}", member.name, *flaw)};
+    }
+  }
+  if (!ids_rise(roster.members) || !ids_rise(roster.former_members)) {
+    return RosterFlaw{nullptr, "members must be listed by rising id"};
+  }
+  return std::nullopt;
+}
+
+absl::Status check_contents(const Roster& roster) {
+  const std::optional<RosterFlaw> flaw = find_flaw(roster);
+  return flaw ? absl::InvalidArgumentError(flaw->text) : absl::OkStatus();
+}
+
+absl::Status check(const Roster& roster) {
+  TALLYRUN_TRY(check_contents(roster));
+  if (verify(roster.operator_key, roster.digest(), roster.signature)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "the operator's signature does not match the roster; after an edit, the operator must sign it again");
+}
+
+absl::Status check_successor(const Roster& present, const Roster& next) {
+  if (next.network != present.network) return absl::InvalidArgumentError("the roster is another network's");
+  if (next.operator_key != present.operator_key) {
+    return absl::InvalidArgumentError("the roster is not signed with this network's operator key");
+  }
+  if (next.version <= present.version) {
+    return absl::FailedPreconditionError(fmt::format("the roster has version {}; it needs one above {}",
+                                                     next.version, present.version));
+  }
+  return check(next);
+}
+
+}  // namespace tallyrun::ledger

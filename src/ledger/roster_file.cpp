@@ -1,0 +1,156 @@
+#include "ledger/roster_file.h"
+
+#include <fstream>
+#include <sstream>
+
+#include "ledger/toml_fields.h"
+
+namespace tallyrun::ledger {
+namespace {
+
+std::string in_quotes(std::string_view text) {
+  std::ostringstream out;
+  out << toml::toml_formatter{toml::value{std::string{text}}, toml::format_flags::none};
+  return out.str();
+}
+
+std::string to_toml(const Member& member, std::string_view heading) {
+  std::string text = fmt::format("[[{}]]\nid = {}\nname = {}\naddress = {}\n", heading, index_of(member.id),
+                                 in_quotes(member.name), in_quotes(member.address));
+  if (member.weight != 1) text += fmt::format("weight = {}\n", member.weight);
+  std::vector<std::string> keys;
+  for (const PublicKey& key : member.keys) keys.push_back(in_quotes(to_hex(key)));
+  if (!keys.empty()) text += fmt::format("key = {}\n", keys.front());
+  if (keys.size() > 1) text += fmt::format("older_keys = [{}]\n", fmt::join(keys.begin() + 1, keys.end(), ", "));
+  for (const Producer& producer : member.producers) {
+    text += fmt::format("\n[[{}.producer]]\nid = {}\n", heading, static_cast<std::uint32_t>(producer.id));
+    if (!producer.name.empty()) text += fmt::format("name = {}\n", in_quotes(producer.name));
+    text += fmt::format("key = \"{}\"\n", to_hex(producer.key));
+    if (producer.revoked) text += "revoked = true\n";
+  }
+  return text;
+}
+
+Producer read_producer(const toml::table& table, absl::Status& status) {
+  TomlFields fields{table, {"id", "name", "key", "revoked"}, status};
+  return {.id = static_cast<ProducerId>(fields.integer("id", UINT32_MAX)),
+          .name = fields.has("name") ? fields.text("name") : "",
+          .key = fields.hex<PublicKey>("key"),
+          .revoked = fields.has("revoked") && fields.flag("revoked")};
+}
+
+Member read_member(const toml::table& table, absl::Status& status) {
+  TomlFields fields{table, {"id", "name", "address", "weight", "key", "older_keys", "producer"}, status};
+  Member member{.id = member_at(fields.integer("id", UINT16_MAX)),
+                .name = fields.text("name"),
+                .address = fields.text("address"),
+                .weight = fields.has("weight") ? fields.number("weight") : 1,
+                .keys = {fields.hex<PublicKey>("key")}};
+  for (const toml::node* key : fields.list("older_keys")) {
+    member.keys.push_back(fields.hex<PublicKey>("older_keys", key));
+  }
+  for (const toml::table* producer : fields.tables("producer")) {
+    member.producers.push_back(read_producer(*producer, status));
+  }
+  return member;
+}
+
+absl::StatusOr<toml::table> parse_toml(std::string_view text, std::string_view file_name) {
+  try {
+    return toml::parse(text, file_name);
+  } catch (const toml::parse_error& error) {
+    return error_at(error.source(), error.description());
+  }
+}
+
+// The last table with this member's id, since it is the later of two that is blamed for a clash.
+const toml::source_region& place_of(const Member* member, const toml::table& file) {
+  const toml::node* place = &file;
+  for (const char* heading : {"member", "former_member"}) {
+    const toml::array* tables = file[heading].as_array();
+    if (!member || !tables) continue;
+    for (const toml::node& table : *tables) {
+      if (table.at_path("id").value<std::size_t>() == index_of(member->id)) place = &table;
+    }
+  }
+  return place->source();
+}
+
+absl::Status sort_and_check(Roster& roster, const toml::table& file) {
+  roster.sort();
+  const std::optional<RosterFlaw> flaw = find_flaw(roster);
+  return flaw ? error_at(place_of(flaw->member, file), flaw->text) : absl::OkStatus();
+}
+
+}  // namespace
+
+std::string to_toml(const Member& member) { return to_toml(member, "member"); }
+
+std::string to_toml(const Roster& roster) {
+  std::string text = fmt::format(
+      "# After any change, raise the version and have the operator sign it again.\n"
+      "network = \"{}\"\nversion = {}\noperator_key = \"{}\"\nsignature = \"{}\"\n",
+      to_hex(roster.network), roster.version, to_hex(roster.operator_key), to_hex(roster.signature));
+  if (roster.receiver_floor > Rate{}) {
+    const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
+    text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
+  }
+  for (const Member& member : roster.members) text += '\n' + to_toml(member, "member");
+  for (const Member& member : roster.former_members) text += '\n' + to_toml(member, "former_member");
+  return text;
+}
+
+absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view file_name,
+                                         SignatureCheck signature) {
+  const absl::StatusOr<toml::table> file = parse_toml(text, file_name);
+  if (!file.ok()) return file.status();
+  absl::Status status;
+  TomlFields fields{
+      *file,
+      {"network", "version", "operator_key", "signature", "receiver_floor_mbit_s", "member", "former_member"},
+      status};
+  Roster roster{.network = fields.hex<NetworkId>("network"),
+                .version = fields.integer("version", INT64_MAX),
+                .operator_key = fields.hex<PublicKey>("operator_key")};
+  const bool required = signature == SignatureCheck::kRequire;
+  if (required || fields.has("signature")) roster.signature = fields.hex<Signature>("signature");
+  if (fields.has("receiver_floor_mbit_s")) {
+    const Rate floor = Rate::megabits(fields.number("receiver_floor_mbit_s"));
+    roster.receiver_floor = {std::round(floor.bytes_per_second)};
+  }
+  for (const toml::table* table : fields.tables("member")) roster.members.push_back(read_member(*table, status));
+  for (const toml::table* table : fields.tables("former_member")) {
+    roster.former_members.push_back(read_member(*table, status));
+  }
+  TALLYRUN_TRY(status);
+  TALLYRUN_TRY(sort_and_check(roster, *file));
+  if (required) status = check(roster);
+  if (!status.ok()) return error_at(file->get("signature")->source(), std::string{status.message()});
+  return roster;
+}
+
+absl::StatusOr<Member> parse_member_toml(std::string_view text, std::string_view file_name) {
+  const absl::StatusOr<toml::table> file = parse_toml(text, file_name);
+  if (!file.ok()) return file.status();
+  absl::Status status;
+  const std::vector<const toml::table*> tables = TomlFields{*file, {"member"}, status}.tables("member");
+  if (tables.size() != 1) return error_at(file->source(), "a member's entry must hold exactly one [[member]]");
+  Roster alone{.members = {read_member(*tables.front(), status)}};
+  TALLYRUN_TRY(status);
+  TALLYRUN_TRY(sort_and_check(alone, *file));
+  return alone.members.front();
+}
+
+absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path, SignatureCheck signature) {
+  std::ifstream file{path, std::ios::binary};
+  if (!file) return absl::ErrnoToStatus(errno, fmt::format("cannot read the roster {}", path.string()));
+  std::ostringstream contents;
+  contents << file.rdbuf();
+  const std::string text = std::move(contents).str();
+  if (!text.starts_with(kRosterMagic)) return parse_roster_toml(text, path.string(), signature);
+  absl::StatusOr<Roster> roster = parse_roster(as_bytes(text));
+  if (roster.ok()) return roster;
+  return absl::InvalidArgumentError(fmt::format("{}: {}", path.string(), std::string{roster.status().message()}));
+}
+
+}  // namespace tallyrun::ledger
