@@ -11,14 +11,15 @@ namespace {
 
 template <typename Entry, typename Id>
 const Entry* find_by_id(const std::vector<Entry>& entries, Id id) {
-  const auto found = std::partition_point(entries.begin(), entries.end(),
-                                          [&](const Entry& entry) { return entry.id < id; });
+  const auto found =
+      std::partition_point(entries.begin(), entries.end(), [&](const Entry& entry) { return entry.id < id; });
   return found != entries.end() && found->id == id ? &*found : nullptr;
 }
 
 template <typename Entry>
 void sort_by_id(std::vector<Entry>& entries) {
-  std::stable_sort(entries.begin(), entries.end(), [](const Entry& a, const Entry& b) { return a.id < b.id; });
+  std::stable_sort(entries.begin(), entries.end(),
+                   [](const Entry& a, const Entry& b) { return a.id < b.id; });
 }
 
 template <typename Entry>
@@ -145,8 +146,8 @@ absl::Status check_successor(const Roster& present, const Roster& next) {
     return absl::InvalidArgumentError("the roster is not signed with this network's operator key");
   }
   if (next.version <= present.version) {
-    return absl::FailedPreconditionError(fmt::format("the roster has version {}; it needs one above {}",
-                                                     next.version, present.version));
+    return absl::FailedPreconditionError(
+        fmt::format("the roster has version {}; it needs one above {}", next.version, present.version));
   }
   return check(next);
 }

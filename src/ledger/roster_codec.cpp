@@ -1,7 +1,6 @@
-// roster   = "TRR1" network:16 version operator_key:32 floor_bytes_per_second members former_members signature:64
-// members  = count (id name address weight:f64 count key:32* count producer*)*
-// producer = id name key:32 revoked
-// Fields without a size are varints, and texts begin with their length.
+// roster   = "TRR1" network:16 version operator_key:32 floor_bytes_per_second members former_members
+// signature:64 members  = count (id name address weight:f64 count key:32* count producer*)* producer = id
+// name key:32 revoked Fields without a size are varints, and texts begin with their length.
 #include <cmath>
 
 #include "base/codec.h"

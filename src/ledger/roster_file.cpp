@@ -21,7 +21,8 @@ std::string to_toml(const Member& member, std::string_view heading) {
   std::vector<std::string> keys;
   for (const PublicKey& key : member.keys) keys.push_back(in_quotes(to_hex(key)));
   if (!keys.empty()) text += fmt::format("key = {}\n", keys.front());
-  if (keys.size() > 1) text += fmt::format("older_keys = [{}]\n", fmt::join(keys.begin() + 1, keys.end(), ", "));
+  if (keys.size() > 1)
+    text += fmt::format("older_keys = [{}]\n", fmt::join(keys.begin() + 1, keys.end(), ", "));
   for (const Producer& producer : member.producers) {
     text += fmt::format("\n[[{}.producer]]\nid = {}\n", heading, static_cast<std::uint32_t>(producer.id));
     if (!producer.name.empty()) text += fmt::format("name = {}\n", in_quotes(producer.name));
@@ -118,7 +119,8 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
     const Rate floor = Rate::megabits(fields.number("receiver_floor_mbit_s"));
     roster.receiver_floor = {std::round(floor.bytes_per_second)};
   }
-  for (const toml::table* table : fields.tables("member")) roster.members.push_back(read_member(*table, status));
+  for (const toml::table* table : fields.tables("member"))
+    roster.members.push_back(read_member(*table, status));
   for (const toml::table* table : fields.tables("former_member")) {
     roster.former_members.push_back(read_member(*table, status));
   }
@@ -134,7 +136,8 @@ absl::StatusOr<Member> parse_member_toml(std::string_view text, std::string_view
   if (!file.ok()) return file.status();
   absl::Status status;
   const std::vector<const toml::table*> tables = TomlFields{*file, {"member"}, status}.tables("member");
-  if (tables.size() != 1) return error_at(file->source(), "a member's entry must hold exactly one [[member]]");
+  if (tables.size() != 1)
+    return error_at(file->source(), "a member's entry must hold exactly one [[member]]");
   Roster alone{.members = {read_member(*tables.front(), status)}};
   TALLYRUN_TRY(status);
   TALLYRUN_TRY(sort_and_check(alone, *file));
@@ -150,7 +153,8 @@ absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path, Signa
   if (!text.starts_with(kRosterMagic)) return parse_roster_toml(text, path.string(), signature);
   absl::StatusOr<Roster> roster = parse_roster(as_bytes(text));
   if (roster.ok()) return roster;
-  return absl::InvalidArgumentError(fmt::format("{}: {}", path.string(), std::string{roster.status().message()}));
+  return absl::InvalidArgumentError(
+      fmt::format("{}: {}", path.string(), std::string{roster.status().message()}));
 }
 
 }  // namespace tallyrun::ledger

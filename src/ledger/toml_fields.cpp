@@ -65,8 +65,9 @@ std::vector<const toml::table*> TomlFields::tables(std::string_view key) {
 
 void TomlFields::expected(std::string_view key, std::string_view what) {
   const toml::node* node = table_.get(key);
-  status_.Update(node ? error_at(node->source(), fmt::format("\"{}\" must be {}", key, what))
-                      : error_at(table_.source(), fmt::format("\"{}\" is missing; add it, as {}", key, what)));
+  status_.Update(node
+                     ? error_at(node->source(), fmt::format("\"{}\" must be {}", key, what))
+                     : error_at(table_.source(), fmt::format("\"{}\" is missing; add it, as {}", key, what)));
 }
 
 }  // namespace tallyrun::ledger

@@ -32,7 +32,8 @@ class TomlFields {
   }
   template <typename Array>
   Array hex(std::string_view key, const toml::node* node) {
-    const std::optional<Array> value = node ? from_hex<Array>(node->value_or(std::string_view{})) : std::nullopt;
+    const std::optional<Array> value =
+        node ? from_hex<Array>(node->value_or(std::string_view{})) : std::nullopt;
     if (!value) expected(key, fmt::format("{} hexadecimal digits in quotes", 2 * sizeof(Array)));
     return value.value_or(Array{});
   }
