@@ -1,1 +1,2 @@
 tallyrun_library(lab_wan USES base)
+add_subdirectory(calibration)

@@ -28,7 +28,7 @@ std::size_t thread_count(std::size_t cores_for_each, std::size_t sites) {
 int device_queue_length(const Topology& topology, const Access& access) {
   constexpr double kSmallPacket = 100;
   return static_cast<int>(
-      std::clamp(access.uplink.bytes_in(topology.buffer) / kSmallPacket, 4096.0, 65536.0));
+      std::clamp(access.uplink.bytes_in(topology.buffer) / kSmallPacket, 4096.0, 32000.0));
 }
 
 }  // namespace
