@@ -11,7 +11,8 @@ nlohmann::json iperf(const Emulator& emulator, const std::string& options) {
   const absl::StatusOr<Process> server = emulator.site(1).spawn({{"iperf3", "--server", "--one-off"}});
   EXPECT_TRUE(server.ok()) << server.status();
   output_of(emulator.site(1), "timeout 10 sh -c 'until grep -q :1451 /proc/net/tcp*; do sleep 0.01; done'");
-  const std::string text = output_of(emulator.site(0), fmt::format("iperf3 --json -c {} {}", address_of(1), options));
+  const std::string text =
+      output_of(emulator.site(0), fmt::format("iperf3 --json -c {} {}", address_of(1), options));
   return nlohmann::json::parse(text).at("end").at("sum_received");
 }
 
@@ -38,14 +39,17 @@ class Megabits : public testing::TestWithParam<int> {
   // TCP uses segmentation offload. Its timestamps leave 1,448 bytes of each 1,500.
   void expect_tcp_to_fill(const Emulator& emulator) {
     for (const std::size_t site : {0, 1}) {
-      ASSERT_TRUE(emulator.site(site).allow_tcp_window(Rate::megabits(GetParam()).bytes_in(40ms) + 64e3).ok());
+      ASSERT_TRUE(
+          emulator.site(site).allow_tcp_window(Rate::megabits(GetParam()).bytes_in(40ms) + 64e3).ok());
     }
-    const double megabits = iperf(emulator, "--omit 1 --time 3").at("bits_per_second").get<double>() / 1e6 * 1500 / 1448;
+    const double megabits =
+        iperf(emulator, "--omit 1 --time 3").at("bits_per_second").get<double>() / 1e6 * 1500 / 1448;
     fmt::print("iperf3: {:.1f} Mbit/s of IP packets, for {}\n", megabits, GetParam());
     EXPECT_NEAR(megabits / GetParam(), 1, 0.03);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Rates, Megabits, testing::Values(20, 200, 1000, 10000), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Rates, Megabits, testing::Values(20, 200, 1000, 10000),
+                         testing::PrintToStringParamName());
 
 TEST_P(Megabits, IperfReadsAnUplink) { expect_tcp_to_fill(*start(uniform(2, GetParam(), kWide, 10ms))); }
 TEST_P(Megabits, IperfReadsADownlink) { expect_tcp_to_fill(*start(uniform(2, kWide, GetParam(), 10ms))); }

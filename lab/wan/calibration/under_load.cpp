@@ -22,7 +22,9 @@ struct Load {
   Duration beat;
 };
 
-sockaddr_in endpoint(std::size_t site) { return {AF_INET, htons(7000), {::inet_addr(address_of(site).c_str())}}; }
+sockaddr_in endpoint(std::size_t site) {
+  return {AF_INET, htons(7000), {::inet_addr(address_of(site).c_str())}};
+}
 
 // A site that sends at a steady rate to others at random, and reads what comes.
 class Talker {
@@ -43,14 +45,17 @@ class Talker {
     for (Instant due = from + random.up_to(gap); due < until; std::this_thread::sleep_for(load_.beat)) {
       for (const Instant now = Instant::clock::now(); due <= now; due += gap) {
         const sockaddr_in to = endpoint((index_ + 1 + random.below(load_.sites - 1)) % load_.sites);
-        ::sendto(socket_.get(), buffer.data(), load_.segments * kPayload, 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+        ::sendto(socket_.get(), buffer.data(), load_.segments * kPayload, 0,
+                 reinterpret_cast<const sockaddr*>(&to), sizeof to);
       }
       while (::recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT) > 0) continue;
     }
   }
 
  private:
-  void set(int level, int option, int value) { ::setsockopt(socket_.get(), level, option, &value, sizeof value); }
+  void set(int level, int option, int value) {
+    ::setsockopt(socket_.get(), level, option, &value, sizeof value);
+  }
 
   std::size_t index_;
   Load load_;
@@ -63,7 +68,8 @@ double emulator_cpu_seconds() {
     std::string name;
     double nanoseconds = 0;
     std::ifstream{task.path() / "comm"} >> name;
-    if (name.starts_with("wan-") && std::ifstream{task.path() / "schedstat"} >> nanoseconds) seconds += nanoseconds / 1e9;
+    if (name.starts_with("wan-") && std::ifstream{task.path() / "schedstat"} >> nanoseconds)
+      seconds += nanoseconds / 1e9;
   }
   return seconds;
 }
@@ -74,7 +80,8 @@ void expect_to_carry(const Load& load) {
   const auto emulator = start(uniform(load.sites, load.link_mbit, load.link_mbit, 200ms));
   const Instant started = Instant::clock::now();
   std::vector<Talker> talkers;
-  for (std::size_t site = 0; site < load.sites; ++site) talkers.emplace_back(emulator->site(site), site, load);
+  for (std::size_t site = 0; site < load.sites; ++site)
+    talkers.emplace_back(emulator->site(site), site, load);
 
   const Instant from = Instant::clock::now() + 500ms;
   std::vector<std::jthread> threads;
@@ -90,9 +97,11 @@ void expect_to_carry(const Load& load) {
   double carried = 0;
   for (std::size_t site = 0; site < load.sites; ++site) carried += emulator->downlink_counters(site).packets;
   const Lateness late = emulator->lateness();
-  fmt::print("started in {:.2f} s; {:.0f} packets/s on {:.1f} cores; late by 1 ms {:.2f}%, by 10 ms {:.2f}%, at most {:.1f} ms\n",
-             to_seconds(started - asked), carried / to_seconds(kLength), cores, 100.0 * late.over_1ms / late.packets,
-             100.0 * late.over_10ms / late.packets, ratio(late.worst, 1ms));
+  fmt::print(
+      "started in {:.2f} s; {:.0f} packets/s on {:.1f} cores; late by 1 ms {:.2f}%, by 10 ms {:.2f}%, at "
+      "most {:.1f} ms\n",
+      to_seconds(started - asked), carried / to_seconds(kLength), cores, 100.0 * late.over_1ms / late.packets,
+      100.0 * late.over_10ms / late.packets, ratio(late.worst, 1ms));
   EXPECT_NEAR(carried / to_seconds(kLength) / load.packets_a_second, 1, 0.01);
   EXPECT_LT(late.over_10ms, late.packets / 100);
 }
