@@ -1,0 +1,167 @@
+#include "sim/flow/commands.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "lab/scenario/parse.h"
+#include "sim/flow/crew.h"
+#include "sim/flow/draw.h"
+#include "sim/flow/play.h"
+#include "sim/flow/table.h"
+#include "sim/flow/trace.h"
+
+namespace tallyrun::sim::flow {
+namespace {
+
+struct Request {
+  std::vector<std::string> files;
+  std::string seeds;
+  std::optional<std::uint64_t> seed;
+  double scale = 1;
+  double load = 1;
+  std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
+  bool direct = false, json = false, trace = false, sites = false, print = false;
+  std::vector<std::size_t> traced_sites;
+};
+
+scenario::Scenario adjust(scenario::Scenario scenario, const Request& request) {
+  scenario.seed = request.seed.value_or(scenario.seed);
+  for (scenario::Site& site : scenario.sites) site.offered = site.offered * request.load;
+  for (scenario::Event& event : scenario.events) event.offered = event.offered * request.load;
+  return scale(std::move(scenario), request.scale);
+}
+
+int play_one(const scenario::Scenario& scenario, const Request& request) {
+  const Record record = play(scenario, {.threads = request.threads, .relaying = !request.direct});
+  const Deliveries deliveries{record};
+  Figures figures = score(deliveries);
+  const auto show = [&](const std::string& key, const std::vector<Figures>& rows) {
+    if (request.json) {
+      figures[key] = rows;
+    } else {
+      fmt::print("{}\n{}\n", key, as_table(rows));
+    }
+  };
+  if (request.trace) show("trace", trace_network(deliveries));
+  for (const std::size_t site : request.traced_sites) {
+    if (site < record.sites.size()) show(fmt::format("site_{}", site), trace_site(deliveries, site));
+  }
+  if (request.sites) show("by_site", compare_sites(deliveries));
+  fmt::print("{}", request.json ? figures.dump(2) + "\n" : as_list(figures));
+  return figures["violations"] == 0 ? 0 : 1;
+}
+
+// Which promises for healthy links a run missed.
+std::string misses_of(const Figures& figures) {
+  std::vector<std::string_view> misses;
+  if (figures["violations"] != 0) misses.emplace_back("VIOLATION");
+  if (figures["share_of_optimum"] < 0.9) misses.emplace_back("share");
+  if (figures["worst_origin_share"] < 0.85) misses.emplace_back("fairness");
+  if (figures["p99_ms"] >= 2 * figures["round_trip_ms"].get<double>()) misses.emplace_back("latency");
+  return misses.empty() ? "-" : fmt::format("{}", fmt::join(misses, ","));
+}
+
+Figures summary_of(const Figures& figures, const scenario::Scenario& scenario) {
+  constexpr std::pair<const char*, const char*> kColumns[] = {
+      {"seed", "seed"},           {"sites", "sites"},
+      {"optimum", "optimum_mb_s"}, {"share", "share_of_optimum"},
+      {"worst", "worst_origin_share"}, {"rtt", "round_trip_ms"},
+      {"p50", "p50_ms"},          {"p99", "p99_ms"},
+      {"worst_p99", "worst_origin_p99_ms"}, {"submit", "submit_p99_ms"},
+      {"refused", "refused"},     {"by_p99", "bystander_p99_ms"},
+      {"by_max", "bystander_max_ms"}, {"catch_up", "catch_up_s"},
+      {"recovery", "recovery_s"}, {"churn", "plan_churn"},
+      {"wire", "wire_expansion"}, {"memory", "peak_memory_mb"}};
+  Figures row{{"scenario", scenario.name}};
+  for (const auto& [column, key] : kColumns) row[column] = figures[key];
+  row["buffer"] = scenario.network.buffer / 1ms;
+  row["misses"] = scenario.events.empty() || figures["violations"] != 0 ? misses_of(figures) : "-";
+  return row;
+}
+
+int play_many(const std::vector<scenario::Scenario>& scenarios, const Request& request) {
+  const std::size_t at_once = std::min(request.threads, scenarios.size());
+  const Options options{.threads = request.threads / at_once, .relaying = !request.direct};
+  std::vector<Figures> scores(scenarios.size());
+  Crew{at_once, scenarios.size(), [&](std::size_t index, std::size_t) {
+         const Record record = play(scenarios[index], options);
+         scores[index] = score(Deliveries{record});
+       }}.run_round();
+
+  std::vector<Figures> rows;
+  for (std::size_t index = 0; index < scores.size(); ++index) rows.push_back(summary_of(scores[index], scenarios[index]));
+  const auto kept = std::ranges::count_if(rows, [](const Figures& row) { return row["misses"] == "-"; });
+  if (request.json) {
+    fmt::print("{}\n", Figures(scores).dump(2));
+  } else {
+    fmt::print("{}{} of {} without a miss\n", as_table(rows), kept, rows.size());
+  }
+  return std::ranges::all_of(scores, [](const Figures& it) { return it["violations"] == 0; }) ? 0 : 1;
+}
+
+int play_all(const std::vector<absl::StatusOr<scenario::Scenario>>& parsed, const Request& request) {
+  std::vector<scenario::Scenario> scenarios;
+  for (const absl::StatusOr<scenario::Scenario>& scenario : parsed) {
+    if (!scenario.ok()) throw CLI::ValidationError{std::string{scenario.status().message()}};
+    scenarios.push_back(adjust(*scenario, request));
+  }
+  return scenarios.size() == 1 ? play_one(scenarios.front(), request) : play_many(scenarios, request);
+}
+
+int play_files(const Request& request) {
+  std::vector<absl::StatusOr<scenario::Scenario>> parsed;
+  for (const std::string& file : request.files) parsed.push_back(scenario::read(file));
+  return play_all(parsed, request);
+}
+
+std::uint64_t parse_seed(std::string_view text) {
+  std::uint64_t seed = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
+  if (error != std::errc{} || end != text.end()) throw CLI::ValidationError{"--seeds", "must be N or FIRST..LAST"};
+  return seed;
+}
+
+int play_drawn(const Request& request) {
+  const std::size_t dots = request.seeds.find("..");
+  const std::uint64_t first = parse_seed(request.seeds.substr(0, dots));
+  const std::uint64_t last = dots == std::string::npos ? first : parse_seed(request.seeds.substr(dots + 2));
+  if (last < first) throw CLI::ValidationError{"--seeds", "must not run backwards"};
+  std::vector<absl::StatusOr<scenario::Scenario>> parsed;
+  for (std::uint64_t seed = first; seed <= last; ++seed) {
+    if (request.print) fmt::print("{}", draw_scenario(seed));
+    parsed.push_back(scenario::parse(draw_scenario(seed)));
+  }
+  return request.print ? 0 : play_all(parsed, request);
+}
+
+void add_common_options(CLI::App& command, Request& request) {
+  command.add_option("--scale", request.scale, "Multiply all rates and batch sizes")->check(CLI::PositiveNumber);
+  command.add_option("--load", request.load, "Multiply the offered load")->check(CLI::PositiveNumber);
+  command.add_option("--threads", request.threads, "Changes the speed, never the result")->check(CLI::PositiveNumber);
+  command.add_flag("--direct", request.direct, "Turn relaying off");
+  command.add_flag("--json", request.json, "Print JSON");
+  command.add_flag("--trace", request.trace, "For a single run: a line for each second");
+  command.add_flag("--sites", request.sites, "For a single run: a line for each site");
+  command.add_option("--site", request.traced_sites, "For a single run: a line for each second of these sites");
+}
+
+}  // namespace
+
+void add_commands(CLI::App& app, int& exit_code) {
+  const auto request = std::make_shared<Request>();
+
+  CLI::App& files = *app.add_subcommand("scenario", "Scores the multicast on scenario files, packet by packet");
+  files.add_option("files", request->files, "One for all figures, or several for a table")->required();
+  files.add_option("--seed", request->seed, "In place of the file's");
+  add_common_options(files, *request);
+  files.callback([request, &exit_code] { exit_code = play_files(*request); });
+
+  CLI::App& drawn = *app.add_subcommand("random", "Scores the multicast on healthy networks drawn at random");
+  drawn.add_option("--seeds", request->seeds, "N for all figures, or FIRST..LAST for a table")->required();
+  drawn.add_flag("--print", request->print, "Print the scenario file instead of playing it");
+  add_common_options(drawn, *request);
+  drawn.callback([request, &exit_code] { exit_code = play_drawn(*request); });
+}
+
+}  // namespace tallyrun::sim::flow

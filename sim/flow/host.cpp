@@ -1,0 +1,181 @@
+#include "sim/flow/host.h"
+
+#include <algorithm>
+
+namespace tallyrun::sim::flow {
+namespace {
+
+using scenario::Action;
+
+constexpr Duration kWakePeriod = 1ms;
+constexpr std::size_t kSocketBytes = 4 << 20;
+constexpr Duration kReplicaSyncPeriod = 1s;
+
+Duration next_of(const std::vector<Duration>& times, std::size_t done) {
+  return done < times.size() ? times[done] : Duration::max();
+}
+
+// How much of the others' recent history the node must fetch again. Nothing: the event is no crash.
+std::optional<Duration> span_lost_by(const scenario::Event& event, const scenario::Scenario& scenario) {
+  switch (event.action) {
+    case Action::kKill:
+      return 0s;
+    case Action::kPowerLoss:
+      return kReplicaSyncPeriod;
+    case Action::kWipe:
+      return scenario.retention;
+    case Action::kRollback:
+      return event.age;
+    default:
+      return std::nullopt;
+  }
+}
+
+multicast::Group group_of(const scenario::Scenario& scenario, std::size_t self) {
+  multicast::Group group;
+  for (const scenario::Site& site : scenario.sites) {
+    group.members.push_back({member_at(group.members.size()), site.weight});
+  }
+  group.pair_key = [self](MemberId peer) {
+    Random random{std::min(self, index_of(peer)) << 16 | std::max(self, index_of(peer))};
+    return std::bit_cast<multicast::PairKey>(std::array{random.next(), random.next()});
+  };
+  return group;
+}
+
+}  // namespace
+
+Host::Host(World& world, std::size_t site, std::uint64_t seed)
+    : world_{world},
+      site_{site},
+      random_{seed},
+      port_{world.scenario, site, world.core, random_.next()},
+      seals_{world.scenario, site},
+      origin_{world.streams[site], world.scenario.deadline},
+      replica_{world.streams, site},
+      observer_{site, world.streams.size()} {
+  start(0s);
+}
+
+void Host::run_window(std::size_t worker) {
+  port_.begin_window(worker);
+  const Duration end = world_.core.window_end();
+  while (true) {
+    const Duration turn_at = next_of(world_.turning_points, turns_taken_);
+    const Duration sample_at = next_of(world_.sample_times, samples_.size());
+    const Duration now = std::min({turn_at, sample_at, next_wake(), end});
+    if (!node_ || paused_) port_.leave_unread(node_ ? kSocketBytes : 0, now);
+    if (now == end) return;
+    if (now == sample_at) {
+      take_sample(now);
+    } else if (now == turn_at) {
+      follow_scenario(now);
+    } else {
+      wake(now);
+    }
+  }
+}
+
+Duration Host::next_wake() const {
+  if (!node_ || paused_) return Duration::max();
+  return std::max(wake_earliest_,
+                  std::min({port_.next_arrival(), node_deadline_, origin_.next_deadline(), replica_.next_deadline()}));
+}
+
+void Host::wake(Duration now) {
+  Node& node = *node_;
+  while (const std::optional<Packet> packet = port_.receive(now)) {
+    const std::optional<int> missed = seals_.open(*packet, now);
+    if (!missed) continue;
+    node.multicast.on_datagram({member_at(packet->from), packet->datagram.view(), node.at(packet->at), *missed},
+                               node.at(now));
+  }
+  replica_.run(node, now);
+  origin_.run(node, now);
+
+  const multicast::Actions actions = node.multicast.poll(node.at(now));
+  for (const multicast::Train& train : actions.trains) send(train, now);
+  for (const multicast::Extract& candidate : actions.candidates) replica_.check(candidate, now);
+  for (const multicast::Read& read : actions.reads) replica_.read(read, now);
+
+  observer_.glance(node, now);
+  node_deadline_ = node.time_of(node.multicast.next_deadline());
+  wake_earliest_ = now + kWakePeriod;
+}
+
+void Host::send(const multicast::Train& train, Duration now) {
+  const std::size_t datagram_bytes = world_.scenario.network.mtu - kPacketOverhead;
+  const std::size_t to = index_of(train.to);
+  for (std::size_t done = 0; done < train.datagrams.size(); done += datagram_bytes) {
+    const std::size_t size = std::min(datagram_bytes, train.datagrams.size() - done);
+    if (std::optional<Packet> packet = seals_.seal(to, train.datagrams.part(done, size), now)) {
+      port_.send(to, std::move(*packet), now);
+    } else {
+      tally_.add(kDroppedWithoutKeys, size + kPacketOverhead);
+    }
+  }
+}
+
+void Host::follow_scenario(Duration now) {
+  ++turns_taken_;
+  port_.follow_scenario(now);
+  wake_earliest_ = std::max(wake_earliest_, now);
+  paused_ = false;
+  bool down = false;
+  for (const scenario::Event& event : world_.scenario.events) {
+    if (std::ranges::find(event.sites, site_) == event.sites.end()) continue;
+    const std::optional<Duration> lost_span = span_lost_by(event, world_.scenario);
+    if (lost_span && event.begin == now) crash(*lost_span, now);
+    down |= lost_span && event.active_at(now);
+    paused_ |= event.action == Action::kPause && event.active_at(now);
+  }
+  if (!down && !node_) start(now);
+}
+
+void Host::start(Duration now) {
+  const scenario::Scenario& scenario = world_.scenario;
+  const multicast::Settings settings{.self = member_at(site_),
+                                     .uplink_hint = scenario.sites[site_].declared_uplink,
+                                     .downlink_hint = scenario.sites[site_].declared_downlink,
+                                     .datagram_bytes = scenario.network.mtu - kPacketOverhead,
+                                     .datagram_overhead = kPacketOverhead,
+                                     .relaying = world_.relaying};
+  node_ = std::make_unique<Node>(settings, group_of(scenario, site_), random_.next(), now);
+  seals_.restart(now);
+  replica_.start(*node_, now);
+  node_deadline_ = now;
+  wake_earliest_ = now + random_.up_to(kWakePeriod);
+}
+
+void Host::crash(Duration lost_span, Duration now) {
+  if (node_) observer_.before_crash(*node_, now);
+  node_.reset();
+  origin_.crash();
+  replica_.crash(now - lost_span);
+}
+
+void Host::take_sample(Duration now) {
+  Sample sample{tally(now), port_.uplink().queue(now), port_.downlink().queue(world_.core.window_end())};
+  observer_.complete(sample, node_.get(), now);
+  samples_.push_back(sample);
+}
+
+Tally Host::tally(Duration now) const {
+  Tally tally = tally_ + port_.tally(now) + replica_.tally();
+  tally.add(kSavedBytes, origin_.saved_bytes());
+  return tally;
+}
+
+SiteRecord Host::record() const {
+  const Stream& stream = world_.streams[site_];
+  SiteRecord record{.offers = {stream.offers().begin(), stream.offers().end()},
+                    .blocks = {stream.blocks().begin(), stream.blocks().end()},
+                    .samples = samples_,
+                    .at_end = tally(world_.core.window_end())};
+  for (std::size_t origin = 0; origin < world_.streams.size(); ++origin) {
+    record.accepted_at.push_back(replica_.accepted_at(origin));
+  }
+  return record;
+}
+
+}  // namespace tallyrun::sim::flow

@@ -1,0 +1,57 @@
+// One site's machine: it wakes the node as the daemon would, and does to it what the scenario says.
+#pragma once
+
+#include "sim/flow/observer.h"
+#include "sim/flow/origin.h"
+#include "sim/flow/port.h"
+#include "sim/flow/replica.h"
+#include "sim/flow/seals.h"
+
+namespace tallyrun::sim::flow {
+
+// What all hosts share.
+struct World {
+  const scenario::Scenario& scenario;
+  bool relaying;
+  std::vector<Duration> turning_points, sample_times;
+  Core core;
+  std::deque<Stream> streams;
+};
+
+class Host {
+ public:
+  Host(World& world, std::size_t site, std::uint64_t seed);
+
+  void run_window(std::size_t worker);
+
+  bool finished_saving() const { return origin_.finished(); }
+  std::size_t blocks_accepted() const { return replica_.blocks_accepted(); }
+  SiteRecord record() const;
+
+ private:
+  Duration next_wake() const;
+  void wake(Duration now);
+  void send(const multicast::Train& train, Duration now);
+  void follow_scenario(Duration now);
+  void start(Duration now);
+  void crash(Duration lost_span, Duration now);
+  void take_sample(Duration now);
+  Tally tally(Duration now) const;
+
+  World& world_;
+  std::size_t site_;
+  Random random_;
+  Port port_;
+  Seals seals_;
+  Origin origin_;
+  Replica replica_;
+  Observer observer_;
+  std::unique_ptr<Node> node_;  // null while it is down
+  bool paused_ = false;
+  Duration wake_earliest_{}, node_deadline_{};
+  std::size_t turns_taken_ = 0;
+  std::vector<Sample> samples_;
+  Tally tally_;
+};
+
+}  // namespace tallyrun::sim::flow

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "base/rate.h"
+
+namespace tallyrun::sim::flow {
+
+// One direction of an edge link, with a drop-tail queue. Times count from the start of the run.
+class Link {
+ public:
+  explicit Link(Duration buffer) : buffer_{buffer} {}
+
+  void set_rate(Rate rate, Duration now) {
+    capacity_before_ = capacity_until(now);
+    rate_since_ = now;
+    rate_ = rate;
+  }
+  Rate rate() const { return rate_; }
+  // The bytes that it could have carried so far.
+  double capacity_until(Duration now) const { return capacity_before_ + rate_.bytes_in(now - rate_since_); }
+  Duration queue(Duration now) const { return std::max(Duration{}, free_at_ - now); }
+
+  // When the packet's last bit has passed; nothing if the queue is full.
+  std::optional<Duration> pass(std::size_t bytes, Duration now) {
+    if (queue(now) > buffer_) return std::nullopt;
+    return free_at_ = std::max(free_at_, now) + rate_.time_for(static_cast<double>(bytes));
+  }
+
+ private:
+  Duration buffer_;
+  Rate rate_;
+  Duration rate_since_{};
+  double capacity_before_ = 0;
+  Duration free_at_{};
+};
+
+}  // namespace tallyrun::sim::flow

@@ -1,0 +1,39 @@
+// Stands in for a site's clients, its admission queue and its log: offers wait in order, are sealed as
+// the multicast allows, and are published after a sync. What waits past its deadline is refused.
+#pragma once
+
+#include <deque>
+
+#include "sim/flow/node.h"
+#include "sim/flow/stream.h"
+
+namespace tallyrun::sim::flow {
+
+class Origin {
+ public:
+  Origin(Stream& stream, Duration deadline) : stream_{stream}, deadline_{deadline} {}
+
+  void run(Node& node, Duration now);
+  Duration next_deadline() const;
+  // The clients offer again whatever was not saved.
+  void crash();
+  // Every offer is saved or refused.
+  bool finished() const { return first_waiting_ == stream_.offers().size() && syncing_.empty(); }
+  std::uint64_t saved_bytes() const { return saved_bytes_; }
+
+ private:
+  void take_offers(Node& node, Duration now);
+  void seal_while_allowed(Node& node, Duration now);
+  Block seal(std::size_t block_bytes, Duration now);
+
+  Stream& stream_;
+  Duration deadline_;
+  // The offers between these two wait.
+  std::size_t first_waiting_ = 0, first_not_due_ = 0;
+  std::size_t waiting_bytes_ = 0;
+  Duration seal_at_ = Duration::max();
+  std::deque<Block> syncing_;
+  std::uint64_t saved_bytes_ = 0;
+};
+
+}  // namespace tallyrun::sim::flow

@@ -1,0 +1,16 @@
+// Plays a scenario: one real multicast a site, over a packet-level network, without disks or cryptography.
+#pragma once
+
+#include "sim/flow/record.h"
+
+namespace tallyrun::sim::flow {
+
+struct Options {
+  std::size_t threads = 1;  // changes nothing but the time that it takes
+  bool relaying = true;
+  Duration drain_max = 30s;
+};
+
+Record play(const scenario::Scenario& scenario, const Options& options);
+
+}  // namespace tallyrun::sim::flow

@@ -1,0 +1,52 @@
+// One site's way to the others:  uplink -> core (delay, loss, cuts) -> downlink -> socket.
+#pragma once
+
+#include <deque>
+
+#include "base/random.h"
+#include "lab/scenario/scenario.h"
+#include "sim/flow/core.h"
+#include "sim/flow/link.h"
+#include "sim/flow/tally.h"
+
+namespace tallyrun::sim::flow {
+
+class Port {
+ public:
+  Port(const scenario::Scenario& scenario, std::size_t site, Core& core, std::uint64_t seed);
+
+  // Takes on the links and cuts that the scenario has in force.
+  void follow_scenario(Duration now);
+  // Passes the packets that leave the core in this window through the downlink.
+  void begin_window(std::size_t worker);
+
+  void send(std::size_t to, Packet packet, Duration now);
+
+  // Duration::max() if nothing is on the downlink.
+  Duration next_arrival() const;
+  std::optional<Packet> receive(Duration now);
+  // While nobody reads, the socket keeps what fits.
+  void leave_unread(std::size_t socket_bytes_max, Duration now);
+
+  const Link& uplink() const { return uplink_; }
+  const Link& downlink() const { return downlink_; }
+  Tally tally(Duration now) const;
+
+ private:
+  void pass_downlink(std::vector<Packet>& packets);
+
+  const scenario::Scenario& scenario_;
+  std::size_t site_;
+  Core& core_;
+  std::size_t worker_ = 0;
+  Random random_;
+  Link uplink_, downlink_;
+  std::vector<bool> cut_to_;
+  std::deque<std::vector<Packet>> in_core_;  // by window, from this one on
+  std::deque<Packet> on_downlink_;
+  std::deque<Packet> unread_;
+  std::size_t unread_bytes_ = 0;
+  Tally tally_;
+};
+
+}  // namespace tallyrun::sim::flow

@@ -1,0 +1,74 @@
+#include "sim/flow/replica.h"
+
+#include <algorithm>
+
+namespace tallyrun::sim::flow {
+namespace {
+
+constexpr Duration kWorkTime = 300us;
+
+}  // namespace
+
+void Replica::start(Node& node, Duration now) {
+  for (std::size_t origin = 0; origin < streams_.size(); ++origin) {
+    node.multicast.seek(member_at(origin), held_end(origin), node.at(now));
+  }
+}
+
+void Replica::crash(Duration kept_until) {
+  verifying_.clear();
+  reading_.clear();
+  for (Copy& copy : copies_) {
+    const auto kept = std::ranges::upper_bound(copy.accepted_at, kept_until) - copy.accepted_at.begin();
+    copy.checked = copy.held = std::min<std::size_t>(copy.held, kept);
+  }
+}
+
+void Replica::check(const multicast::Extract& candidate, Duration now) {
+  const std::size_t origin = index_of(candidate.origin);
+  const Stream& stream = streams_[origin];
+  std::size_t& next = copies_[origin].checked;
+  if (origin == site_ || next == stream.blocks().size() || candidate.offset != stream.end_of(next) ||
+      !stream.matches(stream.blocks()[next], candidate.bytes.view())) {
+    tally_.add(kWrongBlocks, 1);
+    return;
+  }
+  ++next;
+  verifying_.emplace_back(now + kWorkTime, origin);
+}
+
+void Replica::read(const multicast::Read& read, Duration now) { reading_.emplace_back(now + kWorkTime, read); }
+
+void Replica::run(Node& node, Duration now) {
+  for (; !verifying_.empty() && verifying_.front().first <= now; verifying_.pop_front()) {
+    accept(node, verifying_.front().second, now);
+  }
+  for (; !reading_.empty() && reading_.front().first <= now; reading_.pop_front()) {
+    const multicast::Read& read = reading_.front().second;
+    const std::size_t origin = index_of(read.origin);
+    node.multicast.on_read(read.id, streams_[origin].read(read.range.within({0, held_end(origin)})), node.at(now));
+  }
+}
+
+Duration Replica::next_deadline() const {
+  return std::min(verifying_.empty() ? Duration::max() : verifying_.front().first,
+                  reading_.empty() ? Duration::max() : reading_.front().first);
+}
+
+void Replica::accept(Node& node, std::size_t origin, Duration now) {
+  Copy& copy = copies_[origin];
+  const Block& block = streams_[origin].blocks()[copy.held++];
+  node.multicast.accept(member_at(origin), block.range.end, node.at(now));
+  tally_.add(kAcceptedBlockBytes, block.range.size());
+  tally_.add(kAcceptedBatchBytes, block.batch_bytes);
+  if (copy.held <= copy.accepted_at.size()) return;
+  copy.accepted_at.push_back(now);
+  ++blocks_accepted_;
+}
+
+Offset Replica::held_end(std::size_t origin) const {
+  const Stream& stream = streams_[origin];
+  return stream.end_of(origin == site_ ? stream.blocks().size() : copies_[origin].held);
+}
+
+}  // namespace tallyrun::sim::flow

@@ -1,0 +1,15 @@
+// A closer look at a run than its score. Links are in Mbit/s, streams in MB/s and queues in ms; `seen` is a
+// node's own estimate, and `t` counts seconds from the end of the warm-up.
+#pragma once
+
+#include "sim/flow/score.h"
+
+namespace tallyrun::sim::flow {
+
+// A row for each second.
+std::vector<Figures> trace_network(const Deliveries& deliveries);
+std::vector<Figures> trace_site(const Deliveries& deliveries, std::size_t site);
+// A row for each site, over the scored period.
+std::vector<Figures> compare_sites(const Deliveries& deliveries);
+
+}  // namespace tallyrun::sim::flow
