@@ -63,16 +63,24 @@ std::string misses_of(const Figures& figures) {
 }
 
 Figures summary_of(const Figures& figures, const scenario::Scenario& scenario) {
-  constexpr std::pair<const char*, const char*> kColumns[] = {
-      {"seed", "seed"},           {"sites", "sites"},
-      {"optimum", "optimum_mb_s"}, {"share", "share_of_optimum"},
-      {"worst", "worst_origin_share"}, {"rtt", "round_trip_ms"},
-      {"p50", "p50_ms"},          {"p99", "p99_ms"},
-      {"worst_p99", "worst_origin_p99_ms"}, {"submit", "submit_p99_ms"},
-      {"refused", "refused"},     {"by_p99", "bystander_p99_ms"},
-      {"by_max", "bystander_max_ms"}, {"catch_up", "catch_up_s"},
-      {"recovery", "recovery_s"}, {"churn", "plan_churn"},
-      {"wire", "wire_expansion"}, {"memory", "peak_memory_mb"}};
+  constexpr std::pair<const char*, const char*> kColumns[] = {{"seed", "seed"},
+                                                              {"sites", "sites"},
+                                                              {"optimum", "optimum_mb_s"},
+                                                              {"share", "share_of_optimum"},
+                                                              {"worst", "worst_origin_share"},
+                                                              {"rtt", "round_trip_ms"},
+                                                              {"p50", "p50_ms"},
+                                                              {"p99", "p99_ms"},
+                                                              {"worst_p99", "worst_origin_p99_ms"},
+                                                              {"submit", "submit_p99_ms"},
+                                                              {"refused", "refused"},
+                                                              {"by_p99", "bystander_p99_ms"},
+                                                              {"by_max", "bystander_max_ms"},
+                                                              {"catch_up", "catch_up_s"},
+                                                              {"recovery", "recovery_s"},
+                                                              {"churn", "plan_churn"},
+                                                              {"wire", "wire_expansion"},
+                                                              {"memory", "peak_memory_mb"}};
   Figures row{{"scenario", scenario.name}};
   for (const auto& [column, key] : kColumns) row[column] = figures[key];
   row["buffer"] = scenario.network.buffer / 1ms;
@@ -84,13 +92,16 @@ int play_many(const std::vector<scenario::Scenario>& scenarios, const Request& r
   const std::size_t at_once = std::min(request.threads, scenarios.size());
   const Options options{.threads = request.threads / at_once, .relaying = !request.direct};
   std::vector<Figures> scores(scenarios.size());
-  Crew{at_once, scenarios.size(), [&](std::size_t index, std::size_t) {
+  Crew{at_once, scenarios.size(),
+       [&](std::size_t index, std::size_t) {
          const Record record = play(scenarios[index], options);
          scores[index] = score(Deliveries{record});
-       }}.run_round();
+       }}
+      .run_round();
 
   std::vector<Figures> rows;
-  for (std::size_t index = 0; index < scores.size(); ++index) rows.push_back(summary_of(scores[index], scenarios[index]));
+  for (std::size_t index = 0; index < scores.size(); ++index)
+    rows.push_back(summary_of(scores[index], scenarios[index]));
   const auto kept = std::ranges::count_if(rows, [](const Figures& row) { return row["misses"] == "-"; });
   if (request.json) {
     fmt::print("{}\n", Figures(scores).dump(2));
@@ -118,7 +129,8 @@ int play_files(const Request& request) {
 std::uint64_t parse_seed(std::string_view text) {
   std::uint64_t seed = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
-  if (error != std::errc{} || end != text.end()) throw CLI::ValidationError{"--seeds", "must be N or FIRST..LAST"};
+  if (error != std::errc{} || end != text.end())
+    throw CLI::ValidationError{"--seeds", "must be N or FIRST..LAST"};
   return seed;
 }
 
@@ -136,14 +148,17 @@ int play_drawn(const Request& request) {
 }
 
 void add_common_options(CLI::App& command, Request& request) {
-  command.add_option("--scale", request.scale, "Multiply all rates and batch sizes")->check(CLI::PositiveNumber);
+  command.add_option("--scale", request.scale, "Multiply all rates and batch sizes")
+      ->check(CLI::PositiveNumber);
   command.add_option("--load", request.load, "Multiply the offered load")->check(CLI::PositiveNumber);
-  command.add_option("--threads", request.threads, "Changes the speed, never the result")->check(CLI::PositiveNumber);
+  command.add_option("--threads", request.threads, "Changes the speed, never the result")
+      ->check(CLI::PositiveNumber);
   command.add_flag("--direct", request.direct, "Turn relaying off");
   command.add_flag("--json", request.json, "Print JSON");
   command.add_flag("--trace", request.trace, "For a single run: a line for each second");
   command.add_flag("--sites", request.sites, "For a single run: a line for each site");
-  command.add_option("--site", request.traced_sites, "For a single run: a line for each second of these sites");
+  command.add_option("--site", request.traced_sites,
+                     "For a single run: a line for each second of these sites");
 }
 
 }  // namespace
@@ -151,7 +166,8 @@ void add_common_options(CLI::App& command, Request& request) {
 void add_commands(CLI::App& app, int& exit_code) {
   const auto request = std::make_shared<Request>();
 
-  CLI::App& files = *app.add_subcommand("scenario", "Scores the multicast on scenario files, packet by packet");
+  CLI::App& files =
+      *app.add_subcommand("scenario", "Scores the multicast on scenario files, packet by packet");
   files.add_option("files", request->files, "One for all figures, or several for a table")->required();
   files.add_option("--seed", request->seed, "In place of the file's");
   add_common_options(files, *request);

@@ -12,7 +12,8 @@ Duration saved_at(const Delivery& delivery) { return delivery.block.saved_at; }
 Rate offered_in(const std::vector<scenario::Offer>& offers, Period period) {
   double bytes = 0;
   auto offer = std::ranges::lower_bound(offers, period.begin, {}, &scenario::Offer::due);
-  for (; offer != offers.end() && offer->due < period.end; ++offer) bytes += static_cast<double>(offer->bytes());
+  for (; offer != offers.end() && offer->due < period.end; ++offer)
+    bytes += static_cast<double>(offer->bytes());
   return Rate::of(bytes, period.length());
 }
 

@@ -7,7 +7,9 @@ namespace tallyrun::sim::flow {
 
 inline constexpr Duration kForever = Duration::max();
 
-inline Duration time_between(Duration begin, Duration end) { return end == kForever ? kForever : end - begin; }
+inline Duration time_between(Duration begin, Duration end) {
+  return end == kForever ? kForever : end - begin;
+}
 
 struct Period {
   Duration begin{}, end{};

@@ -7,7 +7,9 @@ constexpr Duration kRecoveryWindow = 2s;
 constexpr Duration kRecoveryStep = 100ms;
 constexpr double kRecoveredShare = 0.85;
 
-Duration promise_of(const Deliveries& deliveries) { return 2 * deliveries.record().scenario.round_trip_max(); }
+Duration promise_of(const Deliveries& deliveries) {
+  return 2 * deliveries.record().scenario.round_trip_max();
+}
 
 // The first time from `time` on at which the site lacks nothing that was saved two round trips earlier.
 Duration caught_up_at(const Deliveries& deliveries, std::size_t site, Duration time) {
@@ -32,14 +34,16 @@ std::vector<Absence> absences(const Deliveries& deliveries) {
   return found;
 }
 
-Latencies bystander_latencies(const Deliveries& deliveries, std::span<const Absence> absences, Period period) {
+Latencies bystander_latencies(const Deliveries& deliveries, std::span<const Absence> absences,
+                              Period period) {
   const Duration promise = promise_of(deliveries);
   Latencies latencies;
   for (const Delivery& delivery : deliveries.saved_in(period)) {
     const Duration saved_at = delivery.block.saved_at;
     std::vector<bool> excused(deliveries.record().sites.size());
     for (const Absence& absence : absences) {
-      if (Period{absence.fault.begin - promise, absence.caught_up_at}.contains(saved_at)) excused[absence.site] = true;
+      if (Period{absence.fault.begin - promise, absence.caught_up_at}.contains(saved_at))
+        excused[absence.site] = true;
     }
     if (excused[delivery.origin]) continue;
     Duration delivered_at = saved_at;

@@ -25,8 +25,8 @@ class Sketch {
     std::string body = write_network();
     body += write_load();
     for (std::size_t site = 0; site < sites_.size(); ++site) body += write_site(site, misinformed);
-    return fmt::format("name = \"{}\"\nseed = {}\nwarmup_s = {}\nmeasure_s = 20\n{}", fmt::join(traits_, "+"), seed_,
-                       misinformed ? 40 : 20, body);
+    return fmt::format("name = \"{}\"\nseed = {}\nwarmup_s = {}\nmeasure_s = 20\n{}", fmt::join(traits_, "+"),
+                       seed_, misinformed ? 40 : 20, body);
   }
 
  private:
@@ -44,7 +44,8 @@ class Sketch {
     const double farthest = between(100, 400);
     std::vector<std::pair<double, double>> points{{0, 0}, {farthest, 0}};
     for (std::uint64_t more = random_.below(5); more > 0; --more) {
-      points.emplace_back(farthest * (0.1 + 0.8 * random_.fraction()), farthest * 0.8 * (random_.fraction() - 0.5));
+      points.emplace_back(farthest * (0.1 + 0.8 * random_.fraction()),
+                          farthest * 0.8 * (random_.fraction() - 0.5));
     }
     for (const auto& [from_x, from_y] : points) {
       const double inside = farthest * between(0.04, 0.17);
@@ -126,10 +127,12 @@ class Sketch {
   std::string write_load() {
     Rate smallest = kUnlimited;
     for (const plan::Site& site : sites_) smallest = std::min({smallest, site.uplink, site.downlink});
-    const double ceiling = std::min(smallest.bytes_in(farthest_ / 10),
-                                    plan::optimum(sites_).bytes_in(250ms) / static_cast<double>(sites_.size()));
+    const double ceiling =
+        std::min(smallest.bytes_in(farthest_ / 10),
+                 plan::optimum(sites_).bytes_in(250ms) / static_cast<double>(sites_.size()));
     const double most = std::max(512.0, ceiling / between(1, 10));
-    std::string text = fmt::format("[load]\nbatch_bytes = [{:.0f}, {:.0f}]\n", std::max(256.0, most / between(1, 16)), most);
+    std::string text =
+        fmt::format("[load]\nbatch_bytes = [{:.0f}, {:.0f}]\n", std::max(256.0, most / between(1, 16)), most);
     if (trait("bursts", 0.2)) {
       const double on = between(0.2, 2);
       text += fmt::format("burst_on_s = {:.2f}\nburst_off_s = {:.2f}\n", on, on * between(0.5, 3));
@@ -140,11 +143,14 @@ class Sketch {
   std::string write_site(std::size_t index, bool misinformed) {
     const plan::Site& site = sites_[index];
     const auto megabits = [](Rate rate) { return rate / Rate::megabits(1); };
-    const auto declare = [&](Rate rate) { return random_.chance(0.33) ? 0 : megabits(rate) * between(0.3, 3); };
+    const auto declare = [&](Rate rate) {
+      return random_.chance(0.33) ? 0 : megabits(rate) * between(0.3, 3);
+    };
     std::string text = fmt::format(
-        "[[sites]]\nregion = \"r{}\"\nuplink_mbit = {:.1f}\ndownlink_mbit = {:.1f}\noffered_mb_s = {:.6f}\nweight = {}\n",
-        index < 2 ? index : random_.below(round_trips_.size()), megabits(site.uplink), megabits(site.downlink),
-        site.demand / Rate::megabytes(1), site.weight);
+        "[[sites]]\nregion = \"r{}\"\nuplink_mbit = {:.1f}\ndownlink_mbit = {:.1f}\noffered_mb_s = "
+        "{:.6f}\nweight = {}\n",
+        index < 2 ? index : random_.below(round_trips_.size()), megabits(site.uplink),
+        megabits(site.downlink), site.demand / Rate::megabytes(1), site.weight);
     if (misinformed) text += fmt::format("declared_uplink_mbit = {:.1f}\n", declare(site.uplink));
     if (misinformed) text += fmt::format("declared_downlink_mbit = {:.1f}\n", declare(site.downlink));
     return text;

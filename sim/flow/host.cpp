@@ -78,8 +78,8 @@ void Host::run_window(std::size_t worker) {
 
 Duration Host::next_wake() const {
   if (!node_ || paused_) return Duration::max();
-  return std::max(wake_earliest_,
-                  std::min({port_.next_arrival(), node_deadline_, origin_.next_deadline(), replica_.next_deadline()}));
+  return std::max(wake_earliest_, std::min({port_.next_arrival(), node_deadline_, origin_.next_deadline(),
+                                            replica_.next_deadline()}));
 }
 
 void Host::wake(Duration now) {
@@ -87,8 +87,8 @@ void Host::wake(Duration now) {
   while (const std::optional<Packet> packet = port_.receive(now)) {
     const std::optional<int> missed = seals_.open(*packet, now);
     if (!missed) continue;
-    node.multicast.on_datagram({member_at(packet->from), packet->datagram.view(), node.at(packet->at), *missed},
-                               node.at(now));
+    node.multicast.on_datagram(
+        {member_at(packet->from), packet->datagram.view(), node.at(packet->at), *missed}, node.at(now));
   }
   replica_.run(node, now);
   origin_.run(node, now);

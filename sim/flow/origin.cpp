@@ -66,7 +66,8 @@ void Origin::seal_while_allowed(Node& node, Duration now) {
 
 Block Origin::seal(std::size_t block_bytes, Duration now) {
   const Offset begin = syncing_.empty() ? stream_.end_of(stream_.blocks().size()) : syncing_.back().range.end;
-  Block block{.range = {begin, begin + kBlockOverhead}, .first_offer = first_waiting_, .saved_at = now + kSyncTime};
+  Block block{
+      .range = {begin, begin + kBlockOverhead}, .first_offer = first_waiting_, .saved_at = now + kSyncTime};
   do {
     const std::size_t bytes = stream_.offers()[first_waiting_++].bytes();
     block.range.end += bytes + kBatchOverhead;

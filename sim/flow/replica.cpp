@@ -37,7 +37,9 @@ void Replica::check(const multicast::Extract& candidate, Duration now) {
   verifying_.emplace_back(now + kWorkTime, origin);
 }
 
-void Replica::read(const multicast::Read& read, Duration now) { reading_.emplace_back(now + kWorkTime, read); }
+void Replica::read(const multicast::Read& read, Duration now) {
+  reading_.emplace_back(now + kWorkTime, read);
+}
 
 void Replica::run(Node& node, Duration now) {
   for (; !verifying_.empty() && verifying_.front().first <= now; verifying_.pop_front()) {
@@ -46,7 +48,8 @@ void Replica::run(Node& node, Duration now) {
   for (; !reading_.empty() && reading_.front().first <= now; reading_.pop_front()) {
     const multicast::Read& read = reading_.front().second;
     const std::size_t origin = index_of(read.origin);
-    node.multicast.on_read(read.id, streams_[origin].read(read.range.within({0, held_end(origin)})), node.at(now));
+    node.multicast.on_read(read.id, streams_[origin].read(read.range.within({0, held_end(origin)})),
+                           node.at(now));
   }
 }
 

@@ -51,7 +51,8 @@ void add_submissions(const Deliveries& deliveries, Period scored, Figures& figur
   Latencies latencies;
   for (const Delivery& delivery : deliveries.all()) {
     const Block& block = delivery.block;
-    for (const auto& offer : std::span{sites[delivery.origin].offers}.subspan(block.first_offer, block.batches)) {
+    for (const auto& offer :
+         std::span{sites[delivery.origin].offers}.subspan(block.first_offer, block.batches)) {
       if (!scored.contains(offer.due)) continue;
       latencies.add(time_between(offer.due, delivery.delivered_at), 1);
       ++saved;
@@ -116,7 +117,8 @@ void add_costs(const Record& record, std::size_t first, std::size_t last, Figure
 // Adds up to 100. Headers are what remains: those of IP, UDP, the seal and the chunks.
 Figures uplink_account(const Tally& total) {
   const double dropped = total[kDroppedInCore] + total[kDroppedAtDownlink] + total[kDroppedAtSocket];
-  const double explained = total[kAcceptedBlockBytes] + total[kControlBytes] + total[kDuplicateBytes] + dropped;
+  const double explained =
+      total[kAcceptedBlockBytes] + total[kControlBytes] + total[kDuplicateBytes] + dropped;
   const double percent = 100 / total[kUplinkCapacity];
   return {{"goodput", total[kAcceptedBatchBytes] * percent},
           {"idle", (total[kUplinkCapacity] - total[kUplinkBytes]) * percent},
@@ -150,7 +152,8 @@ Figures score(const Deliveries& deliveries) {
   const std::size_t last = record.sample_at(scored.end);
   const Tally total = record.total(first, last);
 
-  Figures figures{{"scenario", record.scenario.name}, {"seed", record.scenario.seed}, {"sites", record.sites.size()}};
+  Figures figures{
+      {"scenario", record.scenario.name}, {"seed", record.scenario.seed}, {"sites", record.sites.size()}};
   add_throughput(deliveries, scored, figures);
   add_latency(deliveries, scored, figures);
   add_submissions(deliveries, scored, figures);

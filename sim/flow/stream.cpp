@@ -64,7 +64,8 @@ Slice Stream::read(Range range) const {
 bool Stream::matches(const Block& block, ByteView bytes) const {
   if (bytes.size() != block.range.size()) return false;
   bool same = true;
-  for (std::size_t index = 0; index < kLengthBytes; ++index) same &= bytes[index] == length_byte(block, index);
+  for (std::size_t index = 0; index < kLengthBytes; ++index)
+    same &= bytes[index] == length_byte(block, index);
   const ByteView body = bytes.subspan(kLengthBytes);
   walk_pattern(phase_ + block.range.begin + kLengthBytes, body.size(), [&](std::size_t done, ByteView piece) {
     same &= std::memcmp(&body[done], piece.data(), piece.size()) == 0;

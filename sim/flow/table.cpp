@@ -27,7 +27,8 @@ std::string as_text(const Figures& value) {
 
 std::string as_list(const Figures& figures) {
   std::string text;
-  for (const auto& item : figures.items()) text += fmt::format("{:<20} {}\n", item.key(), as_text(item.value()));
+  for (const auto& item : figures.items())
+    text += fmt::format("{:<20} {}\n", item.key(), as_text(item.value()));
   return text;
 }
 
@@ -38,7 +39,8 @@ std::string as_table(const std::vector<Figures>& rows) {
     std::vector<std::string> cells{column.key()};
     for (const Figures& row : rows) cells.push_back(as_text(row.value(column.key(), Figures{})));
     const std::size_t width = std::ranges::max(cells, {}, &std::string::size).size();
-    for (std::size_t line = 0; line < lines.size(); ++line) lines[line] += fmt::format(" {:>{}}", cells[line], width);
+    for (std::size_t line = 0; line < lines.size(); ++line)
+      lines[line] += fmt::format(" {:>{}}", cells[line], width);
   }
   return fmt::format("{}\n", fmt::join(lines, "\n"));
 }

@@ -53,12 +53,14 @@ void add_links(const Record& record, std::size_t index, const Span& span, Figure
     downlink_queue = std::max(downlink_queue, site.samples[sample].downlink_queue);
   }
   row["up"] = span.megabits(tally[kUplinkCapacity]);
-  row["up_seen"] = mean_claim(site, span, [](const Claims& it) { return it.self.uplink / Rate::megabits(1); });
+  row["up_seen"] =
+      mean_claim(site, span, [](const Claims& it) { return it.self.uplink / Rate::megabits(1); });
   row["up_use"] = tally[kUplinkBytes] / tally[kUplinkCapacity];
   row["up_q"] = whole_milliseconds(uplink_queue);
   row["up_drop"] = tally[kDroppedAtUplink] / tally[kUplinkCapacity];
   row["down"] = span.megabits(tally[kDownlinkCapacity]);
-  row["down_seen"] = mean_claim(site, span, [](const Claims& it) { return it.self.downlink / Rate::megabits(1); });
+  row["down_seen"] =
+      mean_claim(site, span, [](const Claims& it) { return it.self.downlink / Rate::megabits(1); });
   row["down_use"] = tally[kDownlinkBytes] / tally[kDownlinkCapacity];
   row["down_q"] = whole_milliseconds(downlink_queue);
   row["down_drop"] = tally[kDroppedAtDownlink] / tally[kDownlinkCapacity];
@@ -76,7 +78,8 @@ void add_stream(const Deliveries& deliveries, std::size_t index, const Span& spa
     if (delivery.origin == index) sent.add(delivery.latency(), block.batches);
     received.add(time_between(block.saved_at, deliveries.accepted_at(delivery, index)), block.batches);
   }
-  row["relay_q"] = std::llround(mean_claim(site, span, [](const Claims& it) { return to_milliseconds(it.relay_queue); }));
+  row["relay_q"] =
+      std::llround(mean_claim(site, span, [](const Claims& it) { return to_milliseconds(it.relay_queue); }));
   row["demand"] = mean_claim(site, span, [](const Claims& it) { return to_megabytes(it.self.demand); });
   row["allowed"] = mean_claim(site, span, [](const Claims& it) { return to_megabytes(it.allowance); });
   row["goodput"] = to_megabytes(span.goodputs[index]);

@@ -1,1 +1,1 @@
-tallyrun_library(plan USES base)
+tallyrun_library(plan USES base TEST_USES glpk)

@@ -1,0 +1,69 @@
+#include "sim/flow/play.h"
+
+#include <gtest/gtest.h>
+
+#include "lab/scenario/parse.h"
+#include "sim/flow/draw.h"
+#include "sim/flow/score.h"
+
+namespace tallyrun::sim::flow {
+namespace {
+
+using scenario::Action;
+
+Figures score_of(const scenario::Scenario& scenario, std::size_t threads) {
+  const Record record = play(scenario, {.threads = threads});
+  return score(Deliveries{record});
+}
+
+scenario::Scenario troubled() {
+  scenario::Scenario scenario = scenario::read("scenarios/eight.toml").value();
+  scenario.network.loss = 0.001;
+  scenario.network.jitter = 2ms;
+  scenario.events = {
+      {.action = Action::kPause, .begin = 11s, .end = 13s, .sites = {0}},
+      {.action = Action::kKill, .begin = 12s, .end = 15s, .sites = {2}},
+      {.action = Action::kSetLink, .begin = 14s, .end = 20s, .sites = {1}, .uplink = Rate::megabits(10)},
+      {.action = Action::kRollback, .begin = 17s, .end = 18s, .sites = {6}, .age = 3s},
+      {.action = Action::kCut, .begin = 19s, .end = 23s, .sites = {4}, .from = {0, 1, 5}}};
+  return scenario;
+}
+
+TEST(Play, GivesTheSameFiguresOnAnyNumberOfThreads) {
+  EXPECT_EQ(score_of(troubled(), 1).dump(), score_of(troubled(), 3).dump());
+}
+
+TEST(Play, DeliversEverySavedBatchThroughLossAndFaults) {
+  const Figures figures = score_of(troubled(), 2);
+  EXPECT_GT(figures["saved"], 1000);
+  EXPECT_EQ(figures["violations"], 0);
+}
+
+TEST(Stream, ReadsTheSameBytesInAnyPiecesAndNoticesAWrongOne) {
+  Stream stream{troubled(), 0};
+  stream.append({.range = {0, 40000}});
+  stream.append({.range = {40000, 40300}});
+  Bytes pieces;
+  for (Offset at = 40000; at < 40300; at += 3)
+    std::ranges::copy(stream.read({at, at + 3}).view(), std::back_inserter(pieces));
+
+  EXPECT_EQ(pieces[0] + 256 * pieces[1], 300);
+  EXPECT_TRUE(stream.matches(stream.blocks()[0], stream.read({0, 40300}).view().first(40000)));
+  EXPECT_TRUE(stream.matches(stream.blocks()[1], pieces));
+  pieces.back() ^= 1;
+  EXPECT_FALSE(stream.matches(stream.blocks()[1], pieces));
+}
+
+TEST(DrawScenario, WritesValidFilesWhoseLightLoadFitsTheLinks) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const auto scenario = scenario::parse(draw_scenario(seed));
+    ASSERT_TRUE(scenario.ok()) << scenario.status();
+    Rate offered;
+    for (const scenario::Site& site : scenario->sites) offered += site.offered;
+    EXPECT_EQ(plan::optimum(scenario->plan_at(0s)) / offered > 1 - 1e-9, scenario->name.starts_with("light"))
+        << seed;
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::sim::flow
