@@ -12,7 +12,7 @@ bool contains(const std::vector<std::size_t>& sites, std::size_t site) {
 }
 
 std::set<Duration> round_trips_in_use(const Scenario& scenario) {
-  std::vector<std::size_t> population(scenario.network.regions.size());
+  std::vector<std::size_t> population(scenario.network.round_trips.size());
   for (const Site& site : scenario.sites) ++population[site.region];
   std::set<Duration> used;
   for (std::size_t from = 0; from < population.size(); ++from) {
