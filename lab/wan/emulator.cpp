@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <vector>
 
@@ -14,14 +15,39 @@
 namespace tallyrun::lab::wan {
 namespace {
 
-// A write runs the receiver's network stack, and costs about twice as much as a read.
-constexpr std::size_t kCoresForEachIngress = 8;
-constexpr std::size_t kCoresForEachEgress = 4;
+// The most that the network can carry.
+Rate capacity(const Topology& topology) {
+  Rate uplinks, downlinks;
+  for (const Access& access : topology.sites) uplinks += access.uplink, downlinks += access.downlink;
+  return std::min(uplinks, downlinks);
+}
 
-std::size_t thread_count(std::size_t cores_for_each, std::size_t sites) {
+// One thread for each Gbit/s, on at most a quarter of the cores. Even an idle one costs a tenth of a core.
+std::size_t egress_count(const Topology& topology) {
   cpu_set_t allowed;
   ::sched_getaffinity(0, sizeof allowed, &allowed);
-  return std::clamp<std::size_t>(CPU_COUNT(&allowed) / cores_for_each, 1, sites);
+  const auto wanted = static_cast<std::size_t>(std::ceil(capacity(topology) / Rate::megabits(1000)));
+  const std::size_t affordable = CPU_COUNT(&allowed) / 4;
+  return std::max<std::size_t>(1, std::min({wanted, affordable, topology.sites.size()}));
+}
+
+// A read is cheaper than a write, which runs the receiver's network stack. Only fast sites need one each.
+std::size_t ingress_count(const Topology& topology) {
+  const std::size_t egresses = egress_count(topology);
+  const auto for_copying = static_cast<std::size_t>(capacity(topology) / Rate::megabits(10000));
+  return std::clamp(for_copying, (egresses + 1) / 2, egresses);
+}
+
+// With every link busy and every queue full.
+std::size_t bytes_in_flight(const Topology& topology) {
+  constexpr double kMostWorthReserving = 2e9;
+  Duration longest{};
+  for (std::size_t from = 0; from < topology.sites.size(); ++from) {
+    for (std::size_t to = 0; to < topology.sites.size(); ++to)
+      longest = std::max(longest, topology.one_way_delay(from, to));
+  }
+  const double bytes = capacity(topology).bytes_in(longest + topology.jitter + 2 * topology.buffer);
+  return static_cast<std::size_t>(std::min(bytes, kMostWorthReserving));
 }
 
 // The device should hold any burst that the uplink's queue would take, so that only the model drops.
@@ -35,14 +61,15 @@ int device_queue_length(const Topology& topology, const Access& access) {
 
 // Destroyed from the bottom up: threads first, and memory after the packets that use it.
 struct Emulator::Parts {
-  explicit Parts(const Topology& topology) : network{topology} {}
+  explicit Parts(const Topology& topology) : network{topology}, pools(ingress_count(topology)) {
+    const std::size_t bytes = bytes_in_flight(topology) / pools.size();
+    std::vector<std::jthread> reserving;
+    for (FramePool& pool : pools) reserving.emplace_back(&FramePool::reserve, &pool, bytes);
+  }
 
-  void start_threads() {
-    while (egresses.size() < thread_count(kCoresForEachEgress, sites.size()))
-      egresses.emplace_back(network, sites);
-    while (ingresses.size() < thread_count(kCoresForEachIngress, sites.size())) {
-      ingresses.emplace_back(network, egresses, pools.emplace_back());
-    }
+  void start_threads(std::size_t egress_count) {
+    while (egresses.size() < egress_count) egresses.emplace_back(network, sites);
+    for (FramePool& pool : pools) ingresses.emplace_back(network, egresses, pool);
     for (std::size_t index = 0; index < sites.size(); ++index) {
       ingresses[index % ingresses.size()].watch(index, sites[index].device());
     }
@@ -69,7 +96,7 @@ absl::StatusOr<std::unique_ptr<Emulator>> Emulator::start(const Topology& topolo
     if (!site.ok()) return site.status();
     parts->sites.push_back(*std::move(site));
   }
-  parts->start_threads();
+  parts->start_threads(egress_count(topology));
   return std::unique_ptr<Emulator>{new Emulator{std::move(parts)}};
 }
 

@@ -26,6 +26,14 @@ FramePool::~FramePool() {
   for (std::uint8_t* slab : spare_) std::free(slab);
 }
 
+void FramePool::reserve(std::size_t bytes) {
+  const std::lock_guard lock{mutex_};
+  while (spare_.size() * kSlabSize < bytes + kSlabSize) {
+    spare_.push_back(new_slab());
+    std::memset(spare_.back(), 0, kSlabSize);
+  }
+}
+
 MutableByteView FramePool::room() {
   if (rest_.size() < kLargestFrame) open_slab();
   return rest_.first(kLargestFrame);

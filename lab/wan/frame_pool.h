@@ -16,6 +16,9 @@ class FramePool {
   FramePool() = default;
   ~FramePool();
 
+  // Touching fresh memory is slow, above all in a virtual machine: better before packets are waiting.
+  void reserve(std::size_t bytes);
+
   // Enough for any frame.
   MutableByteView room();
   // The first `size` bytes of the last room().
