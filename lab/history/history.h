@@ -52,6 +52,8 @@ constexpr std::uint16_t mark_of(std::uint64_t tag) { return static_cast<std::uin
 
 // Streams count their batches from here.
 inline constexpr std::uint64_t kFirstSequence = 1;
+// The answer to a late retry may say only that the batch is saved.
+inline constexpr std::uint64_t kSequenceForgotten = 0;
 
 struct Delivery {
   Sighting seen;

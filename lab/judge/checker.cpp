@@ -44,7 +44,8 @@ class Checker {
       const Fate& fate = fates_.all()[*index];
       const auto holder = holders_.try_emplace({delivery.origin, delivery.sequence}, delivery.serial).first;
       if (holder->second != delivery.serial) wrong("two_batches_one_sequence");
-      if (fate.saved() && fate.offer->sequence != delivery.sequence) wrong("sequence_not_as_in_receipt");
+      if (fate.has_receipt() && fate.offer->sequence != delivery.sequence)
+        wrong("sequence_not_as_in_receipt");
     }
   }
 
@@ -58,7 +59,8 @@ class Checker {
       }
       if (fates_.history().sites[origin].disk_watched) check_durable_first(fate);
       if (!fate.saved()) continue;
-      if (!receipts.try_emplace({offer.incarnation, offer.sequence}, fate.serial).second) {
+      if (fate.has_receipt() &&
+          !receipts.try_emplace({offer.incarnation, offer.sequence}, fate.serial).second) {
         flag("two_receipts_one_sequence", name(fate));
       }
       check_everywhere(fate);

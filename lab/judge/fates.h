@@ -19,6 +19,7 @@ struct Fate {
   bool lost_with_disk = false;
 
   bool saved() const { return offer->outcome == Outcome::kSaved; }
+  bool has_receipt() const { return saved() && offer->sequence != kSequenceForgotten; }
   Moment saved_at() const { return saved() ? offer->answer.at : kNotYet; }
   bool seen_by_peer() const { return first.at != kNotYet; }
 };

@@ -12,12 +12,13 @@ Producer::Producer(const scenario::Scenario& scenario, std::size_t site, SiteHis
       load_{scenario, site},
       upcoming_{load_.next()} {}
 
-void Producer::advance(Moment now, Punctuality& punctuality) {
+void Producer::advance(Moment now) {
+  if (!std::exchange(sent_this_turn_, false)) rested_ = turn_;
+  turn_ = now;
   auto& offers = history_.offers;
   for (; upcoming_ && upcoming_->due <= now; upcoming_ = load_.next()) {
     offers.push_back(
         {.due = moment_of(upcoming_->due), .bytes = static_cast<std::uint32_t>(upcoming_->bytes())});
-    punctuality.count(now - upcoming_->due);
   }
   for (; unsent_ < offers.size() && offers[unsent_].due + deadline_ < now; ++unsent_) {
     offers[unsent_].outcome = Outcome::kRefused;
@@ -28,11 +29,13 @@ void Producer::advance(Moment now, Punctuality& punctuality) {
 }
 
 std::optional<Producer::Attempt> Producer::next(Moment now) {
-  if (retries_.empty() && unsent_ == history_.offers.size()) return std::nullopt;
+  if (now < paused_until_ || (retries_.empty() && unsent_ == history_.offers.size())) return std::nullopt;
   const Serial serial = retries_.empty() ? unsent_++ : retries_.extract(retries_.begin()).value();
   unanswered_.insert(serial);
   Offer& offer = history_.offers[serial];
   offer.sent = std::min(offer.sent, now);
+  sent_this_turn_ = true;
+  punctuality_.count(now - std::max(offer.due, rested_));
   return Attempt{serial, offer.bytes - scenario::kSignatureBytes, std::max(offer.due + deadline_ - now, {})};
 }
 
@@ -46,6 +49,7 @@ Offer* Producer::answer(Serial serial, Sighting sighting) {
     return nullptr;
   }
   retries_.erase(serial);
+  punctuality_.count(sighting.at - sighting.absent);
   history_.offers[serial].answer = sighting;
   return &history_.offers[serial];
 }
@@ -56,9 +60,14 @@ void Producer::saved(Serial serial, std::uint64_t incarnation, std::uint64_t seq
   offer->outcome = Outcome::kSaved;
   offer->incarnation = incarnation;
   offer->sequence = sequence;
-  progress_.sequence_last = sequence;
+  if (sequence != kSequenceForgotten) progress_.sequence_last = sequence;
   progress_.saved_bytes += offer->bytes;
   ++progress_.saved;
+}
+
+void Producer::unsure(Serial serial, Moment now) {
+  if (unanswered_.contains(serial)) retries_.insert(serial);
+  paused_until_ = now + 100ms;
 }
 
 void Producer::refused(Serial serial, Sighting sighting) {

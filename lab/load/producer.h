@@ -26,12 +26,16 @@ class Producer {
   void signed_with(Serial serial, ByteView signature);
   void saved(Serial serial, std::uint64_t incarnation, std::uint64_t sequence, Sighting sighting);
   void refused(Serial serial, Sighting sighting);
+  // The node could not tell. After a pause, it is tried again.
+  void unsure(Serial serial, Moment now);
   void complain(Moment at, std::string what) { history_.failures.push_back({at, std::move(what)}); }
 
   // Takes in what has fallen due, and gives up on what could not be sent before its deadline.
-  void advance(Moment now, Punctuality& punctuality);
+  void advance(Moment now);
   // Everything unanswered will be tried again.
   void connection_lost() { retries_ = unanswered_; }
+
+  Punctuality punctuality() const { return punctuality_; }
 
   // For any thread.
   struct Progress {
@@ -52,6 +56,11 @@ class Producer {
   std::optional<scenario::Offer> upcoming_;
   Serial unsent_ = 0;  // the first that has been neither sent nor given up
   std::set<Serial> unanswered_, retries_;
+  Moment paused_until_ = Moment::min();
+  Moment turn_{};
+  bool sent_this_turn_ = false;
+  Moment rested_{};  // the last turn in which nothing was due, or the node would take nothing
+  Punctuality punctuality_;
   Progress progress_;
 };
 

@@ -22,6 +22,7 @@ void Subscriber::delivered(const Batch& batch, Sighting sighting) {
     sequences_[batch.origin].store(delivery.sequence, std::memory_order_relaxed);
   }
   history_.deliveries.push_back(delivery);
+  punctuality_.count(sighting.at - sighting.absent);
   ++count_;
   bytes_ += batch.payload.size() + batch.signature.size();
 }

@@ -19,7 +19,10 @@ class Subscriber {
   void delivered(const Batch& batch, Sighting sighting);
   void complain(Moment at, std::string what) { history_.failures.push_back({at, std::move(what)}); }
 
+  Punctuality punctuality() const { return punctuality_; }
+
   // For any thread.
+  std::size_t origins() const { return sequences_.size(); }
   std::uint64_t sequence_last(std::size_t origin) const { return sequences_[origin]; }
   std::uint64_t count() const { return count_; }
   std::uint64_t bytes() const { return bytes_; }
@@ -27,6 +30,7 @@ class Subscriber {
  private:
   SiteHistory& history_;
   Payloads payloads_;
+  Punctuality punctuality_;
   std::vector<std::atomic<std::uint32_t>> sequences_;
   std::atomic<std::uint64_t> count_ = 0, bytes_ = 0;
 };

@@ -26,9 +26,10 @@ struct Installation {
 
 // What a node says of itself.
 struct Claims {
-  bool ready = false;                          // to be given load
-  std::map<std::size_t, double> relay_shares;  // the parts of its stream, by the site that fans them out
-  std::string json;                            // all of it; only if asked for in full
+  bool ready = false;                             // to be given load
+  std::map<std::size_t, double> relay_shares;     // the parts of its stream, by the site that fans them out
+  std::map<std::string, std::uint64_t> counters;  // running totals
+  std::string json;                               // for a summary, or in full
 };
 
 // Lets another thread put a question to an observer.
@@ -36,7 +37,7 @@ class Inquiry {
  public:
   virtual ~Inquiry() = default;
 
-  enum class Depth { kBrief, kPlan, kFull };
+  enum class Depth { kBrief, kPlan, kSummary, kFull };
   // Gives each question once.
   virtual std::optional<Depth> question() = 0;
   virtual void answer(Claims claims) = 0;

@@ -1,0 +1,70 @@
+// gRPC over nghttp2, as a Conversation.
+//
+// The gRPC library reads its sockets on threads of its own, so it cannot say when an answer was still absent.
+// This also makes the lab's clients independent of the product's.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+#include <nghttp2/nghttp2.h>
+
+#include <map>
+
+#include "lab/load/conversation.h"
+
+namespace tallyrun::lab {
+
+class Channel : public Conversation {
+ public:
+  Channel();
+
+  absl::Status hear(ByteView bytes, Sighting sighting) final;
+  void speak(Bytes& out, Moment now) final;
+
+ protected:
+  using CallId = std::int32_t;
+  struct Handlers {
+    // False if the message is malformed.
+    std::function<bool(ByteView message)> message;
+    std::function<void(const absl::Status&)> end;
+  };
+
+  // The place to start calls and send messages.
+  virtual void act(Moment now) = 0;
+
+  CallId open(std::string_view method, Handlers handlers);
+  void send(CallId id, const google::protobuf::MessageLite& message);
+  // A call with one request.
+  void call(std::string_view method, const google::protobuf::MessageLite& request, Handlers handlers);
+  // Whether a new message would begin to leave at once.
+  bool has_room(CallId id) const;
+
+  // Within handlers: when the bytes came, and a way to end the connection.
+  Sighting sighting() const { return sighting_; }
+  void hang_up() { hung_up_ = true; }
+
+ private:
+  struct Call {
+    Handlers handlers;
+    Bytes outgoing;  // only ever grows
+    std::size_t sent = 0, queued = 0;
+    bool closed = false;
+    Bytes incoming;  // the beginning of a message
+    int code = static_cast<int>(absl::StatusCode::kUnavailable);
+    std::string reason;
+  };
+  struct Callbacks;
+
+  void receive(Call& call, ByteView bytes);
+
+  std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> session_{nullptr, nghttp2_session_del};
+  std::map<CallId, Call> calls_;
+  Bytes* out_ = nullptr;
+  Sighting sighting_;
+  bool hung_up_ = false;
+};
+
+inline bool parse(ByteView bytes, google::protobuf::MessageLite& message) {
+  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
+
+}  // namespace tallyrun::lab

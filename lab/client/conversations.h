@@ -1,0 +1,15 @@
+// The lab's clients of a Tallyrun node. They use only the public API.
+#pragma once
+
+#include "lab/load/system.h"
+#include "ledger/keys.h"
+
+namespace tallyrun::lab {
+
+// As the member's producer 0. A batch's producer_sequence is its serial plus one.
+Opener submitting(std::size_t site, const ledger::SigningKey& key, Producer& producer);
+// As a named consumer that keeps its own cursor, and commits it this often.
+Opener consuming(Subscriber& subscriber, Duration commit_period);
+Opener observing(Inquiry& inquiry);
+
+}  // namespace tallyrun::lab

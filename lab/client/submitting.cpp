@@ -1,0 +1,117 @@
+#include <fmt/format.h>
+
+#include "lab/client/channel.h"
+#include "lab/client/conversations.h"
+#include "ledger/batch.h"
+#include "tallyrun/v1/submission.pb.h"
+
+namespace tallyrun::lab {
+namespace {
+
+class Submitting final : public Channel {
+ public:
+  Submitting(std::size_t site, const ledger::SigningKey& key, Producer& producer)
+      : site_{site}, key_{key}, producer_{producer} {
+    // With a producer named, the answer waits until the node can save.
+    v1::DescribeRequest request;
+    request.set_producer(0);
+    call("Submission/Describe", request,
+         {[this](ByteView bytes) { return begin(bytes); },
+          [this](const absl::Status& status) {
+            if (!status.ok()) end(status);
+          }});
+  }
+
+ private:
+  bool begin(ByteView bytes) {
+    v1::Identity identity;
+    if (!parse(bytes, identity) || identity.network().size() != network_.size()) return false;
+    std::copy(identity.network().begin(), identity.network().end(), network_.begin());
+    stream_ = open("Submission/SubmitStream", {[this](ByteView response) { return take(response); },
+                                               [this](const absl::Status& status) { end(status); }});
+    return true;
+  }
+
+  void end(const absl::Status& status) {
+    if (!absl::IsUnavailable(status))
+      producer_.complain(sighting().at, "submitting ended: " + status.ToString());
+    hang_up();
+  }
+
+  void act(Moment now) override {
+    while (has_room(stream_)) {
+      const auto attempt = producer_.next(now);
+      if (!attempt) return;
+      submit(*attempt);
+    }
+  }
+
+  void submit(const Producer::Attempt& attempt) {
+    thread_local v1::SubmitRequest request;
+    v1::Batch& batch = *request.mutable_batch();
+    std::string& text = *batch.mutable_payload();
+    text.resize(attempt.payload_bytes);
+    const MutableByteView payload{reinterpret_cast<std::uint8_t*>(text.data()), text.size()};
+    producer_.fill(attempt.serial, payload);
+
+    const std::uint64_t number = std::uint64_t{attempt.serial} + 1;
+    const ledger::HashedBatch hashed = ledger::sign_batch(
+        network_, member_at(site_), {.producer_sequence = number, .payload = {nullptr, payload}}, key_);
+    producer_.signed_with(attempt.serial, hashed.batch.signature);
+    digests_[attempt.serial] = hashed.digest;
+
+    batch.set_producer_sequence(number);
+    batch.set_signature(hashed.batch.signature.data(), hashed.batch.signature.size());
+    request.set_admission_timeout_ms(std::clamp<std::int64_t>(attempt.patience / 1ms, 1, 60'000));
+    send(stream_, request);
+  }
+
+  bool take(ByteView bytes) {
+    thread_local v1::SubmitResponse response;
+    if (!parse(bytes, response)) return false;
+    for (const v1::Outcome& outcome : response.outcomes()) {
+      const auto serial = static_cast<Serial>(outcome.producer_sequence() - 1);
+      if (outcome.has_receipt()) {
+        take(serial, outcome.receipt());
+      } else {
+        take(serial, outcome.refusal());
+      }
+      digests_.erase(serial);
+    }
+    return true;
+  }
+
+  void take(Serial serial, const v1::Receipt& receipt) {
+    if (receipt.origin() != site_ || receipt.digest() != as_text(digests_[serial]) ||
+        receipt.sequence() < kFirstSequence) {
+      producer_.complain(sighting().at, fmt::format("gave a wrong receipt for batch {}", serial));
+    }
+    producer_.saved(serial, receipt.incarnation(), receipt.sequence(), sighting());
+  }
+
+  void take(Serial serial, const v1::Refusal& refusal) {
+    const absl::Status status{static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
+    if (absl::IsUnavailable(status)) return producer_.unsure(serial, sighting().at);
+    if (absl::IsAlreadyExists(status)) return producer_.saved(serial, 0, kSequenceForgotten, sighting());
+    if (!absl::IsResourceExhausted(status)) {
+      producer_.complain(sighting().at,
+                         fmt::format("rejected the good batch {}: {}", serial, status.ToString()));
+    }
+    producer_.refused(serial, sighting());
+  }
+
+  std::size_t site_;
+  ledger::SigningKey key_;
+  Producer& producer_;
+  ledger::NetworkId network_{};
+  CallId stream_ = 0;
+  std::map<Serial, ledger::Digest> digests_;  // of the unanswered
+};
+
+}  // namespace
+
+Opener submitting(std::size_t site, const ledger::SigningKey& key, Producer& producer) {
+  return [site, key, &producer] { return std::make_unique<Submitting>(site, key, producer); };
+}
+
+}  // namespace tallyrun::lab
