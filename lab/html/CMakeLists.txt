@@ -1,0 +1,1 @@
+tallyrun_library(html USES judge absl::strings)
