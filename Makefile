@@ -1,9 +1,16 @@
+# The front door to CMake. CONTRIBUTING.md describes the targets.
 BUILD ?= build
+JOBS ?= $(shell nproc)
+SEEDS ?= 1..2000
 
-.PHONY: all packages configure test clean
+# A test may start a dozen threads or processes.
+CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
+SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
+
+.PHONY: all packages configure everything test sim clean
 
 all: configure
-	cmake --build $(BUILD) --target programs
+	@cmake --build $(BUILD) -j $(JOBS) --target programs
 
 packages:
 	@tools/install-packages packages.txt
@@ -11,9 +18,50 @@ packages:
 configure: packages
 	@cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
 
-test: configure
-	cmake --build $(BUILD)
-	ctest --test-dir $(BUILD) --output-on-failure -j $$(( ($$(nproc) + 3) / 4 ))
+everything: configure
+	@cmake --build $(BUILD) -j $(JOBS)
+
+test: everything
+	@$(CTEST) --test-dir $(BUILD)
+
+sim: all
+	$(BUILD)/bin/tallyrun-sim --seeds $(SEEDS)
 
 clean:
 	rm -rf $(BUILD)
+
+# Style.
+
+.PHONY: checkers format check-format tidy
+
+checkers:
+	@tools/install-packages .ci/packages.txt
+
+format: checkers
+	@clang-format -i $(SOURCES)
+
+check-format: checkers
+	@clang-format --dry-run --Werror $(SOURCES)
+
+# After the build, which generates the API's headers.
+tidy: checkers everything
+	@tools/tidy $(BUILD) $(JOBS)
+
+# Sanitizers, each with a build of its own.
+
+.PHONY: asan tsan test-asan test-tsan
+
+THREADED = net node api
+
+asan:
+	@$(MAKE) --no-print-directory everything BUILD=$(BUILD)/asan CMAKE_FLAGS=-DTALLYRUN_SANITIZE=address,undefined
+
+tsan:
+	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/tsan CMAKE_FLAGS=-DTALLYRUN_SANITIZE=thread
+	@cmake --build $(BUILD)/tsan -j $(JOBS) --target $(THREADED:=_test)
+
+test-asan: asan
+	@$(CTEST) --test-dir $(BUILD)/asan
+
+test-tsan: tsan
+	@$(CTEST) --test-dir $(BUILD)/tsan -R "^($$(echo $(THREADED) | tr ' ' '|'))$$"

@@ -1,13 +1,17 @@
 # One folder is one library. Its *_test.cpp files are one test program, and its main.cpp is left
 # for tallyrun_program.
 
-# Fails the configuration if a source includes a header of a library that it does not declare.
+# Folders depend one way. Fails the configuration if a library uses one that comes later in the top
+# CMakeLists.txt, if a source includes a header of a library that it does not declare, or if the product
+# includes the code that tests it. The one exception is the scenario reader, for `tallyrun plan`.
 function(tallyrun_check_includes name uses)
   set(allowed ${name} ${uses})
   foreach(used ${uses})
     if(TARGET ${used})
       get_target_property(inherited ${used} TALLYRUN_ALLOWED)
       list(APPEND allowed ${inherited})
+    elseif(IS_DIRECTORY ${PROJECT_SOURCE_DIR}/src/${used})
+      message(FATAL_ERROR "${name} may not use ${used}, which is built on top of it")
     endif()
   endforeach()
   list(REMOVE_DUPLICATES allowed)
@@ -18,6 +22,10 @@ function(tallyrun_check_includes name uses)
       string(REGEX REPLACE "^#include \"([a-z_]+)/.*" "\\1" folder "${line}")
       if(IS_DIRECTORY ${PROJECT_SOURCE_DIR}/src/${folder} AND NOT folder IN_LIST allowed)
         message(FATAL_ERROR "${source}: ${name} may not use ${folder}")
+      endif()
+      if(IS_DIRECTORY ${PROJECT_SOURCE_DIR}/src/${name} AND folder MATCHES "^(lab|sim|fuzz|tests)$"
+         AND NOT "${name} ${line}" MATCHES "^cli #include \"lab/scenario/")
+        message(FATAL_ERROR "${source}: the product may not use ${folder}")
       endif()
     endforeach()
   endforeach()

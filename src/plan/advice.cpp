@@ -24,8 +24,9 @@ Rate optimum_after_doubling(std::span<const Site> sites, const Links& links) {
 }
 
 std::vector<Upgrade> find_upgrades(std::span<const Site> sites, const Advice& advice) {
-  const Links full_uplinks{Direction::kUp, advice.all_uplinks_full ? sites_where(sites, [](auto) { return true; })
-                                                                   : advice.uplinks_full_of_own_stream};
+  const Links full_uplinks{Direction::kUp, advice.all_uplinks_full
+                                               ? sites_where(sites, [](auto) { return true; })
+                                               : advice.uplinks_full_of_own_stream};
   std::vector<Links> options;
   for (const Links& full : {full_uplinks, Links{Direction::kDown, advice.downlinks_full}}) {
     for (const std::size_t site : full.sites) options.push_back({full.direction, {site}});
@@ -44,9 +45,10 @@ Needs find_needs(std::span<const Site> sites, Rate demand) {
   return {
       .uplinks = demand * static_cast<double>(sites.size() - 1),
       .downlink_max = demand - std::ranges::min(sites, {}, &Site::demand).demand,
-      .short_uplinks = sites_where(sites, [&](auto site) { return !reaches(sites[site].uplink, sites[site].demand); }),
-      .short_downlinks =
-          sites_where(sites, [&](auto site) { return !reaches(sites[site].downlink + sites[site].demand, demand); }),
+      .short_uplinks =
+          sites_where(sites, [&](auto site) { return !reaches(sites[site].uplink, sites[site].demand); }),
+      .short_downlinks = sites_where(
+          sites, [&](auto site) { return !reaches(sites[site].downlink + sites[site].demand, demand); }),
   };
 }
 
@@ -60,8 +62,10 @@ Advice advise(std::span<const Site> sites) {
   }
   const std::vector<Rate>& rates = advice.fair_rates;
   advice.all_uplinks_full = reaches(advice.optimum * static_cast<double>(sites.size() - 1), advice.uplinks);
-  advice.uplinks_full_of_own_stream = sites_where(sites, [&](auto site) { return reaches(rates[site], sites[site].uplink); });
-  advice.downlinks_full = sites_where(sites, [&](auto site) { return reaches(advice.optimum, sites[site].downlink + rates[site]); });
+  advice.uplinks_full_of_own_stream =
+      sites_where(sites, [&](auto site) { return reaches(rates[site], sites[site].uplink); });
+  advice.downlinks_full = sites_where(
+      sites, [&](auto site) { return reaches(advice.optimum, sites[site].downlink + rates[site]); });
   advice.upgrades = find_upgrades(sites, advice);
   if (!reaches(advice.optimum, advice.demand)) advice.needs = find_needs(sites, advice.demand);
   return advice;
