@@ -38,7 +38,8 @@ absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Dur
 absl::StatusOr<Node> Node::at(const Endpoint& endpoint, Duration timeout) {
   const auto tls = rpc::read_tls_files(endpoint.tls_ca, endpoint.tls_certificate, endpoint.tls_key);
   if (!tls.ok()) return tls.status();
-  const auto credentials = tls->has_value() ? grpc::SslCredentials(**tls) : grpc::InsecureChannelCredentials();
+  const auto credentials =
+      tls->has_value() ? grpc::SslCredentials(**tls) : grpc::InsecureChannelCredentials();
   return Node{grpc::CreateCustomChannel(endpoint.address, credentials, channel_arguments()), timeout};
 }
 

@@ -39,6 +39,7 @@ class Node {
   // Returns the roster's version.
   absl::StatusOr<std::uint64_t> apply_roster(const std::string& roster_toml) const;
 
+  Duration timeout() const { return timeout_; }
   // For the generated stubs. It takes the largest batches, and reconnects within a quarter of a second.
   const std::shared_ptr<grpc::Channel>& channel() const { return channel_; }
 

@@ -1,11 +1,15 @@
 // Signs payloads and has them saved, many at a time, each exactly once.
 #pragma once
 
+#include <condition_variable>
 #include <functional>
+#include <mutex>
 
 #include "clients/cpp/node.h"
 
 namespace tallyrun::client {
+
+class Pipeline;
 
 struct ProducerOptions {
   // A refused batch is offered again, when the node's hint says, until this long after submit. A batch whose
@@ -23,7 +27,8 @@ class Producer {
   // ran out, and the batch is not saved. CANCELLED: the producer was destroyed, and the outcome is unknown.
   using Done = std::function<void(absl::StatusOr<ledger::Receipt>)>;
 
-  // Asks the node which producer the key belongs to, and which number comes next.
+  // Asks the node which producer the key belongs to, and which number comes next. Within the node's timeout,
+  // it waits for a node that is starting.
   static absl::StatusOr<std::unique_ptr<Producer>> open(const Node& node, const ledger::SigningKey& key,
                                                         ProducerOptions options = {});
   ~Producer();
@@ -36,9 +41,12 @@ class Producer {
   absl::StatusOr<ledger::Receipt> save(std::string payload);
 
  private:
-  class Pipeline;
-  explicit Producer(std::unique_ptr<Pipeline> pipeline);
+  Producer(std::unique_ptr<Pipeline> pipeline, std::size_t window_bytes);
 
+  const std::size_t window_bytes_;
+  std::mutex mutex_;
+  std::condition_variable answered_;
+  std::size_t unanswered_bytes_ = 0;
   std::unique_ptr<Pipeline> pipeline_;
 };
 

@@ -9,6 +9,7 @@ namespace tallyrun::client {
 
 class Subscriber {
  public:
+  // It waits for a node that is away, for as long as it takes.
   Subscriber(Node node, v1::SubscribeRequest request);
   ~Subscriber();
 
@@ -21,11 +22,13 @@ class Subscriber {
 
  private:
   bool subscribe();
+  absl::Status advance(const v1::SubscribeResponse& response);
 
   Node node_;
   v1::SubscribeRequest request_;
   ledger::Cursor cursor_;
-  std::mutex mutex_;  // for the two members below
+  bool started_ = false;  // the node has said where the subscription begins
+  std::mutex mutex_;      // for cancelled_ and context_
   bool cancelled_ = false;
   std::unique_ptr<grpc::ClientContext> context_;
   std::unique_ptr<grpc::ClientReader<v1::SubscribeResponse>> reader_;

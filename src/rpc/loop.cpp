@@ -32,7 +32,9 @@ void Loop::forget(void* tag) {
   delete static_cast<Completion*>(tag);
 }
 
-void Loop::after(Duration delay, Task task) { timers_.emplace(Instant::clock::now() + delay, std::move(task)); }
+void Loop::after(Duration delay, Task task) {
+  timers_.emplace(Instant::clock::now() + delay, std::move(task));
+}
 
 void Loop::run() {
   pthread_setname_np(pthread_self(), "rpc");

@@ -45,7 +45,8 @@ TEST(Loop, CompletesItsOperationsBeforeItStops) {
   Loop loop;
   grpc::Alarm alarm;
   loop.post([&] {
-    alarm.Set(loop.queue(), std::chrono::system_clock::now() + 20ms, loop.then([&](bool) { completed = true; }));
+    alarm.Set(loop.queue(), std::chrono::system_clock::now() + 20ms,
+              loop.then([&](bool) { completed = true; }));
   });
   loop.stop();
   EXPECT_TRUE(completed);

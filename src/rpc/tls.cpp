@@ -9,9 +9,9 @@ absl::StatusOr<std::optional<grpc::SslCredentialsOptions>> read_tls_files(
     const std::filesystem::path& key) {
   if (authority.empty() && certificate.empty() && key.empty()) return std::nullopt;
   grpc::SslCredentialsOptions files;
-  for (const auto& [path, text] : {std::pair{&authority, &files.pem_root_certs},
-                                   std::pair{&certificate, &files.pem_cert_chain},
-                                   std::pair{&key, &files.pem_private_key}}) {
+  for (const auto& [path, text] :
+       {std::pair{&authority, &files.pem_root_certs}, std::pair{&certificate, &files.pem_cert_chain},
+        std::pair{&key, &files.pem_private_key}}) {
     if (path->empty()) return absl::InvalidArgumentError("TLS needs a certificate, its key and an authority");
     std::ifstream file{*path};
     if (!std::getline(file, *text, '\0')) return absl::NotFoundError("cannot read " + path->string());

@@ -1,0 +1,78 @@
+#include "clients/cpp/producer.h"
+
+#include <future>
+
+#include "clients/cpp/pipeline.h"
+
+namespace tallyrun::client {
+namespace {
+
+// What a batch takes of the window besides its payload, so that tiny ones are bounded too.
+constexpr std::size_t kBatchOverhead = 1024;
+
+absl::StatusOr<v1::Identity> describe_patiently(const Node& node,
+                                                std::optional<ledger::ProducerId> producer) {
+  const Instant deadline = Instant::clock::now() + node.timeout();
+  while (true) {
+    absl::StatusOr<v1::Identity> identity = node.describe(producer);
+    if (!absl::IsUnavailable(identity.status()) || Instant::clock::now() >= deadline) return identity;
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+absl::StatusOr<ledger::ProducerId> find_producer(const Node& node, const ledger::PublicKey& key) {
+  const absl::StatusOr<v1::Identity> identity = describe_patiently(node, std::nullopt);
+  if (!identity.ok()) return identity.status();
+  for (const v1::Identity::Producer& producer : identity->producers()) {
+    if (producer.public_key() == as_text(key)) return static_cast<ledger::ProducerId>(producer.id());
+  }
+  return absl::PermissionDeniedError("the roster does not list this key among the producers of " +
+                                     identity->member_name());
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Producer>> Producer::open(const Node& node, const ledger::SigningKey& key,
+                                                         ProducerOptions options) {
+  const absl::StatusOr<ledger::ProducerId> producer = find_producer(node, key.public_key());
+  if (!producer.ok()) return producer.status();
+  absl::StatusOr<v1::Identity> identity = describe_patiently(node, *producer);
+  if (!identity.ok()) return identity.status();
+  if (identity->network().size() != ledger::NetworkId{}.size())
+    return absl::InternalError("not a network's id");
+  auto pipeline = std::make_unique<Pipeline>(node, key, *std::move(identity), *producer, options.patience);
+  return std::unique_ptr<Producer>{new Producer{std::move(pipeline), options.window_bytes}};
+}
+
+Producer::Producer(std::unique_ptr<Pipeline> pipeline, std::size_t window_bytes)
+    : window_bytes_{window_bytes}, pipeline_{std::move(pipeline)} {}
+
+Producer::~Producer() = default;
+
+void Producer::submit(std::string payload, Done done) {
+  const std::size_t bytes = payload.size() + kBatchOverhead;
+  std::unique_lock lock{mutex_};
+  answered_.wait(lock, [&] { return unanswered_bytes_ == 0 || unanswered_bytes_ + bytes <= window_bytes_; });
+  unanswered_bytes_ += bytes;
+  lock.unlock();
+
+  pipeline_->submit(std::move(payload), [this, bytes, done = std::move(done)](auto answer) {
+    done(std::move(answer));
+    const std::lock_guard guard{mutex_};
+    unanswered_bytes_ -= bytes;
+    answered_.notify_all();
+  });
+}
+
+void Producer::flush() {
+  std::unique_lock lock{mutex_};
+  answered_.wait(lock, [&] { return unanswered_bytes_ == 0; });
+}
+
+absl::StatusOr<ledger::Receipt> Producer::save(std::string payload) {
+  const auto answer = std::make_shared<std::promise<absl::StatusOr<ledger::Receipt>>>();
+  submit(std::move(payload), [answer](auto receipt) { answer->set_value(std::move(receipt)); });
+  return answer->get_future().get();
+}
+
+}  // namespace tallyrun::client

@@ -1,0 +1,74 @@
+#include "clients/cpp/subscriber.h"
+
+#include <thread>
+
+#include "rpc/convert.h"
+
+namespace tallyrun::client {
+namespace {
+
+// The node's own verdicts. Whatever else ends a call is an accident of the connection.
+bool is_final(const absl::Status& status) {
+  return absl::IsOutOfRange(status) || absl::IsFailedPrecondition(status) || absl::IsDataLoss(status) ||
+         absl::IsInvalidArgument(status) || absl::IsNotFound(status) || absl::IsUnimplemented(status);
+}
+
+}  // namespace
+
+Subscriber::Subscriber(Node node, v1::SubscribeRequest request)
+    : node_{std::move(node)}, request_{std::move(request)} {}
+
+Subscriber::~Subscriber() { cancel(); }
+
+absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
+  while (reader_ || subscribe()) {
+    v1::SubscribeResponse response;
+    if (reader_->Read(&response)) {
+      if (absl::Status advanced = advance(response); !advanced.ok()) return advanced;
+      if (!response.runs().empty()) return response;
+      continue;
+    }
+    absl::Status end = rpc::from_grpc(std::exchange(reader_, nullptr)->Finish());
+    if (is_final(end)) return end;
+    std::this_thread::sleep_for(50ms);
+  }
+  return absl::CancelledError("the subscriber was cancelled");
+}
+
+void Subscriber::cancel() {
+  const std::lock_guard lock{mutex_};
+  cancelled_ = true;
+  if (context_) context_->TryCancel();
+}
+
+bool Subscriber::subscribe() {
+  if (started_) {
+    *request_.mutable_cursor() = rpc::to_message(cursor_);
+    request_.set_start(v1::SubscribeRequest::START_BEGINNING);
+  }
+  {
+    const std::lock_guard lock{mutex_};
+    if (cancelled_) return false;
+    context_ = std::make_unique<grpc::ClientContext>();
+  }
+  reader_ = v1::Delivery::Stub{node_.channel()}.Subscribe(context_.get(), request_);
+  return true;
+}
+
+absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
+  if (response.has_start()) {
+    absl::StatusOr<ledger::Cursor> start = rpc::from_message(response.start());
+    if (!start.ok()) return start.status();
+    cursor_ = *std::move(start);
+    started_ = true;
+  }
+  for (const v1::Run& run : response.runs()) {
+    ledger::Position& position = cursor_.positions[member_at(run.origin())];
+    if (run.first_sequence() != position.next)
+      return absl::InternalError("the node skipped or repeated a batch");
+    position = {position.next + run.batches_size(), run.mark()};
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::client

@@ -1,0 +1,41 @@
+// The way from the API's threads to the engine's.
+#pragma once
+
+#include "api/latencies.h"
+#include "api/server.h"
+#include "tallyrun/v1/monitoring.pb.h"
+
+namespace tallyrun::api {
+
+// What the engine's thread is asked to do shares in the backend, since it may run after the server is gone.
+class Backend : public std::enable_shared_from_this<Backend> {
+ public:
+  Backend(Options options, engine::Engine& engine, custody::Workers& workers);
+
+  const Options& options() const { return options_; }
+  custody::Delivery& delivery() const { return engine_.delivery(); }
+
+  // Runs `work(engine, now)` on the engine's thread.
+  template <typename Work>
+  void ask(Work work) {
+    workers_.post([self = shared_from_this(), work = std::move(work)](Instant now) mutable {
+      work(self->engine_, now);
+    });
+  }
+
+  // The callbacks run on the engine's thread. `kept` is dropped when the engine has taken the batch.
+  void submit(ledger::Batch batch, Duration patience, std::shared_ptr<const void> kept,
+              custody::OnOutcome on_outcome);
+  void status(bool brief, absl::AnyInvocable<void(v1::NodeStatus)> on_status);
+
+ private:
+  void time_confirmation(const ledger::Receipt& receipt, Instant saved);
+
+  const Options options_;
+  const Instant started_ = Instant::clock::now();
+  engine::Engine& engine_;
+  custody::Workers& workers_;
+  Latencies latencies_;  // of the engine's thread
+};
+
+}  // namespace tallyrun::api

@@ -1,0 +1,45 @@
+#include "api/services.h"
+#include "ledger/roster_file.h"
+#include "rpc/convert.h"
+#include "tallyrun/v1/operation.pb.h"
+
+namespace tallyrun::api {
+namespace {
+
+void waive(Backend& backend, Call& call, const v1::WaiveMembersRequest& request) {
+  std::vector<MemberId> members;
+  for (const std::uint32_t number : request.members()) {
+    const absl::StatusOr<MemberId> member = rpc::to_member(number);
+    if (!member.ok()) return call.finish(member.status());
+    members.push_back(*member);
+  }
+  backend.ask([members = std::move(members), reply = Reply{call}](engine::Engine& engine, Instant now) {
+    reply(engine.waive(members, now));
+  });
+}
+
+void apply_roster(Backend& backend, Call& call, const v1::ApplyRosterRequest& request) {
+  absl::StatusOr<ledger::Roster> parsed = ledger::parse_roster_toml(request.roster_toml(), "roster");
+  if (!parsed.ok()) return call.finish(parsed.status());
+  const auto roster = std::make_shared<const ledger::Roster>(*std::move(parsed));
+  backend.ask([roster, reply = Reply{call}](engine::Engine& engine, Instant now) {
+    if (const absl::Status status = engine.set_roster(roster, now); !status.ok()) return reply(status);
+    v1::ApplyRosterResponse response;
+    response.set_version(roster->version);
+    reply(response);
+  });
+}
+
+}  // namespace
+
+void add_operation(Router& router, Backend& backend) {
+  const std::string service = "tallyrun.v1.Operation";
+  router.add<v1::WaiveMembersRequest>(
+      {service, "WaiveMembers", Lane::kCalls, 4},
+      [&](Call& call, const auto& request) { waive(backend, call, request); });
+  router.add<v1::ApplyRosterRequest>(
+      {service, "ApplyRoster", Lane::kCalls, 4},
+      [&](Call& call, const auto& request) { apply_roster(backend, call, request); });
+}
+
+}  // namespace tallyrun::api

@@ -1,0 +1,60 @@
+// Which handler gets which call, on which thread, and how many at a time.
+#pragma once
+
+#include <grpcpp/impl/service_type.h>
+
+#include <deque>
+#include <set>
+
+#include "api/budget.h"
+#include "api/call.h"
+
+namespace tallyrun::api {
+
+// Reading for subscribers may wait for a disk, and receipts must not wait behind it.
+enum class Lane { kCalls, kDelivery };
+
+struct Route {
+  std::string service;
+  std::string method;
+  Lane lane = Lane::kCalls;
+  std::size_t calls_max = 64;
+};
+
+class Router : public grpc::Service {
+ public:
+  using Handler = std::function<void(Call&)>;
+
+  // For a method whose client sends many messages.
+  void add(const Route& route, Handler handler);
+
+  // For a method whose client sends one.
+  template <typename Request>
+  void add(const Route& route, std::function<void(Call&, Request)> handler) {
+    add(route, [handler = std::move(handler)](Call& call) {
+      call.read<Request>([&call, &handler](std::optional<Request> request) {
+        if (!request) return call.finish(absl::InvalidArgumentError("the call has no request"));
+        handler(call, *std::move(request));
+      });
+    });
+  }
+
+  const std::set<std::string>& services() const { return services_; }
+  // Once the server has started. The loop must run one of its queues.
+  void serve(Lane lane, const std::shared_ptr<rpc::Loop>& loop);
+
+ private:
+  struct Entry {
+    std::string path;
+    Lane lane;
+    Budget calls;
+    Handler handler;
+  };
+
+  void accept(int index, const std::shared_ptr<rpc::Loop>& loop);
+
+  std::deque<Entry> entries_;  // gRPC points at their paths
+  std::set<std::string> services_;
+};
+
+}  // namespace tallyrun::api

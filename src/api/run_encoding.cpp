@@ -1,0 +1,113 @@
+#include "api/run_encoding.h"
+
+#include "base/codec.h"
+#include "tallyrun/v1/delivery.pb.h"
+
+namespace tallyrun::api {
+namespace {
+
+// Below this, a copy costs less than sharing does.
+constexpr std::size_t kSharedBytesMin = 4096;
+
+// Protobuf's wire format, for fields numbered below 16: their tags are one byte.
+class Encoder {
+ public:
+  static constexpr std::size_t number_size(std::uint64_t value) { return 1 + varint_size(value); }
+  static constexpr std::size_t nested_size(std::size_t bytes) { return number_size(bytes) + bytes; }
+  static constexpr std::size_t kFixedSize = 9;
+
+  void number(int field, std::uint64_t value) {
+    writer_.varint(field << 3);
+    writer_.varint(value);
+  }
+  void fixed(int field, std::uint64_t value) {
+    writer_.varint(field << 3 | 1);
+    writer_.fixed(value);
+  }
+  // The next `bytes` bytes belong to this field.
+  void nested(int field, std::size_t bytes) {
+    writer_.varint(field << 3 | 2);
+    writer_.varint(bytes);
+  }
+  void copy(int field, ByteView bytes) {
+    nested(field, bytes.size());
+    writer_.bytes(bytes);
+  }
+  void share(int field, const Slice& bytes) {
+    nested(field, bytes.size());
+    cut();
+    slices_.emplace_back(
+        const_cast<std::uint8_t*>(bytes.data()), bytes.size(),
+        [](void* owner) { delete static_cast<Slice*>(owner); }, new Slice{bytes});
+  }
+
+  grpc::ByteBuffer finish() {
+    cut();
+    return {slices_.data(), slices_.size()};
+  }
+
+ private:
+  void cut() {
+    if (!copied_.empty()) slices_.emplace_back(copied_.data(), copied_.size());
+    copied_.clear();
+  }
+
+  Bytes copied_;
+  Writer writer_{copied_};
+  std::vector<grpc::Slice> slices_;
+};
+
+std::size_t size_of(const ledger::Batch& batch) {
+  return Encoder::number_size(static_cast<std::uint32_t>(batch.producer)) +
+         Encoder::number_size(batch.producer_sequence) + Encoder::nested_size(batch.signature.size()) +
+         Encoder::nested_size(batch.payload.size());
+}
+
+void write(Encoder& encoder, const ledger::Batch& batch) {
+  encoder.number(v1::Batch::kProducerFieldNumber, static_cast<std::uint32_t>(batch.producer));
+  encoder.number(v1::Batch::kProducerSequenceFieldNumber, batch.producer_sequence);
+  encoder.copy(v1::Batch::kSignatureFieldNumber, batch.signature);
+  if (batch.payload.size() < kSharedBytesMin) {
+    encoder.copy(v1::Batch::kPayloadFieldNumber, batch.payload.view());
+  } else {
+    encoder.share(v1::Batch::kPayloadFieldNumber, batch.payload);
+  }
+}
+
+std::size_t size_of(const custody::Run& run) {
+  std::size_t size = Encoder::number_size(index_of(run.block->header.origin)) +
+                     Encoder::number_size(run.block->header.incarnation) +
+                     Encoder::number_size(run.first_sequence) + Encoder::kFixedSize;
+  for (const ledger::Batch& batch : run.batches) size += Encoder::nested_size(size_of(batch));
+  return size;
+}
+
+void write(Encoder& encoder, const custody::Run& run) {
+  encoder.number(v1::Run::kOriginFieldNumber, index_of(run.block->header.origin));
+  encoder.number(v1::Run::kIncarnationFieldNumber, run.block->header.incarnation);
+  encoder.number(v1::Run::kFirstSequenceFieldNumber, run.first_sequence);
+  encoder.fixed(v1::Run::kMarkFieldNumber, run.mark);
+  for (const ledger::Batch& batch : run.batches) {
+    encoder.nested(v1::Run::kBatchesFieldNumber, size_of(batch));
+    write(encoder, batch);
+  }
+}
+
+}  // namespace
+
+grpc::ByteBuffer encode_run(const custody::Run& run) {
+  Encoder encoder;
+  write(encoder, run);
+  return encoder.finish();
+}
+
+grpc::ByteBuffer encode_subscribe_response(std::span<const custody::Run> runs) {
+  Encoder encoder;
+  for (const custody::Run& run : runs) {
+    encoder.nested(v1::SubscribeResponse::kRunsFieldNumber, size_of(run));
+    write(encoder, run);
+  }
+  return encoder.finish();
+}
+
+}  // namespace tallyrun::api

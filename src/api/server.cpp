@@ -1,0 +1,61 @@
+#include "api/server.h"
+
+#include <fmt/core.h>
+#include <grpc/support/log.h>
+#include <grpcpp/server.h>
+
+#include "api/listener.h"
+#include "api/services.h"
+
+namespace tallyrun::api {
+
+struct Server::Parts {
+  std::shared_ptr<Backend> backend;
+  Router router;
+  std::vector<std::shared_ptr<rpc::Loop>> loops;
+  std::unique_ptr<grpc::Server> grpc;
+};
+
+absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, engine::Engine& engine,
+                                                      custody::Workers& workers) {
+  // gRPC would write a line for every bad handshake, past our log and its limits.
+  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
+
+  auto parts = std::make_unique<Parts>();
+  parts->backend = std::make_shared<Backend>(options, engine, workers);
+  add_submission(parts->router, *parts->backend);
+  add_delivery(parts->router, *parts->backend);
+  add_operation(parts->router, *parts->backend);
+  add_monitoring(parts->router, *parts->backend);
+  add_reflection(parts->router);
+
+  grpc::ServerBuilder builder;
+  if (absl::Status added = add_listener(builder, options); !added.ok()) return added;
+  builder.RegisterService(&parts->router);
+  std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues(1 + options.delivery_threads);
+  for (auto& queue : queues) queue = builder.AddCompletionQueue();
+  parts->grpc = builder.BuildAndStart();
+  if (!parts->grpc) {
+    return absl::UnavailableError(
+        fmt::format("the API cannot listen on {}: the port is in use, the address is not this machine's, or "
+                    "a TLS file is "
+                    "unusable; change [api] in the configuration",
+                    options.listen));
+  }
+
+  for (auto& queue : queues) {
+    const Lane lane = parts->loops.empty() ? Lane::kCalls : Lane::kDelivery;
+    parts->router.serve(lane, parts->loops.emplace_back(std::make_shared<rpc::Loop>(std::move(queue))));
+  }
+  return std::unique_ptr<Server>{new Server{std::move(parts)}};
+}
+
+Server::Server(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
+
+Server::~Server() {
+  // Time for the last receipts to leave. Then every call is cancelled.
+  parts_->grpc->Shutdown(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(100, GPR_TIMESPAN)));
+  for (const auto& loop : parts_->loops) loop->stop();
+}
+
+}  // namespace tallyrun::api

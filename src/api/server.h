@@ -1,0 +1,38 @@
+// The node's face to its own member: the gRPC services of proto/, and HTTP for metrics and the status page.
+#pragma once
+
+#include <filesystem>
+
+#include "engine/engine.h"
+
+namespace tallyrun::api {
+
+struct Options {
+  MemberId self{};
+  std::string listen;  // "host:port" or "unix:PATH"
+  // All three or none. Without them, only loopback is allowed.
+  std::filesystem::path tls_certificate, tls_key, tls_client_ca;
+  std::string http_listen;  // empty: off
+  // For requests on their way to the engine, and responses on their way to subscribers.
+  std::size_t memory_bytes = 32 << 20;
+  std::size_t payload_bytes_max = custody::Settings{}.payload_bytes_max;
+  // Threads that read and send for subscribers. One more serves all other calls.
+  std::size_t delivery_threads = 1;
+};
+
+class Server {
+ public:
+  // It reaches the engine only through `workers.post`, so any thread may start and destroy it.
+  // Destroy it before the workers and the engine.
+  static absl::StatusOr<std::unique_ptr<Server>> start(const Options& options, engine::Engine& engine,
+                                                       custody::Workers& workers);
+  ~Server();
+
+ private:
+  struct Parts;
+  explicit Server(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tallyrun::api

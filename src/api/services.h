@@ -1,0 +1,17 @@
+// Each adds the methods of one file of proto/. The backend must outlive the router.
+#pragma once
+
+#include "api/backend.h"
+#include "api/router.h"
+
+namespace tallyrun::api {
+
+void add_submission(Router& router, Backend& backend);
+void add_delivery(Router& router, Backend& backend);
+void add_operation(Router& router, Backend& backend);
+// Also gRPC's standard health service.
+void add_monitoring(Router& router, Backend& backend);
+// gRPC's standard reflection service.
+void add_reflection(Router& router);
+
+}  // namespace tallyrun::api

@@ -1,0 +1,159 @@
+#include "api/status_message.h"
+
+#include <fmt/core.h>
+
+namespace tallyrun::api {
+namespace {
+
+std::string name_of(const ledger::Roster& roster, MemberId id) {
+  const ledger::Member* member = roster.find(id);
+  return member != nullptr ? member->name : fmt::format("member {}", index_of(id));
+}
+
+v1::Limit to_message(multicast::Limit limit) {
+  switch (limit) {
+    case multicast::Limit::kDemand:
+      return v1::LIMIT_DEMAND;
+    case multicast::Limit::kUplinks:
+      return v1::LIMIT_UPLINKS;
+    case multicast::Limit::kOwnUplink:
+      return v1::LIMIT_OWN_UPLINK;
+    case multicast::Limit::kDownlink:
+      return v1::LIMIT_DOWNLINK;
+    case multicast::Limit::kOperator:
+      return v1::LIMIT_OPERATOR;
+  }
+  return v1::LIMIT_DEMAND;
+}
+
+void fill(v1::NodeStatus& message, const multicast::Counters& counters) {
+  auto& named = *message.mutable_counters();
+  named["control_bytes_sent"] = counters.control_bytes_sent;
+  named["first_hop_bytes_sent"] = counters.first_hop_bytes_sent;
+  named["fan_out_bytes_sent"] = counters.fan_out_bytes_sent;
+  named["repair_bytes_sent"] = counters.repair_bytes_sent;
+  named["bytes_received"] = counters.bytes_received;
+  named["duplicate_bytes"] = counters.duplicate_bytes;
+  named["datagrams_lost"] = counters.datagrams_lost;
+  named["repair_requests"] = counters.repair_requests;
+  named["rerouted_bytes"] = counters.rerouted_bytes;
+  named["stalled_relays"] = counters.stalled_relays;
+  named["bytes_dropped_for_memory"] = counters.bytes_dropped_for_memory;
+  named["stale_relay_bytes"] = counters.stale_relay_bytes;
+}
+
+void fill(v1::NodeStatus& message, const custody::Counters& counters) {
+  auto& named = *message.mutable_counters();
+  named["batches_saved"] = counters.batches_saved;
+  named["bytes_saved"] = counters.bytes_saved;
+  named["blocks_saved"] = counters.blocks_saved;
+  named["retries_answered"] = counters.retries_answered;
+  named["batches_received"] = counters.batches_received;
+  named["blocks_rejected"] = counters.blocks_rejected;
+  named["blocks_fenced"] = counters.blocks_fenced;
+  named["blocks_mended"] = counters.blocks_mended;
+  named["checkpoints_signed"] = counters.checkpoints_signed;
+  named["jumps"] = counters.jumps;
+  named["malformed_messages"] = counters.malformed_messages;
+  named["stream_bytes_received"] = counters.bytes_received;
+  for (std::size_t index = 0; index < counters.refusals.size(); ++index) {
+    const std::string reason{custody::name_of(static_cast<custody::Reason>(index))};
+    (*message.mutable_refusals())[reason] = counters.refusals[index];
+  }
+}
+
+void fill(v1::NodeStatus& message, const multicast::Status& status) {
+  message.set_optimum_rate(status.optimum.bytes_per_second);
+  message.set_allowed_rate(status.allowance.bytes_per_second);
+  message.set_limit(to_message(status.limit));
+  message.set_limiting_member(index_of(status.limiting_member));
+  message.set_round_trip_max_seconds(to_seconds(status.round_trip_max));
+  message.set_relay_queue_seconds(to_seconds(status.relay_queue));
+  message.set_multicast_memory_bytes(status.memory_bytes);
+  fill(message, status.counters);
+}
+
+void fill(v1::NodeStatus& message, const custody::Status& status) {
+  message.set_ready(status.state == custody::State::kServing);
+  message.set_state(std::string{custody::name_of(status.state)});
+  message.set_detail(status.detail);
+  message.set_incarnation(status.incarnation);
+  message.set_roster_version(status.roster_version);
+  message.set_waiting_batches(status.waiting_batches);
+  message.set_waiting_bytes(status.waiting_bytes);
+  message.set_origin_log_bytes(status.origin_log_bytes);
+  message.set_origin_log_free_bytes(status.origin_log_free_bytes);
+  message.set_replica_bytes(status.replica_bytes);
+  message.set_replica_free_bytes(status.replica_free_bytes);
+  if (status.last_refusal) message.set_last_refusal(std::string{custody::describe(*status.last_refusal)});
+  if (status.full_in) message.set_full_in_seconds(to_seconds(*status.full_in));
+  for (const MemberId member : status.waiting_for) message.add_waiting_for(index_of(member));
+  for (const MemberId member : status.pinned_by) message.add_pinned_by(index_of(member));
+  fill(message, status.counters);
+}
+
+void fill(v1::MemberStatus& message, const multicast::MemberStatus& member) {
+  message.set_live(member.live);
+  message.set_direct(member.direct);
+  message.set_catching_up(member.catching_up);
+  message.set_path_congested(member.path_congested);
+  message.set_silent_seconds(to_seconds(member.silent_for));
+  message.set_round_trip_seconds(to_seconds(member.round_trip));
+  message.set_uplink_rate(member.uplink.bytes_per_second);
+  message.set_uplink_used_rate(member.uplink_used.bytes_per_second);
+  message.set_downlink_rate(member.downlink.bytes_per_second);
+  message.set_downlink_used_rate(member.downlink_used.bytes_per_second);
+  message.set_demand_rate(member.demand.bytes_per_second);
+  message.set_relayed_for_rate(member.relayed_for.bytes_per_second);
+  message.set_fair_rate(member.fair_rate.bytes_per_second);
+  message.set_relay_share(member.relay_share);
+  message.set_bytes_behind(member.bytes_behind);
+  message.set_altered_chunks(member.altered_chunks);
+  message.set_withheld_chunks(member.withheld_chunks);
+  message.set_malformed_datagrams(member.malformed_datagrams);
+  message.set_excess_requests(member.excess_requests);
+  message.set_overstates_capacity(member.overstates_capacity);
+}
+
+void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
+  message.set_stream_bytes(stream.retained.end);
+  message.set_synced_bytes(stream.synced);
+  message.set_retained_bytes(stream.retained.size());
+  message.set_first_sequence(stream.first_sequence);
+  message.set_next_sequence(stream.next_sequence);
+  message.set_fenced(stream.fenced);
+  message.set_forked(stream.forked);
+  message.set_damaged_bytes(stream.damaged_bytes);
+  message.set_own_bytes_unheld(stream.own_bytes_unheld);
+  message.set_own_bytes_unconsumed(stream.own_bytes_unconsumed);
+}
+
+void add_members(v1::NodeStatus& message, const engine::Status& status, const ledger::Roster& roster,
+                 bool brief) {
+  std::map<MemberId, v1::MemberStatus*> listed;
+  for (const multicast::MemberStatus& member : status.multicast.members) {
+    if (brief && member.relay_share == 0) continue;
+    v1::MemberStatus& added = *(listed[member.id] = message.add_members());
+    added.set_id(index_of(member.id));
+    added.set_name(name_of(roster, member.id));
+    fill(added, member);
+  }
+  for (const custody::StreamStatus& stream : status.custody.streams) {
+    if (const auto found = listed.find(stream.origin); found != listed.end()) fill(*found->second, stream);
+  }
+}
+
+}  // namespace
+
+v1::NodeStatus to_message(const engine::Status& status, const ledger::Roster& roster, MemberId self,
+                          bool brief) {
+  v1::NodeStatus message;
+  message.set_member(index_of(self));
+  message.set_member_name(name_of(roster, self));
+  fill(message, status.multicast);
+  fill(message, status.custody);
+  add_members(message, status, roster, brief);
+  return message;
+}
+
+}  // namespace tallyrun::api

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "engine/engine.h"
+#include "tallyrun/v1/monitoring.pb.h"
+
+namespace tallyrun::api {
+
+// The one form of the status: the command, the metrics and the page are all made from it.
+v1::NodeStatus to_message(const engine::Status& status, const ledger::Roster& roster, MemberId self,
+                          bool brief);
+
+}  // namespace tallyrun::api

@@ -1,0 +1,94 @@
+#include "api/services.h"
+#include "api/submit_stream.h"
+#include "rpc/convert.h"
+
+namespace tallyrun::api {
+namespace {
+
+constexpr Duration kAwaitMax = 10min;
+
+absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Options& options,
+                                      const v1::DescribeRequest& request) {
+  const auto roster = engine.roster();
+  const ledger::Member* self = roster->find(options.self);
+  if (self == nullptr) return absl::FailedPreconditionError("this node has left the roster");
+
+  v1::Identity identity;
+  identity.set_network(roster->network.data(), roster->network.size());
+  identity.set_member(index_of(self->id));
+  identity.set_member_name(self->name);
+  identity.set_payload_bytes_max(options.payload_bytes_max);
+  for (const ledger::Producer& producer : self->producers) {
+    if (producer.revoked) continue;
+    v1::Identity::Producer& added = *identity.add_producers();
+    added.set_id(static_cast<std::uint32_t>(producer.id));
+    added.set_name(producer.name);
+    added.set_public_key(producer.key.data(), producer.key.size());
+  }
+  if (request.has_producer()) {
+    const auto last = engine.high_water(static_cast<ledger::ProducerId>(request.producer()));
+    if (!last.ok()) return last.status();
+    identity.set_producer_sequence_last(*last);
+  }
+  return identity;
+}
+
+void answer(Call& call, custody::Outcome outcome) {
+  if (auto* saved = std::get_if<custody::Saved>(&outcome)) {
+    return call.reply(serialize(rpc::to_message(saved->receipt)), std::move(saved->hold));
+  }
+  const v1::Refusal refusal = to_message(std::get<custody::Refusal>(outcome));
+  call.context().AddTrailingMetadata("reason", refusal.reason());
+  call.context().AddTrailingMetadata("retry-after-ms", std::to_string(refusal.retry_after_ms()));
+  call.finish({static_cast<absl::StatusCode>(refusal.code()), refusal.message()});
+}
+
+void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
+  constexpr std::array kLevels{custody::Level::kSaved, custody::Level::kHeldByMajority,
+                               custody::Level::kDeliveredToAll};
+  const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(request.receipt());
+  if (!receipt.ok()) return call.finish(receipt.status());
+  if (!v1::Level_IsValid(request.level())) return call.finish(absl::InvalidArgumentError("unknown level"));
+
+  const Duration patience =
+      std::min<Duration>(call.context().deadline() - std::chrono::system_clock::now(), kAwaitMax);
+  backend.ask(
+      [receipt = *receipt, level = kLevels[request.level()], patience, reply = Reply{call}](
+          engine::Engine& engine, Instant now) { engine.await(receipt, level, now + patience, reply, now); });
+}
+
+}  // namespace
+
+void add_submission(Router& router, Backend& backend) {
+  const std::string service = "tallyrun.v1.Submission";
+  const auto inbox = std::make_shared<Budget>(backend.options().memory_bytes / 2);
+
+  router.add<v1::DescribeRequest>({service, "Describe"}, [&](Call& call, const v1::DescribeRequest& request) {
+    backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant) {
+      const absl::StatusOr<v1::Identity> identity = describe(engine, backend.options(), request);
+      identity.ok() ? reply(*identity) : reply(identity.status());
+    });
+  });
+
+  router.add<v1::SubmitRequest>(
+      {service, "Submit", Lane::kCalls, 1024}, [&, inbox](Call& call, v1::SubmitRequest request) {
+        // Only the engine can tell a retry from a new batch, so only it may refuse one.
+        if (inbox->spent()) return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
+        submit(backend, *inbox, std::move(request), [reply = Reply{call}](custody::Outcome outcome) {
+          reply.post(
+              [outcome = std::move(outcome)](Call& call) mutable { answer(call, std::move(outcome)); });
+        });
+      });
+
+  router.add({service, "SubmitStream"}, [&, inbox](Call& call) {
+    const auto stream = std::make_shared<SubmitStream>(call, backend, *inbox);
+    call.keep(stream);
+    stream->read();
+  });
+
+  router.add<v1::AwaitRequest>(
+      {service, "Await", Lane::kCalls, 1024},
+      [&](Call& call, const v1::AwaitRequest& request) { await(backend, call, request); });
+}
+
+}  // namespace tallyrun::api
