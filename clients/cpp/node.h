@@ -1,6 +1,8 @@
 // A connection to one node, and the calls that need no more than a request and an answer.
 #pragma once
 
+#include <grpcpp/channel.h>
+
 #include <filesystem>
 
 #include "absl/status/statusor.h"

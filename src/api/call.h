@@ -5,6 +5,9 @@
 #include <grpcpp/server_context.h>
 #include <grpcpp/support/async_stream.h>
 
+#include <optional>
+#include <utility>
+
 #include "absl/status/statusor.h"
 #include "rpc/loop.h"
 

@@ -4,6 +4,7 @@
 #include <grpc/support/log.h>
 #include <grpcpp/server.h>
 
+#include "api/http.h"
 #include "api/listener.h"
 #include "api/services.h"
 
@@ -14,6 +15,8 @@ struct Server::Parts {
   Router router;
   std::vector<std::shared_ptr<rpc::Loop>> loops;
   std::unique_ptr<grpc::Server> grpc;
+  std::shared_ptr<Observer> observer;
+  std::optional<HttpServer> http;
 };
 
 absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, engine::Engine& engine,
@@ -28,6 +31,13 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   add_operation(parts->router, *parts->backend);
   add_monitoring(parts->router, *parts->backend);
   add_reflection(parts->router);
+
+  if (!options.http_listen.empty()) {
+    parts->observer = std::make_shared<Observer>(*parts->backend);
+    absl::StatusOr<HttpServer> http = serve_http(options.http_listen, *parts->observer);
+    if (!http.ok()) return http.status();
+    parts->http = *std::move(http);
+  }
 
   grpc::ServerBuilder builder;
   if (absl::Status added = add_listener(builder, options); !added.ok()) return added;
@@ -47,6 +57,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
     const Lane lane = parts->loops.empty() ? Lane::kCalls : Lane::kDelivery;
     parts->router.serve(lane, parts->loops.emplace_back(std::make_shared<rpc::Loop>(std::move(queue))));
   }
+  if (parts->observer) parts->observer->start(parts->loops.front());
   return std::unique_ptr<Server>{new Server{std::move(parts)}};
 }
 

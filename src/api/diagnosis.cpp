@@ -1,0 +1,154 @@
+#include "api/diagnosis.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "api/wording.h"
+
+namespace tallyrun::api {
+namespace {
+
+// Some bytes are always on their way, and word of a member's sync takes a while to come back.
+double bytes_excused(double rate, const v1::NodeStatus& status) {
+  return (1 << 20) + rate * (2 + 2 * status.round_trip_max_seconds());
+}
+
+double demand_carried(const v1::NodeStatus& status) {
+  for (const v1::MemberStatus& member : status.members()) {
+    if (member.id() == status.member()) return std::min(member.demand_rate(), status.allowed_rate());
+  }
+  return 0;
+}
+
+void add(Answer& answer, Concern concern, const std::string& sentence) {
+  answer.text += (answer.text.empty() ? "" : " ") + sentence;
+  answer.concern = std::max(answer.concern, concern);
+}
+
+using Groups = std::map<Condition, std::vector<std::string>>;
+
+void name_group(Answer& answer, const Groups& groups, Condition condition, std::string_view heading) {
+  if (const auto group = groups.find(condition); group != groups.end()) {
+    add(answer, concern_of(condition), fmt::format("{}: {}.", heading, list_text(group->second)));
+  }
+}
+
+Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
+  Answer answer{"Is everyone current?"};
+  name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
+  name_group(answer, groups, Condition::kSilent, "Silent");
+  name_group(answer, groups, Condition::kCatchingUp, "Catching up");
+  name_group(answer, groups, Condition::kBehind, "This node is behind on");
+  const bool all = answer.text.empty();
+  answer.text = all ? fmt::format("Yes, all {} members.", status.members_size()) : "No. " + answer.text;
+  return answer;
+}
+
+Answer what_limits(const v1::NodeStatus& status) {
+  Answer answer{"What limits us now?"};
+  if (!status.ready()) {
+    add(answer, Concern::kAlarm,
+        fmt::format("This node saves nothing ({}). {}", status.state(), status.detail()));
+    return answer;
+  }
+  const std::map<v1::Limit, std::string> causes{
+      {v1::LIMIT_UPLINKS, "The members' uplinks together"},
+      {v1::LIMIT_OWN_UPLINK, "This node's uplink"},
+      {v1::LIMIT_DOWNLINK, "The downlink, disk or CPU of " + member_name(status, status.limiting_member())},
+      {v1::LIMIT_OPERATOR, "This node's stream_rate_max"}};
+  const auto cause = causes.find(status.limit());
+  if (cause == causes.end()) return {answer.question, "Nothing: all that is offered here is carried."};
+  add(answer, Concern::kWarning,
+      fmt::format("{}. This member may send {}.", cause->second, rate_text(status.allowed_rate())));
+  return answer;
+}
+
+Answer who_is_slow(const v1::NodeStatus& status, const Groups& groups) {
+  Answer answer{"Who is slow?"};
+  if (status.limit() == v1::LIMIT_DOWNLINK) {
+    add(answer, Concern::kWarning, member_name(status, status.limiting_member()) + " sets everyone's pace.");
+  }
+  std::vector<std::string> lacking, pinning;
+  const double excused = bytes_excused(demand_carried(status), status);
+  for (const v1::MemberStatus& member : status.members()) {
+    if (static_cast<double>(member.own_bytes_unheld()) > excused) lacking.push_back(member.name());
+  }
+  if (!lacking.empty()) add(answer, Concern::kWarning, "Behind on our stream: " + list_text(lacking) + ".");
+  name_group(answer, groups, Condition::kSuspect, "Seen to misbehave");
+  name_group(answer, groups, Condition::kCongested, "On a congested path");
+  name_group(answer, groups, Condition::kRelayed, "Reached only through others");
+
+  for (const std::uint32_t member : status.pinned_by()) pinning.push_back(member_name(status, member));
+  if (!pinning.empty()) {
+    const std::string full =
+        status.has_full_in_seconds() ? "; the disk is full in " + time_text(status.full_in_seconds()) : "";
+    add(answer, Concern::kWarning, fmt::format("Our log is kept for {}{}.", list_text(pinning), full));
+  }
+  if (answer.text.empty()) answer.text = "Nobody.";
+  return answer;
+}
+
+Answer why_refused(const v1::NodeStatus& status) {
+  Answer answer{"Why was my batch refused?"};
+  std::vector<std::string> counts;
+  for (const auto& [reason, count] :
+       std::map<std::string, std::uint64_t>{status.refusals().begin(), status.refusals().end()}) {
+    if (count > 0) counts.push_back(fmt::format("{} {}", count, reason));
+  }
+  answer.text = counts.empty() ? "None has been, since this node started."
+                               : fmt::format("Last time: {}. So far: {}.", status.last_refusal(),
+                                             fmt::join(counts, ", "));
+  return answer;
+}
+
+}  // namespace
+
+Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& status) {
+  const bool self = member.id() == status.member();
+  if (member.forked()) return Condition::kForked;
+  if (!self && !member.live()) return Condition::kSilent;
+  if (member.catching_up()) return Condition::kCatchingUp;
+  if (static_cast<double>(member.bytes_behind()) > bytes_excused(member.fair_rate(), status)) {
+    return Condition::kBehind;
+  }
+  const std::uint64_t offences = member.altered_chunks() + member.withheld_chunks() +
+                                 member.malformed_datagrams() + member.excess_requests();
+  if (offences > 0 || member.overstates_capacity()) return Condition::kSuspect;
+  if (member.path_congested()) return Condition::kCongested;
+  return self || member.direct() ? Condition::kCurrent : Condition::kRelayed;
+}
+
+Concern concern_of(Condition condition) {
+  if (condition >= Condition::kSilent) return Concern::kAlarm;
+  // In a large network most pairs have no need of a direct path.
+  return condition > Condition::kRelayed ? Concern::kWarning : Concern::kNone;
+}
+
+std::string_view name_of(Condition condition) {
+  constexpr std::array kNames{"current", "indirect",    "congested", "suspect",
+                              "behind",  "catching up", "silent",    "forked"};
+  return kNames[static_cast<std::size_t>(condition)];
+}
+
+std::array<Answer, 4> diagnose(const v1::NodeStatus& status) {
+  Groups groups;
+  for (const v1::MemberStatus& member : status.members())
+    groups[condition_of(member, status)].push_back(member.name());
+  return {who_is_current(status, groups), what_limits(status), who_is_slow(status, groups),
+          why_refused(status)};
+}
+
+double goodput_between(const v1::NodeStatus& before, const v1::NodeStatus& after) {
+  const auto total = [](const v1::NodeStatus& status) {
+    double bytes = 0;
+    for (const char* name : {"bytes_saved", "stream_bytes_received"}) {
+      if (status.counters().contains(name)) bytes += static_cast<double>(status.counters().at(name));
+    }
+    return bytes;
+  };
+  const double seconds = after.uptime_seconds() - before.uptime_seconds();
+  return seconds > 0 ? std::max(0.0, total(after) - total(before)) / seconds : 0;
+}
+
+}  // namespace tallyrun::api

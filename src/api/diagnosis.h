@@ -1,0 +1,31 @@
+// Answers an operator's four questions from one status. The command and the page both show these.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "tallyrun/v1/monitoring.pb.h"
+
+namespace tallyrun::api {
+
+// From best to worst.
+enum class Condition { kCurrent, kRelayed, kCongested, kSuspect, kBehind, kCatchingUp, kSilent, kForked };
+enum class Concern { kNone, kWarning, kAlarm };
+
+Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& status);
+Concern concern_of(Condition condition);
+std::string_view name_of(Condition condition);
+
+struct Answer {
+  std::string_view question;
+  std::string text;
+  Concern concern = Concern::kNone;
+};
+
+// Is everyone current? What limits us now? Who is slow? Why was my batch refused?
+std::array<Answer, 4> diagnose(const v1::NodeStatus& status);
+
+// Stream bytes a second that this node saved or received between two statuses.
+double goodput_between(const v1::NodeStatus& before, const v1::NodeStatus& after);
+
+}  // namespace tallyrun::api
