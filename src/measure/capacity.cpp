@@ -1,0 +1,103 @@
+#include "measure/capacity.h"
+
+#include <cmath>
+
+namespace tallyrun::measure {
+namespace {
+
+constexpr Rate kFirstGuess = Rate::megabits(10);
+constexpr Rate kRateMin = Rate::megabits(0.2);
+constexpr std::size_t kSamplesKept = 8;
+// After a queue has drained we restart this close to the capacity.
+constexpr double kRestart = 0.99;
+// Growth per second right after a queue. It rises e-fold with each unit of `climbed_`.
+constexpr double kCreep = 0.004;
+constexpr double kClimbedMax = 6;
+// Loss beyond the ambient: beside a queue it shows a shallow buffer, and without one, a policer.
+constexpr double kLossWithQueue = 0.02;
+constexpr double kLossAlone = 0.15;
+constexpr double kDatagramsLostMin = 5;
+
+double loss_of(const LinkSample& sample) {
+  return sample.datagrams_lost / std::max(1.0, sample.datagrams_received + sample.datagrams_lost);
+}
+
+LinkSample sum(const std::deque<LinkSample>& samples, std::size_t count) {
+  LinkSample total{0s, samples.back().queue};
+  for (auto sample = samples.end() - static_cast<std::ptrdiff_t>(count); sample != samples.end(); ++sample) {
+    total.span += sample->span;
+    total.bytes += sample->bytes;
+    total.datagrams_received += sample->datagrams_received;
+    total.datagrams_lost += sample->datagrams_lost;
+  }
+  return total;
+}
+
+}  // namespace
+
+Capacity::Capacity(Rate hint)
+    : rate_{hint > Rate{} ? std::max(hint * kRestart, kRateMin) : kFirstGuess},
+      measured_{hint > Rate{} ? hint : kFirstGuess},
+      climbed_{hint > Rate{} ? 0 : kClimbedMax} {}
+
+Rate Capacity::steady() const { return rate_ > measured_ * 1.08 ? rate_ : measured_; }
+
+void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant now) {
+  if (sample.span <= 0s) return;
+  samples_.push_back(sample);
+  if (samples_.size() > kSamplesKept) samples_.pop_front();
+  const bool busy = sample.queue > tuning.queue_tolerated / 3;
+  busy_samples_ = busy ? std::min(busy_samples_ + 1, samples_.size()) : 0;
+
+  const LinkSample lately = sum(samples_, std::min<std::size_t>(samples_.size(), 4));
+  const double loss = lately.datagrams_lost < kDatagramsLostMin ? 0 : loss_of(lately) - loss_ambient_;
+  // The first busy sample began before the queue did, and a single one more may be a hiccup.
+  const bool standing = busy_samples_ >= 3;
+  if (standing && (draining_ || sample.queue > tuning.queue_tolerated || loss > kLossWithQueue)) {
+    const LinkSample stretch = sum(samples_, busy_samples_ - 1);
+    return back_off(stretch, loss > kLossWithQueue ? loss_of(stretch) - loss_ambient_ : 0, tuning, now);
+  }
+  if (loss > kLossAlone && loss_of(sample) > kLossAlone) return back_off(lately, loss, tuning, now);
+  if (busy && draining_) return;
+
+  if (draining_) rate_ = measured_ * kRestart;
+  draining_ = false;
+  if (!busy) loss_ambient_ += 0.02 * (std::min(loss_of(sample), kLossAlone) - loss_ambient_);
+  climb(sample, tuning);
+}
+
+void Capacity::climb(const LinkSample& sample, const Tuning& tuning) {
+  const Rate used = Rate::of(sample.bytes, sample.span);
+  alone_ = std::min(steady(), std::max(alone_, used));
+  if (used < rate_ * tuning.use_to_climb) return;
+
+  const double seconds = std::min(to_seconds(sample.span), 0.5);
+  const double reaction = to_seconds(tuning.reaction);
+  climbed_ = std::min(kClimbedMax, climbed_ + seconds / (0.45 + reaction));
+  // What we overshoot by is the growth during one reaction.
+  const double growth = std::min(kCreep * std::exp(climbed_), 0.2 / (reaction + 0.1));
+  rate_ = std::min(rate_ * (1 + growth * seconds), kUnlimited);
+}
+
+void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now) {
+  Rate carried = Rate::of(busy.bytes, busy.span);
+  if (tuning.bytes_include_lost) carried = carried * (1 - std::clamp(loss, 0.0, 0.95));
+
+  // A stall looks like a link of no capacity, so the estimate at most halves in each reaction.
+  if (now - halved_at_ > tuning.reaction) {
+    halved_at_ = now;
+    halved_from_ = rate_;
+  }
+  // TCP keeps a queue full however far we yield. Unless the link is plainly smaller, we keep half of it.
+  const bool overrun = loss > 0.05 || carried < rate_ * 0.8;
+  if (overrun) alone_ = std::min(alone_, carried);
+  measured_ = std::max({carried, halved_from_ / 2, alone_ / 2, kRateMin});
+
+  const double drain = ratio(busy.queue, std::max<Duration>(3 * tuning.reaction, 300ms));
+  rate_ = measured_ * (kRestart - std::min(drain, 0.15));
+  climbed_ = 0;
+  draining_ = true;
+  congested_at_ = now;
+}
+
+}  // namespace tallyrun::measure

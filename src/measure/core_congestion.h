@@ -1,0 +1,41 @@
+// The edges are supposed to be the only bottlenecks. This is the circuit breaker (RFC 8085) for a path
+// that keeps queueing or losing although both of its edges are fine.
+#pragma once
+
+#include "measure/path.h"
+
+namespace tallyrun::measure {
+
+class CoreCongestion {
+ public:
+  // `loss_ambient`: what paths lose anyway. Random loss is not congestion.
+  void on_passage(const Passage& passage, bool edges_fine, double loss_ambient, Duration queue_tolerated) {
+    queue_ = std::min(queue_, passage.queue);
+    received_ += passage.received;
+    lost_ += passage.lost;
+    if (passage.sent - judged_ < kVerdictSpan) return;
+
+    const bool losing = lost_ >= 3 && lost_ > (received_ + lost_) * (0.04 + 2 * loss_ambient);
+    const bool suffering = edges_fine && (losing || queue_ > queue_tolerated);
+    bad_verdicts_ = suffering ? bad_verdicts_ + 1 : 0;
+    if (bad_verdicts_ >= (congested() ? 1 : 4)) part_to_send_ = std::max(0.02, part_to_send_ * 0.75);
+    if (!suffering) part_to_send_ = std::min(1.0, part_to_send_ * 1.03 + 0.01);
+    judged_ = passage.sent;
+    queue_ = Duration::max();
+    received_ = lost_ = 0;
+  }
+
+  bool congested() const { return part_to_send_ < 1; }
+  double part_to_send() const { return part_to_send_; }
+
+ private:
+  static constexpr Duration kVerdictSpan = 240ms;
+
+  double part_to_send_ = 1;
+  int bad_verdicts_ = 0;
+  Instant judged_ = kLongAgo;
+  Duration queue_ = Duration::max();
+  double received_ = 0, lost_ = 0;
+};
+
+}  // namespace tallyrun::measure

@@ -1,0 +1,28 @@
+#include "measure/downlink_gauge.h"
+
+namespace tallyrun::measure {
+
+void DownlinkGauge::on_datagram(std::size_t bytes, int missed) {
+  // A long gap is a cut or a restart, not a full queue.
+  constexpr int kGapCounted = 8;
+  sample_.bytes += static_cast<double>(bytes);
+  sample_.datagrams_received += 1;
+  sample_.datagrams_lost += std::min(missed, kGapCounted);
+}
+
+std::optional<LinkSample> DownlinkGauge::on_stamp(MemberId from, Duration queue, Instant arrived, Duration span,
+                                                  std::size_t senders) {
+  sample_.queue = std::min(sample_.queue, queue);
+  if (!first_sender_) first_sender_ = from;
+  several_senders_ |= from != first_sender_;
+  if (opened_ && (arrived - *opened_ < span || (senders > 1 && !several_senders_))) return std::nullopt;
+
+  LinkSample sample = sample_;
+  sample.span = arrived - opened_.value_or(arrived);
+  sample.datagrams_lost = std::max(sample.datagrams_lost, 0.0);
+  *this = {};
+  opened_ = arrived;
+  return sample;
+}
+
+}  // namespace tallyrun::measure

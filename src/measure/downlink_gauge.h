@@ -1,0 +1,25 @@
+// A queue on our downlink delays the stamps of every peer alike, so it is the least of their delays.
+#pragma once
+
+#include <optional>
+
+#include "base/ids.h"
+#include "measure/capacity.h"
+
+namespace tallyrun::measure {
+
+class DownlinkGauge {
+ public:
+  void on_datagram(std::size_t bytes, int missed);
+  // Ends a sample if `span` has passed and `senders` different peers (one or two) have been heard in it.
+  std::optional<LinkSample> on_stamp(MemberId from, Duration queue, Instant arrived, Duration span,
+                                     std::size_t senders);
+
+ private:
+  std::optional<Instant> opened_;
+  LinkSample sample_{0s, Duration::max()};
+  std::optional<MemberId> first_sender_;
+  bool several_senders_ = false;
+};
+
+}  // namespace tallyrun::measure

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cmath>
+
+#include "base/rate.h"
+
+namespace tallyrun::measure {
+
+// A recent rate: every byte counts in full when it is added, and fades with time.
+class Meter {
+ public:
+  explicit Meter(Duration memory) : memory_{memory} {}
+
+  void add(double bytes, Instant now) {
+    bytes_ = faded(now) + bytes;
+    at_ = std::max(at_, now);
+  }
+  Rate rate(Instant now) const { return Rate::of(faded(now), memory_); }
+
+ private:
+  double faded(Instant now) const { return now <= at_ ? bytes_ : bytes_ * std::exp(-ratio(now - at_, memory_)); }
+
+  Duration memory_;
+  double bytes_ = 0;
+  Instant at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::measure

@@ -1,0 +1,59 @@
+#include "measure/path.h"
+
+namespace tallyrun::measure {
+namespace {
+
+using std::chrono::microseconds;
+
+Tick tick_of(Instant time) {
+  return static_cast<Tick>(std::chrono::duration_cast<microseconds>(time.time_since_epoch()).count());
+}
+
+Duration between(Tick earlier, Tick later) { return microseconds{static_cast<std::int32_t>(later - earlier)}; }
+
+double growth(std::uint32_t earlier, std::uint32_t later) {
+  return std::max(0, static_cast<std::int32_t>(later - earlier));
+}
+
+}  // namespace
+
+Duration Path::OneWay::queue(Tick sent, Tick arrived, Instant now) {
+  const Tick skewed = arrived - sent;
+  if (!first_) first_ = skewed;
+  const Duration delay = between(*first_, skewed);
+  least_.add(delay, now);
+  return delay - least_.value();
+}
+
+Stamp Path::stamp(bool wants_echo, Instant now) const { return {tick_of(now), wants_echo, to_echo_}; }
+
+void Path::on_datagram(int missed) {
+  ++received_;
+  lost_ += static_cast<std::uint32_t>(missed);
+}
+
+Path::News Path::on_stamp(const Stamp& stamp, Instant arrived) {
+  to_echo_ = {stamp.sent, tick_of(arrived), received_, lost_};
+  News news{inbound_.queue(stamp.sent, tick_of(arrived), arrived)};
+  if (stamp.echo) news.outbound = on_echo(*stamp.echo, stamp.sent, arrived);
+  return news;
+}
+
+std::optional<Passage> Path::on_echo(const Stamp::Echo& echo, Tick replied, Instant arrived) {
+  const Duration age = between(echo.sent, tick_of(arrived));
+  const Duration held = between(echo.arrived, replied);
+  const bool repeated = last_echo_ && last_echo_->sent == echo.sent;
+  if (repeated || age < 0s || held < 0s || arrived - age < confirmed_) return std::nullopt;
+
+  confirmed_ = arrived - age;
+  round_trip_.add(std::max<Duration>(age - held, 1us), arrived);
+  Passage passage{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
+  if (last_echo_) {
+    passage.received = growth(last_echo_->received, echo.received);
+    passage.lost = growth(last_echo_->lost, echo.lost);
+  }
+  last_echo_ = echo;
+  return passage;
+}
+
+}  // namespace tallyrun::measure

@@ -1,0 +1,71 @@
+// What the time stamps exchanged with one peer tell about the way there and back.
+// The two clocks need not agree: only changes in a one-way delay are used.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "measure/recent_minimum.h"
+
+namespace tallyrun::measure {
+
+// Microseconds on somebody's monotonic clock, wrapping around.
+using Tick = std::uint32_t;
+
+struct Stamp {
+  // The last stamp that came the other way, and the datagrams that came and were lost up to it.
+  struct Echo {
+    Tick sent = 0;
+    Tick arrived = 0;
+    std::uint32_t received = 0;
+    std::uint32_t lost = 0;
+  };
+  Tick sent = 0;
+  bool wants_echo = false;
+  std::optional<Echo> echo;
+};
+
+// How one of our stamps fared, and the datagrams since the stamp before.
+struct Passage {
+  Instant sent;
+  Duration queue;  // delay above the least ever seen on this way
+  double received = 0;
+  double lost = 0;
+};
+
+class Path {
+ public:
+  struct News {
+    Duration queue_inbound;
+    std::optional<Passage> outbound;
+  };
+
+  Stamp stamp(bool wants_echo, Instant now) const;
+  void on_datagram(int missed);
+  News on_stamp(const Stamp& stamp, Instant arrived);
+
+  bool measured() const { return round_trip_.known(); }
+  Duration round_trip() const { return measured() ? round_trip_.value() : 0s; }
+  // When we sent the newest stamp that the peer has echoed: both ways worked after that.
+  Instant confirmed() const { return confirmed_; }
+
+ private:
+  class OneWay {
+   public:
+    Duration queue(Tick sent, Tick arrived, Instant now);
+
+   private:
+    std::optional<Tick> first_;
+    RecentMinimum least_;
+  };
+
+  std::optional<Passage> on_echo(const Stamp::Echo& echo, Tick replied, Instant arrived);
+
+  OneWay inbound_, outbound_;
+  RecentMinimum round_trip_;
+  Instant confirmed_ = kLongAgo;
+  std::uint32_t received_ = 0, lost_ = 0;
+  std::optional<Stamp::Echo> to_echo_, last_echo_;
+};
+
+}  // namespace tallyrun::measure

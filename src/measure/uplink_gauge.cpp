@@ -1,0 +1,39 @@
+#include "measure/uplink_gauge.h"
+
+#include <utility>
+
+namespace tallyrun::measure {
+
+void UplinkGauge::on_stamped(std::size_t witnesses, std::uint64_t bytes_sent, Instant now) {
+  open_.push_back({now, bytes_sent, witnesses});
+}
+
+void UplinkGauge::on_passage(const Passage& passage) {
+  for (Round& round : open_) {
+    if (std::chrono::abs(round.sent - passage.sent) > 2us) continue;
+    ++round.answered;
+    round.queue = std::min(round.queue, passage.queue);
+    round.received += passage.received;
+    round.lost += passage.lost;
+    round.lossy += passage.lost > 0 ? 1 : 0;
+  }
+}
+
+std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
+  while (!open_.empty()) {
+    const Round round = open_.front();
+    if (round.answered < round.awaited && now - round.sent < patience) break;
+    open_.pop_front();
+    if (round.answered == 0) continue;
+    const std::optional<Round> before = std::exchange(last_, round);
+    if (!before) continue;
+    // Loss that only a minority of the witnesses sees is not the uplink's.
+    const bool shared_loss = 2 * round.lossy > round.answered;
+    return LinkSample{(round.sent + round.queue) - (before->sent + before->queue), round.queue,
+                      static_cast<double>(round.bytes_sent - before->bytes_sent), round.received,
+                      shared_loss ? round.lost : 0};
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallyrun::measure

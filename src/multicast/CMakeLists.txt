@@ -1,0 +1,1 @@
+tallyrun_library(multicast USES base plan measure PkgConfig::sodium)

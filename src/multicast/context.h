@@ -1,0 +1,65 @@
+// What the parts of the multicast share: the peers, the clock-like constants, and the ways out.
+#pragma once
+
+#include <map>
+
+#include "base/random.h"
+#include "multicast/events.h"
+#include "multicast/peer.h"
+#include "multicast/settings.h"
+#include "multicast/status.h"
+#include "multicast/timing.h"
+#include "multicast/train_builder.h"
+
+namespace tallyrun::multicast {
+
+struct Context {
+  Context(const Settings& chosen, std::uint64_t seed) : settings{chosen}, random{seed} {}
+
+  const Settings settings;
+  Group group;
+  Timing timing;
+  Random random;
+  Counters counters;
+  Actions actions;
+  // This node's own report, as of the last plan.
+  Report report;
+
+  // Indexed by member, with holes. This node has an entry too, which is never live.
+  std::vector<Peer> peers;
+  // The peers that datagrams reach both ways, nearest first, as of the last plan.
+  std::vector<MemberId> neighbours;
+  // Control frames, which leave at the next poll, ahead of all data.
+  std::map<MemberId, TrainBuilder> outbox;
+
+  MemberId self() const { return settings.self; }
+  bool knows(MemberId member) const { return index_of(member) < peers.size() && peer(member).in_group; }
+  Peer& peer(MemberId member) { return peers[index_of(member)]; }
+  const Peer& peer(MemberId member) const { return peers[index_of(member)]; }
+
+  bool is_live(const Peer& peer, Instant now) const { return peer.in_group && now - peer.reported < timing.liveness(); }
+  bool is_direct(const Peer& peer, Instant now) const {
+    return peer.in_group && now - peer.path.confirmed() < timing.liveness() + timing.heartbeat;
+  }
+
+  void send(MemberId to, const Frame& frame) { outbox.try_emplace(to, settings.datagram_bytes).first->second.add(frame); }
+
+  // Stream bytes in a full datagram, and their part of what it costs on a link.
+  double datagram_payload() const { return static_cast<double>(settings.datagram_bytes) - 11; }
+  double efficiency() const {
+    return datagram_payload() / static_cast<double>(settings.datagram_bytes + settings.datagram_overhead);
+  }
+  // A train's length, in datagrams, that holds about this many bytes.
+  std::size_t datagrams_for(double bytes) const {
+    const auto most = static_cast<double>(std::max<std::size_t>(1, kTrainBytesMax / settings.datagram_bytes));
+    return static_cast<std::size_t>(std::clamp(bytes / datagram_payload(), 1.0, most));
+  }
+
+  // The memory limit, shared out.
+  std::size_t memory_for_receiving() const { return settings.memory_bytes / 16 * 11; }
+  std::size_t memory_for_relaying() const { return settings.memory_bytes / 8; }
+  std::size_t memory_for_repairs() const { return settings.memory_bytes / 16; }
+  std::size_t memory_for_sending() const { return settings.memory_bytes / 8; }
+};
+
+}  // namespace tallyrun::multicast

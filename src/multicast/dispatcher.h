@@ -1,0 +1,72 @@
+// Cuts this node's own stream into chunks and hands each to the relay that will get it to the last
+// peer soonest.
+//
+// The plan says what part of each relay is ours. The relay's queue then corrects that between plans: a
+// short queue raises our grant, a long one lowers it. The sum of the grants is what we may admit.
+#pragma once
+
+#include "multicast/lane.h"
+#include "multicast/pacer.h"
+#include "multicast/planner.h"
+#include "multicast/relay.h"
+#include "multicast/relay_audit.h"
+
+namespace tallyrun::multicast {
+
+class Dispatcher {
+ public:
+  Dispatcher(Context& context, const Plan& plan, Relay& own_relay)
+      : context_{context}, plan_{plan}, own_relay_{own_relay}, audit_{context} {}
+
+  void on_plan(Instant now);
+  void publish(Offset offset, Slice block);
+  void on_receipt(MemberId from, const RelayReceipt& receipt, Instant now);
+  void on_request(MemberId from, Range range) { audit_.on_request(from, range); }
+
+  // Notices silent relays, and follows the others' queues.
+  void poll(Instant now);
+  Instant next_deadline() const;
+  // The next first hop. On the way, it gives our own relay its part.
+  std::optional<Train> next_train(Instant now);
+  Instant train_due() const;
+
+  Rate rate() const { return rate_; }
+  std::size_t bytes_waiting() const { return bytes_fresh_; }
+  std::size_t memory() const;
+  // The end of the last block that is wholly on its way.
+  std::optional<Offset> dispatched_end() const { return dispatched_end_; }
+
+ private:
+  struct Route {
+    double share = 0;
+    Rate capacity;
+    Duration distance{};  // to the last peer, when its queue is empty
+    Pacer backlog;        // paid off at our grant
+    bool usable = false;
+  };
+
+  void update_grants(Instant now);
+  MemberId choose(Instant now) const;
+  Piece take(std::size_t bytes_max);
+  Train first_hop(MemberId relay, Piece piece, Instant now);
+  Duration queue_of(MemberId relay, Instant now) const;
+
+  Context& context_;
+  const Plan& plan_;
+  Relay& own_relay_;
+  RelayAudit audit_;
+
+  std::deque<Piece> fresh_;
+  std::size_t bytes_fresh_ = 0;
+  Lane::Returned returned_;
+  std::optional<Offset> dispatched_end_;
+
+  std::map<MemberId, Route> routes_;
+  std::map<MemberId, Lane> lanes_;
+  Rate rate_;
+  Pacer pacer_;
+  double burst_bytes_ = 0;
+  Instant granted_ = kLongAgo;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,93 @@
+// A datagram is a run of frames. docs/wire-format.md has their layouts.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "measure/path.h"
+
+namespace tallyrun::multicast {
+
+// Numbers the chunks that one origin hands to one relay.
+using Ticket = std::uint64_t;
+
+enum class Leg : std::uint8_t {
+  kFanOut = 1,    // from a relay, or the origin itself, to a receiver
+  kFirstHop = 2,  // from the origin to a relay
+  kRepair = 3,    // asked for, from bytes that the sender has verified
+  kHearsay = 4,   // asked for, from bytes that the sender has not verified yet
+};
+
+// Bytes of a stream. It names itself, so any route is right and a second copy is harmless.
+struct Chunk {
+  Leg leg = Leg::kFanOut;
+  MemberId origin{};
+  Offset offset = 0;
+  ByteView bytes;
+  Ticket ticket = 0;  // first hops only
+
+  Range range() const { return {offset, offset + bytes.size()}; }
+};
+
+// "I have fanned this out. If you lack it, it was lost, and your neighbours have it."
+struct Sent {
+  MemberId origin{};
+  Range range;
+};
+
+// A relay's word to one origin.
+struct RelayReceipt {
+  Ticket seen_end = 0;
+  Ticket done_end = 0;
+  std::vector<Range> missing;  // tickets that it will not fan out: lost, refused or stale
+  Duration queue{};
+};
+
+struct Request {
+  MemberId origin{};
+  Range range;
+  bool verified_only = false;
+};
+
+// The answer to that part of a request which will not be served.
+struct Lack {
+  MemberId origin{};
+  Range range;
+  bool busy = false;  // it may well have the bytes
+};
+
+// A heartbeat or a letter, on one leg of its way.
+struct Post {
+  enum class Kind : std::uint8_t { kHeartbeat, kLetter };
+  enum class Route : std::uint8_t { kDirect, kToCourier, kFromCourier };
+
+  Kind kind = Kind::kHeartbeat;
+  Route route = Route::kDirect;
+  bool urgent = false;
+  MemberId far_end{};     // with a courier: the addressee on the first leg, the author on the second
+  std::uint64_t tag = 0;  // with a courier: shows that it was not altered
+  ByteView body;
+};
+
+struct HoldingsQuery {};
+
+// How far the sender has verified the streams of consecutive members.
+struct Holdings {
+  MemberId first{};
+  std::vector<Offset> ends;
+};
+
+struct Padding {};
+
+using measure::Stamp;
+using Frame = std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Stamp, Post, HoldingsQuery, Holdings>;
+
+void write_frame(Writer& out, const Frame& frame);
+std::optional<Frame> read_frame(Reader& in);
+
+// What precedes a chunk's bytes. It ends with their count, in two bytes.
+std::size_t chunk_header_size(const Chunk& chunk);
+
+}  // namespace tallyrun::multicast

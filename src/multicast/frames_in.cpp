@@ -1,0 +1,89 @@
+// Hands each frame to the part that it concerns.
+#include "multicast/parts.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+template <typename... Handlers>
+struct Cases : Handlers... {
+  using Handlers::operator()...;
+};
+template <typename... Handlers>
+Cases(Handlers...) -> Cases<Handlers...>;
+
+}  // namespace
+
+void Multicast::Parts::on_datagram(const Arrival& arrival, Instant now) {
+  const MemberId from = arrival.from;
+  if (!context.knows(from) || from == context.self()) return;
+  notice_stall(now);
+  links.on_datagram(arrival);
+
+  const Cases handle{
+      [](Padding) {},
+      [&](const Chunk& chunk) { on_chunk(arrival, chunk, now); },
+      [&](const Sent& sent) { receiver.on_sent(sent, now); },
+      [&](const RelayReceipt& receipt) { dispatcher.on_receipt(from, receipt, now); },
+      [&](const Request& request) {
+        if (request.origin == context.self()) dispatcher.on_request(from, request.range);
+        repair_server.on_request(from, request);
+      },
+      [&](const Lack& lack) { requester.on_lack(from, lack, now); },
+      [&](const Stamp& stamp) { links.on_stamp(context.peer(from), stamp, arrival.at, now); },
+      [&](const Post& post) { on_post(from, post, now); },
+      [&](HoldingsQuery) { gossip.on_query(from, own_end(), now); },
+      [&](const Holdings& holdings) { gossip.on_holdings(from, holdings, now); },
+  };
+  for (Reader in{arrival.datagram}; in.left() > 0;) {
+    const std::optional<Frame> frame = read_frame(in);
+    frame ? std::visit(handle, *frame) : void(++context.peer(from).misconduct.malformed_datagrams);
+  }
+}
+
+void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now) {
+  // A first hop that is not the sender's own would make the tree deeper than two.
+  if (chunk.bytes.empty() || (chunk.leg == Leg::kFirstHop && chunk.origin != arrival.from)) {
+    ++context.peer(arrival.from).misconduct.malformed_datagrams;
+    return;
+  }
+  Slice copy;
+  if (chunk.leg == Leg::kFirstHop) {
+    copy = Slice::copy_of(chunk.bytes);
+    relay.on_first_hop(chunk, copy, arrival.at, now);
+  }
+  if (chunk.leg == Leg::kRepair) mender.on_chunk(chunk, now);
+  if (chunk.leg == Leg::kFirstHop || chunk.leg == Leg::kFanOut) live_bytes += chunk.bytes.size();
+  receiver.on_chunk(arrival.from, chunk, copy, now);
+}
+
+void Multicast::Parts::on_post(MemberId from, const Post& post, Instant now) {
+  const std::optional<PostOffice::Delivery> delivery = post_office.on_post(from, post, now);
+  if (!delivery) return;
+  if (delivery->kind == Post::Kind::kLetter) {
+    context.actions.letters.push_back({delivery->author, Bytes(delivery->body.begin(), delivery->body.end())});
+  } else if (const std::optional<Heartbeat> heartbeat = decode_heartbeat(delivery->body)) {
+    on_heartbeat(delivery->author, *heartbeat, now);
+  } else {
+    ++context.peer(delivery->author).misconduct.malformed_datagrams;
+  }
+}
+
+void Multicast::Parts::on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now) {
+  const Report& report = heartbeat.report;
+  const Peer& peer = context.peer(author);
+  const bool was_live = context.is_live(peer, now);
+  const Rate intake_before = peer.report.intake;
+  if (!heartbeats.on_heartbeat(author, heartbeat, now)) return;
+
+  if (!heartbeat.note.empty()) context.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});
+  receiver.on_claim(author, author, report.stream_end, now);
+  receiver.on_claim(author, context.self(), heartbeat.held_end, now);
+
+  // A narrow downlink cannot wait for the next plan, nor a member that has just come for its chunks.
+  const bool binds = report.intake < planner.plan().total * 1.1;
+  if (!was_live || (binds && report.intake != intake_before)) {
+    rates_due = std::min(rates_due, now + context.timing.heartbeat / 20);
+  }
+}
+
+}  // namespace tallyrun::multicast

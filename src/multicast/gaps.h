@@ -1,0 +1,75 @@
+// The parts of a stream that are known to exist but are not here, and how the asking for each stands.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace tallyrun::multicast {
+
+struct Gap {
+  Range range;
+  Instant due;  // when to ask, or ask again
+  int attempts = 0;
+  std::optional<MemberId> asked;  // whose answer is awaited
+};
+
+class Gaps {
+ public:
+  explicit Gaps(Offset end = 0) : end_{end} {}
+
+  // The stream is known to reach this far.
+  Offset known_end() const { return end_; }
+  Offset first_missing() const { return gaps_.empty() ? end_ : gaps_.begin()->second.range.begin; }
+  bool empty() const { return gaps_.empty(); }
+  const Gap& first() const { return gaps_.begin()->second; }
+
+  void extend(Offset end, Instant due);
+  // For a range below known_end that has no gap in it.
+  void reopen(Range range, Instant due) { gaps_.emplace(range.end, Gap{range, due}); }
+  void truncate(Offset end);
+
+  // Offers each missing part of the range to `take(const Gap&)`, and closes those for which it says true.
+  template <typename Take>
+  void fill(Range range, Take take) {
+    for (auto at = gaps_.upper_bound(range.begin); at != gaps_.end() && at->second.range.begin < range.end;) {
+      Gap part = at->second;
+      part.range = part.range.within(range);
+      at = take(part) ? remove(at, part.range) : std::next(at);
+    }
+  }
+  // Bytes have come that begin at or after known_end.
+  void append(Range range, Instant due) {
+    extend(range.begin, due);
+    end_ = range.end;
+  }
+
+  // Calls `change(Gap&)` for exactly the missing parts of the range; or, if a hostile peer has ground
+  // the gaps to dust, for all of each gap that it touches.
+  template <typename Change>
+  void change(Range range, Change change) {
+    if (range.empty()) return;
+    split(range.begin);
+    split(range.end);
+    for (auto at = gaps_.upper_bound(range.begin); at != gaps_.end() && at->second.range.begin < range.end; ++at) {
+      change(at->second);
+    }
+  }
+  // The first gap that ends after `offset`.
+  const Gap* after(Offset offset) const;
+
+ private:
+  // By their ends, so that a gap which fills from the front keeps its place.
+  using Map = std::map<Offset, Gap>;
+  static constexpr std::size_t kCrowded = 8192;
+
+  void split(Offset at);
+  Map::iterator remove(Map::iterator gap, Range part);
+
+  Map gaps_;
+  Offset end_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,35 @@
+#include "multicast/gate.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// A block of this size spends under 1% on its header and signature.
+constexpr double kBlockBytesThrifty = 16'000;
+constexpr double kBlockBytesAmple = 1'000'000;
+
+}  // namespace
+
+Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
+  const Duration horizon = context_.timing.horizon;
+  const Rate rate = dispatcher_.rate();
+  waiting_bytes_ = waiting_bytes;
+  pacer_.set_rate(rate, horizon / 6, now);
+
+  // A block is as late as its last byte, so it holds only a moment's worth of the stream.
+  const double block_bytes = std::clamp(
+      std::max(rate.bytes_in(horizon / 12), std::min(kBlockBytesThrifty, rate.bytes_in(horizon / 6))), 512.0,
+      std::max(512.0, std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / 4)));
+  const bool backed_up = static_cast<double>(dispatcher_.bytes_waiting()) > block_bytes + rate.bytes_in(horizon / 30) ||
+                         dispatcher_.memory() > context_.memory_for_sending();
+  return {.opens_at = backed_up ? kNever : pacer_.clear_at(),
+          .block_bytes = static_cast<std::size_t>(block_bytes),
+          .linger = plan_.contended ? horizon / 5 : 0s,
+          .rate = std::min(rate, plan_.allowance)};
+}
+
+Rate Gate::demand(Instant now) const {
+  const Rate wanted = offered_.rate(now) + Rate::of(static_cast<double>(waiting_bytes_), 1s);
+  return std::min(wanted, context_.settings.stream_rate_max);
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,30 @@
+// Admission. Batches wait here, before they are saved, so that every queue after it can stay short.
+#pragma once
+
+#include "measure/meter.h"
+#include "multicast/dispatcher.h"
+
+namespace tallyrun::multicast {
+
+class Gate {
+ public:
+  Gate(const Context& context, const Plan& plan, const Dispatcher& dispatcher)
+      : context_{context}, plan_{plan}, dispatcher_{dispatcher} {}
+
+  void on_offered(std::size_t bytes, Instant now) { offered_.add(static_cast<double>(bytes), now); }
+  void on_admitted(std::size_t bytes, Instant now) { pacer_.charge(static_cast<double>(bytes), now); }
+  Admission admission(std::size_t waiting_bytes, Instant now);
+
+  // What clients offer, plus enough to clear what waits within a second.
+  Rate demand(Instant now) const;
+
+ private:
+  const Context& context_;
+  const Plan& plan_;
+  const Dispatcher& dispatcher_;
+  measure::Meter offered_{1s};
+  std::size_t waiting_bytes_ = 0;
+  Pacer pacer_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,50 @@
+#include "multicast/holders.h"
+
+namespace tallyrun::multicast {
+
+std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instant now) {
+  const auto if_direct = [&](std::optional<MemberId> member) {
+    return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
+  };
+  const std::optional<MemberId> origin = if_direct(need.origin);
+  const std::optional<MemberId> claimant = if_direct(need.claimant);
+  // Where somebody has lied, chance must pick, or the same liar would be asked for ever.
+  if (need.verified_only) {
+    const std::optional<MemberId> likely = origin ? origin : claimant;
+    return likely && context_.random.chance(0.6) ? likely : anyone();
+  }
+  // Two neighbours, then those who must have it. Chance again, in case they are wrong.
+  switch (gap.attempts % 5) {
+    case 2: return origin ? origin : claimant ? claimant : anyone();
+    case 3: return claimant ? claimant : anyone();
+    case 4: return anyone();
+    default: return nearest(need, gap, now);
+  }
+}
+
+std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Instant now) const {
+  std::optional<MemberId> best;
+  Duration soonest = Duration::max();
+  for (const MemberId id : context_.neighbours) {
+    const Peer& peer = context_.peer(id);
+    if (peer.path.round_trip() >= soonest) break;
+    const bool doubtful = (peer.report.catching_up && id != need.origin) || now < peer.misconduct.distrusted_until ||
+                          peer.core.congested() || id == gap.asked;
+    const Duration answer = peer.path.round_trip() + backlog(id, now) + (doubtful ? 2 * context_.timing.horizon : 0s);
+    if (answer >= soonest) continue;
+    soonest = answer;
+    best = id;
+  }
+  return best;
+}
+
+std::optional<MemberId> Holders::anyone() {
+  if (context_.neighbours.empty()) return std::nullopt;
+  return context_.neighbours[context_.random.below(context_.neighbours.size())];
+}
+
+void Holders::burden(MemberId holder, Duration span, Instant now) {
+  busy_until_[index_of(holder)] = now + std::min(backlog(holder, now) + span, 3 * context_.timing.horizon);
+}
+
+}  // namespace tallyrun::multicast

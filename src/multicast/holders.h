@@ -1,0 +1,40 @@
+// Whom to ask for missing bytes. One resend from the far side of the world would break the latency
+// promise, but a neighbour has the same bytes; and a long catch-up spills over to ever farther members
+// as the near ones fill.
+#pragma once
+
+#include "multicast/context.h"
+#include "multicast/gaps.h"
+
+namespace tallyrun::multicast {
+
+// The part of its uplink that a member gives to repairs when live chunks are waiting too.
+inline constexpr double kRepairShare = 0.4;
+
+class Holders {
+ public:
+  struct Need {
+    MemberId origin{};
+    std::optional<MemberId> claimant;
+    bool verified_only = false;
+  };
+
+  explicit Holders(Context& context) : context_{context} {}
+  void on_group() { busy_until_.resize(context_.peers.size(), kLongAgo); }
+
+  std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
+  // What we may count on a holder to send us.
+  Rate rate_of(MemberId holder) const { return std::max(context_.peer(holder).report.output * (kRepairShare / 2), Rate{10'000}); }
+  Duration backlog(MemberId holder, Instant now) const { return std::max<Duration>(0s, busy_until_[index_of(holder)] - now); }
+  // Makes it look this much farther away, fading with time.
+  void burden(MemberId holder, Duration span, Instant now);
+
+ private:
+  std::optional<MemberId> nearest(const Need& need, const Gap& gap, Instant now) const;
+  std::optional<MemberId> anyone();
+
+  Context& context_;
+  std::vector<Instant> busy_until_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,27 @@
+// A hub keeps a direct path to every member, and so can relay and carry posts. In a small network all
+// members are hubs. In a large one, that would take a key exchange for every pair, so members elect
+// themselves, large uplinks first, until there are enough.
+#pragma once
+
+#include "multicast/context.h"
+
+namespace tallyrun::multicast {
+
+inline bool is_small(const Group& group) { return group.members.size() <= 96; }
+
+class HubElection {
+ public:
+  explicit HubElection(Context& context) : context_{context} {}
+
+  // `load`: the sum of all streams' planned rates. A hub stays one until it stops.
+  bool is_hub(Rate load, Instant now);
+
+ private:
+  bool is_needed(Rate load, Instant now) const;
+
+  Context& context_;
+  bool hub_ = false;
+  std::optional<Instant> turn_;
+};
+
+}  // namespace tallyrun::multicast

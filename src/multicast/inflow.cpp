@@ -1,0 +1,167 @@
+#include "multicast/inflow.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kLengthBytes = 4;
+constexpr std::size_t kBlockBytesMin = 32;
+
+}  // namespace
+
+Inflow::Taken Inflow::add(const Chunk& chunk, const Slice& copy, MemberId from, Room room, Instant gap_due, Instant now) {
+  Range range = chunk.range();
+  if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_end_, range.end});
+  Taken taken;
+  if (range.empty()) return taken;
+  if (is_whole()) progressed_ = now;
+  const Offset missing_before = gaps_.first_missing();
+
+  const auto take = [&](const Gap& gap) {
+    if (!(gap.attempts > 0 ? room.for_asked : room.for_unasked)) {
+      taken.bytes_without_room += gap.range.size();
+      return false;
+    }
+    const ByteView part = chunk.bytes.subspan(gap.range.begin - chunk.offset, gap.range.size());
+    pieces_.emplace_hint(pieces_.end(), gap.range.begin,
+                         Held{part.size() == copy.size() ? copy : Slice::copy_of(part), from, chunk.leg != Leg::kHearsay});
+    memory_ += part.size() + kPieceBytes;
+    taken.bytes += part.size();
+    return true;
+  };
+  if (range.begin < gaps_.known_end()) {
+    extend(range.end, gap_due, now);
+    gaps_.fill(range, take);
+  } else {
+    take(Gap{range}) ? gaps_.append(range, gap_due) : gaps_.extend(range.end, gap_due);
+    grown_ = now;
+  }
+  if (gaps_.first_missing() != missing_before) progressed_ = now;
+  return taken;
+}
+
+void Inflow::extend(Offset end, Instant gap_due, Instant now) {
+  if (end <= gaps_.known_end()) return;
+  if (is_whole()) progressed_ = now;
+  gaps_.extend(end, gap_due);
+  grown_ = now;
+}
+
+void Inflow::on_origin_claim(Offset end, Duration moment, Instant now) {
+  if (head_bytes_ && cut_ < end && end < head_end()) head_is_false_ = true;
+  if (now - grown_ < moment || end >= gaps_.known_end()) return;
+  // Whatever lies beyond the block in progress was made up, or belongs to a history that was cut off.
+  const Offset credible = std::max({end, head_end(), gaps_.first_missing()});
+  drop_pieces_from(credible);
+}
+
+void Inflow::drop_pieces_from(Offset offset) {
+  const auto first = pieces_.lower_bound(offset);
+  for (auto piece = first; piece != pieces_.end(); ++piece) memory_ -= piece->second.bytes.size() + kPieceBytes;
+  pieces_.erase(first, pieces_.end());
+  if (!pieces_.empty()) offset = std::max(offset, pieces_.rbegin()->first + pieces_.rbegin()->second.bytes.size());
+  gaps_.truncate(offset);
+}
+
+void Inflow::forget_pieces(Instant now) {
+  if (!pieces_.empty()) wary_end_ = std::max(wary_end_, cut_ + kLengthBytes);
+  drop_pieces_from(cut_);
+  head_bytes_.reset();
+  head_is_false_ = false;
+  progressed_ = now;
+}
+
+void Inflow::copy_out(MutableByteView to) const {
+  for (auto piece = pieces_.begin(); !to.empty(); ++piece) {
+    const std::size_t size = std::min(to.size(), piece->second.bytes.size());
+    std::memcpy(to.data(), piece->second.bytes.data(), size);
+    to = to.subspan(size);
+  }
+}
+
+void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now) {
+  while (!halted_) {
+    const std::size_t whole = gaps_.first_missing() - cut_;
+    if (whole < kLengthBytes) return;
+    if (!head_bytes_) {
+      std::array<std::uint8_t, kLengthBytes> length{};
+      copy_out(length);
+      head_bytes_ = std::bit_cast<std::uint32_t>(length);
+      head_is_false_ = *head_bytes_ < kBlockBytesMin || *head_bytes_ > block_bytes_max;
+    }
+    // A false length goes to be verified by itself, and so is rejected in its turn like any false block.
+    halted_ = head_is_false_;
+    if (!halted_ && whole < *head_bytes_) return;
+    cut(halted_ ? kLengthBytes : *head_bytes_, candidates, now);
+  }
+}
+
+void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now) {
+  Candidate candidate{cut_, Slice::build(size, [&](MutableByteView to) { copy_out(to); }), {}, now};
+  const Offset end = cut_ + size;
+  while (!pieces_.empty() && pieces_.begin()->first < end) {
+    auto piece = pieces_.extract(pieces_.begin());
+    Held& held = piece.mapped();
+    const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
+    std::vector<Source>& sources = candidate.sources;
+    if (held.answerable && !sources.empty() && sources.back().from == held.from && sources.back().range.end == used.begin) {
+      sources.back().range.end = used.end;
+    } else if (held.answerable) {
+      sources.push_back({used, held.from});
+    }
+    if (used.size() == held.bytes.size()) {
+      memory_ -= kPieceBytes;
+    } else {
+      held.bytes = held.bytes.after(used.size());
+      piece.key() = end;
+      pieces_.insert(std::move(piece));
+    }
+  }
+  memory_ += kPieceBytes;
+  candidates.push_back({origin_, cut_, candidate.bytes});
+  candidates_.push_back(std::move(candidate));
+  cut_ = end;
+  head_bytes_.reset();
+  head_is_false_ = false;
+}
+
+bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
+  while (!candidates_.empty() && accepted_ + candidates_.front().bytes.size() <= end) {
+    const Candidate& candidate = candidates_.front();
+    testimony_.compare(candidate.offset, candidate.bytes.view(), verdict.liars);
+    verdict.bytes += candidate.bytes.size();
+    verdict.waited = now - candidate.cut_at;
+    accepted_ += candidate.bytes.size();
+    memory_ -= candidate.bytes.size() + kPieceBytes;
+    candidates_.pop_front();
+  }
+  return accepted_ >= end;
+}
+
+void Inflow::reject(Instant now) {
+  if (candidates_.empty()) return;
+  const Candidate& wrong = candidates_.front();
+  testimony_.record(wrong.offset, wrong.bytes.view(), wrong.sources);
+  wary_end_ = std::max(wary_end_, wrong.offset + wrong.bytes.size());
+  for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + kPieceBytes;
+  candidates_.clear();
+  gaps_.reopen({accepted_, cut_}, now);
+  cut_ = accepted_;
+  head_bytes_.reset();
+  head_is_false_ = halted_ = false;
+  progressed_ = now;
+}
+
+void Inflow::for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const {
+  const auto offer = [&](Offset offset, const Slice& bytes) {
+    const Range part = range.within({offset, offset + bytes.size()});
+    if (!part.empty()) visit(part.begin, bytes.part(part.begin - offset, part.size()));
+  };
+  if (range.begin < cut_) {
+    for (const Candidate& candidate : candidates_) offer(candidate.offset, candidate.bytes);
+  }
+  auto piece = pieces_.upper_bound(range.begin);
+  if (piece != pieces_.begin()) --piece;
+  for (; piece != pieces_.end() && piece->first < range.end; ++piece) offer(piece->first, piece->second.bytes);
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,69 @@
+#include "multicast/lane.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// A relay that keeps talking but never finishes is left to the receivers' repair.
+constexpr int kHorizonsToForget = 12;
+
+}  // namespace
+
+void Lane::on_handed(Piece piece, Instant now) {
+  bytes_open_ += piece.bytes.size();
+  open_.push_back({std::move(piece), now});
+  ++next_;
+}
+
+void Lane::close(Range tickets, Returned* returned) {
+  tickets = tickets.within({first_open(), next_});
+  for (Ticket ticket = tickets.begin; ticket < tickets.end; ++ticket) {
+    Piece piece = std::exchange(open_[ticket - first_open()].piece, {});
+    bytes_open_ -= piece.bytes.size();
+    if (returned != nullptr && !piece.bytes.empty()) returned->push_back(std::move(piece));
+  }
+  while (!open_.empty() && open_.front().piece.bytes.empty()) open_.pop_front();
+}
+
+void Lane::on_receipt(const RelayReceipt& receipt, Returned& returned, Instant now) {
+  if (receipt.seen_end > next_) return;  // meant for an earlier run
+  answered_ = now;
+  seen_end_ = std::max(seen_end_, receipt.seen_end);
+  for (const Range tickets : receipt.missing) close(tickets, &returned);
+  close({0, receipt.done_end}, nullptr);
+}
+
+Instant Lane::unseen_due(const Peer& relay, const Timing& timing) const {
+  const Ticket unseen = std::max(seen_end_, first_open());
+  if (unseen == next_) return kNever;
+  return open_[unseen - first_open()].at + relay.path.round_trip() + timing.stall();
+}
+
+Instant Lane::silence_due(const Peer& relay, const Timing& timing) const {
+  if (open_.empty()) return kNever;
+  return std::max(relay.heard, open_.front().at + relay.path.round_trip()) + timing.stall();
+}
+
+Instant Lane::check_due(const Peer& relay, const Timing& timing) const {
+  if (open_.empty()) return kNever;
+  return std::min({unseen_due(relay, timing), silence_due(relay, timing),
+                   open_.front().at + kHorizonsToForget * timing.horizon});
+}
+
+bool Lane::check(const Peer& relay, const Timing& timing, Returned& returned, Instant now) {
+  if (now >= silence_due(relay, timing)) {
+    close({0, next_}, &returned);
+    suspected_ = now;
+    return true;
+  }
+  if (now >= unseen_due(relay, timing)) {
+    close({seen_end_, next_}, &returned);
+    seen_end_ = next_;
+    suspected_ = now;
+  }
+  while (!open_.empty() && now >= open_.front().at + kHorizonsToForget * timing.horizon) {
+    close({0, first_open() + 1}, nullptr);
+  }
+  return false;
+}
+
+}  // namespace tallyrun::multicast

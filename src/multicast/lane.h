@@ -1,0 +1,52 @@
+// An origin's account of one relay: the chunks that are in its hands, and whether it still answers.
+#pragma once
+
+#include <deque>
+
+#include "multicast/context.h"
+
+namespace tallyrun::multicast {
+
+struct Piece {
+  Offset offset = 0;
+  Slice bytes;
+};
+
+class Lane {
+ public:
+  // Chunks that must go another way are appended to a Returned.
+  using Returned = std::deque<Piece>;
+
+  explicit Lane(Ticket first) : next_{first}, seen_end_{first} {}
+
+  Ticket next_ticket() const { return next_; }
+  void on_handed(Piece piece, Instant now);
+  void on_receipt(const RelayReceipt& receipt, Returned& returned, Instant now);
+  // True if the relay has just been found silent.
+  bool check(const Peer& relay, const Timing& timing, Returned& returned, Instant now);
+  Instant check_due(const Peer& relay, const Timing& timing) const;
+
+  // From a missed receipt until the relay shows that it hears us again.
+  bool suspected(const Peer& relay) const { return suspected_ > std::max(answered_, relay.path.confirmed()); }
+  std::size_t bytes_open() const { return bytes_open_; }
+
+ private:
+  struct Handed {
+    Piece piece;  // empty once it is done or returned
+    Instant at;
+  };
+
+  Ticket first_open() const { return next_ - open_.size(); }
+  void close(Range tickets, Returned* returned);
+  Instant unseen_due(const Peer& relay, const Timing& timing) const;
+  Instant silence_due(const Peer& relay, const Timing& timing) const;
+
+  Ticket next_;
+  Ticket seen_end_;
+  std::deque<Handed> open_;
+  std::size_t bytes_open_ = 0;
+  Instant answered_ = kLongAgo;
+  Instant suspected_ = kLongAgo;
+};
+
+}  // namespace tallyrun::multicast

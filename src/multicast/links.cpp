@@ -1,0 +1,123 @@
+#include "multicast/links.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kWitnesses = 3;
+constexpr double kProbeRoundBytes = 2 * kWitnesses * 72;
+
+}  // namespace
+
+Links::Links(Context& context, Instant now)
+    : context_{context},
+      uplink_{context.settings.uplink_hint},
+      downlink_{context.settings.downlink_hint},
+      probe_due_{now} {}
+
+std::uint64_t Links::bytes_sent() const {
+  const Counters& sent = context_.counters;
+  return sent.control_bytes_sent + sent.first_hop_bytes_sent + sent.fan_out_bytes_sent + sent.repair_bytes_sent;
+}
+
+void Links::on_datagram(const Arrival& arrival) {
+  const std::size_t bytes = arrival.datagram.size() + context_.settings.datagram_overhead;
+  Peer& peer = context_.peer(arrival.from);
+  peer.heard = std::max(peer.heard, arrival.at);
+  peer.path.on_datagram(arrival.missed);
+  downlink_gauge_.on_datagram(bytes, arrival.missed);
+  context_.counters.bytes_received += bytes;
+  ++datagrams_received_;
+  datagrams_lost_ += arrival.missed;
+}
+
+void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant now) {
+  const Timing& timing = context_.timing;
+  const measure::Path::News news = from.path.on_stamp(stamp, arrived);
+  if (stamp.wants_echo) context_.send(from.id, from.path.stamp(false, now));
+
+  const auto sample = downlink_gauge_.on_stamp(from.id, news.queue_inbound, arrived, timing.probe_interval(),
+                                               context_.neighbours.size());
+  if (now < blind_until_) return;
+  // Our report has to reach the origins, and their new rates have to reach us.
+  const Duration reaction = timing.heartbeat + timing.horizon;
+  if (sample) downlink_.on_sample(*sample, {timing.link_queue_tolerated(), reaction, 0.65, false}, now);
+
+  if (!news.outbound) return;
+  uplink_gauge_.on_passage(*news.outbound);
+  const bool edges_fine = now - uplink_.congested_at() > timing.horizon && !from.report.downlink_congested;
+  from.core.on_passage(*news.outbound, edges_fine, loss_ambient_, 4 * timing.link_queue_tolerated());
+}
+
+void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
+  accepted_.add(static_cast<double>(bytes), now);
+  wait_least_ = std::min(wait_least_, waited);
+}
+
+void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.horizon; }
+
+void Links::poll(Instant now) {
+  const Duration tolerated = context_.timing.link_queue_tolerated();
+  const Duration reaction = witness_round_trip_ + 2 * probe_interval_;
+  while (const auto sample = uplink_gauge_.poll(witness_round_trip_ + context_.timing.horizon / 2, now)) {
+    if (now >= blind_until_) uplink_.on_sample(*sample, {tolerated, reaction, 0.8, true}, now);
+  }
+  if (now >= probe_due_) probe(now);
+}
+
+void Links::probe(Instant now) {
+  const std::size_t witnesses = std::min(kWitnesses, context_.neighbours.size());
+  for (std::size_t i = 0; i < witnesses; ++i) {
+    const Peer& witness = context_.peer(context_.neighbours[i]);
+    context_.send(witness.id, witness.path.stamp(true, now));
+    witness_round_trip_ = witness.path.round_trip();
+  }
+  uplink_gauge_.on_stamped(witnesses, bytes_sent(), now);
+
+  // Probes cost at most a hundredth of the traffic that they watch over.
+  const Rate watched = std::min(uplink_.steady(), std::max(sent_.rate(now), received_.rate(now)));
+  probe_interval_ = std::clamp((watched / 100).time_for(kProbeRoundBytes), context_.timing.probe_interval(),
+                               context_.timing.heartbeat);
+  probe_due_ = now + probe_interval_;
+}
+
+// A slow disk or CPU is a smaller downlink. It shows as a wait that no block escapes.
+void Links::judge_host(Instant now) {
+  const Duration wait = std::exchange(wait_least_, Duration::max());
+  const Rate downlink = downlink_.rate() * context_.efficiency();
+  if (wait != Duration::max() && wait > context_.timing.horizon / 3 && now >= blind_until_) {
+    const double drain = std::min(0.3, ratio(wait, 10 * context_.timing.horizon));
+    host_limit_ = std::max(accepted_.rate(now) * (1 - drain), std::min(host_limit_, downlink) * 0.7);
+  } else {
+    host_limit_ = host_limit_ < downlink ? host_limit_ * 1.04 : kUnlimited;
+  }
+}
+
+void Links::describe(Report& report, Instant now) {
+  const Counters& counters = context_.counters;
+  const auto since = [&](std::uint64_t Counters::*counter) {
+    return static_cast<double>(counters.*counter - counted_.*counter);
+  };
+  const double reserved = since(&Counters::control_bytes_sent) + since(&Counters::repair_bytes_sent);
+  reserved_.add(reserved, now);
+  sent_.add(reserved + since(&Counters::first_hop_bytes_sent) + since(&Counters::fan_out_bytes_sent), now);
+  received_.add(since(&Counters::bytes_received), now);
+  datagrams_.add(static_cast<double>(std::exchange(datagrams_received_, 0)), now);
+  const std::int64_t lost = std::max<std::int64_t>(0, datagrams_lost_);
+  datagrams_lost_ = 0;
+  lost_.add(static_cast<double>(lost), now);
+  context_.counters.datagrams_lost += lost;
+  counted_ = counters;
+  loss_ambient_ = lost_.rate(now) / (datagrams_.rate(now) + lost_.rate(now) + Rate{1});
+  judge_host(now);
+
+  report.uplink = uplink_.steady();
+  report.downlink = downlink_.steady();
+  report.uplink_used = sent_.rate(now);
+  report.downlink_used = received_.rate(now);
+  report.output = std::max(report.uplink - reserved_.rate(now), report.uplink / 4) * context_.efficiency();
+  report.intake = intake();
+  report.sees_loss = loss_ambient_ > 2e-5;
+  report.downlink_congested = now - downlink_.congested_at() < 2 * context_.timing.horizon;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,57 @@
+// Measures this node's own edge: its uplink, its downlink, and the disk and CPU behind the downlink.
+#pragma once
+
+#include "measure/downlink_gauge.h"
+#include "measure/meter.h"
+#include "measure/uplink_gauge.h"
+#include "multicast/context.h"
+
+namespace tallyrun::multicast {
+
+class Links {
+ public:
+  Links(Context& context, Instant now);
+
+  void on_datagram(const Arrival& arrival);
+  void on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant now);
+  // `waited`: from a block's last byte until it was verified and stored.
+  void on_accepted(std::size_t bytes, Duration waited, Instant now);
+  // While this process did not run, queues and losses piled up that were no link's fault.
+  void on_woken(Instant now);
+
+  void poll(Instant now);
+  Instant next_deadline() const { return probe_due_; }
+
+  const measure::Capacity& uplink() const { return uplink_; }
+  const measure::Capacity& downlink() const { return downlink_; }
+  // Stream bytes that this node can take in.
+  Rate intake() const { return std::min(downlink_.rate() * context_.efficiency(), host_limit_); }
+  // Fills in what the report says of the links.
+  void describe(Report& report, Instant now);
+
+ private:
+  std::uint64_t bytes_sent() const;
+  void probe(Instant now);
+  void judge_host(Instant now);
+
+  Context& context_;
+  measure::Capacity uplink_, downlink_;
+  measure::UplinkGauge uplink_gauge_;
+  measure::DownlinkGauge downlink_gauge_;
+  Instant probe_due_;
+  Duration probe_interval_{};
+  Duration witness_round_trip_{};
+  Instant blind_until_ = kLongAgo;
+
+  Counters counted_;
+  measure::Meter sent_{1s}, received_{1s}, reserved_{500ms}, datagrams_{5s}, lost_{5s};
+  std::uint64_t datagrams_received_ = 0;
+  std::int64_t datagrams_lost_ = 0;
+  double loss_ambient_ = 0;
+
+  measure::Meter accepted_{500ms};
+  Duration wait_least_ = Duration::max();
+  Rate host_limit_ = kUnlimited;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,61 @@
+#include "multicast/mender.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kRunningMax = 16;
+
+}  // namespace
+
+void Mender::add(MemberId origin, Range range) {
+  cancel(origin, range);
+  waiting_.push_back({origin, range, Gaps{}});
+}
+
+void Mender::cancel(MemberId origin, Range range) {
+  for (std::list<Job>* jobs : {&running_, &waiting_}) {
+    jobs->remove_if([&](const Job& job) { return job.origin == origin && job.range == range; });
+  }
+}
+
+void Mender::on_chunk(const Chunk& chunk, Instant now) {
+  running_.remove_if([&](Job& job) {
+    if (job.origin != chunk.origin) return false;
+    job.gaps.fill(chunk.range(), [&](const Gap& gap) {
+      std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset], gap.range.size());
+      job.progressed = now;
+      return true;
+    });
+    if (!job.gaps.empty()) return false;
+    context_.actions.refetched.push_back({job.origin, job.range.begin, Slice::adopt(std::move(job.bytes))});
+    return true;
+  });
+}
+
+bool Mender::poll(Instant now) {
+  if (waiting_.empty()) return false;
+  running_.remove_if([&](const Job& job) {
+    const bool stuck = now - job.progressed > 3 * context_.timing.liveness();
+    if (stuck) waiting_.push_back({job.origin, job.range, Gaps{}});
+    return stuck;
+  });
+  bool started = false;
+  while (!waiting_.empty() && running_.size() < kRunningMax && memory() <= context_.memory_for_repairs()) {
+    running_.splice(running_.end(), waiting_, waiting_.begin());
+    Job& job = running_.back();
+    job.gaps = Gaps{job.range.begin};
+    job.gaps.extend(job.range.end, now);
+    job.bytes.resize(job.range.size());
+    job.progressed = now;
+    started = true;
+  }
+  return started;
+}
+
+std::size_t Mender::memory() const {
+  std::size_t bytes = 0;
+  for (const Job& job : running_) bytes += job.bytes.size();
+  return bytes;
+}
+
+}  // namespace tallyrun::multicast

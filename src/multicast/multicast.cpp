@@ -1,0 +1,98 @@
+#include "multicast/multicast.h"
+
+#include "multicast/parts.h"
+
+namespace tallyrun::multicast {
+
+Multicast::Multicast(const Settings& settings, Group group, std::uint64_t seed, Instant now)
+    : parts_{std::make_unique<Parts>(settings, seed, now)} {
+  set_group(std::move(group), now);
+}
+
+Multicast::~Multicast() = default;
+
+void Multicast::set_group(Group group, Instant now) { parts_->set_group(std::move(group), now); }
+
+void Multicast::on_datagram(const Arrival& arrival, Instant now) { parts_->on_datagram(arrival, now); }
+
+Actions Multicast::poll(Instant now) {
+  parts_->poll(now);
+  return std::exchange(parts_->context.actions, {});
+}
+
+Instant Multicast::next_deadline() const { return parts_->next_deadline(); }
+
+void Multicast::seek(MemberId origin, Offset offset, Instant now) {
+  if (parts_->receiver.has_stream(origin)) parts_->receiver.seek(origin, offset, true, now);
+}
+
+void Multicast::suspend(MemberId origin) {
+  Receiver& receiver = parts_->receiver;
+  if (receiver.has_stream(origin)) receiver.seek(origin, receiver.stream(origin).inflow.accepted(), false, kLongAgo);
+}
+
+void Multicast::accept(MemberId origin, Offset end, Instant now) {
+  if (!parts_->receiver.has_stream(origin)) return;
+  const Inflow::Verdict verdict = parts_->receiver.accept(origin, end, now);
+  if (verdict.bytes > 0) parts_->links.on_accepted(verdict.bytes, verdict.waited, now);
+}
+
+void Multicast::reject(MemberId origin, Instant now) {
+  if (parts_->receiver.has_stream(origin)) parts_->receiver.reject(origin, now);
+}
+
+void Multicast::refetch(MemberId origin, Range range, Instant) {
+  if (parts_->receiver.has_stream(origin) && !range.empty()) parts_->mender.add(origin, range);
+}
+
+void Multicast::cancel_refetch(MemberId origin, Range range) { parts_->mender.cancel(origin, range); }
+
+void Multicast::on_read(std::uint64_t id, Slice bytes, Instant) { parts_->repair_server.on_read(id, std::move(bytes)); }
+
+void Multicast::on_offered(std::size_t bytes, Instant now) { parts_->gate.on_offered(bytes, now); }
+
+Admission Multicast::admission(std::size_t waiting_bytes, Instant now) { return parts_->gate.admission(waiting_bytes, now); }
+
+void Multicast::on_admitted(std::size_t bytes, Instant now) { parts_->gate.on_admitted(bytes, now); }
+
+void Multicast::publish(Slice block, Instant now) {
+  const MemberId self = parts_->context.self();
+  const Offset offset = parts_->receiver.stream(self).inflow.accepted();
+  parts_->receiver.seek(self, offset + block.size(), false, now);
+  parts_->dispatcher.publish(offset, std::move(block));
+}
+
+void Multicast::retire(Instant now) {
+  if (parts_->retiring_since) return;
+  parts_->retiring_since = parts_->replan_due = now;
+  parts_->heartbeats.hurry_all();
+}
+
+bool Multicast::retired(Instant now) const {
+  const Parts& parts = *parts_;
+  // Our word has to reach the origins, and their last chunks have to reach us.
+  return parts.retiring_since && now - *parts.retiring_since > parts.context.timing.horizon * 3 / 2 &&
+         !parts.relay.has_train() && parts.dispatcher.memory() == 0;
+}
+
+void Multicast::set_note(MemberId peer, Bytes note, bool urgent) {
+  TALLYRUN_CHECK(note.size() <= kNoteBytesMax);
+  if (parts_->context.knows(peer)) parts_->heartbeats.set_note(peer, std::move(note), urgent);
+}
+
+void Multicast::send_letter(MemberId peer, Bytes text) {
+  TALLYRUN_CHECK(text.size() <= kLetterBytesMax);
+  if (!parts_->context.knows(peer) || peer == parts_->context.self()) return;
+  parts_->letters.emplace_back(peer, std::move(text));
+}
+
+Duration Multicast::heartbeat_period() const { return parts_->context.timing.heartbeat; }
+
+Duration Multicast::round_trip_max() const { return parts_->context.timing.horizon; }
+
+bool Multicast::is_live(MemberId peer, Instant now) const {
+  const Context& context = parts_->context;
+  return context.knows(peer) && context.is_live(context.peer(peer), now);
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,74 @@
+#include "multicast/parts.h"
+
+namespace tallyrun::multicast {
+
+Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
+    : context{settings, seed},
+      links{context, now},
+      heartbeats{context, post_office,
+                 [this](const Peer& addressee, Heartbeat& heartbeat, Instant at) {
+                   const Plan& plan = planner.plan();
+                   Report& report = heartbeat.report;
+                   report.stream_end = own_end();
+                   report.gathering = !dispatcher.dispatched_end();
+                   if (report.terms) report.terms->queue = relay.queue_smoothed(at);
+                   heartbeat.planned = plan.rate * plan.share_of(addressee.id);
+                   if (addressee.report.gathering) heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
+                 },
+                 now},
+      started{now},
+      replan_due{now} {}
+
+void Multicast::Parts::set_group(Group group, Instant now) {
+  context.group = std::move(group);
+  for (Peer& peer : context.peers) peer.in_group = false;
+  const auto make_room = [&](MemberId member) {
+    while (context.peers.size() <= index_of(member)) context.peers.push_back({member_at(context.peers.size())});
+  };
+  make_room(context.self());
+  for (const Group::Member& member : context.group.members) {
+    make_room(member.id);
+    context.peer(member.id).in_group = true;
+    context.peer(member.id).weight = member.weight;
+  }
+  post_office.on_group();
+  heartbeats.on_group();
+  receiver.on_group(now);
+  requester.on_group();
+  replan_due = now;
+  replan(now);
+}
+
+Offset Multicast::Parts::own_end() const {
+  return dispatcher.dispatched_end().value_or(receiver.stream(context.self()).inflow.accepted());
+}
+
+void Multicast::Parts::notice_stall(Instant now) {
+  if (awake_by == kNever || now - awake_by < 2 * context.timing.stall()) return;
+  awake_by = kNever;
+  links.on_woken(now);
+  relay.on_woken(now);
+}
+
+void Multicast::Parts::poll(Instant now) {
+  notice_stall(now);
+  if (now >= std::min(replan_due, rates_due)) replan(now);
+  links.poll(now);
+  follow_downlink(now);
+  heartbeats.poll(now);
+  for (const auto& [to, text] : std::exchange(letters, {})) post_office.send(to, Post::Kind::kLetter, text, true, now);
+  post_office.poll(now);
+  relay.poll(now);
+  dispatcher.poll(now);
+  requester.poll(now);
+  uplink.poll(links.uplink().rate(), now);
+  awake_by = std::max(now, next_deadline());
+}
+
+Instant Multicast::Parts::next_deadline() const {
+  if (!letters.empty()) return kLongAgo;
+  return std::min({replan_due, rates_due, links.next_deadline(), heartbeats.next_deadline(), post_office.next_deadline(),
+                   relay.next_deadline(), dispatcher.next_deadline(), requester.next_deadline(), uplink.next_deadline()});
+}
+
+}  // namespace tallyrun::multicast

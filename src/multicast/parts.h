@@ -1,0 +1,66 @@
+// The parts of the multicast, and what passes between them. Only multicast.cpp sees this.
+//
+//   Gate -> Dispatcher --first hop--> Relay --fan-out--> Receiver -> candidates
+//                                          RepairServer <-> Requester
+//   Links (measure) -> Heartbeats (tell everyone) -> Planner -> Gate, Dispatcher, Relay
+#pragma once
+
+#include "multicast/gate.h"
+#include "multicast/gossip.h"
+#include "multicast/heartbeats.h"
+#include "multicast/links.h"
+#include "multicast/multicast.h"
+#include "multicast/requester.h"
+#include "multicast/uplink.h"
+
+namespace tallyrun::multicast {
+
+struct Multicast::Parts {
+  Parts(const Settings& settings, std::uint64_t seed, Instant now);
+
+  void set_group(Group group, Instant now);
+  void notice_stall(Instant now);
+  void poll(Instant now);
+  Instant next_deadline() const;
+  Offset own_end() const;
+
+  // In frames_in.cpp.
+  void on_datagram(const Arrival& arrival, Instant now);
+  void on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now);
+  void on_post(MemberId from, const Post& post, Instant now);
+  void on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now);
+
+  // In replan.cpp.
+  void replan(Instant now);
+  void describe_self(Instant now);
+  void follow_downlink(Instant now);
+
+  Context context;
+  Links links;
+  PostOffice post_office{context};
+  Heartbeats heartbeats;
+  Planner planner{context};
+  Relay relay{context};
+  Dispatcher dispatcher{context, planner.plan(), relay};
+  Gate gate{context, planner.plan(), dispatcher};
+  Receiver receiver{context};
+  Mender mender{context};
+  Requester requester{context, receiver, mender};
+  RepairServer repair_server{context, receiver};
+  Gossip gossip{context, receiver};
+  Uplink uplink{context, dispatcher, relay, repair_server};
+
+  // Letters wait here for the next poll, which knows the time.
+  std::vector<std::pair<MemberId, Bytes>> letters;
+  const Instant started;
+  Instant replan_due;
+  Instant rates_due = kNever;
+  Instant awake_by = kNever;
+  Instant alarmed = kLongAgo;
+  std::optional<Instant> retiring_since;
+  measure::Meter live_inflow{300ms};
+  std::uint64_t live_bytes = 0;
+  std::uint64_t bytes_dropped_before = 0;
+};
+
+}  // namespace tallyrun::multicast

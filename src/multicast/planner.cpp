@@ -1,0 +1,141 @@
+#include "multicast/planner.h"
+
+#include <numeric>
+
+namespace tallyrun::multicast {
+namespace {
+
+// Keeps every ratio of rates a number, and every stream moving.
+constexpr Rate kTrickle{100};
+
+}  // namespace
+
+double Plan::share_of(MemberId relay) const {
+  for (const plan::RelayShare& share : shares) {
+    if (share.relay == relay) return share.fraction;
+  }
+  return 0;
+}
+
+// This node comes first.
+std::vector<plan::Site> Planner::sites(std::vector<MemberId>& members, Instant now) const {
+  std::vector<plan::Site> sites;
+  const auto add = [&](const Peer& peer, const Report& report) {
+    members.push_back(peer.id);
+    sites.push_back({report.output, std::max(report.intake, context_.group.receiver_floor), report.demand, peer.weight});
+  };
+  add(context_.peer(context_.self()), context_.report);
+  for (const Peer& peer : context_.peers) {
+    if (context_.is_live(peer, now)) add(peer, peer.report);
+  }
+  return sites;
+}
+
+void Planner::solve_rates(Instant now) {
+  std::vector<MemberId> members;
+  std::vector<plan::Site> sites = this->sites(members, now);
+  copies_ = std::max<std::size_t>(1, sites.size() - 1);
+  const auto most_of = [&](const plan::Site& site) {
+    return context_.settings.relaying ? site.uplink : site.uplink / static_cast<double>(copies_);
+  };
+  Rate output_total;
+  plan_.intake_least = kUnlimited;
+  for (std::size_t i = 0; i < sites.size(); ++i) {
+    sites[i].demand = std::min(sites[i].demand, most_of(sites[i]));
+    output_total += sites[i].uplink;
+    if (i == 0 || sites[i].downlink >= plan_.intake_least) continue;
+    plan_.intake_least = sites[i].downlink;
+    plan_.limiting_member = members[i];
+  }
+
+  const std::vector<Rate> fair = plan::guarded_rates(sites);
+  plan_.fair_rates.assign(context_.peers.size(), Rate{});
+  for (std::size_t i = 0; i < sites.size(); ++i) plan_.fair_rates[index_of(members[i])] = fair[i];
+  plan_.total = std::accumulate(fair.begin(), fair.end(), Rate{});
+  plan_.rate = fair[0];
+
+  sites[0].demand = std::min(most_of(sites[0]), context_.settings.stream_rate_max);
+  plan_.allowance = std::max(plan::guarded_rates(sites)[0], kTrickle);
+  for (std::size_t i = 1; i < sites.size(); ++i) sites[i].uplink = kUnlimited;
+  plan_.ceiling = std::max(plan::guarded_rates(sites)[0], plan_.allowance);
+  if (context_.group.members.size() == 1) plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;
+  name_limit(output_total, sites.size());
+
+  // Each byte of our own stream takes one copy of our uplink, whoever makes the other copies.
+  const Rate output = context_.report.output;
+  const bool relays = context_.settings.relaying && copies_ > 1;
+  plan_.terms.capacity = std::max(relays ? (output - plan_.rate) / static_cast<double>(copies_ - 1)
+                                         : output / static_cast<double>(copies_), kTrickle);
+  if (sites.size() == 1) plan_.terms.capacity = kUnlimited;
+}
+
+void Planner::name_limit(Rate output_total, std::size_t sites) {
+  const Report& own = context_.report;
+  const bool uplinks_full = plan_.total * static_cast<double>(sites - 1) > output_total * 0.97;
+  plan_.contended = uplinks_full || plan_.total > plan_.intake_least * 0.9;
+  if (plan_.allowance >= own.demand) {
+    plan_.limit = Limit::kDemand;
+  } else if (plan_.allowance >= context_.settings.stream_rate_max * 0.99) {
+    plan_.limit = Limit::kOperator;
+  } else if (plan_.allowance >= own.output * 0.97 || !context_.settings.relaying) {
+    plan_.limit = Limit::kOwnUplink;
+  } else {
+    plan_.limit = uplinks_full ? Limit::kUplinks : Limit::kDownlink;
+  }
+}
+
+Duration Planner::fan_out_time(Rate capacity) const {
+  return std::min(capacity.time_for(context_.datagram_payload()), 4 * context_.timing.horizon);
+}
+
+std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
+  const auto cost = [&](const RelayTerms& terms, Duration round_trips) {
+    return round_trips / 2 + fan_out_time(terms.capacity) + terms.price;
+  };
+  std::vector<plan::RelayOffer> offers{{context_.self(), plan_.terms.spare, cost(plan_.terms, context_.report.round_trip_max)}};
+  if (!context_.settings.relaying || copies_ == 1) return offers;
+  for (const MemberId id : context_.neighbours) {
+    const Peer& peer = context_.peer(id);
+    const std::optional<RelayTerms>& terms = peer.report.terms;
+    if (!terms || !context_.is_live(peer, now) || now < peer.misconduct.unused_until) continue;
+    offers.push_back({id, terms->spare * peer.core.part_to_send(), cost(*terms, peer.path.round_trip() + peer.report.round_trip_max)});
+  }
+  return offers;
+}
+
+void Planner::solve_shares(bool retiring, Instant now) {
+  const double direct = plan::direct_fraction(plan_.terms.capacity, plan_.allowance);
+  plan_.terms.spare = std::max(Rate{}, plan_.terms.capacity - plan_.rate * direct);
+  plan_.shares = plan::relay_shares(offers(now), context_.timing.relay_softness());
+
+  for (plan::RelayShare& share : plan_.shares) share.fraction *= 1 - direct;
+  auto own = std::find_if(plan_.shares.begin(), plan_.shares.end(), [&](auto& share) { return share.relay == context_.self(); });
+  if (own == plan_.shares.end()) own = plan_.shares.insert(own, {context_.self(), 0});
+  own->fraction = plan_.shares.size() == 1 ? 1 : own->fraction + direct;
+
+  set_terms(now);
+  if (retiring || !context_.settings.relaying) plan_.terms.spare = {};
+  context_.report.terms = election_.is_hub(plan_.total, now) ? std::optional{plan_.terms} : std::nullopt;
+}
+
+void Planner::set_terms(Instant now) {
+  RelayTerms& own = plan_.terms;
+  Rate planned = plan_.rate * plan_.share_of(context_.self());
+  Rate spare = own.spare + kTrickle;
+  Rate pressed;
+  Duration price_least = own.price;
+  for (const Peer& peer : context_.peers) {
+    if (!context_.is_live(peer, now)) continue;
+    planned += std::min(peer.planned, own.capacity * 4);
+    const std::optional<RelayTerms>& terms = peer.report.terms;
+    if (!terms || terms->spare < terms->capacity / 20) continue;
+    spare += terms->spare;
+    pressed += terms->spare * terms->pressure;
+    price_least = std::min(price_least, terms->price);
+  }
+  own.pressure = planned / own.capacity;
+  const plan::Market market{(pressed + own.spare * own.pressure) / spare, price_least};
+  own.price = own.spare < own.capacity / 20 ? price_least : plan::next_price(own.price, own.pressure, market, context_.timing.relay_softness());
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,50 @@
+// Turns the members' reports into this node's plan: how much it may send, through whom, and on what
+// terms it relays. Nodes may disagree; that costs some speed and never an answer.
+#pragma once
+
+#include "multicast/hubs.h"
+#include "plan/fair_rates.h"
+#include "plan/relay_shares.h"
+
+namespace tallyrun::multicast {
+
+struct Plan {
+  Rate total;      // of all origins
+  Rate rate;       // this origin's fair rate at its present demand
+  Rate allowance;  // its fair rate if it wanted more
+  Rate ceiling;    // what its own uplink and the downlinks allow, even if relays have room
+  Rate intake_least = kUnlimited;
+  bool contended = false;
+  Limit limit = Limit::kDemand;
+  MemberId limiting_member{};
+  std::vector<Rate> fair_rates;          // indexed by member
+  std::vector<plan::RelayShare> shares;  // with this node itself for the direct part
+  RelayTerms terms;
+
+  double share_of(MemberId relay) const;
+};
+
+class Planner {
+ public:
+  explicit Planner(Context& context) : context_{context}, election_{context} {}
+
+  const Plan& plan() const { return plan_; }
+  // Cheap, and for every change in a report that must act at once.
+  void solve_rates(Instant now);
+  // One step of the iteration that all nodes run together, so once a heartbeat.
+  void solve_shares(bool retiring, Instant now);
+
+ private:
+  std::vector<plan::Site> sites(std::vector<MemberId>& members, Instant now) const;
+  void name_limit(Rate output_total, std::size_t sites);
+  std::vector<plan::RelayOffer> offers(Instant now) const;
+  void set_terms(Instant now);
+  Duration fan_out_time(Rate capacity) const;
+
+  Context& context_;
+  HubElection election_;
+  Plan plan_;
+  std::size_t copies_ = 1;  // that the network makes of each byte
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,121 @@
+#include "multicast/receiver.h"
+
+#include "multicast/fields.h"
+
+namespace tallyrun::multicast {
+
+// A member that has left keeps its stream: whatever one node holds of it, all still get.
+void Receiver::on_group(Instant now) {
+  while (streams_.size() < context_.peers.size()) streams_.push_back({Inflow{member_at(streams_.size()), 0, now}});
+}
+
+template <typename Change>
+void Receiver::change(MemberId origin, Instant now, Change apply) {
+  Inflow& inflow = stream(origin).inflow;
+  const bool was_whole = inflow.is_whole();
+  memory_ -= inflow.memory();
+  apply(inflow);
+  inflow.cut_blocks(context_.settings.block_bytes_max, context_.actions.candidates, now);
+  memory_ += inflow.memory();
+  if (was_whole && !inflow.is_whole()) unfinished_.insert(origin);
+  if (!inflow.gaps().empty()) gap_due_ = std::min(gap_due_, now + patience_);
+}
+
+void Receiver::on_chunk(MemberId from, const Chunk& chunk, const Slice& copy, Instant now) {
+  if (!is_gathered(chunk.origin)) return;
+  const bool vouched = chunk.leg == Leg::kRepair || from == chunk.origin;
+  if (!vouched && now < context_.peer(from).misconduct.distrusted_until) return;
+
+  // Live chunks leave a quarter of the room to the repairs that will turn them into blocks.
+  const std::size_t limit = context_.memory_for_receiving();
+  const bool favoured = favoured_ == chunk.origin && chunk.offset < stream(chunk.origin).inflow.head_end() &&
+                        memory_ < limit + context_.settings.block_bytes_max / 4 * 5;
+  const Inflow::Room room{favoured || memory_ < limit / 4 * 3, favoured || memory_ < limit};
+  change(chunk.origin, now, [&](Inflow& inflow) {
+    const Inflow::Taken taken = inflow.add(chunk, copy, from, room, now + patience_, now);
+    context_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
+    context_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
+  });
+}
+
+void Receiver::on_sent(const Sent& sent, Instant now) {
+  if (!is_gathered(sent.origin) || sent.range.size() > kTrainBytesMax) return;
+  if (sent.range.end <= stream(sent.origin).inflow.gaps().first_missing()) return;
+  const Instant due = now + context_.timing.reordering();
+  change(sent.origin, now, [&](Inflow& inflow) {
+    inflow.extend(sent.range.end, now + patience_, now);
+    inflow.gaps().change(sent.range, [&](Gap& gap) {
+      if (gap.attempts > 0) return;
+      gap.due = std::min(gap.due, due);
+      gap_due_ = std::min(gap_due_, due);
+    });
+  });
+}
+
+void Receiver::on_claim(MemberId from, MemberId origin, Offset end, Instant now) {
+  if (!is_gathered(origin)) return;
+  const Timing& timing = context_.timing;
+  const bool from_origin = from == origin && !context_.peer(from).report.gathering;
+  if (end > stream(origin).inflow.gaps().first_missing()) stream(origin).claimant = from;
+  change(origin, now, [&](Inflow& inflow) {
+    // The origin's word comes straight, while its chunks make a detour and wait in a queue.
+    inflow.extend(end, now + patience_ + (from == origin ? timing.horizon / 2 : 0s), now);
+    if (from_origin) inflow.on_origin_claim(end, timing.liveness() + patience_, now);
+  });
+}
+
+void Receiver::seek(MemberId origin, Offset offset, bool gathering, Instant now) {
+  memory_ -= stream(origin).inflow.memory();
+  stream(origin) = {Inflow{origin, offset, now}, gathering, std::nullopt, now};
+  std::erase_if(context_.actions.candidates, [&](const Extract& candidate) { return candidate.origin == origin; });
+}
+
+Inflow::Verdict Receiver::accept(MemberId origin, Offset end, Instant now) {
+  Inflow::Verdict verdict;
+  bool known = true;
+  change(origin, now, [&](Inflow& inflow) { known = inflow.accept(end, verdict, now); });
+  // Just after a fence, honest members may still have been passing on the history that it cut off.
+  if (now - stream(origin).sought > context_.timing.liveness()) {
+    for (const MemberId liar : verdict.liars) {
+      Misconduct& misconduct = context_.peer(liar).misconduct;
+      ++misconduct.altered_chunks;
+      misconduct.unused_until = misconduct.distrusted_until = now + 30s;
+    }
+  }
+  if (!known) seek(origin, end, stream(origin).gathering, now);
+  return verdict;
+}
+
+void Receiver::reject(MemberId origin, Instant now) {
+  ++context_.counters.blocks_rejected;
+  std::erase_if(context_.actions.candidates, [&](const Extract& candidate) { return candidate.origin == origin; });
+  change(origin, now, [&](Inflow& inflow) { inflow.reject(now); });
+  gap_due_ = now;
+}
+
+void Receiver::forget_hopeless(Instant now) {
+  const Duration hope = 3 * context_.timing.liveness();
+  std::erase_if(unfinished_, [&](MemberId origin) {
+    const Inflow& inflow = stream(origin).inflow;
+    const bool tried = inflow.gaps().empty() || inflow.gaps().first().attempts >= 6;
+    if (!inflow.is_whole() && tried && now - inflow.progressed() > hope) {
+      change(origin, now, [&](Inflow& stuck) { stuck.forget_pieces(now); });
+    }
+    return inflow.is_whole();
+  });
+}
+
+Offset Receiver::room_end(MemberId origin, Instant now) {
+  if (memory_ < context_.memory_for_receiving() / 8 * 7) return kOffsetMax;
+  const Inflow* favoured = favoured_ ? &stream(*favoured_).inflow : nullptr;
+  const bool had_its_turn = favoured == nullptr || favoured->gaps().empty() || favoured->accepted() != favoured_accepted_ ||
+                            now - std::max(favoured_since_, favoured->progressed()) > context_.timing.liveness();
+  if (had_its_turn && (favoured_ != origin || context_.random.chance(0.1))) {
+    favoured_ = origin;
+    favoured_accepted_ = stream(origin).inflow.accepted();
+    favoured_since_ = now;
+  }
+  return favoured_ == origin ? stream(origin).inflow.head_end() : 0;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,62 @@
+// All streams on their way in, under one memory limit.
+#pragma once
+
+#include <set>
+
+#include "multicast/context.h"
+#include "multicast/inflow.h"
+
+namespace tallyrun::multicast {
+
+class Receiver {
+ public:
+  struct Stream {
+    Inflow inflow;
+    bool gathering = true;
+    std::optional<MemberId> claimant;  // who last said that it has more than we do
+    Instant sought = kLongAgo;
+  };
+
+  explicit Receiver(Context& context) : context_{context} {}
+  void on_group(Instant now);
+  // How long a chunk may be later than its successors before we ask for it.
+  void set_patience(Duration patience) { patience_ = patience; }
+
+  void on_chunk(MemberId from, const Chunk& chunk, const Slice& copy, Instant now);
+  void on_sent(const Sent& sent, Instant now);
+  void on_claim(MemberId from, MemberId origin, Offset end, Instant now);
+
+  void seek(MemberId origin, Offset offset, bool gathering, Instant now);
+  Inflow::Verdict accept(MemberId origin, Offset end, Instant now);
+  void reject(MemberId origin, Instant now);
+  void forget_hopeless(Instant now);
+
+  Stream& stream(MemberId origin) { return streams_[index_of(origin)]; }
+  const Stream& stream(MemberId origin) const { return streams_[index_of(origin)]; }
+  bool has_stream(MemberId origin) const { return index_of(origin) < streams_.size(); }
+  // A superset of the streams that have gaps.
+  const std::set<MemberId>& unfinished() const { return unfinished_; }
+  // The earliest time at which a gap, made or changed since the last call, is due.
+  Instant take_gap_due() { return std::exchange(gap_due_, kNever); }
+  // How far it makes sense to ask for this stream, given the memory that is left.
+  Offset room_end(MemberId origin, Instant now);
+  std::size_t memory() const { return memory_; }
+
+ private:
+  template <typename Change>
+  void change(MemberId origin, Instant now, Change apply);
+  bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
+
+  Context& context_;
+  std::vector<Stream> streams_;
+  std::set<MemberId> unfinished_;
+  Duration patience_ = 300ms;
+  Instant gap_due_ = kNever;
+  std::size_t memory_ = 0;
+  // When memory is full of partial blocks, this stream may finish one, so that some block always ends.
+  std::optional<MemberId> favoured_;
+  Offset favoured_accepted_ = 0;
+  Instant favoured_since_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,159 @@
+#include "multicast/relay.h"
+
+#include <cmath>
+
+namespace tallyrun::multicast {
+
+void Relay::on_plan(Rate capacity, Instant now) {
+  change_queue(0, now);
+  capacity_ = capacity;
+  receivers_.clear();
+  std::size_t seeing_loss = 0;
+  const auto add = [&](const Peer& peer) {
+    if (!context_.is_live(peer, now) || peer.report.muted) return;
+    receivers_.push_back(peer.id);
+    seeing_loss += peer.report.sees_loss ? 1 : 0;
+  };
+  std::vector<bool> is_neighbour(context_.peers.size());
+  for (const MemberId id : context_.neighbours) is_neighbour[index_of(id)] = true;
+  for (const Peer& peer : context_.peers) {
+    if (!is_neighbour[index_of(peer.id)]) add(peer);
+  }
+  std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(), [&](MemberId id) { add(context_.peer(id)); });
+  recalling_ = seeing_loss > 0;
+}
+
+void Relay::change_queue(std::ptrdiff_t bytes, Instant now) {
+  queue_smoothed_ = queue_smoothed(now);
+  queue_changed_ = now;
+  queued_bytes_ += bytes;
+}
+
+Duration Relay::queue_smoothed(Instant now) const {
+  const Duration present = queue();
+  if (now == queue_changed_) return queue_smoothed_;
+  return present + scaled(queue_smoothed_ - present, std::exp(-ratio(now - queue_changed_, context_.timing.horizon / 6)));
+}
+
+void Relay::on_first_hop(const Chunk& chunk, Slice bytes, Instant arrived, Instant now) {
+  RelayClient& client = clients_[chunk.origin];
+  const bool stale = now - arrived > 2 * context_.timing.stall();
+  const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
+  if (stale || full) {
+    client.on_refused(chunk.ticket, now);
+    (stale ? context_.counters.stale_relay_bytes : context_.counters.bytes_dropped_for_memory) += bytes.size();
+  } else {
+    client.on_taken(chunk.ticket, now);
+    change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
+    queue_.push_back({chunk.origin, chunk.offset, std::move(bytes), chunk.ticket});
+  }
+  receipts_due_ = std::min(receipts_due_, client.receipt_due());
+}
+
+void Relay::add_own(Offset offset, Slice bytes, Instant now) {
+  own_bytes_ += bytes.size();
+  change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
+  queue_.push_back({context_.self(), offset, std::move(bytes)});
+}
+
+void Relay::on_woken(Instant now) {
+  std::erase_if(queue_, [&](const Entry& entry) {
+    if (entry.origin == context_.self()) return false;
+    change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+    context_.counters.stale_relay_bytes += entry.bytes.size();
+    return true;
+  });
+  for (Entry& entry : round_.entries) entry.ticket.reset();
+  for (auto& [origin, client] : clients_) client.abandon();
+  receipts_due_ = now;
+}
+
+void Relay::begin_round(Instant now) {
+  const std::size_t datagrams = context_.datagrams_for(capacity_.bytes_in(context_.timing.fan_out_round()));
+  TrainBuilder train{context_.settings.datagram_bytes, std::min(datagrams, queued_bytes_ / context_.settings.datagram_bytes + 2)};
+  round_.recalled = std::exchange(to_recall_, {});
+  recall_due_ = kNever;
+  for (const Sent& sent : round_.recalled) train.add(sent);
+  while (!queue_.empty() && (round_.entries.empty() || train.datagrams_full() < datagrams)) {
+    Entry& head = queue_.front();
+    const std::size_t added = train.add_some({Leg::kFanOut, head.origin, head.offset, head.bytes.view()});
+    if (added == head.bytes.size()) {
+      round_.entries.push_back(std::move(head));
+      queue_.pop_front();
+    } else {
+      round_.entries.push_back({head.origin, head.offset, head.bytes.part(0, added)});
+      head.offset += added;
+      head.bytes = head.bytes.after(added);
+    }
+  }
+  round_.train = train.finish();
+  round_.receivers = receivers_;
+  turn_ = 0;
+  if (round_.receivers.empty()) end_round(now);
+}
+
+void Relay::end_round(Instant now) {
+  constexpr std::size_t kRecalledMax = 40;
+  for (const Entry& entry : round_.entries) {
+    change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+    if (entry.origin == context_.self()) own_bytes_ -= entry.bytes.size();
+    if (entry.ticket) clients_[entry.origin].on_done(*entry.ticket);
+    if (!recalling_) continue;
+    const Range range{entry.offset, entry.offset + entry.bytes.size()};
+    if (!to_recall_.empty() && to_recall_.back().origin == entry.origin && to_recall_.back().range.end == range.begin) {
+      to_recall_.back().range.end = range.end;
+    } else if (to_recall_.size() < kRecalledMax) {
+      to_recall_.push_back({entry.origin, range});
+    }
+  }
+  round_.entries.clear();
+  if (!to_recall_.empty()) recall_due_ = now + 2 * context_.timing.fan_out_round();
+}
+
+// Most receivers get the round's own train. An origin is spared its own bytes, and behind a congested
+// path a receiver is only told of some rounds, and fetches them from its neighbours.
+Slice Relay::train_for(const Peer& receiver) {
+  const bool told_only = receiver.core.congested() && !context_.random.chance(receiver.core.part_to_send());
+  const auto is_its_own = [&](const Entry& entry) { return entry.origin == receiver.id; };
+  if (!told_only && std::none_of(round_.entries.begin(), round_.entries.end(), is_its_own)) return round_.train;
+
+  TrainBuilder train{context_.settings.datagram_bytes};
+  for (const Sent& sent : round_.recalled) {
+    if (sent.origin != receiver.id) train.add(sent);
+  }
+  for (const Entry& entry : round_.entries) {
+    const Chunk chunk{Leg::kFanOut, entry.origin, entry.offset, entry.bytes.view()};
+    if (is_its_own(entry)) continue;
+    told_only ? train.add(Sent{chunk.origin, chunk.range()}) : train.add_all(chunk);
+  }
+  return train.finish();
+}
+
+std::optional<Train> Relay::next_train(Instant now) {
+  while (has_train()) {
+    if (turn_ == round_.receivers.size()) {
+      begin_round(now);
+      continue;
+    }
+    const Peer& receiver = context_.peer(round_.receivers[turn_++]);
+    Train train{receiver.id, train_for(receiver)};
+    if (turn_ == round_.receivers.size()) end_round(now);
+    if (!train.datagrams.empty()) return train;
+  }
+  return std::nullopt;
+}
+
+void Relay::poll(Instant now) {
+  // With no next round in sight, an empty one tells of the last.
+  if (now >= recall_due_ && !has_train()) begin_round(now);
+  if (now < receipts_due_) return;
+  receipts_due_ = kNever;
+  for (auto& [origin, client] : clients_) {
+    if (client.receipt_due() <= now) context_.send(origin, client.receipt(queue_smoothed(now), context_.timing, now));
+    receipts_due_ = std::min(receipts_due_, client.receipt_due());
+  }
+}
+
+Instant Relay::next_deadline() const { return std::min(receipts_due_, has_train() ? kNever : recall_due_); }
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,42 @@
+// Finds a relay that signs for chunks and then withholds or spoils them. No receiver can tell who had a
+// chunk that never came, but in the end they all ask the origin for it, and the origin knows.
+#pragma once
+
+#include <deque>
+
+#include "multicast/context.h"
+
+namespace tallyrun::multicast {
+
+class RelayAudit {
+ public:
+  explicit RelayAudit(Context& context) : context_{context} {}
+
+  // In stream order.
+  void on_assigned(MemberId relay, Range range, Instant now);
+  void on_request(MemberId from, Range range);
+  // Judges the assignments whose complaints have had time to come in.
+  void poll(Instant now);
+
+ private:
+  struct Assignment {
+    MemberId relay{};
+    Range range;
+    Instant at;
+    std::optional<MemberId> complainer;
+    bool failed = false;
+  };
+  // The last ten or so assignments.
+  struct Record {
+    double assigned = 0, failed = 0;
+    void add(bool has_failed);
+  };
+
+  void judge(const Assignment& assignment, Instant now);
+
+  Context& context_;
+  std::deque<Assignment> recent_;
+  std::map<MemberId, Record> records_;
+};
+
+}  // namespace tallyrun::multicast

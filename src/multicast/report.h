@@ -1,0 +1,49 @@
+// What each member tells each other member, every heartbeat.
+#pragma once
+
+#include <optional>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/rate.h"
+
+namespace tallyrun::multicast {
+
+// On what terms a member relays. Rates count each stream byte once, not its copies.
+struct RelayTerms {
+  Rate capacity;
+  Rate spare;           // the capacity, less the direct part of its own stream
+  double pressure = 0;  // what origins plan to send through it, over the capacity
+  Duration price{};
+  Duration queue{};
+};
+
+struct Report {
+  // Whole IP packets, for people to read.
+  Rate uplink, uplink_used, downlink, downlink_used;
+  // Stream bytes, for the plan: what it can send, what it can take in, and what its clients offer.
+  Rate output, intake, demand;
+  Offset stream_end = 0;  // the end of its last block that is wholly on its way
+  Duration round_trip_max{};
+  std::optional<RelayTerms> terms;  // only from hubs
+
+  bool catching_up = false;
+  bool muted = false;      // too far behind to keep live chunks; it fetches all that it needs
+  bool gathering = false;  // has published nothing in this run, and may lack part of its own stream
+  bool sees_loss = false;
+  bool downlink_congested = false;
+};
+
+struct Heartbeat {
+  std::uint32_t run = 0;  // drawn anew at each start
+  std::uint64_t serial = 0;
+  Report report;
+  Rate planned;         // how much of its stream the author plans to relay through the addressee
+  Offset held_end = 0;  // how much it holds of the addressee's stream, if that one is gathering
+  ByteView note;
+};
+
+Bytes encode(const Heartbeat& heartbeat);
+std::optional<Heartbeat> decode_heartbeat(ByteView bytes);
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,137 @@
+#include "multicast/requester.h"
+
+#include "multicast/fields.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Duration kScanSpacing = 2ms;
+constexpr double kRequestBytesMax = 1 << 20;
+// Behind a gap that this many could not fill, asking for more would only be refused too.
+constexpr int kAttemptsInVain = 4;
+
+}  // namespace
+
+void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
+  const Timing& timing = context_.timing;
+  double bytes = 0;
+  const auto give_up = [&](Gap& gap) {
+    if (gap.asked != from) return;
+    bytes += static_cast<double>(gap.range.size());
+    gap.asked.reset();
+    if (lack.busy && gap.attempts % 5 <= 2) gap.attempts = std::max(1, gap.attempts - 1);
+    // If two neighbours lack it as well, it is probably still on its way to all of us.
+    gap.due = now + (gap.attempts < 2 ? 0s : timing.horizon * std::min(gap.attempts, 12) / 12);
+    due_ = std::min(due_, gap.due);
+  };
+  if (receiver_.has_stream(lack.origin)) receiver_.stream(lack.origin).inflow.gaps().change(lack.range, give_up);
+  for (Mender::Job& job : mender_.running()) {
+    if (job.origin == lack.origin) job.gaps.change(lack.range, give_up);
+  }
+  if (bytes == 0) return;
+  pacer_.charge(-bytes, now);
+  holders_.burden(from, lack.busy ? timing.horizon / 3 : timing.horizon / 30, now);
+}
+
+std::vector<Requester::Want> Requester::wants(Instant now) {
+  std::vector<Want> wants;
+  for (const MemberId origin : receiver_.unfinished()) {
+    Receiver::Stream& stream = receiver_.stream(origin);
+    if (stream.inflow.gaps().empty()) continue;
+    wants.push_back({{origin, stream.claimant}, &stream.inflow.gaps(), stream.inflow.wary_end(), receiver_.room_end(origin, now)});
+  }
+  for (Mender::Job& job : mender_.running()) wants.push_back({{job.origin}, &job.gaps, kOffsetMax, kOffsetMax});
+  if (!wants.empty()) std::rotate(wants.begin(), wants.begin() + static_cast<std::ptrdiff_t>(turn_ % wants.size()), wants.end());
+  return wants;
+}
+
+void Requester::poll(Instant now) {
+  due_ = std::min({due_, receiver_.take_gap_due(), mender_.poll(now) ? now : kNever});
+  due_ = std::max(due_, scanned_ + kScanSpacing);
+  if (now < due_) return;
+  scanned_ = now;
+  due_ = kNever;
+  backlog_bytes_ = 0;
+
+  std::vector<Want> large = wants(now);
+  std::erase_if(large, [&](Want& want) { return !survey(want, now); });
+  // A node cannot save until it has its own stream back, so that goes first.
+  for (Want& want : large) {
+    while (want.need.origin == context_.self() && pacer_.debt(now) <= 0 && ask_next_large(want, now)) continue;
+  }
+  while (!large.empty() && pacer_.debt(now) <= 0) {
+    std::erase_if(large, [&](Want& want) { return pacer_.debt(now) <= 0 && !ask_next_large(want, now); });
+  }
+  turn_ = context_.random.below(UINT16_MAX);
+  if (!large.empty()) due_ = std::min(due_, pacer_.clear_at());
+  due_ = std::max(due_, now + kScanSpacing);
+}
+
+bool Requester::survey(Want& want, Instant now) {
+  const double debt_for_small = pacer_.rate().bytes_in(context_.timing.horizon / 10);
+  bool large_due = false;
+  bool in_vain = false;
+  for (const Gap* next = want.gaps->after(0); next != nullptr;) {
+    const Gap gap = *next;
+    if (gap.due > now) {
+      due_ = std::min(due_, gap.due);
+    } else if (gap.range.begin >= want.room_end || (in_vain && gap.attempts == 0)) {
+      due_ = std::min(due_, now + context_.timing.receipt_interval());
+      if (!in_vain) backlog_bytes_ += gap.range.size();
+    } else if (!is_small(gap) || pacer_.debt(now) > debt_for_small) {
+      if (!large_due) want.next = gap.range.begin;
+      large_due = true;
+      if (!in_vain) backlog_bytes_ += gap.range.size();
+    } else {
+      ask(want, gap, now);
+    }
+    if (gap.attempts >= kAttemptsInVain && !in_vain) {
+      in_vain = true;
+      want.room_end = std::min(want.room_end, gap.range.end + 64 * context_.settings.datagram_bytes);
+    }
+    next = want.gaps->after(gap.range.end);
+  }
+  return large_due;
+}
+
+bool Requester::ask_next_large(Want& want, Instant now) {
+  for (const Gap* gap = want.gaps->after(want.next); gap != nullptr && gap->range.begin < want.room_end;
+       gap = want.gaps->after(gap->range.end)) {
+    if (gap->due > now) continue;
+    want.next = gap->range.begin;
+    return ask(want, *gap, now);
+  }
+  return false;
+}
+
+bool Requester::ask(const Want& want, Gap gap, Instant now) {
+  const Timing& timing = context_.timing;
+  if (gap.asked) holders_.burden(*gap.asked, timing.horizon / 6, now);
+  Holders::Need need = want.need;
+  need.verified_only = gap.range.begin < want.wary_end;
+  const std::optional<MemberId> holder = holders_.choose(need, gap, now);
+  if (!holder || (!is_small(gap) && gap.attempts == 0 && holders_.backlog(*holder, now) > timing.horizon)) {
+    due_ = std::min(due_, now + (holder ? timing.receipt_interval() : timing.heartbeat));
+    return false;
+  }
+
+  // A request is served in one burst, which neither link's buffer should notice.
+  const Rate rate = holders_.rate_of(*holder);
+  const double bytes_max = std::clamp(std::min(rate.bytes_in(timing.horizon / 10), pacer_.rate().bytes_in(timing.horizon / 60)),
+                                      8 * static_cast<double>(context_.settings.datagram_bytes), kRequestBytesMax);
+  const Range range = gap.range.within({gap.range.begin, gap.range.begin + static_cast<Offset>(bytes_max)});
+  const auto bytes = static_cast<double>(range.size());
+  holders_.burden(*holder, rate.time_for(bytes), now);
+  pacer_.charge(bytes, now);
+  context_.send(*holder, Request{need.origin, range, need.verified_only});
+  ++context_.counters.repair_requests;
+
+  const Duration slack = is_small(gap) ? timing.horizon / 6 : timing.horizon * 2 / 3;
+  const Instant due = now + context_.peer(*holder).path.round_trip() + holders_.backlog(*holder, now) +
+                      slack * (1 + std::min(gap.attempts, 8) / 2);
+  want.gaps->change(range, [&](Gap& asked) { asked = {asked.range, due, gap.attempts + 1, holder}; });
+  due_ = std::min(due_, due);
+  return true;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,50 @@
+#include "multicast/parts.h"
+
+namespace tallyrun::multicast {
+
+Status Multicast::status(Instant now) const {
+  const Parts& parts = *parts_;
+  const Context& context = parts.context;
+  const Plan& plan = parts.planner.plan();
+  Status status{.optimum = plan.total,
+                .allowance = plan.allowance,
+                .limit = plan.limit,
+                .limiting_member = plan.limiting_member,
+                .round_trip_max = context.timing.horizon,
+                .relay_queue = parts.relay.queue_smoothed(now),
+                .memory_bytes = parts.receiver.memory() + parts.relay.memory() + parts.dispatcher.memory() +
+                                parts.repair_server.memory() + parts.mender.memory(),
+                .counters = context.counters};
+  for (const Group::Member& member : context.group.members) {
+    const Peer& peer = context.peer(member.id);
+    const bool self = member.id == context.self();
+    const Report& report = self ? context.report : peer.report;
+    const Gaps& gaps = parts.receiver.stream(member.id).inflow.gaps();
+    status.members.push_back({
+        .id = member.id,
+        .live = self || context.is_live(peer, now),
+        .direct = self || context.is_direct(peer, now),
+        .catching_up = report.catching_up || report.muted,
+        .silent_for = self ? 0s : now - std::max({peer.reported, peer.heard, parts.started}),
+        .round_trip = peer.path.round_trip(),
+        .uplink = report.uplink,
+        .uplink_used = report.uplink_used,
+        .downlink = report.downlink,
+        .downlink_used = report.downlink_used,
+        .demand = report.demand,
+        .fair_rate = plan.fair_rates[index_of(member.id)],
+        .relay_share = plan.share_of(member.id),
+        .relayed_for = peer.planned,
+        .path_congested = peer.core.congested(),
+        .bytes_behind = gaps.known_end() - gaps.first_missing(),
+        .altered_chunks = peer.misconduct.altered_chunks,
+        .withheld_chunks = peer.misconduct.withheld_chunks,
+        .malformed_datagrams = peer.misconduct.malformed_datagrams,
+        .excess_requests = peer.misconduct.excess_requests,
+        .overstates_capacity = peer.misconduct.overstates_capacity,
+    });
+  }
+  return status;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,33 @@
+// Every delay that the multicast chooses, as a part of the network's largest round trip. The promise is
+// two round trips, of which distance takes up to one; these share out the other.
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace tallyrun::multicast {
+
+struct Timing {
+  // Below this, scheduling noise would be mistaken for the network's doing.
+  static constexpr Duration kHorizonMin = 100ms;
+  static constexpr Duration kHorizonMax = 1s;
+
+  Duration horizon = 300ms;
+  Duration heartbeat = 250ms;
+
+  // Enough work in a relay's queue that its uplink seldom idles between bursts.
+  Duration relay_queue_target() const { return horizon / 6; }
+  // Longer rounds of fan-out make longer trains, which cost fewer system calls.
+  Duration fan_out_round() const { return horizon / 16; }
+  Duration receipt_interval() const { return horizon / 15; }
+  // Silence, beyond the round trip, after which a relay counts as stalled.
+  Duration stall() const { return 3 * receipt_interval() + 20ms; }
+  Duration reordering() const { return horizon / 50; }
+  Duration probe_interval() const { return horizon / 10; }
+  Duration link_queue_tolerated() const { return std::max<Duration>(horizon / 36, 5ms); }
+  Duration relay_softness() const { return horizon / 16; }
+  Duration liveness() const { return 4 * heartbeat + horizon; }
+};
+
+}  // namespace tallyrun::multicast

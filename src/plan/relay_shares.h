@@ -1,0 +1,43 @@
+// How an origin splits its stream over relays.
+//
+// Any split that fits the relays' capacities is sustainable, so the freedom is spent on latency. Each
+// origin leans towards the relays that get its bytes to the last peer soonest, and each relay asks a
+// price, in time, that rises while it is asked for more than its part. Together they run Sinkhorn's
+// iteration for the transportation problem, without anybody needing to know all the round trips.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/rate.h"
+
+namespace tallyrun::plan {
+
+struct RelayOffer {
+  MemberId relay{};
+  Rate spare;     // what it can rebroadcast besides the direct part of its own stream
+  Duration cost;  // from the origin through it to its last peer, plus its price
+};
+
+struct RelayShare {
+  MemberId relay{};
+  double fraction = 0;
+};
+
+// The part of its stream that an origin sends directly, whatever is on offer.
+double direct_fraction(Rate relay_capacity, Rate allowance);
+
+// Fractions that sum to 1, over a few of the offers, or nothing if nothing is spare. A relay that costs
+// `softness` more gets 1/e as much. They change continuously with the offers, so noise moves little.
+std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness);
+
+// Pressure is what origins plan to send through a relay, over what it can rebroadcast.
+struct Market {
+  double pressure_mean = 0;
+  Duration price_least{};
+};
+
+Duration next_price(Duration price, double pressure, const Market& market, Duration softness);
+
+}  // namespace tallyrun::plan
