@@ -24,8 +24,8 @@ class Capacity {
  public:
   struct Tuning {
     Duration queue_tolerated;
-    Duration reaction;     // from a change of rate() until a sample shows its effect
-    double use_to_climb;   // a link that is used less than this says nothing about a higher rate
+    Duration reaction;    // from a change of rate() until a sample shows its effect
+    double use_to_climb;  // a link that is used less than this says nothing about a higher rate
     bool bytes_include_lost;
   };
 

@@ -10,8 +10,8 @@ void DownlinkGauge::on_datagram(std::size_t bytes, int missed) {
   sample_.datagrams_lost += std::min(missed, kGapCounted);
 }
 
-std::optional<LinkSample> DownlinkGauge::on_stamp(MemberId from, Duration queue, Instant arrived, Duration span,
-                                                  std::size_t senders) {
+std::optional<LinkSample> DownlinkGauge::on_stamp(MemberId from, Duration queue, Instant arrived,
+                                                  Duration span, std::size_t senders) {
   sample_.queue = std::min(sample_.queue, queue);
   if (!first_sender_) first_sender_ = from;
   several_senders_ |= from != first_sender_;

@@ -18,7 +18,9 @@ class Meter {
   Rate rate(Instant now) const { return Rate::of(faded(now), memory_); }
 
  private:
-  double faded(Instant now) const { return now <= at_ ? bytes_ : bytes_ * std::exp(-ratio(now - at_, memory_)); }
+  double faded(Instant now) const {
+    return now <= at_ ? bytes_ : bytes_ * std::exp(-ratio(now - at_, memory_));
+  }
 
   Duration memory_;
   double bytes_ = 0;

@@ -9,7 +9,9 @@ Tick tick_of(Instant time) {
   return static_cast<Tick>(std::chrono::duration_cast<microseconds>(time.time_since_epoch()).count());
 }
 
-Duration between(Tick earlier, Tick later) { return microseconds{static_cast<std::int32_t>(later - earlier)}; }
+Duration between(Tick earlier, Tick later) {
+  return microseconds{static_cast<std::int32_t>(later - earlier)};
+}
 
 double growth(std::uint32_t earlier, std::uint32_t later) {
   return std::max(0, static_cast<std::int32_t>(later - earlier));

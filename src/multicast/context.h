@@ -37,12 +37,16 @@ struct Context {
   Peer& peer(MemberId member) { return peers[index_of(member)]; }
   const Peer& peer(MemberId member) const { return peers[index_of(member)]; }
 
-  bool is_live(const Peer& peer, Instant now) const { return peer.in_group && now - peer.reported < timing.liveness(); }
+  bool is_live(const Peer& peer, Instant now) const {
+    return peer.in_group && now - peer.reported < timing.liveness();
+  }
   bool is_direct(const Peer& peer, Instant now) const {
     return peer.in_group && now - peer.path.confirmed() < timing.liveness() + timing.heartbeat;
   }
 
-  void send(MemberId to, const Frame& frame) { outbox.try_emplace(to, settings.datagram_bytes).first->second.add(frame); }
+  void send(MemberId to, const Frame& frame) {
+    outbox.try_emplace(to, settings.datagram_bytes).first->second.add(frame);
+  }
 
   // Stream bytes in a full datagram, and their part of what it costs on a link.
   double datagram_payload() const { return static_cast<double>(settings.datagram_bytes) - 11; }

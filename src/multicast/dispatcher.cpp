@@ -18,7 +18,9 @@ double correction(Duration queue, Duration round_trip, const Timing& timing) {
 }  // namespace
 
 void Dispatcher::on_plan(Instant now) {
-  std::erase_if(routes_, [&](auto& route) { return route.first != context_.self() && plan_.share_of(route.first) == 0; });
+  std::erase_if(routes_, [&](auto& route) {
+    return route.first != context_.self() && plan_.share_of(route.first) == 0;
+  });
   for (const plan::RelayShare& share : plan_.shares) routes_[share.relay].share = share.fraction;
   audit_.poll(now);
   update_grants(now);
@@ -37,7 +39,8 @@ void Dispatcher::update_grants(Instant now) {
     const Duration round_trip_max = (id == context_.self() ? context_.report : relay.report).round_trip_max;
     const Rate ours = std::min(plan_.allowance * (share / std::max(terms.pressure, 0.01)), terms.capacity);
     route.capacity = terms.capacity;
-    route.distance = (relay.path.round_trip() + round_trip_max) / 2 + terms.capacity.time_for(context_.datagram_payload());
+    route.distance =
+        (relay.path.round_trip() + round_trip_max) / 2 + terms.capacity.time_for(context_.datagram_payload());
     route.backlog.set_rate(ours * correction(queue_of(id, now), relay.path.round_trip(), timing), 0s, now);
     granted += route.backlog.rate();
     capacity += terms.capacity;
@@ -46,7 +49,8 @@ void Dispatcher::update_grants(Instant now) {
     const Peer& relay = context_.peer(id);
     const auto lane = lanes_.find(id);
     route.usable = id != context_.self() && context_.is_direct(relay, now) && relay.report.terms &&
-                   relay.report.terms->spare > Rate{} && (lane == lanes_.end() || !lane->second.suspected(relay));
+                   relay.report.terms->spare > Rate{} &&
+                   (lane == lanes_.end() || !lane->second.suspected(relay));
     if (route.usable) grant(id, route, *relay.report.terms, route.share);
   }
   Route& direct = routes_[context_.self()];
@@ -56,8 +60,9 @@ void Dispatcher::update_grants(Instant now) {
   rate_ = std::min(granted, plan_.ceiling);
   granted_ = now;
   // A block leaves at once if the relays can soak it up, and the narrowest downlink's buffer can too.
-  burst_bytes_ = std::max(rate_.bytes_in(timing.horizon / 4),
-                          std::min(capacity.bytes_in(timing.horizon / 6), plan_.intake_least.bytes_in(timing.horizon / 30)));
+  burst_bytes_ = std::max(
+      rate_.bytes_in(timing.horizon / 4),
+      std::min(capacity.bytes_in(timing.horizon / 6), plan_.intake_least.bytes_in(timing.horizon / 30)));
   pacer_.set_rate(rate_ * 1.1, 0s, now);
 }
 
@@ -88,8 +93,10 @@ void Dispatcher::poll(Instant now) {
 
 Instant Dispatcher::next_deadline() const {
   // While work waits on the grants, they must follow our own relay's queue even if no datagram comes.
-  Instant due = fresh_.empty() && !own_relay_.has_train() ? kNever : granted_ + context_.timing.receipt_interval();
-  for (const auto& [id, lane] : lanes_) due = std::min(due, lane.check_due(context_.peer(id), context_.timing));
+  Instant due =
+      fresh_.empty() && !own_relay_.has_train() ? kNever : granted_ + context_.timing.receipt_interval();
+  for (const auto& [id, lane] : lanes_)
+    due = std::min(due, lane.check_due(context_.peer(id), context_.timing));
   return due;
 }
 
@@ -132,7 +139,8 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
   while (now >= train_due()) {
     const MemberId relay = choose(now);
     Route& route = routes_[relay];
-    const std::size_t datagrams = context_.datagrams_for(route.capacity.bytes_in(context_.timing.fan_out_round() / 2));
+    const std::size_t datagrams =
+        context_.datagrams_for(route.capacity.bytes_in(context_.timing.fan_out_round() / 2));
     Piece piece = take(datagrams * static_cast<std::size_t>(context_.datagram_payload() - kTicketBytes));
     const auto size = static_cast<double>(piece.bytes.size());
     route.backlog.charge(size, now);
@@ -146,11 +154,14 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
 
 Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
   auto found = lanes_.find(relay);
-  if (found == lanes_.end()) found = lanes_.emplace(relay, Lane{context_.random.below(Ticket{1} << 34)}).first;
+  if (found == lanes_.end())
+    found = lanes_.emplace(relay, Lane{context_.random.below(Ticket{1} << 34)}).first;
   Lane& lane = found->second;
-  TrainBuilder train{context_.settings.datagram_bytes, piece.bytes.size() / context_.settings.datagram_bytes + 2};
+  TrainBuilder train{context_.settings.datagram_bytes,
+                     piece.bytes.size() / context_.settings.datagram_bytes + 2};
   while (!piece.bytes.empty()) {
-    const std::size_t added = train.add_some({Leg::kFirstHop, context_.self(), piece.offset, piece.bytes.view(), lane.next_ticket()});
+    const std::size_t added = train.add_some(
+        {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes.view(), lane.next_ticket()});
     lane.on_handed({piece.offset, piece.bytes.part(0, added)}, now);
     piece = {piece.offset + added, piece.bytes.after(added)};
   }

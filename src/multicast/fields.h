@@ -16,9 +16,12 @@ inline constexpr Offset kOffsetMax = Offset{1} << 60;
 inline constexpr double kStepsPerDoubling = 1400;
 
 inline void write_quantity(Writer& out, double value) {
-  out.fixed(static_cast<std::uint16_t>(std::min(std::round(std::log2(1 + std::max(0.0, value)) * kStepsPerDoubling), 65535.0)));
+  out.fixed(static_cast<std::uint16_t>(
+      std::min(std::round(std::log2(1 + std::max(0.0, value)) * kStepsPerDoubling), 65535.0)));
 }
-inline double read_quantity(Reader& in) { return std::exp2(in.fixed<std::uint16_t>() / kStepsPerDoubling) - 1; }
+inline double read_quantity(Reader& in) {
+  return std::exp2(in.fixed<std::uint16_t>() / kStepsPerDoubling) - 1;
+}
 
 inline void write(Writer& out, Rate rate) { write_quantity(out, rate.bytes_per_second); }
 inline Rate read_rate(Reader& in) { return {read_quantity(in)}; }

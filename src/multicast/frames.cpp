@@ -125,16 +125,27 @@ Holdings read_holdings(Reader& in) {
 Frame read_body(Reader& in, std::uint8_t type) {
   if (type > kPadding && type < kSent) return read_chunk(in, static_cast<Leg>(type));
   switch (type) {
-    case kPadding: return Padding{};
-    case kSent: return Sent{read_member(in), read_range(in)};
-    case kRelayReceipt: return read_receipt(in);
-    case kRequest: return Request{read_member(in), read_range(in), in.varint(1) == 1};
-    case kLack: return Lack{read_member(in), read_range(in), in.varint(1) == 1};
-    case kStamp: return read_stamp(in);
-    case kPost: return read_post(in);
-    case kHoldingsQuery: return HoldingsQuery{};
-    case kHoldings: return read_holdings(in);
-    default: in.fail(); return Padding{};
+    case kPadding:
+      return Padding{};
+    case kSent:
+      return Sent{read_member(in), read_range(in)};
+    case kRelayReceipt:
+      return read_receipt(in);
+    case kRequest:
+      return Request{read_member(in), read_range(in), in.varint(1) == 1};
+    case kLack:
+      return Lack{read_member(in), read_range(in), in.varint(1) == 1};
+    case kStamp:
+      return read_stamp(in);
+    case kPost:
+      return read_post(in);
+    case kHoldingsQuery:
+      return HoldingsQuery{};
+    case kHoldings:
+      return read_holdings(in);
+    default:
+      in.fail();
+      return Padding{};
   }
 }
 
@@ -149,8 +160,8 @@ std::optional<Frame> read_frame(Reader& in) {
 }
 
 std::size_t chunk_header_size(const Chunk& chunk) {
-  return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.ticket) : 0) + varint_size(index_of(chunk.origin)) +
-         varint_size(chunk.offset) + 2;
+  return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.ticket) : 0) +
+         varint_size(index_of(chunk.origin)) + varint_size(chunk.offset) + 2;
 }
 
 }  // namespace tallyrun::multicast

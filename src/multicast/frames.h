@@ -82,7 +82,8 @@ struct Holdings {
 struct Padding {};
 
 using measure::Stamp;
-using Frame = std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Stamp, Post, HoldingsQuery, Holdings>;
+using Frame =
+    std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Stamp, Post, HoldingsQuery, Holdings>;
 
 void write_frame(Writer& out, const Frame& frame);
 std::optional<Frame> read_frame(Reader& in);

@@ -60,7 +60,8 @@ void Multicast::Parts::on_post(MemberId from, const Post& post, Instant now) {
   const std::optional<PostOffice::Delivery> delivery = post_office.on_post(from, post, now);
   if (!delivery) return;
   if (delivery->kind == Post::Kind::kLetter) {
-    context.actions.letters.push_back({delivery->author, Bytes(delivery->body.begin(), delivery->body.end())});
+    context.actions.letters.push_back(
+        {delivery->author, Bytes(delivery->body.begin(), delivery->body.end())});
   } else if (const std::optional<Heartbeat> heartbeat = decode_heartbeat(delivery->body)) {
     on_heartbeat(delivery->author, *heartbeat, now);
   } else {
@@ -75,7 +76,8 @@ void Multicast::Parts::on_heartbeat(MemberId author, const Heartbeat& heartbeat,
   const Rate intake_before = peer.report.intake;
   if (!heartbeats.on_heartbeat(author, heartbeat, now)) return;
 
-  if (!heartbeat.note.empty()) context.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});
+  if (!heartbeat.note.empty())
+    context.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});
   receiver.on_claim(author, author, report.stream_end, now);
   receiver.on_claim(author, context.self(), heartbeat.held_end, now);
 

@@ -53,7 +53,8 @@ class Gaps {
     if (range.empty()) return;
     split(range.begin);
     split(range.end);
-    for (auto at = gaps_.upper_bound(range.begin); at != gaps_.end() && at->second.range.begin < range.end; ++at) {
+    for (auto at = gaps_.upper_bound(range.begin); at != gaps_.end() && at->second.range.begin < range.end;
+         ++at) {
       change(at->second);
     }
   }

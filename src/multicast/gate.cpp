@@ -18,9 +18,11 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   // A block is as late as its last byte, so it holds only a moment's worth of the stream.
   const double block_bytes = std::clamp(
       std::max(rate.bytes_in(horizon / 12), std::min(kBlockBytesThrifty, rate.bytes_in(horizon / 6))), 512.0,
-      std::max(512.0, std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / 4)));
-  const bool backed_up = static_cast<double>(dispatcher_.bytes_waiting()) > block_bytes + rate.bytes_in(horizon / 30) ||
-                         dispatcher_.memory() > context_.memory_for_sending();
+      std::max(512.0,
+               std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / 4)));
+  const bool backed_up =
+      static_cast<double>(dispatcher_.bytes_waiting()) > block_bytes + rate.bytes_in(horizon / 30) ||
+      dispatcher_.memory() > context_.memory_for_sending();
   return {.opens_at = backed_up ? kNever : pacer_.clear_at(),
           .block_bytes = static_cast<std::size_t>(block_bytes),
           .linger = plan_.contended ? horizon / 5 : 0s,

@@ -5,7 +5,8 @@ namespace tallyrun::multicast {
 void Gossip::ask() {
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty()) return;
-  const std::size_t among = ++turn_ % 2 == 0 ? std::min<std::size_t>(neighbours.size(), 4) : neighbours.size();
+  const std::size_t among =
+      ++turn_ % 2 == 0 ? std::min<std::size_t>(neighbours.size(), 4) : neighbours.size();
   context_.send(neighbours[context_.random.below(among)], HoldingsQuery{});
 }
 
@@ -19,14 +20,16 @@ void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
   for (std::size_t first = 0; first < context_.peers.size(); first += per_frame) {
     Holdings holdings{member_at(first)};
     for (std::size_t i = first; i < std::min(first + per_frame, context_.peers.size()); ++i) {
-      holdings.ends.push_back(member_at(i) == context_.self() ? own_end : receiver_.stream(member_at(i)).inflow.accepted());
+      holdings.ends.push_back(
+          member_at(i) == context_.self() ? own_end : receiver_.stream(member_at(i)).inflow.accepted());
     }
     context_.send(from, holdings);
   }
 }
 
 void Gossip::on_holdings(MemberId from, const Holdings& holdings, Instant now) {
-  for (std::size_t i = 0; i < holdings.ends.size() && index_of(holdings.first) + i < context_.peers.size(); ++i) {
+  for (std::size_t i = 0; i < holdings.ends.size() && index_of(holdings.first) + i < context_.peers.size();
+       ++i) {
     receiver_.on_claim(from, member_at(index_of(holdings.first) + i), holdings.ends[i], now);
   }
 }

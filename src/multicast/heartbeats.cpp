@@ -17,7 +17,8 @@ Duration heartbeat_period(std::size_t members, Rate link_smallest) {
   const Duration affordable = (link_smallest / 100).time_for(kBytesEach * static_cast<double>(members));
   // The upper bound keeps one tiny link from slowing everyone's reactions. In a large network it is
   // what decides, and the couriers' bundling makes up for it.
-  return std::clamp(affordable, std::max<Duration>(250ms, count * 4ms), std::max<Duration>(600ms, count * 5ms));
+  return std::clamp(affordable, std::max<Duration>(250ms, count * 4ms),
+                    std::max<Duration>(600ms, count * 5ms));
 }
 
 Heartbeats::Heartbeats(Context& context, PostOffice& post, Compose compose, Instant now)
@@ -91,11 +92,13 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   urgent |= std::exchange(known.hurried, false);
   if (to == context_.self() || !context_.knows(to)) return;
   const Peer& peer = context_.peer(to);
-  Heartbeat heartbeat{.run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = known.note};
+  Heartbeat heartbeat{
+      .run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = known.note};
   compose_(peer, heartbeat, now);
   post_.send(to, Post::Kind::kHeartbeat, encode(heartbeat), urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.
-  if (post_.writes_directly(peer, now)) context_.send(to, peer.path.stamp(!context_.is_direct(peer, now), now));
+  if (post_.writes_directly(peer, now))
+    context_.send(to, peer.path.stamp(!context_.is_direct(peer, now), now));
 }
 
 }  // namespace tallyrun::multicast

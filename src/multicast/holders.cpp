@@ -15,10 +15,14 @@ std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instan
   }
   // Two neighbours, then those who must have it. Chance again, in case they are wrong.
   switch (gap.attempts % 5) {
-    case 2: return origin ? origin : claimant ? claimant : anyone();
-    case 3: return claimant ? claimant : anyone();
-    case 4: return anyone();
-    default: return nearest(need, gap, now);
+    case 2:
+      return origin ? origin : claimant ? claimant : anyone();
+    case 3:
+      return claimant ? claimant : anyone();
+    case 4:
+      return anyone();
+    default:
+      return nearest(need, gap, now);
   }
 }
 
@@ -28,9 +32,10 @@ std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Insta
   for (const MemberId id : context_.neighbours) {
     const Peer& peer = context_.peer(id);
     if (peer.path.round_trip() >= soonest) break;
-    const bool doubtful = (peer.report.catching_up && id != need.origin) || now < peer.misconduct.distrusted_until ||
-                          peer.core.congested() || id == gap.asked;
-    const Duration answer = peer.path.round_trip() + backlog(id, now) + (doubtful ? 2 * context_.timing.horizon : 0s);
+    const bool doubtful = (peer.report.catching_up && id != need.origin) ||
+                          now < peer.misconduct.distrusted_until || peer.core.congested() || id == gap.asked;
+    const Duration answer =
+        peer.path.round_trip() + backlog(id, now) + (doubtful ? 2 * context_.timing.horizon : 0s);
     if (answer >= soonest) continue;
     soonest = answer;
     best = id;

@@ -24,8 +24,12 @@ class Holders {
 
   std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
   // What we may count on a holder to send us.
-  Rate rate_of(MemberId holder) const { return std::max(context_.peer(holder).report.output * (kRepairShare / 2), Rate{10'000}); }
-  Duration backlog(MemberId holder, Instant now) const { return std::max<Duration>(0s, busy_until_[index_of(holder)] - now); }
+  Rate rate_of(MemberId holder) const {
+    return std::max(context_.peer(holder).report.output * (kRepairShare / 2), Rate{10'000});
+  }
+  Duration backlog(MemberId holder, Instant now) const {
+    return std::max<Duration>(0s, busy_until_[index_of(holder)] - now);
+  }
   // Makes it look this much farther away, fading with time.
   void burden(MemberId holder, Duration span, Instant now);
 

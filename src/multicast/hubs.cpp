@@ -8,7 +8,8 @@ bool HubElection::is_hub(Rate load, Instant now) {
   if (turn_ && is_needed(load, now)) return hub_ = true;
 
   // The slower our fan-out, the longer we leave it to others.
-  const auto fan_out_bytes = static_cast<double>(context_.group.members.size() * context_.settings.datagram_bytes);
+  const auto fan_out_bytes =
+      static_cast<double>(context_.group.members.size() * context_.settings.datagram_bytes);
   const Duration wait = std::clamp<Duration>(100 * context_.report.uplink.time_for(fan_out_bytes), 4s, 40s);
   turn_ = now + wait / 5 + context_.random.up_to(wait);
   return false;

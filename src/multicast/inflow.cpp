@@ -8,7 +8,8 @@ constexpr std::size_t kBlockBytesMin = 32;
 
 }  // namespace
 
-Inflow::Taken Inflow::add(const Chunk& chunk, const Slice& copy, MemberId from, Room room, Instant gap_due, Instant now) {
+Inflow::Taken Inflow::add(const Chunk& chunk, const Slice& copy, MemberId from, Room room, Instant gap_due,
+                          Instant now) {
   Range range = chunk.range();
   if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_end_, range.end});
   Taken taken;
@@ -22,8 +23,9 @@ Inflow::Taken Inflow::add(const Chunk& chunk, const Slice& copy, MemberId from, 
       return false;
     }
     const ByteView part = chunk.bytes.subspan(gap.range.begin - chunk.offset, gap.range.size());
-    pieces_.emplace_hint(pieces_.end(), gap.range.begin,
-                         Held{part.size() == copy.size() ? copy : Slice::copy_of(part), from, chunk.leg != Leg::kHearsay});
+    pieces_.emplace_hint(
+        pieces_.end(), gap.range.begin,
+        Held{part.size() == copy.size() ? copy : Slice::copy_of(part), from, chunk.leg != Leg::kHearsay});
     memory_ += part.size() + kPieceBytes;
     taken.bytes += part.size();
     return true;
@@ -56,9 +58,11 @@ void Inflow::on_origin_claim(Offset end, Duration moment, Instant now) {
 
 void Inflow::drop_pieces_from(Offset offset) {
   const auto first = pieces_.lower_bound(offset);
-  for (auto piece = first; piece != pieces_.end(); ++piece) memory_ -= piece->second.bytes.size() + kPieceBytes;
+  for (auto piece = first; piece != pieces_.end(); ++piece)
+    memory_ -= piece->second.bytes.size() + kPieceBytes;
   pieces_.erase(first, pieces_.end());
-  if (!pieces_.empty()) offset = std::max(offset, pieces_.rbegin()->first + pieces_.rbegin()->second.bytes.size());
+  if (!pieces_.empty())
+    offset = std::max(offset, pieces_.rbegin()->first + pieces_.rbegin()->second.bytes.size());
   gaps_.truncate(offset);
 }
 
@@ -103,7 +107,8 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
     Held& held = piece.mapped();
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
     std::vector<Source>& sources = candidate.sources;
-    if (held.answerable && !sources.empty() && sources.back().from == held.from && sources.back().range.end == used.begin) {
+    if (held.answerable && !sources.empty() && sources.back().from == held.from &&
+        sources.back().range.end == used.begin) {
       sources.back().range.end = used.end;
     } else if (held.answerable) {
       sources.push_back({used, held.from});
@@ -161,7 +166,8 @@ void Inflow::for_each_held(Range range, const std::function<void(Offset, Slice)>
   }
   auto piece = pieces_.upper_bound(range.begin);
   if (piece != pieces_.begin()) --piece;
-  for (; piece != pieces_.end() && piece->first < range.end; ++piece) offer(piece->first, piece->second.bytes);
+  for (; piece != pieces_.end() && piece->first < range.end; ++piece)
+    offer(piece->first, piece->second.bytes);
 }
 
 }  // namespace tallyrun::multicast

@@ -16,7 +16,8 @@ Links::Links(Context& context, Instant now)
 
 std::uint64_t Links::bytes_sent() const {
   const Counters& sent = context_.counters;
-  return sent.control_bytes_sent + sent.first_hop_bytes_sent + sent.fan_out_bytes_sent + sent.repair_bytes_sent;
+  return sent.control_bytes_sent + sent.first_hop_bytes_sent + sent.fan_out_bytes_sent +
+         sent.repair_bytes_sent;
 }
 
 void Links::on_datagram(const Arrival& arrival) {

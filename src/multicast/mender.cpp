@@ -22,7 +22,8 @@ void Mender::on_chunk(const Chunk& chunk, Instant now) {
   running_.remove_if([&](Job& job) {
     if (job.origin != chunk.origin) return false;
     job.gaps.fill(chunk.range(), [&](const Gap& gap) {
-      std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset], gap.range.size());
+      std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset],
+                  gap.range.size());
       job.progressed = now;
       return true;
     });

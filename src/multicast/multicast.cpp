@@ -28,7 +28,8 @@ void Multicast::seek(MemberId origin, Offset offset, Instant now) {
 
 void Multicast::suspend(MemberId origin) {
   Receiver& receiver = parts_->receiver;
-  if (receiver.has_stream(origin)) receiver.seek(origin, receiver.stream(origin).inflow.accepted(), false, kLongAgo);
+  if (receiver.has_stream(origin))
+    receiver.seek(origin, receiver.stream(origin).inflow.accepted(), false, kLongAgo);
 }
 
 void Multicast::accept(MemberId origin, Offset end, Instant now) {
@@ -47,11 +48,15 @@ void Multicast::refetch(MemberId origin, Range range, Instant) {
 
 void Multicast::cancel_refetch(MemberId origin, Range range) { parts_->mender.cancel(origin, range); }
 
-void Multicast::on_read(std::uint64_t id, Slice bytes, Instant) { parts_->repair_server.on_read(id, std::move(bytes)); }
+void Multicast::on_read(std::uint64_t id, Slice bytes, Instant) {
+  parts_->repair_server.on_read(id, std::move(bytes));
+}
 
 void Multicast::on_offered(std::size_t bytes, Instant now) { parts_->gate.on_offered(bytes, now); }
 
-Admission Multicast::admission(std::size_t waiting_bytes, Instant now) { return parts_->gate.admission(waiting_bytes, now); }
+Admission Multicast::admission(std::size_t waiting_bytes, Instant now) {
+  return parts_->gate.admission(waiting_bytes, now);
+}
 
 void Multicast::on_admitted(std::size_t bytes, Instant now) { parts_->gate.on_admitted(bytes, now); }
 

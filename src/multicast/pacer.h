@@ -18,7 +18,9 @@ class Pacer {
   }
 
   Rate rate() const { return rate_; }
-  double debt(Instant now) const { return std::max(debt_ - rate_.bytes_in(now - at_), -rate_.bytes_in(credit_)); }
+  double debt(Instant now) const {
+    return std::max(debt_ - rate_.bytes_in(now - at_), -rate_.bytes_in(credit_));
+  }
   // When the debt is down to `bytes`.
   Instant clear_at(double bytes = 0) const { return at_ + rate_.time_for(debt_ - bytes); }
 

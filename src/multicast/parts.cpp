@@ -13,7 +13,8 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                    report.gathering = !dispatcher.dispatched_end();
                    if (report.terms) report.terms->queue = relay.queue_smoothed(at);
                    heartbeat.planned = plan.rate * plan.share_of(addressee.id);
-                   if (addressee.report.gathering) heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
+                   if (addressee.report.gathering)
+                     heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
                  },
                  now},
       started{now},
@@ -23,7 +24,8 @@ void Multicast::Parts::set_group(Group group, Instant now) {
   context.group = std::move(group);
   for (Peer& peer : context.peers) peer.in_group = false;
   const auto make_room = [&](MemberId member) {
-    while (context.peers.size() <= index_of(member)) context.peers.push_back({member_at(context.peers.size())});
+    while (context.peers.size() <= index_of(member))
+      context.peers.push_back({member_at(context.peers.size())});
   };
   make_room(context.self());
   for (const Group::Member& member : context.group.members) {
@@ -56,7 +58,8 @@ void Multicast::Parts::poll(Instant now) {
   links.poll(now);
   follow_downlink(now);
   heartbeats.poll(now);
-  for (const auto& [to, text] : std::exchange(letters, {})) post_office.send(to, Post::Kind::kLetter, text, true, now);
+  for (const auto& [to, text] : std::exchange(letters, {}))
+    post_office.send(to, Post::Kind::kLetter, text, true, now);
   post_office.poll(now);
   relay.poll(now);
   dispatcher.poll(now);
@@ -67,8 +70,9 @@ void Multicast::Parts::poll(Instant now) {
 
 Instant Multicast::Parts::next_deadline() const {
   if (!letters.empty()) return kLongAgo;
-  return std::min({replan_due, rates_due, links.next_deadline(), heartbeats.next_deadline(), post_office.next_deadline(),
-                   relay.next_deadline(), dispatcher.next_deadline(), requester.next_deadline(), uplink.next_deadline()});
+  return std::min({replan_due, rates_due, links.next_deadline(), heartbeats.next_deadline(),
+                   post_office.next_deadline(), relay.next_deadline(), dispatcher.next_deadline(),
+                   requester.next_deadline(), uplink.next_deadline()});
 }
 
 }  // namespace tallyrun::multicast

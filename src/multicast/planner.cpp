@@ -22,7 +22,8 @@ std::vector<plan::Site> Planner::sites(std::vector<MemberId>& members, Instant n
   std::vector<plan::Site> sites;
   const auto add = [&](const Peer& peer, const Report& report) {
     members.push_back(peer.id);
-    sites.push_back({report.output, std::max(report.intake, context_.group.receiver_floor), report.demand, peer.weight});
+    sites.push_back(
+        {report.output, std::max(report.intake, context_.group.receiver_floor), report.demand, peer.weight});
   };
   add(context_.peer(context_.self()), context_.report);
   for (const Peer& peer : context_.peers) {
@@ -65,7 +66,8 @@ void Planner::solve_rates(Instant now) {
   const Rate output = context_.report.output;
   const bool relays = context_.settings.relaying && copies_ > 1;
   plan_.terms.capacity = std::max(relays ? (output - plan_.rate) / static_cast<double>(copies_ - 1)
-                                         : output / static_cast<double>(copies_), kTrickle);
+                                         : output / static_cast<double>(copies_),
+                                  kTrickle);
   if (sites.size() == 1) plan_.terms.capacity = kUnlimited;
 }
 
@@ -92,13 +94,15 @@ std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
   const auto cost = [&](const RelayTerms& terms, Duration round_trips) {
     return round_trips / 2 + fan_out_time(terms.capacity) + terms.price;
   };
-  std::vector<plan::RelayOffer> offers{{context_.self(), plan_.terms.spare, cost(plan_.terms, context_.report.round_trip_max)}};
+  std::vector<plan::RelayOffer> offers{
+      {context_.self(), plan_.terms.spare, cost(plan_.terms, context_.report.round_trip_max)}};
   if (!context_.settings.relaying || copies_ == 1) return offers;
   for (const MemberId id : context_.neighbours) {
     const Peer& peer = context_.peer(id);
     const std::optional<RelayTerms>& terms = peer.report.terms;
     if (!terms || !context_.is_live(peer, now) || now < peer.misconduct.unused_until) continue;
-    offers.push_back({id, terms->spare * peer.core.part_to_send(), cost(*terms, peer.path.round_trip() + peer.report.round_trip_max)});
+    offers.push_back({id, terms->spare * peer.core.part_to_send(),
+                      cost(*terms, peer.path.round_trip() + peer.report.round_trip_max)});
   }
   return offers;
 }
@@ -109,7 +113,8 @@ void Planner::solve_shares(bool retiring, Instant now) {
   plan_.shares = plan::relay_shares(offers(now), context_.timing.relay_softness());
 
   for (plan::RelayShare& share : plan_.shares) share.fraction *= 1 - direct;
-  auto own = std::find_if(plan_.shares.begin(), plan_.shares.end(), [&](auto& share) { return share.relay == context_.self(); });
+  auto own = std::find_if(plan_.shares.begin(), plan_.shares.end(),
+                          [&](auto& share) { return share.relay == context_.self(); });
   if (own == plan_.shares.end()) own = plan_.shares.insert(own, {context_.self(), 0});
   own->fraction = plan_.shares.size() == 1 ? 1 : own->fraction + direct;
 
@@ -135,7 +140,9 @@ void Planner::set_terms(Instant now) {
   }
   own.pressure = planned / own.capacity;
   const plan::Market market{(pressed + own.spare * own.pressure) / spare, price_least};
-  own.price = own.spare < own.capacity / 20 ? price_least : plan::next_price(own.price, own.pressure, market, context_.timing.relay_softness());
+  own.price = own.spare < own.capacity / 20
+                  ? price_least
+                  : plan::next_price(own.price, own.pressure, market, context_.timing.relay_softness());
 }
 
 }  // namespace tallyrun::multicast

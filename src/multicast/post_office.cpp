@@ -25,7 +25,8 @@ void PostOffice::send(MemberId to, Post::Kind kind, ByteView body, bool urgent, 
   }
   if (directly && context_.is_direct(peer, now)) return;
   if (const std::optional<MemberId> courier = courier_to(to, now)) {
-    context_.send(*courier, Post{kind, Post::Route::kToCourier, urgent, to, tag(context_.self(), to, kind, body), body});
+    context_.send(*courier, Post{kind, Post::Route::kToCourier, urgent, to,
+                                 tag(context_.self(), to, kind, body), body});
   }
 }
 
@@ -39,7 +40,9 @@ std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
   // Now and then another way, so that no single courier can keep two members apart for ever.
   const bool usual = !context_.random.chance(context_.report.terms ? 0.2 : 0.05);
   if (!context_.report.terms && (usual || context_.random.chance(0.5))) {
-    if (const auto nearest = std::find_if(neighbours.begin(), neighbours.end(), usable); nearest != neighbours.end()) return *nearest;
+    if (const auto nearest = std::find_if(neighbours.begin(), neighbours.end(), usable);
+        nearest != neighbours.end())
+      return *nearest;
   }
   if (const auto known = addresses_[index_of(to)].courier; known && usual && usable(*known)) return known;
   const std::size_t start = context_.random.below(neighbours.size());
@@ -81,7 +84,8 @@ void PostOffice::carry(MemberId author, const Post& post, Instant now) {
   constexpr std::size_t kHeaderBytes = 18;
   const MemberId to = post.far_end;
   const std::size_t size = post.body.size() + kHeaderBytes;
-  if (size > context_.settings.datagram_bytes || now - context_.peer(to).heard > context_.timing.liveness()) return;
+  if (size > context_.settings.datagram_bytes || now - context_.peer(to).heard > context_.timing.liveness())
+    return;
 
   Address& address = addresses_[index_of(to)];
   if (address.parcel_bytes + size > context_.settings.datagram_bytes) hand_over(to);

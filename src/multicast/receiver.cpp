@@ -6,7 +6,8 @@ namespace tallyrun::multicast {
 
 // A member that has left keeps its stream: whatever one node holds of it, all still get.
 void Receiver::on_group(Instant now) {
-  while (streams_.size() < context_.peers.size()) streams_.push_back({Inflow{member_at(streams_.size()), 0, now}});
+  while (streams_.size() < context_.peers.size())
+    streams_.push_back({Inflow{member_at(streams_.size()), 0, now}});
 }
 
 template <typename Change>
@@ -67,7 +68,8 @@ void Receiver::on_claim(MemberId from, MemberId origin, Offset end, Instant now)
 void Receiver::seek(MemberId origin, Offset offset, bool gathering, Instant now) {
   memory_ -= stream(origin).inflow.memory();
   stream(origin) = {Inflow{origin, offset, now}, gathering, std::nullopt, now};
-  std::erase_if(context_.actions.candidates, [&](const Extract& candidate) { return candidate.origin == origin; });
+  std::erase_if(context_.actions.candidates,
+                [&](const Extract& candidate) { return candidate.origin == origin; });
 }
 
 Inflow::Verdict Receiver::accept(MemberId origin, Offset end, Instant now) {
@@ -88,7 +90,8 @@ Inflow::Verdict Receiver::accept(MemberId origin, Offset end, Instant now) {
 
 void Receiver::reject(MemberId origin, Instant now) {
   ++context_.counters.blocks_rejected;
-  std::erase_if(context_.actions.candidates, [&](const Extract& candidate) { return candidate.origin == origin; });
+  std::erase_if(context_.actions.candidates,
+                [&](const Extract& candidate) { return candidate.origin == origin; });
   change(origin, now, [&](Inflow& inflow) { inflow.reject(now); });
   gap_due_ = now;
 }
@@ -108,8 +111,9 @@ void Receiver::forget_hopeless(Instant now) {
 Offset Receiver::room_end(MemberId origin, Instant now) {
   if (memory_ < context_.memory_for_receiving() / 8 * 7) return kOffsetMax;
   const Inflow* favoured = favoured_ ? &stream(*favoured_).inflow : nullptr;
-  const bool had_its_turn = favoured == nullptr || favoured->gaps().empty() || favoured->accepted() != favoured_accepted_ ||
-                            now - std::max(favoured_since_, favoured->progressed()) > context_.timing.liveness();
+  const bool had_its_turn =
+      favoured == nullptr || favoured->gaps().empty() || favoured->accepted() != favoured_accepted_ ||
+      now - std::max(favoured_since_, favoured->progressed()) > context_.timing.liveness();
   if (had_its_turn && (favoured_ != origin || context_.random.chance(0.1))) {
     favoured_ = origin;
     favoured_accepted_ = stream(origin).inflow.accepted();

@@ -19,7 +19,8 @@ void Relay::on_plan(Rate capacity, Instant now) {
   for (const Peer& peer : context_.peers) {
     if (!is_neighbour[index_of(peer.id)]) add(peer);
   }
-  std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(), [&](MemberId id) { add(context_.peer(id)); });
+  std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
+                [&](MemberId id) { add(context_.peer(id)); });
   recalling_ = seeing_loss > 0;
 }
 
@@ -32,7 +33,8 @@ void Relay::change_queue(std::ptrdiff_t bytes, Instant now) {
 Duration Relay::queue_smoothed(Instant now) const {
   const Duration present = queue();
   if (now == queue_changed_) return queue_smoothed_;
-  return present + scaled(queue_smoothed_ - present, std::exp(-ratio(now - queue_changed_, context_.timing.horizon / 6)));
+  return present + scaled(queue_smoothed_ - present,
+                          std::exp(-ratio(now - queue_changed_, context_.timing.horizon / 6)));
 }
 
 void Relay::on_first_hop(const Chunk& chunk, Slice bytes, Instant arrived, Instant now) {
@@ -41,7 +43,8 @@ void Relay::on_first_hop(const Chunk& chunk, Slice bytes, Instant arrived, Insta
   const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
   if (stale || full) {
     client.on_refused(chunk.ticket, now);
-    (stale ? context_.counters.stale_relay_bytes : context_.counters.bytes_dropped_for_memory) += bytes.size();
+    (stale ? context_.counters.stale_relay_bytes : context_.counters.bytes_dropped_for_memory) +=
+        bytes.size();
   } else {
     client.on_taken(chunk.ticket, now);
     change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
@@ -70,7 +73,8 @@ void Relay::on_woken(Instant now) {
 
 void Relay::begin_round(Instant now) {
   const std::size_t datagrams = context_.datagrams_for(capacity_.bytes_in(context_.timing.fan_out_round()));
-  TrainBuilder train{context_.settings.datagram_bytes, std::min(datagrams, queued_bytes_ / context_.settings.datagram_bytes + 2)};
+  TrainBuilder train{context_.settings.datagram_bytes,
+                     std::min(datagrams, queued_bytes_ / context_.settings.datagram_bytes + 2)};
   round_.recalled = std::exchange(to_recall_, {});
   recall_due_ = kNever;
   for (const Sent& sent : round_.recalled) train.add(sent);
@@ -100,7 +104,8 @@ void Relay::end_round(Instant now) {
     if (entry.ticket) clients_[entry.origin].on_done(*entry.ticket);
     if (!recalling_) continue;
     const Range range{entry.offset, entry.offset + entry.bytes.size()};
-    if (!to_recall_.empty() && to_recall_.back().origin == entry.origin && to_recall_.back().range.end == range.begin) {
+    if (!to_recall_.empty() && to_recall_.back().origin == entry.origin &&
+        to_recall_.back().range.end == range.begin) {
       to_recall_.back().range.end = range.end;
     } else if (to_recall_.size() < kRecalledMax) {
       to_recall_.push_back({entry.origin, range});
@@ -115,7 +120,8 @@ void Relay::end_round(Instant now) {
 Slice Relay::train_for(const Peer& receiver) {
   const bool told_only = receiver.core.congested() && !context_.random.chance(receiver.core.part_to_send());
   const auto is_its_own = [&](const Entry& entry) { return entry.origin == receiver.id; };
-  if (!told_only && std::none_of(round_.entries.begin(), round_.entries.end(), is_its_own)) return round_.train;
+  if (!told_only && std::none_of(round_.entries.begin(), round_.entries.end(), is_its_own))
+    return round_.train;
 
   TrainBuilder train{context_.settings.datagram_bytes};
   for (const Sent& sent : round_.recalled) {
@@ -149,7 +155,8 @@ void Relay::poll(Instant now) {
   if (now < receipts_due_) return;
   receipts_due_ = kNever;
   for (auto& [origin, client] : clients_) {
-    if (client.receipt_due() <= now) context_.send(origin, client.receipt(queue_smoothed(now), context_.timing, now));
+    if (client.receipt_due() <= now)
+      context_.send(origin, client.receipt(queue_smoothed(now), context_.timing, now));
     receipts_due_ = std::min(receipts_due_, client.receipt_due());
   }
 }

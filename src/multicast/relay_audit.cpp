@@ -17,8 +17,10 @@ void RelayAudit::on_request(MemberId from, Range range) {
   if (context_.peer(from).report.catching_up) return;
   // One complainer may just be lying, or losing packets, unless there is nobody else to complain.
   const bool one_is_enough = context_.neighbours.size() <= 2;
-  auto at = std::partition_point(recent_.begin(), recent_.end(), [&](auto& past) { return past.range.end <= range.begin; });
-  for (int i = 0; i < kAssignmentsPerRequest && at != recent_.end() && at->range.begin < range.end; ++i, ++at) {
+  auto at = std::partition_point(recent_.begin(), recent_.end(),
+                                 [&](auto& past) { return past.range.end <= range.begin; });
+  for (int i = 0; i < kAssignmentsPerRequest && at != recent_.end() && at->range.begin < range.end;
+       ++i, ++at) {
     at->failed |= one_is_enough || (at->complainer && at->complainer != from);
     at->complainer = from;
   }
@@ -33,7 +35,8 @@ void RelayAudit::poll(Instant now) {
 void RelayAudit::judge(const Assignment& assignment, Instant now) {
   Record& record = records_[assignment.relay];
   record.add(assignment.failed);
-  if (assignment.relay == context_.self() || record.failed < 3 || record.failed < 0.6 * record.assigned) return;
+  if (assignment.relay == context_.self() || record.failed < 3 || record.failed < 0.6 * record.assigned)
+    return;
 
   // If the other ways fail too, the trouble is not this relay's.
   Record others;

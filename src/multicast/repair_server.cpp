@@ -32,7 +32,8 @@ void RepairServer::on_request(MemberId from, const Request& request) {
   if (request.range.empty()) return;
   if (!receiver_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
   if (!has_room(from, request.range.size())) {
-    if (++clients_[from].refusals_in_a_row > kRefusalsTolerated) ++context_.peer(from).misconduct.excess_requests;
+    if (++clients_[from].refusals_in_a_row > kRefusalsTolerated)
+      ++context_.peer(from).misconduct.excess_requests;
     return context_.send(from, Lack{origin, request.range, true});
   }
   int& refusals = clients_[from].refusals_in_a_row;

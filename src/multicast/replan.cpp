@@ -46,8 +46,10 @@ void Multicast::Parts::describe_self(Instant now) {
 void Multicast::Parts::follow_downlink(Instant now) {
   Report& report = context.report;
   const Rate intake = links.intake();
-  const Rate before = std::exchange(report.intake, report.catching_up ? intake * (1 - kCatchUpShare) : intake);
-  if (report.intake < before * 0.97 && report.intake < planner.plan().total && now - alarmed > context.timing.heartbeat / 2) {
+  const Rate before =
+      std::exchange(report.intake, report.catching_up ? intake * (1 - kCatchUpShare) : intake);
+  if (report.intake < before * 0.97 && report.intake < planner.plan().total &&
+      now - alarmed > context.timing.heartbeat / 2) {
     alarmed = now;
     heartbeats.hurry_all();
   }

@@ -24,7 +24,8 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
     gap.due = now + (gap.attempts < 2 ? 0s : timing.horizon * std::min(gap.attempts, 12) / 12);
     due_ = std::min(due_, gap.due);
   };
-  if (receiver_.has_stream(lack.origin)) receiver_.stream(lack.origin).inflow.gaps().change(lack.range, give_up);
+  if (receiver_.has_stream(lack.origin))
+    receiver_.stream(lack.origin).inflow.gaps().change(lack.range, give_up);
   for (Mender::Job& job : mender_.running()) {
     if (job.origin == lack.origin) job.gaps.change(lack.range, give_up);
   }
@@ -38,10 +39,16 @@ std::vector<Requester::Want> Requester::wants(Instant now) {
   for (const MemberId origin : receiver_.unfinished()) {
     Receiver::Stream& stream = receiver_.stream(origin);
     if (stream.inflow.gaps().empty()) continue;
-    wants.push_back({{origin, stream.claimant}, &stream.inflow.gaps(), stream.inflow.wary_end(), receiver_.room_end(origin, now)});
+    wants.push_back({{origin, stream.claimant},
+                     &stream.inflow.gaps(),
+                     stream.inflow.wary_end(),
+                     receiver_.room_end(origin, now)});
   }
-  for (Mender::Job& job : mender_.running()) wants.push_back({{job.origin}, &job.gaps, kOffsetMax, kOffsetMax});
-  if (!wants.empty()) std::rotate(wants.begin(), wants.begin() + static_cast<std::ptrdiff_t>(turn_ % wants.size()), wants.end());
+  for (Mender::Job& job : mender_.running())
+    wants.push_back({{job.origin}, &job.gaps, kOffsetMax, kOffsetMax});
+  if (!wants.empty())
+    std::rotate(wants.begin(), wants.begin() + static_cast<std::ptrdiff_t>(turn_ % wants.size()),
+                wants.end());
   return wants;
 }
 
@@ -57,7 +64,8 @@ void Requester::poll(Instant now) {
   std::erase_if(large, [&](Want& want) { return !survey(want, now); });
   // A node cannot save until it has its own stream back, so that goes first.
   for (Want& want : large) {
-    while (want.need.origin == context_.self() && pacer_.debt(now) <= 0 && ask_next_large(want, now)) continue;
+    while (want.need.origin == context_.self() && pacer_.debt(now) <= 0 && ask_next_large(want, now))
+      continue;
   }
   while (!large.empty() && pacer_.debt(now) <= 0) {
     std::erase_if(large, [&](Want& want) { return pacer_.debt(now) <= 0 && !ask_next_large(want, now); });
@@ -117,8 +125,9 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
 
   // A request is served in one burst, which neither link's buffer should notice.
   const Rate rate = holders_.rate_of(*holder);
-  const double bytes_max = std::clamp(std::min(rate.bytes_in(timing.horizon / 10), pacer_.rate().bytes_in(timing.horizon / 60)),
-                                      8 * static_cast<double>(context_.settings.datagram_bytes), kRequestBytesMax);
+  const double bytes_max =
+      std::clamp(std::min(rate.bytes_in(timing.horizon / 10), pacer_.rate().bytes_in(timing.horizon / 60)),
+                 8 * static_cast<double>(context_.settings.datagram_bytes), kRequestBytesMax);
   const Range range = gap.range.within({gap.range.begin, gap.range.begin + static_cast<Offset>(bytes_max)});
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, rate.time_for(bytes), now);

@@ -18,8 +18,8 @@ struct MemberStatus {
   // As the member reports them. Links count whole IP packets; the others count stream bytes.
   Rate uplink, uplink_used, downlink, downlink_used, demand;
   Rate fair_rate;
-  double relay_share = 0;   // the planned part of this node's stream that it relays; for self: sent directly
-  Rate relayed_for;         // how much of its stream it plans to relay through this node
+  double relay_share = 0;  // the planned part of this node's stream that it relays; for self: sent directly
+  Rate relayed_for;        // how much of its stream it plans to relay through this node
   bool path_congested = false;
   std::uint64_t bytes_behind = 0;  // how much of its stream is known to exist but is not here yet
   // Misconduct that this node has seen itself.
@@ -31,7 +31,8 @@ enum class Limit { kDemand, kUplinks, kOwnUplink, kDownlink, kOperator };
 
 // Running totals. Bytes sent count whole IP packets.
 struct Counters {
-  std::uint64_t control_bytes_sent = 0, first_hop_bytes_sent = 0, fan_out_bytes_sent = 0, repair_bytes_sent = 0;
+  std::uint64_t control_bytes_sent = 0, first_hop_bytes_sent = 0, fan_out_bytes_sent = 0,
+                repair_bytes_sent = 0;
   std::uint64_t bytes_received = 0, duplicate_bytes = 0, datagrams_lost = 0;
   std::uint64_t repair_requests = 0, rerouted_bytes = 0, stalled_relays = 0;
   std::uint64_t bytes_dropped_for_memory = 0, stale_relay_bytes = 0, blocks_rejected = 0;

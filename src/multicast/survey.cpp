@@ -18,7 +18,8 @@ void find_neighbours(Context& context, Instant now) {
   context.report.round_trip_max = {};
   for (const auto& [rank, id] : ranked) {
     context.neighbours.push_back(id);
-    context.report.round_trip_max = std::max(context.report.round_trip_max, context.peer(id).path.round_trip());
+    context.report.round_trip_max =
+        std::max(context.report.round_trip_max, context.peer(id).path.round_trip());
   }
 }
 
@@ -35,7 +36,8 @@ void survey_network(Context& context, Instant now) {
   }
   // Far members are the last to answer, so the horizon rises at once and sinks slowly.
   Timing& timing = context.timing;
-  timing.horizon = std::clamp(std::max(round_trip_max, scaled(timing.horizon, 0.9)), Timing::kHorizonMin, Timing::kHorizonMax);
+  timing.horizon = std::clamp(std::max(round_trip_max, scaled(timing.horizon, 0.9)), Timing::kHorizonMin,
+                              Timing::kHorizonMax);
   timing.heartbeat = heartbeat_period(context.group.members.size(), link_smallest);
 }
 

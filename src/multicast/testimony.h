@@ -18,7 +18,8 @@ class Testimony {
   void record(Offset offset, ByteView wrong, const std::vector<Source>& sources) {
     for (const Source& source : sources) {
       // The length is kept apart: if that is what was altered, the rest does not line up with any block.
-      for (const Range part : {source.range.within({offset, offset + 4}), source.range.within({offset + 4, source.range.end})}) {
+      for (const Range part :
+           {source.range.within({offset, offset + 4}), source.range.within({offset + 4, source.range.end})}) {
         if (part.empty() || statements_.size() >= kStatementsMax) continue;
         statements_.push_back({{part, source.from}, digest(wrong.subspan(part.begin - offset, part.size()))});
       }
@@ -30,7 +31,8 @@ class Testimony {
     const Range block{offset, offset + truth.size()};
     std::erase_if(statements_, [&](const Statement& statement) {
       const Range range = statement.source.range;
-      if (range.within(block) == range && digest(truth.subspan(range.begin - offset, range.size())) != statement.digest) {
+      if (range.within(block) == range &&
+          digest(truth.subspan(range.begin - offset, range.size())) != statement.digest) {
         liars.push_back(statement.source.from);
       }
       return range.begin < block.end;

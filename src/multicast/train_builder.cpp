@@ -25,8 +25,9 @@ void TrainBuilder::add(const Frame& frame) {
 }
 
 bool TrainBuilder::continues(const Chunk& chunk) const {
-  return last_length_ > 0 && room() < datagram_bytes_ && chunk.leg == last_.leg && chunk.leg != Leg::kFirstHop &&
-         chunk.origin == last_.origin && chunk.offset == last_.offset + last_length_;
+  return last_length_ > 0 && room() < datagram_bytes_ && chunk.leg == last_.leg &&
+         chunk.leg != Leg::kFirstHop && chunk.origin == last_.origin &&
+         chunk.offset == last_.offset + last_length_;
 }
 
 std::size_t TrainBuilder::add_some(Chunk chunk) {

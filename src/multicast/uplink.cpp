@@ -45,7 +45,8 @@ bool Uplink::send_data(Instant now) {
 
 double Uplink::send(Train train, std::uint64_t& counter, Instant now) {
   const Settings& settings = context_.settings;
-  const std::size_t datagrams = (train.datagrams.size() + settings.datagram_bytes - 1) / settings.datagram_bytes;
+  const std::size_t datagrams =
+      (train.datagrams.size() + settings.datagram_bytes - 1) / settings.datagram_bytes;
   const std::size_t bytes = train.datagrams.size() + datagrams * settings.datagram_overhead;
   counter += bytes;
   pacer_.charge(static_cast<double>(bytes), now);

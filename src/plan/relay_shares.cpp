@@ -29,16 +29,17 @@ std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duratio
   double total = 0;
   for (const RelayOffer& offer : offers) {
     if (offer.spare <= Rate{}) continue;
-    shares.push_back({offer.relay, offer.spare.bytes_per_second * std::exp(-ratio(offer.cost - cost_least, softness))});
+    shares.push_back(
+        {offer.relay, offer.spare.bytes_per_second * std::exp(-ratio(offer.cost - cost_least, softness))});
     total += shares.back().fraction;
   }
   if (shares.empty()) return shares;
   std::stable_sort(shares.begin(), shares.end(), [](auto& a, auto& b) { return a.fraction > b.fraction; });
 
   // Subtracting the cut-off, instead of only cutting, lets a relay enter and leave with a share of zero.
-  const double cut_off = std::min(
-      std::max(total * kFractionMin, shares.size() > kRelaysMax ? shares[kRelaysMax].fraction : 0.0),
-      shares.front().fraction / 2);
+  const double cut_off =
+      std::min(std::max(total * kFractionMin, shares.size() > kRelaysMax ? shares[kRelaysMax].fraction : 0.0),
+               shares.front().fraction / 2);
   std::erase_if(shares, [&](const RelayShare& share) { return share.fraction <= cut_off; });
   total = 0;
   for (RelayShare& share : shares) total += share.fraction -= cut_off;
