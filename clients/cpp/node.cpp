@@ -2,6 +2,7 @@
 
 #include <grpcpp/create_channel.h>
 
+#include "base/try.h"
 #include "rpc/convert.h"
 #include "rpc/tls.h"
 
@@ -37,7 +38,7 @@ absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Dur
 
 absl::StatusOr<Node> Node::at(const Endpoint& endpoint, Duration timeout) {
   const auto tls = rpc::read_tls_files(endpoint.tls_ca, endpoint.tls_certificate, endpoint.tls_key);
-  if (!tls.ok()) return tls.status();
+  TALLYRUN_TRY(tls);
   const auto credentials =
       tls->has_value() ? grpc::SslCredentials(**tls) : grpc::InsecureChannelCredentials();
   return Node{grpc::CreateCustomChannel(endpoint.address, credentials, channel_arguments()), timeout};
@@ -78,11 +79,11 @@ absl::Status Node::commit(const std::string& consumer, const ledger::Cursor& cur
 
 absl::StatusOr<std::map<std::string, ledger::Cursor>> Node::consumers() const {
   const auto response = call(channel_, timeout_, &v1::Delivery::Stub::ListConsumers, {});
-  if (!response.ok()) return response.status();
+  TALLYRUN_TRY(response);
   std::map<std::string, ledger::Cursor> consumers;
   for (const auto& consumer : response->consumers()) {
     absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(consumer.cursor());
-    if (!cursor.ok()) return cursor.status();
+    TALLYRUN_TRY(cursor);
     consumers.emplace(consumer.name(), *std::move(cursor));
   }
   return consumers;
@@ -104,7 +105,7 @@ absl::StatusOr<std::uint64_t> Node::apply_roster(const std::string& roster_toml)
   v1::ApplyRosterRequest request;
   request.set_roster_toml(roster_toml);
   const auto response = call(channel_, timeout_, &v1::Operation::Stub::ApplyRoster, request);
-  if (!response.ok()) return response.status();
+  TALLYRUN_TRY(response);
   return response->version();
 }
 

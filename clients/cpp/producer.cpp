@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/try.h"
 #include "clients/cpp/pipeline.h"
 
 namespace tallyrun::client {
@@ -22,7 +23,7 @@ absl::StatusOr<v1::Identity> describe_patiently(const Node& node,
 
 absl::StatusOr<ledger::ProducerId> find_producer(const Node& node, const ledger::PublicKey& key) {
   const absl::StatusOr<v1::Identity> identity = describe_patiently(node, std::nullopt);
-  if (!identity.ok()) return identity.status();
+  TALLYRUN_TRY(identity);
   for (const v1::Identity::Producer& producer : identity->producers()) {
     if (producer.public_key() == as_text(key)) return static_cast<ledger::ProducerId>(producer.id());
   }
@@ -35,9 +36,9 @@ absl::StatusOr<ledger::ProducerId> find_producer(const Node& node, const ledger:
 absl::StatusOr<std::unique_ptr<Producer>> Producer::open(const Node& node, const ledger::SigningKey& key,
                                                          ProducerOptions options) {
   const absl::StatusOr<ledger::ProducerId> producer = find_producer(node, key.public_key());
-  if (!producer.ok()) return producer.status();
+  TALLYRUN_TRY(producer);
   absl::StatusOr<v1::Identity> identity = describe_patiently(node, *producer);
-  if (!identity.ok()) return identity.status();
+  TALLYRUN_TRY(identity);
   if (identity->network().size() != ledger::NetworkId{}.size())
     return absl::InternalError("not a network's id");
   auto pipeline = std::make_unique<Pipeline>(node, key, *std::move(identity), *producer, options.patience);

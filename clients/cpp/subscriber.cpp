@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/try.h"
 #include "rpc/convert.h"
 
 namespace tallyrun::client {
@@ -24,7 +25,7 @@ absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
   while (reader_ || subscribe()) {
     v1::SubscribeResponse response;
     if (reader_->Read(&response)) {
-      if (absl::Status advanced = advance(response); !advanced.ok()) return advanced;
+      TALLYRUN_TRY(advance(response));
       if (!response.runs().empty()) return response;
       continue;
     }
@@ -58,7 +59,7 @@ bool Subscriber::subscribe() {
 absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
   if (response.has_start()) {
     absl::StatusOr<ledger::Cursor> start = rpc::from_message(response.start());
-    if (!start.ok()) return start.status();
+    TALLYRUN_TRY(start);
     cursor_ = *std::move(start);
     started_ = true;
   }

@@ -2,6 +2,7 @@
 #include "api/feed.h"
 #include "api/run_encoding.h"
 #include "api/services.h"
+#include "base/try.h"
 #include "rpc/convert.h"
 #include "tallyrun/v1/delivery.pb.h"
 
@@ -18,17 +19,17 @@ absl::Status check_consumer_name(std::string_view name) {
 
 absl::StatusOr<custody::Interest> interest_of(const v1::SubscribeRequest& request) {
   if (!request.consumer().empty()) {
-    if (absl::Status name = check_consumer_name(request.consumer()); !name.ok()) return name;
+    TALLYRUN_TRY(check_consumer_name(request.consumer()));
   }
   if (!v1::SubscribeRequest::Start_IsValid(request.start()))
     return absl::InvalidArgumentError("unknown start");
   absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(request.cursor());
-  if (!cursor.ok()) return cursor.status();
+  TALLYRUN_TRY(cursor);
 
   std::set<MemberId> origins;
   for (const std::uint32_t number : request.origins()) {
     const absl::StatusOr<MemberId> origin = rpc::to_member(number);
-    if (!origin.ok()) return origin.status();
+    TALLYRUN_TRY(origin);
     origins.insert(*origin);
   }
   return custody::Interest{{origins.begin(), origins.end()}, *std::move(cursor)};

@@ -13,12 +13,14 @@
 unsigned gpr_cpu_num_cores() { return 1; }
 unsigned gpr_cpu_current_cpu() { return 0; }
 
+#include "base/try.h"
+
 namespace tallyrun::api {
 namespace {
 
 absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> credentials_for(const Options& options) {
   const auto files = rpc::read_tls_files(options.tls_client_ca, options.tls_certificate, options.tls_key);
-  if (!files.ok()) return files.status();
+  TALLYRUN_TRY(files);
   if (!files->has_value()) {
     if (is_local(options.listen)) return grpc::InsecureServerCredentials();
     return absl::InvalidArgumentError(fmt::format(
@@ -62,7 +64,7 @@ bool is_local(const std::string& address) {
 
 absl::Status add_listener(grpc::ServerBuilder& builder, const Options& options) {
   const auto credentials = credentials_for(options);
-  if (!credentials.ok()) return credentials.status();
+  TALLYRUN_TRY(credentials);
   builder.AddListeningPort(options.listen, *credentials);
   // Otherwise two nodes could share a port without a word.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);

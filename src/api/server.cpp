@@ -7,6 +7,7 @@
 #include "api/http.h"
 #include "api/listener.h"
 #include "api/services.h"
+#include "base/try.h"
 
 namespace tallyrun::api {
 
@@ -35,12 +36,12 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   if (!options.http_listen.empty()) {
     parts->observer = std::make_shared<Observer>(*parts->backend);
     absl::StatusOr<HttpServer> http = serve_http(options.http_listen, *parts->observer);
-    if (!http.ok()) return http.status();
+    TALLYRUN_TRY(http);
     parts->http = *std::move(http);
   }
 
   grpc::ServerBuilder builder;
-  if (absl::Status added = add_listener(builder, options); !added.ok()) return added;
+  TALLYRUN_TRY(add_listener(builder, options));
   builder.RegisterService(&parts->router);
   std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues(1 + options.delivery_threads);
   for (auto& queue : queues) queue = builder.AddCompletionQueue();

@@ -1,5 +1,6 @@
 #include "api/services.h"
 #include "api/submit_stream.h"
+#include "base/try.h"
 #include "rpc/convert.h"
 
 namespace tallyrun::api {
@@ -27,7 +28,7 @@ absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Option
   }
   if (request.has_producer()) {
     const auto last = engine.high_water(static_cast<ledger::ProducerId>(request.producer()));
-    if (!last.ok()) return last.status();
+    TALLYRUN_TRY(last);
     identity.set_producer_sequence_last(*last);
   }
   return identity;

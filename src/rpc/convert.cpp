@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/try.h"
+
 namespace tallyrun::rpc {
 
 v1::Batch to_message(const ledger::Batch& batch) {
@@ -40,7 +42,7 @@ absl::StatusOr<MemberId> to_member(std::uint32_t number) {
 
 absl::StatusOr<ledger::Receipt> from_message(const v1::Receipt& message) {
   const absl::StatusOr<MemberId> origin = to_member(message.origin());
-  if (!origin.ok()) return origin.status();
+  TALLYRUN_TRY(origin);
   ledger::Receipt receipt{*origin, message.incarnation(), message.sequence()};
   if (!copy_exactly(message.digest(), receipt.digest)) {
     return absl::InvalidArgumentError("a receipt's digest has 32 bytes");
@@ -52,7 +54,7 @@ absl::StatusOr<ledger::Cursor> from_message(const v1::Cursor& message) {
   ledger::Cursor cursor;
   for (const v1::Position& position : message.positions()) {
     const absl::StatusOr<MemberId> origin = to_member(position.origin());
-    if (!origin.ok()) return origin.status();
+    TALLYRUN_TRY(origin);
     const ledger::Position value{std::max(position.next_sequence(), ledger::kFirstSequence), position.mark()};
     if (!cursor.positions.emplace(*origin, value).second) {
       return absl::InvalidArgumentError(fmt::format("the cursor names stream {} twice", position.origin()));
