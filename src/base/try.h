@@ -13,7 +13,7 @@ const absl::Status& status_of(const absl::StatusOr<Value>& result) {
 }  // namespace tallyrun
 
 // Passes on the failure of a Status or a StatusOr.
-#define TALLYRUN_TRY(result)                      \
-  if (const auto& tried = (result); tried.ok()) { \
-  } else                                          \
-    return ::tallyrun::status_of(tried)
+#define TALLYRUN_TRY(result)                                                           \
+  do {                                                                                 \
+    if (absl::Status tried = ::tallyrun::status_of(result); !tried.ok()) return tried; \
+  } while (false)

@@ -31,16 +31,12 @@ struct Settings {
 };
 
 struct Opening {
-  // Made by format, and neither appended to nor given a record since: this member has no past.
-  bool fresh = false;
   Findings origin;
   Findings replicas;
 };
 
 class Archive {
  public:
-  // For a member that has never run. Refuses directories that hold a store.
-  static absl::Status format(FileSystem& files, const Settings& settings);
   // Begins anew in directories that are missing or empty. All that it finds is durable when it returns.
   // FAILED_PRECONDITION if a directory is locked, somebody else's, or of a newer format.
   static absl::StatusOr<std::unique_ptr<Archive>> open(FileSystem& files, const Settings& settings);
@@ -84,7 +80,7 @@ class Archive {
 
   // Mending.
 
-  // All that is known, by origin and offset. Touches no disk, and is nearly free when there is none.
+  // All that is known, the origin log's first. Touches no disk, and is nearly free when there is none.
   std::vector<Damage> damage() const;
   // Takes bytes that nobody vouches for, from `offset` up to the END of a Damage's range: all of the
   // range, or as much of its end as can be fetched at once. Keeps the whole blocks that the hash chain

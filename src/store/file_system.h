@@ -19,6 +19,7 @@ class File {
   virtual absl::Status read(std::uint64_t position, MutableByteView to) = 0;
   // Writes the parts back to back. After a failure, any beginning of them may have been written.
   virtual absl::Status write(std::uint64_t position, std::span<const ByteView> parts) = 0;
+  absl::Status write(std::uint64_t position, ByteView bytes) { return write(position, {&bytes, 1}); }
   virtual absl::Status truncate(std::uint64_t size) = 0;
   // Makes the contents durable, but not the name.
   virtual absl::Status sync() = 0;

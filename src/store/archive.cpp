@@ -1,0 +1,150 @@
+#include "store/archive.h"
+
+#include <algorithm>
+
+#include "base/try.h"
+#include "store/blocks.h"
+#include "store/records.h"
+
+namespace tallyrun::store {
+namespace {
+
+constexpr std::size_t kNameBytesMax = 80;
+constexpr std::size_t kValueBytesMax = 16 << 20;
+
+Log::Options options_of(const Settings& settings, Store store) {
+  const bool origin = store == Store::kOrigin;
+  const std::size_t origin_cache_bytes = settings.cache_bytes / 4;
+  return {.directory = origin ? settings.origin_directory : settings.replica_directory,
+          .owner = settings.owner,
+          .store = store,
+          .segment_bytes = settings.segment_bytes,
+          .cache_bytes = origin ? origin_cache_bytes : settings.cache_bytes - origin_cache_bytes,
+          .check_at_open_bytes = settings.check_at_open_bytes};
+}
+
+absl::Status check_record(std::string_view name, ByteView value) {
+  if (!name.empty() && name.size() <= kNameBytesMax && value.size() <= kValueBytesMax)
+    return absl::OkStatus();
+  return absl::InvalidArgumentError("a record needs a name of 1 to 80 bytes, and a value of at most 16 MiB");
+}
+
+}  // namespace
+
+struct Archive::Parts {
+  Parts(FileSystem& files, const Settings& settings)
+      : origin{files, options_of(settings, Store::kOrigin)},
+        replicas{files, options_of(settings, Store::kReplicas)},
+        records{files, settings.origin_directory} {}
+
+  Log& log(Store store) { return store == Store::kOrigin ? origin : replicas; }
+  Log& log(MemberId member) { return member == origin.options().owner.member ? origin : replicas; }
+
+  Log origin;
+  Log replicas;
+  Records records;
+  Opening opening;
+};
+
+absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const Settings& settings) {
+  if (settings.origin_directory == settings.replica_directory) {
+    return absl::InvalidArgumentError(
+        "the origin log and the replica store each need a directory of their own");
+  }
+  auto parts = std::make_unique<Parts>(files, settings);
+  const absl::StatusOr<Findings> origin = parts->origin.open();
+  TALLYRUN_TRY(origin);
+  const absl::StatusOr<Findings> replicas = parts->replicas.open();
+  TALLYRUN_TRY(replicas);
+  parts->opening = {*origin, *replicas};
+  TALLYRUN_TRY(parts->records.load(Access::kWrite, parts->opening.origin.warnings));
+  return std::unique_ptr<Archive>{new Archive{std::move(parts)}};
+}
+
+Archive::Archive(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
+Archive::~Archive() = default;
+
+const Opening& Archive::opening() const { return parts_->opening; }
+Store Archive::store_of(MemberId origin) const { return parts_->log(origin).options().store; }
+Extent Archive::extent(MemberId origin) const { return parts_->log(origin).extent(origin); }
+
+std::vector<MemberId> Archive::origins() const {
+  std::vector<MemberId> origins = parts_->replicas.origins();
+  for (const MemberId own : parts_->origin.origins()) origins.push_back(own);
+  std::sort(origins.begin(), origins.end());
+  return origins;
+}
+
+absl::Status Archive::append(std::span<const ledger::HashedBlock> blocks) {
+  return blocks.empty() ? absl::OkStatus() : parts_->log(blocks.front().header.origin).append(blocks);
+}
+
+absl::Status Archive::sync(Store store) { return parts_->log(store).sync(); }
+
+absl::Status Archive::cut(MemberId origin, const ledger::Tip& tip) {
+  return parts_->log(origin).cut(origin, tip, Log::Keep::kBefore);
+}
+
+absl::Status Archive::reset(MemberId origin, const ledger::Tip& tip) {
+  return parts_->log(origin).cut(origin, tip, Log::Keep::kNothing);
+}
+
+void Archive::trim(MemberId origin, const ledger::Tip& tip) { parts_->log(origin).trim(origin, tip); }
+
+absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {
+  return store::read_bytes(parts_->log(origin), origin, range);
+}
+
+absl::StatusOr<std::vector<StoredBlock>> Archive::read_batches(MemberId origin, ledger::Sequence from,
+                                                               std::size_t bytes_max) {
+  return store::read_blocks(parts_->log(origin), origin, &Place::sequence, from, bytes_max);
+}
+
+absl::StatusOr<std::vector<StoredBlock>> Archive::read_blocks(MemberId origin, Offset from,
+                                                              std::size_t bytes_max) {
+  return store::read_blocks(parts_->log(origin), origin, &Place::offset, from, bytes_max);
+}
+
+absl::StatusOr<StoredBlock> Archive::read_block(MemberId origin, std::uint64_t height) {
+  return store::read_block(parts_->log(origin), origin, &Place::height, height);
+}
+
+absl::StatusOr<ledger::Tip> Archive::tip_at(MemberId origin, Offset offset) {
+  return store::tip_at(parts_->log(origin), origin, offset);
+}
+
+std::vector<Damage> Archive::damage() const {
+  std::vector<Damage> damage = parts_->origin.damage();
+  for (const Damage& replica : parts_->replicas.damage()) damage.push_back(replica);
+  return damage;
+}
+
+absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes) {
+  return store::mend(parts_->log(origin), origin, offset, bytes);
+}
+
+void Archive::scrub(std::size_t bytes) {
+  parts_->origin.scrub(bytes);
+  parts_->replicas.scrub(bytes);
+}
+
+absl::Status Archive::put(std::string_view name, ByteView value) {
+  TALLYRUN_TRY(check_record(name, value));
+  TALLYRUN_TRY(failure(Store::kOrigin));
+  return parts_->origin.latch().note(parts_->records.put(name, value));
+}
+
+absl::Status Archive::erase(std::string_view name) {
+  TALLYRUN_TRY(check_record(name, {}));
+  TALLYRUN_TRY(failure(Store::kOrigin));
+  return parts_->origin.latch().note(parts_->records.erase(name));
+}
+
+absl::StatusOr<Bytes> Archive::get(std::string_view name) const { return parts_->records.get(name); }
+std::vector<std::string> Archive::names(std::string_view prefix) const {
+  return parts_->records.names(prefix);
+}
+Usage Archive::usage(Store store) const { return parts_->log(store).usage(); }
+absl::Status Archive::failure(Store store) const { return parts_->log(store).latch().status(); }
+
+}  // namespace tallyrun::store

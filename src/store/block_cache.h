@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "absl/container/flat_hash_map.h"
+#include "store/segment.h"
+
+namespace tallyrun::store {
+
+// The blocks that came last. A record never changes or moves, so its address is a key that never goes stale.
+class BlockCache {
+ public:
+  using Key = std::pair<std::uint64_t, std::uint32_t>;  // segment and position
+
+  explicit BlockCache(std::size_t bytes_max) : bytes_max_{bytes_max} {}
+
+  // Keeps this one whatever its size, or a large block would be read again for each part that is asked for.
+  void put(Key key, Record record) {
+    const std::lock_guard guard{mutex_};
+    const std::size_t size = cost(record);
+    if (bytes_max_ == 0 || !records_.emplace(key, std::move(record)).second) return;
+    for (bytes_ += size; bytes_ > bytes_max_ && !order_.empty(); order_.pop_front()) {
+      bytes_ -= cost(records_.extract(order_.front()).mapped());
+    }
+    order_.push_back(key);
+  }
+
+  std::optional<Record> get(Key key) const {
+    const std::lock_guard guard{mutex_};
+    const auto found = records_.find(key);
+    if (found == records_.end()) return std::nullopt;
+    return found->second;
+  }
+
+ private:
+  static std::size_t cost(const Record& record) {
+    constexpr std::size_t kBookkeepingBytes = 256;
+    return record.block.size() + kBookkeepingBytes;
+  }
+
+  const std::size_t bytes_max_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<Key, Record> records_;
+  std::deque<Key> order_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace tallyrun::store

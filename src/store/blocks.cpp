@@ -1,0 +1,133 @@
+#include "store/blocks.h"
+
+#include <algorithm>
+
+#include "base/try.h"
+
+namespace tallyrun::store {
+namespace {
+
+// The block that a hole in a stream must end with.
+struct Wanted {
+  std::uint64_t height = 0;
+  ledger::Digest hash{};
+};
+
+absl::StatusOr<Wanted> wanted_before(Log& log, MemberId origin, Offset offset) {
+  const Extent extent = log.extent(origin);
+  for (const ledger::Tip& tip : {extent.end, extent.durable}) {
+    if (tip.offset == offset) return Wanted{tip.height, tip.hash};
+  }
+  const absl::StatusOr<StoredBlock> next = read_block(log, origin, &Place::offset, offset);
+  TALLYRUN_TRY(next);
+  return Wanted{next->header.height - 1, next->header.previous};
+}
+
+// Looks backwards for a length prefix that reaches exactly to the end of `bytes`.
+std::optional<ledger::HashedBlock> find_last_block(const ledger::NetworkId& network, const Slice& bytes,
+                                                   const Wanted& wanted) {
+  // A liar could otherwise have us hash the same bytes once for each false beginning.
+  int tries_left = 16;
+  for (std::size_t length = sizeof(ledger::Signature); length <= bytes.size() && tries_left > 0; ++length) {
+    const ByteView tail = bytes.view().last(length);
+    if (Reader{tail}.fixed<std::uint32_t>() != length) continue;
+    const std::optional<ledger::BlockHeader> header = ledger::parse_block_header(tail);
+    if (!header || header->height != wanted.height) continue;
+    --tries_left;
+    absl::StatusOr<ledger::Block> parsed = ledger::parse_block(Slice::copy_of(tail));
+    if (!parsed.ok()) continue;
+    ledger::HashedBlock block = ledger::hash_block(network, *std::move(parsed));
+    if (block.hash == wanted.hash) return block;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+absl::StatusOr<Slice> read_bytes(Log& log, MemberId origin, Range range) {
+  if (range.empty()) return Slice{};
+  std::vector<Slice> parts;
+  std::size_t size = 0;
+  TALLYRUN_TRY(log.walk(origin, &Place::offset, range.begin, Log::Cache::kFill,
+                        [&](const Entry& entry, Record record) {
+                          const Range part = range.within({entry.begin.offset, entry.end().offset});
+                          parts.push_back(record.block.part(part.begin - entry.begin.offset, part.size()));
+                          size += part.size();
+                          return part.end < range.end;
+                        }));
+  if (parts.size() <= 1) return parts.empty() ? Slice{} : parts.front();
+  return Slice::build(size, [&](MutableByteView to) {
+    std::uint8_t* next = to.data();
+    for (const Slice& part : parts) next = std::copy_n(part.data(), part.size(), next);
+  });
+}
+
+absl::StatusOr<std::vector<StoredBlock>> read_blocks(Log& log, MemberId origin, Scale scale,
+                                                     std::uint64_t from, std::size_t bytes_max) {
+  std::vector<StoredBlock> blocks;
+  std::size_t size = 0;
+  absl::Status malformed;
+  TALLYRUN_TRY(log.walk(origin, scale, from, Log::Cache::kUse, [&](const Entry& entry, Record record) {
+    absl::StatusOr<ledger::Block> block = ledger::parse_block(std::move(record.block));
+    if (block.ok()) blocks.push_back({*std::move(block), entry.begin.offset, record.hash});
+    malformed = block.status();
+    return block.ok() && (size += entry.length) < bytes_max;
+  }));
+  if (blocks.empty() && !malformed.ok()) return absl::DataLossError(malformed.message());
+  return blocks;
+}
+
+absl::StatusOr<StoredBlock> read_block(Log& log, MemberId origin, Scale scale, std::uint64_t value) {
+  absl::StatusOr<std::vector<StoredBlock>> blocks = read_blocks(log, origin, scale, value, 0);
+  TALLYRUN_TRY(blocks);
+  if (blocks->empty()) return absl::NotFoundError("the stream has not come that far");
+  return std::move(blocks->front());
+}
+
+absl::StatusOr<ledger::Tip> tip_at(Log& log, MemberId origin, Offset offset) {
+  const Extent extent = log.extent(origin);
+  if (offset < extent.begin.offset) return absl::OutOfRangeError("that part of the stream is trimmed");
+  for (const ledger::Tip& tip : {extent.begin, extent.end, extent.durable}) {
+    if (tip.offset == offset) return tip;
+  }
+  const absl::StatusOr<StoredBlock> last = read_block(log, origin, &Place::offset, offset - 1);
+  TALLYRUN_TRY(last);
+  if (last->range().end != offset) return absl::NotFoundError("no block ends there");
+  ledger::Tip tip{offset, last->header.height, last->header.next_sequence(), last->hash, extent.begin.mark};
+  if (tip.next_sequence == extent.begin.next_sequence) return tip;
+  const absl::StatusOr<StoredBlock> marked =
+      last->batches.empty() ? read_block(log, origin, &Place::sequence, tip.next_sequence - 1) : last;
+  TALLYRUN_TRY(marked);
+  tip.mark = ledger::mark_of(marked->hash);
+  return tip;
+}
+
+// A signature would prove only that the origin once signed a block, perhaps one that was fenced off since.
+// The hash in the next block proves that it is the very block that was lost.
+absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes) {
+  const std::uint64_t history = log.history();
+  const Offset end = offset + bytes.size();
+  const std::vector<Damage> damage = log.damage();
+  const auto hole = std::find_if(damage.begin(), damage.end(), [&](const Damage& candidate) {
+    return candidate.origin == origin && candidate.range.end == end;
+  });
+  if (hole == damage.end()) return absl::OkStatus();
+  absl::StatusOr<Wanted> wanted = wanted_before(log, origin, end);
+  if (is_damage(wanted.status())) return absl::OkStatus();  // the hole has grown, or was trimmed
+  TALLYRUN_TRY(wanted);
+
+  Slice rest = bytes.after(std::max(offset, hole->range.begin) - offset);
+  Offset begin = end;
+  std::vector<ledger::HashedBlock> blocks;
+  while (auto block = find_last_block(log.options().owner.network, rest, *wanted)) {
+    wanted = Wanted{block->header.height - 1, block->header.previous};
+    rest = rest.part(0, rest.size() - block->bytes.size());
+    begin -= block->bytes.size();
+    blocks.push_back(*std::move(block));
+  }
+  if (blocks.empty()) return absl::InvalidArgumentError("these are not the bytes that were lost");
+  std::reverse(blocks.begin(), blocks.end());
+  return log.restore(begin, blocks, history);
+}
+
+}  // namespace tallyrun::store

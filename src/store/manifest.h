@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "store/stream.h"
+
+namespace tallyrun::store {
+
+// Segments are never rewritten, so blocks that were cut off stay in them. This says that they are void.
+struct Cut {
+  MemberId origin{};
+  Offset offset = 0;               // blocks that end after it,
+  std::uint64_t next_segment = 0;  // in segments before this one
+};
+
+// What a store must hold, written after each sync of its segments. Whatever the manifest promises and the
+// segments lack is damage; whatever they hold beyond it was never acknowledged.
+struct Manifest {
+  Owner owner;
+  Store store{};
+  // A secret part of every checksum, so that no payload can pose as a record or a table.
+  std::uint32_t salt = 0;
+  // Earlier segments are durable in full, and this one as far as `synced_bytes`.
+  std::uint64_t open_segment = 0;
+  std::uint64_t synced_bytes = 0;
+  std::vector<std::pair<MemberId, Extent>> streams;  // each durable to its end
+  std::vector<Cut> cuts;
+
+  // The most that one more stream and one more cut can add to the encoding.
+  static constexpr std::size_t kGrowthMax = 192;
+};
+
+Bytes encode(const Manifest& manifest);
+absl::StatusOr<Manifest> parse_manifest(ByteView bytes);
+
+}  // namespace tallyrun::store

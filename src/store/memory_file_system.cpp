@@ -1,0 +1,281 @@
+#include "store/memory_file_system.h"
+
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "base/try.h"
+#include "store/memory_file.h"
+
+namespace tallyrun::store {
+namespace {
+
+using Names = std::map<std::string, std::shared_ptr<MemoryFile>>;
+
+// Creating has no `from`, and removing no `to`.
+struct NameChange {
+  std::string from;
+  std::string to;
+  std::shared_ptr<MemoryFile> file;
+
+  void apply(Names& names) const {
+    names.erase(from);
+    if (!to.empty()) names[to] = file;
+  }
+};
+
+std::string directory_of(const std::string& path) { return path.substr(0, path.rfind('/')); }
+
+absl::Status missing(const std::string& path) { return absl::NotFoundError(path + " does not exist"); }
+
+}  // namespace
+
+struct MemoryFileSystem::Image {
+  std::set<std::string> directories;
+  std::map<std::string, MemoryFile> files;
+};
+
+struct MemoryFileSystem::Disk {
+  Random random;
+  std::mutex mutex;
+  std::set<std::string> directories;
+  Names names;
+  Names durable_names;
+  std::map<std::string, std::vector<NameChange>> unsynced;  // by directory
+  std::set<const MemoryFile*> locked;
+  std::uint64_t capacity = std::uint64_t{1} << 40;
+  bool syncs_fail = false;
+  std::optional<std::uint64_t> changes_left;
+  bool dead = false;
+
+  std::uint64_t used_bytes() const {
+    std::uint64_t used = 0;
+    for (const auto& [path, file] : names) used += file->size();
+    return used;
+  }
+  std::uint64_t free_bytes() const { return capacity - std::min(capacity, used_bytes()); }
+
+  absl::Status allow_change() {
+    dead = dead || (changes_left && (*changes_left)-- == 0);
+    return dead ? absl::AbortedError("the process has died") : absl::OkStatus();
+  }
+
+  absl::Status change_name(NameChange change) {
+    TALLYRUN_TRY(allow_change());
+    change.apply(names);
+    const std::string directory = directory_of(change.to.empty() ? change.from : change.to);
+    unsynced[directory].push_back(std::move(change));
+    return absl::OkStatus();
+  }
+};
+
+class MemoryFileSystem::OpenFile final : public File {
+ public:
+  OpenFile(std::shared_ptr<Disk> disk, std::shared_ptr<MemoryFile> file, std::string path)
+      : disk_{std::move(disk)}, file_{std::move(file)}, path_{std::move(path)} {}
+
+  ~OpenFile() override {
+    const std::lock_guard guard{disk_->mutex};
+    if (has_lock_) disk_->locked.erase(file_.get());
+  }
+
+  absl::Status read(std::uint64_t position, MutableByteView to) override {
+    const std::lock_guard guard{disk_->mutex};
+    if (position + to.size() > file_->size()) return absl::OutOfRangeError(path_ + " ends too early");
+    file_->read(position, to);
+    return absl::OkStatus();
+  }
+
+  absl::Status write(std::uint64_t position, std::span<const ByteView> parts) override {
+    const std::lock_guard guard{disk_->mutex};
+    TALLYRUN_TRY(disk_->allow_change());
+    const std::uint64_t size_max = file_->size() + disk_->free_bytes();
+    for (const ByteView part : parts) {
+      const std::uint64_t room = size_max - std::min(size_max, position);
+      if (room > 0) file_->write(position, part.first(std::min<std::uint64_t>(part.size(), room)));
+      if (part.size() > room) return absl::ResourceExhaustedError("no space left for " + path_);
+      position += part.size();
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status truncate(std::uint64_t size) override {
+    const std::lock_guard guard{disk_->mutex};
+    TALLYRUN_TRY(disk_->allow_change());
+    file_->truncate(size);
+    return absl::OkStatus();
+  }
+
+  absl::Status sync() override {
+    const std::lock_guard guard{disk_->mutex};
+    TALLYRUN_TRY(disk_->allow_change());
+    if (disk_->syncs_fail) {
+      file_->fail_sync();
+      return absl::DataLossError("cannot sync " + path_);
+    }
+    file_->sync();
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<std::uint64_t> size() override {
+    const std::lock_guard guard{disk_->mutex};
+    return file_->size();
+  }
+
+  absl::Status lock() override {
+    const std::lock_guard guard{disk_->mutex};
+    has_lock_ = has_lock_ || disk_->locked.insert(file_.get()).second;
+    return has_lock_ ? absl::OkStatus() : absl::FailedPreconditionError(path_ + " is locked");
+  }
+
+ private:
+  std::shared_ptr<Disk> disk_;
+  std::shared_ptr<MemoryFile> file_;
+  std::string path_;
+  bool has_lock_ = false;
+};
+
+MemoryFileSystem::MemoryFileSystem(std::uint64_t seed) : disk_{new Disk{Random{seed}}} {}
+MemoryFileSystem::~MemoryFileSystem() = default;
+
+void MemoryFileSystem::lose_power(Loss loss) {
+  revive();
+  const std::lock_guard guard{disk_->mutex};
+  for (const auto& [directory, changes] : std::exchange(disk_->unsynced, {})) {
+    for (const NameChange& change : changes) {
+      if (loss == Loss::kRandom && disk_->random.chance(0.5)) change.apply(disk_->durable_names);
+    }
+  }
+  disk_->names = disk_->durable_names;
+  for (const auto& [path, file] : disk_->names) {
+    loss == Loss::kRandom ? file->tear_unsynced(disk_->random) : file->drop_unsynced();
+  }
+}
+
+void MemoryFileSystem::wipe() { restore({}); }
+
+std::shared_ptr<const MemoryFileSystem::Image> MemoryFileSystem::snapshot() const {
+  const std::lock_guard guard{disk_->mutex};
+  Image image{disk_->directories};
+  for (const auto& [path, file] : disk_->names) (image.files[path] = *file).settle();
+  return std::make_shared<const Image>(std::move(image));
+}
+
+void MemoryFileSystem::restore(const Image& image) {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->directories = image.directories;
+  disk_->names.clear();
+  for (const auto& [path, file] : image.files) disk_->names[path] = std::make_shared<MemoryFile>(file);
+  disk_->durable_names = disk_->names;
+  disk_->unsynced.clear();
+}
+
+std::vector<MemoryFileSystem::Listing> MemoryFileSystem::files() const {
+  const std::lock_guard guard{disk_->mutex};
+  std::vector<Listing> files;
+  for (const auto& [path, file] : disk_->names) files.push_back({path, file->size()});
+  return files;
+}
+
+void MemoryFileSystem::flip_bit(const std::string& path, std::uint64_t bit) {
+  const std::lock_guard guard{disk_->mutex};
+  if (disk_->names.contains(path)) disk_->names[path]->flip_bit(bit);
+}
+
+void MemoryFileSystem::truncate_file(const std::string& path, std::uint64_t size) {
+  const std::lock_guard guard{disk_->mutex};
+  if (disk_->names.contains(path)) disk_->names[path]->truncate_durably(size);
+}
+
+void MemoryFileSystem::lose_file(const std::string& path) {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->names.erase(path);
+  disk_->durable_names.erase(path);
+  std::erase_if(disk_->unsynced[directory_of(path)],
+                [&](const NameChange& change) { return change.to == path; });
+}
+
+void MemoryFileSystem::set_capacity(std::uint64_t bytes) {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->capacity = std::min(bytes, std::uint64_t{1} << 60);
+}
+
+std::uint64_t MemoryFileSystem::used_bytes() const {
+  const std::lock_guard guard{disk_->mutex};
+  return disk_->used_bytes();
+}
+
+void MemoryFileSystem::fail_syncs(bool failing) {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->syncs_fail = failing;
+}
+
+void MemoryFileSystem::die_after(std::uint64_t changes) {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->changes_left = changes;
+}
+
+bool MemoryFileSystem::dead() const {
+  const std::lock_guard guard{disk_->mutex};
+  return disk_->dead;
+}
+
+void MemoryFileSystem::revive() {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->changes_left.reset();
+  disk_->dead = false;
+}
+
+absl::StatusOr<std::unique_ptr<File>> MemoryFileSystem::open(const std::string& path, Access access) {
+  const std::lock_guard guard{disk_->mutex};
+  if (!disk_->names.contains(path)) {
+    if (access == Access::kRead || !disk_->directories.contains(directory_of(path))) return missing(path);
+    TALLYRUN_TRY(disk_->change_name({.to = path, .file = std::make_shared<MemoryFile>()}));
+  }
+  return std::make_unique<OpenFile>(disk_, disk_->names[path], path);
+}
+
+absl::Status MemoryFileSystem::rename(const std::string& from, const std::string& to) {
+  const std::lock_guard guard{disk_->mutex};
+  if (!disk_->names.contains(from)) return missing(from);
+  return disk_->change_name({from, to, disk_->names[from]});
+}
+
+absl::Status MemoryFileSystem::remove(const std::string& path) { return rename(path, ""); }
+
+absl::Status MemoryFileSystem::make_directory(const std::string& directory) {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->directories.insert(directory);
+  return absl::OkStatus();
+}
+
+absl::Status MemoryFileSystem::sync_directory(const std::string& directory) {
+  const std::lock_guard guard{disk_->mutex};
+  TALLYRUN_TRY(disk_->allow_change());
+  if (disk_->syncs_fail) return absl::DataLossError("cannot sync " + directory);
+  for (const NameChange& change : disk_->unsynced[directory]) change.apply(disk_->durable_names);
+  disk_->unsynced.erase(directory);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> MemoryFileSystem::list(const std::string& directory) {
+  const std::lock_guard guard{disk_->mutex};
+  if (!disk_->directories.contains(directory)) return missing(directory);
+  std::vector<std::string> names;
+  for (const auto& [path, file] : disk_->names) {
+    if (directory_of(path) == directory) names.push_back(path.substr(directory.size() + 1));
+  }
+  return names;
+}
+
+absl::StatusOr<std::uint64_t> MemoryFileSystem::free_bytes(const std::string&) {
+  const std::lock_guard guard{disk_->mutex};
+  return disk_->free_bytes();
+}
+
+std::uint32_t MemoryFileSystem::entropy() {
+  const std::lock_guard guard{disk_->mutex};
+  return static_cast<std::uint32_t>(disk_->random.next());
+}
+
+}  // namespace tallyrun::store

@@ -1,0 +1,160 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+#include <random>
+
+#include "base/try.h"
+#include "store/file_system.h"
+
+namespace tallyrun::store {
+namespace {
+
+absl::Status failure(const char* action, const std::string& path, int error = errno) {
+  const std::string text = std::string{"cannot "} + action + ' ' + path;
+  const absl::Status status = absl::ErrnoToStatus(error, text);
+  const bool damaged = error == EIO || error == EBADMSG || error == EUCLEAN;
+  return damaged ? absl::DataLossError(status.message()) : status;
+}
+
+absl::Status outcome(int result, const char* action, const std::string& path) {
+  return result == 0 ? absl::OkStatus() : failure(action, path);
+}
+
+std::span<iovec> left_after(std::span<iovec> vectors, std::size_t count) {
+  for (; !vectors.empty() && vectors.front().iov_len <= count; vectors = vectors.subspan(1)) {
+    count -= vectors.front().iov_len;
+  }
+  if (count > 0)
+    vectors.front() = {static_cast<char*>(vectors[0].iov_base) + count, vectors[0].iov_len - count};
+  return vectors;
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, std::string path) : descriptor_{descriptor}, path_{std::move(path)} {}
+  PosixFile(const PosixFile&) = delete;
+  ~PosixFile() override { ::close(descriptor_); }
+
+  absl::Status read(std::uint64_t position, MutableByteView to) override {
+    while (!to.empty()) {
+      const ssize_t count = ::pread(descriptor_, to.data(), to.size(), static_cast<off_t>(position));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return failure("read", path_);
+      if (count == 0) return absl::OutOfRangeError(path_ + " ends too early");
+      to = to.subspan(count);
+      position += count;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status write(std::uint64_t position, std::span<const ByteView> parts) override {
+    std::vector<iovec> vectors;
+    vectors.reserve(parts.size());
+    for (const ByteView part : parts)
+      vectors.push_back({const_cast<std::uint8_t*>(part.data()), part.size()});
+    for (std::span<iovec> left = left_after(vectors, 0); !left.empty();) {
+      const int at_once = static_cast<int>(std::min<std::size_t>(left.size(), IOV_MAX));
+      const ssize_t count = ::pwritev(descriptor_, left.data(), at_once, static_cast<off_t>(position));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return failure("write", path_);
+      left = left_after(left, count);
+      position += count;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status truncate(std::uint64_t size) override {
+    return outcome(::ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
+  }
+
+  absl::Status sync() override { return outcome(::fdatasync(descriptor_), "sync", path_); }
+
+  absl::StatusOr<std::uint64_t> size() override {
+    struct stat facts {};
+    TALLYRUN_TRY(outcome(::fstat(descriptor_, &facts), "measure", path_));
+    return facts.st_size;
+  }
+
+  absl::Status lock() override {
+    if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
+    return errno == EWOULDBLOCK ? absl::FailedPreconditionError(path_ + " is locked")
+                                : failure("lock", path_);
+  }
+
+ private:
+  int descriptor_;
+  std::string path_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  absl::StatusOr<std::unique_ptr<File>> open(const std::string& path, Access access) override {
+    const int flags = access == Access::kRead ? O_RDONLY : O_RDWR | O_CREAT;
+    const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0640);
+    if (descriptor < 0) return failure("open", path);
+    return std::make_unique<PosixFile>(descriptor, path);
+  }
+
+  absl::Status rename(const std::string& from, const std::string& to) override {
+    return outcome(::rename(from.c_str(), to.c_str()), "rename", from);
+  }
+
+  absl::Status remove(const std::string& path) override {
+    return outcome(::unlink(path.c_str()), "remove", path);
+  }
+
+  absl::Status make_directory(const std::string& directory) override {
+    std::filesystem::path made = std::filesystem::path{directory}.is_absolute() ? "/" : ".";
+    for (const std::filesystem::path& name : std::filesystem::path{directory}.relative_path()) {
+      const std::string parent = made;
+      made /= name;
+      if (::access(made.c_str(), F_OK) == 0) continue;
+      if (::mkdir(made.c_str(), 0750) != 0 && errno != EEXIST) return failure("create", made);
+      TALLYRUN_TRY(sync_directory(parent));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status sync_directory(const std::string& directory) override {
+    const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return failure("open", directory);
+    const PosixFile closer{descriptor, directory};
+    return outcome(::fsync(descriptor), "sync", directory);
+  }
+
+  absl::StatusOr<std::vector<std::string>> list(const std::string& directory) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry{directory, error}, end; !error && entry != end;
+         entry.increment(error)) {
+      if (std::error_code ignored; !entry->is_directory(ignored)) names.push_back(entry->path().filename());
+    }
+    if (error) return failure("list", directory, error.value());
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override {
+    struct statvfs facts {};
+    TALLYRUN_TRY(outcome(::statvfs(directory.c_str(), &facts), "measure", directory));
+    return std::uint64_t{facts.f_bavail} * facts.f_frsize;
+  }
+
+  std::uint32_t entropy() override { return std::random_device{}(); }
+};
+
+}  // namespace
+
+FileSystem& posix_file_system() {
+  static PosixFileSystem files;
+  return files;
+}
+
+}  // namespace tallyrun::store

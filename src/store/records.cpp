@@ -1,0 +1,105 @@
+#include "store/records.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/try.h"
+#include "ledger/hex.h"
+
+namespace tallyrun::store {
+namespace {
+
+constexpr std::string_view kPrefix = "record-";
+constexpr unsigned kCopies = 2;
+
+std::string file_name_of(std::string_view name) {
+  std::string file_name{kPrefix};
+  for (const char letter : name) {
+    const bool plain = (letter >= 'a' && letter <= 'z') || (letter >= '0' && letter <= '9') || letter == '-';
+    file_name += plain ? std::string{letter} : fmt::format("%{:02x}", static_cast<std::uint8_t>(letter));
+  }
+  return file_name;
+}
+
+// Empty for other files.
+std::string name_of(std::string_view file_name) {
+  if (!file_name.starts_with(kPrefix)) return "";
+  std::string name;
+  for (std::size_t at = kPrefix.size(); at < file_name.size() && file_name[at] != '.'; ++at) {
+    std::array<std::uint8_t, 1> letter{static_cast<std::uint8_t>(file_name[at])};
+    if (letter[0] == '%' && ledger::from_hex(file_name.substr(at + 1, 2), letter)) at += 2;
+    name += as_text(letter);
+  }
+  return name;
+}
+
+}  // namespace
+
+Mirror& Records::mirror(std::string_view name) {
+  return mirrors_.try_emplace(std::string{name}, files_, directory_, file_name_of(name), kCopies)
+      .first->second;
+}
+
+absl::Status Records::load(Access access, std::vector<std::string>& warnings) {
+  const absl::StatusOr<std::vector<std::string>> file_names = files_.list(directory_);
+  TALLYRUN_TRY(file_names);
+  std::set<std::string> names;
+  for (const std::string& file_name : *file_names) names.insert(name_of(file_name));
+  names.erase("");
+
+  for (const std::string& name : names) {
+    const absl::StatusOr<Mirror::Found> found = mirror(name).read();
+    if (absl::IsNotFound(found.status())) continue;
+    if (absl::IsDataLoss(found.status())) {
+      warnings.emplace_back(found.status().message());
+      values_[name] = found.status();
+      continue;
+    }
+    TALLYRUN_TRY(found);
+    for (const std::string& path : found->spoiled)
+      warnings.push_back(path + " was torn or damaged; its twin is whole");
+    values_[name] = found->value;
+    // Also when the copies agree: the last run may have died, or failed, before the second was durable.
+    if (access == Access::kRead) continue;
+    if (absl::Status renewed = mirror(name).write_all(found->value); !absl::IsResourceExhausted(renewed)) {
+      TALLYRUN_TRY(renewed);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Records::put(std::string_view name, ByteView value) {
+  const std::lock_guard writing{write_mutex_};
+  TALLYRUN_TRY(mirror(name).write_all(value));
+  const std::lock_guard guard{values_mutex_};
+  values_[std::string{name}] = Bytes{value.begin(), value.end()};
+  return absl::OkStatus();
+}
+
+absl::Status Records::erase(std::string_view name) {
+  const std::lock_guard writing{write_mutex_};
+  TALLYRUN_TRY(mirror(name).remove());
+  mirrors_.erase(std::string{name});
+  const std::lock_guard guard{values_mutex_};
+  values_.erase(std::string{name});
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Bytes> Records::get(std::string_view name) const {
+  const std::lock_guard guard{values_mutex_};
+  const auto found = values_.find(name);
+  if (found == values_.end()) return absl::NotFoundError(fmt::format("there is no record \"{}\"", name));
+  return found->second;
+}
+
+std::vector<std::string> Records::names(std::string_view prefix) const {
+  const std::lock_guard guard{values_mutex_};
+  std::vector<std::string> names;
+  for (auto at = values_.lower_bound(prefix); at != values_.end() && at->first.starts_with(prefix); ++at) {
+    names.push_back(at->first);
+  }
+  return names;
+}
+
+}  // namespace tallyrun::store

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "store/failure.h"
+#include "store/mirror.h"
+
+namespace tallyrun::store {
+
+// The archive's named records: a Mirror for each, and its value in memory.
+class Records {
+ public:
+  Records(FileSystem& files, std::string directory) : files_{files}, directory_{std::move(directory)} {}
+
+  // With Access::kWrite it also renews spoiled copies.
+  absl::Status load(Access access, std::vector<std::string>& warnings);
+
+  absl::Status put(std::string_view name, ByteView value);
+  absl::Status erase(std::string_view name);
+  absl::StatusOr<Bytes> get(std::string_view name) const;
+  std::vector<std::string> names(std::string_view prefix) const;
+
+ private:
+  Mirror& mirror(std::string_view name);
+
+  FileSystem& files_;
+  const std::string directory_;
+
+  std::mutex write_mutex_;
+  std::map<std::string, Mirror, std::less<>> mirrors_;
+
+  mutable std::mutex values_mutex_;  // never held while the disk works
+  std::map<std::string, absl::StatusOr<Bytes>, std::less<>> values_;
+};
+
+}  // namespace tallyrun::store

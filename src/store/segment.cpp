@@ -1,0 +1,165 @@
+// segment = record* [entry* count:u32 table_checksum:u32]
+// record  = "TREC" length:u32 offset:u64 hash:32 block_checksum:u32 header_checksum:u32 block
+#include "store/segment.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/try.h"
+#include "store/checksum.h"
+#include "store/failure.h"
+
+namespace tallyrun::store {
+namespace {
+
+constexpr std::string_view kMagic = "TREC";
+constexpr std::size_t kTrailerBytes = 8;
+constexpr std::size_t kTableEntriesMax = 1 << 22;
+
+}  // namespace
+
+struct SegmentFile::Header {
+  std::uint32_t length = 0;
+  Offset offset = 0;
+  ledger::Digest hash{};
+  std::uint32_t block_checksum = 0;
+};
+
+std::string segment_name(std::uint64_t number) { return fmt::format("{:012}.segment", number); }
+
+std::optional<std::uint64_t> segment_number(std::string_view name) {
+  std::uint64_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  if (name != segment_name(number)) return std::nullopt;
+  return number;
+}
+
+std::uint32_t SegmentFile::checksum_at(std::uint64_t position, ByteView bytes) const {
+  const auto place = std::bit_cast<std::array<std::uint8_t, 16>>(std::array{number_, position});
+  return checksum(bytes, checksum(place, salt_));
+}
+
+absl::StatusOr<std::uint64_t> SegmentFile::write_records(std::uint64_t position,
+                                                         std::span<const Outgoing> blocks) const {
+  Bytes headers;
+  headers.reserve(blocks.size() * kRecordHeaderBytes);  // so that views of it stay valid
+  Writer writer{headers};
+  std::vector<ByteView> parts;
+  std::uint64_t end = position;
+  for (const Outgoing& outgoing : blocks) {
+    const Slice& block = outgoing.block->bytes;
+    writer.bytes(as_bytes(kMagic));
+    writer.fixed(static_cast<std::uint32_t>(block.size()));
+    writer.fixed(outgoing.offset);
+    writer.bytes(outgoing.block->hash);
+    writer.fixed(outgoing.checksum);
+    writer.fixed(checksum_at(end, ByteView{headers}.last(kRecordHeaderBytes - 4)));
+    parts.insert(parts.end(), {ByteView{headers}.last(kRecordHeaderBytes), block.view()});
+    end += kRecordHeaderBytes + block.size();
+  }
+  TALLYRUN_CHECK(end <= UINT32_MAX);
+  TALLYRUN_TRY(file_->write(position, parts));
+  return end;
+}
+
+absl::StatusOr<std::uint64_t> SegmentFile::write_table(const Table& table) const {
+  const ByteView entries = bytes_of(table.entries);
+  Bytes trailer;
+  Writer{trailer}.fixed(static_cast<std::uint32_t>(table.entries.size()));
+  Writer{trailer}.fixed(checksum_at(table.position, entries));
+  TALLYRUN_TRY(file_->write(table.position, std::array{entries, ByteView{trailer}}));
+  return table.position + entries.size() + trailer.size();
+}
+
+std::optional<SegmentFile::Header> SegmentFile::parse_header(std::uint64_t position, ByteView bytes) const {
+  Reader reader{bytes};
+  if (as_text(reader.bytes(kMagic.size())) != kMagic) return std::nullopt;
+  const Header header{reader.fixed<std::uint32_t>(), reader.fixed<Offset>(),
+                      reader.array<sizeof(ledger::Digest)>(), reader.fixed<std::uint32_t>()};
+  if (reader.fixed<std::uint32_t>() != checksum_at(position, bytes.first(kRecordHeaderBytes - 4))) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+absl::StatusOr<Record> SegmentFile::read_record(const Entry& entry) const {
+  absl::Status status;
+  const Slice bytes = Slice::build(kRecordHeaderBytes + entry.length,
+                                   [&](MutableByteView to) { status = file_->read(entry.position, to); });
+  TALLYRUN_TRY(status);
+  const std::optional<Header> header = parse_header(entry.position, bytes.view());
+  Slice block = bytes.after(kRecordHeaderBytes);
+  if (!header || header->offset != entry.begin.offset || header->block_checksum != checksum(block.view())) {
+    return absl::DataLossError("a record fails its checksum");
+  }
+  return Record{std::move(block), header->hash};
+}
+
+absl::StatusOr<std::vector<Entry>> SegmentFile::read_entries(std::uint64_t position,
+                                                             std::size_t count) const {
+  std::vector<Entry> entries(count);
+  TALLYRUN_TRY(
+      file_->read(position, {reinterpret_cast<std::uint8_t*>(entries.data()), count * sizeof(Entry)}));
+  return entries;
+}
+
+absl::StatusOr<Table> SegmentFile::read_table(std::uint64_t file_size) const {
+  const absl::Status no_table = absl::DataLossError("a segment has no table");
+  if (file_size < kTrailerBytes) return no_table;
+  std::array<std::uint8_t, kTrailerBytes> trailer;
+  TALLYRUN_TRY(file_->read(file_size - kTrailerBytes, trailer));
+  Reader reader{trailer};
+  const std::size_t count = reader.fixed<std::uint32_t>();
+  if (count > kTableEntriesMax || count * sizeof(Entry) > file_size - kTrailerBytes) return no_table;
+
+  const std::uint64_t position = file_size - kTrailerBytes - count * sizeof(Entry);
+  absl::StatusOr<std::vector<Entry>> entries = read_entries(position, count);
+  TALLYRUN_TRY(entries);
+  if (reader.fixed<std::uint32_t>() != checksum_at(position, bytes_of(*entries))) return no_table;
+  return Table{position, *std::move(entries)};
+}
+
+absl::StatusOr<Scanned> SegmentFile::scan_record(std::uint64_t position, std::uint64_t file_size,
+                                                 Bytes& buffer) const {
+  std::array<std::uint8_t, kRecordHeaderBytes> header_bytes;
+  TALLYRUN_TRY(file_->read(position, header_bytes));
+  const std::optional<Header> header = parse_header(position, header_bytes);
+  if (!header || header->length > std::min<std::uint64_t>(file_size, INT_MAX)) {
+    return absl::DataLossError("no record");
+  }
+  buffer.resize(std::max<std::size_t>(buffer.size(), header->length));
+  const MutableByteView block{buffer.data(), header->length};
+  TALLYRUN_TRY(file_->read(position + kRecordHeaderBytes, block));
+  const std::optional<ledger::BlockHeader> parsed = ledger::parse_block_header(block);
+  if (!parsed || header->block_checksum != checksum(block)) return absl::DataLossError("damaged record");
+  return Scanned{Entry::of(*parsed, {header->offset, header->offset + header->length}, position),
+                 parsed->previous, header->hash};
+}
+
+// The next position where a record might begin, or the file's size.
+std::uint64_t SegmentFile::find_magic(std::uint64_t from, std::uint64_t file_size) const {
+  std::array<std::uint8_t, 4096> buffer;
+  while (from + kRecordHeaderBytes < file_size) {
+    const MutableByteView window{buffer.data(), std::min<std::uint64_t>(buffer.size(), file_size - from)};
+    const std::size_t found = file_->read(from, window).ok() ? as_text(window).find(kMagic) : kMagic.npos;
+    if (found != kMagic.npos) return from + found;
+    from += window.size() - (kMagic.size() - 1);
+  }
+  return file_size;
+}
+
+absl::StatusOr<std::vector<Scanned>> SegmentFile::scan(std::uint64_t file_size) const {
+  std::vector<Scanned> records;
+  Bytes buffer;
+  for (std::uint64_t position = 0; position < file_size;) {
+    const absl::StatusOr<Scanned> record = scan_record(position, file_size, buffer);
+    if (!record.ok() && !is_damage(record.status())) return record.status();
+    if (record.ok()) records.push_back(*record);
+    position = record.ok() ? position + kRecordHeaderBytes + record->entry.length
+                           : find_magic(position + 1, file_size);
+  }
+  return records;
+}
+
+}  // namespace tallyrun::store

@@ -1,0 +1,76 @@
+// One file of a store: a record for each block, of any origins, and once it is full a table of them.
+#pragma once
+
+#include <optional>
+
+#include "store/entry.h"
+#include "store/file_system.h"
+
+namespace tallyrun::store {
+
+inline constexpr std::size_t kRecordHeaderBytes = 56;
+
+std::string segment_name(std::uint64_t number);
+std::optional<std::uint64_t> segment_number(std::string_view name);
+
+// A block that has passed its checksums.
+struct Record {
+  Slice block;
+  ledger::Digest hash{};
+};
+
+// A block on its way to a segment. The checksum is taken beforehand, while no lock is held.
+struct Outgoing {
+  const ledger::HashedBlock* block = nullptr;
+  Offset offset = 0;
+  std::uint32_t checksum = 0;
+
+  Entry entry(std::uint64_t position) const {
+    return Entry::of(block->header, {offset, offset + block->bytes.size()}, position);
+  }
+};
+
+struct Table {
+  std::uint64_t position = 0;
+  std::vector<Entry> entries;  // by origin and offset
+};
+
+struct Scanned {
+  Entry entry;
+  ledger::Digest previous{};
+  ledger::Digest hash{};
+};
+
+// It has no state but the file's, so any number of threads may use it.
+class SegmentFile {
+ public:
+  SegmentFile(std::unique_ptr<File> file, std::uint32_t salt, std::uint64_t number)
+      : file_{std::move(file)}, salt_{salt}, number_{number} {}
+
+  File& file() const { return *file_; }
+
+  // Both return the position after what they wrote.
+  absl::StatusOr<std::uint64_t> write_records(std::uint64_t position, std::span<const Outgoing> blocks) const;
+  absl::StatusOr<std::uint64_t> write_table(const Table& table) const;
+
+  absl::StatusOr<Record> read_record(const Entry& entry) const;
+  absl::StatusOr<std::vector<Entry>> read_entries(std::uint64_t position, std::size_t count) const;
+  absl::StatusOr<Table> read_table(std::uint64_t file_size) const;
+  // Every intact record in order, also those behind damage.
+  absl::StatusOr<std::vector<Scanned>> scan(std::uint64_t file_size) const;
+
+ private:
+  struct Header;
+
+  // Valid only at this position of this segment of this store.
+  std::uint32_t checksum_at(std::uint64_t position, ByteView bytes) const;
+  std::optional<Header> parse_header(std::uint64_t position, ByteView bytes) const;
+  absl::StatusOr<Scanned> scan_record(std::uint64_t position, std::uint64_t file_size, Bytes& buffer) const;
+  std::uint64_t find_magic(std::uint64_t from, std::uint64_t file_size) const;
+
+  std::unique_ptr<File> file_;
+  std::uint32_t salt_;
+  std::uint64_t number_;
+};
+
+}  // namespace tallyrun::store

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "store/segment.h"
+#include "store/stream.h"
+
+namespace tallyrun::store {
+
+// What a store remembers of a segment. Runs and readers share it, and it is removed when none is left.
+struct Segment {
+  std::uint64_t number = 0;
+  std::uint64_t size = 0;
+  // Open until it is full and synced. After that, each reader opens it anew.
+  std::shared_ptr<const SegmentFile> file;
+  bool unsynced = false;
+  // It may hold what somebody could still salvage, so it stays for as long as the store has damage.
+  bool suspect = false;
+};
+
+// Consecutive blocks of one stream in one segment. Once the segment has a table, their entries stay
+// on the disk, so the index needs memory for each run and not for each block.
+struct Run {
+  static constexpr std::size_t kEntriesMax = 128;
+
+  Place begin;  // entries outside these two are void
+  Place end;
+  std::shared_ptr<Segment> segment;
+  std::vector<Entry> entries;
+  // If `entries` is empty.
+  std::uint32_t table_position = 0;
+  std::uint32_t table_count = 0;
+  std::uint32_t table_checksum = 0;
+
+  bool has(const Entry& entry) const {
+    return entry.begin.offset >= begin.offset && entry.begin.offset < end.offset;
+  }
+};
+
+// Where the blocks of one stream are. Whatever lies within the extent and in no run is damage.
+class StreamIndex {
+ public:
+  Extent extent;
+
+  // Both replace whatever was there.
+  void insert(const Entry& entry, const std::shared_ptr<Segment>& segment);
+  void insert(Run run);
+  void erase(const Place& begin, const Place& end);
+  void erase_from(const Place& begin) { erase(begin, {.offset = UINT64_MAX}); }
+  void drop_trimmed();
+
+  // The run that has byte, height or batch `value`, if there is one.
+  const Run* find(Scale scale, std::uint64_t value) const;
+  // The first offset from `from` on that is neither trimmed nor damaged, or else the end.
+  Offset first_intact(Offset from) const;
+  std::vector<Range> gaps() const;
+  const std::vector<Run>& runs() const { return runs_; }
+
+ private:
+  std::size_t first_ending_after(Scale scale, std::uint64_t value) const;
+
+  std::vector<Run> runs_;  // in order, and disjoint
+};
+
+}  // namespace tallyrun::store
