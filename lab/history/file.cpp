@@ -18,13 +18,13 @@ void transfer(File& file, Value& value) {
   if constexpr (std::is_trivially_copyable_v<Value>) {
     file.raw(value);
   } else if constexpr (Is<Value, History>) {
-    fields(value.setup, value.sites, value.events, value.emulator, value.clients, value.clock_error,
-           value.notes);
+    fields(value.setup, value.sites, value.events, value.emulator, value.clients, value.start_unix_s,
+           value.clock_error, value.notes);
   } else if constexpr (Is<Value, Setup>) {
     fields(value.scenario_text, value.seed, value.scale, value.load_factor, value.warmup_s, value.measure_s,
            value.system, value.storage);
   } else if constexpr (Is<Value, SiteHistory>) {
-    fields(value.offers, value.deliveries, value.disk_watched, value.durable, value.failures,
+    fields(value.recorded, value.offers, value.deliveries, value.disk_watched, value.durable, value.failures,
            value.plan_moves, value.usage);
   } else if constexpr (Is<Value, Failure>) {
     fields(value.at, value.what);

@@ -91,6 +91,7 @@ struct Usage {
 
 // Deques, because growing a vector of millions would make a client late.
 struct SiteHistory {
+  bool recorded = true;             // false in a part of a history, if its clients ran elsewhere
   std::deque<Offer> offers;         // by serial
   std::deque<Delivery> deliveries;  // as its subscriber got them
   bool disk_watched = false;
@@ -119,8 +120,9 @@ struct History {
   std::vector<SiteHistory> sites;
   std::vector<Occurrence> events;  // one for each of the scenario's
   Punctuality emulator, clients;
-  Moment clock_error{};  // how far two sites' clocks may differ; zero on one machine
-  std::string notes;     // a JSON object for the report, such as the nodes' own claims; never judged
+  double start_unix_s = 0;  // on several machines: tells the parts of one run from another's
+  Moment clock_error{};     // how far two sites' clocks may differ; zero on one machine
+  std::string notes;        // a JSON object for the report, such as the nodes' own claims; never judged
 };
 
 }  // namespace tallyrun::lab

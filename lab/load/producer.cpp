@@ -41,6 +41,7 @@ std::optional<Producer::Attempt> Producer::next(Moment now) {
 
 void Producer::signed_with(Serial serial, ByteView signature) {
   history_.offers[serial].tag = tag_of(signature);
+  if (watcher_) watcher_(serial, signature);
 }
 
 Offer* Producer::answer(Serial serial, Sighting sighting) {
@@ -60,7 +61,11 @@ void Producer::saved(Serial serial, std::uint64_t incarnation, std::uint64_t seq
   offer->outcome = Outcome::kSaved;
   offer->incarnation = incarnation;
   offer->sequence = sequence;
-  if (sequence != kSequenceForgotten) progress_.sequence_last = sequence;
+  // A new incarnation may take up the sequences of batches that were lost with a disk.
+  if (sequence != kSequenceForgotten &&
+      (std::exchange(incarnation_, incarnation) != incarnation || sequence > progress_.sequence_last)) {
+    progress_.sequence_last = sequence;
+  }
   progress_.saved_bytes += offer->bytes;
   ++progress_.saved;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <set>
 
 #include "lab/history/history.h"
@@ -28,19 +29,22 @@ class Producer {
   void refused(Serial serial, Sighting sighting);
   // The node could not tell. After a pause, it is tried again.
   void unsure(Serial serial, Moment now);
-  void complain(Moment at, std::string what) { history_.failures.push_back({at, std::move(what)}); }
+  void complain(Moment at, std::string what) { complaints_.push_back({at, std::move(what)}); }
 
   // Takes in what has fallen due, and gives up on what could not be sent before its deadline.
   void advance(Moment now);
   // Everything unanswered will be tried again.
   void connection_lost() { retries_ = unanswered_; }
 
+  // Before the first batch: `watcher` is shown each signature before it is sent.
+  void show_signatures(std::function<void(Serial, ByteView)> watcher) { watcher_ = std::move(watcher); }
+  const std::vector<Failure>& complaints() const { return complaints_; }
   Punctuality punctuality() const { return punctuality_; }
 
   // For any thread.
   struct Progress {
     std::atomic<std::uint64_t> saved_bytes = 0, saved = 0, refused = 0;
-    std::atomic<std::uint64_t> sequence_last = 0;  // of the latest receipt
+    std::atomic<std::uint64_t> sequence_last = 0;  // the highest of the latest incarnation
     std::atomic<bool> finished = false;            // the load has ended, and every offer has its outcome
   };
   const Progress& progress() const { return progress_; }
@@ -57,10 +61,13 @@ class Producer {
   Serial unsent_ = 0;  // the first that has been neither sent nor given up
   std::set<Serial> unanswered_, retries_;
   Moment paused_until_ = Moment::min();
+  std::uint64_t incarnation_ = 0;
   Moment turn_{};
   bool sent_this_turn_ = false;
   Moment rested_{};  // the last turn in which nothing was due, or the node would take nothing
   Punctuality punctuality_;
+  std::vector<Failure> complaints_;
+  std::function<void(Serial, ByteView)> watcher_;
   Progress progress_;
 };
 

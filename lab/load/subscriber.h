@@ -17,8 +17,9 @@ class Subscriber {
     ByteView payload, signature;
   };
   void delivered(const Batch& batch, Sighting sighting);
-  void complain(Moment at, std::string what) { history_.failures.push_back({at, std::move(what)}); }
+  void complain(Moment at, std::string what) { complaints_.push_back({at, std::move(what)}); }
 
+  const std::vector<Failure>& complaints() const { return complaints_; }
   Punctuality punctuality() const { return punctuality_; }
 
   // For any thread.
@@ -31,6 +32,7 @@ class Subscriber {
   SiteHistory& history_;
   Payloads payloads_;
   Punctuality punctuality_;
+  std::vector<Failure> complaints_;
   std::vector<std::atomic<std::uint32_t>> sequences_;
   std::atomic<std::uint64_t> count_ = 0, bytes_ = 0;
 };

@@ -13,8 +13,8 @@ namespace tallyrun::lab {
 
 // Where a network is to be laid out. The lab makes the folders, and removes them afterwards.
 struct Grounds {
-  std::filesystem::path disk, memory;
-  std::vector<std::string> hosts;  // each site's IP address
+  std::filesystem::path disk, memory;  // `memory` is on the disk too if there is no room for it
+  std::vector<std::string> hosts;      // each site's IP address
 };
 
 struct Installation {

@@ -1,0 +1,193 @@
+#include "lab/commands.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "lab/history/file.h"
+#include "lab/history/merge.h"
+#include "lab/html/html.h"
+#include "lab/judge/judge.h"
+#include "lab/load/connection.h"
+#include "lab/nats/nats.h"
+#include "lab/remote/drive.h"
+#include "lab/remote/time_service.h"
+#include "lab/run/run.h"
+#include "lab/run/tallyrun_system.h"
+#include "lab/scenario/parse.h"
+
+namespace tallyrun::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Arguments {
+  fs::path scenario, history, json, html, faults, program;
+  Setup setup;
+  RunOptions run;
+  DriveOptions drive;
+  std::vector<std::string> histories, hosts;
+  int port = 7400;
+  std::string listen = "0.0.0.0:7399";
+};
+
+using Result = absl::StatusOr<ExitCode>;
+
+Result passed_if(const absl::Status& status) { return status.ok() ? Result{kPassed} : status; }
+
+std::string text_of(const fs::path& file) {
+  std::ifstream stream{file};
+  return {std::istreambuf_iterator<char>{stream}, {}};
+}
+
+absl::Status write_text(const fs::path& file, const std::string& text) {
+  if (file.empty() || std::ofstream{file} << text << std::flush) return absl::OkStatus();
+  return absl::InternalError("cannot write " + file.string());
+}
+
+Result present(const History& history, const Arguments& arguments) {
+  absl::Status status =
+      arguments.history.empty() ? absl::OkStatus() : write_history(arguments.history, history);
+  const auto report = judge(history);
+  if (!report.ok()) return report.status();
+  fmt::print("{}", verdict(*report));
+  status.Update(write_text(arguments.json, to_json(*report)));
+  if (!arguments.html.empty()) status.Update(write_text(arguments.html, to_html(*report)));
+  return report->violations.count() > 0 ? kViolated : passed_if(status);
+}
+
+std::unique_ptr<System> system_for(const Arguments& arguments) {
+  if (arguments.setup.system == "nats") return make_nats();
+  const fs::path beside = fs::read_symlink("/proc/self/exe").replace_filename("tallyrun");
+  return std::make_unique<TallyrunSystem>(arguments.program.empty() ? beside : arguments.program,
+                                          arguments.setup.system != "direct");
+}
+
+Result do_run(const Arguments& arguments) {
+  const auto history = run(arguments.setup, *system_for(arguments), arguments.run);
+  return history.ok() ? present(*history, arguments) : history.status();
+}
+
+Result do_check(const Arguments& arguments) {
+  std::vector<History> parts;
+  for (const std::string& file : arguments.histories) {
+    auto part = read_history(file);
+    if (!part.ok()) return part.status();
+    parts.push_back(*std::move(part));
+  }
+  const auto history = merge(std::move(parts), text_of(arguments.faults));
+  return history.ok() ? present(*history, arguments) : history.status();
+}
+
+Result do_layout(const Arguments& arguments) {
+  return passed_if(lay_out(arguments.setup, arguments.hosts, arguments.port, arguments.drive.network));
+}
+
+Result do_drive(const Arguments& arguments) {
+  const auto history = drive(arguments.setup, arguments.drive);
+  return passed_if(history.ok() ? write_history(arguments.history, *history) : history.status());
+}
+
+Result do_clock(const Arguments& arguments) {
+  const auto address = resolve(arguments.listen);
+  return passed_if(address.ok() ? tell_time(*address) : address.status());
+}
+
+absl::Status load_scenario(Arguments& arguments) {
+  if (arguments.scenario.empty()) return absl::OkStatus();
+  arguments.setup.scenario_text = text_of(arguments.scenario);
+  return scenario::parse(arguments.setup.scenario_text, arguments.scenario.native()).status();
+}
+
+void add_scenario_options(CLI::App& command, Arguments& arguments) {
+  Setup& setup = arguments.setup;
+  command.add_option("scenario", arguments.scenario, "See scenarios/FORMAT.md")
+      ->required()
+      ->check(CLI::ExistingFile);
+  command.add_option("--seed", setup.seed, "In place of the scenario's");
+  command.add_option("--scale", setup.scale, "Multiplies all rates and batch sizes")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--load-factor", setup.load_factor, "Multiplies the offered load")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--warmup", setup.warmup_s, "Seconds, in place of the scenario's")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--measure", setup.measure_s, "Seconds, in place of the scenario's")
+      ->check(CLI::PositiveNumber);
+}
+
+void add_report_options(CLI::App& command, Arguments& arguments) {
+  command.add_option("--json", arguments.json, "Writes the report");
+  command.add_option("--html", arguments.html, "Writes the report as a page with plots");
+  command.add_option("--history", arguments.history, "Saves the history, for `check`");
+}
+
+void add_run_options(CLI::App& command, Arguments& arguments) {
+  RunOptions& options = arguments.run;
+  add_scenario_options(command, arguments);
+  add_report_options(command, arguments);
+  command.add_option("--system", arguments.setup.system, "What to test")
+      ->check(CLI::IsMember({"tallyrun", "direct", "nats"}));
+  command.add_option("--program", arguments.program, "The node's program; default: beside this one");
+  command.add_option("--directory", options.directory, "A real disk for the origin logs")
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--keep", options.keep, "A folder in which to leave the nodes' logs");
+  command.add_option("--trace", options.traced, "Sites whose whole status is reported each second")
+      ->delimiter(',');
+  command.add_option("--patience", options.patience_s,
+                     "Seconds of silence that end the drain, or mean a hang");
+  command.add_flag("--ignore-syncs", options.ignore_syncs, "Plants a bug: the nodes' syncs do nothing");
+}
+
+void add_drive_options(CLI::App& command, Arguments& arguments) {
+  DriveOptions& options = arguments.drive;
+  add_scenario_options(command, arguments);
+  command.add_option("--network", options.network, "What `layout` wrote")->required();
+  command.add_option("--sites", options.sites, "Whose clients run here")->required()->delimiter(',');
+  command.add_option("--start", options.start, "Unix time at which the load begins; the same everywhere")
+      ->required();
+  command.add_option("--history", arguments.history, "Where to write this part of the history")->required();
+  command.add_option("--apis", options.apis, "HOST:PORT for each site, if not its own loopback")
+      ->delimiter(',');
+  auto* clock =
+      command.add_option("--clock", options.clock, "HOST:PORT of `clock`; default: this machine's own");
+  command.add_option("--clock-error", options.clock_error_ms, "Its error in ms, if you know it")
+      ->excludes(clock);
+  command.add_option("--patience", options.patience_s, "Seconds of silence that end the drain");
+}
+
+}  // namespace
+
+void add_commands(CLI::App& program, ExitCode& code) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add = [&](const char* name, const char* purpose,
+                       Result (*action)(const Arguments&)) -> CLI::App& {
+    return *program.add_subcommand(name, purpose)->callback([arguments, action, &code] {
+      const absl::Status loaded = load_scenario(*arguments);
+      const Result result = loaded.ok() ? action(*arguments) : loaded;
+      if (!result.ok()) fmt::print(stderr, "tallyrun-lab: {}\n", std::string{result.status().message()});
+      code = result.value_or(kCouldNotRun);
+    });
+  };
+  add_run_options(add("run", "Plays a scenario on this machine", do_run), *arguments);
+
+  CLI::App& check = add("check", "Judges a saved history, or the parts of one", do_check);
+  check.add_option("histories", arguments->histories)->required();
+  check.add_option("--faults", arguments->faults, "[[events]] that were injected from outside")
+      ->check(CLI::ExistingFile);
+  add_report_options(check, *arguments);
+
+  CLI::App& layout = add("layout", "Several machines: writes keys and configurations", do_layout);
+  add_scenario_options(layout, *arguments);
+  layout.add_option("--network", arguments->drive.network, "The folder to write")->required();
+  layout.add_option("--hosts", arguments->hosts, "Sites are dealt out to them in turn")
+      ->required()
+      ->delimiter(',');
+  layout.add_option("--port", arguments->port, "The first; each site of a host takes two")
+      ->check(CLI::Range(1, 65534));
+
+  add_drive_options(add("drive", "Several machines: runs the clients of some sites", do_drive), *arguments);
+  add("clock", "Several machines: tells the time until Ctrl-C", do_clock)
+      .add_option("--listen", arguments->listen, "UDP");
+}
+
+}  // namespace tallyrun::lab

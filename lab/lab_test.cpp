@@ -1,0 +1,165 @@
+// The whole lab, with real nodes. These tests check answers, never timings.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/time.h"
+#include "lab/wan/process.h"
+
+namespace tallyrun::lab {
+namespace {
+
+namespace fs = std::filesystem;
+using Words = std::vector<std::string>;
+using testing::HasSubstr;
+
+std::string text_of(const fs::path& file) {
+  std::ifstream stream{file};
+  std::ostringstream text;
+  text << stream.rdbuf();
+  return text.str();
+}
+
+class Lab : public testing::Test {
+ protected:
+  Lab() {
+    std::string name = "/var/tmp/tallyrun-test-XXXXXX";
+    folder = ::mkdtemp(name.data());
+    fs::create_directory(disk());
+  }
+  ~Lab() override { fs::remove_all(folder); }
+
+  fs::path disk() const { return folder / "disk"; }
+  std::string output() const { return text_of(folder / "output"); }
+  nlohmann::json report() const { return nlohmann::json::parse(text_of(folder / "report.json")); }
+
+  wan::Process start(const char* program, Words words) const {
+    words.insert(words.begin(), fs::read_symlink("/proc/self/exe").parent_path() / "../bin" / program);
+    return *wan::Process::spawn({.arguments = words, .output = folder / "output"});
+  }
+  wan::Process start_run(Words words) const {
+    words.insert(words.begin(), {"run", "--directory", disk(), "--json", folder / "report.json"});
+    return start("tallyrun-lab", words);
+  }
+  // Returns once the load is running.
+  wan::Process start_long_run() const {
+    wan::Process lab =
+        start_run({"lab/short-faults.toml", "--warmup", "10", "--measure", "1", "--patience", "5"});
+    while (output().find("warming") == std::string::npos && !lab.exit_code())
+      std::this_thread::sleep_for(50ms);
+    return lab;
+  }
+  // Those whose command line names a configuration in this test's folder.
+  std::vector<pid_t> nodes() const {
+    std::vector<pid_t> found;
+    for (const fs::directory_entry& entry : fs::directory_iterator{"/proc"}) {
+      const bool ours = text_of(entry.path() / "cmdline").find(disk() / "tallyrun-lab-") != std::string::npos;
+      if (ours) found.push_back(std::stoi(entry.path().filename()));
+    }
+    return found;
+  }
+
+  fs::path folder;
+};
+
+TEST_F(Lab, FindsNoViolationOnEightSaturatedSitesNorInTheirSavedHistory) {
+  ASSERT_EQ(start_run({"scenarios/eight.toml", "--history", folder / "history"}).wait(), 0) << output();
+  const nlohmann::json first = report();
+  EXPECT_GT(first["saved"], 1000);
+  EXPECT_GT(first["refused"], 0);
+  EXPECT_EQ(first["disks_watched"], 8);
+  EXPECT_TRUE(fs::is_empty(disk()));
+
+  fs::remove(folder / "report.json");
+  EXPECT_EQ(start("tallyrun-lab", {"check", folder / "history", "--json", folder / "report.json"}).wait(), 0);
+  EXPECT_EQ(report(), first);
+}
+
+TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
+  ASSERT_EQ(start_run({"lab/short-faults.toml"}).wait(), 0) << output();
+  const nlohmann::json sites = report()["sites"];
+  for (const auto& site : sites) EXPECT_GT(site["saved"], 100) << output();
+}
+
+TEST_F(Lab, CatchesNodesThatDoNotSync) {
+  EXPECT_EQ(
+      start_run({"lab/short-faults.toml", "--ignore-syncs", "--measure", "5", "--patience", "3"}).wait(), 1);
+  EXPECT_THAT(output(), HasSubstr("seen_before_durable"));
+}
+
+TEST_F(Lab, CatchesANodeThatDiesAndOneThatHangs) {
+  wan::Process lab = start_long_run();
+  const std::vector<pid_t> running = nodes();
+  ASSERT_EQ(running.size(), 5) << output();
+  ::kill(running[1], SIGKILL);
+  ::kill(running[2], SIGSTOP);
+  EXPECT_EQ(lab.wait(), 1);
+  EXPECT_THAT(output(), HasSubstr("died"));
+  EXPECT_THAT(output(), HasSubstr("hung"));
+}
+
+TEST_F(Lab, LeavesNothingBehindWhenInterruptedOrKilled) {
+  for (const int number : {SIGINT, SIGKILL}) {
+    fs::remove(folder / "output");
+    wan::Process lab = start_long_run();
+    ASSERT_EQ(nodes().size(), 5) << output();
+    lab.signal(number);
+    EXPECT_NE(lab.wait(), 0);
+    for (int wait = 0; wait < 300 && !(nodes().empty() && fs::is_empty(disk())); ++wait)
+      std::this_thread::sleep_for(100ms);
+    EXPECT_THAT(nodes(), testing::IsEmpty());
+    EXPECT_TRUE(fs::is_empty(disk()));
+  }
+}
+
+TEST_F(Lab, RefusesAScenarioThatWouldFillTheDisk) {
+  EXPECT_EQ(start_run({"scenarios/eight.toml", "--scale", "1e7"}).wait(), 2);
+  EXPECT_THAT(output(), HasSubstr("GB free"));
+}
+
+TEST_F(Lab, DrivesNodesThatItDidNotStartAndJoinsTheirHistories) {
+  const std::string scenario = folder / "three.toml", network = folder / "network";
+  std::ofstream{scenario}
+      << "name = 'three'\nseed = 1\nwarmup_s = 1\nmeasure_s = 6\n"
+         "network = {regions = ['here'], rtt_ms = [[20]]}\nload = {batch_bytes = [512, 4096]}\n"
+         "sites = [{count = 3, region = 'here', uplink_mbit = 50, downlink_mbit = 50, offered_mb_s = 0.1}]\n";
+  // Below the ports that the system hands out, and apart from another run of this test.
+  const int first_port = 20'000 + ::getpid() % 1000 * 10;
+  const std::string port = std::to_string(first_port), clock = fmt::format("127.0.0.1:{}", first_port + 9);
+  const Words layout{"layout", scenario, "--network", network, "--hosts", "127.0.0.1", "--port", port};
+  ASSERT_EQ(start("tallyrun-lab", layout).wait(), 0) << output();
+  const auto start_node = [&](int site) {
+    return start("tallyrun", {"node", "--config", fmt::format("{}/site{}/node.toml", network, site)});
+  };
+  const wan::Process teller = start("tallyrun-lab", {"clock", "--listen", clock});
+  std::array running{start_node(0), start_node(1), start_node(2)};
+
+  const auto begin = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now() + 4s);
+  const auto drive = [&](const char* sites) {
+    return start("tallyrun-lab", {"drive", scenario, "--network", network, "--sites", sites, "--history",
+                                  folder / sites, "--start", std::to_string(begin.time_since_epoch().count()),
+                                  "--patience", "8", "--clock", clock});
+  };
+  std::array drivers{drive("0,1"), drive("2")};
+  std::this_thread::sleep_until(begin + 3s);
+  running[2].kill();
+  running[2] = start_node(2);
+  std::ofstream{folder / "faults"} << "[[events]]\ndo = 'kill'\nsites = [2]\nat_s = 1.9\nfor_s = "
+                                   << to_seconds(std::chrono::system_clock::now() - begin - 2800ms);
+  for (wan::Process& driver : drivers) ASSERT_EQ(driver.wait(), 0) << output();
+
+  EXPECT_EQ(start("tallyrun-lab", {"check", folder / "0,1"}).wait(), 2);
+  const Words check{"check",           folder / "0,1", folder / "2",          "--faults",
+                    folder / "faults", "--json",       folder / "report.json"};
+  ASSERT_EQ(start("tallyrun-lab", check).wait(), 0) << output();
+  EXPECT_GT(report()["sites"][2]["saved"], 50);
+  EXPECT_GT(report()["clock_error_ms"], 0);
+  EXPECT_EQ(report()["events"].size(), 1);
+}
+
+}  // namespace
+}  // namespace tallyrun::lab

@@ -1,0 +1,1 @@
+tallyrun_library(lab_remote USES lab_run)

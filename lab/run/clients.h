@@ -1,0 +1,49 @@
+// The producers and subscribers of some sites, on a few threads.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "lab/load/loop.h"
+#include "lab/load/system.h"
+#include "lab/run/endpoint.h"
+
+namespace tallyrun::lab {
+
+class Clients {
+ public:
+  // They write their sites' offers and deliveries into `history` until stop().
+  Clients(const scenario::Scenario& scenario, System& system, std::span<const Endpoint> endpoints,
+          History& history);
+
+  Producer& producer(std::size_t endpoint) { return sites_[endpoint].producer; }
+  void start(Clock clock);
+  void stop();
+
+  struct Totals {
+    std::uint64_t saved = 0, saved_bytes = 0, refused = 0, deliveries = 0, delivered_bytes = 0;
+    bool answered = true;  // every offer has its outcome
+  };
+  Totals totals() const;
+  // Every offer has its outcome, and every subscriber has reached each producer's latest receipt.
+  bool drained() const;
+
+ private:
+  struct Site {
+    Site(const scenario::Scenario& scenario, Endpoint way, SiteHistory& history)
+        : endpoint{std::move(way)},
+          producer{scenario, endpoint.site, history},
+          subscriber{scenario.seed, scenario.sites.size(), history} {}
+
+    Endpoint endpoint;
+    Producer producer;
+    Subscriber subscriber;
+  };
+
+  System& system_;
+  History& history_;
+  std::deque<Site> sites_;
+  std::deque<Loop> loops_;
+};
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,116 @@
+#include "lab/run/host.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "lab/run/proc.h"
+
+namespace tallyrun::lab {
+namespace {
+
+std::string last_line_of(const std::filesystem::path& file) {
+  std::ifstream stream{file};
+  std::string last;
+  for (std::string line; std::getline(stream, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last;
+}
+
+}  // namespace
+
+absl::Status Host::journal_disk(powerloss::DiskOptions options) {
+  watch_ = std::make_unique<DiskWatch>();
+  const auto on_durable = [this,
+                           own = installation_.data.front().string()](const powerloss::DurableWrite& write) {
+    if (write.file.native().starts_with(own)) watch_->search(write);
+  };
+  auto disk = powerloss::Disk::create(std::move(options), on_durable);
+  if (disk.ok()) disk_ = *std::move(disk);
+  return disk.status();
+}
+
+void Host::follow_disk() {
+  if (disk_) disk_->follow();
+}
+
+absl::Status Host::start() {
+  const std::lock_guard lock{mutex_};
+  return spawn();
+}
+
+absl::Status Host::spawn() {
+  process_.reset();
+  cpu_seconds_before_ += std::exchange(cpu_seconds_, 0);
+  wan::Command command{.arguments = installation_.command, .output = log_};
+  if (disk_) command.environment = disk_->environment();
+  auto process = site_.spawn(command);
+  if (!process.ok()) return process.status();
+  process_ = *std::move(process);
+  if (pauses_ > 0) process_->signal(SIGSTOP);
+  return absl::OkStatus();
+}
+
+void Host::pause() {
+  const std::lock_guard lock{mutex_};
+  if (++pauses_ == 1 && process_) process_->signal(SIGSTOP);
+}
+
+void Host::resume() {
+  const std::lock_guard lock{mutex_};
+  if (--pauses_ == 0 && process_) process_->signal(SIGCONT);
+}
+
+void Host::kill() {
+  const std::lock_guard lock{mutex_};
+  account();
+  if (++kills_ == 1 && process_) process_->signal(SIGKILL);
+}
+
+absl::Status Host::damage_disk(const scenario::Event& event, Instant struck) {
+  {
+    const std::lock_guard lock{mutex_};
+    process_.reset();
+  }
+  if (!disk_) return absl::OkStatus();
+  disk_->follow();
+  if (event.action == scenario::Action::kPowerLoss) return disk_->lose_power();
+  if (event.action == scenario::Action::kRollback) return disk_->roll_back(struck - event.age);
+  if (event.action == scenario::Action::kWipe) return disk_->wipe();
+  return absl::OkStatus();
+}
+
+absl::Status Host::restart() {
+  const std::lock_guard lock{mutex_};
+  return --kills_ == 0 ? spawn() : absl::OkStatus();
+}
+
+bool Host::undisturbed() {
+  const std::lock_guard lock{mutex_};
+  return process_ && pauses_ == 0 && kills_ == 0;
+}
+
+void Host::account() {
+  if (!process_ || kills_ > 0) return;
+  cpu_seconds_ = std::max(cpu_seconds_, cpu_seconds_of(process_->id()));
+  rss_peak_ = std::max(rss_peak_, rss_peak_of(process_->id()));
+  if (const auto code = process_->exit_code()) {
+    death_ = fmt::format("died with code {}, saying: {}", *code, last_line_of(log_));
+    process_.reset();
+  }
+}
+
+std::optional<std::string> Host::death() {
+  const std::lock_guard lock{mutex_};
+  return std::exchange(death_, std::nullopt);
+}
+
+Usage Host::usage() {
+  const std::lock_guard lock{mutex_};
+  account();
+  return {.cpu_seconds = static_cast<float>(cpu_seconds_before_ + cpu_seconds_), .rss_peak = rss_peak_};
+}
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,61 @@
+// A site's machine: the node's process and its disk, and what can be done to them.
+#pragma once
+
+#include <mutex>
+
+#include "lab/load/clock.h"
+#include "lab/load/system.h"
+#include "lab/run/disk_watch.h"
+#include "lab/wan/site.h"
+
+namespace tallyrun::lab {
+
+// Any thread may call any method. Faults may overlap: the node runs again when the last has ended.
+class Host {
+ public:
+  Host(const wan::Site& site, Installation installation, std::filesystem::path log)
+      : site_{site}, installation_{std::move(installation)}, log_{std::move(log)} {}
+
+  const Installation& installation() const { return installation_; }
+  const std::filesystem::path& log() const { return log_; }
+
+  // Before the first start. Faults of the disk need it.
+  absl::Status journal_disk(powerloss::DiskOptions options);
+  DiskWatch* watch() { return watch_.get(); }
+  void follow_disk();
+
+  absl::Status start();
+  void pause();
+  void resume();
+  // Strikes at once, without waiting for the process to go.
+  void kill();
+  // After kill().
+  absl::Status damage_disk(const scenario::Event& event, Instant struck);
+  absl::Status restart();
+
+  // Neither paused nor killed by the lab.
+  bool undisturbed();
+  // Says it once, if the node has ended without the lab's doing.
+  std::optional<std::string> death();
+  // Over all the node's lives.
+  Usage usage();
+
+ private:
+  absl::Status spawn();
+  void account();
+
+  const wan::Site& site_;
+  const Installation installation_;
+  const std::filesystem::path log_;
+  std::unique_ptr<DiskWatch> watch_;
+  std::unique_ptr<powerloss::Disk> disk_;
+
+  std::mutex mutex_;
+  std::optional<wan::Process> process_;
+  std::optional<std::string> death_;
+  int pauses_ = 0, kills_ = 0;
+  double cpu_seconds_before_ = 0, cpu_seconds_ = 0;
+  std::uint64_t rss_peak_ = 0;
+};
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,210 @@
+#include "lab/run/run.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "absl/cleanup/cleanup.h"
+#include "lab/run/director.h"
+#include "lab/run/observers.h"
+#include "lab/run/proc.h"
+#include "lab/run/progress.h"
+#include "lab/run/testbed.h"
+#include "lab/wan/privileges.h"
+
+namespace tallyrun::lab {
+namespace {
+
+constexpr Duration kStartTimeMax = 3min;
+constexpr Duration kDrainTimeMax = 10min;
+
+class Run {
+ public:
+  Run(const scenario::Scenario& scenario, System& system, const Workspace& workspace, Testbed& testbed,
+      const RunOptions& options, History& history)
+      : scenario_{scenario},
+        workspace_{workspace},
+        emulator_{*testbed.emulator},
+        hosts_{testbed.hosts},
+        patience_{from_seconds(options.patience_s)},
+        history_{history},
+        observers_{scenario, system, testbed.endpoints, options.traced},
+        clients_{scenario, system, testbed.endpoints, history},
+        excused_until_(hosts_.size(), Instant::clock::now()) {}
+
+  absl::Status start_nodes() {
+    for (Host& host : hosts_) {
+      if (absl::Status status = host.start(); !status.ok()) return status;
+    }
+    const Instant give_up = Instant::clock::now() + kStartTimeMax;
+    while (observers_.count_ready() < hosts_.size()) {
+      for (Host& host : hosts_) {
+        host.usage();
+        if (const auto death = host.death()) return absl::InternalError("a node " + *death);
+      }
+      if (Instant::clock::now() > give_up) {
+        return absl::DeadlineExceededError(
+            fmt::format("only {} nodes became ready", observers_.count_ready()));
+      }
+      if (absl::Status status = sleep_until(Instant::clock::now() + 250ms); !status.ok()) return status;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status play() {
+    watch_signatures();
+    // The clients need a moment to connect.
+    clock_.zero = Instant::clock::now() + 1500ms + 2ms * hosts_.size();
+    clients_.start(clock_);
+    const std::jthread follower{[this](const std::stop_token& stop) { follow_disks(stop); }};
+
+    Director director{scenario_, emulator_, hosts_};
+    std::stop_source stop;
+    auto events = std::async(std::launch::async, [&] { return director.play(clock_, stop.get_token()); });
+    const absl::Cleanup stopper = [&] { stop.request_stop(); };
+
+    // Off the whole seconds, at which events tend to fall.
+    Progress progress{scenario_, hosts_.size()};
+    for (Instant tick = clock_.zero + 500ms;; tick += 1s) {
+      if (absl::Status status = sleep_until(tick); !status.ok()) return status;
+      if (absl::Status status = workspace_.check_room(); !status.ok()) return status;
+      observers_.poll(clock_, history_);
+      for (std::size_t site = 0; site < hosts_.size(); ++site) examine(site);
+      progress.note(clock_.now(), clients_.totals());
+      // Costs are read where the scored period is most likely to begin and end.
+      if (absl::Status status = sleep_until(tick + 500ms); !status.ok()) return status;
+      record_usage();
+
+      if (events.valid() && events.wait_for(0s) == std::future_status::ready) {
+        auto occurrences = events.get();
+        if (!occurrences.ok()) return occurrences.status();
+        history_.events = *std::move(occurrences);
+      }
+      if (!events.valid() && over(progress)) return absl::OkStatus();
+    }
+  }
+
+  void conclude() {
+    clients_.stop();
+    for (std::size_t site = 0; site < hosts_.size(); ++site) {
+      examine(site);
+      hosts_[site].kill();
+      hosts_[site].follow_disk();
+      const DiskWatch* watch = hosts_[site].watch();
+      if (watch == nullptr) continue;
+      SiteHistory& record = history_.sites[site];
+      record.disk_watched = true;
+      for (const DiskWatch::Find& find : watch->finds())
+        record.durable.push_back({find.serial, clock_.at(find.at)});
+    }
+    const wan::Lateness lateness = emulator_.lateness();
+    history_.emulator = {lateness.packets - lateness_before_.packets,
+                         lateness.over_10ms - lateness_before_.over_10ms};
+    history_.notes = nlohmann::json{{"nodes_claim", observers_.claims()}, {"lab", own_notes()}}.dump();
+  }
+
+ private:
+  void watch_signatures() {
+    lateness_before_ = emulator_.lateness();
+    cpu_seconds_before_ = cpu_seconds_of(::getpid());
+    for (std::size_t site = 0; site < hosts_.size(); ++site) {
+      DiskWatch* watch = hosts_[site].watch();
+      if (watch != nullptr)
+        clients_.producer(site).show_signatures(std::bind_front(&DiskWatch::expect, watch));
+    }
+  }
+
+  void follow_disks(const std::stop_token& stop) {
+    ::pthread_setname_np(::pthread_self(), "disks");
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(500ms)) {
+      for (Host& host : hosts_) host.follow_disk();
+    }
+  }
+
+  void examine(std::size_t site) {
+    const auto fail = [&](std::string what) {
+      history_.sites[site].failures.push_back({clock_.now(), std::move(what)});
+    };
+    if (const auto death = hosts_[site].death()) {
+      fmt::print(stderr, "site {} {}\n", site, *death);
+      fail(*death);
+    }
+    const Instant now = Instant::clock::now();
+    if (!hosts_[site].undisturbed()) excused_until_[site] = now;
+    if (now - std::max(excused_until_[site], observers_.last_heard(site)) > patience_) {
+      fail(fmt::format("hung: it did not answer for {:.0f} s", to_seconds(patience_)));
+      excused_until_[site] = now;
+    }
+  }
+
+  void record_usage() {
+    for (std::size_t site = 0; site < hosts_.size(); ++site) {
+      Usage usage = hosts_[site].usage();
+      usage.at = clock_.now();
+      usage.uplink_bytes = emulator_.uplink_counters(site).bytes;
+      usage.downlink_bytes = emulator_.downlink_counters(site).bytes;
+      history_.sites[site].usage.push_back(usage);
+    }
+  }
+
+  // A drained network is watched a little longer, for whatever should not come at all.
+  bool over(const Progress& progress) const {
+    const Moment now = clock_.now();
+    const Duration wait = clients_.drained() ? 1s + 2 * scenario_.round_trip_max() : patience_;
+    return progress.quiet_for(now) > wait || now > scenario_.load_end() + kDrainTimeMax;
+  }
+
+  nlohmann::json own_notes() const {
+    nlohmann::json notes{
+        {"cores", (cpu_seconds_of(::getpid()) - cpu_seconds_before_) / to_seconds(scenario_.load_end())},
+        {"emulator_late_ms_max", to_seconds(emulator_.lateness().worst) * 1e3}};
+    for (std::size_t site = 0; site < hosts_.size(); ++site) {
+      notes["uplink_drops"].push_back(emulator_.uplink_counters(site).dropped);
+      notes["downlink_drops"].push_back(emulator_.downlink_counters(site).dropped);
+    }
+    return notes;
+  }
+
+  const scenario::Scenario& scenario_;
+  const Workspace& workspace_;
+  wan::Emulator& emulator_;
+  std::deque<Host>& hosts_;
+  const Duration patience_;
+  History& history_;
+  Observers observers_;
+  Clients clients_;
+  Clock clock_;
+  std::vector<Instant> excused_until_;  // from answering
+  wan::Lateness lateness_before_;
+  double cpu_seconds_before_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& options) {
+  const auto scenario = scenario_of(setup);
+  if (!scenario.ok()) return scenario.status();
+  if (absl::Status status = wan::gain_network_privileges(); !status.ok()) return status;
+  catch_interrupts();
+  const auto workspace = Workspace::create(*scenario, options.directory);
+  if (!workspace.ok()) return workspace.status();
+
+  const std::filesystem::path logs = options.keep.empty() ? (*workspace)->disk() / "logs" : options.keep;
+  std::error_code error;
+  std::filesystem::create_directories(logs, error);
+  Testbed testbed;
+  absl::Status status = build_testbed(*scenario, system, **workspace, {logs, options.ignore_syncs}, testbed);
+  if (!status.ok()) return status;
+  setup.storage = system.storage();
+  fmt::print(stderr, "{}: {} sites; {}\n", scenario->name, scenario->sites.size(), setup.storage);
+
+  History history{.setup = std::move(setup)};
+  history.sites.resize(scenario->sites.size());
+  Run run{*scenario, system, **workspace, testbed, options, history};
+  if (status = run.start_nodes(); !status.ok()) return status;
+  if (status = run.play(); !status.ok()) return status;
+  run.conclude();
+  return history;
+}
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,25 @@
+// One run on this machine, from an empty network to its history.
+//
+//    producer --+                  +------------------+                  +-- producer
+//  subscriber --+-- node -- TUN -- |     emulator     | -- TUN -- node --+-- subscriber
+//    observer --+    |             +------------------+            |     +-- observer
+//                  disk             director: events             disk
+#pragma once
+
+#include "lab/load/system.h"
+
+namespace tallyrun::lab {
+
+struct RunOptions {
+  std::filesystem::path directory = "/var/tmp";
+  std::filesystem::path keep;  // for the nodes' logs; empty: they are removed with the rest
+  std::vector<std::size_t> traced;
+  bool ignore_syncs = false;
+  // The drain ends when nothing has moved for this long, and a node that is silent as long has hung.
+  double patience_s = 30;
+};
+
+// Call it before any thread is started. A failure means that the lab could not do its work.
+absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& options);
+
+}  // namespace tallyrun::lab

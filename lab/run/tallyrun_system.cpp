@@ -1,0 +1,77 @@
+#include "lab/run/tallyrun_system.h"
+
+#include <fmt/format.h>
+
+#include "lab/client/conversations.h"
+#include "lab/run/workspace.h"
+
+namespace tallyrun::lab {
+namespace {
+
+// The most that an origin's true uplink allows when it sends every copy itself, less the packets' headers.
+Rate direct_rate(const scenario::Scenario& scenario, std::size_t site) {
+  constexpr double kPayloadShare = 0.94;
+  return scenario.sites[site].uplink * kPayloadShare / static_cast<double>(scenario.sites.size() - 1);
+}
+
+const char* medium_of(const std::filesystem::path& folder) {
+  return is_memory_backed(folder) ? "in memory-backed files" : "on the real disk";
+}
+
+}  // namespace
+
+node::MemberPlan member_plan(const scenario::Scenario& scenario, std::size_t site) {
+  node::MemberPlan plan{.name = fmt::format("site{}", site), .weight = scenario.sites[site].weight};
+  plan.config.uplink = scenario.sites[site].declared_uplink;
+  plan.config.downlink = scenario.sites[site].declared_downlink;
+  plan.config.mtu = scenario.network.mtu;
+  plan.config.retention = scenario.retention;
+  return plan;
+}
+
+absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario::Scenario& scenario,
+                                                                  const Grounds& grounds) {
+  const std::filesystem::path& logs = origin_logs_may_be_in_memory(scenario) ? grounds.memory : grounds.disk;
+  storage_ = fmt::format("origin logs {}, replica stores {}", medium_of(logs), medium_of(grounds.memory));
+  std::vector<node::MemberPlan> plans;
+  for (std::size_t site = 0; site < scenario.sites.size(); ++site) {
+    node::MemberPlan& plan = plans.emplace_back(member_plan(scenario, site));
+    plan.address = grounds.hosts[site] + ":7400";
+    plan.config.origin_log = logs / "data" / plan.name / "origin";
+    plan.config.replicas = grounds.memory / "data" / plan.name / "replicas";
+    plan.config.relaying = relaying_;
+    if (!relaying_) plan.config.stream_rate_max = direct_rate(scenario, site);
+  }
+  const auto layout = node::lay_out_network(grounds.disk / "network", plans);
+  if (!layout.ok()) return layout.status();
+
+  std::vector<Installation> installations;
+  for (const node::LaidOutMember& member : layout->members) {
+    if (auto status = adopt(scenario, index_of(member.id), member.producer_key); !status.ok()) return status;
+    installations.push_back({.command = {program_, "node", "--config", member.config_file},
+                             .data = {member.config.origin_log, member.config.replicas},
+                             .client_address = member.config.api_listen});
+  }
+  return installations;
+}
+
+absl::Status TallyrunSystem::adopt(const scenario::Scenario& scenario, std::size_t site,
+                                   const std::filesystem::path& producer_key) {
+  // Often enough that the consumers do not hold up trimming.
+  commit_period_ = std::clamp<Duration>(scenario.retention / 4, 250ms, 5s);
+  const auto key = ledger::read_key_file(producer_key);
+  if (key.ok()) producer_keys_.emplace(site, *key);
+  return key.status();
+}
+
+Opener TallyrunSystem::produce(std::size_t site, Producer& producer) {
+  return submitting(site, producer_keys_.at(site), producer);
+}
+
+Opener TallyrunSystem::subscribe(std::size_t, Subscriber& subscriber) {
+  return consuming(subscriber, commit_period_);
+}
+
+Opener TallyrunSystem::observe(std::size_t, Inquiry& inquiry) { return observing(inquiry); }
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,38 @@
+// Tallyrun as the system under test: the shipped program, with its default settings.
+#pragma once
+
+#include "lab/load/system.h"
+#include "ledger/keys.h"
+#include "node/layout.h"
+
+namespace tallyrun::lab {
+
+// What the scenario lets a site's node know. Addresses and folders are left to the caller.
+node::MemberPlan member_plan(const scenario::Scenario& scenario, std::size_t site);
+
+class TallyrunSystem final : public System {
+ public:
+  // Without relaying it is the baseline that sends every byte to every peer itself.
+  TallyrunSystem(std::filesystem::path program, bool relaying)
+      : program_{std::move(program)}, relaying_{relaying} {}
+
+  absl::StatusOr<std::vector<Installation>> install(const scenario::Scenario& scenario,
+                                                    const Grounds& grounds) override;
+  // In place of install, for a node that is there already.
+  absl::Status adopt(const scenario::Scenario& scenario, std::size_t site,
+                     const std::filesystem::path& producer_key);
+  std::string storage() const override { return storage_; }
+
+  Opener produce(std::size_t site, Producer& producer) override;
+  Opener subscribe(std::size_t site, Subscriber& subscriber) override;
+  Opener observe(std::size_t site, Inquiry& inquiry) override;
+
+ private:
+  std::filesystem::path program_;
+  bool relaying_;
+  std::string storage_;
+  Duration commit_period_{};
+  std::map<std::size_t, ledger::SigningKey> producer_keys_;
+};
+
+}  // namespace tallyrun::lab

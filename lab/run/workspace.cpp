@@ -1,0 +1,119 @@
+#include "lab/run/workspace.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "lab/run/proc.h"
+
+namespace tallyrun::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+const fs::path kMemory = "/dev/shm";
+constexpr double kReserveBytes = 500e6;
+constexpr double kNodeBytes = 40e6;
+
+double room_in(const fs::path& folder) {
+  std::error_code error;
+  const fs::space_info space = fs::space(folder, error);
+  const double room = error ? 0 : static_cast<double>(space.available);
+  return is_memory_backed(folder) ? std::min(room, memory_available()) : room;
+}
+
+// One copy of all that must be kept at once: the retention window, the longest absence, and time to trim.
+double bytes_held(const scenario::Scenario& scenario) {
+  Rate rate = plan::optimum(scenario.plan_at({}));
+  for (const Duration time : scenario.turning_points())
+    rate = std::max(rate, plan::optimum(scenario.plan_at(time)));
+  Duration absence{};
+  for (const scenario::Event& event : scenario.events) {
+    if (event.is_fault()) absence = std::max(absence, event.end - event.begin + event.age);
+  }
+  return rate.bytes_in(std::min(scenario.retention + absence + 5s, scenario.load_end()));
+}
+
+absl::StatusOr<fs::path> new_folder_in(const fs::path& parent) {
+  std::string name = fs::absolute(parent) / "tallyrun-lab-XXXXXX";
+  if (::mkdtemp(name.data()) == nullptr)
+    return absl::ErrnoToStatus(errno, "cannot make a folder in " + parent.string());
+  return name;
+}
+
+// Waits until the lab is gone, even if it was killed. Its nodes die with it, but may write a little longer.
+[[noreturn]] void be_janitor(int lifeline, std::initializer_list<fs::path> folders) {
+  ::setsid();
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
+  for (char byte = 0; ::read(lifeline, &byte, 1) != 0;) continue;
+  for (const fs::path& folder : folders) {
+    std::error_code error;
+    for (int attempt = 0; attempt < 100; ++attempt, std::this_thread::sleep_for(100ms)) {
+      fs::remove_all(folder, error);
+      if (!error) break;
+    }
+  }
+  ::_exit(0);
+}
+
+}  // namespace
+
+bool is_memory_backed(const fs::path& folder) {
+  struct statfs facts {};
+  return ::statfs(folder.c_str(), &facts) == 0 &&
+         (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
+}
+
+absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const scenario::Scenario& scenario,
+                                                             const fs::path& parent) {
+  const double sites = static_cast<double>(scenario.sites.size());
+  const double own = bytes_held(scenario), all = own * sites;
+  const bool in_memory =
+      all + kReserveBytes < std::min(room_in(kMemory), memory_available() - sites * kNodeBytes);
+  const double on_disk = !in_memory ? all : origin_logs_may_be_in_memory(scenario) ? 0 : own;
+  if (on_disk + kReserveBytes > room_in(parent)) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the scenario needs {:.1f} GB in {}, which has {:.1f} GB free; see --directory and --scale",
+        (on_disk + kReserveBytes) / 1e9, parent.string(), room_in(parent) / 1e9));
+  }
+
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return absl::ErrnoToStatus(errno, "pipe");
+  const wan::Descriptor janitors_end{ends[0]};
+  std::unique_ptr<Workspace> workspace{new Workspace};
+  workspace->lifeline_ = wan::Descriptor{ends[1]};
+
+  const auto disk = new_folder_in(parent);
+  if (!disk.ok()) return disk.status();
+  const auto memory = new_folder_in(in_memory ? kMemory : *disk);
+  workspace->disk_ = *disk;
+  workspace->memory_ = memory.value_or(*disk);
+  workspace->janitor_ = ::fork();
+  if (workspace->janitor_ < 0) return absl::ErrnoToStatus(errno, "fork");
+  if (workspace->janitor_ == 0) {
+    workspace->lifeline_ = {};
+    be_janitor(janitors_end.get(), {workspace->memory_, workspace->disk_});
+  }
+  return workspace;
+}
+
+Workspace::~Workspace() {
+  lifeline_ = {};
+  while (janitor_ > 0 && ::waitpid(janitor_, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+absl::Status Workspace::check_room() const {
+  for (const fs::path& folder : {disk_, memory_}) {
+    if (room_in(folder) < kReserveBytes / 2)
+      return absl::ResourceExhaustedError(folder.string() + " is full");
+  }
+  if (memory_available() < kReserveBytes) return absl::ResourceExhaustedError("the machine is out of memory");
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::lab

@@ -1,0 +1,39 @@
+// A run's folders, on the disk and in memory. They are removed however the lab ends.
+#pragma once
+
+#include <filesystem>
+
+#include "absl/status/statusor.h"
+#include "lab/scenario/scenario.h"
+#include "lab/wan/descriptor.h"
+
+namespace tallyrun::lab {
+
+class Workspace {
+ public:
+  // Checks that the scenario will fit. Call it before any thread is started.
+  static absl::StatusOr<std::unique_ptr<Workspace>> create(const scenario::Scenario& scenario,
+                                                           const std::filesystem::path& parent);
+  ~Workspace();
+
+  const std::filesystem::path& disk() const { return disk_; }
+  // On the disk too, if there is not enough memory.
+  const std::filesystem::path& memory() const { return memory_; }
+  // Fails when the machine is about to run out of disk or memory.
+  absl::Status check_room() const;
+
+ private:
+  Workspace() = default;
+
+  std::filesystem::path disk_, memory_;
+  pid_t janitor_ = 0;
+  wan::Descriptor lifeline_;
+};
+
+bool is_memory_backed(const std::filesystem::path& folder);
+// scenarios/SCORING.md allows this for one scenario only.
+inline bool origin_logs_may_be_in_memory(const scenario::Scenario& scenario) {
+  return scenario.name == "full-rate";
+}
+
+}  // namespace tallyrun::lab
