@@ -1,0 +1,80 @@
+# Prometheus alert rules for Tallyrun nodes, scraped under the job name "tallyrun".
+groups:
+  - name: tallyrun
+    rules:
+      - alert: TallyrunNodeDown
+        expr: up{job="tallyrun"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is stopped, out of reach, or its engine hangs."
+
+      - alert: TallyrunNotSaving
+        expr: tallyrun_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save batches; `tallyrun status` says what it waits for."
+
+      - alert: TallyrunStreamForked
+        expr: tallyrun_member_forked == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.member }} has signed two histories, and its stream is halted."
+
+      - alert: TallyrunDiskFilling
+        expr: tallyrun_store_full_in_seconds < 4 * 3600
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "A disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}."
+
+      - alert: TallyrunLogPinned
+        expr: tallyrun_store_full_in_seconds * on (job, instance) group_right (tallyrun_member_pins_log == 1)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.member }} or one of its consumers keeps {{ $labels.instance }} from trimming.
+            Time until the disk is full: {{ $value | humanizeDuration }}.
+
+      - alert: TallyrunMemberSilent
+        expr: tallyrun_member_live == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear from {{ $labels.member }}."
+
+      - alert: TallyrunMemberLagging
+        expr: tallyrun_member_catching_up == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} has been catching up for a quarter of an hour."
+
+      - alert: TallyrunSlowReceiver
+        expr: tallyrun_limit_info{limit="downlink"}
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The downlink, disk or CPU of {{ $labels.member }} sets the network's pace."
+
+      - alert: TallyrunMisconduct
+        expr: increase(tallyrun_member_misconduct_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has seen {{ $labels.kind }} from {{ $labels.member }}."
+
+      - alert: TallyrunStoreDamaged
+        expr: tallyrun_member_damaged_bytes > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not been able to mend the stream of {{ $labels.member }}."
+
+      - alert: TallyrunRefusing
+        expr: rate(tallyrun_refusals_total[5m]) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing batches: {{ $labels.reason }}."

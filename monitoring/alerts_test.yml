@@ -1,0 +1,29 @@
+# promtool test rules monitoring/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a pinned log names who pins it, and how long the disk lasts
+    input_series:
+      - {series: 'tallyrun_store_full_in_seconds{job="tallyrun", instance="a"}', values: 86400x20}
+      - {series: 'tallyrun_member_pins_log{job="tallyrun", instance="a", member="oslo"}', values: 1x20}
+      - {series: 'tallyrun_member_pins_log{job="tallyrun", instance="a", member="lima"}', values: 0x20}
+    alert_rule_test:
+      - alertname: TallyrunLogPinned
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tallyrun, instance: a, member: oslo}
+            exp_annotations:
+              summary: >-
+                oslo or one of its consumers keeps a from trimming. Time until the disk is full: 1d 0h 0m 0s.
+
+  - name: a restart wakes nobody, and a node that stays unready does
+    input_series:
+      - {series: 'tallyrun_ready{instance="restarted"}', values: 1 0 1 1 1}
+      - {series: 'tallyrun_ready{instance="stuck"}', values: 1 0 0 0 0}
+    alert_rule_test:
+      - {alertname: TallyrunNotSaving, eval_time: 1m, exp_alerts: []}
+      - alertname: TallyrunNotSaving
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: stuck}
+            exp_annotations:
+              summary: "stuck cannot save batches; `tallyrun status` says what it waits for."

@@ -1,0 +1,71 @@
+#include "api/diagnosis.h"
+
+#include <gtest/gtest.h>
+
+#include "api/wording.h"
+
+namespace tallyrun::api {
+namespace {
+
+class Diagnosis : public testing::Test {
+ protected:
+  Diagnosis() {
+    status_.set_ready(true);
+    for (const char* name : {"basel", "lagos", "lima", "osaka", "oslo", "perth"}) {
+      v1::MemberStatus& added = *status_.add_members();
+      added.set_id(status_.members_size() - 1);
+      added.set_name(name);
+      added.set_live(true);
+      added.set_direct(true);
+    }
+  }
+
+  v1::MemberStatus& member(int id) { return *status_.mutable_members(id); }
+  std::string answer(std::size_t question) const { return diagnose(status_)[question].text; }
+
+  v1::NodeStatus status_;
+};
+
+TEST_F(Diagnosis, FindsNothingWrongWithAHealthyNetwork) {
+  for (const Answer& each : diagnose(status_)) EXPECT_EQ(each.concern, Concern::kNone) << each.question;
+  EXPECT_EQ(answer(0), "Yes, all 6 members.");
+}
+
+TEST_F(Diagnosis, NamesWhoIsNotCurrentWorstFirst) {
+  member(1).set_catching_up(true);
+  member(2).set_live(false);
+  member(3).set_live(false);
+  EXPECT_EQ(answer(0), "No. Silent: lima and osaka. Catching up: lagos.");
+  EXPECT_EQ(diagnose(status_)[0].concern, Concern::kAlarm);
+}
+
+TEST_F(Diagnosis, DoesNotTakeBytesInFlightForLag) {
+  member(1).set_fair_rate(100e6);
+  member(1).set_bytes_behind(30'000'000);
+  member(2).set_bytes_behind(30'000'000);
+  EXPECT_EQ(answer(0), "No. This node is behind on: lima.");
+}
+
+TEST_F(Diagnosis, NamesTheReceiverThatSetsThePace) {
+  status_.set_limit(v1::LIMIT_DOWNLINK);
+  status_.set_limiting_member(5);
+  status_.set_allowed_rate(1.25e6);
+  EXPECT_EQ(answer(1), "The downlink, disk or CPU of perth. This member may send 1.25 MB/s.");
+  EXPECT_EQ(answer(2), "perth sets everyone's pace.");
+}
+
+TEST_F(Diagnosis, SaysWhoPinsTheLogAndHowLongTheDiskLasts) {
+  for (std::uint32_t id = 1; id < 6; ++id) status_.add_pinned_by(id);
+  status_.set_full_in_seconds(9000);
+  EXPECT_EQ(answer(2), "Our log is kept for lagos, lima, osaka and 2 more; the disk is full in 2.5 h.");
+}
+
+TEST(Wording, NeverRoundsIntoAnExponent) {
+  EXPECT_EQ(bytes_text(0), "0 B");
+  EXPECT_EQ(bytes_text(999.4), "999 B");
+  EXPECT_EQ(bytes_text(999'600), "1 MB");
+  EXPECT_EQ(link_text(1.25e9), "10 Gbit/s");
+}
+
+}  // namespace
+}  // namespace tallyrun::api

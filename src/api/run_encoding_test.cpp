@@ -1,0 +1,77 @@
+#include "api/run_encoding.h"
+
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "rpc/convert.h"
+#include "tallyrun/v1/delivery.pb.h"
+
+namespace tallyrun::api {
+namespace {
+
+// Of every width that a varint can have.
+std::uint64_t any_number(Random& random) { return random.next() >> random.below(64); }
+
+custody::Run run_with(const std::vector<std::size_t>& payload_sizes, Random& random) {
+  auto block = std::make_shared<ledger::Block>();
+  block->header = {.origin = member_at(any_number(random)), .incarnation = any_number(random)};
+  for (const std::size_t size : payload_sizes) {
+    const auto filler = static_cast<std::uint8_t>(random.next());
+    block->batches.push_back({static_cast<ledger::ProducerId>(any_number(random)),
+                              any_number(random),
+                              {filler},
+                              Slice::adopt(Bytes(size, filler))});
+  }
+  return {block, block->batches, any_number(random), random.next()};
+}
+
+v1::Run as_generated_code_has_it(const custody::Run& run) {
+  v1::Run message;
+  message.set_origin(index_of(run.block->header.origin));
+  message.set_incarnation(run.block->header.incarnation);
+  message.set_first_sequence(run.first_sequence);
+  message.set_mark(run.mark);
+  for (const ledger::Batch& batch : run.batches) *message.add_batches() = rpc::to_message(batch);
+  return message;
+}
+
+template <typename Message>
+Message parse(grpc::ByteBuffer bytes) {
+  Message message;
+  EXPECT_TRUE(grpc::SerializationTraits<Message>::Deserialize(&bytes, &message).ok());
+  return message;
+}
+
+TEST(RunEncoding, AgreesWithTheGeneratedCode) {
+  Random random{1};
+  for (int round = 0; round < 200; ++round) {
+    std::vector<custody::Run> runs;
+    v1::SubscribeResponse expected;
+    for (std::uint64_t count = 1 + random.below(3); count > 0; --count) {
+      std::vector<std::size_t> sizes(1 + random.below(4));
+      for (std::size_t& size : sizes) size = 1 + random.below(std::size_t{1} << random.below(18));
+      *expected.add_runs() = as_generated_code_has_it(runs.emplace_back(run_with(sizes, random)));
+    }
+    ASSERT_EQ(parse<v1::SubscribeResponse>(encode_subscribe_response(runs)).SerializeAsString(),
+              expected.SerializeAsString());
+    ASSERT_EQ(parse<v1::Run>(encode_run(runs[0])).SerializeAsString(), expected.runs(0).SerializeAsString());
+  }
+}
+
+TEST(RunEncoding, SharesALargePayloadAndKeepsItAlive) {
+  Random random{2};
+  std::optional<custody::Run> run = run_with({1 << 20}, random);
+  const std::uint8_t* const payload = run->batches[0].payload.data();
+  const std::string expected{as_text(run->batches[0].payload.view())};
+  const grpc::ByteBuffer encoded = encode_run(*run);
+  run.reset();
+
+  std::vector<grpc::Slice> slices;
+  ASSERT_TRUE(encoded.Dump(&slices).ok());
+  EXPECT_EQ(slices.back().begin(), payload);
+  EXPECT_TRUE(parse<v1::Run>(encoded).batches(0).payload() == expected);
+}
+
+}  // namespace
+}  // namespace tallyrun::api
