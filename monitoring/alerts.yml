@@ -30,7 +30,7 @@ groups:
           summary: "A disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}."
 
       - alert: TallyrunLogPinned
-        expr: tallyrun_store_full_in_seconds * on (job, instance) group_right (tallyrun_member_pins_log == 1)
+        expr: tallyrun_store_full_in_seconds * on (job, instance) group_right () (tallyrun_member_pins_log == 1)
         for: 15m
         labels: {severity: warning}
         annotations:
