@@ -6,9 +6,7 @@ int main(int argc, char** argv) {
   CLI::App app{"Runs Tallyrun's real core over a simulated clock, network and disks.", "tallyrun-sim"};
   int exit_code = 0;
   // Each simulator adds its options or subcommands to `app`, and sets `exit_code` from its callback.
-#ifdef WITH_FLOW
   tallyrun::sim::flow::add_commands(app, exit_code);
-#endif
   CLI11_PARSE(app, argc, argv);
   return exit_code;
 }
