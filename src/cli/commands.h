@@ -68,5 +68,6 @@ class Commands {
 // Planning.
 
 // Auditing.
+void add_verify(Commands& commands);
 
 }  // namespace tallyrun::cli

@@ -13,6 +13,7 @@ void add_all(Commands& commands) {
   // Planning.
 
   // Auditing.
+  add_verify(commands);
 }
 
 }  // namespace

@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/commands.h"
+#include "ledger/roster_file.h"
+#include "store/audit.h"
+
+namespace tallyrun::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct VerifyOptions {
+  std::string directory;
+  std::string roster;
+  bool json = false;
+};
+
+absl::StatusOr<ledger::Roster> find_roster(const VerifyOptions& options) {
+  if (!options.roster.empty()) return ledger::read_roster_file(options.roster);
+  std::error_code error;
+  for (fs::path above = fs::canonical(options.directory, error); above.has_filename();
+       above = above.parent_path()) {
+    if (fs::exists(above / "roster.toml", error)) return ledger::read_roster_file(above / "roster.toml");
+  }
+  return absl::NotFoundError(
+      fmt::format("no roster.toml in or above {}; name one with --roster", options.directory));
+}
+
+absl::StatusOr<std::set<std::string>> find_stores(const std::string& directory) {
+  std::set<std::string> stores;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry{directory, error}, end; !error && entry != end;
+       entry.increment(error)) {
+    const fs::path& path = entry->path();
+    if (path.extension() == ".segment" || path.filename() == "manifest.0" ||
+        path.filename() == "manifest.1") {
+      stores.insert(path.parent_path());
+    }
+  }
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot search " + directory);
+  if (stores.empty()) return absl::NotFoundError("no origin log or replica store in " + directory);
+  return stores;
+}
+
+void print(const std::string& directory, const store::Audit& audit) {
+  fmt::print("{}: {}; {} streams, {} blocks, {} batches, {:.1f} MB\n", directory,
+             audit.problems.empty() ? "intact" : "FAILED", audit.streams, audit.blocks, audit.batches,
+             static_cast<double>(audit.bytes) / 1e6);
+  for (const std::string& problem : audit.problems) fmt::print("  problem: {}\n", problem);
+  for (const std::string& note : audit.notes) fmt::print("  note: {}\n", note);
+}
+
+nlohmann::json to_json(const std::string& directory, const store::Audit& audit) {
+  return {{"directory", directory},     {"intact", audit.problems.empty()},
+          {"streams", audit.streams},   {"blocks", audit.blocks},
+          {"batches", audit.batches},   {"bytes", audit.bytes},
+          {"problems", audit.problems}, {"notes", audit.notes}};
+}
+
+absl::Status run_verify(const VerifyOptions& options) {
+  const absl::StatusOr<std::set<std::string>> stores = find_stores(options.directory);
+  TALLYRUN_TRY(stores);
+  const absl::StatusOr<ledger::Roster> roster = find_roster(options);
+  TALLYRUN_TRY(roster);
+
+  nlohmann::json reports = nlohmann::json::array();
+  std::size_t failed = 0;
+  for (const std::string& directory : *stores) {
+    const absl::StatusOr<store::Audit> outcome = store::audit(store::posix_file_system(), directory, *roster);
+    const store::Audit audit =
+        outcome.value_or(store::Audit{.problems = {std::string{outcome.status().message()}}});
+    failed += !audit.problems.empty();
+    options.json ? reports.push_back(to_json(directory, audit)) : print(directory, audit);
+  }
+  if (options.json) fmt::print("{}\n", reports.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  if (failed == 0) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "{} of {} stores did not pass; a running node mends damage from its peers", failed, stores->size()));
+}
+
+}  // namespace
+
+void add_verify(Commands& commands) {
+  auto [command, options] =
+      commands.add("verify", "Audits a stopped node's checksums, hash chains and signatures", run_verify);
+  command.add_option("directory", options.directory, "A store, or any directory above stores")->required();
+  command.add_option("--roster", options.roster,
+                     "The roster; by default roster.toml in or above the directory");
+  command.add_flag("--json", options.json, "Print JSON");
+}
+
+}  // namespace tallyrun::cli

@@ -1,0 +1,92 @@
+#include <gmock/gmock.h>
+
+#include "ledger/roster_file.h"
+
+namespace tallyrun::ledger {
+namespace {
+
+using testing::HasSubstr;
+
+const SigningKey kOperator{Seed{1}};
+
+PublicKey key_for(const std::string& name) { return {sha256(as_bytes(name))}; }
+
+Roster roster_of(std::size_t members) {
+  Roster roster{.network = {5}};
+  while (roster.members.size() < members) {
+    const std::string name = "site-" + std::to_string(roster.members.size());
+    roster.members.push_back({roster.next_member_id(),
+                              name,
+                              name + ".example:7400",
+                              1,
+                              {key_for(name)},
+                              {{ProducerId{1}, "ledger", key_for(name + "/1")}}});
+  }
+  roster.sign(kOperator);
+  return roster;
+}
+
+std::string complaint_about(const std::string& from, const std::string& to) {
+  std::string text = to_toml(roster_of(2));
+  text.replace(text.rfind(from), from.size(), to);
+  return std::string{parse_roster_toml(text, "roster.toml").status().message()};
+}
+
+TEST(Roster, SurvivesBothFormsWithEveryField) {
+  Roster roster = roster_of(3);
+  roster.receiver_floor = {1234567};
+  roster.members[0].weight = 0.1;
+  roster.members[0].keys.push_back(key_for("older"));
+  roster.members[1].producers.push_back({ProducerId{0}, "", key_for("revoked"), true});
+  roster.former_members.push_back(roster.members.back());
+  roster.members.pop_back();
+  roster.sign(kOperator);
+
+  EXPECT_EQ(parse_roster(encode(roster)).value(), roster);
+  EXPECT_EQ(parse_roster_toml(to_toml(roster), "").value(), roster);
+  EXPECT_EQ(parse_member_toml(to_toml(roster.members[1]), "").value(), roster.members[1]);
+  EXPECT_EQ(roster.find(MemberId{2}), nullptr);
+  EXPECT_EQ(roster.keys_of(MemberId{2}).size(), 1);
+  EXPECT_EQ(roster.next_member_id(), MemberId{3});
+}
+
+TEST(Roster, OfAThousandIsSmall) {
+  const Roster roster = roster_of(1000);
+  EXPECT_LT(encode(roster).size(), 130'000);
+  EXPECT_EQ(parse_roster_toml(to_toml(roster), "").value(), roster);
+}
+
+TEST(Roster, IsRefusedWithAnyByteChanged) {
+  const Bytes bytes = encode(roster_of(2));
+  for (std::size_t at = 0; at < bytes.size(); ++at) {
+    Bytes changed = bytes;
+    changed[at] ^= 1;
+    EXPECT_FALSE(parse_roster(changed).ok()) << at;
+  }
+}
+
+TEST(Roster, IsReplacedOnlyByANewerOneFromItsOperator) {
+  const Roster present = roster_of(2);
+  Roster next = roster_of(3);
+  EXPECT_FALSE(check_successor(present, next).ok());
+  next.version = 2;
+  next.sign(SigningKey{Seed{2}});
+  EXPECT_FALSE(check_successor(present, next).ok());
+  next.sign(kOperator);
+  EXPECT_TRUE(check_successor(present, next).ok());
+}
+
+TEST(RosterFile, ErrorsNameTheLineAndTheRemedy) {
+  EXPECT_THAT(complaint_about("address", "adress"),
+              HasSubstr("roster.toml:21: unknown key \"adress\"; the keys"));
+  EXPECT_THAT(complaint_about("version = 1", "version = \"1\""),
+              HasSubstr(":3: \"version\" must be a whole"));
+  EXPECT_THAT(complaint_about("version = 1", "version = 2"), HasSubstr(":5: the operator's signature"));
+  EXPECT_THAT(complaint_about("\"site-1\"", "\"site-0\""),
+              HasSubstr(":18: member \"site-0\" needs a name of its"));
+  EXPECT_THAT(complaint_about("key = \"", "key = \"0"), HasSubstr(":27: \"key\" must be 64 hexadecimal"));
+  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:18: "));
+}
+
+}  // namespace
+}  // namespace tallyrun::ledger

@@ -1,0 +1,167 @@
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "store/checksum.h"
+#include "store/test_streams.h"
+
+namespace tallyrun::store {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Archives = ArchiveFixture;
+
+TEST(Checksum, IsCrc32c) {
+  EXPECT_EQ(checksum(as_bytes("123456789")), 0xe3069283);
+  EXPECT_EQ(checksum(as_bytes("6789"), checksum(as_bytes("12345"))), 0xe3069283);
+}
+
+TEST_F(Archives, SayWhenTheyWereFoundEmpty) {
+  EXPECT_TRUE(archive->opening().origin.empty);
+  lose_power();
+  EXPECT_FALSE(archive->opening().origin.empty);
+  EXPECT_FALSE(archive->opening().replicas.empty);
+}
+
+TEST_F(Archives, KeepWhatWasSyncedThroughAPowerLoss) {
+  save(own, 30);
+  save(peer, 30);
+  ASSERT_OK(archive->append(own.grow()));
+  lose_power();
+  own.rewind(30);
+  expect_whole(own);
+  expect_whole(peer);
+  EXPECT_THAT(archive->damage(), ElementsAre());
+}
+
+TEST_F(Archives, NeverServeTheirOwnStreamBeforeItIsDurable) {
+  ASSERT_OK(archive->append(own.grow()));
+  EXPECT_TRUE(archive->read_bytes(kSelf, {0, 10})->empty());
+  EXPECT_TRUE(archive->read_batches(kSelf, 1, 1000)->empty());
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  expect_whole(own);
+}
+
+TEST_F(Archives, RefuseABlockThatDoesNotFollow) {
+  own.grow();
+  EXPECT_TRUE(absl::IsInvalidArgument(archive->append(own.grow())));
+  EXPECT_EQ(archive->extent(kSelf).end, ledger::Tip{});
+}
+
+TEST_F(Archives, FindBatchesAndTipsAmongEmptyBlocks) {
+  for (const std::size_t batches : {0, 3, 0, 0, 2, 0}) ASSERT_OK(archive->append(peer.grow(batches)));
+  EXPECT_EQ(archive->read_batches(kPeer, 3, 0)->at(0).header.height, 2);
+  EXPECT_EQ(archive->read_batches(kPeer, 4, 0)->at(0).header.height, 5);
+  EXPECT_EQ(archive->read_batches(kPeer, 1, 1 << 20)->size(), 2);
+  EXPECT_TRUE(archive->read_batches(kPeer, 6, 0)->empty());
+  for (const ledger::Tip& tip : peer.tips) EXPECT_EQ(archive->tip_at(kPeer, tip.offset).value(), tip);
+  EXPECT_TRUE(absl::IsNotFound(archive->tip_at(kPeer, 5).status()));
+}
+
+TEST_F(Archives, StayBoundedWhileTheyAreTrimmed) {
+  for (int round = 0; round < 50; ++round) {
+    save(peer, 10);
+    archive->trim(kPeer, peer.tips[peer.blocks.size() - 5]);
+    EXPECT_LE(archive->usage(Store::kReplicas).used_bytes, 4 * settings.segment_bytes);
+  }
+  EXPECT_LE(segments("replicas").size(), 4);
+  EXPECT_TRUE(absl::IsOutOfRange(archive->read_batches(kPeer, 1, 0).status()));
+  expect_whole(peer);
+}
+
+TEST_F(Archives, NeverBringBackWhatWasCutOff) {
+  save(peer, 20);
+  ASSERT_OK(archive->cut(kPeer, peer.tips[12]));
+  peer.rewind(12);
+  lose_power();
+  expect_whole(peer);
+  save(peer, 3);
+  lose_power();
+  expect_whole(peer);
+}
+
+TEST_F(Archives, JumpToACheckpointAndBack) {
+  save(peer, 2);
+  for (int block = 0; block < 10; ++block) peer.grow();
+  archive->trim(kPeer, peer.tips.back());
+  save(peer, 2);
+  lose_power();
+  EXPECT_EQ(archive->extent(kPeer).begin, peer.tips[12]);
+  expect_whole(peer);
+
+  ASSERT_OK(archive->reset(kPeer, {}));
+  peer.rewind(0);
+  lose_power();
+  expect_whole(peer);
+}
+
+TEST_F(Archives, LoseNothingToAFullDiskAndGoOnOnceTrimmed) {
+  save(own, 40);
+  disk.set_capacity(disk.used_bytes() + 100);
+  EXPECT_TRUE(absl::IsResourceExhausted(archive->append(own.grow())));
+  own.rewind(40);
+  reopen();
+  expect_whole(own);
+  archive->trim(kSelf, own.tips[30]);
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  save(own, 10);
+  expect_whole(own);
+}
+
+TEST_F(Archives, TakeNoWritesAfterAFailedSync) {
+  save(own, 1);
+  ASSERT_OK(archive->append(own.grow()));
+  disk.fail_syncs(true);
+  EXPECT_TRUE(absl::IsInternal(archive->sync(Store::kOrigin)));
+  disk.fail_syncs(false);
+  EXPECT_TRUE(absl::IsInternal(archive->sync(Store::kOrigin)));
+  EXPECT_TRUE(absl::IsInternal(archive->put("state", {})));
+  EXPECT_EQ(archive->extent(kSelf).durable, own.tips[1]);
+  save(peer, 1);
+}
+
+TEST_F(Archives, DoNotTrustWhatAFailedSyncLeftInMemory) {
+  ASSERT_OK(archive->append(own.grow(2, 5000)));
+  disk.fail_syncs(true);
+  ASSERT_FALSE(archive->sync(Store::kOrigin).ok());
+  disk.fail_syncs(false);
+  reopen();
+  lose_power();
+  expect_whole(own);
+}
+
+TEST_F(Archives, RefuseADirectoryThatIsLockedOrSomebodyElses) {
+  const auto refusal = [&] { return std::string{Archive::open(disk, settings).status().message()}; };
+  EXPECT_THAT(refusal(), HasSubstr("locked by a running node"));
+  archive.reset();
+  settings.owner = {kNetwork, kPeer};
+  EXPECT_THAT(refusal(), HasSubstr("of member 0"));
+  settings.owner = {{9}, kSelf};
+  EXPECT_THAT(refusal(), HasSubstr("in network 0700"));
+  settings = {.owner = {kNetwork, kSelf}, .origin_directory = "replicas", .replica_directory = "origin"};
+  EXPECT_THAT(refusal(), HasSubstr("replicas is the replica store"));
+}
+
+TEST_F(Archives, RefuseANewerFormat) {
+  archive.reset();
+  Bytes copy{'T', 'A', 'L', 'Y', 2, 0, 0, 0, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+  Writer{copy}.fixed(checksum(copy));
+  ASSERT_OK(disk.open("origin/manifest.1", Access::kWrite).value()->write(0, copy));
+  EXPECT_THAT(std::string{Archive::open(disk, settings).status().message()}, HasSubstr("disk format 2"));
+}
+
+TEST_F(Archives, KeepRecordsUnderAnyName) {
+  const std::string odd = "consumer/../Ü .0%41";
+  ASSERT_OK(archive->put(odd, as_bytes("one")));
+  ASSERT_OK(archive->put("consumer/b", as_bytes("two")));
+  ASSERT_OK(archive->put("state", Bytes(5000, 3)));
+  ASSERT_OK(archive->erase("consumer/b"));
+  lose_power();
+  EXPECT_THAT(archive->names("consumer/"), ElementsAre(odd));
+  EXPECT_EQ(as_text(archive->get(odd).value()), "one");
+  EXPECT_EQ(archive->get("state").value(), Bytes(5000, 3));
+  EXPECT_TRUE(absl::IsNotFound(archive->get("consumer/b").status()));
+}
+
+}  // namespace
+}  // namespace tallyrun::store

@@ -1,0 +1,136 @@
+#include "store/audit.h"
+
+#include <fmt/format.h>
+
+#include "base/try.h"
+#include "store/blocks.h"
+#include "store/records.h"
+
+namespace tallyrun::store {
+namespace {
+
+constexpr std::size_t kProblemsMax = 100;
+
+class StreamAuditor {
+ public:
+  StreamAuditor(Log& log, MemberId origin, const ledger::Roster& roster, Audit& audit)
+      : log_{log}, origin_{origin}, member_{roster.find_present_or_former(origin)}, audit_{audit} {}
+
+  absl::Status run() {
+    const Extent extent = log_.extent(origin_);
+    if (!member_) complain("its origin is not in the roster");
+    tip_ = extent.begin;
+    for (Offset offset = extent.begin.offset; offset < extent.end.offset;) {
+      const absl::StatusOr<std::vector<StoredBlock>> blocks =
+          read_blocks(log_, origin_, &Place::offset, offset, 1 << 20);
+      if (absl::IsDataLoss(blocks.status())) {
+        offset = skip_damage(offset);
+        continue;
+      }
+      TALLYRUN_TRY(blocks);
+      if (blocks->empty()) break;
+      for (const StoredBlock& block : *blocks) check(block);
+      offset = blocks->back().range().end;
+    }
+    if (tip_ && tip_->hash != extent.end.hash) complain("it does not end as the manifest says");
+    end_chain();
+    if (unknown_producers_ > 0) {
+      audit_.notes.push_back(fmt::format("{}: {} batches are by producers that the roster does not list",
+                                         name(), unknown_producers_));
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  std::string name() const {
+    return fmt::format("stream {}{}", index_of(origin_), member_ ? " (" + member_->name + ")" : "");
+  }
+
+  void complain(const std::string& problem) {
+    if (audit_.problems.size() < kProblemsMax) audit_.problems.push_back(name() + ": " + problem);
+  }
+
+  Offset skip_damage(Offset offset) {
+    end_chain();
+    // What follows may be damaged too, and only a read will tell.
+    for (const Damage& damage : log_.damage()) {
+      if (damage.origin != origin_ || offset < damage.range.begin || offset >= damage.range.end) continue;
+      complain(fmt::format("bytes {} to {} are damaged or missing", offset, damage.range.end));
+      return damage.range.end;
+    }
+    complain(fmt::format("the block at byte {} is malformed", offset));
+    return UINT64_MAX;
+  }
+
+  void check(const StoredBlock& stored) {
+    const ledger::HashedBlock block = ledger::hash_block(audit_.owner.network, stored);
+    const std::uint64_t height = block.header.height;
+    if (block.hash != stored.hash) complain(fmt::format("block {} does not match its hash", height));
+    if (tip_ && !block.header.follows(*tip_)) {
+      complain(fmt::format("block {} does not follow the one before", height));
+      end_chain();
+    }
+    for (std::size_t index = 0; member_ && index < block.batches.size(); ++index) {
+      const ledger::Producer* producer = member_->find(block.batches[index].producer);
+      unknown_producers_ += !producer;
+      if (producer && !ledger::verify(producer->key, block.digests[index], block.batches[index].signature)) {
+        complain(fmt::format("batch {} is not signed by its producer", block.header.first_sequence + index));
+      }
+    }
+    tip_ = block.tip_after(tip_.value_or(ledger::Tip{}));
+    last_seal_ = block.seal();
+    audit_.blocks += 1;
+    audit_.batches += block.batches.size();
+    audit_.bytes += block.bytes.size();
+  }
+
+  // The last signature of an unbroken chain vouches for all of it.
+  void end_chain() {
+    if (member_ && last_seal_ && !last_seal_->signed_by(audit_.owner.network, member_->keys)) {
+      complain(fmt::format("block {} is not signed by its origin", last_seal_->height));
+    }
+    last_seal_.reset();
+    tip_.reset();
+  }
+
+  Log& log_;
+  MemberId origin_;
+  const ledger::Member* member_;
+  Audit& audit_;
+  std::optional<ledger::Tip> tip_;
+  std::optional<ledger::Seal> last_seal_;
+  std::uint64_t unknown_producers_ = 0;
+};
+
+absl::Status audit_records(FileSystem& files, const std::string& directory, Audit& audit) {
+  Records records{files, directory};
+  TALLYRUN_TRY(records.load(Access::kRead, audit.notes));
+  for (const std::string& name : records.names("")) {
+    if (!records.get(name).ok()) audit.problems.push_back(fmt::format("the record \"{}\" is lost", name));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, const ledger::Roster& roster) {
+  Log log{files, {.directory = directory, .access = Access::kRead}};
+  const absl::StatusOr<Findings> findings = log.open();
+  TALLYRUN_TRY(findings);
+  Audit audit{.owner = log.options().owner, .store = log.options().store, .notes = findings->warnings};
+  if (audit.owner.network != roster.network) {
+    return absl::FailedPreconditionError(directory + " belongs to another network than this roster");
+  }
+  if (findings->torn_bytes > 0) {
+    audit.notes.push_back(
+        fmt::format("{} bytes at the tail are torn, and were never synced", findings->torn_bytes));
+  }
+  for (const MemberId origin : log.origins()) {
+    TALLYRUN_TRY(StreamAuditor(log, origin, roster, audit).run());
+    audit.streams += 1;
+  }
+  TALLYRUN_TRY(audit_records(files, directory, audit));
+  return audit;
+}
+
+}  // namespace tallyrun::store

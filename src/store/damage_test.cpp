@@ -1,0 +1,165 @@
+#include <gmock/gmock.h>
+
+#include "store/audit.h"
+#include "store/test_streams.h"
+
+namespace tallyrun::store {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Damaged : public ArchiveFixture {
+ protected:
+  void mend_all() {
+    for (const Damage& damage : archive->damage()) {
+      const TestStream& stream = damage.origin == kSelf ? own : peer;
+      ASSERT_OK(archive->mend(damage.origin, damage.range.begin, stream.slice(damage.range)));
+    }
+  }
+
+  // Whatever happened to the disk since `save`, nothing is lost in silence, and all can be mended.
+  void expect_noticed_and_mendable() {
+    reopen();
+    ASSERT_EQ(archive->extent(kSelf).durable, own.tips.back());
+    ASSERT_EQ(as_text(archive->get("state").value()), "new");
+    mend_all();
+    expect_whole(own);
+    archive.reset();
+  }
+
+  std::shared_ptr<const MemoryFileSystem::Image> save_a_little() {
+    save(own, 11);
+    EXPECT_TRUE(archive->put("state", as_bytes("old")).ok() && archive->put("state", as_bytes("new")).ok());
+    archive.reset();
+    return disk.snapshot();
+  }
+
+  std::vector<std::string> problems(const ledger::SigningKey& origin_key,
+                                    const ledger::SigningKey& producer_key) {
+    archive.reset();
+    const ledger::Member member{
+        kSelf, "oslo", "", 1, {origin_key.public_key()}, {{.key = producer_key.public_key()}}};
+    return audit(disk, "origin", {.network = kNetwork, .members = {member}}).value().problems;
+  }
+};
+
+TEST_F(Damaged, AFlipInAnyByteOfAnyFileIsNoticed) {
+  const auto image = save_a_little();
+  for (const auto& file : disk.files()) {
+    for (std::uint64_t byte = 0; byte < file.size && !HasFailure(); ++byte) {
+      SCOPED_TRACE(file.path + " at " + std::to_string(byte));
+      disk.restore(*image);
+      disk.flip_bit(file.path, 8 * byte + byte % 8);
+      expect_noticed_and_mendable();
+    }
+  }
+}
+
+TEST_F(Damaged, AnyFileTruncatedAnywhereOrMissingIsNoticed) {
+  const auto image = save_a_little();
+  for (const auto& file : disk.files()) {
+    for (std::uint64_t size = 0; size <= file.size && !HasFailure(); ++size) {
+      SCOPED_TRACE(file.path + " at " + std::to_string(size));
+      disk.restore(*image);
+      size == file.size ? disk.lose_file(file.path) : disk.truncate_file(file.path, size);
+      expect_noticed_and_mendable();
+    }
+  }
+}
+
+TEST_F(Damaged, TheLastSavedBlockIsNotTakenForATornTailAfterAPowerLoss) {
+  save(own, 3);
+  archive.reset();
+  disk.lose_power(MemoryFileSystem::Loss::kAllUnsynced);
+  disk.flip_bit(segments("origin").back().path, 8 * segments("origin").back().size - 1);
+  reopen();
+  EXPECT_THAT(archive->damage(), ElementsAre(Damage{kSelf, own.range(3, 3)}));
+  EXPECT_EQ(archive->opening().origin.torn_bytes, 0);
+}
+
+TEST_F(Damaged, ATornTailIsCutAndIsNoDamage) {
+  save(own, 3);
+  const std::uint64_t synced = segments("origin").back().size;
+  ASSERT_OK(archive->append(own.grow()));
+  disk.truncate_file(segments("origin").back().path, synced + 200);
+  reopen();
+  EXPECT_EQ(archive->opening().origin.torn_bytes, 200);
+  EXPECT_EQ(archive->extent(kSelf).end, own.tips[3]);
+  EXPECT_THAT(archive->damage(), ElementsAre());
+}
+
+TEST_F(Damaged, ReadsStopShortOfAFlipThatCameWhileRunning) {
+  save(peer, 30);
+  disk.flip_bit(segments("replicas").front().path, 8 * 800);
+  EXPECT_EQ(archive->read_bytes(kPeer, peer.range(1, 30))->size(), peer.tips[1].offset);
+  EXPECT_TRUE(absl::IsDataLoss(archive->read_block(kPeer, 2).status()));
+  EXPECT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(2, 2)}));
+  ASSERT_OK(archive->read_block(kPeer, 3));
+}
+
+TEST_F(Damaged, ScrubbingFindsWhatNobodyReads) {
+  save(own, 30);
+  save(peer, 30);
+  disk.flip_bit(segments("origin")[0].path, 8 * 800);
+  disk.lose_file(segments("replicas")[1].path);
+  for (int step = 0; step < 20; ++step) archive->scrub(1000);
+  EXPECT_EQ(archive->damage().size(), 2);
+  mend_all();
+  expect_whole(own);
+  expect_whole(peer);
+}
+
+TEST_F(Damaged, ALargeHoleIsMendedBackwardsInPieces) {
+  save(own, 30);
+  for (const auto& segment : segments("origin")) disk.lose_file(segment.path);
+  reopen();
+  for (int piece = 0; piece < 30 && !archive->damage().empty(); ++piece) {
+    const Offset end = archive->damage().front().range.end;
+    const Range range{end - std::min<Offset>(end, 1500), end};
+    ASSERT_OK(archive->mend(kSelf, range.begin, own.slice(range)));
+  }
+  expect_whole(own);
+}
+
+TEST_F(Damaged, AnotherSignedHistoryMendsNothing) {
+  save(own, 3);
+  disk.lose_file(segments("origin").back().path);
+  reopen();
+  own.rewind(2);
+  own.grow();
+  EXPECT_TRUE(absl::IsInvalidArgument(archive->mend(kSelf, 0, own.slice(own.range(1, 3)))));
+  EXPECT_THAT(archive->damage(), ElementsAre(Damage{kSelf, own.range(1, 3)}));
+}
+
+TEST_F(Damaged, ARecordWithBothCopiesSpoiledIsReportedAsLost) {
+  save_a_little();
+  for (const char* path : {"origin/record-state.0", "origin/record-state.1"}) disk.flip_bit(path, 170);
+  reopen();
+  EXPECT_TRUE(absl::IsDataLoss(archive->get("state").status()));
+}
+
+TEST_F(Damaged, AnOriginLogWithoutItsManifestIsSetAsideAndNotRemoved) {
+  save_a_little();
+  for (const char* copy : {"0", "1", "2"}) disk.lose_file(std::string{"origin/manifest."} + copy);
+  const std::uint64_t used = disk.used_bytes();
+  reopen();
+  EXPECT_TRUE(archive->opening().origin.empty);
+  EXPECT_THAT(archive->opening().origin.warnings, ElementsAre(HasSubstr("lost its manifest")));
+  EXPECT_GE(disk.used_bytes(), used);
+}
+
+TEST_F(Damaged, AnAuditNamesDamageAndFalseSignatures) {
+  save(own, 1);
+  EXPECT_THAT(problems(own.key, own.key), ElementsAre());
+  EXPECT_THAT(problems(peer.key, own.key), ElementsAre(HasSubstr("block 1 is not signed by its origin")));
+  EXPECT_THAT(problems(own.key, peer.key),
+              ElementsAre(HasSubstr("batch 1 is not"), HasSubstr("batch 2 is not")));
+  reopen();
+  save(own, 30);
+  disk.flip_bit(segments("origin")[1].path, 8 * 800);
+  EXPECT_THAT(problems(own.key, own.key), ElementsAre(HasSubstr("are damaged or missing")));
+}
+
+}  // namespace
+}  // namespace tallyrun::store

@@ -1,0 +1,184 @@
+// Draws calls, crashes and damage at random, and compares the Archive with the streams' true histories.
+#include "base/random.h"
+#include "store/test_streams.h"
+
+namespace tallyrun::store {
+namespace {
+
+class Trial {
+ public:
+  explicit Trial(std::uint64_t seed) : random_{seed}, disk_{seed} {
+    settings_ = {.owner = {kNetwork, kSelf},
+                 .segment_bytes = 500 + random_.below(6000),
+                 .cache_bytes = random_.below(2) * 5000,
+                 .check_at_open_bytes = random_.below(20000)};
+    for (std::size_t origin = 0; origin < 3; ++origin) streams_.push_back({{member_at(origin)}});
+  }
+
+  void run() {
+    restart();
+    for (int step = 0; step < 150 && !testing::Test::HasFailure(); ++step) {
+      if (random_.chance(0.03)) disk_.die_after(random_.below(12));
+      if (random_.chance(0.05)) disk_.set_capacity(random_.chance(0.3) ? disk_.used_bytes() + 300 : 1 << 30);
+      disk_.fail_syncs(random_.chance(0.01));
+      act(streams_[random_.below(streams_.size())]);
+      const bool failed =
+          !archive_->failure(Store::kOrigin).ok() || !archive_->failure(Store::kReplicas).ok();
+      if (failed || random_.chance(0.03)) restart();
+    }
+    if (testing::Test::HasFailure()) return;
+    restart();
+    for (Stream& stream : streams_) mend_and_compare(stream);
+  }
+
+ private:
+  struct Stream : TestStream {
+    std::uint64_t promised = 0;  // the height that was reported durable
+    std::uint64_t trimmed = 0;
+  };
+
+  void act(Stream& stream) {
+    const Extent extent = archive_->extent(stream.origin);
+    const std::uint64_t height =
+        extent.begin.height + random_.below(extent.end.height - extent.begin.height + 1);
+    const std::uint64_t draw = random_.below(100);
+    if (draw < 45) return append(stream);
+    if (draw < 65) return sync(stream);
+    if (draw < 80) return read(stream, height);
+    if (draw < 85) return trim(stream, height);
+    if (draw < 87) return jump(stream);
+    if (draw < 91) return cut(stream, height);
+    if (draw < 95) return put();
+    if (draw < 98) return mend();
+    spoil_segment();
+  }
+
+  void append(Stream& stream) {
+    const std::size_t height = archive_->extent(stream.origin).end.height;
+    for (std::size_t left = 1 + random_.below(3); left > 0; --left)
+      stream.grow(random_.below(3), random_.below(700));
+    if (archive_->append(std::span{stream.blocks}.subspan(height)).ok()) return;
+    // After a failure other than a full disk, the blocks may yet turn up.
+    if (archive_->failure(archive_->store_of(stream.origin)).ok()) stream.rewind(height);
+  }
+
+  void sync(Stream& stream) {
+    if (!archive_->sync(archive_->store_of(stream.origin)).ok()) return;
+    stream.promised = archive_->extent(stream.origin).durable.height;
+    EXPECT_EQ(stream.promised, stream.blocks.size());
+  }
+
+  void read(const Stream& stream, std::uint64_t height) {
+    const absl::StatusOr<ledger::Tip> tip = archive_->tip_at(stream.origin, stream.tips[height].offset);
+    EXPECT_EQ(tip.value_or(stream.tips[height]), stream.tips[height]);
+    const ledger::Sequence from = stream.tips[height].next_sequence;
+    const auto blocks = archive_->read_batches(stream.origin, from, 3000);
+    ASSERT_TRUE(blocks.ok() || (spoiled_ && absl::IsDataLoss(blocks.status()))) << blocks.status();
+    ledger::Sequence next = from;
+    for (const StoredBlock& block : blocks.value_or(std::vector<StoredBlock>{})) {
+      ASSERT_EQ(block.header.first_sequence, next);
+      ASSERT_TRUE(as_text(block.bytes.view()) == as_text(stream.view(block.range())));
+      next = block.header.next_sequence();
+    }
+  }
+
+  void trim(Stream& stream, std::uint64_t height) {
+    archive_->trim(stream.origin, stream.tips[height]);
+    stream.trimmed = std::max(stream.trimmed, height);
+  }
+
+  void jump(Stream& stream) {
+    stream.grow();
+    trim(stream, stream.blocks.size());
+  }
+
+  void cut(Stream& stream, std::uint64_t height) {
+    const absl::Status status = archive_->cut(stream.origin, stream.tips[height]);
+    if (absl::IsResourceExhausted(status)) return;
+    stream.promised = std::min(stream.promised, height);
+    if (status.ok()) stream.rewind(height);
+  }
+
+  void put() {
+    const Bytes value(random_.below(1500), static_cast<std::uint8_t>(random_.next()));
+    if (archive_->put("state", value).ok()) states_.clear();
+    states_.push_back(value);
+  }
+
+  void mend() {
+    for (const Damage& damage : archive_->damage()) {
+      const Slice bytes = streams_[index_of(damage.origin)].slice(damage.range);
+      EXPECT_FALSE(absl::IsInvalidArgument(archive_->mend(damage.origin, damage.range.begin, bytes)));
+    }
+  }
+
+  void spoil_segment() {
+    const std::vector<MemoryFileSystem::Listing> files = disk_.files();
+    const auto& [path, size] = files[random_.below(files.size())];
+    if (!path.ends_with(".segment") || size == 0) return;
+    spoiled_ = true;
+    if (random_.chance(0.5)) return disk_.flip_bit(path, random_.below(8 * size));
+    random_.chance(0.5) ? disk_.truncate_file(path, random_.below(size)) : disk_.lose_file(path);
+  }
+
+  void restart() {
+    do {
+      archive_.reset();
+      random_.chance(0.7) ? disk_.lose_power() : disk_.revive();
+      disk_.fail_syncs(false);
+      disk_.set_capacity(1 << 30);
+      if (random_.chance(0.3)) disk_.die_after(random_.below(40));
+      absl::StatusOr<std::unique_ptr<Archive>> opened = Archive::open(disk_, settings_);
+      ASSERT_TRUE(opened.ok() || disk_.dead()) << opened.status();
+      if (opened.ok()) archive_ = *std::move(opened);
+    } while (!archive_);
+    disk_.revive();
+
+    for (Stream& stream : streams_) compare_extent(stream);
+    ASSERT_TRUE(spoiled_ || archive_->damage().empty());
+    const absl::StatusOr<Bytes> state = archive_->get("state");
+    ASSERT_TRUE(state.ok() || absl::IsNotFound(state.status()));
+    const std::optional<Bytes> found = state.ok() ? std::optional{*state} : std::nullopt;
+    ASSERT_NE(std::find(states_.begin(), states_.end(), found), states_.end());
+    states_ = {found};
+  }
+
+  void compare_extent(Stream& stream) {
+    const Extent extent = archive_->extent(stream.origin);
+    ASSERT_GE(extent.end.height, stream.promised);
+    ASSERT_LE(extent.end.height, stream.blocks.size());
+    ASSERT_LE(extent.begin.height, stream.trimmed);
+    ASSERT_EQ(extent.end, stream.tips[extent.end.height]);
+    ASSERT_EQ(extent.durable, extent.end);
+    stream.rewind(stream.promised = extent.end.height);
+  }
+
+  void mend_and_compare(const Stream& stream) {
+    archive_->scrub(SIZE_MAX);
+    mend();
+    const Range kept{archive_->extent(stream.origin).begin.offset, stream.bytes.size()};
+    const absl::StatusOr<Slice> bytes = archive_->read_bytes(stream.origin, kept);
+    ASSERT_OK(bytes);
+    EXPECT_TRUE(as_text(bytes->view()) == as_text(stream.view(kept)));
+  }
+
+  Random random_;
+  MemoryFileSystem disk_;
+  Settings settings_;
+  std::unique_ptr<Archive> archive_;
+  std::vector<Stream> streams_;
+  std::vector<std::optional<Bytes>> states_{std::nullopt};  // what the record may be
+  bool spoiled_ = false;
+};
+
+TEST(ArchiveModel, AgreesThroughCrashesFullDisksAndDamage) {
+  const char* asked = std::getenv("TALLYRUN_STORE_SEEDS");
+  const std::uint64_t seeds = asked ? std::stoull(asked) : 300;
+  for (std::uint64_t seed = 0; seed < seeds && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Trial{seed}.run();
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::store

@@ -1,0 +1,106 @@
+// Real signed streams for tests, and an Archive to keep them in.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "base/try.h"
+#include "store/archive.h"
+#include "store/memory_file_system.h"
+
+namespace tallyrun::store {
+
+inline constexpr MemberId kSelf{0};
+inline constexpr MemberId kPeer{1};
+inline constexpr ledger::NetworkId kNetwork{7};
+
+inline ledger::SigningKey key_of(MemberId member) {
+  return ledger::SigningKey{ledger::Seed{static_cast<std::uint8_t>(member), 1}};
+}
+
+// One origin's true history. Its one producer has the origin's key.
+struct TestStream {
+  MemberId origin{};
+  ledger::Incarnation incarnation = 1;
+  std::vector<ledger::HashedBlock> blocks;
+  std::vector<ledger::Tip> tips{{}};  // by height
+  Bytes bytes;
+  ledger::SigningKey key = key_of(origin);
+
+  const ledger::HashedBlock& grow(std::size_t batch_count = 2, std::size_t payload_bytes = 100) {
+    std::vector<ledger::HashedBatch> batches;
+    for (std::uint64_t sequence = tips.back().next_sequence; batches.size() < batch_count; ++sequence) {
+      const Slice payload = Slice::adopt(Bytes(payload_bytes, static_cast<std::uint8_t>(sequence)));
+      batches.push_back(
+          sign_batch(kNetwork, origin, {.producer_sequence = sequence, .payload = payload}, key));
+    }
+    blocks.push_back(ledger::seal_block({kNetwork, origin, incarnation}, tips.back(), batches, key));
+    tips.push_back(blocks.back().tip_after(tips.back()));
+    Writer{bytes}.bytes(blocks.back().bytes.view());
+    return blocks.back();
+  }
+
+  // Later blocks will differ from those that are dropped.
+  void rewind(std::uint64_t height) {
+    blocks.resize(height);
+    tips.resize(height + 1);
+    bytes.resize(tips.back().offset);
+    ++incarnation;
+  }
+
+  Range range(std::uint64_t first_height, std::uint64_t last_height) const {
+    return {tips[first_height - 1].offset, tips[last_height].offset};
+  }
+  ByteView view(Range range) const { return ByteView{bytes}.subspan(range.begin, range.size()); }
+  Slice slice(Range range) const { return Slice::copy_of(view(range)); }
+};
+
+#define ASSERT_OK(result) ASSERT_EQ(::tallyrun::status_of(result), absl::OkStatus())
+
+class ArchiveFixture : public testing::Test {
+ protected:
+  void SetUp() override { reopen(); }
+
+  void reopen() {
+    archive.reset();
+    absl::StatusOr<std::unique_ptr<Archive>> opened = Archive::open(disk, settings);
+    ASSERT_OK(opened);
+    archive = *std::move(opened);
+  }
+
+  void lose_power() {
+    archive.reset();
+    disk.lose_power(MemoryFileSystem::Loss::kAllUnsynced);
+    reopen();
+  }
+
+  void save(TestStream& stream, std::size_t blocks) {
+    for (; blocks > 0; --blocks) {
+      ASSERT_OK(archive->append(stream.grow()));
+      ASSERT_OK(archive->sync(archive->store_of(stream.origin)));
+    }
+  }
+
+  std::vector<MemoryFileSystem::Listing> segments(std::string_view directory) const {
+    std::vector<MemoryFileSystem::Listing> found = disk.files();
+    std::erase_if(found, [&](const auto& file) {
+      return !file.path.starts_with(directory) || !file.path.ends_with(".segment");
+    });
+    return found;
+  }
+
+  void expect_whole(const TestStream& stream) {
+    const Range kept{archive->extent(stream.origin).begin.offset, stream.bytes.size()};
+    EXPECT_EQ(archive->extent(stream.origin).end, stream.tips.back());
+    const absl::StatusOr<Slice> bytes = archive->read_bytes(stream.origin, kept);
+    ASSERT_OK(bytes);
+    EXPECT_TRUE(as_text(bytes->view()) == as_text(stream.view(kept)));
+  }
+
+  MemoryFileSystem disk;
+  Settings settings{.owner = {kNetwork, kSelf}, .segment_bytes = 4096, .cache_bytes = 0};
+  std::unique_ptr<Archive> archive;
+  TestStream own{kSelf};
+  TestStream peer{kPeer};
+};
+
+}  // namespace tallyrun::store

@@ -1,0 +1,67 @@
+#include <atomic>
+#include <filesystem>
+#include <thread>
+
+#include "store/test_streams.h"
+
+namespace tallyrun::store {
+namespace {
+
+class OnARealDisk : public testing::Test {
+ protected:
+  OnARealDisk() { TALLYRUN_CHECK(::mkdtemp(root.data())); }
+  ~OnARealDisk() override { std::filesystem::remove_all(root); }
+
+  std::string root = testing::TempDir() + "tallyrun-store-XXXXXX";
+};
+
+// Follows a stream to its end, like a subscriber, and lets the store forget what it has read.
+void follow(Archive& archive, const TestStream& stream) {
+  for (Offset offset = 0; offset < stream.bytes.size(); std::this_thread::yield()) {
+    const absl::StatusOr<std::vector<StoredBlock>> blocks = archive.read_blocks(stream.origin, offset, 2000);
+    ASSERT_OK(blocks);
+    for (const StoredBlock& block : *blocks) {
+      ASSERT_EQ(block.offset, offset);
+      ASSERT_TRUE(as_text(block.bytes.view()) == as_text(stream.view(block.range())));
+      offset = block.range().end;
+      archive.trim(stream.origin, stream.tips[block.header.height / 2]);
+    }
+  }
+}
+
+TEST_F(OnARealDisk, AppendsSyncsReadsTrimsAndScrubsRunTogether) {
+  const Settings settings{{kNetwork, kSelf}, root + "/a/origin", root + "/b/replicas", 20000, 8000};
+  std::unique_ptr<Archive> archive = Archive::open(posix_file_system(), settings).value();
+  EXPECT_TRUE(absl::IsFailedPrecondition(Archive::open(posix_file_system(), settings).status()));
+  std::vector<TestStream> streams{{kSelf}, {kPeer}, {MemberId{2}}};
+  for (TestStream& stream : streams) {
+    while (stream.blocks.size() < 1000) stream.grow(1, 300);
+  }
+
+  std::atomic<bool> done = false;
+  std::vector<std::jthread> keepers;
+  for (const Store store : {Store::kOrigin, Store::kReplicas}) {
+    keepers.emplace_back([&, store] {
+      for (; !done; archive->scrub(5000)) ASSERT_OK(archive->sync(store));
+    });
+  }
+  std::vector<std::jthread> users;
+  for (const TestStream& stream : streams) {
+    users.emplace_back([&] { follow(*archive, stream); });
+    users.emplace_back([&] {
+      for (const ledger::HashedBlock& block : stream.blocks) ASSERT_OK(archive->append(block));
+    });
+  }
+  users.clear();
+  done = true;
+  keepers.clear();
+  EXPECT_TRUE(archive->damage().empty());
+
+  archive.reset();
+  archive = Archive::open(posix_file_system(), settings).value();
+  EXPECT_TRUE(archive->damage().empty());
+  for (const TestStream& stream : streams) EXPECT_EQ(archive->extent(stream.origin).end, stream.tips.back());
+}
+
+}  // namespace
+}  // namespace tallyrun::store
