@@ -1,0 +1,64 @@
+#include "net/address.h"
+
+#include <fmt/core.h>
+
+#include <asio/io_context.hpp>
+
+#include "absl/strings/numbers.h"
+
+namespace tallyrun::net {
+
+std::optional<Endpoint> Address::literal() const {
+  asio::error_code error;
+  const asio::ip::address address = asio::ip::make_address(host, error);
+  if (error) return std::nullopt;
+  return Endpoint{address, port};
+}
+
+absl::StatusOr<Address> parse_address(std::string_view text) {
+  const std::size_t colon = text.rfind(':');
+  std::string_view host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) host = host.substr(1, host.size() - 2);
+
+  std::uint32_t port = 0;
+  const bool has_port = colon != text.npos && absl::SimpleAtoi(std::string{text.substr(colon + 1)}, &port);
+  if (!has_port || port > 65535 || host.empty() || (!bracketed && host.find(':') != host.npos)) {
+    return absl::InvalidArgumentError(
+        fmt::format(R"("{}" is no address; write "host:port", or "[IPv6]:port")", text));
+  }
+  return Address{std::string{host}, static_cast<std::uint16_t>(port)};
+}
+
+absl::StatusOr<std::vector<Endpoint>> resolve(std::string_view text) {
+  const absl::StatusOr<Address> address = parse_address(text);
+  if (!address.ok()) return address.status();
+  if (const auto literal = address->literal()) return std::vector{*literal};
+
+  asio::io_context context;
+  asio::error_code error;
+  const auto found =
+      asio::ip::udp::resolver{context}.resolve(address->host, std::to_string(address->port), error);
+  if (error) return absl::NotFoundError(fmt::format("cannot resolve {}: {}", address->host, error.message()));
+  return std::vector<Endpoint>(found.begin(), found.end());
+}
+
+Endpoint any_address(std::uint16_t port) {
+  const int trial = socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (trial < 0) return {asio::ip::udp::v4(), port};
+  close(trial);
+  return {asio::ip::udp::v6(), port};
+}
+
+asio::ip::address unmapped(const asio::ip::address& address) {
+  if (!address.is_v6() || !address.to_v6().is_v4_mapped()) return address;
+  return asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6());
+}
+
+std::string to_string(const Endpoint& endpoint) {
+  const asio::ip::address address = unmapped(endpoint.address());
+  return address.is_v6() ? fmt::format("[{}]:{}", address.to_string(), endpoint.port())
+                         : fmt::format("{}:{}", address.to_string(), endpoint.port());
+}
+
+}  // namespace tallyrun::net

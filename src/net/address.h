@@ -1,0 +1,37 @@
+#pragma once
+
+#include <asio/ip/udp.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace tallyrun::net {
+
+// A member uses the same port number for UDP and TCP, so one type serves for both.
+using Endpoint = asio::ip::udp::endpoint;
+
+// "host:port" or "[IPv6]:port", taken apart.
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  // Nothing if the host is a DNS name.
+  std::optional<Endpoint> literal() const;
+};
+
+absl::StatusOr<Address> parse_address(std::string_view text);
+
+// Blocks while DNS is asked.
+absl::StatusOr<std::vector<Endpoint>> resolve(std::string_view address);
+
+// Where to listen when the operator names no address: IPv6 and IPv4 at once, if the host has both.
+Endpoint any_address(std::uint16_t port);
+
+// A dual-stack socket shows IPv4 peers as ::ffff:a.b.c.d.
+asio::ip::address unmapped(const asio::ip::address& address);
+
+std::string to_string(const Endpoint& endpoint);
+
+}  // namespace tallyrun::net

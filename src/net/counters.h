@@ -1,0 +1,22 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+namespace tallyrun::net {
+
+// Running totals of what the transport did and dropped. Any thread may read them.
+struct Counters {
+  using Count = std::atomic<std::uint64_t>;
+  Count handshakes_completed, dials_failed, handshakes_refused;
+  Count datagrams_unreadable, datagrams_replayed;
+  Count trains_without_keys, messages_unsent;
+};
+
+// Tells the operator of trouble. Strangers can cause it, so the receiver must limit how often it speaks.
+// It is called from any thread.
+using Complain = std::function<void(std::string_view event, const std::string& detail)>;
+
+}  // namespace tallyrun::net

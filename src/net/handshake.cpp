@@ -1,0 +1,147 @@
+#include "net/handshake.h"
+
+#include <fmt/core.h>
+
+namespace tallyrun::net {
+namespace {
+
+using Tcp = asio::ip::tcp;
+
+// Enough for two lost SYNs. A fresh dial notices a healed path sooner than TCP's own back-off would.
+constexpr Duration kConnectTime = 3500ms;
+// Generous, because a busy peer that is given up on has worked in vain.
+constexpr Duration kExchangeTime = 10s;
+
+}  // namespace
+
+Handshake::Handshake(Tcp::socket socket, std::shared_ptr<const TlsContext> context, Observer observer)
+    : socket_{std::move(socket)},
+      deadline_{socket_.get_executor()},
+      context_{std::move(context)},
+      observer_{std::move(observer)} {}
+
+void Handshake::dial(MemberId peer, std::uint8_t key_number) {
+  key_number_ = key_number;
+  allow(kExchangeTime);
+  locate(*context_->roster().find(peer),
+         [this, peer] { connect([this, peer] { start_tls(peer, [this] { offer_keys(); }); }); });
+}
+
+void Handshake::answer(bool reaches_ipv6) {
+  start_tls(std::nullopt, [this, reaches_ipv6] {
+    repeat(
+        [this] { return tls_->read(key_number_); },
+        [this, reaches_ipv6] { locate(tls_->peer(), [this, reaches_ipv6] { accept_keys(reaches_ipv6); }); });
+  });
+}
+
+void Handshake::end(const absl::Status& outcome) {
+  if (std::exchange(ended_, true)) return;
+  const auto self = shared_from_this();
+  asio::error_code ignored;
+  socket_.close(ignored);
+  deadline_.cancel();
+  observer_.on_ended(outcome);
+}
+
+void Handshake::allow(Duration time) {
+  deadline_.expires_after(time);
+  deadline_.async_wait([self = shared_from_this()](asio::error_code cancelled) {
+    if (!cancelled) self->end(absl::DeadlineExceededError("no answer in time"));
+  });
+}
+
+void Handshake::locate(const ledger::Member& member, Then then) {
+  const absl::StatusOr<Address> address = parse_address(member.address);
+  if (!address.ok()) return end(address.status());
+  if (const std::optional<Endpoint> literal = address->literal()) {
+    endpoints_ = {*literal};
+    return then();
+  }
+  const auto resolver = std::make_shared<asio::ip::udp::resolver>(socket_.get_executor());
+  resolver->async_resolve(
+      address->host, std::to_string(address->port),
+      [self = shared_from_this(), resolver, then, host = address->host](asio::error_code error,
+                                                                        const auto& found) {
+        if (error)
+          self->end(absl::NotFoundError(fmt::format("cannot resolve {}: {}", host, error.message())));
+        if (self->ended_) return;
+        self->endpoints_.assign(found.begin(), found.end());
+        then();
+      });
+}
+
+// Tries the addresses in turn, and leaves the one that answered in front.
+void Handshake::connect(Then then) {
+  deadline_.expires_after(kConnectTime);
+  deadline_.async_wait([self = shared_from_this()](asio::error_code cancelled) {
+    asio::error_code ignored;
+    if (!cancelled && !self->tls_) self->socket_.close(ignored);
+  });
+  const Tcp::endpoint target{endpoints_.front().address(), endpoints_.front().port()};
+  socket_.async_connect(target, [this, self = shared_from_this(), then](asio::error_code error) {
+    if (ended_) return;
+    if (!socket_.is_open()) error = asio::error::timed_out;
+    if (!error) return then();
+    endpoints_.erase(endpoints_.begin());
+    if (endpoints_.empty()) return end(absl::UnavailableError(error.message()));
+    socket_.close(error);
+    connect(then);
+  });
+}
+
+void Handshake::start_tls(std::optional<MemberId> dialled, Then then) {
+  asio::error_code error;
+  socket_.set_option(Tcp::no_delay{true}, error);
+  socket_.non_blocking(true, error);
+  if (error) return end(absl::UnavailableError(error.message()));
+  allow(kExchangeTime);
+  tls_.emplace(context_, socket_.native_handle(), dialled);
+  repeat([this] { return tls_->negotiate(); }, std::move(then));
+}
+
+void Handshake::offer_keys() {
+  const std::shared_ptr<Session> session = tls_->export_session(key_number_, endpoints_.front());
+  observer_.on_keys(session);
+  // If the write fails, the peer has hung up, and the read finds its reason.
+  tls_->write(key_number_);
+  repeat([this] { return tls_->read(key_number_); },
+         [this, session] {
+           if (key_number_ != session->key_number)
+             return end(absl::InternalError("it confirmed another key"));
+           observer_.on_confirmed(*session);
+           end(absl::OkStatus());
+         });
+}
+
+void Handshake::accept_keys(bool reaches_ipv6) {
+  // Of the addresses behind a name, the one that just reached us is known to work.
+  asio::error_code ignored;
+  const asio::ip::address source = unmapped(socket_.remote_endpoint(ignored).address());
+  const auto promise = [&](const Endpoint& endpoint) {
+    return std::tuple{reaches_ipv6 || endpoint.address().is_v4(), endpoint.address() == source,
+                      endpoint.address().is_v4() == source.is_v4()};
+  };
+  const Endpoint best =
+      *std::max_element(endpoints_.begin(), endpoints_.end(),
+                        [&](const auto& a, const auto& b) { return promise(a) < promise(b); });
+
+  const std::shared_ptr<Session> session = tls_->export_session(key_number_, best);
+  observer_.on_keys(session);
+  observer_.on_confirmed(*session);
+  repeat([this] { return tls_->write(key_number_); }, [this] { end(absl::OkStatus()); });
+}
+
+void Handshake::repeat(std::function<TlsConnection::Step()> step, Then then) {
+  using Step = TlsConnection::Step;
+  const Step result = step();
+  if (result == Step::kDone) return then();
+  if (result == Step::kFailed) return end(absl::PermissionDeniedError(tls_->failure()));
+  socket_.async_wait(
+      result == Step::kWantsRead ? Tcp::socket::wait_read : Tcp::socket::wait_write,
+      [self = shared_from_this(), step = std::move(step), then = std::move(then)](asio::error_code) {
+        if (!self->ended_) self->repeat(step, then);
+      });
+}
+
+}  // namespace tallyrun::net

@@ -1,0 +1,178 @@
+#include "net/key_exchange.h"
+
+#include <fmt/core.h>
+#include <netinet/tcp.h>
+
+#include <asio/ip/v6_only.hpp>
+#include <asio/post.hpp>
+#include <csignal>
+#include <map>
+
+#include "net/udp_socket.h"
+
+namespace tallyrun::net {
+namespace {
+
+using Tcp = asio::ip::tcp;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+// OpenSSL writes to sockets with plain write().
+void block_broken_pipes() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+}  // namespace
+
+KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain)
+    : self_{self}, keyring_{keyring}, counters_{counters}, complain_{std::move(complain)} {}
+
+KeyExchange::~KeyExchange() { loop_.stop(); }
+
+absl::Status KeyExchange::start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
+                                const ledger::SigningKey& key) {
+  const Tcp::endpoint endpoint{local.address(), local.port()};
+  reaches_ipv6_ = local.address().is_v6();
+  asio::error_code error;
+  acceptor_.open(endpoint.protocol(), error);
+  if (!error) acceptor_.set_option(Tcp::acceptor::reuse_address{true}, error);
+  if (!error && reaches_ipv6_) acceptor_.set_option(asio::ip::v6_only{false}, error);
+  if (!error) acceptor_.bind(endpoint, error);
+  if (!error) acceptor_.listen(Tcp::acceptor::max_listen_connections, error);
+  if (error) return listen_error("TCP", local, error.value());
+  // The kernel keeps a connection until it says something, so a member's first message is there on accept.
+  const int seconds = 10;
+  setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof seconds);
+
+  adopt(std::move(roster), key);
+  accept_next();
+  thread_ = std::jthread{[this] {
+    pthread_setname_np(pthread_self(), "key exchange");
+    block_broken_pipes();
+    loop_.run();
+  }};
+  return absl::OkStatus();
+}
+
+void KeyExchange::set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
+  asio::post(loop_, [this, roster = std::move(roster), key] { adopt(roster, key); });
+}
+
+void KeyExchange::dial(MemberId peer) {
+  asio::post(loop_, [this, peer] {
+    waiting_.push_back(peer);
+    start_dials();
+  });
+}
+
+void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
+  for (const ledger::Member& before : tls_ ? tls_->roster().members : std::span<const ledger::Member>{}) {
+    const ledger::Member* const after = roster->find(before.id);
+    if (after == nullptr) keyring_.dismiss(before.id);
+    if (after != nullptr && after->key() != before.key()) keyring_.identity_changed(before.id, now());
+    if (after != nullptr && after->address != before.address) keyring_.address_changed(before.id);
+  }
+  for (const ledger::Member& member : roster->members) {
+    if (member.id != self_) keyring_.admit(member.id);
+  }
+  tls_ = std::make_shared<const TlsContext>(std::move(roster), key);
+}
+
+void KeyExchange::start_dials() {
+  while (dials_ < kDialsMax && !waiting_.empty()) {
+    const MemberId peer = waiting_.front();
+    waiting_.pop_front();
+    if (tls_->roster().find(peer) == nullptr || !keyring_.still_wanted(peer)) {
+      keyring_.dial_ended(peer, true, now());
+      continue;
+    }
+    ++dials_;
+    const auto on_ended = [this, peer](const absl::Status& outcome) { on_dial_ended(peer, outcome); };
+    std::make_shared<Handshake>(Tcp::socket{loop_}, tls_, observer(on_ended))
+        ->dial(peer, keyring_.unused_key_number(peer));
+  }
+}
+
+void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
+  --dials_;
+  keyring_.dial_ended(peer, outcome.ok(), now());
+  asio::post(loop_, [this] { start_dials(); });
+  const ledger::Member* const member = tls_->roster().find(peer);
+  if (outcome.ok() || member == nullptr) return;
+  ++counters_.dials_failed;
+  complain_("dial_failed",
+            fmt::format("{} at {}: {}", member->name, member->address, std::string{outcome.message()}));
+}
+
+void KeyExchange::accept_next() {
+  acceptor_.async_accept([this](asio::error_code error, Tcp::socket socket) {
+    if (!error) {
+      answer(std::move(socket));
+      return accept_next();
+    }
+    complain_("accept_failed", error.message());
+    accept_pause_.expires_after(100ms);
+    accept_pause_.async_wait([this](asio::error_code) { accept_next(); });
+  });
+}
+
+void KeyExchange::answer(Tcp::socket socket) {
+  asio::error_code error;
+  const asio::ip::address source = unmapped(socket.remote_endpoint(error).address());
+  if (error || !make_room_for(source)) {
+    ++counters_.handshakes_refused;
+    return;
+  }
+  const auto caller = callers_.insert(callers_.end(), {source});
+  const auto on_ended = [this, caller, source](const absl::Status& outcome) {
+    callers_.erase(caller);
+    if (outcome.ok()) return;
+    ++counters_.handshakes_refused;
+    complain_("caller_refused", fmt::format("{}: {}", source.to_string(), std::string{outcome.message()}));
+  };
+  const auto handshake = std::make_shared<Handshake>(std::move(socket), tls_, observer(on_ended));
+  caller->handshake = handshake;
+  handshake->answer(reaches_ipv6_);
+}
+
+// Strangers go first, then the address that holds the most places. Members are otherwise never thrown out for
+// a newcomer: when everyone calls at once, some must be allowed to finish.
+bool KeyExchange::make_room_for(const asio::ip::address& source) {
+  if (callers_.size() < kCallersMax) return true;
+  auto victim = std::find_if(callers_.begin(), callers_.end(),
+                             [](const Caller& caller) { return !caller.handshake->named_network(); });
+  if (victim == callers_.end()) {
+    std::map<asio::ip::address, std::size_t> places;
+    for (const Caller& caller : callers_) ++places[caller.source];
+    victim = std::max_element(callers_.begin(), callers_.end(), [&](const Caller& a, const Caller& b) {
+      return places[a.source] < places[b.source];
+    });
+    if (places[victim->source] <= places[source] + 1) return false;
+  }
+  victim->handshake->end(absl::ResourceExhaustedError("too many callers at once"));
+  return true;
+}
+
+Handshake::Observer KeyExchange::observer(std::function<void(const absl::Status&)> on_ended) {
+  return {.on_keys =
+              [this, began_under = tls_](const std::shared_ptr<Session>& session) {
+                keyring_.add(session, now());
+                // The roster may have changed while the handshake ran.
+                const ledger::Member* const present = tls_->roster().find(session->peer);
+                const ledger::Member& greeted = *began_under->roster().find(session->peer);
+                if (present == nullptr) return;
+                if (present->key() != greeted.key()) keyring_.identity_changed(session->peer, now());
+                if (present->address != greeted.address) keyring_.address_changed(session->peer);
+              },
+          .on_confirmed =
+              [this](const Session& session) {
+                keyring_.confirm(session);
+                ++counters_.handshakes_completed;
+              },
+          .on_ended = std::move(on_ended)};
+}
+
+}  // namespace tallyrun::net

@@ -1,0 +1,61 @@
+// Dials peers and answers them, on a thread of its own, and puts the sessions on the keyring.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <deque>
+#include <list>
+#include <thread>
+
+#include "net/counters.h"
+#include "net/handshake.h"
+#include "net/keyring.h"
+
+namespace tallyrun::net {
+
+class KeyExchange {
+ public:
+  // Each takes about 50 kB while it lasts, for up to three round trips.
+  static constexpr std::size_t kDialsMax = 192;
+  static constexpr std::size_t kCallersMax = 128;
+
+  KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain);
+  ~KeyExchange();
+
+  absl::Status start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
+                     const ledger::SigningKey& key);
+
+  // Any thread may call these two.
+  void set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
+  void dial(MemberId peer);
+
+ private:
+  struct Caller {
+    asio::ip::address source;
+    std::shared_ptr<Handshake> handshake;
+  };
+
+  void adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
+  void start_dials();
+  void on_dial_ended(MemberId peer, const absl::Status& outcome);
+  void accept_next();
+  void answer(asio::ip::tcp::socket socket);
+  bool make_room_for(const asio::ip::address& source);
+  Handshake::Observer observer(std::function<void(const absl::Status&)> on_ended);
+
+  const MemberId self_;
+  Keyring& keyring_;
+  Counters& counters_;
+  const Complain complain_;
+
+  asio::io_context loop_{1};
+  asio::ip::tcp::acceptor acceptor_{loop_};
+  asio::steady_timer accept_pause_{loop_};
+  bool reaches_ipv6_ = false;
+  std::shared_ptr<const TlsContext> tls_;
+  std::deque<MemberId> waiting_;
+  std::size_t dials_ = 0;
+  std::list<Caller> callers_;  // oldest first
+  std::jthread thread_;
+};
+
+}  // namespace tallyrun::net

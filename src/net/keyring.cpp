@@ -1,0 +1,150 @@
+#include "net/keyring.h"
+
+namespace tallyrun::net {
+namespace {
+
+// One from each side's dial, their two predecessors, an unconfirmed one and a probe.
+constexpr std::size_t kSessionsMax = 6;
+
+auto find_key(auto& sessions, std::uint8_t key_number) {
+  return std::find_if(sessions.begin(), sessions.end(),
+                      [&](const auto& held) { return held.session->key_number == key_number; });
+}
+
+auto find_session(auto& sessions, const Session& session) {
+  return std::find_if(sessions.begin(), sessions.end(),
+                      [&](const auto& held) { return held.session.get() == &session; });
+}
+
+}  // namespace
+
+Keyring::Keyring(MemberId self, std::function<void(MemberId)> dial, std::uint64_t seed)
+    : self_{self}, dial_{std::move(dial)}, random_{seed} {}
+
+void Keyring::admit(MemberId peer) {
+  const std::lock_guard lock{mutex_};
+  entry(peer).member = true;
+}
+
+void Keyring::dismiss(MemberId peer) {
+  const std::lock_guard lock{mutex_};
+  entry(peer) = {};
+}
+
+void Keyring::address_changed(MemberId peer) {
+  const std::lock_guard lock{mutex_};
+  for (Held& held : entry(peer).sessions) held.renew_at = kLongAgo;
+}
+
+void Keyring::identity_changed(MemberId peer, Instant now) {
+  const std::lock_guard lock{mutex_};
+  for (Held& held : entry(peer).sessions) {
+    held.renew_at = kLongAgo;
+    held.expires_at = std::min(held.expires_at, now + kGrace);
+  }
+}
+
+std::shared_ptr<Session> Keyring::for_sealing(MemberId id, Instant now) {
+  const std::lock_guard lock{mutex_};
+  Peer* const peer = find(id);
+  if (peer == nullptr) return nullptr;
+  const auto newest = std::find_if(peer->sessions.rbegin(), peer->sessions.rend(),
+                                   [](const Held& held) { return held.confirmed; });
+  const bool usable = newest != peer->sessions.rend() && now < newest->expires_at &&
+                      newest->session->datagrams_sealed < kDatagramsMax;
+  if (!usable || now >= newest->renew_at || newest->session->datagrams_sealed >= kRenewAfterDatagrams) {
+    want(id, *peer, now);
+  }
+  return usable ? newest->session : nullptr;
+}
+
+std::shared_ptr<Session> Keyring::for_opening(MemberId id, std::uint8_t key_number, Instant now) {
+  const std::lock_guard lock{mutex_};
+  Peer* const peer = find(id);
+  if (peer == nullptr) return nullptr;
+  const auto held = find_key(peer->sessions, key_number);
+  return held != peer->sessions.end() && now < held->expires_at ? held->session : nullptr;
+}
+
+void Keyring::heard(const Session& session, Instant now) {
+  const std::lock_guard lock{mutex_};
+  Peer& peer = entry(session.peer);
+  const auto held = find_session(peer.sessions, session);
+  if (held == peer.sessions.end()) return;
+  held->confirmed = true;
+  peer.trusted_until = now + kDoubtAfter;
+  if (now > held->added_at + kGrace) peer.sessions.erase(peer.sessions.begin(), held);
+}
+
+void Keyring::doubt(MemberId id, Instant now) {
+  const std::lock_guard lock{mutex_};
+  Peer* const peer = find(id);
+  if (peer != nullptr && now >= peer->trusted_until) want(id, *peer, now);
+}
+
+bool Keyring::still_wanted(MemberId peer) {
+  const std::lock_guard lock{mutex_};
+  return entry(peer).wanted;
+}
+
+std::uint8_t Keyring::unused_key_number(MemberId peer) {
+  const std::lock_guard lock{mutex_};
+  const std::vector<Held>& sessions = entry(peer).sessions;
+  while (true) {
+    const auto number =
+        static_cast<std::uint8_t>(2 * random_.below(kProbeKeyNumber / 2) + (self_ > peer ? 1 : 0));
+    if (find_key(sessions, number) == sessions.end()) return number;
+  }
+}
+
+void Keyring::add(std::shared_ptr<Session> session, Instant now) {
+  const std::lock_guard lock{mutex_};
+  Peer* const peer = find(session->peer);
+  if (peer == nullptr) return;
+  std::vector<Held>& sessions = peer->sessions;
+  std::erase_if(sessions, [&](const Held& held) { return held.session->key_number == session->key_number; });
+  if (sessions.size() == kSessionsMax) {
+    const auto by_worth = [](const Held& a, const Held& b) { return a.confirmed < b.confirmed; };
+    sessions.erase(std::min_element(sessions.begin(), sessions.end(), by_worth));
+  }
+  const Instant expires_at = session->key_number == kProbeKeyNumber ? now + kGrace : kNever;
+  // Spread out, so that a network that started together does not renew together.
+  sessions.push_back(
+      {std::move(session), now, now + kRenewAfter - random_.up_to(kRenewAfter / 4), expires_at});
+}
+
+void Keyring::confirm(const Session& session) {
+  const std::lock_guard lock{mutex_};
+  Peer& peer = entry(session.peer);
+  const auto held = find_session(peer.sessions, session);
+  if (held == peer.sessions.end() || session.key_number == kProbeKeyNumber) return;
+  held->confirmed = true;
+  peer.trusted_until = std::max(peer.trusted_until, held->added_at + kDoubtAfter);
+  peer.wanted = false;
+  peer.dial_pause = kDialPauseMin;
+}
+
+void Keyring::dial_ended(MemberId id, bool succeeded, Instant now) {
+  const std::lock_guard lock{mutex_};
+  Peer& peer = entry(id);
+  peer.dialling = false;
+  peer.dial_not_before = now + peer.dial_pause - random_.up_to(peer.dial_pause / 2);
+  if (!succeeded) peer.dial_pause = std::min(2 * peer.dial_pause, kDialPauseMax);
+}
+
+Keyring::Peer& Keyring::entry(MemberId id) {
+  if (index_of(id) >= peers_.size()) peers_.resize(index_of(id) + 1);
+  return peers_[index_of(id)];
+}
+
+Keyring::Peer* Keyring::find(MemberId id) {
+  return index_of(id) < peers_.size() && peers_[index_of(id)].member ? &peers_[index_of(id)] : nullptr;
+}
+
+void Keyring::want(MemberId id, Peer& peer, Instant now) {
+  if (peer.dialling || now < peer.dial_not_before) return;
+  peer.wanted = peer.dialling = true;
+  dial_(id);
+}
+
+}  // namespace tallyrun::net

@@ -1,0 +1,102 @@
+#include "net/probe.h"
+
+#include <poll.h>
+
+#include <asio/io_context.hpp>
+
+#include "net/handshake.h"
+#include "net/udp_socket.h"
+
+namespace tallyrun::net {
+namespace {
+
+// Each size is tried several times, so that a lost datagram does not pass for a narrow path.
+constexpr int kRounds = 3;
+constexpr Duration kEchoTime = 1s;
+// What tunnels commonly leave of a path.
+constexpr std::size_t kUsualMtus[] = {128, 1280, 1380, 1400, 1420, 1440, 1450, 1460, 1480, 1492, 1500, 9000};
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+absl::StatusOr<std::shared_ptr<Session>> exchange_keys(std::shared_ptr<const TlsContext> context,
+                                                       MemberId peer) {
+  asio::io_context loop;
+  absl::StatusOr<std::shared_ptr<Session>> result;
+  const Handshake::Observer observer{.on_keys = [&](const auto& session) { result = session; },
+                                     .on_confirmed = [](const Session&) {},
+                                     .on_ended =
+                                         [&](const absl::Status& outcome) {
+                                           if (!outcome.ok()) result = outcome;
+                                         }};
+  std::make_shared<Handshake>(asio::ip::tcp::socket{loop}, std::move(context), observer)
+      ->dial(peer, kProbeKeyNumber);
+  loop.run();
+  return result;
+}
+
+class Echoes {
+ public:
+  Echoes(MemberId self, Session& session, UdpSocket& socket)
+      : self_{self}, session_{session}, socket_{socket} {}
+
+  void send(std::size_t packet_bytes) {
+    Bytes sealed(packet_bytes - header_bytes());
+    const SealHeader header{self_, kProbeKeyNumber, static_cast<std::uint32_t>(session_.datagrams_sealed++)};
+    cipher_.seal(session_.sealing_key, header, Bytes(sealed.size() - kSealBytes), sealed.data());
+    const Message message{session_.endpoint, sealed, sealed.size()};
+    socket_.send({&message, 1});
+  }
+
+  // The size of the largest packet among the next that come, or zero.
+  std::size_t receive(Instant deadline) {
+    pollfd readable{socket_.descriptor(), POLLIN};
+    poll(&readable, 1, static_cast<int>(std::max<Duration>(deadline - now(), 1ms) / 1ms));
+    socket_.receive(inbox_);
+    std::size_t largest = 0;
+    for (const Message& message : inbox_.messages()) {
+      message.for_each_datagram([&](ByteView sealed) {
+        if (!cipher_.open(session_.opening_key, sealed, Bytes(sealed.size()).data())) return;
+        largest = std::max(largest, sealed.size() + header_bytes());
+      });
+    }
+    return largest;
+  }
+
+ private:
+  std::size_t header_bytes() const { return session_.endpoint.address().is_v6() ? 48 : 28; }
+
+  const MemberId self_;
+  Session& session_;
+  UdpSocket& socket_;
+  Cipher cipher_;
+  Inbox inbox_;
+};
+
+}  // namespace
+
+ProbeResult probe(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key, MemberId peer,
+                  std::size_t mtu) {
+  const auto session = exchange_keys(std::make_shared<TlsContext>(roster, key), peer);
+  if (!session.ok()) return {session.status()};
+  const auto socket = UdpSocket::bind({(*session)->endpoint.protocol(), 0}, 1 << 20);
+  if (!socket.ok()) return {socket.status()};
+  (*socket)->forbid_ipv6_fragments();
+
+  ProbeResult result;
+  Echoes echoes{roster->find(key.public_key())->id, **session, **socket};
+  for (int round = 0; round < kRounds && result.path_mtu < mtu; ++round) {
+    const Instant sent_at = now();
+    for (const std::size_t size : kUsualMtus) {
+      if (size > result.path_mtu && size < mtu) echoes.send(size);
+    }
+    echoes.send(mtu);
+    while (result.path_mtu < mtu && now() < sent_at + kEchoTime) {
+      const std::size_t echoed = echoes.receive(sent_at + kEchoTime);
+      if (echoed > 0 && result.path_mtu == 0) result.round_trip = now() - sent_at;
+      result.path_mtu = std::max(result.path_mtu, echoed);
+    }
+  }
+  return result;
+}
+
+}  // namespace tallyrun::net

@@ -1,0 +1,113 @@
+#include "net/receiver.h"
+
+#include <poll.h>
+
+namespace tallyrun::net {
+namespace {
+
+// After emptying the socket, threads let datagrams gather this long rather than wake for each.
+constexpr Duration kGatherTime = 300us;
+
+}  // namespace
+
+Receiver::Receiver(Settings settings, UdpSocket& socket, Keyring& keyring, Counters& counters)
+    : settings_{std::move(settings)}, socket_{socket}, keyring_{keyring}, counters_{counters} {
+  for (std::size_t i = 0; i < settings_.threads; ++i) threads_.emplace_back([this] { work(); });
+}
+
+Receiver::~Receiver() {
+  const std::lock_guard lock{mutex_};
+  stopping_ = true;
+  taken_.notify_all();
+  shutdown(socket_.descriptor(), SHUT_RD);  // ends the poll, though it reports that UDP is not connected
+}
+
+std::vector<Opened> Receiver::take() {
+  std::vector<Opened> taken;
+  if (threads_.empty()) {
+    socket_.receive(own_bench_.inbox);
+    if (!own_bench_.inbox.messages().empty()) taken.push_back(open(own_bench_));
+    return taken;
+  }
+  const std::lock_guard lock{mutex_};
+  taken.swap(queue_);
+  queued_bytes_ = 0;
+  taken_.notify_all();
+  return taken;
+}
+
+void Receiver::work() {
+  pthread_setname_np(pthread_self(), "open");
+  Bench bench;
+  while (const std::optional<std::uint64_t> ticket = read_in_turn(bench.inbox)) {
+    Opened opened = open(bench);
+    opened.more_waiting = false;  // not the taker's concern
+    turnstile_.pass(*ticket, [&] { hand_over(std::move(opened)); });
+  }
+}
+
+std::optional<std::uint64_t> Receiver::read_in_turn(Inbox& inbox) {
+  const std::lock_guard lock{reading_};
+  std::this_thread::sleep_until(next_read_at_);
+  while (!stopping_) {
+    socket_.receive(inbox);
+    if (!inbox.messages().empty()) {
+      if (!inbox.full()) next_read_at_ = std::chrono::steady_clock::now() + kGatherTime;
+      return next_ticket_++;
+    }
+    pollfd readable{socket_.descriptor(), POLLIN};
+    poll(&readable, 1, -1);
+  }
+  return std::nullopt;
+}
+
+void Receiver::hand_over(Opened opened) {
+  if (opened.datagrams.empty()) return;
+  std::unique_lock lock{mutex_};
+  taken_.wait(lock, [&] { return stopping_ || queued_bytes_ <= settings_.queue_bytes; });
+  queued_bytes_ += opened.storage.size();
+  queue_.push_back(std::move(opened));
+  lock.unlock();
+  settings_.wake();
+}
+
+Opened Receiver::open(Bench& bench) {
+  std::size_t bytes = 0;
+  for (const Message& message : bench.inbox.messages()) bytes += message.bytes.size();
+
+  Opened opened{.more_waiting = bench.inbox.full()};
+  opened.runs.reserve(bench.inbox.messages().size());
+  opened.datagrams.reserve(bench.inbox.messages().size());
+  opened.storage = Slice::build(bytes, [&](MutableByteView storage) {
+    std::uint8_t* end = storage.data();
+    for (const Message& message : bench.inbox.messages()) end = open(message, bench.cipher, end, opened);
+  });
+  return opened;
+}
+
+// Returns the end of the plaintext that it wrote.
+std::uint8_t* Receiver::open(const Message& message, Cipher& cipher, std::uint8_t* plaintext,
+                             Opened& opened) {
+  std::shared_ptr<Session> session;
+  bool run_begun = false;
+  message.for_each_datagram([&](ByteView sealed) {
+    const std::optional<SealHeader> header = read_seal_header(sealed);
+    if (header &&
+        (!session || session->peer != header->sender || session->key_number != header->key_number)) {
+      session = keyring_.for_opening(header->sender, header->key_number, message.arrived_at);
+      run_begun = false;
+    }
+    if (!header || !session || !cipher.open(session->opening_key, sealed, plaintext)) {
+      ++counters_.datagrams_unreadable;
+      if (header) keyring_.doubt(header->sender, message.arrived_at);
+      return;
+    }
+    if (!std::exchange(run_begun, true)) opened.runs.push_back({session, message.peer, message.arrived_at});
+    ++opened.runs.back().count;
+    opened.datagrams.push_back({header->counter, {plaintext, sealed.size() - kSealBytes}});
+    plaintext += sealed.size() - kSealBytes;
+  });
+  return plaintext;
+}
+
+}  // namespace tallyrun::net

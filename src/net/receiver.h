@@ -1,0 +1,79 @@
+// Reads datagrams and opens them: on the caller's thread, or on several of its own. Their order is kept.
+#pragma once
+
+#include <thread>
+
+#include "net/counters.h"
+#include "net/keyring.h"
+#include "net/turnstile.h"
+#include "net/udp_socket.h"
+
+namespace tallyrun::net {
+
+// Authentic datagrams that have not passed the replay window yet.
+struct Opened {
+  struct Datagram {
+    std::uint32_t counter = 0;
+    ByteView plaintext;
+  };
+  // Consecutive datagrams with the same key, source and time of arrival.
+  struct Run {
+    std::shared_ptr<Session> session;
+    Endpoint source;
+    Instant arrived_at;
+    std::size_t count = 0;
+  };
+
+  std::vector<Run> runs;
+  std::vector<Datagram> datagrams;
+  Slice storage;
+  bool more_waiting = false;  // in the socket, when it was read
+};
+
+class Receiver {
+ public:
+  struct Settings {
+    std::size_t threads = 0;
+    std::size_t queue_bytes = 0;  // beyond this the threads wait, and the socket's buffer fills
+    std::function<void()> wake;   // the threads call it when there is something to take
+  };
+
+  Receiver(Settings settings, UdpSocket& socket, Keyring& keyring, Counters& counters);
+  ~Receiver();
+
+  // What has arrived, or its beginning. Never waits.
+  std::vector<Opened> take();
+
+ private:
+  // What one thread needs for opening.
+  struct Bench {
+    Inbox inbox;
+    Cipher cipher;
+  };
+
+  void work();
+  std::optional<std::uint64_t> read_in_turn(Inbox& inbox);
+  void hand_over(Opened opened);
+  Opened open(Bench& bench);
+  std::uint8_t* open(const Message& message, Cipher& cipher, std::uint8_t* plaintext, Opened& opened);
+
+  const Settings settings_;
+  UdpSocket& socket_;
+  Keyring& keyring_;
+  Counters& counters_;
+  Bench own_bench_;
+
+  std::mutex reading_;
+  std::uint64_t next_ticket_ = 0;
+  Instant next_read_at_;
+  Turnstile turnstile_;
+
+  std::mutex mutex_;
+  std::condition_variable taken_;
+  std::vector<Opened> queue_;
+  std::size_t queued_bytes_ = 0;
+  std::atomic<bool> stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace tallyrun::net

@@ -1,0 +1,58 @@
+// A sealed datagram:   sender (2) | key number (1) | counter (4) | ciphertext | tag (16)
+//
+// The cipher is AES-128-GCM. Its nonce is the key's salt followed by the header, so the tag covers the
+// header too, and no nonce repeats while no counter does.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+struct evp_cipher_ctx_st;
+
+namespace tallyrun::net {
+
+inline constexpr std::size_t kSealHeaderBytes = 7;
+inline constexpr std::size_t kSealTagBytes = 16;
+inline constexpr std::size_t kSealBytes = kSealHeaderBytes + kSealTagBytes;
+
+// For one direction between two members.
+struct DatagramKey {
+  std::array<std::uint8_t, 16> secret{};
+  std::array<std::uint8_t, 5> salt{};
+
+  bool operator==(const DatagramKey&) const = default;
+};
+
+struct SealHeader {
+  MemberId sender{};
+  std::uint8_t key_number = 0;
+  std::uint32_t counter = 0;
+};
+
+// Nothing if the datagram is too short to have a seal.
+std::optional<SealHeader> read_seal_header(ByteView sealed);
+
+// Belongs to a thread, not to a key, so that any thread can take any datagram. Changing keys costs a
+// fraction of the system call that each datagram needs anyway.
+class Cipher {
+ public:
+  Cipher();
+
+  // Writes plaintext.size() + kSealBytes bytes.
+  void seal(const DatagramKey& key, SealHeader header, ByteView plaintext, std::uint8_t* sealed);
+  // Writes sealed.size() - kSealBytes bytes, which mean nothing unless it returns true.
+  [[nodiscard]] bool open(const DatagramKey& key, ByteView sealed, std::uint8_t* plaintext);
+
+ private:
+  enum class Direction { kOpen = 0, kSeal = 1 };
+  void begin(const DatagramKey& key, const std::uint8_t* header, Direction direction);
+
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  std::optional<DatagramKey> key_;
+};
+
+}  // namespace tallyrun::net

@@ -1,0 +1,103 @@
+#include "net/sender.h"
+
+#include <fmt/core.h>
+
+namespace tallyrun::net {
+namespace {
+
+// Large enough to repay a hand-over between threads, small enough to stay in a core's cache.
+constexpr std::size_t kJobBytes = 384 << 10;
+
+}  // namespace
+
+Sender::Sender(const Settings& settings, UdpSocket& socket, Counters& counters, Complain complain)
+    : settings_{settings}, socket_{socket}, counters_{counters}, complain_{std::move(complain)} {
+  for (std::size_t i = 0; i < settings.threads; ++i) threads_.emplace_back([this] { work(); });
+}
+
+Sender::~Sender() {
+  const std::lock_guard lock{mutex_};
+  stopping_ = true;
+  job_added_.notify_all();
+}
+
+void Sender::add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams) {
+  const std::size_t size = settings_.datagram_bytes;
+  const std::size_t piece_bytes_max =
+      size * std::min(kMessageDatagramsMax, kMessageBytesMax / (size + kSealBytes));
+  for (std::size_t from = 0; from < datagrams.size(); from += piece_bytes_max) {
+    const std::size_t bytes = std::min(piece_bytes_max, datagrams.size() - from);
+    const std::size_t count = (bytes + size - 1) / size;
+    TALLYRUN_CHECK(session->datagrams_sealed + count <= UINT32_MAX);
+    filling_.pieces.push_back(
+        {session, to, static_cast<std::uint32_t>(session->datagrams_sealed), datagrams.part(from, bytes)});
+    session->datagrams_sealed += count;
+    filling_.sealed_bytes += bytes + count * kSealBytes;
+    if (filling_.sealed_bytes >= kJobBytes) flush();
+  }
+}
+
+void Sender::flush() {
+  if (filling_.pieces.empty()) return;
+  if (threads_.empty()) {
+    seal(filling_, own_bench_);
+    send(own_bench_);
+    filling_.pieces.clear();
+    filling_.sealed_bytes = 0;
+    return;
+  }
+  std::unique_lock lock{mutex_};
+  job_taken_.wait(lock, [&] { return queued_bytes_ <= settings_.queue_bytes; });
+  filling_.ticket = next_ticket_++;
+  queued_bytes_ += filling_.sealed_bytes;
+  queue_.push_back(std::exchange(filling_, {}));
+  lock.unlock();
+  job_added_.notify_one();
+}
+
+void Sender::work() {
+  pthread_setname_np(pthread_self(), "seal");
+  Bench bench;
+  while (const std::optional<Job> job = take_job()) {
+    seal(*job, bench);
+    turnstile_.pass(job->ticket, [&] { send(bench); });
+  }
+}
+
+std::optional<Sender::Job> Sender::take_job() {
+  std::unique_lock lock{mutex_};
+  job_added_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
+  if (queue_.empty()) return std::nullopt;
+  Job job = std::move(queue_.front());
+  queue_.pop_front();
+  queued_bytes_ -= job.sealed_bytes;
+  job_taken_.notify_one();
+  return job;
+}
+
+void Sender::seal(const Job& job, Bench& bench) const {
+  if (bench.sealed.size() < job.sealed_bytes) bench.sealed.resize(job.sealed_bytes);
+  bench.messages.clear();
+  std::uint8_t* end = bench.sealed.data();
+  for (const Piece& piece : job.pieces) {
+    std::uint8_t* const begin = end;
+    SealHeader header{settings_.self, piece.session->key_number, piece.first_counter};
+    Message{.bytes = piece.datagrams.view(), .segment_bytes = settings_.datagram_bytes}.for_each_datagram(
+        [&](ByteView plaintext) {
+          bench.cipher.seal(piece.session->sealing_key, header, plaintext, end);
+          end += plaintext.size() + kSealBytes;
+          ++header.counter;
+        });
+    bench.messages.push_back({piece.to, {begin, end}, settings_.datagram_bytes + kSealBytes});
+  }
+}
+
+void Sender::send(const Bench& bench) {
+  const UdpSocket::Losses losses = socket_.send(bench.messages);
+  if (losses.messages == 0) return;
+  counters_.messages_unsent += losses.messages;
+  complain_("send_failed", fmt::format("{}{}", std::system_category().message(losses.last_error),
+                                       losses.last_error == EMSGSIZE ? "; lower network.mtu" : ""));
+}
+
+}  // namespace tallyrun::net

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/time.h"
+#include "net/address.h"
+#include "net/replay_window.h"
+#include "net/seal.h"
+
+namespace tallyrun::net {
+
+// The key number of a diagnostic session. Its datagrams are echoed, and never reach the protocol.
+inline constexpr std::uint8_t kProbeKeyNumber = 255;
+
+// What one key exchange with a peer yielded.
+struct Session {
+  MemberId peer{};
+  std::uint8_t key_number = 0;
+  DatagramKey sealing_key;
+  DatagramKey opening_key;
+  Endpoint endpoint;  // from the roster, never from a datagram
+
+  // Only the thread that runs the protocol touches these.
+  std::uint64_t datagrams_sealed = 0;
+  ReplayWindow window;
+};
+
+}  // namespace tallyrun::net

@@ -1,0 +1,65 @@
+// Mutual TLS 1.3 between members. A member's identity is its Ed25519 key in the roster; the self-signed
+// certificate only carries that key, so names, dates and authorities play no part.
+#pragma once
+
+#include "ledger/roster.h"
+#include "net/session.h"
+
+struct ssl_st;
+struct ssl_ctx_st;
+
+namespace tallyrun::net {
+
+// Who we are and whom we accept, under one version of the roster.
+class TlsContext {
+ public:
+  TlsContext(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
+  TlsContext(const TlsContext&) = delete;
+
+  const ledger::Roster& roster() const { return *roster_; }
+
+ private:
+  friend class TlsConnection;
+
+  const std::shared_ptr<const ledger::Roster> roster_;
+  // Stands for the network, in the first message. Whoever lacks it costs us no public-key operation.
+  const std::string server_name_;
+  const std::unique_ptr<ssl_ctx_st, void (*)(ssl_ctx_st*)> context_;
+};
+
+// TLS on a connected, non-blocking socket that the caller owns. Repeat a step while it wants something.
+class TlsConnection {
+ public:
+  enum class Step { kDone, kWantsRead, kWantsWrite, kFailed };
+
+  // With `dialled` it is the client and accepts only that member; without, the server and accepts any.
+  TlsConnection(std::shared_ptr<const TlsContext> context, int descriptor, std::optional<MemberId> dialled);
+  TlsConnection(const TlsConnection&) = delete;
+
+  Step negotiate();
+  Step write(std::uint8_t byte);
+  Step read(std::uint8_t& byte);
+
+  // Whether the client has shown that it knows the network's id.
+  bool named_network() const { return named_network_; }
+  // After a failed step.
+  const std::string& failure() const { return failure_; }
+
+  // After negotiate.
+  const ledger::Member& peer() const { return *peer_; }
+  std::shared_ptr<Session> export_session(std::uint8_t key_number, const Endpoint& endpoint) const;
+
+ private:
+  friend class TlsContext;
+  struct Callbacks;
+  Step step_for(int result);
+
+  const std::shared_ptr<const TlsContext> context_;
+  const std::optional<MemberId> dialled_;
+  const std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+  const ledger::Member* peer_ = nullptr;
+  bool named_network_ = false;
+  std::string failure_;
+};
+
+}  // namespace tallyrun::net

@@ -1,0 +1,135 @@
+#include "net/transport.h"
+
+#include <fmt/core.h>
+
+#include <random>
+
+#include "net/key_exchange.h"
+#include "net/receiver.h"
+#include "net/sender.h"
+
+namespace tallyrun::net {
+namespace {
+
+absl::StatusOr<Endpoint> local_endpoint(const std::string& listen, const ledger::Member& self) {
+  if (listen.empty()) {
+    const absl::StatusOr<Address> address = parse_address(self.address);
+    if (!address.ok()) return address.status();
+    return any_address(address->port);
+  }
+  const absl::StatusOr<std::vector<Endpoint>> endpoints = resolve(listen);
+  if (!endpoints.ok()) return endpoints.status();
+  return endpoints->front();
+}
+
+}  // namespace
+
+std::size_t datagram_overhead(const ledger::Roster& roster) {
+  const bool only_ipv4 =
+      std::all_of(roster.members.begin(), roster.members.end(), [](const ledger::Member& member) {
+        const absl::StatusOr<Address> address = parse_address(member.address);
+        return address.ok() && address->literal() && address->literal()->address().is_v4();
+      });
+  return (only_ipv4 ? 20 : 40) + 8 + kSealBytes;
+}
+
+struct Transport::Parts {
+  Parts(const Settings& settings, std::unique_ptr<UdpSocket> bound)
+      : threaded{settings.threads > 0},
+        socket{std::move(bound)},
+        keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
+        exchange{settings.self, keyring, counters, settings.complain},
+        sender{{settings.self, settings.datagram_bytes, settings.threads, settings.queue_bytes},
+               *socket,
+               counters,
+               settings.complain},
+        receiver{{settings.threads, settings.queue_bytes, settings.wake}, *socket, keyring, counters} {}
+
+  std::size_t admit(const Opened::Run& run, std::span<const Opened::Datagram> datagrams,
+                    absl::FunctionRef<void(const multicast::Arrival&)> deliver) {
+    std::size_t delivered = 0;
+    for (const Opened::Datagram& datagram : datagrams) {
+      const std::optional<int> missed = run.session->window.admit(datagram.counter);
+      if (!missed) {
+        ++counters.datagrams_replayed;
+      } else if (run.session->key_number == kProbeKeyNumber) {
+        echo(run, datagram.plaintext);
+      } else {
+        deliver({run.session->peer, datagram.plaintext, run.arrived_at, *missed});
+        ++delivered;
+      }
+    }
+    if (delivered > 0) keyring.heard(*run.session, run.arrived_at);
+    return delivered;
+  }
+
+  void echo(const Opened::Run& run, ByteView plaintext) {
+    if (run.session->datagrams_sealed >= Keyring::kDatagramsMax) return;
+    sender.add(run.session, run.source, Slice::copy_of(plaintext));
+    sender.flush();
+  }
+
+  const bool threaded;
+  Counters counters;
+  const std::unique_ptr<UdpSocket> socket;
+  Keyring keyring;
+  KeyExchange exchange;
+  Sender sender;
+  Receiver receiver;
+};
+
+absl::StatusOr<std::unique_ptr<Transport>> Transport::open(const Settings& settings,
+                                                           std::shared_ptr<const ledger::Roster> roster,
+                                                           const ledger::SigningKey& key) {
+  const absl::StatusOr<Endpoint> local = local_endpoint(settings.listen, *roster->find(settings.self));
+  if (!local.ok()) return local.status();
+  absl::StatusOr<std::unique_ptr<UdpSocket>> socket = UdpSocket::bind(*local, settings.socket_buffer_bytes);
+  if (!socket.ok()) return socket.status();
+  if (const std::size_t granted = (*socket)->receive_buffer_bytes(); granted < settings.socket_buffer_bytes) {
+    settings.complain("small_socket_buffer",
+                      fmt::format("got {} bytes; set net.core.rmem_max and net.core.wmem_max to {}", granted,
+                                  settings.socket_buffer_bytes));
+  }
+
+  auto parts = std::make_unique<Parts>(settings, *std::move(socket));
+  if (absl::Status started = parts->exchange.start(*local, std::move(roster), key); !started.ok())
+    return started;
+  return std::unique_ptr<Transport>{new Transport{std::move(parts)}};
+}
+
+Transport::Transport(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
+Transport::~Transport() = default;
+
+void Transport::set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
+  parts_->exchange.set_roster(std::move(roster), key);
+}
+
+void Transport::send(std::span<const multicast::Train> trains, Instant now) {
+  for (const multicast::Train& train : trains) {
+    if (const std::shared_ptr<Session> session = parts_->keyring.for_sealing(train.to, now)) {
+      parts_->sender.add(session, session->endpoint, train.datagrams);
+    } else {
+      ++parts_->counters.trains_without_keys;
+    }
+  }
+  parts_->sender.flush();
+}
+
+Transport::Received Transport::receive(absl::FunctionRef<void(const multicast::Arrival&)> deliver) {
+  Received received;
+  for (const Opened& opened : parts_->receiver.take()) {
+    std::span<const Opened::Datagram> rest = opened.datagrams;
+    for (const Opened::Run& run : opened.runs) {
+      received.datagrams += parts_->admit(run, rest.first(run.count), deliver);
+      rest = rest.subspan(run.count);
+    }
+    received.more_waiting = opened.more_waiting;
+  }
+  return received;
+}
+
+int Transport::descriptor() const { return parts_->threaded ? -1 : parts_->socket->descriptor(); }
+
+const Counters& Transport::counters() const { return parts_->counters; }
+
+}  // namespace tallyrun::net

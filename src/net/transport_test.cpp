@@ -1,0 +1,249 @@
+#include "net/transport.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <asio/ip/tcp.hpp>
+#include <csignal>
+#include <list>
+#include <thread>
+
+#include "base/random.h"
+#include "net/free_ports.h"
+#include "net/key_exchange.h"
+#include "net/probe.h"
+#include "net/udp_socket.h"
+
+namespace tallyrun::net {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::size_t kDatagramBytes = 1449;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+bool eventually(const std::function<bool()>& holds) {
+  for (const Instant end = now() + 30s; now() < end; std::this_thread::sleep_for(2ms)) {
+    if (holds()) return true;
+  }
+  return false;
+}
+
+// Three members on loopback. The parameter is the number of threads.
+class TransportTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  TransportTest() : ports_{*find_free_ports(4)} {
+    std::signal(SIGPIPE, SIG_IGN);
+    for (std::size_t i = 0; i < 3; ++i) {
+      keys_.push_back(ledger::SigningKey::generate());
+      roster_.members.push_back({.id = member_at(i),
+                                 .name = fmt::format("node{}", i),
+                                 .address = fmt::format("127.0.0.1:{}", ports_[i]),
+                                 .keys = {keys_[i].public_key()}});
+    }
+  }
+
+  std::shared_ptr<const ledger::Roster> roster() const { return std::make_shared<ledger::Roster>(roster_); }
+
+  absl::StatusOr<std::unique_ptr<Transport>> open(std::size_t member) {
+    const Complain complain = [this](std::string_view, const std::string& detail) {
+      const std::lock_guard lock{mutex_};
+      complaints_ += detail + "\n";
+    };
+    return Transport::open(
+        {.self = member_at(member), .threads = GetParam(), .wake = [] {}, .complain = complain}, roster(),
+        keys_[member]);
+  }
+  void start(std::size_t member) {
+    nodes_[member] = nullptr;
+    nodes_[member] = open(member).value();
+  }
+
+  void send(std::size_t from, std::size_t to, std::string text, Instant at = now()) {
+    const multicast::Train train{member_at(to), Slice::adopt(std::move(text))};
+    nodes_[from]->send({&train, 1}, at);
+  }
+  // Appends what has arrived.
+  void receive(std::size_t member, std::string& text) {
+    nodes_[member]->receive([&](const multicast::Arrival& arrival) { text += as_text(arrival.datagram); });
+  }
+  bool reaches(std::size_t from, std::size_t to) {
+    const std::string word = fmt::format("<{}>", ++words_);
+    std::string heard;
+    return eventually([&] {
+      send(from, to, word);
+      receive(to, heard);
+      return heard.find(word) != heard.npos;
+    });
+  }
+  bool complains_of(std::size_t from, std::size_t to, std::string_view words) {
+    return eventually([&] {
+      send(from, to, "hello");
+      const std::lock_guard lock{mutex_};
+      return complaints_.find(words) != complaints_.npos;
+    });
+  }
+  Endpoint endpoint(std::size_t member) const { return {asio::ip::address_v4::loopback(), ports_[member]}; }
+
+  std::vector<std::uint16_t> ports_;
+  std::vector<ledger::SigningKey> keys_;
+  ledger::Roster roster_{.network = ledger::new_network_id()};
+  int words_ = 0;
+  std::mutex mutex_;
+  std::string complaints_;
+  std::array<std::unique_ptr<Transport>, 3> nodes_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Threads, TransportTest, testing::Values(0, 3));
+
+TEST_P(TransportTest, CarriesTrainsWholeAndInOrderAcrossRenewals) {
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  std::string sent, heard;
+  send(0, 1, "begin");
+  ASSERT_TRUE(eventually([&] { return receive(1, heard), heard.ends_with("begin"); }));
+  heard.clear();
+
+  Random random{1};
+  for (int round = 0; nodes_[0]->counters().handshakes_completed < 5; ++round) {
+    for (int train = 0; train < 4; ++train) {
+      std::string text(1 + random.below(100 * kDatagramBytes), 0);
+      for (char& letter : text) letter = static_cast<char>(random.next());
+      sent += text;
+      send(0, 1, text, now() + round * Keyring::kRenewAfter);
+    }
+    ASSERT_TRUE(eventually([&] { return receive(1, heard), heard.size() >= sent.size(); }));
+  }
+  EXPECT_TRUE(heard == sent);
+}
+
+TEST_P(TransportTest, SurvivesSimultaneousDials) {
+  for (int round = 0; round < 20; ++round) {
+    start(0), start(1);
+    send(0, 1, "now"), send(1, 0, "now");
+    ASSERT_TRUE(reaches(0, 1) && reaches(1, 0));
+  }
+}
+
+TEST_P(TransportTest, ReachesARestartedPeerThatHasNothingToSay) {
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  start(1);
+  EXPECT_TRUE(reaches(0, 1));
+  start(0);
+  EXPECT_TRUE(reaches(0, 1) && reaches(1, 0));
+}
+
+TEST_P(TransportTest, UsesNamesAndIpv6) {
+  roster_.members[1].address = fmt::format("localhost:{}", ports_[1]);
+  EXPECT_EQ(datagram_overhead(roster_), 71U);
+  start(0), start(1);
+  EXPECT_TRUE(reaches(0, 1) && reaches(1, 0));
+  start(1);
+  EXPECT_TRUE(reaches(1, 0) && reaches(0, 1));
+
+  if (!UdpSocket::bind({asio::ip::address_v6::loopback(), 0}, 1).ok()) GTEST_SKIP() << "no IPv6 here";
+  roster_.members[2].address = fmt::format("[::1]:{}", ports_[2]);
+  start(0), start(2);
+  EXPECT_TRUE(reaches(0, 2) && reaches(2, 0));
+}
+
+TEST_P(TransportTest, RefusesAKeyThatIsNotInTheRoster) {
+  start(0);
+  keys_[1] = ledger::SigningKey::generate();
+  roster_.members[1].keys = {keys_[1].public_key()};
+  start(1);
+  EXPECT_TRUE(complains_of(1, 0, "its roster does not have this member's key"));
+  EXPECT_TRUE(complains_of(0, 1, "its key is not in the roster"));
+  EXPECT_EQ(nodes_[0]->counters().handshakes_completed, 0U);
+
+  nodes_[0]->set_roster(roster(), keys_[0]);
+  EXPECT_TRUE(reaches(1, 0) && reaches(0, 1));
+}
+
+TEST_P(TransportTest, RefusesAnotherNetworkAndTheWrongMember) {
+  start(1);
+  std::swap(roster_.members[1].address, roster_.members[2].address);
+  start(0);
+  EXPECT_TRUE(complains_of(0, 2, "node1 answers there"));
+  roster_.network = ledger::new_network_id();
+  start(0);
+  EXPECT_TRUE(complains_of(0, 2, "it belongs to another network"));
+}
+
+TEST_P(TransportTest, FollowsANewAddressAndStopsHearingAFormerMember) {
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  roster_.members[1].address = fmt::format("127.0.0.1:{}", ports_[3]);
+  start(1);
+  nodes_[0]->set_roster(roster(), keys_[0]);
+  ASSERT_TRUE(reaches(0, 1) && reaches(1, 0));
+
+  roster_.members.erase(roster_.members.begin() + 1);
+  nodes_[0]->set_roster(roster(), keys_[0]);
+  std::string heard;
+  const std::uint64_t before = nodes_[0]->counters().datagrams_unreadable;
+  EXPECT_TRUE(eventually([&] {
+    send(1, 0, "still here"), receive(0, heard);
+    return nodes_[0]->counters().datagrams_unreadable > before;
+  }));
+}
+
+TEST_P(TransportTest, HearsAReplayedDatagramOnce) {
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  // Member 2 is told that member 0 lives at the tap.
+  const auto tap = UdpSocket::bind(endpoint(3), 1 << 20).value();
+  roster_.members[0].address = to_string(endpoint(3));
+  start(2);
+  ASSERT_TRUE(reaches(0, 2));
+  send(2, 0, "pay once");
+  Inbox inbox;
+  ASSERT_TRUE(eventually([&] { return tap->receive(inbox), !inbox.messages().empty(); }));
+
+  Message copy = inbox.messages().front();
+  copy.peer = endpoint(0);
+  tap->send(std::vector(3, copy));
+  std::string heard;
+  EXPECT_TRUE(eventually([&] { return receive(0, heard), nodes_[0]->counters().datagrams_replayed == 2; }));
+  EXPECT_EQ(heard, "pay once");
+}
+
+TEST_P(TransportTest, LetsMembersInWhileStrangersHoldEveryPlace) {
+  start(0);
+  asio::io_context loop;
+  std::list<asio::ip::tcp::socket> strangers;
+  for (std::size_t i = 0; i < 2 * KeyExchange::kCallersMax; ++i) {
+    strangers.emplace_back(loop).connect({endpoint(0).address(), ports_[0]});
+    strangers.back().send(asio::buffer("\x16\x03", 2));
+  }
+  ASSERT_TRUE(
+      eventually([&] { return nodes_[0]->counters().handshakes_refused >= KeyExchange::kCallersMax; }));
+  start(1);
+  EXPECT_TRUE(reaches(1, 0));
+  EXPECT_EQ(nodes_[1]->counters().dials_failed, 0U);
+}
+
+TEST_P(TransportTest, EchoesAProbeWithoutDisturbingTraffic) {
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1) && reaches(1, 0));
+  std::atomic<bool> done = false;
+  ProbeResult result;
+  std::jthread prober{[&] { result = probe(roster(), keys_[0], MemberId{1}, 1500), done = true; }};
+  std::string heard;
+  ASSERT_TRUE(eventually([&] { return receive(1, heard), done.load(); }));
+  EXPECT_EQ(result.path_mtu, 1500U);
+  EXPECT_EQ(heard.find('\0'), heard.npos);
+  EXPECT_TRUE(reaches(1, 0));
+  EXPECT_EQ(nodes_[0]->counters().datagrams_unreadable, 0U);
+}
+
+TEST_P(TransportTest, SaysWhichPortIsInUse) {
+  start(0);
+  EXPECT_THAT(std::string{open(0).status().message()},
+              HasSubstr(fmt::format("{}: Address already in use", ports_[0])));
+}
+
+}  // namespace
+}  // namespace tallyrun::net

@@ -1,0 +1,84 @@
+// Datagrams in bulk: many messages a system call, and many datagrams a message (GSO and GRO).
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "net/address.h"
+#include "net/arrival_clock.h"
+
+namespace tallyrun::net {
+
+// Datagrams of one peer, back to back. All but the last are `segment_bytes` long.
+struct Message {
+  Endpoint peer;
+  ByteView bytes;
+  std::size_t segment_bytes = 0;
+  Instant arrived_at;
+
+  template <typename Visit>
+  void for_each_datagram(Visit visit) const {
+    for (std::size_t from = 0; from < bytes.size(); from += segment_bytes) {
+      visit(bytes.subspan(from, std::min(segment_bytes, bytes.size() - from)));
+    }
+  }
+};
+
+// The kernel's limits for one message.
+inline constexpr std::size_t kMessageBytesMax = 65507;
+inline constexpr std::size_t kMessageDatagramsMax = 64;
+
+// Room for one read. Only the pages that datagrams land on ever become resident.
+class Inbox {
+ public:
+  static constexpr std::size_t kMessagesMax = 32;
+
+  std::span<const Message> messages() const { return messages_; }
+  bool full() const { return messages_.size() == kMessagesMax; }
+
+ private:
+  friend class UdpSocket;
+  // Not a power of two, or every message would begin in the same cache set.
+  static constexpr std::size_t kSlotBytes = 65536 + 192;
+
+  std::unique_ptr<std::uint8_t[]> slots_ =
+      std::make_unique_for_overwrite<std::uint8_t[]>(kMessagesMax * kSlotBytes);
+  std::vector<Message> messages_;
+};
+
+// Never blocks, and never lets IPv4 fragment. One thread may send while another receives.
+class UdpSocket {
+ public:
+  struct Losses {
+    std::size_t messages = 0;
+    int last_error = 0;
+  };
+
+  static absl::StatusOr<std::unique_ptr<UdpSocket>> bind(const Endpoint& local, std::size_t buffer_bytes);
+  UdpSocket(const UdpSocket&) = delete;
+  ~UdpSocket();
+
+  int descriptor() const { return descriptor_; }
+  // What the kernel granted, which may be less than was asked for.
+  std::size_t receive_buffer_bytes() const;
+  // A node allows them, so that a member with an IPv6 address can join a running IPv4 network.
+  void forbid_ipv6_fragments() const;
+
+  Losses send(std::span<const Message> messages);
+  void receive(Inbox& inbox);
+
+ private:
+  explicit UdpSocket(int descriptor) : descriptor_{descriptor} {}
+  // How many of the first messages went out. Zero sets errno.
+  std::size_t send_some(std::span<const Message> messages) const;
+  bool send_one_by_one(const Message& message) const;
+
+  const int descriptor_;
+  bool segmenting_ = false;
+  ArrivalClock clock_;
+};
+
+// Says what to do about it, for the errors that operators meet.
+absl::Status listen_error(std::string_view protocol, const Endpoint& local, int error);
+
+}  // namespace tallyrun::net
