@@ -11,9 +11,13 @@
 namespace tallyrun::node {
 
 enum class LogLevel { kDebug, kInfo, kWarning, kError };
+std::string_view name_of(LogLevel level);
+
+inline constexpr std::size_t kMemoryBytesMin = 64'000'000;
 
 struct Config {
   std::filesystem::path key;
+  std::filesystem::path next_key;  // during a rotation
   std::filesystem::path roster;
 
   std::string listen;  // empty: every address, on the roster's port
@@ -30,12 +34,15 @@ struct Config {
   std::filesystem::path origin_log;
   std::filesystem::path replicas;
   Duration retention = 24h;
+  bool restart_needs_everyone = false;
 
   // Unset, they follow the declared links.
   std::optional<std::size_t> memory_bytes;
   std::optional<std::size_t> threads;
 
   LogLevel log_level = LogLevel::kInfo;
+
+  bool operator==(const Config&) const = default;
 };
 
 absl::StatusOr<Config> load_config(const std::filesystem::path& file);

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "base/ids.h"
+#include "ledger/roster.h"
 #include "node/config.h"
 
 namespace tallyrun::node {
@@ -36,8 +36,16 @@ struct Layout {
 // so the nodes start saving without waiting for everyone, as they would on an empty disk.
 absl::StatusOr<Layout> lay_out_network(const std::filesystem::path& directory,
                                        const std::vector<MemberPlan>& members);
+absl::StatusOr<Layout> read_layout(const std::filesystem::path& directory);
 
-// Members "node0", "node1", ... on free ports of 127.0.0.1, each with an API and an HTTP address.
-absl::StatusOr<std::vector<MemberPlan>> plan_on_loopback(std::size_t count);
+// Members "node0", "node1", ... on 127.0.0.1. Each takes three ports, for its peers, its API and HTTP: from
+// `first_port` up, or else any that are free.
+absl::StatusOr<std::vector<MemberPlan>> plan_on_loopback(std::size_t count,
+                                                         std::optional<std::uint16_t> first_port = {});
+
+// The two steps for one member, which may also take them by itself. The first writes its keys and its
+// configuration, and returns its public entry, without an id. The second is only for one that has never run.
+absl::StatusOr<ledger::Member> lay_out_member(const std::filesystem::path& home, const MemberPlan& plan);
+absl::Status format_stores(const Config& config, const ledger::NetworkId& network, MemberId member);
 
 }  // namespace tallyrun::node

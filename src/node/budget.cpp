@@ -1,0 +1,45 @@
+#include "node/budget.h"
+
+#include <malloc.h>
+
+#include <cmath>
+
+namespace tallyrun::node {
+namespace {
+
+constexpr double kMemoryBytesDefaultMin = 192e6;
+// Eight of the world's longest round trips: for bytes in flight, their repair, and waiting clients.
+constexpr Duration kMemoryTime = 2400ms;
+// How long the node may fail to read its socket without losing datagrams.
+constexpr Duration kSocketTime = 50ms;
+
+}  // namespace
+
+Budget budget_for(const Config& config) {
+  const Rate link = std::max(config.uplink, config.downlink);
+  const std::size_t total =
+      config.memory_bytes.value_or(std::max(kMemoryBytesDefaultMin, link.bytes_in(kMemoryTime)));
+  const auto percent = [&](std::size_t share) { return total / 100 * share; };
+  const double threads = link < Rate::megabits(1000) ? 0 : std::ceil(link / Rate::megabits(2500));
+  return {
+      .total_bytes = total,
+      .multicast_bytes = percent(42),
+      .custody_bytes = percent(22),
+      .store_cache_bytes = percent(8),
+      .api_bytes = percent(12),
+      .transport_queue_bytes = percent(1),
+      .allocator_slack_bytes = percent(4),  // the last tenth is for the program itself
+      .socket_buffer_bytes = static_cast<std::size_t>(std::clamp(link.bytes_in(kSocketTime), 0x1p22, 0x1p28)),
+      .threads = config.threads.value_or(std::min(threads, 32.0))};
+}
+
+void tune_allocator(const Budget& budget) {
+  // Buffers are made on one thread and freed on another, and each arena would keep its own high-water mark.
+  mallopt(M_ARENA_MAX, static_cast<int>(1 + budget.threads));
+  // Mapping each large buffer afresh costs more in page faults than sealing it does.
+  mallopt(M_MMAP_THRESHOLD,
+          static_cast<int>(std::min<std::size_t>(budget.allocator_slack_bytes / 2, 32 << 20)));
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<std::size_t>(budget.allocator_slack_bytes, 1 << 30)));
+}
+
+}  // namespace tallyrun::node

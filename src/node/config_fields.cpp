@@ -1,0 +1,141 @@
+#include "node/config_fields.h"
+
+#include <fmt/core.h>
+
+#include <sstream>
+
+#include "net/address.h"
+#include "node/units.h"
+
+namespace tallyrun::node {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr std::string_view kLevelNames[] = {"debug", "info", "warning", "error"};
+
+std::string quoted(const std::string& text) {
+  std::ostringstream out;
+  out << toml::toml_formatter{toml::value{text}, toml::format_flags::allow_unicode_strings};
+  return out.str();
+}
+
+// A kind of value has `parse`, which gives nothing for an unfit one, and `format`.
+
+struct PathKind {
+  static std::optional<Path> parse(const toml::node& value, const Path& directory) {
+    const std::string text = value.value_or(std::string{});
+    return text.empty() ? std::nullopt : std::optional{directory / text};
+  }
+  static std::string format(const Path& path) { return quoted(path); }
+};
+
+template <bool kUnixAllowed>
+struct AddressKind {
+  static std::optional<std::string> parse(const toml::node& value, const Path& directory) {
+    const std::string text = value.value_or(std::string{});
+    if (kUnixAllowed && text.starts_with("unix:")) return "unix:" + (directory / text.substr(5)).string();
+    return net::parse_address(text).ok() ? std::optional{text} : std::nullopt;
+  }
+  static std::string format(const std::string& address) { return quoted(address); }
+};
+
+template <std::int64_t kLeast, std::int64_t kMost>
+struct CountKind {
+  static std::optional<std::size_t> parse(const toml::node& value, const Path&) {
+    const std::int64_t count = value.value_exact<std::int64_t>().value_or(-1);
+    return count >= kLeast && count <= kMost ? std::optional<std::size_t>{count} : std::nullopt;
+  }
+  static std::string format(std::optional<std::size_t> count) { return std::to_string(*count); }
+};
+
+struct FlagKind {
+  static std::optional<bool> parse(const toml::node& value, const Path&) { return value.value_exact<bool>(); }
+  static std::string format(bool flag) { return flag ? "true" : "false"; }
+};
+
+struct RateKind {
+  static std::optional<Rate> parse(const toml::node& value, const Path&) {
+    const std::optional<Rate> rate = parse_rate(value.value_or(std::string_view{}));
+    return rate > Rate{} ? rate : std::nullopt;
+  }
+  static std::string format(Rate rate) { return quoted(format_rate(rate)); }
+};
+
+struct MemoryKind {
+  static std::optional<std::size_t> parse(const toml::node& value, const Path&) {
+    const std::optional<std::size_t> bytes = parse_size(value.value_or(std::string_view{}));
+    return bytes >= kMemoryBytesMin ? bytes : std::nullopt;
+  }
+  static std::string format(std::optional<std::size_t> bytes) { return quoted(format_size(*bytes)); }
+};
+
+struct DurationKind {
+  static std::optional<Duration> parse(const toml::node& value, const Path&) {
+    return parse_duration(value.value_or(std::string_view{}));
+  }
+  static std::string format(Duration span) { return quoted(format_duration(span)); }
+};
+
+struct LevelKind {
+  static std::optional<LogLevel> parse(const toml::node& value, const Path&) {
+    const auto* name =
+        std::find(std::begin(kLevelNames), std::end(kLevelNames), value.value_or(std::string_view{}));
+    return name == std::end(kLevelNames) ? std::nullopt
+                                         : std::optional{static_cast<LogLevel>(name - kLevelNames)};
+  }
+  static std::string format(LogLevel level) { return quoted(std::string{name_of(level)}); }
+};
+
+template <typename Kind, typename Value>
+ConfigField field(std::string_view table, std::string_view key, Value Config::*member,
+                  std::string_view expected) {
+  return {table, key, expected,
+          [member](const toml::node& value, const Path& directory, Config& config) {
+            const auto parsed = Kind::parse(value, directory);
+            if (parsed) config.*member = *parsed;
+            return parsed.has_value();
+          },
+          [member](const Config& config) {
+            return config.*member == Config{}.*member ? std::string{} : Kind::format(config.*member);
+          }};
+}
+
+}  // namespace
+
+std::string_view name_of(LogLevel level) { return kLevelNames[static_cast<std::size_t>(level)]; }
+
+std::span<const ConfigField> config_fields() {
+  constexpr std::string_view kFile = "a file's path in quotes";
+  constexpr std::string_view kDirectory = "a directory's path in quotes";
+  constexpr std::string_view kAddress = R"(an address, such as "127.0.0.1:7400" or "[::]:7400")";
+  constexpr std::string_view kRate = R"(a rate above zero with its unit, such as "10 Gbit/s" or "20 MB/s")";
+  static const ConfigField kFields[] = {
+      field<PathKind>("member", "key", &Config::key, kFile),
+      field<PathKind>("member", "next_key", &Config::next_key, kFile),
+      field<PathKind>("member", "roster", &Config::roster, kFile),
+      field<AddressKind<false>>("network", "listen", &Config::listen, kAddress),
+      field<RateKind>("network", "uplink", &Config::uplink, kRate),
+      field<RateKind>("network", "downlink", &Config::downlink, kRate),
+      field<CountKind<1280, 65535>>("network", "mtu", &Config::mtu, "a whole number from 1280 to 65535"),
+      field<FlagKind>("network", "relaying", &Config::relaying, "true or false"),
+      field<RateKind>("network", "stream_rate_max", &Config::stream_rate_max, kRate),
+      field<AddressKind<true>>("api", "listen", &Config::api_listen, kAddress),
+      field<PathKind>("api", "tls_certificate", &Config::tls_certificate, kFile),
+      field<PathKind>("api", "tls_key", &Config::tls_key, kFile),
+      field<PathKind>("api", "tls_client_ca", &Config::tls_client_ca, kFile),
+      field<AddressKind<false>>("http", "listen", &Config::http_listen, kAddress),
+      field<PathKind>("storage", "origin_log", &Config::origin_log, kDirectory),
+      field<PathKind>("storage", "replicas", &Config::replicas, kDirectory),
+      field<DurationKind>("storage", "retention", &Config::retention,
+                          R"(a time with its unit, such as "24 h")"),
+      field<FlagKind>("storage", "restart_needs_everyone", &Config::restart_needs_everyone, "true or false"),
+      field<MemoryKind>("resources", "memory", &Config::memory_bytes,
+                        R"(a size with its unit, from "64 MB" up)"),
+      field<CountKind<0, 256>>("resources", "threads", &Config::threads, "a whole number from 0 to 256"),
+      field<LevelKind>("log", "level", &Config::log_level, R"("debug", "info", "warning" or "error")"),
+  };
+  return kFields;
+}
+
+}  // namespace tallyrun::node

@@ -1,0 +1,72 @@
+#include "node/config.h"
+
+#include <gmock/gmock.h>
+
+#include "node/budget.h"
+#include "node/text_file.h"
+
+namespace tallyrun::node {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+const std::string kLeast = R"([member]
+key = "member.key"
+roster = "/etc/roster.toml"
+[storage]
+origin_log = "origin"
+replicas = "replicas"
+)";
+
+std::string error_of(const std::string& text) {
+  return std::string{parse_config(text, "/a/node.toml").status().message()};
+}
+
+TEST(Config, TheDocumentedExampleReadsAsWrittenAndSurvivesRewriting) {
+  const std::string page = read_text_file("docs/configuration.md").value();
+  const std::size_t begin = page.find("```toml") + 7;
+  const Config config =
+      parse_config(page.substr(begin, page.find("```", begin) - begin), "/a/node.toml").value();
+  EXPECT_EQ(config.key, "/a/member.key");
+  EXPECT_EQ(config.uplink, Rate::megabits(10'000));
+  EXPECT_EQ(config.stream_rate_max, Rate::megabytes(150));
+  EXPECT_EQ(config.memory_bytes, 3'000'000'000U);
+  EXPECT_EQ(config.retention, 24h);
+  EXPECT_TRUE(parse_config(to_toml(config), "/b/node.toml").value() == config);
+}
+
+TEST(Config, AnErrorNamesTheFileTheLineAndTheRemedy) {
+  const std::pair<std::string, std::string> mistakes[] = {
+      {"[network]\nuplnk = \"1 Gbit/s\"", "the keys of [network] are listen, uplink"},
+      {"[network]\nuplink = 1000", R"(such as "10 Gbit/s")"},
+      {"[network]\nuplink = \"10 Gbps\"", R"(such as "10 Gbit/s")"},
+      {"[network]\nuplink = \"nan Gbit/s\"", R"(such as "10 Gbit/s")"},
+      {"[network]\nmtu = 100", "from 1280 to 65535"},
+      {"[network]\nlisten = \"::1:7400\"", "[::]:7400"},
+      {"[network]\nrelaying = yes", "correct the TOML syntax"},
+      {"[resources]\nmemory = \"1 MB\"", R"(from "64 MB" up)"},
+      {"[api]\nlisten = \"0.0.0.0:7401\"", "set tls_certificate"},
+      {"\n[api]\ntls_key = \"api.key\"", R"("tls_certificate" is missing)"},
+      {"\n[netwrk]", "the tables are [member], [network]"},
+  };
+  for (const auto& [text, remedy] : mistakes) {
+    EXPECT_THAT(error_of(kLeast + text), AllOf(StartsWith("/a/node.toml:8: "), HasSubstr(remedy)));
+  }
+  EXPECT_THAT(error_of(""), StartsWith(R"(/a/node.toml:1: "key" is missing; add it under [member])"));
+}
+
+TEST(Budget, FollowsTheLinksAndStaysWithinTheLimit) {
+  EXPECT_EQ(budget_for({}).threads, 0U);
+  EXPECT_EQ(budget_for({.downlink = Rate::megabits(200)}).total_bytes, 192'000'000U);
+  const Budget large = budget_for({.uplink = Rate::megabits(10'000)});
+  EXPECT_NEAR(large.total_bytes, 3e9, 1e3);
+  EXPECT_EQ(large.threads, 4U);
+  EXPECT_LT(large.multicast_bytes + large.custody_bytes + large.store_cache_bytes + large.api_bytes +
+                2 * large.transport_queue_bytes + large.allocator_slack_bytes,
+            large.total_bytes);
+}
+
+}  // namespace
+}  // namespace tallyrun::node

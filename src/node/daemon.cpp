@@ -1,0 +1,180 @@
+#include "node/daemon.h"
+
+#include <fmt/core.h>
+
+#include <random>
+
+#include "base/try.h"
+
+namespace tallyrun::node {
+namespace {
+
+// Handing over takes a few round trips. If the peers do not answer, they have stopped relying on us anyway.
+constexpr Duration kRetireTimeMax = 5s;
+
+LogLevel level_of(custody::Notice::Severity severity) {
+  using Severity = custody::Notice::Severity;
+  return severity == Severity::kError     ? LogLevel::kError
+         : severity == Severity::kWarning ? LogLevel::kWarning
+                                          : LogLevel::kInfo;
+}
+
+std::uint64_t draw_seed() {
+  std::random_device device;
+  return std::uint64_t{device()} << 32 | device();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Daemon>> Daemon::start(const Config& config, Log& log) {
+  absl::StatusOr<Identity> identity = load_identity(config);
+  TALLYRUN_TRY(identity);
+  std::unique_ptr<Daemon> daemon{new Daemon{config, *std::move(identity), log}};
+  TALLYRUN_TRY(daemon->open_engine());
+  TALLYRUN_TRY(daemon->open_transport());
+  TALLYRUN_TRY(daemon->open_api());
+
+  const std::shared_ptr<const ledger::Roster> roster = daemon->engine_->roster();
+  log.write(LogLevel::kInfo, "started",
+            fmt::format("{}, one of {} members in roster {}; API on {}; {} MB of memory",
+                        roster->find(daemon->identity_.self)->name, roster->members.size(), roster->version,
+                        config.api_listen, daemon->budget_.total_bytes / 1'000'000));
+  daemon->loop_.emplace(*daemon->engine_, *daemon->transport_, daemon->lanes_, daemon->mailbox_,
+                        std::bind_front(&Daemon::after_poll, daemon.get()));
+  return daemon;
+}
+
+Daemon::Daemon(const Config& config, Identity identity, Log& log)
+    : config_{config},
+      budget_{budget_for(config)},
+      log_{log},
+      identity_{std::move(identity)},
+      datagram_overhead_{net::datagram_overhead(*identity_.roster)},
+      lanes_{budget_.threads, mailbox_} {}
+
+Daemon::~Daemon() {
+  api_ = nullptr;
+  loop_.reset();
+  lanes_.stop();
+  while (!mailbox_.take().empty()) continue;
+}
+
+absl::Status Daemon::open_engine() {
+  const engine::Settings settings{.multicast = {.self = identity_.self,
+                                                .uplink_hint = config_.uplink,
+                                                .downlink_hint = config_.downlink,
+                                                .datagram_bytes = config_.mtu - datagram_overhead_,
+                                                .datagram_overhead = datagram_overhead_,
+                                                .memory_bytes = budget_.multicast_bytes,
+                                                .relaying = config_.relaying,
+                                                .stream_rate_max = config_.stream_rate_max},
+                                  .custody = {.memory_bytes = budget_.custody_bytes,
+                                              .retention = config_.retention,
+                                              .restart_needs_everyone = config_.restart_needs_everyone},
+                                  .store = {.origin_directory = config_.origin_log,
+                                            .replica_directory = config_.replicas,
+                                            .cache_bytes = budget_.store_cache_bytes}};
+  const engine::Host host{store::posix_file_system(), lanes_, identity_.keys, identity_.roster, draw_seed()};
+  auto engine = engine::Engine::open(settings, host, std::chrono::steady_clock::now());
+  TALLYRUN_TRY(engine);
+  engine_ = *std::move(engine);
+  return absl::OkStatus();
+}
+
+absl::Status Daemon::open_transport() {
+  const std::shared_ptr<const ledger::Roster> roster = engine_->roster();
+  const ledger::SigningKey* const key = key_in_force(identity_.keys, *roster, identity_.self);
+  if (key == nullptr) {
+    return absl::FailedPreconditionError(fmt::format(
+        "roster {} has removed this member or replaced the key in {}; set member.key to the new key",
+        roster->version, config_.key.string()));
+  }
+  auto transport = net::Transport::open(
+      {.self = identity_.self,
+       .listen = config_.listen,
+       .datagram_bytes = config_.mtu - datagram_overhead_,
+       .socket_buffer_bytes = budget_.socket_buffer_bytes,
+       .threads = (budget_.threads + 1) / 2,
+       .queue_bytes = budget_.transport_queue_bytes,
+       .wake = [this] { mailbox_.wake(); },
+       .complain = [this](std::string_view event,
+                          const std::string& text) { log_.write(LogLevel::kWarning, event, text); }},
+      roster, *key);
+  TALLYRUN_TRY(transport);
+  transport_ = *std::move(transport);
+  return absl::OkStatus();
+}
+
+absl::Status Daemon::open_api() {
+  auto api = api::Server::start({.self = identity_.self,
+                                 .listen = config_.api_listen,
+                                 .tls_certificate = config_.tls_certificate,
+                                 .tls_key = config_.tls_key,
+                                 .tls_client_ca = config_.tls_client_ca,
+                                 .http_listen = config_.http_listen,
+                                 .memory_bytes = budget_.api_bytes,
+                                 .delivery_threads = 1 + budget_.threads / 2},
+                                *engine_, lanes_);
+  TALLYRUN_TRY(api);
+  api_ = *std::move(api);
+  return absl::OkStatus();
+}
+
+void Daemon::reload(Identity identity) {
+  mailbox_.post([this, identity = std::move(identity)](Instant now) {
+    if (identity.self != identity_.self) {
+      return log_.write(LogLevel::kError, "reload_failed", "the key is another member's");
+    }
+    for (const ledger::SigningKey& key : identity.keys) {
+      const auto is_same = [&](const ledger::SigningKey& held) {
+        return held.public_key() == key.public_key();
+      };
+      if (std::any_of(identity_.keys.begin(), identity_.keys.end(), is_same)) continue;
+      identity_.keys.push_back(key);
+      engine_->add_key(key, now);
+      update_transport();
+    }
+    const bool is_news =
+        identity.roster->version >= engine_->roster()->version && *identity.roster != *engine_->roster();
+    const absl::Status taken = is_news ? engine_->set_roster(identity.roster, now) : absl::OkStatus();
+    if (!taken.ok()) return log_.write(LogLevel::kError, "reload_failed", std::string{taken.message()});
+    log_.write(
+        LogLevel::kInfo, "reloaded",
+        fmt::format("{} keys; the file has roster {}", identity_.keys.size(), identity.roster->version));
+  });
+}
+
+void Daemon::retire() {
+  std::promise<void> promise;
+  const std::future<void> retired = promise.get_future();
+  mailbox_.post([this, promise = std::move(promise)](Instant now) mutable {
+    retiring_ = std::move(promise);
+    engine_->retire(now);
+  });
+  const bool in_time = retired.wait_for(kRetireTimeMax) == std::future_status::ready;
+  log_.write(LogLevel::kInfo, "stopping",
+             in_time ? "relay duty is handed over" : "gave up handing over relay duty");
+}
+
+void Daemon::after_poll(const engine::Output& output, Instant now) {
+  for (const custody::Notice& notice : output.notices)
+    log_.write(level_of(notice.severity), notice.topic, notice.text, now);
+  if (output.roster) update_transport();
+  if (retiring_ && engine_->retired(now)) std::exchange(retiring_, std::nullopt)->set_value();
+}
+
+void Daemon::update_transport() {
+  const std::shared_ptr<const ledger::Roster> roster = engine_->roster();
+  const ledger::SigningKey* const key = key_in_force(identity_.keys, *roster, identity_.self);
+  transport_->set_roster(roster, key != nullptr ? *key : identity_.keys.front());
+  if (key == nullptr && roster->find(identity_.self) != nullptr) {
+    log_.write(LogLevel::kError, "key_missing",
+               "the roster names a new key; set member.next_key and send SIGHUP");
+  }
+  if (net::datagram_overhead(*roster) > datagram_overhead_) {
+    log_.write(LogLevel::kWarning, "restart_advised",
+               "the roster may now lead to IPv6, which needs smaller datagrams");
+  }
+}
+
+}  // namespace tallyrun::node

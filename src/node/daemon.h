@@ -1,0 +1,49 @@
+// A running node: the engine, with real sockets, disks and threads around it.
+#pragma once
+
+#include <future>
+
+#include "api/server.h"
+#include "node/budget.h"
+#include "node/identity.h"
+#include "node/log.h"
+#include "node/loop.h"
+
+namespace tallyrun::node {
+
+class Daemon {
+ public:
+  static absl::StatusOr<std::unique_ptr<Daemon>> start(const Config& config, Log& log);
+  ~Daemon();
+
+  // Takes new keys and a newer roster. The log has the outcome.
+  void reload(Identity identity);
+  // Admits no more batches and hands relay duty over. Returns when that is done, or takes too long.
+  void retire();
+
+ private:
+  Daemon(const Config& config, Identity identity, Log& log);
+  absl::Status open_engine();
+  absl::Status open_transport();
+  absl::Status open_api();
+
+  // On the engine's thread.
+  void after_poll(const engine::Output& output, Instant now);
+  void update_transport();
+
+  const Config config_;
+  const Budget budget_;
+  Log& log_;
+  Identity identity_;
+  const std::size_t datagram_overhead_;
+  std::optional<std::promise<void>> retiring_;
+
+  Mailbox mailbox_;
+  Lanes lanes_;
+  std::unique_ptr<engine::Engine> engine_;
+  std::unique_ptr<net::Transport> transport_;
+  std::unique_ptr<api::Server> api_;
+  std::optional<Loop> loop_;
+};
+
+}  // namespace tallyrun::node

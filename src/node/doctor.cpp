@@ -1,0 +1,147 @@
+#include "node/doctor.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include "absl/cleanup/cleanup.h"
+#include "net/probe.h"
+#include "net/udp_socket.h"
+#include "node/budget.h"
+#include "node/identity.h"
+#include "node/in_parallel.h"
+
+namespace tallyrun::node {
+namespace {
+
+using Path = std::filesystem::path;
+using Verdict = Finding::Verdict;
+
+// Every receipt waits for one sync.
+constexpr Duration kSyncTimeMax = 50ms;
+
+Finding failure(std::string subject, const absl::Status& status) {
+  return {Verdict::kFailure, std::move(subject), std::string{status.message()}};
+}
+
+Finding examine_key(const Config& config, const Identity& identity) {
+  if (key_in_force(identity.keys, *identity.roster, identity.self) == nullptr) {
+    return {Verdict::kFailure, "key", "the roster names a newer key; set member.key to it"};
+  }
+  using std::filesystem::perms;
+  if (std::error_code ignored;
+      (std::filesystem::status(config.key, ignored).permissions() & perms::others_read) != perms::none) {
+    return {Verdict::kWarning, "key",
+            fmt::format("anybody can read it; run chmod 600 {}", config.key.string())};
+  }
+  return {Verdict::kFine, "key",
+          fmt::format("{}, one of {} members in roster {}", identity.roster->find(identity.self)->name,
+                      identity.roster->members.size(), identity.roster->version)};
+}
+
+// The median of a few small synced writes, to a file without a name.
+absl::StatusOr<Duration> time_sync(const Path& directory) {
+  const int file = open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
+  if (file < 0) return absl::ErrnoToStatus(errno, "cannot write in " + directory.string());
+  const absl::Cleanup closer = [file] { close(file); };
+  const std::string page(4096, 'x');
+  std::array<Duration, 9> times{};
+  for (Duration& time : times) {
+    const Instant began = std::chrono::steady_clock::now();
+    if (write(file, page.data(), page.size()) < 0 || fdatasync(file) != 0) {
+      return absl::ErrnoToStatus(errno, "cannot sync in " + directory.string());
+    }
+    time = std::chrono::steady_clock::now() - began;
+  }
+  std::sort(times.begin(), times.end());
+  return times[times.size() / 2];
+}
+
+// `intake` is the most that can come in to this store.
+Finding examine_disk(const std::string& subject, Path directory, Rate intake, Duration retention) {
+  struct statfs disk {};
+  directory = std::filesystem::absolute(directory);
+  while (statfs(directory.c_str(), &disk) != 0 && errno == ENOENT) directory = directory.parent_path();
+  const absl::StatusOr<Duration> sync = time_sync(directory);
+  if (!sync.ok()) return failure(subject, sync.status());
+
+  const double free_bytes = static_cast<double>(disk.f_bavail) * static_cast<double>(disk.f_bsize);
+  const std::string facts =
+      fmt::format("{:.1f} GB free, {:.1f} ms a sync", free_bytes / 1e9, ratio(*sync, 1ms));
+  if (disk.f_type == TMPFS_MAGIC)
+    return {Verdict::kWarning, subject, facts + "; this is memory, so move it to a real disk"};
+  if (*sync > kSyncTimeMax)
+    return {Verdict::kWarning, subject, facts + "; receipts will be slow, so use a faster disk"};
+  if (const double needed = intake.bytes_in(retention); needed > free_bytes) {
+    return {Verdict::kWarning, subject,
+            fmt::format("{}; a full link would need {:.0f} GB, so add space or shorten storage.retention",
+                        facts, needed / 1e9)};
+  }
+  return {Verdict::kFine, subject, facts};
+}
+
+Finding examine_socket_buffers(std::size_t wanted) {
+  const auto socket = net::UdpSocket::bind(net::any_address(0), wanted);
+  if (!socket.ok()) return failure("socket buffers", socket.status());
+  const std::size_t granted = (*socket)->receive_buffer_bytes();
+  if (granted >= wanted) return {Verdict::kFine, "socket buffers", fmt::format("{} bytes", granted)};
+  return {Verdict::kWarning, "socket buffers",
+          fmt::format("only {0} bytes; run sysctl -w net.core.rmem_max={1} net.core.wmem_max={1}", granted,
+                      wanted)};
+}
+
+Finding examine_path(const Config& config, const Identity& identity, const ledger::Member& peer) {
+  const std::string subject = fmt::format("{} at {}", peer.name, peer.address);
+  const ledger::SigningKey* const key = key_in_force(identity.keys, *identity.roster, identity.self);
+  const net::ProbeResult result =
+      net::probe(identity.roster, key ? *key : identity.keys.front(), peer.id, config.mtu);
+  if (absl::IsUnavailable(result.handshake)) {
+    return {Verdict::kFailure, subject,
+            fmt::format("TCP: {}; start that node, or open its port in the firewalls",
+                        std::string{result.handshake.message()})};
+  }
+  if (!result.handshake.ok()) return failure(subject, result.handshake);
+  if (result.path_mtu == 0)
+    return {Verdict::kFailure, subject, "TCP passes but UDP does not; open the same port for UDP"};
+  if (result.path_mtu < config.mtu) {
+    return {Verdict::kFailure, subject,
+            fmt::format("packets of {} bytes are lost; set network.mtu to {}", config.mtu, result.path_mtu)};
+  }
+  return {Verdict::kFine, subject,
+          fmt::format("TCP, TLS and UDP pass at MTU {}; round trip {:.1f} ms", config.mtu,
+                      ratio(result.round_trip, 1ms))};
+}
+
+}  // namespace
+
+std::vector<Finding> examine(const Path& config_file) {
+  const absl::StatusOr<Config> config = load_config(config_file);
+  if (!config.ok()) return {failure("configuration", config.status())};
+  const absl::StatusOr<Identity> identity = load_identity(*config);
+  if (!identity.ok()) return {failure("key and roster", identity.status())};
+
+  const Budget budget = budget_for(*config);
+  const std::vector<ledger::Member>& members = identity->roster->members;
+  const Rate own_stream =
+      std::min(config->stream_rate_max, config->uplink / static_cast<double>(members.size()));
+  std::vector<Finding> findings{
+      {Verdict::kFine, "configuration",
+       fmt::format("{} MB of memory, {} threads for sealing and hashing", budget.total_bytes / 1'000'000,
+                   budget.threads)},
+      examine_key(*config, *identity),
+      examine_disk("origin log", config->origin_log, own_stream, config->retention),
+      examine_disk("replicas", config->replicas, config->downlink, config->retention),
+      examine_socket_buffers(budget.socket_buffer_bytes)};
+
+  std::vector<std::optional<Finding>> paths(members.size());
+  in_parallel(members.size(), [&](std::size_t i) {
+    if (members[i].id != identity->self) paths[i] = examine_path(*config, *identity, members[i]);
+  });
+  for (const std::optional<Finding>& path : paths) {
+    if (path) findings.push_back(*path);
+  }
+  return findings;
+}
+
+}  // namespace tallyrun::node

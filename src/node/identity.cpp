@@ -1,0 +1,40 @@
+#include "node/identity.h"
+
+#include <fmt/core.h>
+
+#include "base/try.h"
+#include "ledger/roster_file.h"
+
+namespace tallyrun::node {
+
+absl::StatusOr<Identity> load_identity(const Config& config) {
+  absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(config.roster);
+  TALLYRUN_TRY(roster);
+  Identity identity{.roster = std::make_shared<const ledger::Roster>(*std::move(roster))};
+  const ledger::Member* member = nullptr;
+  for (const std::filesystem::path& file : {config.key, config.next_key}) {
+    if (file.empty()) continue;
+    const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(file);
+    TALLYRUN_TRY(key);
+    identity.keys.push_back(*key);
+    if (member == nullptr) member = identity.roster->find(key->public_key());
+  }
+  if (member == nullptr) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the key in {} belongs to no member of {}; name this member's key, or get the present roster",
+        config.key.string(), config.roster.string()));
+  }
+  identity.self = member->id;
+  return identity;
+}
+
+const ledger::SigningKey* key_in_force(std::span<const ledger::SigningKey> keys, const ledger::Roster& roster,
+                                       MemberId self) {
+  const ledger::Member* const member = roster.find(self);
+  for (const ledger::SigningKey& key : keys) {
+    if (member != nullptr && key.public_key() == member->key()) return &key;
+  }
+  return nullptr;
+}
+
+}  // namespace tallyrun::node

@@ -1,0 +1,36 @@
+#include "node/lanes.h"
+
+namespace tallyrun::node {
+namespace {
+
+// More than this in one turn would upset pacing, so the rest goes to threads after all.
+constexpr Duration kInPlacePerTurn = 500us;
+
+}  // namespace
+
+Lanes::Lanes(std::size_t threads, Mailbox& mailbox)
+    : mailbox_{mailbox},
+      in_place_per_turn_{threads == 0 ? kInPlacePerTurn : 0s},
+      in_place_left_{in_place_per_turn_} {
+  pools_.emplace_back("origin log", 1, mailbox);
+  pools_.emplace_back("replicas", 1, mailbox);
+  pools_.emplace_back("sync", 1, mailbox);
+  pools_.emplace_back("reads", 1 + threads / 2, mailbox);
+  pools_.emplace_back("compute", std::max<std::size_t>(threads, 2), mailbox);
+}
+
+void Lanes::run(custody::Lane lane, custody::Job job) {
+  if (lane != custody::Lane::kCompute || in_place_left_ <= 0s) {
+    return pools_.at(static_cast<std::size_t>(lane)).add(std::move(job));
+  }
+  const Instant began = std::chrono::steady_clock::now();
+  if (custody::Completion completion = job()) post(std::move(completion));
+  in_place_left_ -= std::chrono::steady_clock::now() - began;
+}
+
+void Lanes::end_turn() {
+  for (Pool& pool : pools_) pool.release();
+  in_place_left_ = in_place_per_turn_;
+}
+
+}  // namespace tallyrun::node

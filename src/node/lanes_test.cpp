@@ -1,0 +1,57 @@
+#include "node/lanes.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <numeric>
+
+namespace tallyrun::node {
+namespace {
+
+using custody::Lane;
+
+class LanesTest : public testing::Test {
+ protected:
+  void run(Lane lane, int number, const std::shared_future<void>& gate = {}) {
+    lanes_.run(lane, [this, number, gate]() -> custody::Completion {
+      if (gate.valid()) gate.wait();
+      return [this, number](Instant) { completed_.push_back(number); };
+    });
+  }
+  void complete(std::size_t count) {
+    lanes_.end_turn();
+    while (completed_.size() < count) {
+      mailbox_.sleep(kNever, -1);
+      for (custody::Completion& completion : mailbox_.take()) completion(Instant{});
+    }
+  }
+
+  std::vector<int> completed_;
+  Mailbox mailbox_;
+  Lanes lanes_{0, mailbox_};
+};
+
+TEST_F(LanesTest, ASerialLaneCompletesInOrder) {
+  std::vector<int> expected(5000);
+  std::iota(expected.begin(), expected.end(), 0);
+  for (const int number : expected) {
+    run(Lane::kReplicas, number);
+    if (number % 7 == 0) lanes_.end_turn();
+  }
+  complete(expected.size());
+  EXPECT_EQ(completed_, expected);
+}
+
+TEST_F(LanesTest, AStalledSyncHoldsUpNoOtherLane) {
+  std::promise<void> disk;
+  run(Lane::kSync, 0, disk.get_future());
+  for (const Lane lane : {Lane::kOriginLog, Lane::kReplicas, Lane::kReads, Lane::kCompute}) run(lane, 1);
+  EXPECT_TRUE(completed_.empty());
+  complete(4);
+  disk.set_value();
+  complete(5);
+  EXPECT_EQ(completed_.back(), 0);
+}
+
+}  // namespace
+}  // namespace tallyrun::node

@@ -1,0 +1,120 @@
+#include "node/layout.h"
+
+#include <fmt/core.h>
+
+#include "base/try.h"
+#include "ledger/roster_file.h"
+#include "net/free_ports.h"
+#include "node/in_parallel.h"
+#include "node/text_file.h"
+#include "store/archive.h"
+
+namespace tallyrun::node {
+namespace {
+
+using Path = std::filesystem::path;
+
+absl::StatusOr<LaidOutMember> read_member(const Path& home, MemberId id) {
+  const absl::StatusOr<Config> config = load_config(home / "node.toml");
+  TALLYRUN_TRY(config);
+  return LaidOutMember{id, home / "node.toml", home / "producer.key", *config};
+}
+
+}  // namespace
+
+absl::StatusOr<ledger::Member> lay_out_member(const Path& home, const MemberPlan& plan) {
+  if (std::error_code ignored; std::filesystem::exists(home / "node.toml", ignored)) {
+    return absl::AlreadyExistsError(
+        fmt::format("{} holds a member already; choose another directory", home.string()));
+  }
+  Config config = plan.config;
+  config.key = "member.key";
+  if (config.roster.empty()) config.roster = "roster.toml";
+  if (config.origin_log.empty()) config.origin_log = "data/origin";
+  if (config.replicas.empty()) config.replicas = "data/replicas";
+  TALLYRUN_TRY(write_text_file(home / "node.toml", to_toml(config)));
+
+  const auto member_key = ledger::SigningKey::generate();
+  const auto producer_key = ledger::SigningKey::generate();
+  TALLYRUN_TRY(ledger::write_key_file(home / "member.key", member_key));
+  TALLYRUN_TRY(ledger::write_key_file(home / "producer.key", producer_key));
+  return ledger::Member{.name = plan.name,
+                        .address = plan.address,
+                        .weight = plan.weight,
+                        .keys = {member_key.public_key()},
+                        .producers = {{.name = "producer", .key = producer_key.public_key()}}};
+}
+
+absl::Status format_stores(const Config& config, const ledger::NetworkId& network, MemberId member) {
+  return store::Archive::format(store::posix_file_system(), {.owner = {network, member},
+                                                             .origin_directory = config.origin_log,
+                                                             .replica_directory = config.replicas});
+}
+
+absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<MemberPlan>& members) {
+  const Path root = std::filesystem::absolute(directory);
+  Layout layout{root / "roster.toml", root / "operator.key", std::vector<LaidOutMember>(members.size())};
+  if (std::error_code ignored; std::filesystem::exists(layout.operator_key, ignored)) {
+    return absl::AlreadyExistsError(
+        fmt::format("{} holds a network already; choose another directory", root.string()));
+  }
+
+  ledger::Roster roster{.network = ledger::new_network_id(),
+                        .members = std::vector<ledger::Member>(members.size())};
+  const auto lay_out = [&](std::size_t i) -> absl::Status {
+    MemberPlan plan = members[i];
+    plan.config.roster = "../roster.toml";
+    const absl::StatusOr<ledger::Member> entry = lay_out_member(root / plan.name, plan);
+    TALLYRUN_TRY(entry);
+    roster.members[i] = *entry;
+    roster.members[i].id = member_at(i);
+    const absl::StatusOr<LaidOutMember> member = read_member(root / plan.name, member_at(i));
+    TALLYRUN_TRY(member);
+    layout.members[i] = *member;
+    return format_stores(member->config, roster.network, member->id);
+  };
+  std::vector<absl::Status> outcomes(members.size());
+  in_parallel(members.size(), [&](std::size_t i) { outcomes[i] = lay_out(i); });
+  for (const absl::Status& outcome : outcomes) TALLYRUN_TRY(outcome);
+
+  const auto operator_key = ledger::SigningKey::generate();
+  roster.sign(operator_key);
+  TALLYRUN_TRY(ledger::check(roster));
+  TALLYRUN_TRY(write_text_file(layout.roster, ledger::to_toml(roster)));
+  TALLYRUN_TRY(ledger::write_key_file(layout.operator_key, operator_key));
+  return layout;
+}
+
+absl::StatusOr<Layout> read_layout(const Path& directory) {
+  const Path root = std::filesystem::absolute(directory);
+  Layout layout{root / "roster.toml", root / "operator.key"};
+  const absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(layout.roster);
+  TALLYRUN_TRY(roster);
+  for (const ledger::Member& listed : roster->members) {
+    const absl::StatusOr<LaidOutMember> member = read_member(root / listed.name, listed.id);
+    TALLYRUN_TRY(member);
+    layout.members.push_back(*member);
+  }
+  return layout;
+}
+
+absl::StatusOr<std::vector<MemberPlan>> plan_on_loopback(std::size_t count,
+                                                         std::optional<std::uint16_t> first_port) {
+  absl::StatusOr<std::vector<std::uint16_t>> ports =
+      first_port ? std::vector<std::uint16_t>{} : net::find_free_ports(3 * count);
+  TALLYRUN_TRY(ports);
+  const auto address = [&](std::size_t i) {
+    return fmt::format("127.0.0.1:{}", first_port ? *first_port + i : (*ports)[i]);
+  };
+  std::vector<MemberPlan> plans;
+  for (std::size_t i = 0; i < count; ++i) {
+    plans.push_back(
+        {.name = fmt::format("node{}", i),
+         .address = address(3 * i),
+         .config = {
+             .listen = address(3 * i), .api_listen = address(3 * i + 1), .http_listen = address(3 * i + 2)}});
+  }
+  return plans;
+}
+
+}  // namespace tallyrun::node

@@ -1,0 +1,26 @@
+#include "node/log.h"
+
+#include <fmt/core.h>
+
+#include "absl/strings/escaping.h"
+#include "absl/time/clock.h"
+
+namespace tallyrun::node {
+
+void Log::write(LogLevel level, std::string_view event, std::string_view text, Instant now) {
+  if (level < level_) return;
+  const std::lock_guard lock{mutex_};
+  Allowance& allowance = allowances_[{level, std::string{event}}];
+  if (allowance.spent_until > now + (kBurst - 1) * kPeriod) {
+    ++allowance.suppressed;
+    return;
+  }
+  allowance.spent_until = std::max(allowance.spent_until, now) + kPeriod;
+  const std::uint64_t suppressed = std::exchange(allowance.suppressed, 0);
+  out_ << fmt::format("time={} level={} event={} text=\"{}\"{}\n",
+                      absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone()),
+                      name_of(level), event, absl::Utf8SafeCEscape(std::string{text}),
+                      suppressed > 0 ? fmt::format(" suppressed={}", suppressed) : "");
+}
+
+}  // namespace tallyrun::node

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <iostream>
+#include <map>
+#include <mutex>
+
+#include "node/config.h"
+
+namespace tallyrun::node {
+
+// One line an event, as key=value pairs:
+//   time=2027-01-04T14:45:22.031Z level=warning event=dial_failed text="..." suppressed=12
+// Each kind of event has its own allowance, so a flood of one neither fills the disk nor hides the others.
+class Log {
+ public:
+  static constexpr int kBurst = 20;
+  static constexpr Duration kPeriod = 10s;  // after the burst, one line in this time
+
+  explicit Log(LogLevel level, std::ostream& out = std::cerr) : level_{level}, out_{out} {}
+
+  // From any thread. `event` is one of a fixed set of names.
+  void write(LogLevel level, std::string_view event, std::string_view text,
+             Instant now = std::chrono::steady_clock::now());
+
+ private:
+  struct Allowance {
+    Instant spent_until = kLongAgo;
+    std::uint64_t suppressed = 0;
+  };
+
+  const LogLevel level_;
+  std::ostream& out_;
+  std::mutex mutex_;
+  std::map<std::pair<LogLevel, std::string>, Allowance> allowances_;
+};
+
+}  // namespace tallyrun::node

@@ -1,0 +1,27 @@
+#include "node/log.h"
+
+#include <gmock/gmock.h>
+
+namespace tallyrun::node {
+namespace {
+
+using testing::EndsWith;
+
+TEST(Log, AFloodOfOneEventIsCountedAndHidesNoOther) {
+  std::ostringstream out;
+  Log log{LogLevel::kInfo, out};
+  const Instant start{};
+  for (int i = 0; i < 1000; ++i) log.write(LogLevel::kWarning, "flood", "again", start);
+  log.write(LogLevel::kDebug, "chatter", "unwanted", start);
+  log.write(LogLevel::kError, "fork", "a \"quote\"\nand a line", start);
+  EXPECT_THAT(out.str(), EndsWith(R"(level=error event=fork text="a \"quote\"\nand a line")"
+                                  "\n"));
+
+  log.write(LogLevel::kWarning, "flood", "again", start + Log::kPeriod);
+  const std::string text = out.str();
+  EXPECT_THAT(text, EndsWith("suppressed=980\n"));
+  EXPECT_EQ(std::count(text.begin(), text.end(), '\n'), Log::kBurst + 2);
+}
+
+}  // namespace
+}  // namespace tallyrun::node

@@ -1,0 +1,69 @@
+#include "node/loop.h"
+
+namespace tallyrun::node {
+namespace {
+
+// Waking for each datagram costs more than handling it. While they keep coming, the thread lets them and
+// the completions gather for this long. The kernel stamps their arrival, so measurements lose nothing.
+constexpr Duration kGatherTime = 1ms;
+// A backlog is read in parts, so that sending and timers go on meanwhile.
+constexpr Duration kReadTimeMax = 1ms;
+
+Instant clock_now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+Loop::Loop(engine::Engine& engine, net::Transport& transport, Lanes& lanes, Mailbox& mailbox,
+           AfterPoll after_poll)
+    : engine_{engine},
+      transport_{transport},
+      lanes_{lanes},
+      mailbox_{mailbox},
+      after_poll_{std::move(after_poll)},
+      thread_{[this](const std::stop_token& stop) { run(stop); }} {}
+
+Loop::~Loop() {
+  thread_.request_stop();
+  mailbox_.wake();
+}
+
+void Loop::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "engine");
+  Instant last_heard = kLongAgo;
+  while (true) {
+    const Instant began = clock_now();
+    for (custody::Completion& completion : mailbox_.take()) completion(began);
+    if (stop.stop_requested()) return;
+    const net::Transport::Received received = receive();
+
+    const Instant now = clock_now();
+    const engine::Output output = engine_.poll(now);
+    transport_.send(output.trains, now);
+    lanes_.end_turn();
+    after_poll_(output, now);
+
+    const bool busy = received.datagrams > 0 && began - std::exchange(last_heard, began) < 2 * kGatherTime;
+    if (received.more_waiting) continue;
+    if (busy) {
+      std::this_thread::sleep_until(std::min(engine_.next_deadline(), began + kGatherTime));
+    } else {
+      mailbox_.sleep(engine_.next_deadline(), transport_.descriptor());
+    }
+  }
+}
+
+net::Transport::Received Loop::receive() {
+  net::Transport::Received total;
+  Instant now = clock_now();
+  const Instant end = now + kReadTimeMax;
+  do {
+    const net::Transport::Received received = transport_.receive([&](const multicast::Arrival& arrival) {
+      now = std::max(now, arrival.at);
+      engine_.on_datagram(arrival, now);
+    });
+    total = {total.datagrams + received.datagrams, received.more_waiting};
+  } while (total.more_waiting && (now = clock_now()) < end);
+  return total;
+}
+
+}  // namespace tallyrun::node

@@ -1,0 +1,31 @@
+// The engine's thread: datagrams and completions go in, trains and jobs come out.
+#pragma once
+
+#include "engine/engine.h"
+#include "net/transport.h"
+#include "node/lanes.h"
+
+namespace tallyrun::node {
+
+class Loop {
+ public:
+  // Given each poll's output, after its trains have been sent.
+  using AfterPoll = std::function<void(const engine::Output&, Instant now)>;
+
+  Loop(engine::Engine& engine, net::Transport& transport, Lanes& lanes, Mailbox& mailbox,
+       AfterPoll after_poll);
+  ~Loop();
+
+ private:
+  void run(const std::stop_token& stop);
+  net::Transport::Received receive();
+
+  engine::Engine& engine_;
+  net::Transport& transport_;
+  Lanes& lanes_;
+  Mailbox& mailbox_;
+  const AfterPoll after_poll_;
+  std::jthread thread_;
+};
+
+}  // namespace tallyrun::node

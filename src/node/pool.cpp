@@ -1,0 +1,40 @@
+#include "node/pool.h"
+
+namespace tallyrun::node {
+
+Pool::~Pool() {
+  const std::lock_guard lock{mutex_};
+  stopping_ = true;
+  released_.notify_all();
+}
+
+void Pool::release() {
+  if (held_.empty()) return;
+  std::unique_lock lock{mutex_};
+  std::move(held_.begin(), held_.end(), std::back_inserter(queue_));
+  const std::size_t threads_wanted = std::min(threads_max_, busy_ + queue_.size());
+  lock.unlock();
+
+  for (std::size_t i = 0; i < std::min(held_.size(), threads_.size()); ++i) released_.notify_one();
+  while (threads_.size() < threads_wanted) threads_.emplace_back([this] { work(); });
+  held_.clear();
+}
+
+void Pool::work() {
+  pthread_setname_np(pthread_self(), name_);
+  std::unique_lock lock{mutex_};
+  while (true) {
+    released_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
+    if (stopping_) return;
+    custody::Job job = std::move(queue_.front());
+    queue_.pop_front();
+    ++busy_;
+    lock.unlock();
+    if (custody::Completion completion = job()) mailbox_.post(std::move(completion));
+    job = nullptr;
+    lock.lock();
+    --busy_;
+  }
+}
+
+}  // namespace tallyrun::node

@@ -1,0 +1,69 @@
+#include "node/roster_edits.h"
+
+#include <fmt/core.h>
+
+#include "base/try.h"
+#include "net/address.h"
+
+namespace tallyrun::node {
+namespace {
+
+template <typename Named>
+absl::StatusOr<Named*> find_named(std::vector<Named>& all, std::string_view kind, std::string_view name) {
+  const auto found =
+      std::find_if(all.begin(), all.end(), [&](const Named& each) { return each.name == name; });
+  if (found == all.end()) return absl::NotFoundError(fmt::format(R"(the roster has no {} "{}")", kind, name));
+  return &*found;
+}
+
+}  // namespace
+
+absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
+  TALLYRUN_TRY(net::parse_address(entry.address));
+  entry.id = roster.next_member_id();
+  roster.members.push_back(std::move(entry));
+  return absl::OkStatus();
+}
+
+absl::Status remove_member(ledger::Roster& roster, std::string_view name) {
+  const auto member = find_named(roster.members, "member", name);
+  TALLYRUN_TRY(member);
+  roster.former_members.push_back(**member);
+  std::erase(roster.members, roster.former_members.back());
+  return absl::OkStatus();
+}
+
+absl::Status change_member(ledger::Roster& roster, std::string_view name, const MemberChange& change) {
+  const auto found = find_named(roster.members, "member", name);
+  TALLYRUN_TRY(found);
+  ledger::Member& member = **found;
+  member.address = change.address.value_or(member.address);
+  member.weight = change.weight.value_or(member.weight);
+  if (change.key) member.keys.insert(member.keys.begin(), *change.key);
+  return net::parse_address(member.address).status();
+}
+
+absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::string name,
+                          const ledger::PublicKey& key) {
+  const auto found = find_named(roster.members, "member", member);
+  TALLYRUN_TRY(found);
+  std::vector<ledger::Producer>& producers = (*found)->producers;
+  if (find_named(producers, "producer", name).ok()) {
+    return absl::AlreadyExistsError(
+        fmt::format(R"({} has a producer "{}" already; choose another name)", member, name));
+  }
+  const std::uint32_t number = producers.empty() ? 0 : static_cast<std::uint32_t>(producers.back().id) + 1;
+  producers.push_back({ledger::ProducerId{number}, std::move(name), key});
+  return absl::OkStatus();
+}
+
+absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, std::string_view name) {
+  const auto found = find_named(roster.members, "member", member);
+  TALLYRUN_TRY(found);
+  const auto producer = find_named((*found)->producers, "producer", name);
+  TALLYRUN_TRY(producer);
+  (*producer)->revoked = true;
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::node

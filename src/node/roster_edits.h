@@ -1,0 +1,23 @@
+// The changes that an operator makes to a roster. None of them raises the version or signs.
+#pragma once
+
+#include "ledger/roster.h"
+
+namespace tallyrun::node {
+
+// Gives the entry an id that nobody has had.
+absl::Status add_member(ledger::Roster& roster, ledger::Member entry);
+absl::Status remove_member(ledger::Roster& roster, std::string_view name);
+
+struct MemberChange {
+  std::optional<std::string> address;
+  std::optional<double> weight;
+  std::optional<ledger::PublicKey> key;  // the one before stays listed, for what it has signed
+};
+absl::Status change_member(ledger::Roster& roster, std::string_view name, const MemberChange& change);
+
+absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::string name,
+                          const ledger::PublicKey& key);
+absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, std::string_view name);
+
+}  // namespace tallyrun::node

@@ -1,0 +1,51 @@
+#include "node/run.h"
+
+#include <sys/resource.h>
+
+#include "base/try.h"
+#include "node/daemon.h"
+#include "node/signals.h"
+
+namespace tallyrun::node {
+namespace {
+
+// Key exchanges with a thousand members need more than the customary 1,024.
+void allow_many_open_files() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+absl::Status reload(Daemon& daemon, const std::filesystem::path& config_file) {
+  const absl::StatusOr<Config> config = load_config(config_file);
+  TALLYRUN_TRY(config);
+  absl::StatusOr<Identity> identity = load_identity(*config);
+  TALLYRUN_TRY(identity);
+  daemon.reload(*std::move(identity));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status run(const std::filesystem::path& config_file) {
+  const absl::StatusOr<Config> config = load_config(config_file);
+  TALLYRUN_TRY(config);
+  const Signals signals{SIGTERM, SIGINT, SIGHUP};
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then an error, like a full disk
+  allow_many_open_files();
+  tune_allocator(budget_for(*config));
+
+  Log log{config->log_level};
+  const absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::start(*config, log);
+  TALLYRUN_TRY(daemon);
+  while (signals.wait() == SIGHUP) {
+    const absl::Status reloaded = reload(**daemon, config_file);
+    if (!reloaded.ok()) log.write(LogLevel::kError, "reload_failed", std::string{reloaded.message()});
+  }
+  (*daemon)->retire();
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::node

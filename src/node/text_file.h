@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "absl/status/statusor.h"
+
+namespace tallyrun::node {
+
+absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path);
+// Readers see the old text or the new, never a part. Makes the directory if need be.
+absl::Status write_text_file(const std::filesystem::path& path, std::string_view text);
+
+}  // namespace tallyrun::node
