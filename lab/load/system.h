@@ -37,7 +37,7 @@ class Inquiry {
  public:
   virtual ~Inquiry() = default;
 
-  enum class Depth { kBrief, kPlan, kSummary, kFull };
+  enum class Depth { kBrief, kSummary, kFull };
   // Gives each question once.
   virtual std::optional<Depth> question() = 0;
   virtual void answer(Claims claims) = 0;

@@ -39,7 +39,7 @@ void Observers::Mailbox::answer(Claims claims) {
 
 Observers::Observers(const scenario::Scenario& scenario, System& system, std::span<const Endpoint> endpoints,
                      const std::vector<std::size_t>& traced)
-    : scenario_{scenario}, churn_periods_{churn_periods(scenario)} {
+    : scenario_{scenario} {
   for (const Endpoint& endpoint : endpoints) {
     Site& site = sites_.emplace_back();
     site.index = endpoint.site;
@@ -63,14 +63,9 @@ std::size_t Observers::count_ready() {
 
 Instant Observers::last_heard(std::size_t endpoint) { return sites_[endpoint].mailbox.latest().at; }
 
-Depth Observers::depth_at(Duration time) const {
-  if (Period{scenario_.load_end() - 1s, scenario_.load_end()}.contains(time)) return Depth::kSummary;
-  const auto contains = [&](Period period) { return period.contains(time); };
-  return std::any_of(churn_periods_.begin(), churn_periods_.end(), contains) ? Depth::kPlan : Depth::kBrief;
-}
-
 void Observers::poll(const Clock& clock, History& history) {
-  const Depth depth = depth_at(clock.now());
+  const Duration left = scenario_.load_end() - clock.now();
+  const Depth depth = left > 0s && left <= 1s ? Depth::kSummary : Depth::kBrief;
   for (Site& site : sites_) {
     Answer answer = site.mailbox.latest();
     if (answer.at != site.previous.at) take(site, std::move(answer), clock, history.sites[site.index]);
@@ -81,7 +76,7 @@ void Observers::poll(const Clock& clock, History& history) {
 void Observers::take(Site& site, Answer answer, const Clock& clock, SiteHistory& history) {
   Answer& previous = site.previous;
   const Moment at = clock.at(answer.at);
-  if (previous.depth >= Depth::kPlan && answer.depth >= Depth::kPlan) {
+  if (previous.at >= clock.zero) {
     const double moved = moved_between(previous.claims.relay_shares, answer.claims.relay_shares);
     history.plan_moves.push_back({clock.at(previous.at), at, static_cast<float>(moved)});
   }

@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
-#include "lab/judge/phases.h"
 #include "lab/load/loop.h"
 #include "lab/load/system.h"
 #include "lab/run/endpoint.h"
@@ -57,11 +56,9 @@ class Observers {
     std::vector<std::pair<Moment, std::string>> trace;
   };
 
-  Inquiry::Depth depth_at(Duration time) const;
   void take(Site& site, Answer answer, const Clock& clock, SiteHistory& history);
 
   const scenario::Scenario& scenario_;
-  const std::vector<Period> churn_periods_;
   std::deque<Site> sites_;
   Loop loop_{Clock{}, 10ms};
 };
