@@ -7,7 +7,7 @@ SEEDS ?= 1..2000
 CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
-.PHONY: all packages configure everything test sim clean
+.PHONY: all packages configure everything test sim bench clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -26,6 +26,10 @@ test: everything
 
 sim: all
 	$(BUILD)/bin/tallyrun-sim --seeds $(SEEDS)
+
+# Every scenario. For less: make bench BENCH="scenarios/eight.toml --seeds 1,2,3"
+bench: all
+	@tools/bench --lab $(BUILD)/bin/tallyrun-lab --reports $(BUILD)/bench $(BENCH)
 
 clean:
 	rm -rf $(BUILD)
