@@ -14,6 +14,8 @@
 namespace tallyrun::sim::flow {
 namespace {
 
+constexpr double kRecoverySecondsMax = 8;
+
 struct Request {
   std::vector<std::string> files;
   std::string seeds;
@@ -52,13 +54,18 @@ int play_one(const scenario::Scenario& scenario, const Request& request) {
   return figures["violations"] == 0 ? 0 : 1;
 }
 
-// Which promises for healthy links a run missed.
-std::string misses_of(const Figures& figures) {
+// Which promises a run missed. Throughput is promised on healthy links, and latency to those whom no fault
+// hit.
+std::string misses_of(const Figures& figures, const scenario::Scenario& scenario) {
+  const bool healthy = scenario.events.empty();
+  const bool steady = std::ranges::all_of(scenario.events, &scenario::Event::is_fault);
   std::vector<std::string_view> misses;
   if (figures["violations"] != 0) misses.emplace_back("VIOLATION");
-  if (figures["share_of_optimum"] < 0.9) misses.emplace_back("share");
-  if (figures["worst_origin_share"] < 0.85) misses.emplace_back("fairness");
-  if (figures["p99_ms"] >= 2 * figures["round_trip_ms"].get<double>()) misses.emplace_back("latency");
+  if (healthy && figures["share_of_optimum"] < 0.9) misses.emplace_back("share");
+  if (healthy && figures["worst_origin_share"] < 0.85) misses.emplace_back("fairness");
+  if (steady && figures["bystander_p99_ms"] >= 2 * figures["round_trip_ms"].get<double>())
+    misses.emplace_back("latency");
+  if (figures["recovery_s"] > kRecoverySecondsMax) misses.emplace_back("recovery");
   return misses.empty() ? "-" : fmt::format("{}", fmt::join(misses, ","));
 }
 
@@ -84,7 +91,7 @@ Figures summary_of(const Figures& figures, const scenario::Scenario& scenario) {
   Figures row{{"scenario", scenario.name}};
   for (const auto& [column, key] : kColumns) row[column] = figures[key];
   row["buffer"] = scenario.network.buffer / 1ms;
-  row["misses"] = scenario.events.empty() || figures["violations"] != 0 ? misses_of(figures) : "-";
+  row["misses"] = misses_of(figures, scenario);
   return row;
 }
 
