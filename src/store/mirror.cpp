@@ -111,13 +111,12 @@ absl::Status Mirror::reserve(std::size_t value_bytes) {
 absl::Status Mirror::write(ByteView value, unsigned copies) {
   TALLYRUN_TRY(reserve(value.size()));
   const Bytes bytes = encode({kFormatVersion, ++generation_, value});
-  const bool durably = copies == copies_;
   for (; copies > 0; --copies) {
     const absl::StatusOr<std::unique_ptr<File>> file = files_.open(path(oldest_), Access::kWrite);
     TALLYRUN_TRY(file);
     const bool name_was_lost = (*file)->size().value_or(0) == 0;
     TALLYRUN_TRY((*file)->write(0, bytes));
-    if (durably) TALLYRUN_TRY(fatal((*file)->sync()));
+    TALLYRUN_TRY(fatal((*file)->sync()));
     if (name_was_lost) TALLYRUN_TRY(fatal(files_.sync_directory(directory_)));
     oldest_ = (oldest_ + 1) % copies_;
   }
