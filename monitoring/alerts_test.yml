@@ -2,6 +2,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: a pinned log names who pins it, and how long the disk lasts
+    interval: 1m
     input_series:
       - {series: 'tallyrun_store_full_in_seconds{job="tallyrun", instance="a"}', values: 86400x20}
       - {series: 'tallyrun_member_pins_log{job="tallyrun", instance="a", member="oslo"}', values: 1x20}
@@ -16,6 +17,7 @@ tests:
                 oslo or one of its consumers keeps a from trimming. Time until the disk is full: 1d 0h 0m 0s.
 
   - name: a restart wakes nobody, and a node that stays unready does
+    interval: 1m
     input_series:
       - {series: 'tallyrun_ready{instance="restarted"}', values: 1 0 1 1 1}
       - {series: 'tallyrun_ready{instance="stuck"}', values: 1 0 0 0 0}
