@@ -59,7 +59,14 @@ void Planner::solve_rates(Instant now) {
   plan_.allowance = std::max(plan::guarded_rates(sites)[0], kTrickle);
   for (std::size_t i = 1; i < sites.size(); ++i) sites[i].uplink = kUnlimited;
   plan_.ceiling = std::max(plan::guarded_rates(sites)[0], plan_.allowance);
-  if (context_.group.members.size() == 1) plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;
+  const std::size_t others = context_.group.members.size() - 1;
+  if (others == 0) {
+    plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;
+  } else if (copies_ * 2 <= others || sites.size() == 1) {
+    // Starting, or cut off. What we admit now, we may have to send to each of the others ourselves.
+    plan_.ceiling = std::min(plan_.ceiling, std::max(context_.report.output / static_cast<double>(others), kTrickle));
+    plan_.allowance = std::min(plan_.allowance, plan_.ceiling);
+  }
   name_limit(output_total, sites.size());
 
   // Each byte of our own stream takes one copy of our uplink, whoever makes the other copies.
@@ -126,23 +133,15 @@ void Planner::solve_shares(bool retiring, Instant now) {
 void Planner::set_terms(Instant now) {
   RelayTerms& own = plan_.terms;
   Rate planned = plan_.rate * plan_.share_of(context_.self());
-  Rate spare = own.spare + kTrickle;
-  Rate pressed;
-  Duration price_least = own.price;
+  std::vector<plan::Seller> sellers;
   for (const Peer& peer : context_.peers) {
     if (!context_.is_live(peer, now)) continue;
     planned += std::min(peer.planned, own.capacity * 4);
-    const std::optional<RelayTerms>& terms = peer.report.terms;
-    if (!terms || terms->spare < terms->capacity / 20) continue;
-    spare += terms->spare;
-    pressed += terms->spare * terms->pressure;
-    price_least = std::min(price_least, terms->price);
+    if (peer.report.terms) sellers.push_back(*peer.report.terms);
   }
   own.pressure = planned / own.capacity;
-  const plan::Market market{(pressed + own.spare * own.pressure) / spare, price_least};
-  own.price = own.spare < own.capacity / 20
-                  ? price_least
-                  : plan::next_price(own.price, own.pressure, market, context_.timing.relay_softness());
+  sellers.push_back(own);
+  own.price = plan::next_price(own, sellers, context_.timing.relay_softness());
 }
 
 }  // namespace tallyrun::multicast

@@ -5,16 +5,12 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
-#include "base/rate.h"
+#include "plan/relay_shares.h"
 
 namespace tallyrun::multicast {
 
-// On what terms a member relays. Rates count each stream byte once, not its copies.
-struct RelayTerms {
-  Rate capacity;
-  Rate spare;           // the capacity, less the direct part of its own stream
-  double pressure = 0;  // what origins plan to send through it, over the capacity
-  Duration price{};
+// On what terms a member relays.
+struct RelayTerms : plan::Seller {
   Duration queue{};
 };
 

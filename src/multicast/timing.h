@@ -17,7 +17,7 @@ struct Timing {
   Duration heartbeat = 250ms;
 
   // Enough work in a relay's queue that its uplink seldom idles between bursts.
-  Duration relay_queue_target() const { return horizon / 6; }
+  Duration relay_queue_target() const { return horizon / 4; }
   // Longer rounds of fan-out make longer trains, which cost fewer system calls.
   Duration fan_out_round() const { return horizon / 16; }
   Duration receipt_interval() const { return horizon / 15; }

@@ -11,8 +11,9 @@ constexpr double kFractionMin = 0.015;
 // Some of every stream goes elsewhere, so that a burst has somewhere to spread.
 constexpr double kDirectMax = 0.7;
 // Prices act through reports that are two or three rounds old; a full step would overshoot.
-constexpr double kPriceStep = 0.4;
-constexpr int kPriceMaxInSoftness = 40;
+constexpr double kPriceStep = 0.25;
+constexpr int kPriceMaxInSoftness = 30;
+constexpr double kSpareMin = 0.05;
 
 }  // namespace
 
@@ -47,13 +48,28 @@ std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duratio
   return shares;
 }
 
-Duration next_price(Duration price, double pressure, const Market& market, Duration softness) {
+Duration next_price(const Seller& seller, std::span<const Seller> market, Duration softness) {
+  Rate spare{1};
+  Rate pressed;
+  Rate priced;
+  for (const Seller& other : market) {
+    spare += other.spare;
+    pressed += other.spare * other.pressure;
+    priced += other.spare * to_seconds(other.price);
+  }
+  const double pressure_mean = pressed / spare;
+  const Duration price_mean = from_seconds(priced / spare);
+  if (seller.spare <= seller.capacity * kSpareMin) return price_mean;
+
   // With room in the network, a well-placed relay may be somewhat busier than the rest.
-  const double target = market.pressure_mean + 0.3 * std::max(0.0, 1 - market.pressure_mean);
-  const double excess = std::log(std::clamp(pressure / target, 0.5, 2.0));
-  // Only differences between prices matter, so together they sink until one is zero.
-  const Duration next = price + scaled(softness, kPriceStep * excess) - market.price_least / 50;
-  return std::clamp<Duration>(next, 0s, kPriceMaxInSoftness * softness);
+  const double target = pressure_mean + 0.3 * std::max(0.0, 0.95 - pressure_mean);
+  // Only the spare part of the load answers to the price.
+  const double excess = std::clamp((seller.pressure / target - 1) * (seller.capacity / seller.spare), -0.7, 0.7);
+  // Only differences between prices matter. With room, they rest on zero, and a slow relay cannot buy
+  // itself work. Without, they float, so that an idle relay can undercut the others at once.
+  const double fullness = std::clamp((pressure_mean - 0.8) / 0.1, 0.0, 1.0);
+  const Duration lift = (scaled(softness, fullness * kPriceMaxInSoftness / 2) - price_mean) / 30;
+  return std::clamp<Duration>(seller.price + scaled(softness, kPriceStep * excess) + lift, 0s, kPriceMaxInSoftness * softness);
 }
 
 }  // namespace tallyrun::plan

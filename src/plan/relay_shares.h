@@ -32,12 +32,15 @@ double direct_fraction(Rate relay_capacity, Rate allowance);
 // `softness` more gets 1/e as much. They change continuously with the offers, so noise moves little.
 std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness);
 
-// Pressure is what origins plan to send through a relay, over what it can rebroadcast.
-struct Market {
-  double pressure_mean = 0;
-  Duration price_least{};
+// Rates count each stream byte once, not its copies.
+struct Seller {
+  Rate capacity;
+  Rate spare;           // the capacity, less the direct part of its own stream
+  double pressure = 0;  // what origins plan to send through it, over the capacity
+  Duration price{};
 };
 
-Duration next_price(Duration price, double pressure, const Market& market, Duration softness);
+// `market` is all sellers, including this one.
+Duration next_price(const Seller& seller, std::span<const Seller> market, Duration softness);
 
 }  // namespace tallyrun::plan
