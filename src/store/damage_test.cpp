@@ -89,6 +89,21 @@ TEST_F(Damaged, ATornTailIsCutAndIsNoDamage) {
   EXPECT_THAT(archive->damage(), ElementsAre());
 }
 
+TEST_F(Damaged, ABlockBehindATornOneNeverStandsInForItsSuccessor) {
+  TestStream other{MemberId{2}};
+  for (TestStream* stream : {&peer, &peer, &other}) ASSERT_OK(archive->append(stream->grow()));
+  disk.flip_bit(segments("replicas")[0].path, 8 * 100);
+  reopen();
+  peer.rewind(0);
+  save(peer, 2);
+
+  // Without its table, the old segment is searched again.
+  disk.flip_bit(segments("replicas")[0].path, 8 * segments("replicas")[0].size - 1);
+  disk.lose_file(segments("replicas")[1].path);
+  reopen();
+  EXPECT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(1, 2)}));
+}
+
 TEST_F(Damaged, ReadsStopShortOfAFlipThatCameWhileRunning) {
   save(peer, 30);
   disk.flip_bit(segments("replicas").front().path, 8 * 800);
