@@ -1,4 +1,5 @@
-// Reading verified batches. Everything here is for any thread but the engine's, since it may read the disk.
+// Reading verified batches, from any thread. It may read the disk, so better not from the engine's.
+// The node's own stream is offered only as far as another member has it too.
 #pragma once
 
 #include <functional>
@@ -20,6 +21,9 @@ struct Run {
 
 // Where a stream that the cursor does not name begins.
 enum class Start { kBeginning, kOldest, kNew };
+
+// Which streams a named consumer keeps from being trimmed: all, or those that its cursor names.
+enum class Scope { kAllStreams, kNamedStreams };
 
 struct Interest {
   std::vector<MemberId> origins;  // empty: all, also those who join later

@@ -7,7 +7,7 @@
 namespace tallyrun::custody {
 
 struct Settings {
-  // For waiting batches, retry state and the blocks that subscribers have yet to read.
+  // For batches that wait or are being saved, and for the retry state.
   std::size_t memory_bytes = 64 << 20;
   std::size_t payload_bytes_max = 16 << 20;
   // How long this origin keeps a block at least, counted from its saving or from this start.
@@ -15,6 +15,11 @@ struct Settings {
   // Every start waits for every member. No rewind can then go unnoticed, but one absent member keeps
   // a restarted node from saving.
   bool restart_needs_everyone = false;
+
+  std::size_t block_bytes_max() const { return payload_bytes_max + 1024; }
+  std::size_t waiting_bytes() const { return memory_bytes / 2; }
+  std::size_t saving_bytes() const { return memory_bytes / 8; }
+  std::size_t retry_bytes() const { return memory_bytes / 4; }
 };
 
 }  // namespace tallyrun::custody

@@ -11,21 +11,19 @@
 #include "custody/workers.h"
 #include "ledger/roster.h"
 #include "multicast/multicast.h"
-#include "store/directory.h"
+#include "store/archive.h"
 
 namespace tallyrun::engine {
 
 struct Settings {
   multicast::Settings multicast;  // its `self` says which member this is
   custody::Settings custody;
-  // The size of the stores' files; zero leaves it to them.
-  std::uint64_t segment_bytes = 0;
+  store::Settings store;  // its `owner` is filled in
 };
 
-// What the daemon or the simulator provides. The directories and the workers must outlive the engine.
+// What the daemon or the simulator provides. The files and the workers must outlive the engine.
 struct Host {
-  store::Directory& origin_log;
-  store::Directory& replicas;
+  store::FileSystem& files;
   custody::Workers& workers;
   // The member's present key, and during a rotation also its next or last: the roster says which signs.
   std::vector<ledger::SigningKey> keys;
@@ -46,9 +44,11 @@ struct Status {
   multicast::Status multicast;
 };
 
-// Marks an empty directory as that of a member who has never run. Its first start then needs only a
-// majority; on an unmarked one it must hear from every member. Never use it to replace a lost disk.
-absl::Status format(store::Directory& origin_log);
+// Marks empty stores as those of a member who has never run. Its first start then needs only a
+// majority; on unmarked ones it must hear from every member. Never use it to replace a lost disk.
+absl::Status format(store::FileSystem& files, const store::Settings& settings);
+
+struct Parts;
 
 class Engine {
  public:
@@ -75,8 +75,8 @@ class Engine {
   custody::Delivery& delivery();
 
   // Changes the positions that `cursor` names, and creates an unknown consumer. Done once it is on disk.
-  void commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
-              Instant now);
+  void commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done, Instant now,
+              custody::Scope scope = custody::Scope::kAllStreams);
   void remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now);
   // Where a consumer that brings no cursor of its own goes on. NOT_FOUND: it is new. UNAVAILABLE: the node
   // does not know yet whether its disk is current. FAILED_PRECONDITION: the cursor was, or may have been,
@@ -103,7 +103,6 @@ class Engine {
   Status status(Instant now) const;
 
  private:
-  struct Parts;
   explicit Engine(std::unique_ptr<Parts> parts);
   std::unique_ptr<Parts> parts_;
 };

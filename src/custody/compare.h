@@ -1,0 +1,17 @@
+#pragma once
+
+#include "custody/note.h"
+#include "store/archive.h"
+
+namespace tallyrun::custody {
+
+enum class Comparison { kAgrees, kDiffers, kTrimmed, kNotHeld };
+
+// Whether a landmark lies on the stored stream. It may read the disk.
+Comparison compare(store::Archive& archive, MemberId origin, Landmark landmark);
+
+// Of the stored block at that height. It reads the disk.
+std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::NetworkId& network,
+                                    MemberId origin, std::uint64_t height);
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,102 @@
+#include "custody/consumers.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::size_t kConsumersMax = 64;
+constexpr std::size_t kNameBytesMax = 64;
+constexpr std::size_t kCommitsWaitingMax = 4096;
+
+}  // namespace
+
+absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cursor) const {
+  if (name.empty() || name.size() > kNameBytesMax || name == kLostConsumers) {
+    return absl::InvalidArgumentError(fmt::format("a consumer's name has 1 to {} characters", kNameBytesMax));
+  }
+  if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit()) {
+    return absl::InvalidArgumentError("the cursor names a member that is not in the roster");
+  }
+  const auto& consumers = keeper_.latest().consumers;
+  if (consumers.size() >= kConsumersMax && !consumers.contains(name)) {
+    return absl::ResourceExhaustedError(fmt::format("a node keeps at most {} consumers", kConsumersMax));
+  }
+  if (keeper_.waiting() >= kCommitsWaitingMax)
+    return absl::ResourceExhaustedError("too many commits are waiting");
+  return absl::OkStatus();
+}
+
+void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
+                       Instant now) {
+  if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
+  const bool is_new = !keeper_.latest().consumers.contains(name);
+  Memory& memory = keeper_.change(is_new ? now : now + context_.periods.heartbeat);
+  if (is_new && memory.consumers_lost > 0) --memory.consumers_lost;
+  NamedCursor& consumer = memory.consumers.try_emplace(name, NamedCursor{.scope = scope}).first->second;
+  for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
+  if (!cursor.positions.empty()) {
+    consumer.rewound = false;
+    committed_.insert(name);
+  }
+  keeper_.when_stored(std::move(on_done));
+}
+
+void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
+  if (name == kLostConsumers && keeper_.latest().consumers_lost > 0) {
+    keeper_.change(now).consumers_lost = 0;
+  } else if (keeper_.latest().consumers.contains(name)) {
+    keeper_.change(now).consumers.erase(name);
+    committed_.erase(name);
+  } else {
+    return on_done(absl::NotFoundError(fmt::format("there is no consumer '{}'", name)));
+  }
+  keeper_.when_stored(std::move(on_done));
+}
+
+absl::StatusOr<ledger::Cursor> Consumers::resume(const std::string& name) const {
+  const Memory& memory = keeper_.latest();
+  const auto found = memory.consumers.find(name);
+  if (found == memory.consumers.end() ? memory.consumers_lost > 0 : found->second.rewound) {
+    return absl::FailedPreconditionError(fmt::format(
+        "this node's disk was lost or rewound, so it cannot tell how far '{}' has read; commit a cursor",
+        name));
+  }
+  if (found == memory.consumers.end())
+    return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
+  return found->second.cursor;
+}
+
+std::vector<Consumer> Consumers::list() const {
+  std::vector<Consumer> consumers;
+  if (keeper_.latest().consumers_lost > 0) consumers.push_back({std::string{kLostConsumers}, {}, true});
+  for (const auto& [name, consumer] : keeper_.latest().consumers) {
+    consumers.push_back({name, consumer.cursor, consumer.rewound});
+  }
+  return consumers;
+}
+
+void Consumers::on_recovered(std::uint32_t remembered, Instant now) {
+  Memory& memory = keeper_.change(now);
+  for (auto& [name, consumer] : memory.consumers) consumer.rewound = !committed_.contains(name);
+  const std::size_t expected = std::min<std::size_t>(remembered, kConsumersMax);
+  memory.consumers_lost = static_cast<std::uint32_t>(expected - std::min(expected, memory.consumers.size()));
+  if (memory.consumers_lost == 0) return;
+  context_.warn("consumers", fmt::format("{} named consumers were lost with the disk; no member trims until "
+                                         "they are back, or the consumer '{}' is removed",
+                                         memory.consumers_lost, kLostConsumers));
+}
+
+std::uint32_t Consumers::count() const {
+  return static_cast<std::uint32_t>(keeper_.stored().consumers.size()) + keeper_.stored().consumers_lost;
+}
+
+ledger::Sequence Consumers::passed(MemberId origin) const {
+  if (keeper_.stored().consumers_lost > 0) return 0;
+  ledger::Sequence passed = UINT64_MAX;
+  for (const auto& [name, consumer] : keeper_.stored().consumers) {
+    if (consumer.scope == Scope::kNamedStreams && !consumer.cursor.positions.contains(origin)) continue;
+    passed = std::min(passed, consumer.cursor.of(origin).next);
+  }
+  return passed;
+}
+
+}  // namespace tallyrun::custody

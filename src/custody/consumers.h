@@ -1,0 +1,38 @@
+#pragma once
+
+#include <set>
+
+#include "custody/keeper.h"
+
+namespace tallyrun::custody {
+
+// Cursors that the node keeps by name. Peers remember how many there are, so that losing the disk does not
+// let them trim what a consumer has yet to read.
+class Consumers {
+ public:
+  Consumers(Context& context, Keeper& keeper) : context_{context}, keeper_{keeper} {}
+
+  void commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
+              Instant now);
+  void remove(const std::string& name, OnDone on_done, Instant now);
+  // Only once the node knows whether its disk was current.
+  absl::StatusOr<ledger::Cursor> resume(const std::string& name) const;
+  std::vector<Consumer> list() const;
+
+  // The disk was old or empty, and peers remember this many consumers.
+  void on_recovered(std::uint32_t remembered, Instant now);
+
+  // These two go by what is stored.
+  std::uint32_t count() const;
+  // The first sequence that some consumer has not passed.
+  ledger::Sequence passed(MemberId origin) const;
+
+ private:
+  absl::Status check(const std::string& name, const ledger::Cursor& cursor) const;
+
+  Context& context_;
+  Keeper& keeper_;
+  std::set<std::string> committed_;  // in this run
+};
+
+}  // namespace tallyrun::custody

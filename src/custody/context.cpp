@@ -1,0 +1,59 @@
+#include "custody/context.h"
+
+namespace tallyrun::custody {
+
+void Context::use(std::shared_ptr<const ledger::Roster> next) {
+  roster = std::move(next);
+  peers.clear();
+  for (const ledger::Member& member : roster->members) {
+    if (member.id != self) peers.push_back(member.id);
+  }
+}
+
+const ledger::SigningKey* Context::signing_key() const {
+  const ledger::Member* member = roster->find(self);
+  if (member == nullptr) return nullptr;
+  for (const ledger::PublicKey& listed : member->keys) {
+    for (const ledger::SigningKey& key : keys) {
+      if (key.public_key() == listed) return &key;
+    }
+  }
+  return nullptr;
+}
+
+std::optional<MemberId> Context::random_live_peer(Instant now) {
+  for (int draw = 0; draw < 8 && !peers.empty(); ++draw) {
+    const MemberId peer = peers[random.below(peers.size())];
+    if (multicast.is_live(peer, now)) return peer;
+  }
+  return std::nullopt;
+}
+
+std::string Context::name_of(MemberId member) const {
+  const ledger::Member* entry = roster->find_present_or_former(member);
+  return entry != nullptr ? entry->name : fmt::format("member {}", index_of(member));
+}
+
+std::string Context::names_of(std::span<const MemberId> members) const {
+  constexpr std::size_t kNamesMax = 8;
+  std::string text;
+  for (const MemberId member : members.first(std::min(members.size(), kNamesMax))) {
+    text += (text.empty() ? "" : ", ") + name_of(member);
+  }
+  if (members.size() > kNamesMax) text += fmt::format(" and {} more", members.size() - kNamesMax);
+  return text;
+}
+
+void Context::inform(std::string_view topic, std::string text) {
+  notices.push_back({Notice::Severity::kInfo, topic, std::move(text)});
+}
+
+void Context::warn(std::string_view topic, std::string text) {
+  notices.push_back({Notice::Severity::kWarning, topic, std::move(text)});
+}
+
+void Context::alarm(std::string_view topic, std::string text) {
+  notices.push_back({Notice::Severity::kError, topic, std::move(text)});
+}
+
+}  // namespace tallyrun::custody

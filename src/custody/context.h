@@ -1,0 +1,61 @@
+// What all parts of custody share.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "base/random.h"
+#include "custody/periods.h"
+#include "custody/settings.h"
+#include "custody/status.h"
+#include "custody/workers.h"
+#include "ledger/roster.h"
+#include "multicast/multicast.h"
+#include "store/archive.h"
+
+namespace tallyrun::custody {
+
+// Jobs may use `self`, `network` and `archive`. The rest is for the engine's thread.
+struct Context {
+  const Settings settings;
+  const MemberId self;
+  const ledger::NetworkId network;
+  store::Archive& archive;
+  multicast::Multicast& multicast;
+  Workers& workers;
+  Random random;
+  std::vector<ledger::SigningKey> keys;
+  std::shared_ptr<const ledger::Roster> roster;
+  std::vector<MemberId> peers;  // the roster's members, but for this one
+  Periods periods;
+  Counters counters;
+  std::vector<Notice> notices;
+
+  void use(std::shared_ptr<const ledger::Roster> next);
+  // Members' ids are below this, so it is the size of a table by member.
+  std::size_t id_limit() const { return index_of(roster->next_member_id()); }
+  bool is_peer(MemberId member) const { return member != self && roster->find(member) != nullptr; }
+  // How many peers make a majority together with this node.
+  std::size_t majority_peers() const { return (peers.size() + 1) / 2; }
+  // The newest of this member's keys that it has the secret of. Null once it has left the roster.
+  const ledger::SigningKey* signing_key() const;
+  // Nothing if a few draws find none.
+  std::optional<MemberId> random_live_peer(Instant now);
+
+  std::string name_of(MemberId member) const;
+  std::string names_of(std::span<const MemberId> members) const;
+  void inform(std::string_view topic, std::string text);
+  void warn(std::string_view topic, std::string text);
+  void alarm(std::string_view topic, std::string text);
+
+  // Runs `work()` on a lane, and then `finish(result, now)` on the engine's thread.
+  template <typename Work, typename Finish>
+  void run(Lane lane, Work work, Finish finish) {
+    workers.run(lane, [work = std::move(work), finish = std::move(finish)]() mutable -> Completion {
+      return [result = work(), finish = std::move(finish)](Instant now) mutable {
+        finish(std::move(result), now);
+      };
+    });
+  }
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "custody/context.h"
+
+namespace tallyrun::custody {
+
+// The stores' background work: syncing replicas, looking for damage, and watching the room that is left.
+class Disks {
+ public:
+  Disks(Context& context, std::function<void(Instant now)> on_synced)
+      : context_{context}, on_synced_{std::move(on_synced)} {}
+
+  // Somebody waits for what has been appended.
+  void hurry() { hurried_ = true; }
+  void poll(Instant now);
+  Instant next_deadline() const;
+
+  // The last of the origin log's disk is kept for records and mending, without which nothing is trimmed.
+  bool is_nearly_full() const;
+  bool origin_failed() const { return origin_.failed; }
+  void report(Status& status) const;
+
+ private:
+  struct Gauge {
+    store::Usage usage;
+    Rate growth;
+    bool failed = false;
+  };
+
+  void read_gauge(store::Store store, const store::Usage& usage, Duration span);
+
+  Context& context_;
+  std::function<void(Instant now)> on_synced_;
+  Gauge origin_, replicas_;
+  Instant began_at_ = kLongAgo, rounded_at_ = kLongAgo;
+  bool working_ = false, hurried_ = false;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <mutex>
+
+#include "custody/delivery.h"
+#include "store/archive.h"
+
+namespace tallyrun::custody {
+
+// Tells subscribers how far each stream may be read. They do the reading themselves, from the archive.
+class Feed final : public Delivery {
+ public:
+  explicit Feed(store::Archive& archive) : archive_{archive} {}
+
+  std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) override;
+  absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) override;
+
+  // Batches before `next` may be read.
+  void offer(MemberId origin, ledger::Sequence next);
+  // Something has changed that a waiting subscriber should look at, such as mended damage.
+  void touch(MemberId origin);
+  void mark_forked(MemberId origin);
+  void set_recovered(bool recovered);
+  ledger::Sequence offered(MemberId origin) const;
+
+ private:
+  class Subscriber;
+  struct Stream {
+    ledger::Sequence next = 0;
+    bool forked = false;
+  };
+
+  // These need the lock.
+  Stream& stream_of(MemberId origin);
+  void tell_subscribers(MemberId origin);
+
+  store::Archive& archive_;
+  mutable std::mutex mutex_;
+  std::vector<Stream> streams_;
+  std::vector<Subscriber*> subscribers_;
+  bool recovered_ = false;
+};
+
+}  // namespace tallyrun::custody

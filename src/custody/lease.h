@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace tallyrun::custody {
+
+// An origin saves only while a majority has synced a recent value of its counter. So a copy of its disk
+// that is older than one lease is known to be old by any majority.
+class Lease {
+ public:
+  // The counter was raised to `counter` just now.
+  void on_raised(std::uint64_t counter, Instant now);
+  void on_synced(MemberId peer, std::uint64_t counter);
+  // When the counter was raised to the highest value that this many peers have synced.
+  Instant renewed_at(std::size_t peers) const;
+
+ private:
+  struct Rise {
+    std::uint64_t counter = 0;
+    Instant at;
+    std::size_t peers = 0;
+  };
+
+  std::deque<Rise> rises_;
+  std::vector<std::uint64_t> synced_;  // by member
+};
+
+}  // namespace tallyrun::custody

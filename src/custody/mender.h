@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "custody/context.h"
+#include "custody/feed.h"
+
+namespace tallyrun::custody {
+
+// Fetches damaged parts of either store from peers, from the end backwards, since each block's hash is in
+// the block after it.
+class Mender {
+ public:
+  Mender(Context& context, Feed& feed) : context_{context}, feed_{feed} {}
+
+  void tick(Instant now);
+  void on_refetched(multicast::Extract extract);
+
+ private:
+  struct Repair {
+    Range damage;
+    Range wanted;
+    bool writing = false;
+    Instant complain_at;
+  };
+
+  void fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now);
+  void on_mended(MemberId origin, const absl::Status& status, Instant now);
+
+  Context& context_;
+  Feed& feed_;
+  std::map<MemberId, Repair> repairs_;
+};
+
+}  // namespace tallyrun::custody

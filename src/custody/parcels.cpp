@@ -1,0 +1,66 @@
+#include "custody/parcels.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::size_t kPieceBytes = multicast::kLetterBytesMax - 40;
+constexpr std::size_t kWindowBytes = 8 * kPieceBytes;
+constexpr int kSilencesMax = 3;
+
+}  // namespace
+
+bool Parcels::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now) {
+  const auto [transfer, is_new] = transfers_.try_emplace(subject, Transfer{holder, size_max});
+  if (is_new) ask(subject, transfer->second, now);
+  return is_new;
+}
+
+void Parcels::ask(Subject subject, Transfer& transfer, Instant now) {
+  transfer.asked_until = transfer.bytes.size() + kWindowBytes;
+  transfer.asked_at = now;
+  context_.multicast.send_letter(transfer.holder, encode(Want{subject, transfer.bytes.size()}));
+}
+
+void Parcels::serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document) {
+  for (std::size_t from = want.from; from < document.size() && from < want.from + kWindowBytes;
+       from += kPieceBytes) {
+    const ByteView part = document.subspan(from, std::min(kPieceBytes, document.size() - from));
+    context_.multicast.send_letter(
+        peer, encode(Piece{want.subject, version, document.size(), from, {part.begin(), part.end()}}));
+  }
+}
+
+std::optional<Bytes> Parcels::on_piece(MemberId peer, const Piece& piece, Instant now) {
+  const auto found = transfers_.find(piece.subject);
+  if (found == transfers_.end()) return std::nullopt;
+  Transfer& transfer = found->second;
+  if (peer != transfer.holder || piece.from != transfer.bytes.size() || piece.size > transfer.size_max) {
+    return std::nullopt;
+  }
+  if (piece.from > 0 && piece.version != transfer.version) {
+    transfers_.erase(found);
+    return std::nullopt;
+  }
+  transfer.version = piece.version;
+  transfer.bytes.insert(transfer.bytes.end(), piece.bytes.begin(), piece.bytes.end());
+  if (transfer.bytes.size() >= piece.size) return std::move(transfers_.extract(found).mapped().bytes);
+  if (piece.bytes.size() == kPieceBytes) transfer.silences = 0;
+  if (transfer.bytes.size() >= transfer.asked_until) ask(piece.subject, transfer, now);
+  return std::nullopt;
+}
+
+void Parcels::tick(Instant now) {
+  const Duration patience = context_.periods.heartbeat + context_.periods.round_trip;
+  std::erase_if(transfers_, [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    return !context_.is_peer(transfer.holder) ||
+           (now - transfer.asked_at > patience && transfer.silences >= kSilencesMax);
+  });
+  for (auto& [subject, transfer] : transfers_) {
+    if (now - transfer.asked_at <= patience) continue;
+    ++transfer.silences;
+    ask(subject, transfer, now);
+  }
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "custody/context.h"
+#include "custody/letter.h"
+
+namespace tallyrun::custody {
+
+// Carries rosters and checkpoints in letters. The one who lacks a document pulls it, a few pieces at a time.
+class Parcels {
+ public:
+  explicit Parcels(Context& context) : context_{context} {}
+
+  // False, and does nothing, while that subject is being fetched.
+  bool fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now);
+  void serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document);
+  // The whole document, with its last piece.
+  std::optional<Bytes> on_piece(MemberId peer, const Piece& piece, Instant now);
+  void tick(Instant now);
+
+ private:
+  struct Transfer {
+    MemberId holder{};
+    std::size_t size_max = 0;
+    std::uint64_t version = 0;
+    Bytes bytes;
+    std::size_t asked_until = 0;
+    Instant asked_at;
+    int silences = 0;
+  };
+
+  void ask(Subject subject, Transfer& transfer, Instant now);
+
+  Context& context_;
+  std::map<Subject, Transfer> transfers_;
+};
+
+}  // namespace tallyrun::custody

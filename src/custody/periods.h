@@ -1,0 +1,27 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace tallyrun::custody {
+
+// Every period of custody, from the two that the multicast measures. The figures in the comments are for
+// a small network that spans the world.
+struct Periods {
+  Duration heartbeat = 250ms;
+  Duration round_trip{};
+
+  // Between syncs that nobody waits for, and between rises of the counter: 1 s.
+  Duration background() const { return std::max<Duration>(1s, 2 * heartbeat); }
+  // Between syncs that somebody waits for: 31 ms.
+  Duration hurried() const { return heartbeat / 8; }
+  // For a question and its answer, even if only heartbeats carry them: 1.1 s.
+  Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
+  // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s.
+  Duration lease() const { return 2 * (2 * background() + exchange()); }
+  // Between checkpoints, each of which costs a letter to every member: 4 s or more.
+  Duration checkpoint(Duration retention) const { return std::max(16 * heartbeat, retention / 16); }
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <list>
+
+#include "custody/context.h"
+
+namespace tallyrun::custody {
+
+// Turns the multicast's candidates into stored blocks: verified in parallel, appended in order.
+// A node that recovers receives its own stream like any other.
+class Receiver {
+ public:
+  // Blocks of earlier incarnations pass only as far as `limit`.
+  struct Gate {
+    ledger::Incarnation incarnation = 0;
+    Offset limit = 0;
+
+    bool operator==(const Gate&) const = default;
+  };
+  using OnGrowth = std::function<void(MemberId origin, const ledger::Tip& end)>;
+
+  Receiver(Context& context, OnGrowth on_growth) : context_{context}, on_growth_{std::move(on_growth)} {}
+
+  // Begins to gather the streams of peers that it has not known before. The node's own begins closed.
+  void follow_roster(Instant now);
+  void on_candidates(std::vector<multicast::Extract> candidates);
+  void tick(Instant now);
+
+  void set_gate(MemberId origin, Gate gate, Instant now);
+  void set_open(MemberId origin, bool open, Instant now);
+  // Forgets the bytes that were gathered but not taken.
+  void restart(MemberId origin, Instant now);
+  // Forgets the whole stream, and goes on from `tip`. Only the node's own stream can jump back.
+  void jump(MemberId origin, const ledger::Tip& tip, Instant now);
+
+  // The end of what has passed the gate, stored or about to be.
+  const ledger::Tip& taken(MemberId origin) const { return at(origin).taken; }
+  // Of the last block that was taken in this run.
+  ledger::Incarnation incarnation(MemberId origin) const { return at(origin).incarnation; }
+  bool idle(MemberId origin) const { return at(origin).writes == 0; }
+  // Whether what comes next in the stream has been rejected or fenced off.
+  bool stuck(MemberId origin) const { return at(origin).failures > 0; }
+
+ private:
+  struct Check {
+    std::uint64_t id = 0;
+    std::size_t candidates = 0;
+    std::optional<std::vector<ledger::HashedBlock>> verified;
+  };
+  // What the multicast is told once the writes in progress have ended. A later one overrides an earlier.
+  enum class Verdict { kNone, kReject, kSeek, kPause };
+  struct Stream {
+    bool known = false, open = false, paused = false;
+    Gate gate;
+    ledger::Tip taken;
+    ledger::Incarnation incarnation = 0;
+    Offset expected = 0;  // where the next candidate begins
+    std::list<Check> checks;
+    int writes = 0;
+    int failures = 0;  // since a block was last taken
+    Verdict verdict = Verdict::kNone;
+    std::optional<ledger::Tip> jump;
+  };
+
+  const Stream& at(MemberId origin) const { return streams_.at(index_of(origin)); }
+  Stream& at(MemberId origin) { return streams_.at(index_of(origin)); }
+  Lane lane_of(MemberId origin) const { return origin == context_.self ? Lane::kOriginLog : Lane::kReplicas; }
+
+  void check(MemberId origin, std::vector<Slice> run);
+  void take_checked(MemberId origin, Instant now);
+  Verdict take(Stream& stream, Check& check, std::vector<ledger::HashedBlock>& taken);
+  void append(MemberId origin, std::vector<ledger::HashedBlock> blocks);
+  void on_written(MemberId origin, const absl::Status& status, Instant now);
+  void interrupt(MemberId origin, Verdict verdict, Instant now);
+  void conclude(MemberId origin, Instant now);
+  void write_jump(MemberId origin, const ledger::Tip& tip);
+
+  Context& context_;
+  OnGrowth on_growth_;
+  std::vector<Stream> streams_;
+  std::uint64_t next_check_ = 0;
+  Instant complained_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

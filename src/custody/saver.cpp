@@ -1,0 +1,131 @@
+#include "custody/saver.h"
+
+namespace tallyrun::custody {
+namespace {
+
+// Only a client that does not read its receipts uses this up. It delays blocks, but not their rate.
+constexpr Duration kReceiptPatience = 500ms;
+
+constexpr std::size_t kBlockOverheadUsual = 112;
+
+}  // namespace
+
+void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip) {
+  TALLYRUN_CHECK(idle());
+  incarnation_ = incarnation;
+  saved_ = tip;
+  published_ = tip.next_sequence;
+}
+
+void Saver::add(Submission submission) {
+  TALLYRUN_CHECK(submission.digest && retries_.find(submission.number()) == Known::kNeverSaved);
+  open_block_.push_back({submission.batch, *submission.digest});
+  const Number number = submission.number();
+  TALLYRUN_CHECK(saving_.try_emplace(number, std::move(submission)).second);
+}
+
+std::size_t Saver::close_block() {
+  if (open_block_.empty()) return 0;
+  std::size_t bytes = kBlockOverheadUsual;
+  for (const ledger::HashedBatch& hashed : open_block_) bytes += ledger::encoded_size(hashed.batch);
+  next_commit_.drafts.push_back(std::exchange(open_block_, {}));
+  next_commit_.bytes += bytes;
+  backlog_bytes_ += bytes;
+  return bytes;
+}
+
+Submission* Saver::find_saving(Number number) {
+  const auto found = saving_.find(number);
+  return found == saving_.end() || failed_ ? nullptr : &found->second;
+}
+
+void Saver::poll(Instant now) {
+  while (!acknowledged_.empty() && acknowledged_.front().publish_at <= now) {
+    Acknowledged& commit = acknowledged_.front();
+    for (Slice& block : commit.blocks) context_.multicast.publish(std::move(block), now);
+    published_ = commit.next_sequence;
+    backlog_bytes_ -= commit.bytes;
+    acknowledged_.pop_front();
+  }
+  if (!syncing_ && !next_commit_.drafts.empty()) write();
+}
+
+Instant Saver::next_deadline() const {
+  return acknowledged_.empty() ? kNever : acknowledged_.front().publish_at;
+}
+
+void Saver::write() {
+  Commit commit = std::exchange(next_commit_, {});
+  // A node that leaves the roster with blocks drafted still owes their clients an answer.
+  const ledger::SigningKey* key = context_.signing_key();
+  syncing_ = true;
+  context_.run(
+      Lane::kOriginLog,
+      [&archive = context_.archive, author = ledger::Author{context_.network, context_.self, incarnation_},
+       key = key != nullptr ? *key : context_.keys.front(), tip = saved_,
+       drafts = std::move(commit.drafts)]() mutable {
+        Written written;
+        for (const std::vector<ledger::HashedBatch>& draft : drafts) {
+          tip = written.blocks.emplace_back(ledger::seal_block(author, tip, draft, key)).tip_after(tip);
+        }
+        written.appended = archive.append(written.blocks);
+        if (written.appended.ok()) written.synced = archive.sync(store::Store::kOrigin);
+        return written;
+      },
+      [this, bytes = commit.bytes](const Written& written, Instant now) { on_written(written, bytes, now); });
+}
+
+void Saver::on_written(const Written& written, std::size_t bytes, Instant now) {
+  syncing_ = false;
+  if (written.appended.ok() && written.synced.ok()) return acknowledge(written.blocks, bytes, now);
+  backlog_bytes_ -= bytes + std::exchange(next_commit_, {}).bytes;
+  give_up(written, now);
+}
+
+void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes, Instant now) {
+  Acknowledged& commit =
+      acknowledged_.emplace_back(Acknowledged{.bytes = bytes,
+                                              .next_sequence = blocks.back().header.next_sequence(),
+                                              .publish_at = now + kReceiptPatience});
+  const ForwardingHold hold = hold_until_dropped(commit.next_sequence);
+  for (const ledger::HashedBlock& block : blocks) {
+    for (const RetryState::Entry& entry : RetryState::entries_of(block)) {
+      retries_.add(entry);
+      saving_.extract(entry.number).mapped().answer(Saved{entry.receipt, hold});
+    }
+    saved_ = block.tip_after(saved_);
+    commit.blocks.push_back(block.bytes);
+    context_.counters.blocks_saved += 1;
+    context_.counters.batches_saved += block.batches.size();
+    context_.counters.bytes_saved += block.bytes.size();
+  }
+}
+
+// A full disk has taken nothing. After any other failure the blocks may yet turn up in the log, so their
+// numbers stay taken, and their outcome is unknown until a restart.
+void Saver::give_up(const Written& written, Instant now) {
+  failed_ = !absl::IsResourceExhausted(written.appended);
+  if (!failed_) full_until_ = now + context_.periods.background();
+  const Reason reason = failed_ ? Reason::kDiskFailed : Reason::kDiskFull;
+  const absl::Status& cause = written.appended.ok() ? written.synced : written.appended;
+  context_.alarm("disk", fmt::format("cannot save: {}", cause.ToString()));
+
+  // In the order of their numbers, since a hash table's differs from run to run.
+  std::map<Number, Submission*> ordered;
+  for (auto& [number, submission] : saving_) ordered[number] = &submission;
+  for (const auto& [number, submission] : ordered)
+    submission->answer(Refusal{reason, context_.periods.background()});
+  context_.counters.refusals.at(static_cast<std::size_t>(reason)) += saving_.size();
+  if (!failed_) saving_.clear();
+}
+
+ForwardingHold Saver::hold_until_dropped(ledger::Sequence next_sequence) {
+  const auto release = [this, next_sequence](Instant now) {
+    for (Acknowledged& commit : acknowledged_) {
+      if (commit.next_sequence == next_sequence) commit.publish_at = now;
+    }
+  };
+  return {this, [&workers = context_.workers, release](const void*) { workers.post(release); }};
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,202 @@
+#include "custody/startup.h"
+
+#include "custody/compare.h"
+
+namespace tallyrun::custody {
+namespace {
+
+// An incarnation is a count of starts, above random bits that tell apart two starts from copies of one disk.
+constexpr int kRandomBits = 24;
+// No honest member gets this far, and a liar must not push this node to the end of the numbers.
+constexpr std::uint64_t kCredibleMax = std::uint64_t{1} << 56;
+
+}  // namespace
+
+Startup::Startup(Context& context, Keeper& keeper, Receiver& receiver, Checkpoints& checkpoints,
+                 Consumers& consumers, Witness& witness, RetryState& retries)
+    : context_{context},
+      keeper_{keeper},
+      receiver_{receiver},
+      checkpoints_{checkpoints},
+      consumers_{consumers},
+      witness_{witness},
+      replay_{context, retries} {}
+
+void Startup::begin(Instant now) {
+  phase_ = Phase::kSurveying;
+  began_at_ = survey_at_ = inquire_at_ = now;
+  if (keeper_.latest().recovering) {
+    context_.warn("recovery",
+                  "the disk is empty, old or damaged: every member must answer before this node saves");
+  }
+  bid_above(incarnation(), now);
+}
+
+void Startup::bid_above(ledger::Incarnation known, Instant now) {
+  keeper_.change(now).incarnation =
+      ((known >> kRandomBits) + 1) << kRandomBits | context_.random.below(1 << kRandomBits);
+  survey_.forget();
+  adopted_ = 0;
+  majority_since_.reset();
+}
+
+std::optional<Claim> Startup::claim() const {
+  if (keeper_.stored().incarnation != incarnation()) return std::nullopt;
+  return Claim{incarnation(), adopted_, settled()};
+}
+
+void Startup::on_note(MemberId peer, const Note& note, Instant now) {
+  if (phase_ != Phase::kSurveying || survey_.is_waived(peer)) return;
+  if (note.promised > kCredibleMax || note.counter_synced > kCredibleMax) return;
+  const bool outbid = note.promised > incarnation();
+  if (outbid || note.counter_synced > keeper_.latest().counter) distrust(peer, now);
+  if (outbid) bid_above(note.promised, now);
+  if (note.promised != incarnation() || !note.answer) return;
+
+  if (note.answer->end > end().offset) distrust(peer, now);
+  survey_.add(peer, {*note.answer, note.counter_synced, note.roster_version, now});
+  checkpoints_.on_heard_of(context_.self, note.answer->checkpoint, peer, now);
+}
+
+void Startup::distrust(MemberId peer, Instant now) {
+  if (keeper_.latest().recovering) return;
+  keeper_.distrust(now);
+  context_.warn("recovery",
+                fmt::format("{} knows more of this node than its disk does: every member must answer "
+                            "before this node saves",
+                            context_.name_of(peer)));
+}
+
+// An old copy of the disk may end in blocks that were never forwarded, and that a later start did without.
+bool Startup::yield_to_peers(Instant now) {
+  if (phase_ != Phase::kSurveying || !keeper_.latest().recovering) return false;
+  if (!receiver_.idle(context_.self)) return true;
+  if (std::exchange(yielded_, true)) return false;
+  context_.warn("recovery",
+                "the old disk ends in blocks that the stream went on without: fetching the log anew");
+  receiver_.jump(context_.self, checkpoints_.of(context_.self).tip, now);
+  replay_.forget();
+  survey_.forget();
+  adopted_ = 0;
+  return true;
+}
+
+void Startup::waive(MemberId peer, Instant now) {
+  survey_.waive(peer);
+  survey_at_ = now;
+}
+
+void Startup::poll(Instant now) {
+  if (phase_ == Phase::kStoring && keeper_.stored().counter == keeper_.latest().counter)
+    phase_ = Phase::kSettled;
+  if (phase_ != Phase::kSurveying || now < survey_at_) return;
+  survey_at_ = now + context_.periods.hurried();
+  survey(now);
+}
+
+Instant Startup::next_deadline() const { return phase_ == Phase::kSurveying ? survey_at_ : kNever; }
+
+void Startup::survey(Instant now) {
+  const MemberId self = context_.self;
+  const Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
+  if (keeper_.stored().recovering) {
+    receiver_.set_gate(self, {UINT64_MAX, tally.end}, now);
+    receiver_.set_open(self, end().offset < tally.end, now);
+  }
+  const bool heard_enough = has_heard_enough(tally, now);
+  if (!receiver_.idle(self)) return;
+  confirm(tally, now);
+
+  const ledger::Checkpoint& checkpoint = checkpoints_.of(self);
+  const std::uint64_t checkpoint_needed =
+      std::max(tally.checkpoint, context_.archive.extent(self).begin.height);
+  if (checkpoint.tip.height < checkpoint_needed || confirmed_checkpoint_ != Landmark::at(checkpoint.tip))
+    return;
+  if (!tally.unconfirmed.empty()) return;
+
+  // While it waits for the absent, what the others have confirmed need not wait too.
+  const bool anyone_answered = tally.absent.size() < context_.peers.size();
+  if (anyone_answered && now - began_at_ > context_.periods.lease()) adopted_ = end().offset;
+
+  const bool replayed = replay_.advance(checkpoint, end().offset, now);
+  if (replayed && heard_enough && claim() && tally.roster_version <= context_.roster->version)
+    settle(tally, now);
+}
+
+// Checks that the peers' ends and the checkpoint lie on this node's log. Where one does not, or not yet, an
+// inquiry will bring proof if the two histories differ.
+void Startup::confirm(const Survey::Tally& tally, Instant now) {
+  if (!tally.unconfirmed.empty() && now >= inquire_at_) {
+    const auto drawn = static_cast<std::ptrdiff_t>(context_.random.below(tally.unconfirmed.size()));
+    const auto& [peer, landmark] = *std::next(tally.unconfirmed.begin(), drawn);
+    witness_.inquire(context_.self, peer, std::min(landmark.height, end().height));
+    inquire_at_ = now + context_.periods.heartbeat;
+  }
+  const Landmark checkpoint = Landmark::at(checkpoints_.of(context_.self).tip);
+  if (confirming_ || (tally.unconfirmed.empty() && confirmed_checkpoint_ == checkpoint)) return;
+
+  std::map<Landmark, Comparison> findings{{checkpoint, {}}};
+  for (const auto& [peer, landmark] : tally.unconfirmed) findings[landmark];
+  confirming_ = true;
+  context_.run(
+      Lane::kOriginLog,
+      [&context = context_, findings = std::move(findings)]() mutable {
+        for (auto& [landmark, finding] : findings) finding = compare(context.archive, context.self, landmark);
+        return std::move(findings);
+      },
+      [this, checkpoint, yielded = yielded_](const std::map<Landmark, Comparison>& found, Instant then) {
+        confirming_ = false;
+        if (yielded != yielded_) return;
+        for (const auto& [landmark, finding] : found) {
+          if (finding == Comparison::kAgrees || finding == Comparison::kTrimmed) survey_.confirm(landmark);
+        }
+        if (found.at(checkpoint) == Comparison::kAgrees) confirmed_checkpoint_ = checkpoint;
+        if (found.at(checkpoint) == Comparison::kDiffers) std::ignore = yield_to_peers(then);
+      });
+}
+
+bool Startup::has_heard_enough(const Survey::Tally& tally, Instant now) {
+  if (tally.absent.empty()) return true;
+  if (keeper_.latest().recovering || context_.settings.restart_needs_everyone) return false;
+  std::optional<Duration> grace = Survey::grace(tally.intact, context_.peers.size(), context_.periods);
+  if (!grace) {
+    majority_since_.reset();
+    return false;
+  }
+  const auto is_live = [&](MemberId peer) { return context_.multicast.is_live(peer, now); };
+  if (std::any_of(tally.absent.begin(), tally.absent.end(), is_live)) grace = context_.periods.lease();
+  majority_since_ = majority_since_.value_or(now);
+  return now - *majority_since_ >= *grace;
+}
+
+void Startup::settle(const Survey::Tally& tally, Instant now) {
+  receiver_.set_open(context_.self, false, now);
+  if (keeper_.latest().recovering) consumers_.on_recovered(tally.consumers, now);
+  Memory& memory = keeper_.change(now);
+  for (const MemberId peer : context_.peers) memory.set_peer(peer, memory.peer(peer));
+  memory.recovering = false;
+  memory.counter = std::max(memory.counter, tally.counter) + 1;
+  adopted_ = end().offset;
+  phase_ = Phase::kStoring;
+  context_.inform(
+      "start",
+      fmt::format("incarnation {} goes on from sequence {}{}{}", incarnation(), end().next_sequence,
+                  tally.absent.empty() ? "" : ", without an answer from ", context_.names_of(tally.absent)));
+}
+
+void Startup::report(Status& status, Instant now) const {
+  const Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
+  status.waiting_for = tally.absent;
+  if (!tally.absent.empty()) {
+    status.detail = fmt::format("waiting for an answer from {}", context_.names_of(tally.absent));
+    if (keeper_.latest().recovering)
+      status.detail += "; an operator may waive members that are gone for good";
+    return;
+  }
+  for (const auto& [peer, landmark] : tally.unconfirmed) status.waiting_for.push_back(peer);
+  status.detail = status.waiting_for.empty()
+                      ? "reading its log; damaged parts must first be fetched from peers"
+                      : fmt::format("fetching its own stream from {}", context_.names_of(status.waiting_for));
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "custody/replay.h"
+#include "custody/survey.h"
+#include "custody/witness.h"
+
+namespace tallyrun::custody {
+
+// Finds out where this node's stream ends, which its own disk cannot say.
+//
+// It claims a new incarnation, and peers answer with what they know. If an intact majority knows nothing
+// newer than the disk, the start is ordinary. Otherwise the node is recovering: it hears every member and
+// fetches the longest tail. Then it rebuilds the retry state, and settles.
+class Startup {
+ public:
+  Startup(Context& context, Keeper& keeper, Receiver& receiver, Checkpoints& checkpoints,
+          Consumers& consumers, Witness& witness, RetryState& retries);
+
+  // Also for a second time, provided that nothing has been saved since the first.
+  void begin(Instant now);
+  void on_note(MemberId peer, const Note& note, Instant now);
+  // A peer holds another block than this node does. True if the node's own has been given up for it.
+  [[nodiscard]] bool yield_to_peers(Instant now);
+  void waive(MemberId peer, Instant now);
+  void poll(Instant now);
+  Instant next_deadline() const;
+
+  // Nothing until the incarnation is stored.
+  std::optional<Claim> claim() const;
+  ledger::Incarnation incarnation() const { return keeper_.latest().incarnation; }
+  bool settled() const { return phase_ == Phase::kSettled; }
+  bool has_waived(MemberId peer) const { return survey_.is_waived(peer); }
+  // Says what it waits for.
+  void report(Status& status, Instant now) const;
+
+ private:
+  enum class Phase { kSurveying, kStoring, kSettled };
+
+  void bid_above(ledger::Incarnation known, Instant now);
+  void distrust(MemberId peer, Instant now);
+  void survey(Instant now);
+  void confirm(const Survey::Tally& tally, Instant now);
+  bool has_heard_enough(const Survey::Tally& tally, Instant now);
+  void settle(const Survey::Tally& tally, Instant now);
+  ledger::Tip end() const { return context_.archive.extent(context_.self).end; }
+
+  Context& context_;
+  Keeper& keeper_;
+  Receiver& receiver_;
+  Checkpoints& checkpoints_;
+  Consumers& consumers_;
+  Witness& witness_;
+  Replay replay_;
+  Survey survey_;
+  Phase phase_ = Phase::kSurveying;
+  Offset adopted_ = 0;
+  Instant began_at_, survey_at_, inquire_at_;
+  std::optional<Instant> majority_since_;
+  std::optional<Landmark> confirmed_checkpoint_;
+  bool confirming_ = false, yielded_ = false;
+};
+
+}  // namespace tallyrun::custody

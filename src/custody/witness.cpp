@@ -1,0 +1,100 @@
+#include "custody/witness.h"
+
+#include "custody/compare.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr int kInquiriesPerTick = 16;
+// Whatever others ask, they cannot keep the disk busy.
+constexpr int kReadsPerTick = 4 * kInquiriesPerTick;
+
+}  // namespace
+
+Witness::Witness(Context& context, const Keeper& keeper, const Receiver& receiver, Fences& fences,
+                 Checkpoints& checkpoints, OnFork on_fork)
+    : context_{context},
+      keeper_{keeper},
+      receiver_{receiver},
+      fences_{fences},
+      checkpoints_{checkpoints},
+      on_fork_{std::move(on_fork)} {}
+
+void Witness::tick(Instant now) {
+  reads_left_ = kReadsPerTick;
+  const std::vector<MemberId>& peers = context_.peers;
+  int inquiries = 0;
+  for (std::size_t seen = 0; seen < peers.size() && inquiries < kInquiriesPerTick; ++seen) {
+    const MemberId origin = peers[turn_++ % peers.size()];
+    if (const std::optional<MemberId> peer = whom_to_ask(origin, now)) {
+      inquire(origin, *peer);
+      ++inquiries;
+    }
+  }
+
+  if (now < audit_at_) return;
+  audit_at_ = now + context_.periods.background();
+  const std::optional<MemberId> peer = context_.random_live_peer(now);
+  if (!peer) return;
+  inquire(peers[context_.random.below(peers.size())], *peer);
+  for (const auto& [origin, fork] : keeper_.latest().forks)
+    context_.multicast.send_letter(*peer, encode(fork));
+}
+
+std::optional<MemberId> Witness::whom_to_ask(MemberId origin, Instant now) {
+  if (keeper_.latest().forks.contains(origin)) return std::nullopt;
+  if (fences_.is_silent(origin, now)) return context_.random_live_peer(now);
+  if (fences_.in_doubt(origin)) return origin;
+  if (receiver_.stuck(origin)) return context_.random_live_peer(now);
+  return std::nullopt;
+}
+
+// Any block differs from a mark of zero, so the peer answers with its seal.
+void Witness::inquire(MemberId origin, MemberId peer, std::uint64_t height) {
+  const Landmark end = Landmark::at(context_.archive.extent(origin).end);
+  context_.multicast.send_letter(peer,
+                                 encode(Inquiry{origin, height < end.height ? Landmark{height, 0} : end}));
+}
+
+bool Witness::may_read() { return reads_left_ > 0 && reads_left_-- > 0; }
+
+void Witness::on_inquiry(MemberId peer, const Inquiry& inquiry) {
+  const MemberId origin = inquiry.origin;
+  if (context_.roster->find(origin) == nullptr || !may_read()) return;
+  Testimony testimony{.inquiry = inquiry,
+                      .synced = context_.archive.extent(origin).durable.offset,
+                      .checkpoint = checkpoints_.of(origin).tip.height,
+                      .promised = keeper_.stored().peer(origin).promised};
+  context_.run(
+      Lane::kReads,
+      [&context = context_, origin, testimony]() mutable {
+        const Landmark landmark = testimony.inquiry.landmark;
+        const Comparison comparison = compare(context.archive, origin, landmark);
+        testimony.agrees = comparison == Comparison::kAgrees;
+        if (comparison == Comparison::kDiffers) {
+          testimony.instead = seal_at(context.archive, context.network, origin, landmark.height);
+        }
+        return encode(testimony);
+      },
+      [this, peer](Bytes letter, Instant) { context_.multicast.send_letter(peer, std::move(letter)); });
+}
+
+void Witness::on_testimony(MemberId peer, const Testimony& testimony, Instant now) {
+  const MemberId origin = testimony.inquiry.origin;
+  if (context_.roster->find(origin) == nullptr) return;
+  fences_.on_testimony(peer, testimony, now);
+  checkpoints_.on_heard_of(origin, testimony.checkpoint, peer, now);
+  if (!testimony.instead || !may_read()) return;
+  context_.run(
+      Lane::kReads,
+      [&archive = context_.archive, roster = context_.roster, origin, other = *testimony.instead] {
+        const std::optional<ledger::Seal> held = seal_at(archive, roster->network, origin, other.height);
+        return held && Fork{*held, other}.is_proven(*roster) ? std::optional{Fork{*held, other}}
+                                                             : std::nullopt;
+      },
+      [this](const std::optional<Fork>& fork, Instant then) {
+        if (fork) on_fork_(*fork, then);
+      });
+}
+
+}  // namespace tallyrun::custody

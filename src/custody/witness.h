@@ -1,0 +1,39 @@
+#pragma once
+
+#include "custody/checkpoints.h"
+#include "custody/fences.h"
+
+namespace tallyrun::custody {
+
+// Compares streams with other members: those that are stuck or whose origin is silent, and now and then one
+// at random. That finds forks, and tells what a silent origin cannot. Only signed evidence halts a stream.
+class Witness {
+ public:
+  using OnFork = std::function<void(const Fork& fork, Instant now)>;
+
+  // `on_fork` is given proof that this node holds `fork.one` where another holds `fork.other`.
+  Witness(Context& context, const Keeper& keeper, const Receiver& receiver, Fences& fences,
+          Checkpoints& checkpoints, OnFork on_fork);
+
+  // Asks about the end of the stream or, from a peer that holds less, about its block at `height`.
+  void inquire(MemberId origin, MemberId peer, std::uint64_t height = UINT64_MAX);
+  void on_inquiry(MemberId peer, const Inquiry& inquiry);
+  void on_testimony(MemberId peer, const Testimony& testimony, Instant now);
+  void tick(Instant now);
+
+ private:
+  bool may_read();
+  std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
+
+  Context& context_;
+  const Keeper& keeper_;
+  const Receiver& receiver_;
+  Fences& fences_;
+  Checkpoints& checkpoints_;
+  OnFork on_fork_;
+  std::size_t turn_ = 0;  // among the peers
+  int reads_left_ = 0;    // until the next tick
+  Instant audit_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,139 @@
+#include "engine/engine.h"
+
+#include "engine/parts.h"
+
+namespace tallyrun::engine {
+
+absl::Status format(store::FileSystem& files, const store::Settings& settings) {
+  const absl::StatusOr<std::unique_ptr<store::Archive>> archive = store::Archive::open(files, settings);
+  TALLYRUN_TRY(archive);
+  return custody::Keeper::format(**archive);
+}
+
+absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, Host host, Instant now) {
+  const MemberId self = settings.multicast.self;
+  TALLYRUN_CHECK(settings.custody.block_bytes_max() <= settings.multicast.block_bytes_max);
+  store::Settings store_settings = settings.store;
+  store_settings.owner = {host.roster->network, self};
+  absl::StatusOr<std::unique_ptr<store::Archive>> archive = store::Archive::open(host.files, store_settings);
+  TALLYRUN_TRY(archive);
+
+  const auto configured = host.roster;
+  host.roster = custody::Rosters::newest(**archive, configured);
+  if (host.roster->find(self) == nullptr) {
+    return absl::FailedPreconditionError(
+        fmt::format("this member is not in roster version {}", host.roster->version));
+  }
+  auto parts = std::make_unique<Parts>(settings, std::move(host), *std::move(archive), now);
+  if (parts->context.signing_key() == nullptr) {
+    return absl::FailedPreconditionError("the roster lists none of this node's keys");
+  }
+  parts->announced_roster = configured;
+  return std::unique_ptr<Engine>{new Engine{std::move(parts)}};
+}
+
+Engine::Engine(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
+Engine::~Engine() = default;
+
+void Engine::on_datagram(const multicast::Arrival& arrival, Instant now) {
+  parts_->multicast.on_datagram(arrival, now);
+}
+
+Output Engine::poll(Instant now) {
+  Output output;
+  // What a peer has said may call for a reply, or let a batch in.
+  for (bool heard = true; heard;) {
+    parts_->advance(now);
+    multicast::Actions actions = parts_->multicast.poll(now);
+    heard = !actions.notes.empty() || !actions.letters.empty();
+    parts_->carry_out(actions, now);
+    std::move(actions.trains.begin(), actions.trains.end(), std::back_inserter(output.trains));
+  }
+  output.notices = std::exchange(parts_->context.notices, {});
+  if (parts_->announced_roster != parts_->context.roster) {
+    output.roster = parts_->announced_roster = parts_->context.roster;
+  }
+  return output;
+}
+
+Instant Engine::next_deadline() const { return parts_->next_deadline(); }
+
+void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now) {
+  custody::Submission submission{.batch = std::move(batch), .arrived = now, .deadline = deadline};
+  submission.callbacks.push_back(std::move(on_outcome));
+  parts_->intake.submit(std::move(submission), now);
+}
+
+void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant deadline,
+                   custody::OnDone on_done, Instant) {
+  if (!parts_->service) return on_done(absl::UnavailableError("the node has not recovered yet"));
+  if (receipt.origin != parts_->context.self || receipt.sequence < ledger::kFirstSequence ||
+      receipt.sequence >= parts_->saver.saved().next_sequence) {
+    return on_done(absl::NotFoundError("this node has saved no such batch"));
+  }
+  parts_->spread.await(receipt, level, deadline, std::move(on_done));
+}
+
+absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) const {
+  if (!parts_->service) return absl::UnavailableError("the node has not recovered yet");
+  return parts_->retries.numbers().highest(producer).value_or(0);
+}
+
+custody::Delivery& Engine::delivery() { return parts_->feed; }
+
+void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
+                    Instant now, custody::Scope scope) {
+  parts_->consumers.commit(consumer, cursor, scope, std::move(on_done), now);
+}
+
+void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now) {
+  parts_->consumers.remove(consumer, std::move(on_done), now);
+}
+
+absl::StatusOr<ledger::Cursor> Engine::resume(const std::string& consumer) const {
+  if (!parts_->service)
+    return absl::UnavailableError("the node does not know yet whether its disk is current");
+  return parts_->consumers.resume(consumer);
+}
+
+std::vector<custody::Consumer> Engine::consumers() const { return parts_->consumers.list(); }
+
+absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
+  custody::Context& context = parts_->context;
+  if (parts_->service) return absl::FailedPreconditionError("the node is not waiting for any member");
+  for (const MemberId member : members) {
+    if (!context.is_peer(member)) {
+      return absl::InvalidArgumentError(fmt::format("{} is not another member", context.name_of(member)));
+    }
+  }
+  for (const MemberId member : members) parts_->startup.waive(member, now);
+  context.warn("recovery", fmt::format("the operator has waived {}", context.names_of(members)));
+  return absl::OkStatus();
+}
+
+absl::Status Engine::set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now) {
+  return parts_->rosters.adopt(std::move(roster), now);
+}
+
+std::shared_ptr<const ledger::Roster> Engine::roster() const { return parts_->context.roster; }
+
+void Engine::add_key(const ledger::SigningKey& key, Instant now) {
+  parts_->context.keys.push_back(key);
+  parts_->follow_roster(now);
+}
+
+void Engine::retire(Instant now) {
+  parts_->retiring = true;
+  parts_->multicast.retire(now);
+  parts_->keeper.hurry(now);
+}
+
+bool Engine::retired(Instant now) const {
+  return parts_->retiring && parts_->saver.idle() && parts_->multicast.retired(now);
+}
+
+custody::State Engine::state(Instant now) const { return parts_->state(now); }
+
+Status Engine::status(Instant now) const { return {parts_->status(now), parts_->multicast.status(now)}; }
+
+}  // namespace tallyrun::engine

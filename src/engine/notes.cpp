@@ -1,0 +1,108 @@
+// What the parts say to each peer, and hear from it, with the heartbeats.
+#include "engine/parts.h"
+
+namespace tallyrun::engine {
+
+void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
+  fences.on_note(peer, note, now);
+  rosters.on_heard_of(note.roster_version, peer, now);
+  checkpoints.on_heard_of(peer, note.checkpoint, peer, now);
+  startup.on_note(peer, note, now);
+  if (service) on_report(peer, note, now);
+
+  Correspondent& correspondent = correspondents[index_of(peer)];
+  correspondent.settled_on = note.answer ? 0 : note.promised;
+  correspondent.wants_prompt = note.prompt;
+  if (note.hurry) {
+    keeper.hurry(now);
+    const store::Extent extent = archive->extent(peer);
+    if (extent.durable != extent.end) disks.hurry();
+  }
+  correspondent.hurried = note.hurry;
+  if (note.hurry) post_note(peer, true);
+}
+
+void Parts::on_report(MemberId peer, const custody::Note& note, Instant now) {
+  if (note.promised != startup.incarnation()) return;
+  lease.on_synced(peer, note.counter_synced);
+  if (!note.answer) return spread.on_note(peer, note);
+  if (note.answer->end <= service->base || startup.has_waived(peer)) return;
+
+  // A member that did not answer in time may hold what this disk has lost.
+  if (saver.saved().offset == service->base && saver.idle()) {
+    service.reset();
+    feed.set_recovered(false);
+    startup.begin(now);
+    intake.set_door(door(now));
+  } else if (note.answer->landmark.height >= saver.saved().height) {
+    witness.inquire(context.self, peer);
+  }
+}
+
+custody::Note Parts::note_for(MemberId peer) const {
+  const store::Extent extent = archive->extent(peer);
+  custody::Note note{
+      .roster_version = headline.roster_version,
+      .counter = headline.counter,
+      .consumers = consumers.count(),
+      .checkpoint = checkpoints.of(context.self).tip.height,
+      .hurry = headline.hurry,
+      .prompt = std::find(prompt_peers.begin(), prompt_peers.end(), peer) != prompt_peers.end(),
+      .held = extent.durable.next_sequence,
+      .received = std::max(extent.durable.next_sequence, extent.end.next_sequence)};
+  // Until it has settled, this node cannot tell whether it has lost consumers.
+  note.consumed = service ? std::min(note.held, consumers.passed(peer)) : 0;
+  if (!service || correspondents[index_of(peer)].settled_on != startup.incarnation())
+    note.claim = headline.claim;
+  fences.describe(peer, note);
+  if (note.answer) note.answer->checkpoint = checkpoints.of(peer).tip.height;
+  return note;
+}
+
+// A note without a claim comes from a node in service, so one that has nothing to claim yet says nothing.
+void Parts::post_note(MemberId peer, bool urgent) {
+  if (!headline.claim) return;
+  Bytes note = custody::encode(note_for(peer));
+  Bytes& posted = correspondents[index_of(peer)].note;
+  if (note == posted) return;
+  posted = note;
+  multicast.set_note(peer, std::move(note), urgent);
+}
+
+void Parts::post_to_the_hurried() {
+  for (const MemberId peer : context.peers) {
+    if (correspondents[index_of(peer)].hurried) post_note(peer, true);
+  }
+}
+
+void Parts::post_headline(Instant now) {
+  const custody::Periods& periods = context.periods;
+  if (spread.is_awaited()) awaited_at = now;
+  const bool lease_is_short =
+      !service || now - lease.renewed_at(context.majority_peers()) > periods.lease() * 3 / 4;
+  // When a large network is founded all start together, and hurrying would only be a storm.
+  const bool founding = first_start && periods.heartbeat > 1s && !(service && service->was_leased);
+  const Headline next{.roster_version = context.roster->version,
+                      .counter = keeper.stored().counter,
+                      .claim = startup.claim(),
+                      .hurry = (lease_is_short && !founding) || now - awaited_at < periods.background()};
+  if (next == headline) return;
+  headline = next;
+  for (const MemberId peer : context.peers) post_note(peer, headline.hurry);
+}
+
+// The nearest two, so that this node soon learns that a block no longer depends on its disk alone.
+void Parts::choose_prompt_peers(Instant now) {
+  choose_at = now + context.periods.background();
+  std::vector<std::pair<Duration, MemberId>> nearest;
+  for (const multicast::MemberStatus& member : multicast.status(now).members) {
+    if (member.id == context.self || !member.live || member.catching_up) continue;
+    nearest.emplace_back(member.direct && member.round_trip > 0s ? member.round_trip : 1h, member.id);
+  }
+  std::sort(nearest.begin(), nearest.end());
+  nearest.resize(std::min<std::size_t>(nearest.size(), 2));
+  prompt_peers.clear();
+  for (const auto& [round_trip, peer] : nearest) prompt_peers.push_back(peer);
+}
+
+}  // namespace tallyrun::engine

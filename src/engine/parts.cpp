@@ -1,0 +1,173 @@
+#include "engine/parts.h"
+
+namespace tallyrun::engine {
+namespace {
+
+multicast::Group group_of(const ledger::Roster& roster, const custody::Context* context) {
+  multicast::Group group{.receiver_floor = roster.receiver_floor};
+  for (const ledger::Member& member : roster.members) group.members.push_back({member.id, member.weight});
+  group.pair_key = [context](MemberId peer) {
+    const ledger::SigningKey* key = context->signing_key();
+    const ledger::Member* member = context->roster->find(peer);
+    const auto secret = key && member ? key->pair_secret(member->key(), context->network) : std::nullopt;
+    // Without a shared secret nothing that is carried between the two is believed.
+    return secret ? *secret
+                  : *context->keys.front().pair_secret(context->keys.front().public_key(), context->network);
+  };
+  return group;
+}
+
+}  // namespace
+
+Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive> opened, Instant now)
+    : archive{std::move(opened)},
+      multicast{settings.multicast, group_of(*host.roster, &context), host.seed, now},
+      context{.settings = settings.custody,
+              .self = settings.multicast.self,
+              .network = host.roster->network,
+              .archive = *archive,
+              .multicast = multicast,
+              .workers = host.workers,
+              .random = Random{~host.seed},
+              .keys = std::move(host.keys),
+              .periods = {multicast.heartbeat_period(), multicast.round_trip_max()}},
+      tick_at{now},
+      choose_at{now} {
+  context.use(std::move(host.roster));
+  for (const store::Findings& findings : {archive->opening().origin, archive->opening().replicas}) {
+    for (const std::string& warning : findings.warnings) context.warn("damage", warning);
+  }
+  follow_roster(now);
+  for (const MemberId origin : archive->origins()) on_growth(origin, archive->extent(origin).end);
+  for (const auto& [origin, fork] : keeper.latest().forks) halt(origin, now);
+  startup.begin(now);
+}
+
+void Parts::follow_roster(Instant now) {
+  // A node that has left is told nothing more, and needs to know of nobody.
+  if (context.roster->find(context.self) != nullptr)
+    multicast.set_group(group_of(*context.roster, &context), now);
+  correspondents.resize(std::max(correspondents.size(), context.id_limit()));
+  receiver.follow_roster(now);
+  fences.follow_roster(now);
+}
+
+void Parts::advance(Instant now) {
+  if (now >= tick_at) tick(now);
+  startup.poll(now);
+  if (startup.settled()) keep_lease(now);
+  intake.set_door(door(now));
+  intake.poll(now);
+  saver.poll(now);
+  spread.poll(now);
+  keeper.poll(now);
+  disks.poll(now);
+  post_headline(now);
+  // Were it read here and then lost with the disk, its sequence would be used again.
+  if (service) feed.offer(context.self, std::min(saver.published(), spread.received_by_any()));
+}
+
+void Parts::tick(Instant now) {
+  context.periods = {multicast.heartbeat_period(), multicast.round_trip_max()};
+  tick_at = now + context.periods.heartbeat;
+  receiver.tick(now);
+  mender.tick(now);
+  parcels.tick(now);
+  rosters.tick();
+  checkpoints.tick(now);
+  witness.tick(now);
+  if (service) trimmer.tick(saver.saved(), now);
+  if (now >= choose_at) choose_prompt_peers(now);
+  for (const MemberId peer : context.peers) post_note(peer, false);
+}
+
+void Parts::keep_lease(Instant now) {
+  if (!service) {
+    service = Service{.base = startup.claim()->adopted, .raise_at = now + context.periods.background()};
+    saver.begin(startup.incarnation(), archive->extent(context.self).end);
+    lease.on_raised(keeper.latest().counter, now);
+    feed.set_recovered(true);
+  }
+  if (now >= service->raise_at) {
+    service->raise_at = now + context.periods.background();
+    lease.on_raised(++keeper.change(now).counter, now);
+  }
+  service->was_leased |= lease.renewed_at(context.majority_peers()) != kLongAgo;
+}
+
+Instant Parts::next_deadline() const {
+  return std::min({tick_at, service ? service->raise_at : kNever, multicast.next_deadline(),
+                   startup.next_deadline(), intake.next_deadline(), saver.next_deadline(),
+                   spread.next_deadline(), keeper.next_deadline(), disks.next_deadline()});
+}
+
+// Candidates come first, because a note may void them.
+void Parts::carry_out(multicast::Actions& actions, Instant now) {
+  receiver.on_candidates(std::move(actions.candidates));
+  for (multicast::Extract& extract : actions.refetched) mender.on_refetched(std::move(extract));
+  for (const multicast::Read& read : actions.reads) serve(read);
+  for (const auto& [peer, text] : actions.notes) {
+    const std::optional<custody::Note> note = custody::parse_note(text);
+    if (note && context.is_peer(peer)) on_note(peer, *note, now);
+    if (!note && !text.empty()) ++context.counters.malformed_messages;
+  }
+  for (const auto& [peer, text] : actions.letters) {
+    const std::optional<custody::Letter> letter = custody::parse_letter(text);
+    if (letter && context.is_peer(peer)) on_letter(peer, *letter, now);
+    if (!letter) ++context.counters.malformed_messages;
+  }
+}
+
+void Parts::serve(const multicast::Read& read) {
+  context.run(
+      custody::Lane::kReads,
+      [this, read] { return archive->read_bytes(read.origin, read.range).value_or(Slice{}); },
+      [this, id = read.id](Slice bytes, Instant now) { multicast.on_read(id, std::move(bytes), now); });
+}
+
+void Parts::on_letter(MemberId peer, const custody::Letter& letter, Instant now) {
+  if (const auto* inquiry = std::get_if<custody::Inquiry>(&letter)) {
+    // Until it has settled, this node cannot vouch for its own log.
+    if (inquiry->origin != context.self || service) witness.on_inquiry(peer, *inquiry);
+  } else if (const auto* testimony = std::get_if<custody::Testimony>(&letter)) {
+    witness.on_testimony(peer, *testimony, now);
+  } else if (const auto* fork = std::get_if<custody::Fork>(&letter)) {
+    if (!keeper.latest().forks.contains(fork->one.origin) && fork->is_proven(*context.roster))
+      on_fork(*fork, now);
+  } else if (const auto* want = std::get_if<custody::Want>(&letter)) {
+    want->subject ? checkpoints.on_want(peer, *want) : rosters.on_want(peer, *want);
+  } else if (const auto* piece = std::get_if<custody::Piece>(&letter)) {
+    const std::optional<Bytes> document = parcels.on_piece(peer, *piece, now);
+    if (!document) return;
+    piece->subject ? checkpoints.on_fetched(peer, *document, now) : rosters.on_fetched(peer, *document, now);
+  }
+}
+
+void Parts::on_growth(MemberId origin, const ledger::Tip& end) {
+  if (origin == context.self) return;
+  feed.offer(origin, end.next_sequence);
+  if (index_of(origin) >= correspondents.size()) return;
+  const Correspondent& correspondent = correspondents[index_of(origin)];
+  if (correspondent.hurried) disks.hurry();
+  if (correspondent.wants_prompt) post_note(origin, true);
+}
+
+void Parts::on_fork(const custody::Fork& fork, Instant now) {
+  if (keeper.latest().forks.contains(fork.one.origin)) return;
+  keeper.change(now).forks[fork.one.origin] = fork;
+  multicast.send_letter(fork.one.origin, custody::encode(fork));
+  halt(fork.one.origin, now);
+}
+
+void Parts::halt(MemberId origin, Instant now) {
+  const custody::Fork& fork = keeper.latest().forks.at(origin);
+  context.alarm(
+      "fork",
+      fmt::format("{} has signed two blocks of height {}, in incarnations {} and {}: its stream "
+                  "is halted, and members may have delivered different batches of it",
+                  context.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.incarnation));
+  feed.mark_forked(origin);
+  if (context.roster->find(origin) != nullptr) receiver.set_open(origin, false, now);
+}
+
+}  // namespace tallyrun::engine

@@ -1,0 +1,104 @@
+// The engine's wiring. Each part may use only those declared before it.
+#pragma once
+
+#include "custody/disks.h"
+#include "custody/intake.h"
+#include "custody/lease.h"
+#include "custody/mender.h"
+#include "custody/rosters.h"
+#include "custody/startup.h"
+#include "custody/trimmer.h"
+#include "engine/engine.h"
+
+namespace tallyrun::engine {
+
+struct Parts {
+  Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive> opened, Instant now);
+
+  // parts.cpp
+  void follow_roster(Instant now);
+  void advance(Instant now);
+  void tick(Instant now);
+  void keep_lease(Instant now);
+  void carry_out(multicast::Actions& actions, Instant now);
+  void serve(const multicast::Read& read);
+  void on_letter(MemberId peer, const custody::Letter& letter, Instant now);
+  void on_growth(MemberId origin, const ledger::Tip& end);
+  void on_fork(const custody::Fork& fork, Instant now);
+  void halt(MemberId origin, Instant now);
+  Instant next_deadline() const;
+
+  // notes.cpp
+  void on_note(MemberId peer, const custody::Note& note, Instant now);
+  void on_report(MemberId peer, const custody::Note& note, Instant now);
+  custody::Note note_for(MemberId peer) const;
+  void post_note(MemberId peer, bool urgent);
+  void post_to_the_hurried();
+  void post_headline(Instant now);
+  void choose_prompt_peers(Instant now);
+
+  // status.cpp
+  custody::State state(Instant now) const;
+  custody::Intake::Door door(Instant now) const;
+  custody::Status status(Instant now) const;
+  custody::StreamStatus stream_status(MemberId origin) const;
+  std::string explain(custody::State state) const;
+
+  std::unique_ptr<store::Archive> archive;
+  multicast::Multicast multicast;
+  custody::Context context;
+  custody::Feed feed{*archive};
+  custody::RetryState retries{0};
+  custody::Keeper keeper{context, [this](Instant) { post_to_the_hurried(); }};
+  custody::Disks disks{context, [this](Instant) { post_to_the_hurried(); }};
+  custody::Saver saver{context, retries};
+  custody::Intake intake{context, retries, saver};
+  custody::Receiver receiver{context,
+                             [this](MemberId origin, const ledger::Tip& end) { on_growth(origin, end); }};
+  custody::Mender mender{context, feed};
+  custody::Consumers consumers{context, keeper};
+  custody::Fences fences{context, keeper, receiver};
+  custody::Parcels parcels{context};
+  custody::Rosters rosters{context, parcels, [this](Instant now) { follow_roster(now); }};
+  custody::Checkpoints checkpoints{context, parcels, receiver, consumers};
+  custody::Witness witness{
+      context, keeper, receiver, fences, checkpoints, [this](const custody::Fork& fork, Instant now) {
+        if (fork.one.origin != context.self || !startup.yield_to_peers(now)) on_fork(fork, now);
+      }};
+  custody::Startup startup{context, keeper, receiver, checkpoints, consumers, witness, retries};
+  custody::Lease lease;
+  custody::Spread spread{context, retries};
+  custody::Trimmer trimmer{context, retries, spread, consumers, checkpoints};
+
+  // What this node says to every peer alike.
+  struct Headline {
+    std::uint64_t roster_version = 0, counter = 0;
+    std::optional<custody::Claim> claim;
+    bool hurry = false;
+
+    bool operator==(const Headline&) const = default;
+  };
+  struct Correspondent {
+    Bytes note;  // the last that was posted
+    ledger::Incarnation settled_on = 0;
+    bool hurried = false, wants_prompt = false;
+  };
+  Headline headline;
+  std::vector<Correspondent> correspondents;  // by member
+  std::vector<MemberId> prompt_peers;
+
+  // In service: from when the start has settled.
+  struct Service {
+    Offset base = 0;
+    Instant raise_at;
+    bool was_leased = false;
+  };
+  std::optional<Service> service;
+  bool first_start = keeper.latest().counter == 0;
+  bool retiring = false;
+  Instant tick_at, choose_at;
+  Instant awaited_at = kLongAgo;
+  std::shared_ptr<const ledger::Roster> announced_roster;
+};
+
+}  // namespace tallyrun::engine
