@@ -6,6 +6,7 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/status.h"
+#include "base/time.h"
 #include "ledger/batch.h"
 
 namespace tallyrun::custody {
