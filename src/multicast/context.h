@@ -32,16 +32,25 @@ struct Context {
   // Control frames, which leave at the next poll, ahead of all data.
   std::map<MemberId, TrainBuilder> outbox;
 
+  // The last time that this process did not run.
+  Instant stalled_at = kLongAgo;
+  Duration stalled_for{};
+
   MemberId self() const { return settings.self; }
   bool knows(MemberId member) const { return index_of(member) < peers.size() && peer(member).in_group; }
   Peer& peer(MemberId member) { return peers[index_of(member)]; }
   const Peer& peer(MemberId member) const { return peers[index_of(member)]; }
 
+  // A peer is not to blame for our not listening.
+  Duration waking_time_since(Instant then, Instant now) const {
+    return now - then - (then <= stalled_at ? stalled_for : 0s);
+  }
   bool is_live(const Peer& peer, Instant now) const {
-    return peer.in_group && now - peer.reported < timing.liveness();
+    return peer.in_group && waking_time_since(peer.reported, now) < timing.liveness();
   }
   bool is_direct(const Peer& peer, Instant now) const {
-    return peer.in_group && now - peer.path.confirmed() < timing.liveness() + timing.heartbeat;
+    return peer.in_group &&
+           waking_time_since(peer.path.confirmed(), now) < timing.liveness() + timing.heartbeat;
   }
 
   void send(MemberId to, const Frame& frame) {

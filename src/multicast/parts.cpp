@@ -47,7 +47,8 @@ Offset Multicast::Parts::own_end() const {
 
 void Multicast::Parts::notice_stall(Instant now) {
   if (awake_by == kNever || now - awake_by < 2 * context.timing.stall()) return;
-  awake_by = kNever;
+  context.stalled_for = now - awake_by;
+  context.stalled_at = std::exchange(awake_by, kNever);
   links.on_woken(now);
   relay.on_woken(now);
 }

@@ -10,13 +10,6 @@ constexpr Rate kTrickle{100};
 
 }  // namespace
 
-double Plan::share_of(MemberId relay) const {
-  for (const plan::RelayShare& share : shares) {
-    if (share.relay == relay) return share.fraction;
-  }
-  return 0;
-}
-
 // This node comes first.
 std::vector<plan::Site> Planner::sites(std::vector<MemberId>& members, Instant now) const {
   std::vector<plan::Site> sites;
@@ -64,10 +57,12 @@ void Planner::solve_rates(Instant now) {
     plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;
   } else if (copies_ * 2 <= others || sites.size() == 1) {
     // Starting, or cut off. What we admit now, we may have to send to each of the others ourselves.
-    plan_.ceiling = std::min(plan_.ceiling, std::max(context_.report.output / static_cast<double>(others), kTrickle));
+    plan_.ceiling =
+        std::min(plan_.ceiling, std::max(context_.report.output / static_cast<double>(others), kTrickle));
     plan_.allowance = std::min(plan_.allowance, plan_.ceiling);
   }
-  name_limit(output_total, sites.size());
+  output_each_ = std::max(output_total / static_cast<double>(copies_), kTrickle);
+  name_limit();
 
   // Each byte of our own stream takes one copy of our uplink, whoever makes the other copies.
   const Rate output = context_.report.output;
@@ -78,9 +73,9 @@ void Planner::solve_rates(Instant now) {
   if (sites.size() == 1) plan_.terms.capacity = kUnlimited;
 }
 
-void Planner::name_limit(Rate output_total, std::size_t sites) {
+void Planner::name_limit() {
   const Report& own = context_.report;
-  const bool uplinks_full = plan_.total * static_cast<double>(sites - 1) > output_total * 0.97;
+  const bool uplinks_full = plan_.total > output_each_ * 0.97;
   plan_.contended = uplinks_full || plan_.total > plan_.intake_least * 0.9;
   if (plan_.allowance >= own.demand) {
     plan_.limit = Limit::kDemand;
@@ -108,22 +103,29 @@ std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
     const Peer& peer = context_.peer(id);
     const std::optional<RelayTerms>& terms = peer.report.terms;
     if (!terms || !context_.is_live(peer, now) || now < peer.misconduct.unused_until) continue;
+    // Each origin has its own taste among equals. Otherwise all would take up and drop the same relay at
+    // once.
+    Random taste{index_of(id) << 16 | index_of(context_.self())};
+    const Duration distaste = taste.up_to(2 * context_.timing.relay_softness());
     offers.push_back({id, terms->spare * peer.core.part_to_send(),
-                      cost(*terms, peer.path.round_trip() + peer.report.round_trip_max)});
+                      cost(*terms, peer.path.round_trip() + peer.report.round_trip_max) + distaste});
   }
   return offers;
 }
 
 void Planner::solve_shares(bool retiring, Instant now) {
-  const double direct = plan::direct_fraction(plan_.terms.capacity, plan_.allowance);
-  plan_.terms.spare = std::max(Rate{}, plan_.terms.capacity - plan_.rate * direct);
-  plan_.shares = plan::relay_shares(offers(now), context_.timing.relay_softness());
+  recent_rates_ = {plan_.rate, recent_rates_[0], recent_rates_[1]};
+  plan_.rate_announced = *std::min_element(recent_rates_.begin(), recent_rates_.end());
+  usual_rate_ += (plan_.rate - usual_rate_) * (plan_.limit == Limit::kDemand ? 0.08 : 0.4);
+  usual_total_ += (plan_.total - usual_total_) * 0.2;
 
-  for (plan::RelayShare& share : plan_.shares) share.fraction *= 1 - direct;
-  auto own = std::find_if(plan_.shares.begin(), plan_.shares.end(),
-                          [&](auto& share) { return share.relay == context_.self(); });
-  if (own == plan_.shares.end()) own = plan_.shares.insert(own, {context_.self(), 0});
-  own->fraction = plan_.shares.size() == 1 ? 1 : own->fraction + direct;
+  // A quiet origin plans for an average one's stream, so that its bursts have somewhere to go.
+  const Rate planned_for = std::max({usual_rate_, usual_total_ / static_cast<double>(copies_ + 1), kTrickle});
+  const double direct = plan::direct_fraction(plan_.terms.capacity, planned_for, usual_total_ / output_each_);
+  plan_.terms.spare = plan::spare_capacity(plan_.terms.capacity, usual_rate_);
+  std::vector<plan::RelayShare> shares = plan::relay_shares(offers(now), context_.timing.relay_softness());
+  plan::add_direct(shares, context_.self(), direct);
+  if (plan::is_worth_moving(plan_.shares, shares)) plan_.shares = std::move(shares);
 
   set_terms(now);
   if (retiring || !context_.settings.relaying) plan_.terms.spare = {};

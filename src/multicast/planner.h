@@ -9,10 +9,11 @@
 namespace tallyrun::multicast {
 
 struct Plan {
-  Rate total;      // of all origins
-  Rate rate;       // this origin's fair rate at its present demand
-  Rate allowance;  // its fair rate if it wanted more
-  Rate ceiling;    // what its own uplink and the downlinks allow, even if relays have room
+  Rate total;           // of all origins
+  Rate rate;            // this origin's fair rate at its present demand
+  Rate rate_announced;  // as much of it as the relays have had time to hear of
+  Rate allowance;       // its fair rate if it wanted more
+  Rate ceiling;         // what its own uplink and the downlinks allow, even if relays have room
   Rate intake_least = kUnlimited;
   bool contended = false;
   Limit limit = Limit::kDemand;
@@ -21,7 +22,7 @@ struct Plan {
   std::vector<plan::RelayShare> shares;  // with this node itself for the direct part
   RelayTerms terms;
 
-  double share_of(MemberId relay) const;
+  double share_of(MemberId relay) const { return plan::share_of(shares, relay); }
 };
 
 class Planner {
@@ -36,7 +37,7 @@ class Planner {
 
  private:
   std::vector<plan::Site> sites(std::vector<MemberId>& members, Instant now) const;
-  void name_limit(Rate output_total, std::size_t sites);
+  void name_limit();
   std::vector<plan::RelayOffer> offers(Instant now) const;
   void set_terms(Instant now);
   Duration fan_out_time(Rate capacity) const;
@@ -45,6 +46,10 @@ class Planner {
   HubElection election_;
   Plan plan_;
   std::size_t copies_ = 1;  // that the network makes of each byte
+  Rate output_each_;        // all uplinks, over the copies
+  std::array<Rate, 3> recent_rates_{};
+  // Without the noise of arrivals, which relay shares should not follow.
+  Rate usual_rate_, usual_total_;
 };
 
 }  // namespace tallyrun::multicast

@@ -21,7 +21,8 @@ void write(Writer& out, const RelayTerms& terms) {
 }
 
 RelayTerms read_terms(Reader& in) {
-  return {{read_rate(in), read_rate(in), read_quantity(in) / kPressureScale, read_duration(in)}, read_duration(in)};
+  return {{read_rate(in), read_rate(in), read_quantity(in) / kPressureScale, read_duration(in)},
+          read_duration(in)};
 }
 
 }  // namespace

@@ -6,19 +6,45 @@ namespace tallyrun::plan {
 namespace {
 
 // More relays fan a burst out sooner, but a block is as late as the worst of them.
-constexpr std::size_t kRelaysMax = 12;
-constexpr double kFractionMin = 0.015;
+constexpr std::size_t kRelaysMax = 20;
+constexpr double kMoveMin = 0.02;
+constexpr double kFractionMin = 0.012;
 // Some of every stream goes elsewhere, so that a burst has somewhere to spread.
 constexpr double kDirectMax = 0.7;
 // Prices act through reports that are two or three rounds old; a full step would overshoot.
-constexpr double kPriceStep = 0.25;
+constexpr double kPriceStep = 0.15;
 constexpr int kPriceMaxInSoftness = 30;
 constexpr double kSpareMin = 0.05;
 
 }  // namespace
 
-double direct_fraction(Rate relay_capacity, Rate allowance) {
-  return relay_capacity >= allowance * kDirectMax ? kDirectMax : relay_capacity / allowance;
+double direct_fraction(Rate relay_capacity, Rate stream, double load) {
+  const double need = std::clamp((load - 0.5) / 0.45, 0.0, 1.0);
+  return std::min(kDirectMax, need * (relay_capacity / stream));
+}
+
+Rate spare_capacity(Rate relay_capacity, Rate stream) {
+  return std::max(Rate{}, relay_capacity - stream * kDirectMax);
+}
+
+void add_direct(std::vector<RelayShare>& shares, MemberId origin, double direct) {
+  if (shares.empty()) direct = 1;
+  for (RelayShare& share : shares) share.fraction *= 1 - direct;
+  const auto own =
+      std::find_if(shares.begin(), shares.end(), [&](auto& share) { return share.relay == origin; });
+  own == shares.end() ? shares.push_back({origin, direct}) : void(own->fraction += direct);
+}
+
+double share_of(std::span<const RelayShare> shares, MemberId relay) {
+  const auto found =
+      std::find_if(shares.begin(), shares.end(), [&](auto& share) { return share.relay == relay; });
+  return found == shares.end() ? 0 : found->fraction;
+}
+
+bool is_worth_moving(std::span<const RelayShare> present, std::span<const RelayShare> next) {
+  double kept = 0;
+  for (const RelayShare& share : present) kept += std::min(share.fraction, share_of(next, share.relay));
+  return 1 - kept > kMoveMin;
 }
 
 std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness) {
@@ -62,14 +88,21 @@ Duration next_price(const Seller& seller, std::span<const Seller> market, Durati
   if (seller.spare <= seller.capacity * kSpareMin) return price_mean;
 
   // With room in the network, a well-placed relay may be somewhat busier than the rest.
-  const double target = pressure_mean + 0.3 * std::max(0.0, 0.95 - pressure_mean);
+  const double room = std::max(0.0, 1 - pressure_mean);
+  const double target =
+      std::clamp(seller.pressure, pressure_mean * 0.993 - 0.4 * room, pressure_mean * 1.007 + 0.4 * room);
   // Only the spare part of the load answers to the price.
-  const double excess = std::clamp((seller.pressure / target - 1) * (seller.capacity / seller.spare), -0.7, 0.7);
+  const double excess =
+      seller.pressure == target
+          ? 0
+          : std::clamp((seller.pressure / std::max(target, 0.01) - 1) * (seller.capacity / seller.spare),
+                       -0.7, 0.7);
   // Only differences between prices matter. With room, they rest on zero, and a slow relay cannot buy
   // itself work. Without, they float, so that an idle relay can undercut the others at once.
   const double fullness = std::clamp((pressure_mean - 0.8) / 0.1, 0.0, 1.0);
-  const Duration lift = (scaled(softness, fullness * kPriceMaxInSoftness / 2) - price_mean) / 30;
-  return std::clamp<Duration>(seller.price + scaled(softness, kPriceStep * excess) + lift, 0s, kPriceMaxInSoftness * softness);
+  const Duration lift = (scaled(softness, fullness * kPriceMaxInSoftness / 2) - price_mean) / 60;
+  return std::clamp<Duration>(seller.price + scaled(softness, kPriceStep * excess) + lift, 0s,
+                              kPriceMaxInSoftness * softness);
 }
 
 }  // namespace tallyrun::plan

@@ -25,12 +25,21 @@ struct RelayShare {
   double fraction = 0;
 };
 
-// The part of its stream that an origin sends directly, whatever is on offer.
-double direct_fraction(Rate relay_capacity, Rate allowance);
+// The part of its stream that an origin sends directly, whatever is on offer. `load`: how full the
+// uplinks are, all together. While they have room, a small one is spared.
+double direct_fraction(Rate relay_capacity, Rate stream, double load);
+// What a member offers to others. A small uplink is best filled by its own origin, who sees its queue.
+Rate spare_capacity(Rate relay_capacity, Rate stream);
 
 // Fractions that sum to 1, over a few of the offers, or nothing if nothing is spare. A relay that costs
 // `softness` more gets 1/e as much. They change continuously with the offers, so noise moves little.
 std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness);
+
+// Shrinks the shares to make room for the direct part.
+void add_direct(std::vector<RelayShare>& shares, MemberId origin, double direct);
+double share_of(std::span<const RelayShare> shares, MemberId relay);
+// The present plan stays unless the new one is clearly different.
+bool is_worth_moving(std::span<const RelayShare> present, std::span<const RelayShare> next);
 
 // Rates count each stream byte once, not its copies.
 struct Seller {
