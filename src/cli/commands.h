@@ -62,8 +62,20 @@ class Commands {
 };
 
 // Running a network.
+void add_up(Commands& commands);
+void add_init(Commands& commands);
+void add_node(Commands& commands);
+void add_doctor(Commands& commands);
+void add_keygen(Commands& commands);
+void add_member(Commands& commands);
+void add_roster(Commands& commands);
 
 // Using one.
+void add_submit(Commands& commands);
+void add_tail(Commands& commands);
+void add_status(Commands& commands);
+void add_consumer(Commands& commands);
+void add_waive(Commands& commands);
 
 // Planning.
 

@@ -7,8 +7,20 @@ namespace {
 
 void add_all(Commands& commands) {
   // Running a network.
+  add_up(commands);
+  add_init(commands);
+  add_node(commands);
+  add_doctor(commands);
+  add_keygen(commands);
+  add_member(commands);
+  add_roster(commands);
 
   // Using one.
+  add_submit(commands);
+  add_tail(commands);
+  add_status(commands);
+  add_consumer(commands);
+  add_waive(commands);
 
   // Planning.
 

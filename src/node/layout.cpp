@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include "base/try.h"
+#include "engine/engine.h"
 #include "ledger/roster_file.h"
 #include "net/free_ports.h"
 #include "node/in_parallel.h"
 #include "node/text_file.h"
-#include "store/archive.h"
 
 namespace tallyrun::node {
 namespace {
@@ -46,9 +46,9 @@ absl::StatusOr<ledger::Member> lay_out_member(const Path& home, const MemberPlan
 }
 
 absl::Status format_stores(const Config& config, const ledger::NetworkId& network, MemberId member) {
-  return store::Archive::format(store::posix_file_system(), {.owner = {network, member},
-                                                             .origin_directory = config.origin_log,
-                                                             .replica_directory = config.replicas});
+  return engine::format(store::posix_file_system(), {.owner = {network, member},
+                                                     .origin_directory = config.origin_log,
+                                                     .replica_directory = config.replicas});
 }
 
 absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<MemberPlan>& members) {

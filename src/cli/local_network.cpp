@@ -1,0 +1,50 @@
+#include "cli/local_network.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/try.h"
+
+namespace tallyrun::cli {
+
+void add_flags(CLI::App& command, LocalNetworkOptions& options) {
+  command.add_option("--nodes", options.nodes, "How many members")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  command
+      .add_option("--port", options.port,
+                  "The first port, of three for each member; 0 takes any that are free")
+      ->check(CLI::Range(0, 62000))
+      ->capture_default_str();
+  command.add_flag("--json", options.json, "Describe the members as one line of JSON");
+}
+
+absl::StatusOr<node::Layout> lay_out(const LocalNetworkOptions& options) {
+  const auto plans =
+      node::plan_on_loopback(options.nodes, options.port == 0 ? std::nullopt : std::optional{options.port});
+  TALLYRUN_TRY(plans);
+  return node::lay_out_network(options.directory, *plans);
+}
+
+void print(const node::Layout& layout, const std::vector<int>& process_ids, bool json) {
+  nlohmann::json members;
+  if (!json) fmt::print("{:<9}{:<17}{:<25}{}\n", "member", "API", "status page", "directory");
+  for (const node::LaidOutMember& member : layout.members) {
+    const std::filesystem::path home = member.config_file.parent_path();
+    const std::string page = fmt::format("http://{}/", member.config.http_listen);
+    if (!json)
+      fmt::print("{:<9}{:<17}{:<25}{}\n", home.filename().string(), member.config.api_listen, page,
+                 home.string());
+    members.push_back({{"name", home.filename()},
+                       {"api", member.config.api_listen},
+                       {"http", member.config.http_listen},
+                       {"config", member.config_file},
+                       {"producer_key", member.producer_key}});
+    if (!process_ids.empty()) members.back()["pid"] = process_ids[members.size() - 1];
+  }
+  if (json) fmt::print("{}\n", nlohmann::json{{"roster", layout.roster}, {"members", members}}.dump());
+  std::fflush(stdout);
+}
+
+}  // namespace tallyrun::cli

@@ -1,0 +1,122 @@
+#include <fmt/core.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "api/diagnosis.h"
+#include "api/page.h"
+#include "api/wording.h"
+#include "base/try.h"
+#include "cli/target.h"
+
+namespace tallyrun::cli {
+namespace {
+
+struct Options {
+  Target target;
+  bool watch = false, json = false;
+};
+
+// What the headings, the answers and the legend take of a screen.
+constexpr std::size_t kOtherRows = 15;
+
+std::string tinted(std::string text, api::Concern concern) {
+  if (isatty(STDOUT_FILENO) == 0 || std::getenv("NO_COLOR") != nullptr) return text;
+  constexpr std::array kColours{32, 33, 31};
+  return fmt::format("\033[{}m{}\033[0m", kColours[static_cast<std::size_t>(concern)], text);
+}
+
+std::string use_text(double used, double capacity) {
+  return capacity > 0 ? fmt::format("{} {:>3.0f}%", api::link_text(capacity), 100 * used / capacity) : "-";
+}
+
+// The members in the worst condition come first, so that a screen too short for all shows them.
+std::string members_text(const v1::NodeStatus& status, std::size_t rows_max) {
+  std::multimap<api::Condition, const v1::MemberStatus*, std::greater<>> members;
+  std::size_t width = 6;
+  for (const v1::MemberStatus& member : status.members()) {
+    members.emplace(api::condition_of(member, status), &member);
+    width = std::max(width, member.name().size());
+  }
+  constexpr auto kRow = "{:<{}}  {} {:>7} {:>16} {:>16} {:>10} {:>10} {:>6} {:>9}\n";
+  std::string text = fmt::format(kRow, "MEMBER", width, "CONDITION  ", "RTT", "UPLINK USED", "DOWNLINK USED",
+                                 "OFFERS", "FAIR RATE", "RELAYS", "BATCHES");
+  std::size_t rows = 0;
+  for (const auto& [condition, member] : members) {
+    if (rows++ == rows_max) return text + fmt::format("and {} more\n", members.size() - rows_max);
+    text += fmt::format(kRow, member->name(), width,
+                        tinted(fmt::format("{:<11}", api::name_of(condition)), api::concern_of(condition)),
+                        member->round_trip_seconds() > 0 ? api::time_text(member->round_trip_seconds()) : "-",
+                        use_text(member->uplink_used_rate(), member->uplink_rate()),
+                        use_text(member->downlink_used_rate(), member->downlink_rate()),
+                        api::rate_text(member->demand_rate()), api::rate_text(member->fair_rate()),
+                        member->relay_share() > 0 ? fmt::format("{:.0f}%", 100 * member->relay_share()) : "-",
+                        std::max<std::uint64_t>(member->next_sequence(), 1) - 1);
+  }
+  return text;
+}
+
+std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& status, std::size_t rows_max) {
+  std::string text = fmt::format(
+      "{}: {}, up {}, roster {}\ngoodput {} of an optimum of {}\n\n", status.member_name(),
+      tinted(status.state(), status.ready() ? api::Concern::kNone : api::Concern::kAlarm),
+      api::time_text(status.uptime_seconds()), status.roster_version(),
+      api::rate_text(api::goodput_between(before, status)), api::rate_text(status.optimum_rate()));
+  for (const api::Answer& answer : api::diagnose(status)) {
+    text += fmt::format("{:<26} {}\n", answer.question, tinted(answer.text, answer.concern));
+  }
+  return text + "\n" + members_text(status, rows_max);
+}
+
+// Goes on while the node is away, since that is when one watches.
+[[noreturn]] void watch(const Options& options, const client::Node& node) {
+  std::optional<v1::NodeStatus> before;
+  for (;; std::this_thread::sleep_for(1s)) {
+    winsize screen{};
+    const bool terminal =
+        !options.json && ioctl(STDOUT_FILENO, TIOCGWINSZ, &screen) == 0 && screen.ws_row > 0;
+    const std::size_t rows =
+        terminal ? std::max<std::size_t>(screen.ws_row, kOtherRows + 3) - kOtherRows : SIZE_MAX;
+    const absl::StatusOr<v1::NodeStatus> status = node.status();
+    if (terminal) fmt::print("\033[H\033[J");
+    if (status.ok()) {
+      fmt::print("{}\n",
+                 options.json ? api::to_json(*status) : status_text(before.value_or(*status), *status, rows));
+      before = *status;
+    } else {
+      std::fflush(stdout);
+      fmt::print(stderr, "{}\n", std::string{options.target.explain(status.status()).message()});
+    }
+    std::fflush(stdout);
+  }
+}
+
+absl::Status run_status(const Options& options) {
+  const absl::StatusOr<client::Node> node = options.target.connect(3s);
+  TALLYRUN_TRY(node);
+  if (options.watch) watch(options, *node);
+
+  const absl::StatusOr<v1::NodeStatus> before = node->status();
+  if (!before.ok()) return options.target.explain(before.status());
+  if (options.json) {
+    fmt::print("{}\n", api::to_json(*before));
+    return absl::OkStatus();
+  }
+  std::this_thread::sleep_for(500ms);  // goodput takes two looks
+  const absl::StatusOr<v1::NodeStatus> after = node->status();
+  if (after.ok()) fmt::print("{}", status_text(*before, *after, SIZE_MAX));
+  return options.target.explain(after.status());
+}
+
+}  // namespace
+
+void add_status(Commands& commands) {
+  auto [command, options] =
+      commands.add("status", "Show who is current, who is slow, and what limits a node", run_status);
+  command.add_flag("--watch", options.watch, "Again every second");
+  command.add_flag("--json", options.json, "All that the node knows, as one JSON object");
+  options.target.add_flags(command);
+}
+
+}  // namespace tallyrun::cli

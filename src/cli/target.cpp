@@ -1,0 +1,50 @@
+#include "cli/target.h"
+
+#include <fmt/core.h>
+
+#include "absl/strings/match.h"
+#include "base/try.h"
+#include "node/config.h"
+
+namespace tallyrun::cli {
+
+void Target::add_flags(CLI::App& command) {
+  CLI::Option* address =
+      command.add_option("--node", endpoint.address, "The node's API")->capture_default_str();
+  command.add_option("--config", config, "Or the node's configuration file")->excludes(address);
+  command.add_option("--tls-ca", endpoint.tls_ca, "The authority that signed the node's certificate");
+  command.add_option("--tls-certificate", endpoint.tls_certificate, "This client's certificate");
+  command.add_option("--tls-key", endpoint.tls_key, "This client's key");
+}
+
+absl::StatusOr<client::Node> Target::connect(Duration timeout) const {
+  client::Endpoint chosen = endpoint;
+  if (!config.empty()) {
+    const absl::StatusOr<node::Config> loaded = node::load_config(config);
+    TALLYRUN_TRY(loaded);
+    chosen.address = loaded->api_listen;
+  }
+  return client::Node::at(chosen, timeout);
+}
+
+absl::Status Target::explain(const absl::Status& status) const {
+  if (!absl::StartsWith(status.message(), "failed to connect")) return status;
+  return absl::UnavailableError(fmt::format(
+      "no node answers at {}; start it, name another with --node or --config, or check the --tls options",
+      config.empty() ? endpoint.address : "the API address in " + config.string()));
+}
+
+absl::StatusOr<std::vector<MemberId>> find_members(const v1::NodeStatus& status,
+                                                   const std::vector<std::string>& names) {
+  std::vector<MemberId> ids;
+  for (const std::string& name : names) {
+    const auto found = std::find_if(
+        status.members().begin(), status.members().end(),
+        [&](const auto& member) { return member.name() == name || std::to_string(member.id()) == name; });
+    if (found == status.members().end()) return absl::NotFoundError("the roster has no member " + name);
+    ids.push_back(member_at(found->id()));
+  }
+  return ids;
+}
+
+}  // namespace tallyrun::cli

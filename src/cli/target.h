@@ -1,0 +1,23 @@
+// Which node a command talks to.
+#pragma once
+
+#include "cli/commands.h"
+#include "clients/cpp/node.h"
+
+namespace tallyrun::cli {
+
+struct Target {
+  std::filesystem::path config;
+  client::Endpoint endpoint;
+
+  void add_flags(CLI::App& command);
+  absl::StatusOr<client::Node> connect(Duration timeout = 10s) const;
+  // Where gRPC says only that it failed to connect, says to what, and what to do.
+  absl::Status explain(const absl::Status& status) const;
+};
+
+// By names or numbers.
+absl::StatusOr<std::vector<MemberId>> find_members(const v1::NodeStatus& status,
+                                                   const std::vector<std::string>& names);
+
+}  // namespace tallyrun::cli

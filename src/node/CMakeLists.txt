@@ -1,0 +1,1 @@
+tallyrun_library(node USES api net engine absl::time)
