@@ -1,0 +1,116 @@
+#include "tests/network.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "ledger/roster_file.h"
+#include "node/text_file.h"
+
+namespace tallyrun::tests {
+namespace {
+
+std::filesystem::path log_file(const node::LaidOutMember& member) {
+  return member.config_file.parent_path() / "node.log";
+}
+
+}  // namespace
+
+bool eventually(const std::function<bool()>& holds) {
+  const Instant end = std::chrono::steady_clock::now() + 60s;
+  while (!holds()) {
+    if (std::chrono::steady_clock::now() > end) return false;
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
+}
+
+Ran tallyrun(std::vector<std::string> arguments) {
+  const node::TemporaryDirectory scratch;
+  arguments.insert(arguments.begin(), TALLYRUN_PROGRAM);
+  node::Process process{arguments, scratch.path() / "output"};
+  EXPECT_TRUE(eventually([&] { return process.exit_code().has_value(); })) << arguments[1] << " does not end";
+  return {process.exit_code().value_or(-1), node::read_text_file(scratch.path() / "output").value()};
+}
+
+Network::Network(std::size_t size, const std::function<void(node::Config&)>& adjust) {
+  std::vector<node::MemberPlan> plans = node::plan_on_loopback(size).value();
+  for (node::MemberPlan& plan : plans) adjust(plan.config);
+  layout_ = node::lay_out_network(directory(), plans).value();
+  std::filesystem::copy_file(layout_.roster, edited_roster());
+}
+
+Network::~Network() {
+  for (auto& [index, process] : processes_)
+    EXPECT_EQ(process.exit_code(), std::nullopt) << "node" << index << " died";
+  if (!testing::Test::HasFailure()) return;
+  for (std::size_t i = 0; i < size(); ++i) std::cerr << "--- node" << i << '\n' << log(i);
+}
+
+client::Node Network::api(std::size_t index) const {
+  return client::Node::at({member(index).config.api_listen}, 30s).value();
+}
+
+std::string Network::log(std::size_t index) const {
+  return node::read_text_file(log_file(member(index))).value_or("");
+}
+
+void Network::start(std::size_t index) {
+  const std::vector<std::string> command{TALLYRUN_PROGRAM, "node", "--config", member(index).config_file};
+  TALLYRUN_CHECK(processes_.try_emplace(index, command, log_file(member(index))).second);
+}
+
+bool Network::start_all() {
+  for (std::size_t i = 0; i < size(); ++i) start(i);
+  for (std::size_t i = 0; i < size(); ++i) {
+    if (!becomes_ready(i)) return false;
+  }
+  return true;
+}
+
+bool Network::becomes_ready(std::size_t index) const {
+  const client::Node node = api(index);
+  return eventually([&] { return node.status().value_or(v1::NodeStatus{}).ready(); });
+}
+
+int Network::stop(std::size_t index, int signal) {
+  auto stopped = processes_.extract(index);
+  node::Process& process = stopped.mapped();
+  EXPECT_EQ(process.exit_code(), std::nullopt) << "node" << index << " died";
+  process.signal(signal);
+  return eventually([&] { return process.exit_code().has_value(); }) ? process.wait() : -1;
+}
+
+void Network::configure(std::size_t index, const std::function<void(node::Config&)>& change) {
+  node::LaidOutMember& changed = layout_.members.at(index);
+  change(changed.config);
+  TALLYRUN_CHECK(node::write_text_file(changed.config_file, node::to_toml(changed.config)).ok());
+}
+
+Ran Network::edit_roster(std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), "roster");
+  arguments.insert(arguments.end(), {"--roster", edited_roster(), "--operator-key", layout_.operator_key});
+  return tallyrun(arguments);
+}
+
+bool Network::publish_roster(std::size_t through) {
+  const absl::StatusOr<std::uint64_t> version =
+      api(through).apply_roster(node::read_text_file(edited_roster()).value());
+  EXPECT_EQ(version.status(), absl::OkStatus());
+  const ledger::Roster roster = ledger::read_roster_file(edited_roster()).value();
+  return std::all_of(processes_.begin(), processes_.end(), [&](const auto& running) {
+    const client::Node node = api(running.first);
+    return roster.find(member(running.first).id) == nullptr || eventually([&] {
+             return node.status().value_or(v1::NodeStatus{}).roster_version() == roster.version;
+           });
+  });
+}
+
+std::size_t Network::adopt(const std::string& name) {
+  const std::filesystem::path home = directory() / name;
+  layout_.members.push_back({member_at(size()), home / "node.toml", home / "producer.key",
+                             node::load_config(home / "node.toml").value()});
+  return size() - 1;
+}
+
+}  // namespace tallyrun::tests

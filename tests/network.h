@@ -1,0 +1,60 @@
+// A network of real nodes on loopback, for one test.
+#pragma once
+
+#include <map>
+
+#include "clients/cpp/node.h"
+#include "node/layout.h"
+#include "node/process.h"
+#include "node/temporary_directory.h"
+
+namespace tallyrun::tests {
+
+// Waits far longer than a slow machine needs.
+[[nodiscard]] bool eventually(const std::function<bool()>& holds);
+
+struct Ran {
+  int exit_code = 0;
+  std::string output;  // both streams
+};
+// Runs `tallyrun` to its end.
+Ran tallyrun(std::vector<std::string> arguments);
+
+class Network {
+ public:
+  // Lays the members out as node0, node1, ..., and starts none.
+  explicit Network(
+      std::size_t size, const std::function<void(node::Config&)>& adjust = [](node::Config&) {});
+  // Shows the nodes' logs if the test has failed.
+  ~Network();
+
+  std::size_t size() const { return layout_.members.size(); }
+  const std::filesystem::path& directory() const { return directory_.path(); }
+  const node::LaidOutMember& member(std::size_t index) const { return layout_.members.at(index); }
+  client::Node api(std::size_t index) const;
+  std::string log(std::size_t index) const;
+
+  void start(std::size_t index);
+  [[nodiscard]] bool start_all();
+  [[nodiscard]] bool becomes_ready(std::size_t index) const;
+  node::Process& process(std::size_t index) { return processes_.at(index); }
+  // Returns the exit code.
+  int stop(std::size_t index, int signal);
+
+  // Rewrites the file; a running node does not notice.
+  void configure(std::size_t index, const std::function<void(node::Config&)>& change);
+  // Runs `tallyrun roster ...` as the operator, on a copy of the roster that no node reads.
+  Ran edit_roster(std::vector<std::string> arguments);
+  // Hands that copy to one node, and waits until all that are running have it.
+  [[nodiscard]] bool publish_roster(std::size_t through);
+  std::filesystem::path edited_roster() const { return directory() / "edited.toml"; }
+  // Takes in a member that was made in the directory of that name. Returns its index.
+  std::size_t adopt(const std::string& name);
+
+ private:
+  node::TemporaryDirectory directory_;
+  node::Layout layout_;
+  std::map<std::size_t, node::Process> processes_;
+};
+
+}  // namespace tallyrun::tests

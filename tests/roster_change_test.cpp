@@ -1,0 +1,147 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "net/free_ports.h"
+#include "tests/load.h"
+
+namespace tallyrun::tests {
+namespace {
+
+std::string free_address() { return fmt::format("127.0.0.1:{}", net::find_free_ports(1)->front()); }
+
+// Returns the public half.
+std::string make_key(const std::filesystem::path& file) {
+  return tallyrun({"keygen", file}).output.substr(0, 64);
+}
+
+// Every change happens under load, and every answer is checked afterwards.
+class RosterChange : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(network_.start_all());
+    ASSERT_TRUE(load_.emplace(network_).flows());
+  }
+  void TearDown() override {
+    if (!HasFatalFailure()) load_->finish_and_check();
+  }
+
+  bool change(const std::vector<std::string>& arguments) {
+    const Ran ran = network_.edit_roster(arguments);
+    EXPECT_EQ(ran.exit_code, 0) << ran.output;
+    return network_.publish_roster(0);
+  }
+  bool sees_directly(std::size_t member, std::size_t peer) {
+    return eventually(
+        [&] { return network_.api(member).status().value().members(static_cast<int>(peer)).direct(); });
+  }
+
+  Network network_{4};
+  std::optional<Load> load_;
+};
+
+TEST_F(RosterChange, ANewMemberJoinsWithKeysOfItsOwn) {
+  const std::filesystem::path home = network_.directory() / "newcomer";
+  ASSERT_EQ(tallyrun({"member", "create", home, "--name", "newcomer", "--address", free_address(), "--api",
+                      free_address()})
+                .exit_code,
+            0);
+  ASSERT_TRUE(change({"add", home / "entry.toml"}));
+  ASSERT_TRUE(load_->flows());
+
+  std::filesystem::copy_file(network_.edited_roster(), home / "roster.toml");
+  ASSERT_EQ(tallyrun({"member", "format", "--config", home / "node.toml"}).exit_code, 0);
+  const std::size_t newcomer = network_.adopt("newcomer");
+  network_.start(newcomer);
+  ASSERT_TRUE(network_.becomes_ready(newcomer));
+  load_->produce_at(newcomer, home / "producer.key");
+  load_->subscribe_at(newcomer);
+  ASSERT_TRUE(load_->flows());
+}
+
+TEST_F(RosterChange, ARemovedMemberGetsNothingMoreAndItsStreamStaysReadable) {
+  load_->stop_producing_at(3);
+  ASSERT_TRUE(load_->flows());
+  load_->stop_subscribing_at(3);
+  ASSERT_TRUE(change({"remove", "node3"}));
+  ASSERT_TRUE(load_->flows());
+
+  const std::uint64_t latest = network_.api(0).status()->members(0).next_sequence();
+  ASSERT_TRUE(load_->flows());
+  EXPECT_FALSE(network_.api(3).fetch(MemberId{0}, latest).ok());
+  EXPECT_TRUE(network_.api(1).fetch(MemberId{3}, ledger::kFirstSequence).ok());
+}
+
+TEST_F(RosterChange, AMemberMovesToAnotherAddress) {
+  const std::string address = free_address();
+  ASSERT_TRUE(change({"set", "node2", "--address", address}));
+  ASSERT_TRUE(load_->flows());
+  network_.configure(2, [&](node::Config& config) { config.listen = address; });
+  EXPECT_EQ(network_.stop(2, SIGTERM), 0);
+  network_.start(2);
+  ASSERT_TRUE(load_->flows());
+  EXPECT_TRUE(sees_directly(1, 2));
+}
+
+TEST_F(RosterChange, ANewWeightComesBySighupAndReachesAMemberThatWasAway) {
+  network_.stop(3, SIGKILL);
+  ASSERT_EQ(network_.edit_roster({"set", "node1", "--weight", "2.5"}).exit_code, 0);
+  network_.configure(1, [&](node::Config& config) { config.roster = network_.edited_roster(); });
+  network_.process(1).signal(SIGHUP);
+  ASSERT_TRUE(eventually([&] { return network_.api(0).status()->roster_version() == 2; }));
+  network_.stop(1, SIGKILL);
+
+  network_.start(3);
+  ASSERT_TRUE(network_.becomes_ready(3));
+  EXPECT_TRUE(eventually([&] { return network_.api(3).status()->roster_version() == 2; }));
+  network_.start(1);
+  ASSERT_TRUE(load_->flows());
+}
+
+TEST_F(RosterChange, AMemberRotatesItsKeyAndItsOldBlocksStayVerifiable) {
+  const std::filesystem::path next_key = network_.directory() / "node1" / "next.key";
+  const std::string public_key = make_key(next_key);
+  network_.configure(1, [&](node::Config& config) { config.next_key = next_key; });
+  network_.process(1).signal(SIGHUP);
+  ASSERT_TRUE(eventually([&] { return network_.log(1).find("event=reloaded") != std::string::npos; }));
+  ASSERT_TRUE(change({"set", "node1", "--key", public_key}));
+  ASSERT_TRUE(load_->flows());
+
+  // A wiped member, with the first roster in its file, must verify blocks under both keys.
+  load_->stop_producing_at(2);
+  ASSERT_TRUE(load_->flows());
+  network_.stop(2, SIGKILL);
+  std::filesystem::remove_all(network_.directory() / "node2" / "data");
+  network_.start(2);
+  load_->subscribe_at(2);
+  ASSERT_TRUE(load_->flows());
+
+  network_.configure(1, [&](node::Config& config) {
+    config.key = std::exchange(config.next_key, {});
+    config.roster = network_.edited_roster();
+  });
+  EXPECT_EQ(network_.stop(1, SIGTERM), 0);
+  network_.start(1);
+  ASSERT_TRUE(load_->flows());
+  EXPECT_TRUE(sees_directly(2, 1));
+}
+
+TEST_F(RosterChange, AProducerSubmitsOnlyBetweenItsAdditionAndItsRevocation) {
+  const std::filesystem::path key_file = network_.directory() / "second.key";
+  const std::string public_key = make_key(key_file);
+  EXPECT_FALSE(client::Producer::open(network_.api(2), *ledger::read_key_file(key_file)).ok());
+  ASSERT_TRUE(change({"add-producer", "node2", "second", "--key", public_key}));
+  load_->produce_at(2, key_file);
+  ASSERT_TRUE(load_->flows());
+
+  load_->stop_producing_at(2);
+  load_->produce_at(2, network_.member(2).producer_key);
+  const auto doomed = client::Producer::open(network_.api(2), *ledger::read_key_file(key_file)).value();
+  ASSERT_TRUE(change({"revoke-producer", "node2", "second"}));
+  EXPECT_TRUE(absl::IsPermissionDenied(doomed->save("too late").status()));
+  ASSERT_TRUE(load_->flows());
+}
+
+}  // namespace
+}  // namespace tallyrun::tests
