@@ -1,15 +1,8 @@
 # From the inside out: a folder may use only those before it.
-foreach(folder scenario wan powerloss history judge html load client nats)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
-    add_subdirectory(${folder})
-  endif()
+foreach(folder scenario wan powerloss history judge html load client nats run remote)
+  add_subdirectory(${folder})
 endforeach()
 
-if(NOT TARGET node)
-  return()
-endif()
-add_subdirectory(run)
-add_subdirectory(remote)
 find_package(CLI11 REQUIRED)
 tallyrun_library(lab USES lab_remote html nats CLI11::CLI11)
 tallyrun_program(tallyrun-lab lab)
