@@ -15,7 +15,9 @@ inline constexpr Instant kNever = Instant::max();
 inline constexpr Instant kLongAgo = Instant{} - 24h * 365;
 
 constexpr double to_seconds(Duration span) { return static_cast<double>(span.count()) * 1e-9; }
-constexpr Duration from_seconds(double seconds) { return Duration{static_cast<Duration::rep>(seconds * 1e9)}; }
+constexpr Duration from_seconds(double seconds) {
+  return Duration{static_cast<Duration::rep>(seconds * 1e9)};
+}
 constexpr Duration scaled(Duration span, double factor) { return from_seconds(to_seconds(span) * factor); }
 constexpr double ratio(Duration part, Duration whole) { return to_seconds(part) / to_seconds(whole); }
 

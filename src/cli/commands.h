@@ -78,6 +78,7 @@ void add_consumer(Commands& commands);
 void add_waive(Commands& commands);
 
 // Planning.
+void add_plan(Commands& commands);
 
 // Auditing.
 void add_verify(Commands& commands);

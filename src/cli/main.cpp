@@ -23,6 +23,7 @@ void add_all(Commands& commands) {
   add_waive(commands);
 
   // Planning.
+  add_plan(commands);
 
   // Auditing.
   add_verify(commands);

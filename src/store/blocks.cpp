@@ -69,9 +69,10 @@ absl::StatusOr<std::vector<StoredBlock>> read_blocks(Log& log, MemberId origin, 
   absl::Status malformed;
   TALLYRUN_TRY(log.walk(origin, scale, from, Log::Cache::kUse, [&](const Entry& entry, Record record) {
     absl::StatusOr<ledger::Block> block = ledger::parse_block(std::move(record.block));
-    if (block.ok()) blocks.push_back({*std::move(block), entry.begin.offset, record.hash});
     malformed = block.status();
-    return block.ok() && (size += entry.length) < bytes_max;
+    if (!block.ok()) return false;
+    blocks.push_back({*std::move(block), entry.begin.offset, record.hash});
+    return (size += entry.length) < bytes_max;
   }));
   if (blocks.empty() && !malformed.ok()) return absl::DataLossError(malformed.message());
   return blocks;

@@ -1,0 +1,19 @@
+// What `tallyrun plan` prints.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "plan/fair_rates.h"
+
+namespace tallyrun::cli {
+
+struct PlannedNetwork {
+  std::vector<std::string> names;
+  std::vector<plan::Site> sites;
+};
+
+std::string plan_as_text(const PlannedNetwork& network);
+std::string plan_as_json(const PlannedNetwork& network);
+
+}  // namespace tallyrun::cli

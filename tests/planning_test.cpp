@@ -1,0 +1,31 @@
+#include <gmock/gmock.h>
+
+#include "tests/network.h"
+
+namespace tallyrun::tests {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+TEST(Planning, SaysPlainlyThatRealLinksCannotCarryWhatSixtyMembersWant) {
+  const Ran ran = tallyrun({"plan", "scenarios/five-continents.toml", "--scale", "50"});
+  EXPECT_EQ(ran.exit_code, 0);
+  EXPECT_THAT(ran.output, AllOf(HasSubstr("The links cannot carry that"), HasSubstr("optimum is 690.7 MB/s"),
+                                HasSubstr("uplinks of 33.91 Gbit/s on average")));
+}
+
+TEST(Planning, AsksForTheRatesThatARosterLacksAndThenNamesTheNarrowLink) {
+  const Network network{3};
+  const std::string roster = network.member(0).config.roster;
+  const Ran without = tallyrun({"plan", roster});
+  EXPECT_NE(without.exit_code, 0);
+  EXPECT_THAT(without.output, HasSubstr("add --uplink RATE"));
+
+  const Ran with = tallyrun({"plan", roster, "--uplink", "1 Gbit/s", "--downlink", "1 Gbit/s", "--downlink",
+                             "node1=80 Mbit/s", "--demand", "20 MB/s"});
+  EXPECT_THAT(with.output, AllOf(HasSubstr("optimum is 30 MB/s"), HasSubstr("the downlink of node1, since")));
+}
+
+}  // namespace
+}  // namespace tallyrun::tests
