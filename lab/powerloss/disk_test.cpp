@@ -34,7 +34,8 @@ class LabDisk : public testing::Test {
 
   void start(Duration history = 0s, bool ignore_syncs = false) {
     disk = *Disk::create({{folder}, history, ignore_syncs}, [this](const DurableWrite& write) {
-      const std::string bytes = contents_of(write.contents).substr(write.bytes.begin, write.bytes.size());
+      std::string bytes(write.bytes.size(), '?');
+      std::ifstream{write.contents}.seekg(write.bytes.begin).read(bytes.data(), bytes.size());
       durable.push_back(write.file.filename().string() + ":" + bytes);
     });
   }

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <linux/if_tun.h>
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -33,9 +34,31 @@ class Interface {
     request_.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
     return ::ioctl(device, TUNSETIFF, &request_) == 0;
   }
-  bool set_number(unsigned long setting, int value) {
-    request_.ifr_ifru.ifru_ivalue = value;
-    return apply(setting);
+  bool set_mtu(int bytes) {
+    request_.ifr_mtu = bytes;
+    return apply(SIOCSIFMTU);
+  }
+  // Over netlink, because the ioctl for this predates user namespaces.
+  bool set_queue_length(std::uint32_t packets) {
+    if (!apply(SIOCGIFINDEX)) return false;
+    const struct {
+      nlmsghdr header;
+      ifinfomsg link;
+      rtattr attribute;
+      std::uint32_t value;
+    } message{{sizeof message, RTM_SETLINK, NLM_F_REQUEST | NLM_F_ACK},
+              {.ifi_index = request_.ifr_ifindex},
+              {RTA_LENGTH(sizeof packets), IFLA_TXQLEN},
+              packets};
+    struct {
+      nlmsghdr header;
+      nlmsgerr outcome;
+    } answer{};
+    const Descriptor kernel{::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)};
+    if (::send(kernel.get(), &message, sizeof message, 0) < 0) return false;
+    if (::recv(kernel.get(), &answer, sizeof answer, 0) < 0) return false;
+    errno = -answer.outcome.error;
+    return errno == 0;
   }
   bool set_address(unsigned long setting, std::uint32_t address) {
     const sockaddr_in value{.sin_family = AF_INET, .sin_addr = {htonl(address)}};
@@ -93,9 +116,8 @@ absl::StatusOr<Site> Site::create(std::size_t index, int mtu, int queue_length) 
     site.device_ = Descriptor{::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)};
     Interface wan{kDeviceName};
     if (!site.device_.valid() || !wan.attach(site.device())) return failed("create a TUN device");
-    const bool up = tie_to_namespace(site.device()) && enable_offloads(site.device()) &&
-                    wan.set_number(SIOCSIFMTU, mtu) && wan.set_number(SIOCSIFTXQLEN, queue_length) &&
-                    wan.set_address(SIOCSIFADDR, number_of(index)) &&
+    const bool up = tie_to_namespace(site.device()) && enable_offloads(site.device()) && wan.set_mtu(mtu) &&
+                    wan.set_queue_length(queue_length) && wan.set_address(SIOCSIFADDR, number_of(index)) &&
                     wan.set_address(SIOCSIFNETMASK, kNetmask) && wan.bring_up() && Interface{"lo"}.bring_up();
     return up ? absl::OkStatus() : failed("configure its devices");
   };
