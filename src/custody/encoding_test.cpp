@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include "custody/letter.h"
+#include "custody/memory.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr MemberId kOrigin{300};
+const Fork kFork{{kOrigin, 1, 2, {3}, {4}}, {kOrigin, 5, 2, {6}, {7}}};
+
+template <typename Value>
+void expect_round_trip_and_no_prefix(const Value& value, std::optional<Value> (*parse)(ByteView)) {
+  const Bytes bytes = encode(value);
+  EXPECT_EQ(parse(bytes), value);
+  for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(parse({bytes.data(), size}));
+}
+
+TEST(Note, SurvivesEncoding) {
+  expect_round_trip_and_no_prefix(
+      Note{1, 2, 3, 4, Claim{5, 6, true}, true, true, 7, 8, 9, 10, 11, Answer{12, {13, 14}, 15, true, 16}},
+      parse_note);
+}
+
+TEST(Note, IsSmallAfterAnHourOfService) {
+  const Note note{.roster_version = 3,
+                  .counter = 3600,
+                  .consumers = 1,
+                  .checkpoint = 15'000,
+                  .promised = 5 << 24,
+                  .counter_synced = 3600,
+                  .consumed = 39'980,
+                  .held = 40'000,
+                  .received = 40'010};
+  EXPECT_LE(encode(note).size(), 18);
+}
+
+TEST(Letter, SurvivesEncoding) {
+  const Inquiry inquiry{kOrigin, {1, 2}};
+  for (const Letter& letter : std::vector<Letter>{inquiry, Testimony{inquiry, true, {}, 3, 4, 5},
+                                                  Testimony{inquiry, false, kFork.one, 3, 4, 5}, kFork,
+                                                  Want{{}, 1}, Piece{kOrigin, 1, 2, 3, {4, 5}}}) {
+    expect_round_trip_and_no_prefix(letter, parse_letter);
+  }
+}
+
+TEST(Memory, SurvivesEncoding) {
+  Memory memory{1, 2, 3, true, {{4, 5, true, 6, 7, true}, {}}};
+  memory.consumers["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, true};
+  memory.consumers_lost = 10;
+  memory.forks[kOrigin] = kFork;
+  expect_round_trip_and_no_prefix(memory, parse_memory);
+}
+
+}  // namespace
+}  // namespace tallyrun::custody

@@ -1,0 +1,231 @@
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::Reason;
+using custody::State;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(FirstStart, NeedsAMajorityOfFormattedDisks) {
+  TestNetwork network{4};
+  network.start(0);
+  network.start(1);
+  network.run(20s);
+  EXPECT_EQ(network.state(0), State::kStarting);
+  network.start(2);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST(FirstStart, NeedsEveryoneOnEmptyDisks) {
+  TestNetwork network{4};
+  for (std::size_t index = 0; index < 4; ++index) network.wipe(index);
+  for (std::size_t index = 0; index < 3; ++index) network.start(index);
+  network.run(20s);
+  EXPECT_EQ(network.state(0), State::kRecovering);
+  network.start(3);
+  for (std::size_t index = 0; index < 4; ++index) EXPECT_TRUE(network.run_until_serving(index));
+}
+
+TEST(Restart, GoesOnWithAMinorityAbsentUnlessToldToNeedEveryone) {
+  TestNetwork network{5};
+  network.start_all();
+  network.save(0, 1, "a");
+  for (const std::size_t index : {0, 1, 3, 4}) network.kill(index);
+  network.start(0);
+  network.settings.custody.restart_needs_everyone = true;
+  network.start(1);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a", "b"}));
+  EXPECT_EQ(network.state(1), State::kStarting);
+}
+
+TEST(Restart, DoesNotCountAMemberThatHasLostItsMemory) {
+  TestNetwork network{3};
+  network.start_all();
+  network.kill(0);
+  network.kill(2);
+  network.wipe(1);
+  network.start(1);
+  network.start(0);
+  network.run(30s);
+  EXPECT_EQ(network.state(0), State::kStarting);
+}
+
+TEST(Recovery, AWipedNodeWaitsForEveryoneAndGetsBackItsStreamAndReceipts) {
+  TestNetwork network{4};
+  network.start_all();
+  network.isolate({0, 3});
+  const ledger::Receipt receipt = network.save(0, 1, "only m3 has this");
+  ASSERT_TRUE(network.run_until_read({3}, 0, {"only m3 has this"}));
+  network.wipe(0);
+  network.isolate({3});
+  network.start(0);
+  network.run(20s);
+  EXPECT_EQ(network.state(0), State::kRecovering);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
+  EXPECT_EQ(network.refusal(0, network.batch(0, 1, "only m3 has this")), Reason::kRecovering);
+
+  network.heal();
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 1, "only m3 has this"), receipt);
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until_read({0, 1, 2, 3}, 0, {"only m3 has this", "b"}));
+}
+
+TEST(Recovery, ARewoundDiskIsNoticedByItsCounterAloneAndACrashDoesNotHideThat) {
+  TestNetwork network{4};
+  network.start_all();
+  const auto image = network.node(0).disk.snapshot();
+  network.run(5s);
+  network.rewind(0, *image);
+  network.kill(3);
+  for (int crashes = 0; crashes < 3; ++crashes) {
+    network.kill(0);
+    network.start(0);
+    network.run(10s);
+    EXPECT_EQ(network.state(0), State::kRecovering);
+  }
+  EXPECT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST(Recovery, TwoNodesWipedTogetherRecoverAfterTrimming) {
+  TestNetwork network{3};
+  network.settings.custody.retention = 1s;
+  network.start_all();
+  for (const std::size_t origin : {0, 1}) {
+    network.save(origin, 1, "a");
+    network.save(origin, 3, "c");
+  }
+  for (const std::size_t origin : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(2, origin, 3));
+  for (const std::size_t origin : {0, 1}) network.wipe(origin);
+  for (const std::size_t origin : {0, 1}) network.start(origin);
+
+  for (const std::size_t origin : {0, 1}) {
+    ASSERT_TRUE(network.run_until_serving(origin));
+    EXPECT_EQ(network.refusal(origin, network.batch(origin, 3, "c")), Reason::kAlreadySaved);
+    EXPECT_EQ(network.save(origin, 2, "never saved before").sequence, 3);
+    EXPECT_TRUE(network.run_until_read({0, 1, 2}, origin, {"never saved before"}, {3}));
+  }
+}
+
+TEST(Recovery, AnOldDiskGivesUpATailThatTheStreamWentOnWithout) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
+  network.isolate({0});
+  network.save(0, 2, "never forwarded");
+  const auto image = network.node(0).disk.snapshot();
+  network.wipe(0);
+  network.heal();
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 3, "b");
+  ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a", "b"}));
+
+  network.rewind(0, *image);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 4, "c");
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a", "b", "c"}));
+}
+
+TEST(Recovery, TheStreamOfAnOriginThatDiesWhileStartingEvensOut) {
+  TestNetwork network{4};
+  network.start_all();
+  network.isolate({0, 3});
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({3}, 0, {"a"}));
+  network.wipe(0);
+  network.isolate({3});
+  network.start(0);
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].fenced; }));
+  network.run(1s);
+  network.kill(0);
+  network.heal();
+  network.run(2s);
+  EXPECT_EQ(*network.read(1, 0), Payloads{}) << "the fence must hold while its answer may still count";
+  EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
+}
+
+// The one way to a fork without malice: m0 is cut off together with m4, saves what only m4 gets, and is
+// rewound to just before. To the majority that is an ordinary restart.
+class ShortRewind : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.isolate({0, 4});
+    const auto image = network.node(0).disk.snapshot();
+    network.save(0, 1, "a");
+    ASSERT_TRUE(network.run_until_read({4}, 0, {"a"}));
+    network.rewind(0, *image);
+    network.isolate({4});
+  }
+
+  TestNetwork network{5};
+};
+
+TEST_F(ShortRewind, DoesNoHarmIfTheHolderIsBackBeforeTheNextBatch) {
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({0, 1, 2, 3}, 0, {"a"}));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
+TEST_F(ShortRewind, DoesNoHarmIfARestartNeedsEveryone) {
+  network.settings.custody.restart_needs_everyone = true;
+  network.start(0);
+  network.run(20s);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kRecovering);
+  network.heal();
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
+TEST_F(ShortRewind, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 2, "something longer").sequence, 1);
+  network.save(0, 3, "c");
+  network.heal();
+  for (std::size_t index = 0; index < 5; ++index) {
+    EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; }));
+    EXPECT_THAT(network.node(index).log, HasSubstr("m0 has signed two blocks of height 1"));
+    EXPECT_TRUE(absl::IsDataLoss(network.read(index, 0).status()));
+  }
+  network.run(1s);
+  network.kill(0);
+  network.start(0);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 4, "d")), Reason::kHalted);
+  network.save(1, 1, "other streams go on");
+  EXPECT_TRUE(network.run_until_read({0, 4}, 1, {"other streams go on"}));
+}
+
+TEST(Damage, InEitherStoreIsMendedFromPeers) {
+  TestNetwork network{3};
+  network.start_all();
+  Payloads payloads;
+  while (payloads.size() < 10) {
+    payloads.push_back(std::string(2000, static_cast<char>('a' + payloads.size())));
+    for (const std::size_t origin : {0, 1}) network.save(origin, payloads.size(), payloads.back());
+  }
+  network.run(3s);
+  network.kill(0);
+  for (const auto& [path, size] : network.node(0).disk.files()) {
+    if (path.ends_with("2.segment")) network.node(0).disk.lose_file(path);
+    if (path.ends_with("3.segment")) network.node(0).disk.flip_bit(path, size * 4);
+  }
+  network.start(0);
+  for (const std::size_t origin : {0, 1}) EXPECT_TRUE(network.run_until_read({0}, origin, payloads));
+  EXPECT_GE(network.status(0).counters.blocks_mended, 2);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

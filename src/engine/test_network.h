@@ -1,0 +1,203 @@
+// Real engines on simulated disks, 10 ms apart, for tests that script one story each. The fault simulator
+// draws its stories at random.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+#include "engine/engine.h"
+#include "store/memory_file_system.h"
+
+namespace tallyrun::engine {
+
+using Members = std::vector<std::size_t>;
+using Payloads = std::vector<std::string>;
+// Empty until the node answers.
+using Reply = std::shared_ptr<std::optional<custody::Outcome>>;
+
+inline ledger::SigningKey test_key(std::size_t number, std::uint8_t purpose = 0) {
+  return ledger::SigningKey{ledger::Seed{static_cast<std::uint8_t>(number), purpose, 1}};
+}
+inline constexpr std::uint8_t kProducerKey = 1, kOperatorKey = 2, kNextKey = 3;
+
+inline ledger::Member test_member(std::size_t index) {
+  return {.id = member_at(index),
+          .name = "m" + std::to_string(index),
+          .address = "127.0.0.1:" + std::to_string(7000 + index),
+          .keys = {test_key(index).public_key()},
+          .producers = {{.name = "ledger", .key = test_key(index, kProducerKey).public_key()}}};
+}
+
+class TestNetwork {
+ public:
+  struct Node final : custody::Workers {
+    void run(custody::Lane, custody::Job job) override { post(job()); }
+    void post(custody::Completion completion) override { completions.push_back(std::move(completion)); }
+
+    store::MemoryFileSystem disk;
+    std::deque<custody::Completion> completions;
+    std::unique_ptr<Engine> engine;
+    std::string log;
+    bool keeps_holds = false;  // as a client that does not read its receipts
+  };
+
+  Settings settings{.multicast = {.uplink_hint = Rate::megabits(100), .downlink_hint = Rate::megabits(100)},
+                    .store = {.segment_bytes = 4096, .cache_bytes = 0}};
+  std::shared_ptr<const ledger::Roster> roster;
+  Instant now{1h};
+
+  // Formats the disks, but starts nobody.
+  explicit TestNetwork(std::size_t size) {
+    ledger::Roster first{.network = {7}};
+    for (std::size_t index = 0; index < size; ++index) first.members.push_back(test_member(index));
+    first.sign(test_key(0, kOperatorKey));
+    roster = std::make_shared<const ledger::Roster>(first);
+    while (nodes_.size() < size) add_node();
+  }
+
+  void add_node() {
+    const store::Owner owner{roster->network, member_at(nodes_.size())};
+    EXPECT_TRUE(format(nodes_.emplace_back().disk, {.owner = owner}).ok());
+  }
+  Node& node(std::size_t index) { return nodes_.at(index); }
+  Engine& operator[](std::size_t index) { return *node(index).engine; }
+  custody::State state(std::size_t index) { return (*this)[index].state(now); }
+  custody::Status status(std::size_t index) { return (*this)[index].status(now).custody; }
+
+  void start(std::size_t index) {
+    settings.multicast.self = member_at(index);
+    auto engine =
+        Engine::open(settings, {node(index).disk, node(index), {test_key(index)}, roster, ++seed_}, now);
+    ASSERT_TRUE(engine.ok()) << engine.status();
+    node(index).engine = *std::move(engine);
+  }
+  void start_all() {
+    for (std::size_t index = 0; index < nodes_.size(); ++index) start(index);
+    for (std::size_t index = 0; index < nodes_.size(); ++index) ASSERT_TRUE(run_until_serving(index));
+  }
+  void kill(std::size_t index) {
+    node(index).completions.clear();
+    node(index).engine.reset();
+  }
+  void wipe(std::size_t index) {
+    kill(index);
+    node(index).disk.wipe();
+  }
+  void rewind(std::size_t index, const store::MemoryFileSystem::Image& image) {
+    kill(index);
+    node(index).disk.restore(image);
+  }
+  // Nothing passes between these and the others.
+  void isolate(const Members& side) { side_ = {side.begin(), side.end()}; }
+  void heal() { side_.clear(); }
+
+  void run(Duration span) {
+    for (const Instant end = now + span; now < end;) step();
+  }
+  template <typename Condition>
+  [[nodiscard]] bool run_until(Condition condition) {
+    for (const Instant end = now + 60s; now < end && !condition();) step();
+    return condition();
+  }
+  [[nodiscard]] bool run_until_serving(std::size_t index) {
+    return run_until([&] { return state(index) == custody::State::kServing; });
+  }
+
+  ledger::Batch batch(std::size_t origin, std::uint64_t number, std::string payload) const {
+    return sign_batch(roster->network, member_at(origin),
+                      {.producer_sequence = number, .payload = Slice::adopt(std::move(payload))},
+                      test_key(origin, kProducerKey))
+        .batch;
+  }
+  Reply offer(std::size_t origin, ledger::Batch batch, Duration patience = 2s) {
+    const auto reply = std::make_shared<std::optional<custody::Outcome>>();
+    const auto on_outcome = [reply, &node = node(origin)](custody::Outcome outcome) {
+      if (auto* saved = std::get_if<custody::Saved>(&outcome); saved && !node.keeps_holds)
+        saved->hold.reset();
+      *reply = std::move(outcome);
+    };
+    (*this)[origin].submit(std::move(batch), now + patience, on_outcome, now);
+    return reply;
+  }
+  custody::Outcome submit(std::size_t origin, ledger::Batch batch) {
+    const Reply reply = offer(origin, std::move(batch));
+    EXPECT_TRUE(run_until([&] { return reply->has_value(); }));
+    return reply->value();
+  }
+  ledger::Receipt save(std::size_t origin, std::uint64_t number, std::string payload) {
+    const custody::Outcome outcome = submit(origin, batch(origin, number, std::move(payload)));
+    if (const auto* saved = std::get_if<custody::Saved>(&outcome)) return saved->receipt;
+    ADD_FAILURE() << "refused: " << describe(std::get<custody::Refusal>(outcome).reason);
+    return {};
+  }
+  std::optional<custody::Reason> refusal(std::size_t origin, ledger::Batch batch) {
+    const custody::Outcome outcome = submit(origin, std::move(batch));
+    const auto* refusal = std::get_if<custody::Refusal>(&outcome);
+    return refusal ? std::optional{refusal->reason} : std::nullopt;
+  }
+
+  // All that a new subscriber gets of one stream now.
+  absl::StatusOr<Payloads> read(std::size_t reader, std::size_t origin, ledger::Position from = {}) {
+    const auto subscription =
+        (*this)[reader].delivery().subscribe({{member_at(origin)}, {{{member_at(origin), from}}}}, [] {});
+    Payloads payloads;
+    for (;;) {
+      const auto runs = subscription->read(1000);
+      TALLYRUN_TRY(runs);
+      if (runs->empty()) return payloads;
+      for (const custody::Run& run : *runs) {
+        for (const ledger::Batch& batch : run.batches) payloads.emplace_back(as_text(batch.payload.view()));
+      }
+    }
+  }
+  [[nodiscard]] bool run_until_read(const Members& readers, std::size_t origin, const Payloads& payloads,
+                                    ledger::Position from = {}) {
+    return std::all_of(readers.begin(), readers.end(), [&](std::size_t reader) {
+      return run_until([&] { return read(reader, origin, from).value_or(Payloads{}) == payloads; });
+    });
+  }
+  [[nodiscard]] bool run_until_trimmed(std::size_t holder, std::size_t origin, ledger::Sequence first) {
+    return run_until([&] { return status(holder).streams.at(origin).first_sequence == first; });
+  }
+
+ private:
+  struct Flight {
+    Instant arrives;
+    std::size_t from, to;
+    Slice datagram;
+  };
+
+  void step() {
+    now += 2ms;
+    for (; !flights_.empty() && flights_.front().arrives <= now; flights_.pop_front()) {
+      const auto& [arrives, from, to, datagram] = flights_.front();
+      if (to >= nodes_.size() || !node(to).engine || side_.contains(from) != side_.contains(to)) continue;
+      (*this)[to].on_datagram({member_at(from), datagram.view(), arrives}, now);
+    }
+    for (std::size_t index = 0; index < nodes_.size(); ++index) {
+      if (node(index).engine) poll(index);
+    }
+  }
+
+  void poll(std::size_t index) {
+    for (custody::Completion& completion : std::exchange(node(index).completions, {})) completion(now);
+    const Output output = (*this)[index].poll(now);
+    for (const custody::Notice& notice : output.notices) node(index).log += notice.text + "\n";
+    const std::size_t size = settings.multicast.datagram_bytes;
+    for (const auto& [to, datagrams] : output.trains) {
+      for (std::size_t at = 0; at < datagrams.size(); at += size) {
+        flights_.push_back(
+            {now + 10ms, index, index_of(to), datagrams.part(at, std::min(size, datagrams.size() - at))});
+      }
+    }
+  }
+
+  std::deque<Node> nodes_;
+  std::deque<Flight> flights_;
+  std::set<std::size_t> side_;
+  std::uint64_t seed_ = 0;
+};
+
+}  // namespace tallyrun::engine

@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using testing::ElementsAre;
+
+class Trimming : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.settings.custody.retention = 10s;
+    network.start_all();
+  }
+
+  void commit(std::size_t node, ledger::Sequence next) {
+    std::optional<absl::Status> result;
+    const ledger::Cursor cursor{{{member_at(0), {next}}}};
+    network[node].commit(
+        "ledger", cursor, [&](absl::Status status) { result = status; }, network.now);
+    ASSERT_TRUE(network.run_until([&] { return result == absl::OkStatus(); }));
+  }
+  ledger::Sequence oldest(std::size_t node) { return network.status(node).streams[0].first_sequence; }
+
+  TestNetwork network{3};
+};
+
+TEST_F(Trimming, WaitsForTheRetentionAndThenAnOldCursorFails) {
+  network.save(0, 1, "a");
+  network.run(9s);
+  EXPECT_EQ(oldest(0), 1);
+  for (std::size_t node = 0; node < 3; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 2));
+  EXPECT_TRUE(absl::IsOutOfRange(network.read(1, 0).status()));
+  EXPECT_TRUE(absl::IsOutOfRange(network[1].delivery().fetch(member_at(0), 1).status()));
+  EXPECT_TRUE(absl::IsNotFound(network[1].delivery().fetch(member_at(0), 2).status()));
+}
+
+TEST_F(Trimming, WaitsForAnAbsentMemberAndNamesIt) {
+  network.kill(2);
+  network.save(0, 1, "a");
+  network.run(40s);
+  EXPECT_EQ(oldest(0), 1);
+  EXPECT_THAT(network.status(0).pinned_by, ElementsAre(member_at(2)));
+  network.start(2);
+  EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
+}
+
+TEST_F(Trimming, WaitsForANamedConsumerEvenWhenItsNodeIsWiped) {
+  commit(2, 1);
+  network.save(0, 1, "a");
+  network.run(3s);
+  network.wipe(2);
+  network.start(2);
+  network.run(40s);
+  EXPECT_EQ(*network.read(2, 0), Payloads{"a"});
+  EXPECT_EQ(oldest(0), 1);
+  EXPECT_EQ(network[2].consumers().at(0).name, custody::kLostConsumers);
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].resume("ledger").status()));
+  commit(2, 2);
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
+}
+
+TEST_F(Trimming, ARewoundConsumerIsNotResumedByName) {
+  commit(2, 1);
+  const auto image = network.node(2).disk.snapshot();
+  network.save(0, 1, "a");
+  commit(2, 2);
+  network.run(3s);
+  network.rewind(2, *image);
+  network.start(2);
+  EXPECT_TRUE(absl::IsUnavailable(network[2].resume("ledger").status()));
+  ASSERT_TRUE(network.run_until_serving(2));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].resume("ledger").status()));
+  commit(2, 2);
+  EXPECT_EQ(network[2].resume("ledger")->of(member_at(0)).next, 2);
+}
+
+TEST_F(Trimming, AWipedMemberGetsTheCheckpointOfADeadOrigin) {
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
+  network.save(0, 2, "b");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"b"}, {2}));
+  network.kill(0);
+  network.wipe(2);
+  network.start(2);
+  EXPECT_TRUE(network.run_until_read({2}, 0, {"b"}, {2}));
+}
+
+TEST_F(Trimming, ACursorFromAnotherHistoryFailsOnceTheNodeHasCaughtUp) {
+  const ledger::Position strange{.next = 2, .mark = 12345};
+  EXPECT_EQ(*network.read(1, 0, strange), Payloads{});
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 0, strange).status()));
+  EXPECT_TRUE(network.read(1, 0, {2, network[1].delivery().fetch(member_at(0), 1)->mark}).ok());
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 0, strange).status()));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
