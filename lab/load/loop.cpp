@@ -1,7 +1,8 @@
 #include "lab/load/loop.h"
 
 #include <sys/epoll.h>
-#include <sys/resource.h>
+
+#include "lab/wan/punctual.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -22,7 +23,7 @@ void Loop::start() {
 
 void Loop::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "clients");
-  ::setpriority(PRIO_PROCESS, ::gettid(), -15);  // if allowed: real clients have machines of their own
+  wan::ask_to_be_punctual(wan::Urgency::kClients);
 
   const wan::Descriptor epoll{::epoll_create1(EPOLL_CLOEXEC)};
   for (Client& client : clients_) {
