@@ -1,0 +1,70 @@
+#include "sim/fault/chronicle.h"
+
+namespace tallyrun::sim::fault {
+
+Entry* Stream::block_of(ledger::Sequence sequence) const {
+  const auto found = std::partition_point(
+      chain.begin(), chain.end(), [&](const Entry* entry) { return entry->tip.next_sequence <= sequence; });
+  return found == chain.end() ? nullptr : *found;
+}
+
+const Entry* Stream::block_of(ledger::ProducerId producer, std::uint64_t number) const {
+  for (const Entry* entry : chain) {
+    for (const ledger::Batch& batch : entry->block.batches) {
+      if (batch.producer == producer && batch.producer_sequence == number) return entry;
+    }
+  }
+  return nullptr;
+}
+
+ledger::Sequence Stream::first_untrimmed() const {
+  const auto last =
+      std::find_if(chain.rbegin(), chain.rend(), [](const Entry* entry) { return entry->trimmed; });
+  return last == chain.rend() ? ledger::kFirstSequence : (*last)->tip.next_sequence;
+}
+
+bool Stream::had_synced(Offset offset, ByteView bytes) const {
+  if (bytes.empty()) return true;
+  return std::any_of(entries.rbegin(), entries.rend(), [&](const Entry& entry) {
+    const Range common = entry.range().within({offset, offset + bytes.size()});
+    if (common.empty() || common.begin != offset || entry.synced_by.empty()) return false;
+    return std::memcmp(bytes.data(), entry.block.bytes.data() + (offset - entry.range().begin),
+                       common.size()) == 0 &&
+           had_synced(common.end, bytes.subspan(common.size()));
+  });
+}
+
+bool Stream::has_branches() const {
+  return std::any_of(entries.begin(), entries.end(), [&](const Entry& entry) { return !has(entry); });
+}
+
+Submission& Chronicle::add(ledger::HashedBatch hashed) {
+  const ledger::Digest digest = hashed.digest;
+  return submissions_.try_emplace(digest, Submission{std::move(hashed)}).first->second;
+}
+
+Submission* Chronicle::find(const ledger::Digest& batch_digest) {
+  const auto found = submissions_.find(batch_digest);
+  return found == submissions_.end() ? nullptr : &found->second;
+}
+
+Entry* Chronicle::add(ledger::HashedBlock block) {
+  const auto found = by_hash_.find(block.header.previous);
+  Entry* parent = found == by_hash_.end() ? nullptr : found->second;
+  const ledger::Tip before = parent ? parent->tip : ledger::Tip{};
+  if (!block.header.follows(before)) return nullptr;
+
+  Entry& entry = stream(block.header.origin).entries.emplace_back(Entry{std::move(block), parent});
+  entry.tip = entry.block.tip_after(before);
+  for (const ledger::Digest& digest : entry.block.digests) entry.submissions.push_back(find(digest));
+  return by_hash_[entry.block.hash] = by_signature_[entry.block.signature] = &entry;
+}
+
+Entry* Chronicle::find_block(ByteView bytes) {
+  if (bytes.size() < sizeof(ledger::Signature)) return nullptr;
+  const auto found = by_signature_.find(Reader{bytes.last(sizeof(ledger::Signature))}.array<64>());
+  if (found == by_signature_.end()) return nullptr;
+  return as_text(found->second->block.bytes.view()) == as_text(bytes) ? found->second : nullptr;
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,119 @@
+#include "sim/fault/disk.h"
+
+#include <fmt/format.h>
+
+#include "sim/fault/chronicle.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+bool is_in(store::File& file, const Disk::Copy& copy) {
+  const ByteView block = copy.entry->block.bytes.view();
+  Bytes found(block.size());
+  return file.read(copy.position, found).ok() && as_text(found) == as_text(block);
+}
+
+}  // namespace
+
+class Disk::WatchedFile final : public store::File {
+ public:
+  WatchedFile(Disk& disk, std::string path, std::unique_ptr<File> file)
+      : disk_{disk}, path_{std::move(path)}, file_{std::move(file)} {}
+
+  absl::Status write(std::uint64_t position, std::span<const ByteView> parts) override {
+    absl::Status status = file_->write(position, parts);
+    for (const ByteView part : parts) {
+      disk_.written(path_, position, part);
+      position += part.size();
+    }
+    return status;
+  }
+  absl::Status sync() override {
+    absl::Status status = file_->sync();
+    if (!disk_.files_.dead()) disk_.synced(path_, *file_, status.ok());
+    return status;
+  }
+  absl::Status read(std::uint64_t position, MutableByteView to) override { return file_->read(position, to); }
+  absl::Status truncate(std::uint64_t size) override { return file_->truncate(size); }
+  absl::StatusOr<std::uint64_t> size() override { return file_->size(); }
+  absl::Status lock() override { return file_->lock(); }
+
+ private:
+  Disk& disk_;
+  std::string path_;
+  std::unique_ptr<File> file_;
+};
+
+absl::StatusOr<std::unique_ptr<store::File>> Disk::open(const std::string& path, store::Access access) {
+  absl::StatusOr<std::unique_ptr<store::File>> file = files_.open(path, access);
+  if (!file.ok()) return file;
+  return std::make_unique<WatchedFile>(*this, path, *std::move(file));
+}
+
+void Disk::written(const std::string& path, std::uint64_t position, ByteView bytes) {
+  for (Copy& copy : copies_) {
+    const bool covered = copy.position >= position && copy.position < position + bytes.size();
+    if (copy.state == Copy::State::kStranded && covered && copy.path == path)
+      copy.state = Copy::State::kDirty;
+  }
+  if (Entry* entry = watchers_.on_write(bytes)) copies_.push_back({entry, path, position});
+}
+
+void Disk::synced(const std::string& path, store::File& file, bool succeeded) {
+  for (Copy& copy : copies_) {
+    if (copy.state != Copy::State::kDirty || copy.path != path) continue;
+    copy.state = succeeded ? Copy::State::kSynced : Copy::State::kStranded;
+    if (succeeded && is_in(file, copy)) watchers_.on_sync(*copy.entry);
+  }
+}
+
+bool Disk::holds(const Entry& entry) {
+  return std::any_of(copies_.begin(), copies_.end(), [&](const Copy& copy) {
+    if (copy.entry != &entry || copy.doubtful) return false;
+    const auto file = files_.open(copy.path, store::Access::kRead);
+    return file.ok() && is_in(**file, copy);
+  });
+}
+
+void Disk::lose_power() {
+  files_.lose_power();
+  // An unsynced block may survive, and yet be of no use because what leads to it is torn.
+  for (Copy& copy : copies_) copy.doubtful |= copy.state != Copy::State::kSynced;
+}
+
+void Disk::restore(const Backup& backup) {
+  files_.restore(*backup.image);
+  copies_ = backup.copies;
+}
+
+void Disk::wipe() {
+  files_.wipe();
+  copies_.clear();
+}
+
+std::string Disk::damage(Dice& dice) {
+  std::vector<store::MemoryFileSystem::Listing> files = files_.files();
+  const bool any_file = dice.chance(0.3);
+  std::erase_if(files, [&](const auto& file) {
+    return file.size == 0 || !(any_file || file.path.ends_with(".segment"));
+  });
+  if (files.empty()) return "nothing to damage";
+  const auto& file = dice.pick(files);
+  for (Copy& copy : copies_)
+    copy.doubtful |= copy.path == file.path || file.path.find("manifest") != file.path.npos;
+
+  const std::uint64_t position = dice.below(file.size);
+  switch (dice.below(3)) {
+    case 0:
+      files_.flip_bit(file.path, 8 * position + dice.below(8));
+      return fmt::format("a bit flips in byte {} of {}", position, file.path);
+    case 1:
+      files_.truncate_file(file.path, position);
+      return fmt::format("{} shrinks from {} to {} bytes", file.path, file.size, position);
+    default:
+      files_.lose_file(file.path);
+      return file.path + " is lost";
+  }
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,203 @@
+#include "sim/fault/faults.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+std::string_view name_of(Disks disks) {
+  return disks == Disks::kBoth        ? "both disks"
+         : disks == Disks::kOriginLog ? "its origin log"
+                                      : "its replicas";
+}
+
+}  // namespace
+
+void Faults::kill(MemberId member, Duration length) {
+  note(member, "is killed", length);
+  hold(member, length);
+}
+
+void Faults::cut_power(MemberId member, Duration length) {
+  note(member, "loses power", length);
+  hold(member, length);
+  world_.machine(member).lose_power();
+}
+
+void Faults::crash_in_a_write(MemberId member, bool loses_power, Duration length) {
+  Machine& machine = world_.machine(member);
+  machine.die_in_a_write([=, this] {
+    world_.trace.count("fault: dies in a write");
+    loses_power ? cut_power(member, length) : kill(member, length);
+  });
+  later(3s, [&machine] { machine.spare_writes(); });
+}
+
+void Faults::pause(MemberId member, Duration length) {
+  note(member, "is paused", length);
+  disturb(member, length);
+  world_.machine(member).pause(length);
+}
+
+void Faults::kill_for_good(MemberId member) {
+  note(member, "dies for good", 0s);
+  world_.oracle.record(member).dead = true;
+  world_.oracle.record(member).disturbed_until = Moment::max();
+  world_.machine(member).hold();
+}
+
+void Faults::wipe(MemberId member, Disks disks, Duration length) {
+  note(member, fmt::format("loses {}", name_of(disks)), length);
+  hold(member, length);
+  harm(member, disks);
+  ++replacements_[member];
+  for (Disk* disk : disks_of(member, disks)) disk->wipe();
+}
+
+void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length) {
+  std::vector<std::pair<Disk*, Disk::Backup>> backups;
+  for (Disk* disk : disks_of(member, disks)) backups.emplace_back(disk, disk->backup());
+  world_.trace.say(Detail::kFaults, "{} is backed up", member);
+  later(age, [=, this, taken_at = world_.timeline.now(), replacements = replacements_[member]] {
+    if (replacements != replacements_[member]) return;
+    note(member, fmt::format("has {} rewound", name_of(disks)), length);
+    hold(member, length);
+    harm(member, disks);
+    ++replacements_[member];
+    for (const auto& [disk, backup] : backups) disk->restore(backup);
+    if (disks == Disks::kReplicas) return;
+    world_.oracle.record(member).rewound_at = world_.timeline.now();
+    world_.oracle.record(member).rewound_to = taken_at;
+  });
+}
+
+void Faults::damage(MemberId member, Disks disks) {
+  note(member, fmt::format("has {} damaged", name_of(disks)), 0s);
+  harm(member, disks);
+  if (const Machine& machine = world_.machine(member); machine.is_up() && disks != Disks::kReplicas) {
+    world_.oracle.record(member).damaged_in_run = machine.run();
+  }
+  for (Disk* disk : disks_of(member, disks)) world_.trace.say(Detail::kFaults, "    {}", disk->damage(dice_));
+}
+
+void Faults::fill(MemberId member, Disks disks, Duration length) {
+  note(member, fmt::format("has {} full", name_of(disks)), length);
+  disturb(member, length);
+  for (Disk* disk : disks_of(member, disks)) {
+    disk->files().set_capacity(disk->files().used_bytes() + dice_.size(1, 10'000) - 1);
+    later(length, [disk] { disk->files().set_capacity(UINT64_MAX); });
+  }
+}
+
+void Faults::fail_syncs(MemberId member, Disks disks, Duration length) {
+  note(member, fmt::format("cannot sync {}", name_of(disks)), length);
+  disturb(member, length);
+  for (Disk* disk : disks_of(member, disks)) {
+    disk->files().fail_syncs(true);
+    later(dice_.up_to(length), [disk] { disk->files().fail_syncs(false); });
+  }
+  later(length, [=, this] { dice_.chance(0.5) ? kill(member, 100ms) : cut_power(member, 100ms); });
+}
+
+void Faults::cut(MemberId from, MemberId to, Duration length) {
+  note(from, "is cut off one way", length);
+  world_.trace.say(Detail::kFaults, "    from {}", to);
+  disturb(from, length);
+  disturb(to, length);
+  world_.network.cut(from, to);
+  later(length, [=, this] { world_.network.mend(from, to); });
+}
+
+void Faults::partition(const std::vector<MemberId>& side, Duration length) {
+  for (const MemberId inside : side) {
+    note(inside, "is partitioned off", length);
+    disturb(inside, length);
+    for (const Machine& machine : world_.machines) {
+      const MemberId outside = machine.id();
+      if (std::find(side.begin(), side.end(), outside) != side.end()) continue;
+      world_.network.cut(inside, outside);
+      world_.network.cut(outside, inside);
+      later(length, [=, this] {
+        world_.network.mend(inside, outside);
+        world_.network.mend(outside, inside);
+      });
+    }
+  }
+}
+
+void Faults::flap(MemberId one, MemberId other, Duration length) {
+  world_.trace.count("fault: a path flaps");
+  const Duration period = dice_.spread(100ms, 3s);
+  for (Duration start{}; start < length; start += period) {
+    later(start, [=, this] {
+      cut(one, other, dice_.up_to(period));
+      cut(other, one, dice_.up_to(period));
+    });
+  }
+}
+
+void Faults::spread_roster() {
+  const std::shared_ptr<const ledger::Roster> roster = world_.registry.roster();
+  std::vector<Machine*> behind;
+  bool known = false;
+  for (const MemberId member : world_.members()) {
+    Machine& machine = world_.machine(member);
+    if (world_.oracle.record(member).dead || index_of(member) >= world_.setup.founders) continue;
+    known |= machine.is_up() && machine.roster()->version == roster->version;
+    if (machine.is_up() && machine.roster()->version < roster->version) behind.push_back(&machine);
+  }
+  if (!known && !behind.empty()) {
+    Machine& machine = *dice_.pick(behind);
+    world_.trace.say(Detail::kFaults, "{} is given roster {}", machine.id(), roster->version);
+    machine.enter(
+        0s, [&machine, roster](Instant now) { machine.engine().set_roster(roster, now).IgnoreError(); });
+  }
+}
+
+void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
+  Machine& machine = world_.machine(member);
+  machine.enter(0s, [=, this, &machine](Instant now) {
+    if (!machine.engine().waive(absent, now).ok()) return;
+    note(member, "may go on without the absent", 0s);
+    // The dead cannot contradict it, so they are no excuse for a fork.
+    const auto is_dead = [&](MemberId other) { return world_.oracle.record(other).dead; };
+    if (!std::all_of(absent.begin(), absent.end(), is_dead))
+      world_.oracle.record(member).waived_at = world_.timeline.now();
+  });
+}
+
+void Faults::later(Duration delay, std::function<void()> action) {
+  ++pending_;
+  world_.timeline.after(delay, [this, action = std::move(action)] {
+    --pending_;
+    action();
+  });
+}
+
+void Faults::note(MemberId member, std::string_view what, Duration length) {
+  world_.trace.say(Detail::kFaults, "*** {} {} ({:.3f} s)", member, what, to_seconds(length));
+  world_.trace.count(fmt::format("fault: {}", what));
+}
+
+void Faults::disturb(MemberId member, Duration length) {
+  Moment& until = world_.oracle.record(member).disturbed_until;
+  until = std::max(until, world_.timeline.now() + length);
+  later(length, [] {});
+}
+
+void Faults::hold(MemberId member, Duration length) {
+  disturb(member, length);
+  world_.machine(member).hold();
+  later(length, [=, this] { world_.machine(member).release(); });
+}
+
+void Faults::harm(MemberId member, Disks disks) {
+  if (disks != Disks::kReplicas) world_.oracle.record(member).harmed_at = world_.timeline.now();
+}
+
+std::vector<Disk*> Faults::disks_of(MemberId member, Disks disks) {
+  std::vector<Disk*> chosen;
+  if (disks != Disks::kReplicas) chosen.push_back(&world_.machine(member).origin_log());
+  if (disks != Disks::kOriginLog) chosen.push_back(&world_.machine(member).replicas());
+  return chosen;
+}
+
+}  // namespace tallyrun::sim::fault

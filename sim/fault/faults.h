@@ -1,0 +1,58 @@
+// Everything that can be done to a world. A fault with a length undoes itself.
+#pragma once
+
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+enum class Disks { kOriginLog, kReplicas, kBoth };
+
+class Faults {
+ public:
+  explicit Faults(World& world) : world_{world}, dice_{world.dice.split()} {}
+
+  bool are_over() const { return pending_ == 0; }
+
+  void kill(MemberId member, Duration length);
+  void cut_power(MemberId member, Duration length);
+  // Between two of the steps that its stores take next.
+  void crash_in_a_write(MemberId member, bool loses_power, Duration length);
+  void pause(MemberId member, Duration length);
+  void kill_for_good(MemberId member);
+
+  void wipe(MemberId member, Disks disks, Duration length);
+  // Takes a backup now, and after `age` stops the member and restores it.
+  void rewind(MemberId member, Disks disks, Duration age, Duration length);
+  void damage(MemberId member, Disks disks);
+  void fill(MemberId member, Disks disks, Duration length);
+  // Until the operator restarts it, after `length`.
+  void fail_syncs(MemberId member, Disks disks, Duration length);
+
+  // One way.
+  void cut(MemberId from, MemberId to, Duration length);
+  // From all the other members, both ways.
+  void partition(const std::vector<MemberId>& side, Duration length);
+  void flap(MemberId one, MemberId other, Duration length);
+
+  // Gives the newest roster to some member, again and again until all have it.
+  void spread_roster();
+  void waive(MemberId member, const std::vector<MemberId>& absent);
+
+  void later(Duration delay, std::function<void()> action);
+
+ private:
+  void note(MemberId member, std::string_view what, Duration length);
+  void disturb(MemberId member, Duration length);
+  void hold(MemberId member, Duration length);
+  void harm(MemberId member, Disks disks);
+  std::vector<Disk*> disks_of(MemberId member, Disks disks);
+
+  World& world_;
+  Dice dice_;
+  int pending_ = 0;
+  // Counts a member's wipes and rewinds. A backup from before one would bring back what the oracle thinks
+  // gone.
+  std::map<MemberId, int> replacements_;
+};
+
+}  // namespace tallyrun::sim::fault

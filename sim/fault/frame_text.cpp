@@ -1,0 +1,52 @@
+#include "sim/fault/frame_text.h"
+
+#include "ledger/hex.h"
+#include "multicast/frames.h"
+#include "multicast/report.h"
+#include "sim/fault/trace.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+using namespace multicast;
+
+std::string part(std::string_view kind, MemberId origin, Range range) {
+  return fmt::format(" {} {}[{},{})", kind, origin, range.begin, range.end);
+}
+
+struct Describer {
+  std::string operator()(const Chunk& chunk) const {
+    constexpr std::array kLegs{"fan-out", "first-hop", "repair", "hearsay"};
+    return part(kLegs.at(static_cast<std::size_t>(chunk.leg) - 1), chunk.origin, chunk.range());
+  }
+  std::string operator()(const Sent& sent) const { return part("sent", sent.origin, sent.range); }
+  std::string operator()(const Request& request) const {
+    return part("request", request.origin, request.range);
+  }
+  std::string operator()(const Lack& lack) const { return part("lack", lack.origin, lack.range); }
+  std::string operator()(const RelayReceipt&) const { return " relay-receipt"; }
+  std::string operator()(const Holdings& holdings) const {
+    return fmt::format(" holdings({})", fmt::join(holdings.ends, ","));
+  }
+  std::string operator()(const Post& post) const {
+    const std::string route = post.route == Post::Route::kDirect ? "" : fmt::format("[{}]", post.far_end);
+    if (post.kind == Post::Kind::kLetter)
+      return fmt::format(" letter{}({})", route, ledger::to_hex(post.body));
+    const std::optional<Heartbeat> heartbeat = decode_heartbeat(post.body);
+    return fmt::format(" heartbeat{}({})", route, heartbeat ? ledger::to_hex(heartbeat->note) : "malformed");
+  }
+  std::string operator()(const auto&) const { return ""; }
+};
+
+}  // namespace
+
+std::string frames_as_text(ByteView datagram) {
+  std::string text;
+  for (Reader in{datagram}; in.left() > 0;) {
+    const std::optional<Frame> frame = read_frame(in);
+    text += frame ? std::visit(Describer{}, *frame) : " malformed";
+  }
+  return text;
+}
+
+}  // namespace tallyrun::sim::fault

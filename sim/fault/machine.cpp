@@ -1,0 +1,184 @@
+#include "sim/fault/machine.h"
+
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+constexpr Moment kNoMoment = Moment::max();
+constexpr std::size_t kSocketDatagramsMax = 200;
+// A node that polls this often in a row, with its deadline never ahead, is spinning.
+constexpr int kOverduePollsMax = 5000;
+
+Clock draw_clock(Dice& dice) { return {dice.spread(1s, 24h * 300), (dice.fraction() - 0.5) * 1e-3}; }
+
+}  // namespace
+
+struct Machine::Process {
+  Crew crew;
+  std::unique_ptr<engine::Engine> engine;
+  Moment paused_until{};
+  std::size_t datagrams_waiting = 0;
+  Moment poll_due = kNoMoment;
+  int overdue_polls = 0;
+};
+
+Machine::Machine(World& world, MemberId id)
+    : world_{world},
+      id_{id},
+      dice_{world.dice.split()},
+      origin_log_{dice_.next(), watchers()},
+      replicas_{dice_.next(), watchers()},
+      clock_{draw_clock(dice_)} {
+  store::Settings stores = settings().store;
+  stores.owner = {world.registry.network(), id};
+  TALLYRUN_CHECK(engine::format(mounts_, stores).ok());
+}
+
+Machine::~Machine() {
+  if (process_) process_->crew.stop();
+}
+
+Disk::Watchers Machine::watchers() {
+  return {[this](ByteView bytes) { return world_.oracle.on_write(id_, bytes); },
+          [this](Entry& entry) { world_.oracle.on_sync(id_, entry); }};
+}
+
+const engine::Settings& Machine::settings() const { return world_.setup.settings[index_of(id_)]; }
+bool Machine::holds(const Entry& entry) {
+  return (entry.origin() == id_ ? origin_log_ : replicas_).holds(entry);
+}
+bool Machine::is_awake() const { return process_ && process_->paused_until <= world_.timeline.now(); }
+engine::Engine& Machine::engine() { return *process_->engine; }
+engine::Status Machine::status() { return engine().status(now()); }
+Instant Machine::now() const { return clock_.read(world_.timeline.now()); }
+
+void Machine::hold() {
+  ++holds_;
+  stop();
+}
+
+void Machine::release() {
+  --holds_;
+  start();
+}
+
+void Machine::lose_power() {
+  stop();
+  origin_log_.lose_power();
+  replicas_.lose_power();
+  clock_ = draw_clock(dice_);
+}
+
+void Machine::pause(Duration length) {
+  if (process_) process_->paused_until = std::max(process_->paused_until, world_.timeline.now() + length);
+}
+
+void Machine::die_in_a_write(std::function<void()> then) {
+  on_death_ = std::move(then);
+  (dice_.chance(0.7) ? origin_log_ : replicas_).files().die_after(dice_.size(1, 30) - 1);
+}
+
+void Machine::spare_writes() {
+  origin_log_.files().revive();
+  replicas_.files().revive();
+}
+
+bool Machine::died() {
+  if (!origin_log_.files().dead() && !replicas_.files().dead()) return false;
+  stop();
+  spare_writes();
+  on_death_();
+  return true;
+}
+
+void Machine::start() {
+  if (holds_ > 0 || process_) return;
+  ++run_;
+  started_at_ = world_.timeline.now();
+  const auto schedule = [this](Duration delay, Action action) { enter(delay, std::move(action)); };
+  process_.reset(new Process{Crew{schedule, dice_.split(), world_.setup.paces[index_of(id_)]}});
+  // A node's file of the roster is not always kept up to date.
+  if (!roster_ || dice_.chance(0.5)) roster_ = world_.registry.roster();
+  auto opened = engine::Engine::open(settings(),
+                                     {.files = mounts_,
+                                      .workers = process_->crew,
+                                      .keys = world_.registry.keys_of(id_),
+                                      .roster = roster_,
+                                      .seed = dice_.next()},
+                                     clock_.read(started_at_));
+  world_.trace.say(Detail::kFaults, "{} starts: {}", id_, opened.status().ToString());
+  if (opened.ok()) {
+    process_->engine = *std::move(opened);
+    roster_ = engine().roster();
+    poll_at(started_at_);
+  } else {
+    process_.reset();
+    world_.timeline.after(500ms, [this] { start(); });
+  }
+  died();
+}
+
+void Machine::stop() {
+  if (!process_) return;
+  world_.oracle.inspect(*this);
+  for (const auto& listener : exit_listeners_) listener();
+  process_->crew.stop();
+  process_.reset();
+}
+
+void Machine::enter(Duration delay, Action action) {
+  world_.timeline.after(delay, [this, run = run_, action = std::move(action)] { perform(run, action); });
+}
+
+void Machine::perform(std::uint64_t run, const Action& action) {
+  if (!process_ || run != run_) return;
+  const Moment now = world_.timeline.now();
+  if (!is_awake()) return enter(process_->paused_until - now, action);
+  action(clock_.read(now));
+  if (!died()) poll_at(now + dice_.up_to(500us));
+}
+
+void Machine::receive(const Datagram& datagram) {
+  if (!process_ || process_->datagrams_waiting == kSocketDatagramsMax) return;
+  // The transport has keys only for the members of its roster.
+  if (!roster_->find(datagram.from)) return;
+  ++process_->datagrams_waiting;
+  perform(run_, [this, datagram, at = clock_.read(world_.timeline.now())](Instant now) {
+    --process_->datagrams_waiting;
+    engine().on_datagram({datagram.from, datagram.bytes.view(), at, datagram.missed}, now);
+  });
+}
+
+void Machine::poll_at(Moment moment) {
+  if (process_->poll_due <= moment) return;
+  process_->poll_due = moment;
+  world_.timeline.at(moment, [this, moment, run = run_] {
+    if (!process_ || run != run_ || process_->poll_due != moment) return;
+    process_->poll_due = kNoMoment;
+    if (!is_awake()) return poll_at(process_->paused_until);
+    poll(clock_.read(moment));
+  });
+}
+
+void Machine::poll(Instant now) {
+  const engine::Output output = engine().poll(now);
+  if (output.roster) roster_ = output.roster;
+  for (const custody::Notice& notice : output.notices) world_.oracle.on_notice(id_, notice);
+  for (const multicast::Train& train : output.trains) send(train);
+
+  const Instant deadline = engine().next_deadline();
+  process_->overdue_polls = deadline <= now ? process_->overdue_polls + 1 : 0;
+  world_.trace.expect(process_->overdue_polls < kOverduePollsMax, "no spinning", "{} never sleeps", id_);
+  if (deadline != kNever)
+    poll_at(std::max(clock_.moment_of(std::max(deadline, now)), world_.timeline.now() + 200us));
+}
+
+void Machine::send(const multicast::Train& train) {
+  const std::size_t step = settings().multicast.datagram_bytes;
+  for (std::size_t at = 0; at < train.datagrams.size(); at += step) {
+    world_.transmit({id_, train.to, train.datagrams.part(at, std::min(step, train.datagrams.size() - at))});
+  }
+}
+
+}  // namespace tallyrun::sim::fault

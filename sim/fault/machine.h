@@ -1,0 +1,81 @@
+// One member's computer: its disks, its clock, and the process that runs the real engine.
+#pragma once
+
+#include "engine/engine.h"
+#include "sim/fault/crew.h"
+#include "sim/fault/disk.h"
+#include "sim/fault/network.h"
+
+namespace tallyrun::sim::fault {
+
+struct World;
+
+class Machine {
+ public:
+  using Action = std::function<void(Instant now)>;
+
+  // It is off until as many calls to release as to hold, and one more.
+  Machine(World& world, MemberId id);
+  ~Machine();
+
+  MemberId id() const { return id_; }
+  const engine::Settings& settings() const;
+  Disk& origin_log() { return origin_log_; }
+  Disk& replicas() { return replicas_; }
+  bool holds(const Entry& entry);
+
+  // Kills the process, and keeps it from starting.
+  void hold();
+  void release();
+  void lose_power();
+  void pause(Duration length);
+  // The process will die at one of its next changes to a disk, and `then` runs.
+  void die_in_a_write(std::function<void()> then);
+  void spare_writes();
+
+  bool is_up() const { return process_ != nullptr; }
+  bool is_awake() const;
+  // Counts the starts.
+  std::uint64_t run() const { return run_; }
+  Moment started_at() const { return started_at_; }
+  const std::shared_ptr<const ledger::Roster>& roster() const { return roster_; }
+  // Both only while it is up. Whatever changes the engine belongs in an action.
+  engine::Engine& engine();
+  engine::Status status();
+  // By its own clock.
+  Instant now() const;
+
+  // Runs `action` in the present process after a delay, or later if it is paused, or never if it has ended.
+  void enter(Duration delay, Action action);
+  void receive(const Datagram& datagram);
+  // Runs whenever the process ends, while the engine still exists.
+  void on_exit(std::function<void()> listener) { exit_listeners_.push_back(std::move(listener)); }
+
+ private:
+  struct Process;
+
+  Disk::Watchers watchers();
+  void start();
+  void stop();
+  bool died();
+  void perform(std::uint64_t run, const Action& action);
+  void poll_at(Moment moment);
+  void poll(Instant now);
+  void send(const multicast::Train& train);
+
+  World& world_;
+  MemberId id_;
+  Dice dice_;
+  Disk origin_log_, replicas_;
+  Mounts mounts_{origin_log_, replicas_};
+  Clock clock_;
+  int holds_ = 1;
+  std::uint64_t run_ = 0;
+  Moment started_at_{};
+  std::shared_ptr<const ledger::Roster> roster_;
+  std::function<void()> on_death_;
+  std::vector<std::function<void()>> exit_listeners_;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,83 @@
+// Checks safety at every write, sync, datagram, answer and delivery. It judges by the chronicle and by the
+// bytes on the disks, and shares no logic with the nodes. docs/simulator.md lists what it checks and what it
+// excuses.
+#pragma once
+
+#include "custody/delivery.h"
+#include "engine/engine.h"
+#include "sim/fault/chronicle.h"
+#include "sim/fault/network.h"
+
+namespace tallyrun::sim::fault {
+
+class Machine;
+struct World;
+
+// What was done to a member, and what it has said.
+struct Record {
+  static constexpr Moment kNone = -1s;
+
+  Moment harmed_at = kNone;                       // its origin log was wiped, rewound or damaged
+  std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
+  Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of it
+  Moment waived_at = kNone;
+  Moment disturbed_until = kNone;  // down, paused or cut off from somebody
+  bool dead = false;               // for good
+  bool hostile = false;            // at any time
+  bool has_complained = false;     // with a notice of severity error
+  bool was_named = false;          // for misconduct, in an honest member's status
+  custody::State state{};
+};
+
+class Oracle {
+ public:
+  explicit Oracle(World& world) : world_{world} {}
+
+  Record& record(MemberId member) { return records_[member]; }
+
+  // oracle_blocks.cpp: what reaches disks and wires.
+
+  Entry* on_write(MemberId member, ByteView bytes);
+  void on_sync(MemberId member, Entry& entry);
+  void on_sent(const Datagram& datagram);
+  // The honest, living members that certainly have the block.
+  std::vector<MemberId> holders_of(const Entry& entry);
+  // The first block of the chain of which no copy is certain; null if there is none.
+  const Entry* first_hole(MemberId origin);
+  // Whether the design allows that this member's start did not notice a rewind that undid a deed of this
+  // moment.
+  bool may_have_missed_rewind(MemberId member, Moment deed);
+
+  // oracle_answers.cpp: what clients are told.
+
+  void on_receipt(MemberId origin, Submission& submission, const ledger::Receipt& receipt);
+  void on_refusal(MemberId origin, Submission& submission, custody::Reason reason);
+  void on_spread(const ledger::Receipt& receipt, custody::Level level);
+  void on_high_water(MemberId origin, ledger::ProducerId producer, std::uint64_t high_water);
+  void on_delivery(MemberId member, const ledger::Position& before, const custody::Run& run);
+  // Whether a position lies on another branch than the chain.
+  bool is_astray(MemberId origin, const ledger::Position& position);
+
+  // oracle_status.cpp: what operators are told.
+
+  void inspect(Machine& machine);
+  void on_notice(MemberId member, const custody::Notice& notice);
+
+ private:
+  Entry* on_sealed(MemberId origin, ledger::Block block);
+  void adopt(Entry& entry);
+  void abandon(const Entry& entry);
+  void check_contents(const Entry& entry);
+  bool was_harmed(const Entry& entry);
+  bool may_fork(const Entry& lost, const std::vector<MemberId>& holders);
+  // Those who had to hold the block, and are still members.
+  std::vector<MemberId> audience_of(const Entry& entry);
+  bool has_held(MemberId member, const Entry& entry);
+  void check_trim(MemberId trimmer, Entry& entry);
+  void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
+
+  World& world_;
+  std::map<MemberId, Record> records_;
+};
+
+}  // namespace tallyrun::sim::fault

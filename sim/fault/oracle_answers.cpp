@@ -1,0 +1,138 @@
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+using custody::Reason;
+
+void Oracle::on_receipt(MemberId origin, Submission& submission, const ledger::Receipt& receipt) {
+  submission.may_be_saved = true;
+  submission.receipt = receipt;
+  Entry* entry = world_.chronicle.stream(origin).block_of(receipt.sequence);
+  const bool saved = entry && receipt.digest == submission.hashed.digest &&
+                     entry->block.receipt(receipt.sequence - entry->block.header.first_sequence) == receipt;
+  if (saved) entry->acknowledged = true;
+  world_.trace.expect(saved, "a receipt is true", "{} has synced no such batch {}", origin, receipt.sequence);
+}
+
+void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) {
+  world_.trace.count(fmt::format("answer: {}", name_of(reason)));
+  const ledger::Batch& batch = submission.hashed.batch;
+  const Stream& stream = world_.chronicle.stream(origin);
+  const Entry* entry = stream.block_of(batch.producer, batch.producer_sequence);
+  const bool saved =
+      entry && std::count(entry->submissions.begin(), entry->submissions.end(), &submission) > 0;
+
+  bool true_answer = false;
+  switch (code_of(reason)) {
+    case absl::StatusCode::kUnavailable:
+      true_answer = submission.may_be_saved = true;
+      break;
+    case absl::StatusCode::kResourceExhausted:  // "not saved", which may also mean "lost with the disk"
+      true_answer = !saved || !(entry->acknowledged || entry->forwarded) || was_harmed(*entry);
+      break;
+    case absl::StatusCode::kAlreadyExists:
+      true_answer = entry != nullptr;
+      break;
+    case absl::StatusCode::kOutOfRange:
+      true_answer = stream.first_untrimmed() > ledger::kFirstSequence || stream.block_of(64) != nullptr;
+      break;
+    case absl::StatusCode::kInvalidArgument:
+      true_answer = entry && !saved;
+      break;
+    case absl::StatusCode::kPermissionDenied:
+      true_answer = !submission.genuine;
+      break;
+    default:
+      true_answer = stream.may_fork || !world_.registry.is_member(origin);
+  }
+  world_.trace.expect(true_answer, "a refusal is true", "{} says {} of number {}", origin, name_of(reason),
+                      batch.producer_sequence);
+}
+
+std::vector<MemberId> Oracle::audience_of(const Entry& entry) {
+  std::vector<MemberId> audience = entry.audience;
+  std::erase_if(audience, [&](MemberId member) { return !world_.registry.is_member(member); });
+  return audience;
+}
+
+// A hostile member may claim what it likes.
+bool Oracle::has_held(MemberId member, const Entry& entry) {
+  return entry.synced_by.contains(member) || record(member).hostile;
+}
+
+void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
+  const Stream& stream = world_.chronicle.stream(receipt.origin);
+  const Entry* entry = stream.block_of(receipt.sequence);
+  if (stream.may_fork || level == custody::Level::kSaved) return;
+  if (!world_.trace.expect(
+          entry &&
+              entry->block.digests[receipt.sequence - entry->block.header.first_sequence] == receipt.digest,
+          "a receipt is true", "{} confirms a batch {} that it has lost", receipt.origin, receipt.sequence)) {
+    return;
+  }
+  const auto held = [&](MemberId member) { return has_held(member, *entry); };
+  const std::vector<MemberId> audience = audience_of(*entry);
+  const auto holders =
+      static_cast<std::size_t>(std::count_if(world_.machines.begin(), world_.machines.end(),
+                                             [&](const Machine& machine) { return held(machine.id()); }));
+  const bool all = level == custody::Level::kDeliveredToAll;
+  world_.trace.count(all ? "answer: delivered to all" : "answer: held by a majority");
+  world_.trace.expect(
+      all ? std::all_of(audience.begin(), audience.end(), held) : 2 * holders > audience.size(),
+      "a receipt is true", "{} says that {} synced batch {}, but {} of {} did", receipt.origin,
+      all ? "all" : "most", receipt.sequence, holders, audience.size());
+}
+
+void Oracle::on_high_water(MemberId origin, ledger::ProducerId producer, std::uint64_t high_water) {
+  const Stream& stream = world_.chronicle.stream(origin);
+  world_.trace.expect(high_water == 0 || stream.block_of(producer, high_water), "retry state is kept",
+                      "{} has saved no number {}", origin, high_water);
+  const Entry* hole = first_hole(origin);
+  for (const Entry* entry : stream.chain) {
+    if (entry == hole || stream.may_fork || may_fork(*entry, {})) return;
+    for (const ledger::Batch& batch : entry->block.batches) {
+      world_.trace.expect(
+          !entry->acknowledged || batch.producer != producer || batch.producer_sequence <= high_water,
+          "retry state is kept", "{} says {}, but has saved number {}", origin, high_water,
+          batch.producer_sequence);
+    }
+  }
+}
+
+void Oracle::on_delivery(MemberId member, const ledger::Position& before, const custody::Run& run) {
+  Trace& trace = world_.trace;
+  const MemberId origin = run.block->header.origin;
+  const Entry* entry = world_.chronicle.find_block(run.block->bytes.view());
+  if (!trace.expect(entry && !entry->synced_by.empty(), "only saved batches delivered",
+                    "{} delivers a batch {} that {} never synced", member, run.first_sequence, origin)) {
+    return;
+  }
+  const Stream& stream = world_.chronicle.stream(origin);
+  trace.expect(stream.has(*entry) || stream.may_fork, "no sequence reused",
+               "{} delivers a block {} that {} has replaced", member, entry->height(), origin);
+  trace.expect(run.first_sequence == before.next && !run.batches.empty(), "no gap and no duplicate",
+               "{} delivers batch {} of {} in place of {}", member, run.first_sequence, origin, before.next);
+
+  const Entry* previous = entry;
+  while (previous && previous->block.header.first_sequence >= before.next) previous = previous->parent;
+  trace.expect(before.mark == 0 || (previous && previous->tip.mark == before.mark), "one history",
+               "{} delivers batch {} of {} after a batch of another history", member, before.next, origin);
+
+  std::size_t index = run.first_sequence - entry->block.header.first_sequence;
+  for (const ledger::Batch& batch : run.batches) {
+    const bool same = index < entry->block.batches.size() &&
+                      batch.signature == entry->block.batches[index].signature &&
+                      as_text(batch.payload.view()) == as_text(entry->block.batches[index].payload.view());
+    trace.expect(same && run.mark == entry->tip.mark, "no forgery", "{} delivers a wrong batch of {}", member,
+                 origin);
+    ++index;
+  }
+}
+
+bool Oracle::is_astray(MemberId origin, const ledger::Position& position) {
+  if (position.next == ledger::kFirstSequence) return false;
+  const Entry* entry = world_.chronicle.stream(origin).block_of(position.next - 1);
+  return !entry || (position.mark != 0 && entry->tip.mark != position.mark);
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,175 @@
+#include "multicast/frames.h"
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+// The design's limit: a rewind of less than this may go unnoticed while every holder of the tail is silent.
+constexpr Duration kShortRewind = 10s;
+
+}  // namespace
+
+Entry* Oracle::on_write(MemberId member, ByteView bytes) {
+  Entry* entry = world_.chronicle.find_block(bytes);
+  if (!entry) {
+    if (Reader{bytes}.fixed<std::uint32_t>() != bytes.size()) return nullptr;
+    absl::StatusOr<ledger::Block> block = ledger::parse_block(Slice::copy_of(bytes));
+    if (!block.ok()) return nullptr;
+    const MemberId origin = block->header.origin;
+    if (origin == member) return on_sealed(origin, *std::move(block));
+    world_.trace.expect(false, "no forgery", "{} stores a block {} that {} never wrote", member,
+                        block->header.height, origin);
+    return nullptr;
+  }
+  const Stream& stream = world_.chronicle.stream(entry->origin());
+  world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
+  world_.trace.expect(member == entry->origin() || stream.has(*entry) || stream.may_fork,
+                      "no sequence reused", "{} accepts a block {} that {} has replaced", member,
+                      entry->height(), entry->origin());
+  return entry;
+}
+
+Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
+  Entry* entry = world_.chronicle.add(ledger::hash_block(world_.registry.network(), std::move(block)));
+  if (!world_.trace.expect(entry != nullptr, "no gap", "{} writes a block that follows nothing", origin))
+    return nullptr;
+  const ledger::BlockHeader& header = entry->block.header;
+  world_.trace.say(Detail::kBatches, "{} seals block {} [{},{}) of incarnation {} with batches [{},{})",
+                   origin, header.height, entry->range().begin, entry->range().end, header.incarnation,
+                   header.first_sequence, header.next_sequence());
+  const Machine& machine = world_.machine(origin);
+  entry->sealed_at = world_.timeline.now();
+  entry->sealed_in_run = machine.run();
+  for (const ledger::Member& member : machine.roster()->members) entry->audience.push_back(member.id);
+  return entry;
+}
+
+void Oracle::on_sync(MemberId member, Entry& entry) {
+  entry.synced_by.insert(member);
+  if (member == entry.origin()) adopt(entry);
+}
+
+// Makes the chain lead to a block that its origin has synced.
+void Oracle::adopt(Entry& entry) {
+  Stream& stream = world_.chronicle.stream(entry.origin());
+  if (stream.has(entry)) return;
+  if (entry.parent) adopt(*entry.parent);
+  if (stream.chain.size() >= entry.height()) abandon(*stream.chain[entry.height() - 1]);
+  stream.chain.resize(entry.height() - 1);
+  check_contents(entry);
+  stream.chain.push_back(&entry);
+}
+
+// The origin goes on without this block, and so without all that follow it.
+void Oracle::abandon(const Entry& entry) {
+  const MemberId origin = entry.origin();
+  Stream& stream = world_.chronicle.stream(origin);
+  world_.trace.say(Detail::kFaults, "{} replaces its blocks {} to {}", origin, entry.height(),
+                   stream.chain.size());
+  if (stream.may_fork) return;
+  const bool confirmed =
+      std::any_of(stream.chain.begin() + static_cast<std::ptrdiff_t>(entry.height() - 1), stream.chain.end(),
+                  [](const Entry* lost) { return lost->acknowledged; });
+  world_.trace.expect(!confirmed || was_harmed(entry), "no saved batch lost",
+                      "{} replaces block {}, although its disk has come to no harm", origin, entry.height());
+  if (confirmed) world_.trace.count("limit: saved batches lost with a disk");
+
+  std::vector<MemberId> holders = holders_of(entry);
+  std::erase(holders, origin);
+  stream.may_fork = may_fork(entry, holders);
+  if (holders.empty()) return;
+  world_.trace.expect(stream.may_fork, "no sequence reused", "{} replaces block {}, which {} holds", origin,
+                      entry.height(), holders.front());
+  world_.trace.count("limit: a held block replaced");
+}
+
+bool Oracle::was_harmed(const Entry& entry) {
+  const Record& origin = record(entry.origin());
+  return origin.harmed_at >= entry.sealed_at || origin.damaged_in_run == entry.sealed_in_run;
+}
+
+bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
+  const MemberId origin = lost.origin();
+  if (record(origin).waived_at >= lost.sealed_at) return true;
+  if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;
+  const auto was_disturbed = [&](MemberId member) {
+    return record(member).disturbed_until > record(origin).rewound_at;
+  };
+  return was_disturbed(origin) || world_.setup.weather.loss > 0 ||
+         std::all_of(holders.begin(), holders.end(), was_disturbed);
+}
+
+bool Oracle::may_have_missed_rewind(MemberId member, Moment deed) {
+  const Record& own = record(member);
+  if (own.rewound_at < deed || world_.machine(member).settings().custody.restart_needs_everyone) return false;
+  // Witnesses that were rewound themselves cannot tell either.
+  const bool witness_rewound = std::any_of(records_.begin(), records_.end(), [&](const auto& other) {
+    return other.first != member && other.second.rewound_at >= own.rewound_to;
+  });
+  return deed - own.rewound_to < kShortRewind || witness_rewound;
+}
+
+void Oracle::check_contents(const Entry& entry) {
+  const MemberId origin = entry.origin();
+  std::set<std::pair<ledger::ProducerId, std::uint64_t>> numbers;
+  for (const Submission* submission : entry.submissions) {
+    if (!world_.trace.expect(submission && submission->genuine, "no forgery",
+                             "{} saves a batch that no producer signed", origin)) {
+      return;
+    }
+    const ledger::Batch& batch = submission->hashed.batch;
+    world_.trace.expect(submission->attempts_open > 0 || submission->may_be_saved, "refused is not saved",
+                        "{} saves number {} after refusing it", origin, batch.producer_sequence);
+    const bool is_new = numbers.emplace(batch.producer, batch.producer_sequence).second &&
+                        !world_.chronicle.stream(origin).block_of(batch.producer, batch.producer_sequence);
+    world_.trace.expect(is_new, "nothing saved twice", "{} saves number {} again, in block {}", origin,
+                        batch.producer_sequence, entry.height());
+  }
+}
+
+void Oracle::on_sent(const Datagram& datagram) {
+  for (Reader in{datagram.bytes.view()}; in.left() > 0;) {
+    const std::optional<multicast::Frame> frame = multicast::read_frame(in);
+    if (!world_.trace.expect(frame.has_value(), "well-formed datagrams", "{} sends nonsense", datagram.from))
+      return;
+    const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
+    if (!chunk || chunk->leg == multicast::Leg::kHearsay) continue;
+    const bool own = chunk->origin == datagram.from;
+    if (!own && chunk->leg != multicast::Leg::kRepair) continue;
+
+    const Stream& stream = world_.chronicle.stream(chunk->origin);
+    world_.trace.expect(stream.had_synced(chunk->offset, chunk->bytes),
+                        own ? "nothing forwarded before its sync" : "nothing wrong served",
+                        "{} vouches for bytes from {} that {} has not synced", datagram.from, chunk->offset,
+                        chunk->origin);
+    for (Entry* entry : stream.chain) {
+      if (!own || entry->forwarded || entry->range().within(chunk->range()).empty()) continue;
+      entry->forwarded = true;
+      const bool clients_left = entry->sealed_in_run != world_.machine(datagram.from).run();
+      const bool answered = std::all_of(entry->submissions.begin(), entry->submissions.end(),
+                                        [](const Submission* submission) { return submission->receipt; });
+      world_.trace.expect(answered || clients_left, "nothing forwarded before its receipt",
+                          "{} forwards block {}", datagram.from, entry->height());
+    }
+  }
+}
+
+std::vector<MemberId> Oracle::holders_of(const Entry& entry) {
+  std::vector<MemberId> holders = world_.members();
+  std::erase_if(holders,
+                [&](MemberId member) { return record(member).dead || !world_.machine(member).holds(entry); });
+  return holders;
+}
+
+const Entry* Oracle::first_hole(MemberId origin) {
+  const std::vector<MemberId> members = world_.members();
+  for (const Entry* entry : world_.chronicle.stream(origin).chain) {
+    const auto holds = [&](MemberId member) {
+      return !record(member).dead && world_.machine(member).holds(*entry);
+    };
+    if (!entry->trimmed && std::none_of(members.begin(), members.end(), holds)) return entry;
+  }
+  return nullptr;
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,86 @@
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
+  world_.trace.say(Detail::kFaults, "{} logs: {}", member, notice.text);
+  world_.trace.count(fmt::format("notice: {}", notice.topic));
+  record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
+}
+
+void Oracle::inspect(Machine& machine) {
+  Trace& trace = world_.trace;
+  const MemberId member = machine.id();
+  const engine::Status status = machine.status();
+  if (std::exchange(record(member).state, status.custody.state) != status.custody.state) {
+    trace.say(Detail::kFaults, "{} is {}: {}", member, name_of(status.custody.state), status.custody.detail);
+    trace.count(fmt::format("state: {}", name_of(status.custody.state)));
+  }
+  if (status.custody.counters.jumps > 0) trace.count("repair: a jump to a checkpoint");
+  if (status.custody.counters.blocks_mended > 0) trace.count("repair: a block mended");
+  if (status.custody.counters.blocks_rejected > 0) trace.count("repair: a block rejected");
+  if (status.multicast.counters.bytes_dropped_for_memory > 0) trace.count("repair: bytes dropped for memory");
+
+  const engine::Settings& settings = machine.settings();
+  trace.expect(
+      status.multicast.memory_bytes <= settings.multicast.memory_bytes + settings.multicast.block_bytes_max,
+      "bounded memory", "the multicast of {} has {} bytes", member, status.multicast.memory_bytes);
+  trace.expect(
+      status.custody.waiting_bytes <= settings.custody.memory_bytes + settings.custody.payload_bytes_max,
+      "bounded memory", "{} bytes of batches wait at {}", status.custody.waiting_bytes, member);
+
+  for (const custody::StreamStatus& told : status.custody.streams) {
+    Stream& stream = world_.chronicle.stream(told.origin);
+    trace.expect(!told.forked || stream.may_fork, "no false alarm", "{} says that {} has forked", member,
+                 told.origin);
+    if (stream.may_fork) continue;
+    for (Entry* entry : stream.chain) {
+      if (!entry->trimmed && entry->tip.offset <= told.retained.begin) check_trim(member, *entry);
+    }
+  }
+  for (const multicast::MemberStatus& accused : status.multicast.members) check_accusations(member, accused);
+}
+
+void Oracle::check_trim(MemberId trimmer, Entry& entry) {
+  Trace& trace = world_.trace;
+  const MemberId origin = entry.origin();
+  entry.trimmed = true;
+  trace.count("repair: a block trimmed");
+  trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
+  const Duration retention = world_.machine(origin).settings().custody.retention;
+  trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(retention, 0.99), "no early trim",
+               "{} trims block {} of {} within its retention", trimmer, entry.height(), origin);
+  for (const MemberId member : audience_of(entry)) {
+    trace.expect(has_held(member, entry), "no early trim",
+                 "{} trims block {} of {}, which {} has never synced", trimmer, entry.height(), origin,
+                 member);
+  }
+  for (const Subscriber& subscriber : world_.subscribers) {
+    const MemberId home = subscriber.home();
+    if (!world_.registry.is_member(home) || record(home).hostile) continue;
+    if (std::find(entry.audience.begin(), entry.audience.end(), home) == entry.audience.end()) continue;
+    trace.expect(!subscriber.pins(entry), "no early trim",
+                 "{} trims block {} of {}, which the named consumer at {} has not passed", trimmer,
+                 entry.height(), origin, home);
+  }
+}
+
+// Slowness can look like withholding, so only the charges that need proof must never fall on the honest.
+void Oracle::check_accusations(MemberId accuser, const multicast::MemberStatus& accused) {
+  const bool proven = accused.altered_chunks > 0 || accused.malformed_datagrams > 0;
+  const bool suspected =
+      accused.withheld_chunks > 0 || accused.excess_requests > 0 || accused.overstates_capacity;
+  if (record(accused.id).hostile) {
+    record(accused.id).was_named |= proven || suspected;
+    return;
+  }
+  // While two histories are about, an honest relay's bytes may be those of the other.
+  const bool confusing =
+      std::any_of(world_.machines.begin(), world_.machines.end(), [&](const Machine& machine) {
+        return record(machine.id()).hostile || world_.chronicle.stream(machine.id()).has_branches();
+      });
+  world_.trace.expect(!proven || (confusing && accused.malformed_datagrams == 0), "no false alarm",
+                      "{} accuses the honest {}", accuser, accused.id);
+}
+
+}  // namespace tallyrun::sim::fault

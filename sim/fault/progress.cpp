@@ -1,0 +1,129 @@
+#include "sim/fault/progress.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+using Statuses = std::map<MemberId, custody::Status>;
+
+Statuses statuses_of_running(World& world) {
+  Statuses statuses;
+  for (const MemberId member : world.members()) {
+    if (world.machine(member).is_up()) statuses[member] = world.machine(member).status().custody;
+  }
+  return statuses;
+}
+
+custody::StreamStatus stream_in(const custody::Status& status, MemberId origin) {
+  const auto found =
+      std::find_if(status.streams.begin(), status.streams.end(),
+                   [&](const custody::StreamStatus& stream) { return stream.origin == origin; });
+  return found == status.streams.end() ? custody::StreamStatus{} : *found;
+}
+
+// Whether members hold different blocks of one height.
+bool is_split(World& world, MemberId origin) {
+  std::set<std::uint64_t> heights;
+  const Stream& stream = world.chronicle.stream(origin);
+  return std::any_of(stream.entries.begin(), stream.entries.end(), [&](const Entry& entry) {
+    std::vector<MemberId> holders = world.oracle.holders_of(entry);
+    std::erase_if(holders, [&](MemberId holder) { return holder == origin && !stream.has(entry); });
+    return !holders.empty() && !heights.insert(entry.height()).second;
+  });
+}
+
+std::string lack_of_alarm(World& world, const Statuses& statuses, MemberId origin) {
+  for (const auto& [member, status] : statuses) {
+    const bool loud = stream_in(status, origin).forked && world.oracle.record(member).has_complained &&
+                      (member != origin || status.state == custody::State::kHalted);
+    if (!loud) return fmt::format("{} does not report that {} has forked", member, origin);
+  }
+  world.trace.count("limit: a fork, reported by all");
+  return "";
+}
+
+std::string lack_of_saving(World& world, const custody::Status& status, MemberId origin) {
+  if (status.state != custody::State::kServing) {
+    return fmt::format("{} is {}: {}", origin, name_of(status.state), status.detail);
+  }
+  for (const Producer& producer : world.producers) {
+    if (producer.origin() == origin && !producer.is_done())
+      return fmt::format("{} leaves batches unsaved", origin);
+  }
+  return "";
+}
+
+std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId origin, ledger::Sequence end) {
+  for (const Subscriber& subscriber : world.subscribers) {
+    if (!statuses.contains(subscriber.home())) continue;
+    const ledger::Position position = subscriber.position(origin);
+    // A ledger that has read a history which was then lost waits until the new one is as long.
+    if (position.next > end || (position.next == end && !world.oracle.is_astray(origin, position))) continue;
+    return fmt::format("a subscriber at {} is at batch {} of {}, and not at {}", subscriber.home(),
+                       position.next, origin, end);
+  }
+  return "";
+}
+
+std::string lack_in_whole_stream(World& world, const Statuses& statuses, MemberId origin) {
+  if (statuses.contains(origin)) {
+    if (std::string lack = lack_of_saving(world, statuses.at(origin), origin); !lack.empty()) return lack;
+  }
+  for (const auto& [member, status] : statuses) {
+    if (stream_in(status, origin).damaged_bytes > 0)
+      return fmt::format("{} has not mended {}", member, origin);
+  }
+  const std::vector<Entry*>& chain = world.chronicle.stream(origin).chain;
+  return lack_of_delivery(world, statuses, origin, chain.empty() ? 0 : chain.back()->tip.next_sequence);
+}
+
+std::string lack_in_stream(World& world, const Statuses& statuses, MemberId origin) {
+  const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
+  if (world.chronicle.stream(origin).may_fork &&
+      (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
+    return lack_of_alarm(world, statuses, origin);
+  }
+  std::string lack = lack_in_whole_stream(world, statuses, origin);
+  const Entry* hole = lack.empty() ? nullptr : world.oracle.first_hole(origin);
+  if (!hole) return lack;
+
+  const auto reports_damage = [&](const auto& told) {
+    return stream_in(told.second, origin).damaged_bytes > 0;
+  };
+  const bool damaged = std::any_of(statuses.begin(), statuses.end(), reports_damage);
+  const bool waits = statuses.contains(origin) && statuses.at(origin).state == custody::State::kRecovering;
+  if (!damaged && !waits && statuses.contains(origin) &&
+      !lack_of_saving(world, statuses.at(origin), origin).empty())
+    return lack;
+  world.trace.count("limit: no copy of a block is left");
+  return waits ? "" : lack_of_delivery(world, statuses, origin, hole->block.header.first_sequence);
+}
+
+}  // namespace
+
+std::string lack_of_progress(World& world) {
+  const Statuses statuses = statuses_of_running(world);
+  for (const auto& [member, status] : statuses) {
+    if (status.roster_version < world.registry.roster()->version)
+      return fmt::format("{} has an old roster", member);
+  }
+  for (const MemberId origin : world.members()) {
+    if (std::string lack = lack_in_stream(world, statuses, origin); !lack.empty()) return lack;
+  }
+  return "";
+}
+
+std::string lack_of_trimming(World& world) {
+  for (const auto& [member, status] : statuses_of_running(world)) {
+    for (const custody::StreamStatus& told : status.streams) {
+      const Stream& stream = world.chronicle.stream(told.origin);
+      if (stream.has_branches() || !world.registry.is_member(told.origin) ||
+          world.oracle.first_hole(told.origin))
+        continue;
+      if (told.first_sequence < told.next_sequence)
+        return fmt::format("{} still keeps batches of {}", member, told.origin);
+    }
+  }
+  return "";
+}
+
+}  // namespace tallyrun::sim::fault

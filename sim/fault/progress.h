@@ -1,0 +1,15 @@
+// What a world must come to once its faults are over. Each says what is still lacking, or nothing.
+#pragma once
+
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+// Every running member serves, has answered its producers, and has delivered all that any of them holds.
+// A stream that has forked, or lost the last copy of a block, must be reported instead.
+std::string lack_of_progress(World& world);
+
+// Every running member has trimmed what all have read.
+std::string lack_of_trimming(World& world);
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,65 @@
+#include "sim/fault/registry.h"
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+
+namespace tallyrun::sim::fault {
+
+Registry::Registry(Dice dice, std::size_t founders) : dice_{dice}, operator_key_{draw_key()} {
+  for (std::size_t index = 0; index < kProducersOfMember; ++index) producer_keys_.push_back(draw_key());
+  ledger::Roster roster{.network = Reader{dice_.bytes(16)}.array<16>(), .version = 0};
+  for (std::size_t index = 0; index < founders; ++index) roster.members.push_back(enrol(member_at(index)));
+  issue(std::move(roster));
+}
+
+const ledger::SigningKey& Registry::producer_key(ledger::ProducerId producer) const {
+  return producer_keys_.at(static_cast<std::size_t>(producer));
+}
+
+void Registry::admit(MemberId member) {
+  ledger::Roster roster = *roster_;
+  roster.members.push_back(enrol(member));
+  issue(std::move(roster));
+}
+
+void Registry::dismiss(MemberId member) {
+  ledger::Roster roster = *roster_;
+  roster.former_members.push_back(*roster.find(member));
+  std::erase(roster.members, roster.former_members.back());
+  issue(std::move(roster));
+}
+
+void Registry::rotate_key(MemberId member) {
+  std::vector<ledger::SigningKey>& keys = keys_.at(member);
+  keys.insert(keys.begin(), draw_key());
+  ledger::Roster roster = *roster_;
+  for (ledger::Member& entry : roster.members) {
+    if (entry.id == member) entry.keys.insert(entry.keys.begin(), keys.front().public_key());
+  }
+  issue(std::move(roster));
+}
+
+ledger::SigningKey Registry::draw_key() { return ledger::SigningKey{Reader{dice_.bytes(32)}.array<32>()}; }
+
+ledger::Member Registry::enrol(MemberId member) {
+  ledger::Member entry{.id = member,
+                       .name = fmt::format("m{}", index_of(member)),
+                       .address = fmt::format("m{}.invalid:7400", index_of(member)),
+                       .keys = {keys_[member].emplace_back(draw_key()).public_key()}};
+  for (std::size_t index = 0; index < kProducersOfMember; ++index) {
+    entry.producers.push_back({.id = static_cast<ledger::ProducerId>(index),
+                               .name = fmt::format("p{}", index),
+                               .key = producer_keys_[index].public_key()});
+  }
+  return entry;
+}
+
+void Registry::issue(ledger::Roster roster) {
+  ++roster.version;
+  roster.sign(operator_key_);
+  TALLYRUN_CHECK(ledger::check(roster).ok());
+  roster_ = std::make_shared<const ledger::Roster>(std::move(roster));
+}
+
+}  // namespace tallyrun::sim::fault

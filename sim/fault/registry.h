@@ -1,0 +1,41 @@
+// The network's operator: everybody's keys, and the newest roster.
+#pragma once
+
+#include <map>
+
+#include "ledger/roster.h"
+#include "sim/fault/dice.h"
+
+namespace tallyrun::sim::fault {
+
+class Registry {
+ public:
+  static constexpr std::size_t kProducersOfMember = 2;
+
+  Registry(Dice dice, std::size_t founders);
+
+  const std::shared_ptr<const ledger::Roster>& roster() const { return roster_; }
+  const ledger::NetworkId& network() const { return roster_->network; }
+  bool is_member(MemberId member) const { return roster_->find(member) != nullptr; }
+  // The newest first.
+  const std::vector<ledger::SigningKey>& keys_of(MemberId member) const { return keys_.at(member); }
+  const ledger::SigningKey& producer_key(ledger::ProducerId producer) const;
+
+  // Each signs a new roster, which somebody must then give to a node.
+  void admit(MemberId member);
+  void dismiss(MemberId member);
+  void rotate_key(MemberId member);
+
+ private:
+  ledger::SigningKey draw_key();
+  ledger::Member enrol(MemberId member);
+  void issue(ledger::Roster roster);
+
+  Dice dice_;
+  ledger::SigningKey operator_key_;
+  std::vector<ledger::SigningKey> producer_keys_;  // the same at every member, since keys are slow to make
+  std::map<MemberId, std::vector<ledger::SigningKey>> keys_;
+  std::shared_ptr<const ledger::Roster> roster_;
+};
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,33 @@
+// All that a seed decides before its run begins.
+#pragma once
+
+#include "engine/engine.h"
+#include "sim/fault/crew.h"
+#include "sim/fault/network.h"
+
+namespace tallyrun::sim::fault {
+
+struct Load {
+  std::size_t batches = 0;  // of one producer, on average
+  std::size_t payload_bytes_max = 0;
+  std::size_t window = 0;  // of batches that a producer has in flight
+  Duration patience{};     // until a submission's deadline
+};
+
+struct Setup {
+  std::size_t founders = 0;
+  // One more than the founders: the last may join later.
+  std::vector<Site> sites;
+  std::vector<Pace> paces;
+  std::vector<engine::Settings> settings;
+  Weather weather;
+  Load load;
+  Duration storm{};  // how long faults keep coming
+};
+
+Setup draw_setup(Dice& dice);
+// A small, fast network in good weather, for tests that bring their own faults.
+Setup plain_setup(std::size_t founders);
+std::string describe(const Setup& setup);
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,46 @@
+// Draws a seed's faults: first which kinds it has at all, and then when, where and for how long.
+#pragma once
+
+#include "sim/fault/faults.h"
+
+namespace tallyrun::sim::fault {
+
+class Storm {
+ public:
+  // Schedules faults from now until the setup's storm is over.
+  Storm(World& world, Faults& faults);
+
+ private:
+  using Strike = void (Storm::*)(MemberId);
+
+  Duration length();
+  Disks disks();
+  MemberId anybody();
+  bool can_spare(MemberId member);
+
+  void kill(MemberId member) { faults_.kill(member, length()); }
+  void cut_power(MemberId member) { faults_.cut_power(member, length()); }
+  void pause(MemberId member) { faults_.pause(member, length()); }
+  void crash_in_a_write(MemberId member);
+  void black_out(MemberId member);
+  void kill_for_good(MemberId member);
+  void wipe(MemberId member);
+  void rewind(MemberId member);
+  void rewind_out_of_sight(MemberId member);
+  void damage(MemberId member);
+  void fill(MemberId member);
+  void fail_syncs(MemberId member);
+  void cut(MemberId member);
+  void partition(MemberId member);
+  void flap(MemberId member);
+  void change_roster(MemberId member);
+  void waive_rashly(MemberId member);
+  void corrupt(MemberId member);
+
+  World& world_;
+  Faults& faults_;
+  Dice dice_;
+  Duration length_max_;
+};
+
+}  // namespace tallyrun::sim::fault

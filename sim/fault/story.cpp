@@ -1,0 +1,155 @@
+#include "sim/fault/story.h"
+
+#include "sim/fault/progress.h"
+#include "sim/fault/storm.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+class Story {
+ public:
+  Story(World& world, Dice dice) : world_{world}, faults_{world}, storm_{world, faults_}, dice_{dice} {}
+
+  void tell() {
+    weather_the_storm();
+    settle("progress after the storm");
+    if (world_.trace.failed()) return;
+    switch (dice_.below(5)) {
+      case 0:
+        endure_cuts();
+        break;
+      case 1:
+        endure_absences();
+        break;
+      case 2:
+        endure_hostility();
+        break;
+      default:
+        break;
+    }
+    audit();
+  }
+
+ private:
+  void weather_the_storm() {
+    world_.network.set_weather(world_.setup.weather);
+    for (Producer& producer : world_.producers)
+      producer.produce(dice_.below(2 * world_.setup.load.batches), world_.setup.storm);
+    world_.run_for(world_.setup.storm);
+    while (!faults_.are_over() && !world_.trace.failed()) world_.run_for(200ms);
+    if (dice_.chance(0.7)) world_.network.set_weather({});
+  }
+
+  // Adds a little load, and plays the operator until all is delivered.
+  void settle(std::string_view promise) {
+    for (Producer& producer : world_.producers) producer.produce(1, 300ms);
+    world_.expect_soon(promise, [this] {
+      operate();
+      return lack_of_progress(world_);
+    });
+  }
+
+  void operate() {
+    faults_.spread_roster();
+    for (const MemberId member : running()) {
+      const custody::Status status = world_.machine(member).status().custody;
+      std::vector<MemberId> dead = status.waiting_for;
+      std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
+      const bool needs_everyone = status.state == custody::State::kRecovering ||
+                                  world_.setup.settings[0].custody.restart_needs_everyone;
+      if (needs_everyone && !dead.empty()) faults_.waive(member, dead);
+    }
+  }
+
+  // All members can talk with one of them, and perhaps with no other.
+  void endure_cuts() {
+    const std::vector<MemberId> members = running();
+    const MemberId hub = dice_.pick(members);
+    const double severity = dice_.spread(0.3, 1.5);
+    std::vector<std::pair<MemberId, MemberId>> cuts;
+    for (const MemberId from : members) {
+      for (const MemberId to : members) {
+        if (from != to && from != hub && to != hub && dice_.chance(severity)) cuts.emplace_back(from, to);
+      }
+    }
+    world_.trace.say(Detail::kFaults, "*** {} paths are cut, but none of {}", cuts.size(), hub);
+    world_.trace.count("ordeal: lasting cuts");
+    for (const auto& [from, to] : cuts) world_.network.cut(from, to);
+    if (dice_.chance(0.5)) faults_.kill(dice_.pick(members), 100ms);
+    world_.run_for(200ms);
+    settle("progress despite cuts");
+    for (const auto& [from, to] : cuts) world_.network.mend(from, to);
+  }
+
+  // As many stay away as can, while one of the others restarts.
+  void endure_absences() {
+    if (world_.setup.settings[0].custody.restart_needs_everyone || !is_unscathed()) return;
+    world_.trace.count("ordeal: a restart with a minority absent");
+    std::vector<MemberId> absent;
+    for (auto members = running(); 2 * (members.size() - 1) > world_.members().size(); members = running()) {
+      world_.machine(absent.emplace_back(dice_.pick(members))).hold();
+      world_.trace.say(Detail::kFaults, "*** {} stays away", absent.back());
+    }
+    const std::vector<MemberId> members = running();
+    faults_.cut_power(dice_.pick(members), 100ms);
+    world_.run_for(200ms);
+    settle("progress with a minority absent");
+    for (const MemberId member : absent) world_.machine(member).release();
+  }
+
+  void endure_hostility() {
+    const std::vector<MemberId> members = running();
+    const MemberId culprit = world_.saboteur.member().value_or(dice_.pick(members));
+    const auto vice = static_cast<Vice>(dice_.below(kViceCount - 1));
+    world_.trace.count("ordeal: a hostile member");
+    world_.saboteur.corrupt(culprit, vice, 1);
+    for (Producer& producer : world_.producers) producer.produce(world_.setup.load.batches / 2, 1s);
+    settle("progress despite a hostile member");
+    world_.saboteur.reform();
+  }
+
+  // New subscribers read everything again, which finds hidden damage, and producers repeat everything.
+  void audit() {
+    for (const MemberId member : running())
+      world_.subscribers.emplace_back(world_, world_.machine(member), Subscriber::Kind::kAuditor);
+    for (Producer& producer : world_.producers) producer.repeat_all();
+    settle("all is still there");
+    for (const MemberId member : running()) {
+      for (std::size_t index = 0; index < Registry::kProducersOfMember; ++index) {
+        const auto producer = static_cast<ledger::ProducerId>(index);
+        const absl::StatusOr<std::uint64_t> high_water = world_.machine(member).engine().high_water(producer);
+        if (high_water.ok()) world_.oracle.on_high_water(member, producer, *high_water);
+      }
+    }
+  }
+
+  bool is_unscathed() {
+    return std::ranges::all_of(running(), [&](MemberId member) {
+      return world_.oracle.record(member).state == custody::State::kServing;
+    });
+  }
+
+  std::vector<MemberId> running() {
+    std::vector<MemberId> members = world_.members();
+    std::erase_if(members, [&](MemberId member) { return !world_.machine(member).is_up(); });
+    return members;
+  }
+
+  World& world_;
+  Faults faults_;
+  Storm storm_;
+  Dice dice_;
+};
+
+}  // namespace
+
+Verdict simulate(std::uint64_t seed, Detail detail) {
+  Dice dice{Dice{seed}.next()};
+  Setup setup = draw_setup(dice);
+  World world{std::move(setup), dice.split(), detail};
+  Story story{world, dice};
+  story.tell();
+  return world.trace.verdict();
+}
+
+}  // namespace tallyrun::sim::fault

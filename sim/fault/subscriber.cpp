@@ -1,0 +1,158 @@
+#include "sim/fault/subscriber.h"
+
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+constexpr const char* kName = "ledger";
+
+}  // namespace
+
+Subscriber::Subscriber(World& world, Machine& machine, Kind kind)
+    : world_{world},
+      machine_{machine},
+      kind_{kind},
+      dice_{world.dice.split()},
+      slowness_{dice_.spread(100us, 200ms)} {
+  machine.on_exit([this] {
+    subscription_.reset();
+    commit_due_ = false;
+  });
+  connect_soon();
+}
+
+MemberId Subscriber::home() const { return machine_.id(); }
+
+bool Subscriber::pins(const Entry& entry) const {
+  if (!registered_at_ || entry.sealed_at < *registered_at_ || entry.block.batches.empty()) return false;
+  if (world_.oracle.may_have_missed_rewind(home(), *registered_at_)) return false;
+  const auto furthest = furthest_committed_.find(entry.origin());
+  return furthest == furthest_committed_.end() || furthest->second < entry.tip.next_sequence;
+}
+
+ledger::Position Subscriber::position(MemberId origin) const {
+  if (kind_ != Kind::kAuditor || cursor_.positions.contains(origin)) return cursor_.of(origin);
+  return {world_.chronicle.stream(origin).first_untrimmed()};
+}
+
+// Keeps trying for as long as the run lasts, and now and then drops a good connection.
+void Subscriber::connect_soon() {
+  world_.timeline.after(dice_.spread(20ms, 1s), [this] {
+    if (machine_.is_awake() && (!subscription_ || dice_.chance(0.02))) {
+      machine_.enter(0s, [this](Instant now) { connect(now); });
+    }
+    connect_soon();
+  });
+}
+
+void Subscriber::connect(Instant now) {
+  subscription_.reset();
+  if (kind_ == Kind::kNamed && !commit_due_ && !resume()) return;
+  if (kind_ == Kind::kNamed && must_commit_ && !commit_due_) commit(now);
+  const auto start = kind_ == Kind::kAuditor ? custody::Start::kOldest : custody::Start::kBeginning;
+  const auto wake = [this] { machine_.enter(dice_.up_to(slowness_), [this](Instant) { read(); }); };
+  subscription_ = machine_.engine().delivery().subscribe({.cursor = cursor_, .start = start}, wake);
+  read();
+}
+
+// Goes back to the cursor that the node has kept. False if the node cannot say yet.
+bool Subscriber::resume() {
+  const absl::StatusOr<ledger::Cursor> kept = machine_.engine().resume(kName);
+  if (absl::IsUnavailable(kept.status())) return false;
+  if (must_commit_) return true;
+  const bool excused = world_.oracle.may_have_missed_rewind(home(), confirmed_at_);
+  if (!kept.ok()) {
+    const bool told =
+        absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).harmed_at >= 0s;
+    world_.trace.expect(told || excused, "a cursor is kept", "{} says {}", home(), kept.status().ToString());
+    world_.trace.count("limit: a named cursor lost, and said so");
+    return must_commit_ = true;
+  }
+  for (const Machine& origin : world_.machines) {
+    const ledger::Sequence next = kept->of(origin.id()).next, least = confirmed_.of(origin.id()).next;
+    if (next < least) world_.trace.count("limit: a named cursor rewound unnoticed");
+    world_.trace.expect(
+        (next >= least || excused) && next <= std::max(furthest_committed_[origin.id()], least),
+        "a cursor is kept", "{} resumes {} at {}, after a commit of {}", home(), origin.id(), next, least);
+  }
+  confirmed_ = cursor_ = *kept;
+  return true;
+}
+
+void Subscriber::read() {
+  if (!subscription_) return;
+  const absl::StatusOr<std::vector<custody::Run>> runs = subscription_->read(dice_.size(1, 1 << 20));
+  if (!runs.ok()) return start_over(runs.status());
+  if (runs->empty()) return;
+  for (const custody::Run& run : *runs) take(run);
+  if (kind_ == Kind::kNamed && !std::exchange(commit_due_, true)) {
+    machine_.enter(dice_.up_to(10 * slowness_), [this](Instant now) { commit(now); });
+  }
+  // A ledger may stop in the middle of a block.
+  if (dice_.chance(0.03) && runs->back().batches.size() > 1) {
+    --cursor_.positions[runs->back().block->header.origin].next;
+    return subscription_.reset();
+  }
+  machine_.enter(dice_.up_to(slowness_ / 10), [this](Instant) { read(); });
+}
+
+void Subscriber::take(const custody::Run& run) {
+  const MemberId origin = run.block->header.origin;
+  world_.trace.say(Detail::kBatches, "{} delivers [{},{}) of {}", home(), run.first_sequence,
+                   run.first_sequence + run.batches.size(), origin);
+  if (kind_ == Kind::kAuditor && !cursor_.positions.contains(origin)) {
+    world_.oracle.inspect(machine_);
+    const bool forked = world_.chronicle.stream(origin).may_fork;
+    const ledger::Sequence oldest = forked ? run.first_sequence : position(origin).next;
+    cursor_.positions[origin] = {std::min(run.first_sequence, oldest)};
+  }
+  world_.oracle.on_delivery(home(), cursor_.of(origin), run);
+  cursor_.positions[origin] = {run.first_sequence + run.batches.size(), run.mark};
+}
+
+// An error must be true of some stream. The ledger then takes that stream up again where it can.
+void Subscriber::start_over(const absl::Status& error) {
+  world_.trace.say(Detail::kFaults, "a subscriber at {} is told {}", home(), error.ToString());
+  world_.trace.count("subscriber: " + absl::StatusCodeToString(error.code()));
+  world_.oracle.inspect(machine_);
+  bool explained = false;
+  for (const custody::StreamStatus& told : machine_.status().custody.streams) {
+    const Stream& stream = world_.chronicle.stream(told.origin);
+    const ledger::Position at = cursor_.of(told.origin);
+    const bool trimmed = absl::IsOutOfRange(error) && at.next < stream.first_untrimmed();
+    const bool astray = absl::IsFailedPrecondition(error) && world_.oracle.is_astray(told.origin, at);
+    if (!trimmed && !astray && !stream.may_fork) continue;
+    explained = must_commit_ = true;
+    cursor_.positions[told.origin] = {
+        std::max(told.first_sequence, stream.may_fork ? 0 : stream.first_untrimmed())};
+  }
+  world_.trace.expect(explained, "an error is true", "a subscriber at {} is told {}", home(),
+                      error.ToString());
+  subscription_.reset();
+}
+
+void Subscriber::commit(Instant now) {
+  commit_due_ = true;
+  ledger::Cursor cursor;
+  for (const ledger::Member& member : machine_.roster()->members)
+    cursor.positions[member.id] = cursor_.of(member.id);
+  for (const auto& [origin, position] : cursor_.positions) {
+    cursor.positions[origin] = position;
+    furthest_committed_[origin] = std::max(furthest_committed_[origin], position.next);
+  }
+  const auto on_done = [this, cursor, run = machine_.run()](const absl::Status& status) {
+    if (!machine_.is_up() || machine_.run() != run) return;
+    commit_due_ = !status.ok() || cursor_.positions != cursor.positions;
+    if (commit_due_) machine_.enter(500ms, [this](Instant later) { commit(later); });
+    if (!status.ok()) return;
+    confirmed_ = cursor;
+    confirmed_at_ = world_.timeline.now();
+    registered_at_ = registered_at_.value_or(confirmed_at_);
+    must_commit_ = must_commit_ && commit_due_;
+  };
+  cursor_ = cursor;
+  machine_.engine().commit(kName, cursor, on_done, now);
+}
+
+}  // namespace tallyrun::sim::fault

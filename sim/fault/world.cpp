@@ -1,0 +1,80 @@
+#include "sim/fault/world.h"
+
+#include "sim/fault/frame_text.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+constexpr Duration kInspectionInterval = 200ms;
+// Far more than any recovery should take. It tells "stuck" from "slow", and is no measure of speed.
+constexpr Duration kPatience = 120s;
+
+}  // namespace
+
+World::World(Setup drawn, Dice seeded, Detail detail)
+    : setup{std::move(drawn)},
+      dice{seeded},
+      trace{timeline, detail},
+      registry{dice.split(), setup.founders},
+      network{timeline, dice.split(), setup.sites,
+              [this](const Datagram& datagram) { machine(datagram.to).receive(datagram); }},
+      chronicle{setup.sites.size()},
+      saboteur{*this} {
+  trace.say(Detail::kFaults, "{}", describe(setup));
+  for (std::size_t index = 0; index < setup.sites.size(); ++index)
+    machines.emplace_back(*this, member_at(index));
+  for (const MemberId member : members()) open(member);
+}
+
+World::~World() {
+  for (Machine& machine : machines) machine.hold();
+}
+
+void World::open(MemberId member) {
+  for (std::size_t index = 0; index < Registry::kProducersOfMember; ++index) {
+    producers.emplace_back(*this, machine(member), static_cast<ledger::ProducerId>(index));
+  }
+  subscribers.emplace_back(*this, machine(member), Subscriber::Kind::kOwnCursor);
+  if (dice.chance(0.5)) subscribers.emplace_back(*this, machine(member), Subscriber::Kind::kNamed);
+  machine(member).release();
+}
+
+std::vector<MemberId> World::members() const {
+  std::vector<MemberId> ids;
+  for (const ledger::Member& member : registry.roster()->members) ids.push_back(member.id);
+  return ids;
+}
+
+void World::transmit(Datagram datagram) {
+  trace.absorb(datagram.bytes.view());
+  oracle.on_sent(datagram);
+  if (!saboteur.tamper(datagram)) return;
+  if (trace.shows(Detail::kDatagrams)) {
+    trace.say(Detail::kDatagrams, "{} > {}:{}", datagram.from, datagram.to,
+              frames_as_text(datagram.bytes.view()));
+  }
+  network.send(datagram.from, datagram.to, std::move(datagram.bytes));
+}
+
+void World::run_for(Duration length) {
+  for (const Moment end = timeline.now() + length; timeline.now() < end && !trace.failed();) {
+    const Moment next = std::min(end, timeline.now() + kInspectionInterval);
+    while (!trace.failed() && timeline.step(next)) continue;
+    for (Machine& machine : machines) {
+      if (machine.is_awake()) oracle.inspect(machine);
+    }
+  }
+}
+
+void World::expect_soon(std::string_view promise, const std::function<std::string()>& lacking) {
+  trace.say(Detail::kFaults, "--- expecting: {}", promise);
+  const Moment deadline = timeline.now() + kPatience;
+  std::string lack;
+  do {
+    run_for(2 * kInspectionInterval);
+    lack = lacking();
+  } while (!lack.empty() && timeline.now() < deadline && !trace.failed());
+  trace.expect(lack.empty(), promise, "{}", lack);
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,46 @@
+// One simulated network of members, with their clients, and the oracle that watches them.
+#pragma once
+
+#include "sim/fault/machine.h"
+#include "sim/fault/oracle.h"
+#include "sim/fault/producer.h"
+#include "sim/fault/registry.h"
+#include "sim/fault/saboteur.h"
+#include "sim/fault/setup.h"
+#include "sim/fault/subscriber.h"
+#include "sim/fault/trace.h"
+
+namespace tallyrun::sim::fault {
+
+struct World {
+  // The founders start at once, each with producers that have nothing to say yet, and with subscribers.
+  World(Setup setup, Dice dice, Detail detail);
+  ~World();
+
+  // Starts a member's machine and its clients.
+  void open(MemberId member);
+  Machine& machine(MemberId member) { return machines.at(index_of(member)); }
+  // The members of the newest roster.
+  std::vector<MemberId> members() const;
+  // What a machine has sent, on its way through the saboteur to the network.
+  void transmit(Datagram datagram);
+
+  void run_for(Duration length);
+  // Runs until `lacking` says nothing, and fails the run with what it last said if that takes too long.
+  void expect_soon(std::string_view promise, const std::function<std::string()>& lacking);
+
+  Setup setup;
+  Dice dice;
+  Timeline timeline;
+  Trace trace;
+  Registry registry;
+  Network network;
+  Chronicle chronicle;
+  Oracle oracle{*this};
+  Saboteur saboteur;
+  std::deque<Machine> machines;
+  std::deque<Producer> producers;
+  std::deque<Subscriber> subscribers;
+};
+
+}  // namespace tallyrun::sim::fault
