@@ -26,6 +26,7 @@ template <typename Stub, typename Request, typename Response>
 absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Duration timeout,
                               grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
                               const Request& request) {
+  finish_reconnecting(*channel);
   grpc::ClientContext context;
   context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
   Response response;
@@ -35,6 +36,11 @@ absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Dur
 }
 
 }  // namespace
+
+void finish_reconnecting(grpc::Channel& channel) {
+  if (channel.GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_TRANSIENT_FAILURE) return;
+  channel.WaitForConnected(gpr_time_from_millis(50, GPR_TIMESPAN));
+}
 
 absl::StatusOr<Node> Node::at(const Endpoint& endpoint, Duration timeout) {
   const auto tls = rpc::read_tls_files(endpoint.tls_ca, endpoint.tls_certificate, endpoint.tls_key);

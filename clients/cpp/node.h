@@ -53,4 +53,8 @@ class Node {
   Duration timeout_;
 };
 
+// Call it before each call on a channel. gRPC notices that a broken connection is back only while somebody
+// waits on it, or else after five seconds.
+void finish_reconnecting(grpc::Channel& channel);
+
 }  // namespace tallyrun::client

@@ -6,7 +6,7 @@ namespace tallyrun::client {
 
 Pipeline::Pipeline(const Node& node, const ledger::SigningKey& key, v1::Identity identity,
                    ledger::ProducerId producer, Duration patience)
-    : stub_{v1::Submission::NewStub(node.channel())},
+    : channel_{node.channel()},
       key_{key},
       producer_{producer},
       identity_{std::move(identity)},
@@ -53,8 +53,9 @@ void Pipeline::enqueue(Entry entry) {
 
 void Pipeline::connect() {
   if (closing_) return;
+  finish_reconnecting(*channel_);
   stream_ = std::make_shared<Stream>();
-  stream_->call = stub_->PrepareAsyncSubmitStream(&stream_->context, loop_.queue());
+  stream_->call = v1::Submission::Stub{channel_}.PrepareAsyncSubmitStream(&stream_->context, loop_.queue());
   stream_->call->StartCall(loop_.then([this](bool ok) {
     if (!ok) return on_broken();
     stream_->writable = true;

@@ -45,7 +45,7 @@ class Pipeline {
   void on_broken();
   void give_up_overdue(const absl::Status& why);
 
-  const std::unique_ptr<v1::Submission::Stub> stub_;
+  const std::shared_ptr<grpc::Channel> channel_;
   const ledger::SigningKey key_;
   const ledger::ProducerId producer_;
   const v1::Identity identity_;

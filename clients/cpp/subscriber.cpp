@@ -43,6 +43,7 @@ void Subscriber::cancel() {
 }
 
 bool Subscriber::subscribe() {
+  finish_reconnecting(*node_.channel());
   if (started_) {
     *request_.mutable_cursor() = rpc::to_message(cursor_);
     request_.set_start(v1::SubscribeRequest::START_BEGINNING);
