@@ -7,7 +7,7 @@ SEEDS ?= 1..2000
 CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
-.PHONY: all packages configure everything test sim bench clean
+.PHONY: all packages configure everything demo test sim bench clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -20,6 +20,10 @@ configure: packages
 
 everything: configure
 	@cmake --build $(BUILD) -j $(JOBS)
+
+demo: configure
+	@cmake --build $(BUILD) -j $(JOBS) --target tallyrun
+	@tools/demo $(BUILD)/bin/tallyrun
 
 test: everything
 	@$(CTEST) --test-dir $(BUILD)
