@@ -52,6 +52,8 @@ bool Subscriber::subscribe() {
     const std::lock_guard lock{mutex_};
     if (cancelled_) return false;
     context_ = std::make_unique<grpc::ClientContext>();
+    // A call that fails at once leaves nobody to drive the reconnection, which then takes seconds.
+    context_->set_wait_for_ready(true);
   }
   reader_ = v1::Delivery::Stub{node_.channel()}.Subscribe(context_.get(), request_);
   return true;
