@@ -10,6 +10,7 @@ constexpr Rate kRateMin = Rate::megabits(0.2);
 constexpr std::size_t kSamplesKept = 8;
 // After a queue has drained we restart this close to the capacity.
 constexpr double kRestart = 0.99;
+constexpr double kAimMin = 0.85;
 // Growth per second right after a queue. It rises e-fold with each unit of `climbed_`.
 constexpr double kCreep = 0.004;
 constexpr double kClimbedMax = 6;
@@ -60,7 +61,7 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
   if (loss > kLossAlone && loss_of(sample) > kLossAlone) return back_off(lately, loss, tuning, now);
   if (busy && draining_) return;
 
-  if (draining_) rate_ = measured_ * kRestart;
+  if (draining_) rate_ = measured_ * aim_;
   draining_ = false;
   if (!busy) loss_ambient_ += 0.02 * (std::min(loss_of(sample), kLossAlone) - loss_ambient_);
   climb(sample, tuning);
@@ -79,9 +80,28 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning) {
   rate_ = std::min(rate_ * (1 + growth * seconds), kUnlimited);
 }
 
+// Bursts overflow a shallow buffer well below the capacity. If the rate that we asked for was too much
+// although the link carries more, then we aim that much lower, and lower still while it does not help.
+void Capacity::take_aim(Duration queue, double loss, const Tuning& tuning, Instant now) {
+  if (!draining_) {
+    aim_ = std::min(kRestart, rate_ / measured_ - tuning.overshoot);
+  } else if (now - aimed_at_ < 2 * tuning.reaction) {
+    return;
+  } else if (loss > 0 || queue >= queue_at_aim_) {
+    aim_ -= std::clamp(loss / 2, 0.01, 0.05);
+  }
+  aim_ = std::max(aim_, kAimMin);
+  aimed_at_ = now;
+  queue_at_aim_ = queue;
+}
+
 void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now) {
   Rate carried = Rate::of(busy.bytes, busy.span);
   if (tuning.bytes_include_lost) carried = carried * (1 - std::clamp(loss, 0.0, 0.95));
+
+  // Between samples with a short queue the link may have been idle, so they show only a lower bound.
+  if (loss == 0 && busy.queue < 2 * tuning.queue_tolerated)
+    carried = std::max(carried, std::min(measured_, rate_ / aim_) * 0.998);
 
   // A stall looks like a link of no capacity, so the estimate at most halves in each reaction.
   if (now - halved_at_ > tuning.reaction) {
@@ -93,8 +113,9 @@ void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tunin
   if (overrun) alone_ = std::min(alone_, carried);
   measured_ = std::max({carried, halved_from_ / 2, alone_ / 2, kRateMin});
 
+  take_aim(busy.queue, loss, tuning, now);
   const double drain = ratio(busy.queue, std::max<Duration>(3 * tuning.reaction, 300ms));
-  rate_ = measured_ * (kRestart - std::min(drain, 0.15));
+  rate_ = measured_ * (aim_ - std::min(drain, 0.15));
   climbed_ = 0;
   draining_ = true;
   congested_at_ = now;

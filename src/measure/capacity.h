@@ -26,6 +26,7 @@ class Capacity {
     Duration queue_tolerated;
     Duration reaction;    // from a change of rate() until a sample shows its effect
     double use_to_climb;  // a link that is used less than this says nothing about a higher rate
+    double overshoot;     // how far above a sustainable rate a probe gets before its queue is seen
     bool bytes_include_lost;
   };
 
@@ -42,11 +43,15 @@ class Capacity {
 
  private:
   void climb(const LinkSample& sample, const Tuning& tuning);
+  void take_aim(Duration queue, double loss, const Tuning& tuning, Instant now);
   void back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now);
 
   Rate rate_;
   Rate measured_;
-  Rate alone_;  // what the link carried before anyone else's traffic kept its queue full
+  Rate alone_;      // what the link carried before anyone else's traffic kept its queue full
+  double aim_ = 1;  // the part of the capacity to restart from
+  Instant aimed_at_ = kLongAgo;
+  Duration queue_at_aim_{};
   double climbed_;
   double loss_ambient_ = 0;
   std::deque<LinkSample> samples_;

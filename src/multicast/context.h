@@ -32,6 +32,7 @@ struct Context {
   // Control frames, which leave at the next poll, ahead of all data.
   std::map<MemberId, TrainBuilder> outbox;
 
+  Duration downlink_queue{};
   // The last time that this process did not run.
   Instant stalled_at = kLongAgo;
   Duration stalled_for{};

@@ -79,7 +79,7 @@ void Dispatcher::publish(Offset offset, Slice block) {
 void Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant now) {
   const auto lane = lanes_.find(from);
   if (lane == lanes_.end()) return;
-  lane->second.on_receipt(receipt, returned_, now);
+  lane->second.on_receipt(receipt, context_.timing, returned_, now);
   context_.peer(from).relay_queue = receipt.queue;
 }
 

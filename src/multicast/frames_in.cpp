@@ -46,13 +46,15 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
     ++context.peer(arrival.from).misconduct.malformed_datagrams;
     return;
   }
+  context.counters.chunk_bytes_received += chunk.bytes.size();
   Slice copy;
   if (chunk.leg == Leg::kFirstHop) {
     copy = Slice::copy_of(chunk.bytes);
     relay.on_first_hop(chunk, copy, arrival.at, now);
   }
   if (chunk.leg == Leg::kRepair) mender.on_chunk(chunk, now);
-  if (chunk.leg == Leg::kFirstHop || chunk.leg == Leg::kFanOut) live_bytes += chunk.bytes.size();
+  (chunk.leg == Leg::kFirstHop || chunk.leg == Leg::kFanOut ? live_bytes : repair_bytes) +=
+      chunk.bytes.size();
   receiver.on_chunk(arrival.from, chunk, copy, now);
 }
 

@@ -9,6 +9,7 @@ constexpr int kHorizonsToForget = 12;
 }  // namespace
 
 void Lane::on_handed(Piece piece, Instant now) {
+  if (!timed_) timed_ = {next_, now};
   bytes_open_ += piece.bytes.size();
   open_.push_back({std::move(piece), now});
   ++next_;
@@ -24,8 +25,18 @@ void Lane::close(Range tickets, Returned* returned) {
   while (!open_.empty() && open_.front().piece.bytes.empty()) open_.pop_front();
 }
 
-void Lane::on_receipt(const RelayReceipt& receipt, Returned& returned, Instant now) {
+Duration Lane::answer_time(const Peer& relay, const Timing& timing) const {
+  const Duration round_trip = relay.path.round_trip();
+  return std::clamp(answer_time_ - timing.receipt_interval(), round_trip, round_trip + 2 * timing.horizon);
+}
+
+void Lane::on_receipt(const RelayReceipt& receipt, const Timing& timing, Returned& returned, Instant now) {
   if (receipt.seen_end > next_) return;  // meant for an earlier run
+  if (timed_ && receipt.seen_end > timed_->first) {
+    const Duration waited = std::min(now - timed_->second, 3 * timing.horizon);
+    answer_time_ = std::max(waited, answer_time_ - (answer_time_ - waited) / 8);
+    timed_.reset();
+  }
   answered_ = now;
   seen_end_ = std::max(seen_end_, receipt.seen_end);
   for (const Range tickets : receipt.missing) close(tickets, &returned);
@@ -35,12 +46,12 @@ void Lane::on_receipt(const RelayReceipt& receipt, Returned& returned, Instant n
 Instant Lane::unseen_due(const Peer& relay, const Timing& timing) const {
   const Ticket unseen = std::max(seen_end_, first_open());
   if (unseen == next_) return kNever;
-  return open_[unseen - first_open()].at + relay.path.round_trip() + timing.stall();
+  return open_[unseen - first_open()].at + answer_time(relay, timing) + timing.stall();
 }
 
 Instant Lane::silence_due(const Peer& relay, const Timing& timing) const {
   if (open_.empty()) return kNever;
-  return std::max(relay.heard, open_.front().at + relay.path.round_trip()) + timing.stall();
+  return std::max(relay.heard, open_.front().at + answer_time(relay, timing)) + timing.stall();
 }
 
 Instant Lane::check_due(const Peer& relay, const Timing& timing) const {

@@ -21,7 +21,7 @@ class Lane {
 
   Ticket next_ticket() const { return next_; }
   void on_handed(Piece piece, Instant now);
-  void on_receipt(const RelayReceipt& receipt, Returned& returned, Instant now);
+  void on_receipt(const RelayReceipt& receipt, const Timing& timing, Returned& returned, Instant now);
   // True if the relay has just been found silent.
   bool check(const Peer& relay, const Timing& timing, Returned& returned, Instant now);
   Instant check_due(const Peer& relay, const Timing& timing) const;
@@ -37,6 +37,7 @@ class Lane {
   };
 
   Ticket first_open() const { return next_ - open_.size(); }
+  Duration answer_time(const Peer& relay, const Timing& timing) const;
   void close(Range tickets, Returned* returned);
   Instant unseen_due(const Peer& relay, const Timing& timing) const;
   Instant silence_due(const Peer& relay, const Timing& timing) const;
@@ -45,6 +46,9 @@ class Lane {
   Ticket seen_end_;
   std::deque<Handed> open_;
   std::size_t bytes_open_ = 0;
+  // The longest recent wait for a receipt, queues included, and the chunk that is being timed for it.
+  Duration answer_time_{};
+  std::optional<std::pair<Ticket, Instant>> timed_;
   Instant answered_ = kLongAgo;
   Instant suspected_ = kLongAgo;
 };

@@ -38,10 +38,12 @@ void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant no
 
   const auto sample = downlink_gauge_.on_stamp(from.id, news.queue_inbound, arrived, timing.probe_interval(),
                                                context_.neighbours.size());
+  if (sample) context_.downlink_queue = sample->queue;
   if (now < blind_until_) return;
   // Our report has to reach the origins, and their new rates have to reach us.
   const Duration reaction = timing.heartbeat + timing.horizon;
-  if (sample) downlink_.on_sample(*sample, {timing.link_queue_tolerated(), reaction, 0.65, false}, now);
+  if (sample)
+    downlink_.on_sample(*sample, {timing.link_queue_tolerated(), reaction, 0.65, 0.035, false}, now);
 
   if (!news.outbound) return;
   uplink_gauge_.on_passage(*news.outbound);
@@ -60,19 +62,34 @@ void Links::poll(Instant now) {
   const Duration tolerated = context_.timing.link_queue_tolerated();
   const Duration reaction = witness_round_trip_ + 2 * probe_interval_;
   while (const auto sample = uplink_gauge_.poll(witness_round_trip_ + context_.timing.horizon / 2, now)) {
-    if (now >= blind_until_) uplink_.on_sample(*sample, {tolerated, reaction, 0.8, true}, now);
+    if (now >= blind_until_) uplink_.on_sample(*sample, {tolerated, reaction, 0.8, 0.01, true}, now);
   }
   if (now >= probe_due_) probe(now);
 }
 
+// The nearest peers answer soonest. But if all their downlinks are full, their queues would pass for
+// ours, so then one is chosen for having room.
+void Links::choose_witnesses() {
+  const std::vector<MemberId>& neighbours = context_.neighbours;
+  const auto has_room = [&](MemberId id) {
+    const Report& report = context_.peer(id).report;
+    return !report.downlink_congested && report.downlink_used < report.downlink * 0.85;
+  };
+  const auto nearest_end =
+      neighbours.begin() + static_cast<std::ptrdiff_t>(std::min(kWitnesses, neighbours.size()));
+  witnesses_.assign(neighbours.begin(), nearest_end);
+  const auto roomy = std::find_if(neighbours.begin(), neighbours.end(), has_room);
+  if (roomy >= nearest_end && roomy != neighbours.end()) witnesses_.back() = *roomy;
+}
+
 void Links::probe(Instant now) {
-  const std::size_t witnesses = std::min(kWitnesses, context_.neighbours.size());
-  for (std::size_t i = 0; i < witnesses; ++i) {
-    const Peer& witness = context_.peer(context_.neighbours[i]);
-    context_.send(witness.id, witness.path.stamp(true, now));
-    witness_round_trip_ = witness.path.round_trip();
+  witness_round_trip_ = {};
+  for (const MemberId id : witnesses_) {
+    const Peer& witness = context_.peer(id);
+    context_.send(id, witness.path.stamp(true, now));
+    witness_round_trip_ = std::max(witness_round_trip_, witness.path.round_trip());
   }
-  uplink_gauge_.on_stamped(witnesses, bytes_sent(), now);
+  uplink_gauge_.on_stamped(witnesses_.size(), bytes_sent(), now);
 
   // Probes cost at most a hundredth of the traffic that they watch over.
   const Rate watched = std::min(uplink_.steady(), std::max(sent_.rate(now), received_.rate(now)));
@@ -93,6 +110,11 @@ void Links::judge_host(Instant now) {
   }
 }
 
+Rate Links::intake() const {
+  const Rate link = downlink_.rate() * context_.efficiency();
+  return std::min(std::max(link - overhead_in_, link / 2), host_limit_);
+}
+
 void Links::describe(Report& report, Instant now) {
   const Counters& counters = context_.counters;
   const auto since = [&](std::uint64_t Counters::*counter) {
@@ -102,6 +124,9 @@ void Links::describe(Report& report, Instant now) {
   reserved_.add(reserved, now);
   sent_.add(reserved + since(&Counters::first_hop_bytes_sent) + since(&Counters::fan_out_bytes_sent), now);
   received_.add(since(&Counters::bytes_received), now);
+  overhead_received_.add(
+      since(&Counters::bytes_received) * context_.efficiency() - since(&Counters::chunk_bytes_received), now);
+  overhead_in_ = overhead_received_.rate(now);
   datagrams_.add(static_cast<double>(std::exchange(datagrams_received_, 0)), now);
   const std::int64_t lost = std::max<std::int64_t>(0, datagrams_lost_);
   datagrams_lost_ = 0;
@@ -110,6 +135,7 @@ void Links::describe(Report& report, Instant now) {
   counted_ = counters;
   loss_ambient_ = lost_.rate(now) / (datagrams_.rate(now) + lost_.rate(now) + Rate{1});
   judge_host(now);
+  choose_witnesses();
 
   report.uplink = uplink_.steady();
   report.downlink = downlink_.steady();

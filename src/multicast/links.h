@@ -25,12 +25,13 @@ class Links {
   const measure::Capacity& uplink() const { return uplink_; }
   const measure::Capacity& downlink() const { return downlink_; }
   // Stream bytes that this node can take in.
-  Rate intake() const { return std::min(downlink_.rate() * context_.efficiency(), host_limit_); }
+  Rate intake() const;
   // Fills in what the report says of the links.
   void describe(Report& report, Instant now);
 
  private:
   std::uint64_t bytes_sent() const;
+  void choose_witnesses();
   void probe(Instant now);
   void judge_host(Instant now);
 
@@ -38,6 +39,7 @@ class Links {
   measure::Capacity uplink_, downlink_;
   measure::UplinkGauge uplink_gauge_;
   measure::DownlinkGauge downlink_gauge_;
+  std::vector<MemberId> witnesses_;
   Instant probe_due_;
   Duration probe_interval_{};
   Duration witness_round_trip_{};
@@ -45,6 +47,8 @@ class Links {
 
   Counters counted_;
   measure::Meter sent_{1s}, received_{1s}, reserved_{500ms}, datagrams_{5s}, lost_{5s};
+  measure::Meter overhead_received_{2s};
+  Rate overhead_in_;  // control, and the headers of datagrams that are not full
   std::uint64_t datagrams_received_ = 0;
   std::int64_t datagrams_lost_ = 0;
   double loss_ambient_ = 0;

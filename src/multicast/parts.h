@@ -58,8 +58,8 @@ struct Multicast::Parts {
   Instant awake_by = kNever;
   Instant alarmed = kLongAgo;
   std::optional<Instant> retiring_since;
-  measure::Meter live_inflow{300ms};
-  std::uint64_t live_bytes = 0;
+  measure::Meter live_inflow{300ms}, repair_inflow{500ms};
+  std::uint64_t live_bytes = 0, repair_bytes = 0;
   std::uint64_t bytes_dropped_before = 0;
 };
 

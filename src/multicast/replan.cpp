@@ -46,14 +46,16 @@ void Multicast::Parts::describe_self(Instant now) {
 void Multicast::Parts::follow_downlink(Instant now) {
   Report& report = context.report;
   const Rate intake = links.intake();
-  const Rate before =
-      std::exchange(report.intake, report.catching_up ? intake * (1 - kCatchUpShare) : intake);
+  live_inflow.add(static_cast<double>(std::exchange(live_bytes, 0)), now);
+  repair_inflow.add(static_cast<double>(std::exchange(repair_bytes, 0)), now);
+  const Rate for_repairs =
+      std::min(intake * kCatchUpShare, report.catching_up ? kUnlimited : repair_inflow.rate(now));
+  const Rate before = std::exchange(report.intake, intake - for_repairs);
   if (report.intake < before * 0.97 && report.intake < planner.plan().total &&
       now - alarmed > context.timing.heartbeat / 2) {
     alarmed = now;
     heartbeats.hurry_all();
   }
-  live_inflow.add(static_cast<double>(std::exchange(live_bytes, 0)), now);
   requester.set_rate(std::max(intake * 0.95 - live_inflow.rate(now), intake * 0.1), now);
 }
 

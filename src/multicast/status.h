@@ -33,7 +33,7 @@ enum class Limit { kDemand, kUplinks, kOwnUplink, kDownlink, kOperator };
 struct Counters {
   std::uint64_t control_bytes_sent = 0, first_hop_bytes_sent = 0, fan_out_bytes_sent = 0,
                 repair_bytes_sent = 0;
-  std::uint64_t bytes_received = 0, duplicate_bytes = 0, datagrams_lost = 0;
+  std::uint64_t bytes_received = 0, chunk_bytes_received = 0, duplicate_bytes = 0, datagrams_lost = 0;
   std::uint64_t repair_requests = 0, rerouted_bytes = 0, stalled_relays = 0;
   std::uint64_t bytes_dropped_for_memory = 0, stale_relay_bytes = 0, blocks_rejected = 0;
 };

@@ -46,7 +46,7 @@ Duration chunk_patience(const Context& context, Instant now) {
   for (const Peer& peer : context.peers) {
     if (context.is_live(peer, now)) queue_longest = std::max(queue_longest, peer.relay_queue);
   }
-  return context.timing.horizon * 3 / 4 + std::min(queue_longest, 8 * context.timing.horizon);
+  return context.timing.horizon + std::min(queue_longest, 8 * context.timing.horizon);
 }
 
 }  // namespace tallyrun::multicast

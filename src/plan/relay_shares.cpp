@@ -14,7 +14,6 @@ constexpr double kDirectMax = 0.7;
 // Prices act through reports that are two or three rounds old; a full step would overshoot.
 constexpr double kPriceStep = 0.15;
 constexpr int kPriceMaxInSoftness = 30;
-constexpr double kSpareMin = 0.05;
 
 }  // namespace
 
@@ -85,7 +84,7 @@ Duration next_price(const Seller& seller, std::span<const Seller> market, Durati
   }
   const double pressure_mean = pressed / spare;
   const Duration price_mean = from_seconds(priced / spare);
-  if (seller.spare <= seller.capacity * kSpareMin) return price_mean;
+  if (seller.spare <= Rate{}) return price_mean;
 
   // With room in the network, a well-placed relay may be somewhat busier than the rest.
   const double room = std::max(0.0, 1 - pressure_mean);
