@@ -49,6 +49,9 @@ TEST(Memory, SurvivesEncoding) {
   memory.consumers["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, true};
   memory.consumers_lost = 10;
   memory.forks[kOrigin] = kFork;
+  memory.uptime = 11h;
+  memory.replay_from = {kOrigin, {12, 13, 14}, {15}};
+  memory.waypoints.push_back({memory.replay_from, 16s});
   expect_round_trip_and_no_prefix(memory, parse_memory);
 }
 

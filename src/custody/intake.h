@@ -29,6 +29,12 @@ class Intake {
 
  private:
   using Ticket = WaitingRoom::Ticket;
+  struct Unchecked {
+    ledger::Batch batch;
+    ledger::PublicKey key;
+
+    std::optional<ledger::Digest> digest_if_signed(const Context& context) const;
+  };
 
   void sort(Submission submission);
   bool is_taken(Number number) const;

@@ -1,7 +1,8 @@
 // memory   = incarnation counter log_end recovering consumers_lost count peer* count consumer* count fork*
+//            uptime count (length checkpoint uptime)* length checkpoint
 // peer     = promised limit settled counter consumers forgotten
 // consumer = length name length cursor scope rewound
-// All fields but names, cursors and the forks' seals are varints.
+// All fields but names, cursors, seals and checkpoints are varints. Uptimes are nanoseconds.
 #include "custody/memory.h"
 
 namespace tallyrun::custody {
@@ -26,6 +27,14 @@ NamedCursor read_named_cursor(Reader& reader) {
           read_flag(reader)};
 }
 
+Duration read_uptime(Reader& reader) { return Duration{reader.varint(INT64_MAX)}; }
+
+ledger::Checkpoint read_checkpoint(Reader& reader) {
+  absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(reader.sized_bytes());
+  if (!checkpoint.ok()) reader.fail();
+  return std::move(checkpoint).value_or(ledger::Checkpoint{});
+}
+
 }  // namespace
 
 Bytes encode(const Memory& memory) {
@@ -46,6 +55,13 @@ Bytes encode(const Memory& memory) {
   }
   writer.varint(memory.forks.size());
   for (const auto& [origin, fork] : memory.forks) write_fork(writer, fork);
+  writer.varint(memory.uptime.count());
+  writer.varint(memory.waypoints.size());
+  for (const Waypoint& waypoint : memory.waypoints) {
+    writer.sized_bytes(ledger::encode(waypoint.unsigned_checkpoint));
+    writer.varint(waypoint.uptime.count());
+  }
+  writer.sized_bytes(ledger::encode(memory.replay_from));
   return bytes;
 }
 
@@ -66,6 +82,11 @@ std::optional<Memory> parse_memory(ByteView bytes) {
     const Fork fork = read_fork(reader);
     memory.forks[fork.one.origin] = fork;
   }
+  memory.uptime = read_uptime(reader);
+  for (auto left = read_count(reader); left > 0 && reader.ok(); --left) {
+    memory.waypoints.push_back({read_checkpoint(reader), read_uptime(reader)});
+  }
+  memory.replay_from = read_checkpoint(reader);
   if (!reader.done()) return std::nullopt;
   return memory;
 }

@@ -4,6 +4,7 @@
 
 #include "custody/delivery.h"
 #include "custody/fork.h"
+#include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
 
 namespace tallyrun::custody {
@@ -29,6 +30,14 @@ struct NamedCursor {
   bool operator==(const NamedCursor&) const = default;
 };
 
+// A point of the node's own stream that may become a checkpoint.
+struct Waypoint {
+  ledger::Checkpoint unsigned_checkpoint;
+  Duration uptime{};  // by when it was saved
+
+  bool operator==(const Waypoint&) const = default;
+};
+
 // All that custody keeps on disk besides blocks, checkpoints and the roster. It is one record, so that a
 // node needs one write a period however many members there are.
 struct Memory {
@@ -40,6 +49,10 @@ struct Memory {
   std::map<std::string, NamedCursor> consumers;
   std::uint32_t consumers_lost = 0;
   std::map<MemberId, Fork> forks;
+  // Time in service, over all runs: retention is counted in it, since the wall clock may step.
+  Duration uptime{};
+  std::vector<Waypoint> waypoints;
+  ledger::Checkpoint replay_from;  // unsigned: a start need not read the log before it
 
   PeerMemory peer(MemberId member) const {
     return index_of(member) < peers.size() ? peers[index_of(member)] : PeerMemory{.forgotten = recovering};

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kPieceBytes = multicast::kLetterBytesMax - 40;
 constexpr std::size_t kWindowBytes = 8 * kPieceBytes;
+// A short question gets a long answer, so each peer has a ration.
+constexpr std::size_t kServedBytesMax = 32 * kWindowBytes;
 constexpr int kSilencesMax = 3;
 
 }  // namespace
@@ -22,9 +24,12 @@ void Parcels::ask(Subject subject, Transfer& transfer, Instant now) {
 }
 
 void Parcels::serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document) {
+  std::size_t& served = served_bytes_[peer];
+  if (served > kServedBytesMax) return;
   for (std::size_t from = want.from; from < document.size() && from < want.from + kWindowBytes;
        from += kPieceBytes) {
     const ByteView part = document.subspan(from, std::min(kPieceBytes, document.size() - from));
+    served += part.size();
     context_.multicast.send_letter(
         peer, encode(Piece{want.subject, version, document.size(), from, {part.begin(), part.end()}}));
   }
@@ -50,6 +55,7 @@ std::optional<Bytes> Parcels::on_piece(MemberId peer, const Piece& piece, Instan
 }
 
 void Parcels::tick(Instant now) {
+  served_bytes_.clear();
   const Duration patience = context_.periods.heartbeat + context_.periods.round_trip;
   std::erase_if(transfers_, [&](const auto& entry) {
     const Transfer& transfer = entry.second;

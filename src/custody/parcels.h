@@ -34,6 +34,7 @@ class Parcels {
 
   Context& context_;
   std::map<Subject, Transfer> transfers_;
+  std::map<MemberId, std::size_t> served_bytes_;  // since the last tick
 };
 
 }  // namespace tallyrun::custody

@@ -47,6 +47,7 @@ void Saver::poll(Instant now) {
     backlog_bytes_ -= commit.bytes;
     acknowledged_.pop_front();
   }
+  if (unsynced_ && !disk_full(now)) sync_again();
   if (!syncing_ && !next_commit_.drafts.empty()) write();
 }
 
@@ -56,29 +57,44 @@ Instant Saver::next_deadline() const {
 
 void Saver::write() {
   Commit commit = std::exchange(next_commit_, {});
-  // A node that leaves the roster with blocks drafted still owes their clients an answer.
+  // A node that has left the roster since the draft still owes its clients an answer.
   const ledger::SigningKey* key = context_.signing_key();
   syncing_ = true;
   context_.run(
       Lane::kOriginLog,
       [&archive = context_.archive, author = ledger::Author{context_.network, context_.self, incarnation_},
        key = key != nullptr ? *key : context_.keys.front(), tip = saved_,
-       drafts = std::move(commit.drafts)]() mutable {
-        Written written;
-        for (const std::vector<ledger::HashedBatch>& draft : drafts) {
+       commit = std::move(commit)]() mutable {
+        Written written{.bytes = commit.bytes};
+        for (const std::vector<ledger::HashedBatch>& draft : commit.drafts) {
           tip = written.blocks.emplace_back(ledger::seal_block(author, tip, draft, key)).tip_after(tip);
         }
         written.appended = archive.append(written.blocks);
         if (written.appended.ok()) written.synced = archive.sync(store::Store::kOrigin);
         return written;
       },
-      [this, bytes = commit.bytes](const Written& written, Instant now) { on_written(written, bytes, now); });
+      [this](Written written, Instant now) { on_written(std::move(written), now); });
 }
 
-void Saver::on_written(const Written& written, std::size_t bytes, Instant now) {
+void Saver::sync_again() {
+  context_.run(
+      Lane::kOriginLog,
+      [&archive = context_.archive, written = *std::exchange(unsynced_, std::nullopt)]() mutable {
+        written.synced = archive.sync(store::Store::kOrigin);
+        return std::move(written);
+      },
+      [this](Written written, Instant now) { on_written(std::move(written), now); });
+}
+
+void Saver::on_written(Written written, Instant now) {
+  if (absl::IsResourceExhausted(written.synced)) {
+    full_until_ = now + context_.periods.background();
+    unsynced_ = std::move(written);
+    return;
+  }
   syncing_ = false;
-  if (written.appended.ok() && written.synced.ok()) return acknowledge(written.blocks, bytes, now);
-  backlog_bytes_ -= bytes + std::exchange(next_commit_, {}).bytes;
+  if (written.appended.ok() && written.synced.ok()) return acknowledge(written.blocks, written.bytes, now);
+  backlog_bytes_ -= written.bytes + std::exchange(next_commit_, {}).bytes;
   give_up(written, now);
 }
 

@@ -46,6 +46,7 @@ class Saver {
   struct Written {
     absl::Status appended, synced;
     std::vector<ledger::HashedBlock> blocks;
+    std::size_t bytes = 0;
   };
   struct Acknowledged {
     std::vector<Slice> blocks;
@@ -55,7 +56,8 @@ class Saver {
   };
 
   void write();
-  void on_written(const Written& written, std::size_t bytes, Instant now);
+  void sync_again();
+  void on_written(Written written, Instant now);
   void acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes, Instant now);
   void give_up(const Written& written, Instant now);
   ForwardingHold hold_until_dropped(ledger::Sequence next_sequence);
@@ -68,6 +70,7 @@ class Saver {
   absl::node_hash_map<Number, Submission> saving_;
   std::vector<ledger::HashedBatch> open_block_;
   Commit next_commit_;
+  std::optional<Written> unsynced_;  // appended, but the disk was too full for the sync
   std::deque<Acknowledged> acknowledged_;
   std::size_t backlog_bytes_ = 0;
   bool syncing_ = false;

@@ -23,9 +23,13 @@ absl::Status match_in_log(const Context& context, const ledger::Receipt& receipt
 
 }  // namespace
 
-void Spread::on_note(MemberId peer, const Note& note) {
+void Spread::on_note(MemberId peer, const Note& note, bool settled) {
   peers_.resize(std::max(peers_.size(), index_of(peer) + 1));
   Progress& progress = peers_[index_of(peer)];
+  if (!settled) {
+    progress = {};
+    return;
+  }
   changed_ |= note.held > progress.held;
   progress = {note.consumed, note.held};
   received_ = std::max(received_, note.received);

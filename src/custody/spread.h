@@ -17,8 +17,8 @@ class Spread {
 
   Spread(Context& context, const RetryState& retries) : context_{context}, retries_{retries} {}
 
-  // Only from a peer that has settled on this incarnation.
-  void on_note(MemberId peer, const Note& note);
+  // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
+  void on_note(MemberId peer, const Note& note, bool settled);
   // For a batch that the log has reached.
   void await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done);
   void poll(Instant now);

@@ -114,11 +114,15 @@ void Startup::survey(Instant now) {
     return;
   if (!tally.unconfirmed.empty()) return;
 
-  // While it waits for the absent, what the others have confirmed need not wait too.
-  const bool anyone_answered = tally.absent.size() < context_.peers.size();
-  if (anyone_answered && now - began_at_ > context_.periods.lease()) adopted_ = end().offset;
+  // While it waits for the absent, its stream need not wait too.
+  if (now - began_at_ > context_.periods.lease()) {
+    const bool disk_is_vouched_for = !keeper_.latest().recovering && tally.intact > 0;
+    adopted_ = std::max(adopted_, disk_is_vouched_for ? end().offset : std::min(tally.end, end().offset));
+  }
 
-  const bool replayed = replay_.advance(checkpoint, end().offset, now);
+  const ledger::Checkpoint& shortcut = keeper_.latest().replay_from;
+  const bool take_shortcut = !keeper_.latest().recovering && shortcut.tip.offset > checkpoint.tip.offset;
+  const bool replayed = replay_.advance(take_shortcut ? shortcut : checkpoint, end().offset, now);
   if (replayed && heard_enough && claim() && tally.roster_version <= context_.roster->version)
     settle(tally, now);
 }
@@ -171,8 +175,12 @@ bool Startup::has_heard_enough(const Survey::Tally& tally, Instant now) {
 
 void Startup::settle(const Survey::Tally& tally, Instant now) {
   receiver_.set_open(context_.self, false, now);
-  if (keeper_.latest().recovering) consumers_.on_recovered(tally.consumers, now);
   Memory& memory = keeper_.change(now);
+  if (memory.recovering) {
+    consumers_.on_recovered(tally.consumers, now);
+    memory.waypoints.clear();
+    memory.replay_from = {};
+  }
   for (const MemberId peer : context_.peers) memory.set_peer(peer, memory.peer(peer));
   memory.recovering = false;
   memory.counter = std::max(memory.counter, tally.counter) + 1;

@@ -2,52 +2,81 @@
 
 namespace tallyrun::custody {
 
-Trimmer::Trimmer(Context& context, const RetryState& retries, const Spread& spread,
+Trimmer::Trimmer(Context& context, Keeper& keeper, const RetryState& retries, const Spread& spread,
                  const Consumers& consumers, Checkpoints& checkpoints)
     : context_{context},
+      keeper_{keeper},
       retries_{retries},
       spread_{spread},
       consumers_{consumers},
       checkpoints_{checkpoints} {}
 
 void Trimmer::tick(const ledger::Tip& saved, Instant now) {
-  if (now >= propose_at_) propose(saved, now);
+  Memory& memory = keeper_.change(kNever);  // goes to the disk with the counter
+  memory.uptime += now - std::exchange(ticked_at_, now).value_or(now);
+  add_waypoint(memory, saved);
+  shorten_replay(memory, saved);
+  sign_checkpoint(memory);
+}
+
+Waypoint Trimmer::waypoint_at(const ledger::Tip& saved) const {
+  return {{context_.self, saved, retries_.numbers().encode()}, keeper_.latest().uptime};
+}
+
+void Trimmer::add_waypoint(Memory& memory, const ledger::Tip& saved) {
+  constexpr std::size_t kWaypointsMax = 32;
+  std::vector<Waypoint>& waypoints = memory.waypoints;
+  const ledger::Checkpoint& last =
+      waypoints.empty() ? checkpoints_.of(context_.self) : waypoints.back().unsigned_checkpoint;
+  if (saved.height <= last.tip.height || memory.uptime < add_at_) return;
+  add_at_ = memory.uptime + context_.periods.checkpoint(context_.settings.retention);
+  waypoints.push_back(waypoint_at(saved));
+  // While a member is away they pile up. Doing without one only makes a step of trimming larger.
+  if (waypoints.size() > kWaypointsMax) {
+    waypoints.erase(waypoints.begin() + 1 +
+                    static_cast<std::ptrdiff_t>(context_.random.below(kWaypointsMax - 1)));
+  }
+}
+
+// A replay begins between one and two steps before the end, and so finds every receipt still on its way.
+void Trimmer::shorten_replay(Memory& memory, const ledger::Tip& saved) {
+  if (next_replay_from_) {
+    const auto& [checkpoint, uptime] = *next_replay_from_;
+    if (saved.offset - checkpoint.tip.offset < context_.settings.replay_bytes ||
+        memory.uptime - uptime < context_.periods.lease())
+      return;
+    memory.replay_from = checkpoint;
+  }
+  next_replay_from_ = waypoint_at(saved);
+}
+
+void Trimmer::sign_checkpoint(Memory& memory) {
+  std::vector<Waypoint>& waypoints = memory.waypoints;
   const ledger::SigningKey* key = context_.signing_key();
-  if (key == nullptr || candidates_.empty() || !has_aged(candidates_.front(), now)) return;
+  if (key == nullptr || waypoints.empty() || overdue(waypoints.front()) < 0s) return;
 
   ledger::Sequence passed = passed_by(context_.self);
   for (const MemberId peer : context_.peers) passed = std::min(passed, passed_by(peer));
-  std::optional<ledger::Checkpoint> checkpoint;
-  while (!candidates_.empty() && has_aged(candidates_.front(), now) &&
-         candidates_.front().checkpoint.tip.next_sequence <= passed) {
-    checkpoint = std::move(candidates_.front().checkpoint);
-    candidates_.pop_front();
-  }
-  if (!checkpoint) return;
-  checkpoint->sign(context_.network, *key);
-  checkpoints_.add_own(*std::move(checkpoint));
+  const auto kept = std::partition_point(waypoints.begin(), waypoints.end(), [&](const Waypoint& waypoint) {
+    return overdue(waypoint) >= 0s && waypoint.unsigned_checkpoint.tip.next_sequence <= passed;
+  });
+  if (kept == waypoints.begin()) return;
+  ledger::Checkpoint checkpoint = std::move(std::prev(kept)->unsigned_checkpoint);
+  waypoints.erase(waypoints.begin(), kept);
+  if (checkpoint.tip.height <= checkpoints_.of(context_.self).tip.height) return;  // signed before a crash
+  checkpoint.sign(context_.network, *key);
+  checkpoints_.add_own(std::move(checkpoint));
   ++context_.counters.checkpoints_signed;
 }
 
-void Trimmer::propose(const ledger::Tip& saved, Instant now) {
-  constexpr std::size_t kCandidatesMax = 64;
-  propose_at_ = now + context_.periods.checkpoint(context_.settings.retention);
-  const ledger::Checkpoint& last =
-      candidates_.empty() ? checkpoints_.of(context_.self) : candidates_.back().checkpoint;
-  if (saved.height <= last.tip.height) return;
-  candidates_.push_back({{context_.self, saved, retries_.numbers().encode()}, now});
-  // While a member is away they pile up. Doing without one only makes a step of trimming larger.
-  if (candidates_.size() > kCandidatesMax) {
-    candidates_.erase(candidates_.begin() + 1 +
-                      static_cast<std::ptrdiff_t>(context_.random.below(kCandidatesMax - 1)));
-  }
-}
-
-std::vector<MemberId> Trimmer::pinned_by(Instant now) const {
+std::vector<MemberId> Trimmer::pinned_by() const {
+  const std::vector<Waypoint>& waypoints = keeper_.latest().waypoints;
   std::vector<MemberId> members;
-  if (candidates_.empty() || !has_aged(candidates_.front(), now - context_.periods.lease())) return members;
+  if (!ticked_at_ || waypoints.empty() || overdue(waypoints.front()) < context_.periods.lease())
+    return members;
   for (const ledger::Member& member : context_.roster->members) {
-    if (passed_by(member.id) < candidates_.front().checkpoint.tip.next_sequence) members.push_back(member.id);
+    if (passed_by(member.id) < waypoints.front().unsigned_checkpoint.tip.next_sequence)
+      members.push_back(member.id);
   }
   return members;
 }
@@ -56,8 +85,8 @@ ledger::Sequence Trimmer::passed_by(MemberId member) const {
   return member == context_.self ? consumers_.passed(member) : spread_.of(member).consumed;
 }
 
-bool Trimmer::has_aged(const Candidate& candidate, Instant now) const {
-  return now - candidate.saved_by >= context_.settings.retention;
+Duration Trimmer::overdue(const Waypoint& waypoint) const {
+  return keeper_.latest().uptime - waypoint.uptime - context_.settings.retention;
 }
 
 }  // namespace tallyrun::custody

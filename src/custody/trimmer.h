@@ -5,35 +5,35 @@
 
 namespace tallyrun::custody {
 
-// Signs this origin's checkpoints. A point of the stream becomes one when the retention is over, every
-// member has synced all before it, and every named consumer has passed it.
+// Signs this origin's checkpoints. A waypoint becomes one when the retention is over, every member has
+// synced all before it, and every named consumer has passed it.
 class Trimmer {
  public:
-  Trimmer(Context& context, const RetryState& retries, const Spread& spread, const Consumers& consumers,
-          Checkpoints& checkpoints);
+  Trimmer(Context& context, Keeper& keeper, const RetryState& retries, const Spread& spread,
+          const Consumers& consumers, Checkpoints& checkpoints);
 
-  // `saved` is as far as the retry state goes.
+  // Only in service. `saved` is as far as the retry state goes.
   void tick(const ledger::Tip& saved, Instant now);
-  // Who keeps the oldest point whose retention is over from becoming a checkpoint.
-  std::vector<MemberId> pinned_by(Instant now) const;
+  // Who keeps the oldest waypoint from becoming a checkpoint, well after its retention.
+  std::vector<MemberId> pinned_by() const;
 
  private:
-  struct Candidate {
-    ledger::Checkpoint checkpoint;  // not signed yet
-    Instant saved_by;
-  };
-
-  void propose(const ledger::Tip& saved, Instant now);
+  Waypoint waypoint_at(const ledger::Tip& saved) const;
+  void add_waypoint(Memory& memory, const ledger::Tip& saved);
+  void shorten_replay(Memory& memory, const ledger::Tip& saved);
+  void sign_checkpoint(Memory& memory);
   ledger::Sequence passed_by(MemberId member) const;
-  bool has_aged(const Candidate& candidate, Instant now) const;
+  Duration overdue(const Waypoint& waypoint) const;
 
   Context& context_;
+  Keeper& keeper_;
   const RetryState& retries_;
   const Spread& spread_;
   const Consumers& consumers_;
   Checkpoints& checkpoints_;
-  std::deque<Candidate> candidates_;
-  Instant propose_at_ = kLongAgo;
+  std::optional<Instant> ticked_at_;
+  Duration add_at_{};  // in uptime
+  std::optional<Waypoint> next_replay_from_;
 };
 
 }  // namespace tallyrun::custody

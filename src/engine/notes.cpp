@@ -23,14 +23,16 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
 }
 
 void Parts::on_report(MemberId peer, const custody::Note& note, Instant now) {
+  spread.on_note(peer, note, note.promised == startup.incarnation() && !note.answer);
   if (note.promised != startup.incarnation()) return;
   lease.on_synced(peer, note.counter_synced);
-  if (!note.answer) return spread.on_note(peer, note);
-  if (note.answer->end <= service->base || startup.has_waived(peer)) return;
+  if (!note.answer || note.answer->end <= service->base) return;
 
   // A member that did not answer in time may hold what this disk has lost.
-  if (saver.saved().offset == service->base && saver.idle()) {
+  if (saver.saved().offset == service->base && saver.idle() && !startup.has_waived(peer)) {
     service.reset();
+    lease = {};
+    keeper.distrust(now);
     feed.set_recovered(false);
     startup.begin(now);
     intake.set_door(door(now));
@@ -63,9 +65,10 @@ custody::Note Parts::note_for(MemberId peer) const {
 void Parts::post_note(MemberId peer, bool urgent) {
   if (!headline.claim) return;
   Bytes note = custody::encode(note_for(peer));
-  Bytes& posted = correspondents[index_of(peer)].note;
-  if (note == posted) return;
-  posted = note;
+  Correspondent& correspondent = correspondents[index_of(peer)];
+  if (note == correspondent.note && (correspondent.sent_at_once || !urgent)) return;
+  correspondent.note = note;
+  correspondent.sent_at_once = urgent;
   multicast.set_note(peer, std::move(note), urgent);
 }
 

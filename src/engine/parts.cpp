@@ -76,7 +76,7 @@ void Parts::tick(Instant now) {
   rosters.tick();
   checkpoints.tick(now);
   witness.tick(now);
-  if (service) trimmer.tick(saver.saved(), now);
+  if (service && state(now) != custody::State::kHalted) trimmer.tick(saver.saved(), now);
   if (now >= choose_at) choose_prompt_peers(now);
   for (const MemberId peer : context.peers) post_note(peer, false);
 }

@@ -68,7 +68,7 @@ struct Parts {
   custody::Startup startup{context, keeper, receiver, checkpoints, consumers, witness, retries};
   custody::Lease lease;
   custody::Spread spread{context, retries};
-  custody::Trimmer trimmer{context, retries, spread, consumers, checkpoints};
+  custody::Trimmer trimmer{context, keeper, retries, spread, consumers, checkpoints};
 
   // What this node says to every peer alike.
   struct Headline {
@@ -80,6 +80,7 @@ struct Parts {
   };
   struct Correspondent {
     Bytes note;  // the last that was posted
+    bool sent_at_once = false;
     ledger::Incarnation settled_on = 0;
     bool hurried = false, wants_prompt = false;
   };

@@ -61,6 +61,22 @@ TEST(Saving, ARetryGetsTheFirstReceiptAlsoAfterARestart) {
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a", "b"}));
 }
 
+TEST(Saving, AStartReadsOnlyTheEndOfALongLog) {
+  TestNetwork network{3};
+  network.settings.custody.replay_bytes = 1000;
+  network.start_all();
+  const std::string payload(400, '.');
+  std::vector<ledger::Receipt> receipts;
+  while (receipts.size() < 12) {
+    receipts.push_back(network.save(0, receipts.size(), payload));
+    network.run(10s);
+  }
+  network.kill(0);
+  network.start(0);
+  EXPECT_EQ(network.save(0, 10, payload), receipts[10]);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 0, payload)), Reason::kAlreadySaved);
+}
+
 TEST(Saving, ANumberInAGapIsSavedButATakenOneIsAConflict) {
   TestNetwork network{3};
   network.start_all();

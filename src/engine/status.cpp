@@ -48,7 +48,7 @@ custody::Status Parts::status(Instant now) const {
                          .waiting_batches = intake.room().size(),
                          .waiting_bytes = intake.room().bytes(),
                          .last_refusal = intake.last_refusal(),
-                         .pinned_by = trimmer.pinned_by(now),
+                         .pinned_by = trimmer.pinned_by(),
                          .counters = context.counters};
   status.detail = explain(status.state);
   if (!service && status.state <= State::kRecovering) startup.report(status, now);

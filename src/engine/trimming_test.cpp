@@ -36,6 +36,16 @@ TEST_F(Trimming, WaitsForTheRetentionAndThenAnOldCursorFails) {
   EXPECT_TRUE(absl::IsNotFound(network[1].delivery().fetch(member_at(0), 2).status()));
 }
 
+TEST_F(Trimming, GoesOnAlthoughTheOriginNeverRunsForAWholeRetention) {
+  network.save(0, 1, "a");
+  for (int restarts = 0; restarts < 4; ++restarts) {
+    network.run(6s);
+    network.kill(0);
+    network.start(0);
+  }
+  EXPECT_EQ(oldest(0), 2);
+}
+
 TEST_F(Trimming, WaitsForAnAbsentMemberAndNamesIt) {
   network.kill(2);
   network.save(0, 1, "a");
