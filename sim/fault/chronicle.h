@@ -14,6 +14,7 @@ namespace tallyrun::sim::fault {
 struct Submission {
   ledger::HashedBatch hashed;
   bool genuine = true;        // properly signed
+  bool has_rival = false;     // another batch has its number
   int attempts_open = 0;      // not answered yet
   bool may_be_saved = false;  // an attempt ended otherwise than by a refusal
   std::optional<ledger::Receipt> receipt;

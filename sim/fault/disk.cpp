@@ -63,13 +63,13 @@ void Disk::synced(const std::string& path, store::File& file, bool succeeded) {
   for (Copy& copy : copies_) {
     if (copy.state != Copy::State::kDirty || copy.path != path) continue;
     copy.state = succeeded ? Copy::State::kSynced : Copy::State::kStranded;
-    if (succeeded && is_in(file, copy)) watchers_.on_sync(*copy.entry);
+    if (succeeded && (copy.damaged || is_in(file, copy))) watchers_.on_sync(*copy.entry);
   }
 }
 
 bool Disk::holds(const Entry& entry) {
   return std::any_of(copies_.begin(), copies_.end(), [&](const Copy& copy) {
-    if (copy.entry != &entry || copy.doubtful) return false;
+    if (copy.entry != &entry || copy.damaged || copy.torn) return false;
     const auto file = files_.open(copy.path, store::Access::kRead);
     return file.ok() && is_in(**file, copy);
   });
@@ -78,7 +78,7 @@ bool Disk::holds(const Entry& entry) {
 void Disk::lose_power() {
   files_.lose_power();
   // An unsynced block may survive, and yet be of no use because what leads to it is torn.
-  for (Copy& copy : copies_) copy.doubtful |= copy.state != Copy::State::kSynced;
+  for (Copy& copy : copies_) copy.torn |= copy.state != Copy::State::kSynced;
 }
 
 void Disk::restore(const Backup& backup) {
@@ -100,7 +100,7 @@ std::string Disk::damage(Dice& dice) {
   if (files.empty()) return "nothing to damage";
   const auto& file = dice.pick(files);
   for (Copy& copy : copies_)
-    copy.doubtful |= copy.path == file.path || file.path.find("manifest") != file.path.npos;
+    copy.damaged |= copy.path == file.path || file.path.find("manifest") != file.path.npos;
 
   const std::uint64_t position = dice.below(file.size);
   switch (dice.below(3)) {

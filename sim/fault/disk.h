@@ -25,7 +25,8 @@ class Disk {
     std::string path;
     std::uint64_t position = 0;
     State state = State::kDirty;
-    bool doubtful = false;  // near damage: the store may or may not find it again
+    // Near damage, or unsynced at a power loss: the store may or may not find it again.
+    bool damaged = false, torn = false;
   };
   struct Backup {
     std::shared_ptr<const store::MemoryFileSystem::Image> image;

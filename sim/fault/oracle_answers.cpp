@@ -37,7 +37,7 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       true_answer = stream.first_untrimmed() > ledger::kFirstSequence || stream.block_of(64) != nullptr;
       break;
     case absl::StatusCode::kInvalidArgument:
-      true_answer = entry && !saved;
+      true_answer = !saved && (entry || submission.has_rival);
       break;
     case absl::StatusCode::kPermissionDenied:
       true_answer = !submission.genuine;

@@ -35,7 +35,12 @@ Submission& Producer::make(std::uint64_t number) {
 
 Submission& Producer::make_next() {
   if (!saved_.empty() && dice_.chance(0.1)) offer(*dice_.pick(saved_));
-  if (!saved_.empty() && dice_.chance(0.02)) return make(dice_.pick(saved_)->hashed.batch.producer_sequence);
+  if (!saved_.empty() && dice_.chance(0.02)) {
+    Submission& original = *dice_.pick(saved_);
+    Submission& rival = make(original.hashed.batch.producer_sequence);
+    original.has_rival = rival.has_rival = true;
+    return rival;
+  }
   Submission& submission = make(number_ += dice_.chance(0.95) ? 1 : dice_.between(2, 5));
   submission.genuine = dice_.chance(0.98);
   if (!submission.genuine) submission.hashed.batch.signature[dice_.below(64)] ^= 1;

@@ -55,6 +55,9 @@ std::string lack_of_saving(World& world, const custody::Status& status, MemberId
 std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId origin, ledger::Sequence end) {
   for (const Subscriber& subscriber : world.subscribers) {
     if (!statuses.contains(subscriber.home())) continue;
+    // Only a node that has recovered says where a named consumer goes on.
+    const bool named = subscriber.kind() == Subscriber::Kind::kNamed;
+    if (named && statuses.at(subscriber.home()).state != custody::State::kServing) continue;
     const ledger::Position position = subscriber.position(origin);
     // A ledger that has read a history which was then lost waits until the new one is as long.
     if (position.next > end || (position.next == end && !world.oracle.is_astray(origin, position))) continue;
@@ -86,16 +89,17 @@ std::string lack_in_stream(World& world, const Statuses& statuses, MemberId orig
   const Entry* hole = lack.empty() ? nullptr : world.oracle.first_hole(origin);
   if (!hole) return lack;
 
-  const auto reports_damage = [&](const auto& told) {
-    return stream_in(told.second, origin).damaged_bytes > 0;
-  };
-  const bool damaged = std::any_of(statuses.begin(), statuses.end(), reports_damage);
-  const bool waits = statuses.contains(origin) && statuses.at(origin).state == custody::State::kRecovering;
-  if (!damaged && !waits && statuses.contains(origin) &&
-      !lack_of_saving(world, statuses.at(origin), origin).empty())
-    return lack;
+  // Those that report damage, or cannot start for want of the block, may be stuck. The others must get as far
+  // as it.
+  Statuses unhurt = statuses;
+  std::erase_if(unhurt, [&](const auto& told) {
+    const auto& [member, status] = told;
+    return stream_in(status, origin).damaged_bytes > 0 ||
+           (member == origin && status.state == custody::State::kRecovering);
+  });
+  if (unhurt.size() == statuses.size() && statuses.contains(origin)) return lack;
   world.trace.count("limit: no copy of a block is left");
-  return waits ? "" : lack_of_delivery(world, statuses, origin, hole->block.header.first_sequence);
+  return lack_of_delivery(world, unhurt, origin, hole->block.header.first_sequence);
 }
 
 }  // namespace

@@ -26,7 +26,13 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   zeal_ = zeal;
   misdeeds_ = 0;
   fork_height_ = world_.chronicle.stream(member).chain.size() + 1;
+  has_babbled_ |= vice == Vice::kBabbles;
   harass(++spell_);
+}
+
+void Saboteur::reform() {
+  vice_.reset();
+  has_babbled_ = false;
 }
 
 bool Saboteur::tamper(Datagram& datagram) {
@@ -102,6 +108,8 @@ const Entry& Saboteur::twin_of(const Entry& entry) {
     batch.payload = Slice::adopt(std::move(payload));
     batches.push_back(ledger::sign_batch(author.network, author.origin, batch,
                                          world_.registry.producer_key(batch.producer)));
+    Submission& submission = world_.chronicle.add(batches.back());
+    submission.may_be_saved = true;
   }
   ledger::HashedBlock block =
       ledger::seal_block(author, entry.parent ? twin_of(*entry.parent).tip : ledger::Tip{}, batches,

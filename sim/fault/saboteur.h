@@ -19,7 +19,8 @@ class Saboteur {
 
   // `zeal` is the part of its chances that it takes.
   void corrupt(MemberId member, Vice vice, double zeal);
-  void reform() { vice_.reset(); }
+  void reform();
+  bool has_babbled() const { return has_babbled_; }
   // The one member that was ever hostile.
   std::optional<MemberId> member() const { return member_; }
   std::size_t misdeeds() const { return misdeeds_; }
@@ -44,6 +45,7 @@ class Saboteur {
   std::optional<MemberId> member_;
   std::optional<Vice> vice_;
   double zeal_ = 0;
+  bool has_babbled_ = false;
   std::uint64_t spell_ = 0;
   std::size_t misdeeds_ = 0;
   std::vector<Slice> recorded_;

@@ -55,9 +55,7 @@ class Story {
       const custody::Status status = world_.machine(member).status().custody;
       std::vector<MemberId> dead = status.waiting_for;
       std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
-      const bool needs_everyone = status.state == custody::State::kRecovering ||
-                                  world_.setup.settings[0].custody.restart_needs_everyone;
-      if (needs_everyone && !dead.empty()) faults_.waive(member, dead);
+      if (!dead.empty() && a_start_may_need_everyone()) faults_.waive(member, dead);
     }
   }
 
@@ -105,7 +103,8 @@ class Story {
     world_.saboteur.corrupt(culprit, vice, 1);
     for (Producer& producer : world_.producers) producer.produce(world_.setup.load.batches / 2, 1s);
     settle("progress despite a hostile member");
-    world_.saboteur.reform();
+    faults_.reform();
+    world_.run_for(200ms);
   }
 
   // New subscribers read everything again, which finds hidden damage, and producers repeat everything.
@@ -121,6 +120,13 @@ class Story {
         if (high_water.ok()) world_.oracle.on_high_water(member, producer, *high_water);
       }
     }
+  }
+
+  // A member that has lost its memory is no witness, so those that are left may be too few.
+  bool a_start_may_need_everyone() {
+    return world_.setup.settings[0].custody.restart_needs_everyone ||
+           std::ranges::any_of(world_.members(),
+                               [&](MemberId member) { return world_.oracle.record(member).harmed_at >= 0s; });
   }
 
   bool is_unscathed() {

@@ -117,18 +117,24 @@ void Subscriber::start_over(const absl::Status& error) {
   world_.trace.count("subscriber: " + absl::StatusCodeToString(error.code()));
   world_.oracle.inspect(machine_);
   bool explained = false;
+  for (const ledger::Member& former : machine_.roster()->former_members) {
+    // Status no longer tells how far such a stream is trimmed, and nobody needs to read it.
+    const ledger::Position beyond{UINT32_MAX};
+    explained |= std::exchange(cursor_.positions[former.id], beyond) != beyond;
+  }
   for (const custody::StreamStatus& told : machine_.status().custody.streams) {
     const Stream& stream = world_.chronicle.stream(told.origin);
     const ledger::Position at = cursor_.of(told.origin);
     const bool trimmed = absl::IsOutOfRange(error) && at.next < stream.first_untrimmed();
     const bool astray = absl::IsFailedPrecondition(error) && world_.oracle.is_astray(told.origin, at);
     if (!trimmed && !astray && !stream.may_fork) continue;
-    explained = must_commit_ = true;
+    explained = true;
     cursor_.positions[told.origin] = {
         std::max(told.first_sequence, stream.may_fork ? 0 : stream.first_untrimmed())};
   }
   world_.trace.expect(explained, "an error is true", "a subscriber at {} is told {}", home(),
                       error.ToString());
+  must_commit_ = true;
   subscription_.reset();
 }
 

@@ -21,6 +21,7 @@ class Subscriber {
   Subscriber(World& world, Machine& machine, Kind kind);
 
   MemberId home() const;
+  Kind kind() const { return kind_; }
   // Whether the block must be kept for it.
   bool pins(const Entry& entry) const;
   ledger::Position position(MemberId origin) const;

@@ -9,6 +9,18 @@ constexpr Duration kInspectionInterval = 200ms;
 // Far more than any recovery should take. It tells "stuck" from "slow", and is no measure of speed.
 constexpr Duration kPatience = 120s;
 
+void tell_of_streams(World& world) {
+  for (Machine& machine : world.machines) {
+    if (!machine.is_up()) continue;
+    for (const custody::StreamStatus& stream : machine.status().custody.streams) {
+      world.trace.say(Detail::kFaults, "{} has of {}: batches [{},{}), bytes [{},{}), {} damaged{}{}",
+                      machine.id(), stream.origin, stream.first_sequence, stream.next_sequence,
+                      stream.retained.begin, stream.retained.end, stream.damaged_bytes,
+                      stream.fenced ? ", fenced" : "", stream.forked ? ", forked" : "");
+    }
+  }
+}
+
 }  // namespace
 
 World::World(Setup drawn, Dice seeded, Detail detail)
@@ -74,6 +86,7 @@ void World::expect_soon(std::string_view promise, const std::function<std::strin
     run_for(2 * kInspectionInterval);
     lack = lacking();
   } while (!lack.empty() && timeline.now() < deadline && !trace.failed());
+  if (!lack.empty() && !trace.failed()) tell_of_streams(*this);
   trace.expect(lack.empty(), promise, "{}", lack);
 }
 

@@ -42,7 +42,8 @@ void Mender::tick(Instant now) {
 }
 
 void Mender::fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now) {
-  repair.wanted = {repair.damage.end - std::min(bytes, repair.damage.size()), repair.damage.end};
+  bytes = std::min({bytes, repair.damage.size(), std::uint64_t{context_.settings.block_bytes_max()}});
+  repair.wanted = {repair.damage.end - bytes, repair.damage.end};
   repair.complain_at =
       now + context_.periods.lease() * static_cast<int>(1 + repair.wanted.size() / kStepBytes);
   context_.multicast.refetch(origin, repair.wanted, now);
@@ -72,8 +73,7 @@ void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now)
     tick(now);
   } else if (absl::IsInvalidArgument(status)) {
     // Either the holder lied, or the last block is longer than what was asked for.
-    fetch(origin, repair,
-          std::min<std::uint64_t>(2 * repair.wanted.size(), context_.settings.block_bytes_max()), now);
+    fetch(origin, repair, 2 * repair.wanted.size(), now);
   }
 }
 
