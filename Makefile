@@ -7,13 +7,16 @@ SEEDS ?= 1..2000
 CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
-.PHONY: all packages configure everything demo test sim bench clean
+.PHONY: all packages test-packages configure everything demo test sim bench clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
 
 packages:
 	@tools/install-packages packages.txt
+
+test-packages: packages
+	@tools/install-packages tests/packages.txt
 
 configure: packages
 	@cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
@@ -25,7 +28,7 @@ demo: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target tallyrun
 	@tools/demo $(BUILD)/bin/tallyrun
 
-test: everything
+test: test-packages everything
 	@$(CTEST) --test-dir $(BUILD)
 
 sim: all
@@ -68,7 +71,7 @@ tsan:
 	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/tsan CMAKE_FLAGS=-DTALLYRUN_SANITIZE=thread
 	@cmake --build $(BUILD)/tsan -j $(JOBS) --target $(THREADED:=_test)
 
-test-asan: asan
+test-asan: test-packages asan
 	@$(CTEST) --test-dir $(BUILD)/asan
 
 test-tsan: tsan

@@ -1,0 +1,79 @@
+#include "api/opening.h"
+
+#include <set>
+
+#include "absl/strings/ascii.h"
+#include "base/try.h"
+#include "rpc/convert.h"
+
+namespace tallyrun::api {
+
+absl::Status check_consumer_name(std::string_view name) {
+  const auto allowed = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
+  };
+  if (!name.empty() && name.size() <= 64 && std::all_of(name.begin(), name.end(), allowed)) return {};
+  return absl::InvalidArgumentError("a consumer's name is 1 to 64 letters, digits, '.', '_' or '-'");
+}
+
+absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request) {
+  TALLYRUN_TRY(request.consumer().empty() ? absl::OkStatus() : check_consumer_name(request.consumer()));
+  if (!v1::SubscribeRequest::Start_IsValid(request.start()))
+    return absl::InvalidArgumentError("unknown start");
+  absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(request.cursor());
+  TALLYRUN_TRY(cursor);
+  std::set<MemberId> origins;
+  for (const std::uint32_t number : request.origins()) {
+    const absl::StatusOr<MemberId> origin = rpc::to_member(number);
+    TALLYRUN_TRY(origin);
+    origins.insert(*origin);
+  }
+
+  Opening opening;
+  opening.interest_ = {{origins.begin(), origins.end()}, *std::move(cursor)};
+  opening.consumer_ = request.consumer();
+  opening.brings_cursor_ = request.has_cursor();
+  opening.start_ = request.start();
+  return opening;
+}
+
+void Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
+  for (const MemberId origin : interest_.origins) {
+    if (!engine.roster()->keys_of(origin).empty()) continue;
+    return on_open(absl::NotFoundError("the roster has no member " + std::to_string(index_of(origin))));
+  }
+  absl::StatusOr<ledger::Cursor> stored = consumer_.empty() ? ledger::Cursor{} : engine.resume(consumer_);
+  const bool must_commit =
+      absl::IsNotFound(stored.status()) || (absl::IsFailedPrecondition(stored.status()) && brings_cursor_);
+  if (!stored.ok() && !must_commit) return on_open(stored.status());
+  if (stored.ok()) interest_.cursor.positions.merge(stored->positions);
+
+  if (const absl::Status placed = place_other_streams(engine, now); !placed.ok()) return on_open(placed);
+  if (!must_commit) return on_open(std::move(interest_));
+  custody::OnDone on_committed = [on_open, interest = interest_](const absl::Status& status) {
+    status.ok() ? on_open(interest) : on_open(status);
+  };
+  const auto scope = interest_.origins.empty() ? custody::Scope::kAllStreams : custody::Scope::kNamedStreams;
+  engine.commit(consumer_, interest_.cursor, std::move(on_committed), now, scope);
+}
+
+absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant now) {
+  const std::vector<MemberId>& origins = interest_.origins;
+  if (start_ != v1::SubscribeRequest::START_BEGINNING) {
+    const custody::Status status = engine.status(now).custody;
+    if (status.state == custody::State::kStarting || status.state == custody::State::kRecovering) {
+      return absl::UnavailableError("the node is starting: " + status.detail);
+    }
+    const bool oldest = start_ == v1::SubscribeRequest::START_OLDEST;
+    for (const custody::StreamStatus& stream : status.streams) {
+      if (!origins.empty() && !std::binary_search(origins.begin(), origins.end(), stream.origin)) continue;
+      interest_.cursor.positions.insert(
+          {stream.origin, {oldest ? stream.first_sequence : stream.next_sequence}});
+    }
+  }
+  // A consumer of some streams holds back those that its cursor names.
+  for (const MemberId origin : origins) interest_.cursor.positions.try_emplace(origin);
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::api

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+
+#include "engine/engine.h"
+#include "tallyrun/v1/delivery.pb.h"
+
+namespace tallyrun::api {
+
+absl::Status check_consumer_name(std::string_view name);
+
+// A subscription on its way through the engine's thread, where it learns where to begin. "Oldest", "new" and
+// a consumer's name all become positions, so that the subscriber can come back to exactly this start.
+class Opening {
+ public:
+  using OnOpen = std::function<void(absl::StatusOr<custody::Interest>)>;
+
+  static absl::StatusOr<Opening> of(const v1::SubscribeRequest& request);
+  void open(engine::Engine& engine, const OnOpen& on_open, Instant now);
+
+ private:
+  absl::Status place_other_streams(const engine::Engine& engine, Instant now);
+
+  custody::Interest interest_;
+  std::string consumer_;
+  bool brings_cursor_ = false;
+  v1::SubscribeRequest::Start start_{};
+};
+
+}  // namespace tallyrun::api

@@ -1,0 +1,102 @@
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "tests/api/fixture.h"
+
+namespace tallyrun::tests {
+namespace {
+
+using Client = Nodes;
+
+// Submits without a pause until it is told to stop, and keeps what each receipt says.
+class Load {
+ public:
+  explicit Load(std::unique_ptr<client::Producer> producer)
+      : producer_{std::move(producer)}, thread_{[this](const std::stop_token& stop) { run(stop); }} {}
+
+  [[nodiscard]] bool wait_for_receipts(std::size_t more) const {
+    return eventually([this, target = answered_ + more] { return answered_ >= target; });
+  }
+
+  // The payloads by sequence, with "end" as the last.
+  std::vector<std::string> finish() {
+    thread_ = {};
+    producer_->flush();
+    saved_[must(producer_->save("end")).sequence] = "end";
+    EXPECT_EQ(saved_.rbegin()->first, saved_.size()) << "a batch was saved without a receipt, or twice";
+    std::vector<std::string> payloads;
+    payloads.reserve(saved_.size());
+    for (const auto& [sequence, payload] : saved_) payloads.push_back(payload);
+    return payloads;
+  }
+
+ private:
+  void run(const std::stop_token& stop) {
+    for (std::size_t number = 0; !stop.stop_requested(); ++number) {
+      const std::string payload = std::to_string(number) + std::string(number % 2000, '.');
+      producer_->submit(payload, [this, payload](const absl::StatusOr<ledger::Receipt>& receipt) {
+        ++answered_;
+        ASSERT_EQ(receipt.status(), absl::OkStatus());
+        EXPECT_TRUE(saved_.emplace(receipt->sequence, payload).second);
+      });
+    }
+  }
+
+  std::map<ledger::Sequence, std::string> saved_;
+  std::atomic<std::size_t> answered_ = 0;
+  std::unique_ptr<client::Producer> producer_;
+  std::jthread thread_;
+};
+
+std::vector<std::string> read_to_the_end(client::Subscriber& subscriber) {
+  std::vector<std::string> payloads;
+  while (payloads.empty() || payloads.back() != "end") {
+    for (std::string& payload : read_payloads(subscriber, 1)) payloads.push_back(std::move(payload));
+  }
+  return payloads;
+}
+
+TEST_F(Client, SavesAndReadsEachBatchOnceWhileItsNodesAreKilledUnderLoad) {
+  start_network(3);
+  client::Subscriber subscriber{client(1), {}};
+  auto read = std::async(std::launch::async, [&] { return read_to_the_end(subscriber); });
+  Load load{producer(0)};
+  for (const std::size_t victim : {0, 1, 0, 0, 1, 0}) {
+    EXPECT_TRUE(load.wait_for_receipts(2000));
+    kill(victim);
+    start(victim);
+  }
+  const std::vector<std::string> saved = load.finish();
+  EXPECT_TRUE(read.get() == saved);
+}
+
+TEST_F(Client, GivesUpWhenPatienceEndsAndThenNothingIsSaved) {
+  start_network(2, [](node::Config& config) { config.stream_rate_max = Rate::megabytes(0.1); });
+  const auto key = must(ledger::read_key_file(member(0).producer_key));
+  const auto hasty = must(client::Producer::open(client(0), key, {.patience = 300ms}));
+  std::map<absl::StatusCode, std::size_t> answers;
+  for (int count = 0; count < 100; ++count) {
+    hasty->submit(std::string(50'000, 'x'), [&](const auto& receipt) { ++answers[receipt.status().code()]; });
+  }
+  hasty->flush();
+  EXPECT_GT(answers[absl::StatusCode::kResourceExhausted], 0);
+  EXPECT_EQ(answers[absl::StatusCode::kResourceExhausted] + answers[absl::StatusCode::kOk], 100);
+  EXPECT_EQ(must(producer(0)->save("next")).sequence, answers[absl::StatusCode::kOk] + 1);
+}
+
+TEST_F(Client, TakesAnotherNumberWhenItsOwnIsTaken) {
+  start_network(1);
+  const auto sender = producer(0);
+  ASSERT_TRUE(submit(0, signed_request(0, 1, "the last user's")).ok());
+  EXPECT_EQ(must(sender->save("ours")).sequence, 2);
+}
+
+TEST_F(Client, SaysWhenAKeyIsNoProducers) {
+  start_network(1);
+  EXPECT_TRUE(
+      absl::IsPermissionDenied(client::Producer::open(client(0), ledger::SigningKey::generate()).status()));
+}
+
+}  // namespace
+}  // namespace tallyrun::tests

@@ -1,0 +1,60 @@
+
+#include <nlohmann/json.hpp>
+
+#include "node/text_file.h"
+#include "tests/api/fixture.h"
+
+namespace tallyrun::tests {
+namespace {
+
+using testing::HasSubstr;
+using Command = Nodes;
+
+TEST_F(Command, TailsWhatWasSubmitted) {
+  start_network(3);
+  const Ran receipt = command(0, "submit one --json --wait all");
+  ASSERT_EQ(receipt.exit_code, 0) << receipt.output;
+  EXPECT_EQ(nlohmann::json::parse(receipt.output)["sequence"], 1);
+  ASSERT_TRUE(node::write_text_file(directory() / "lines", "two\nthree\n").ok());
+  EXPECT_EQ(command(0, "submit --lines --wait all < " + (directory() / "lines").string()).exit_code, 0);
+
+  EXPECT_EQ(command(1, "tail --raw --count 3").output, "one\ntwo\nthree\n");
+  EXPECT_EQ(command(2, "tail --raw --count 2 --consumer audit").output, "one\ntwo\n");
+  EXPECT_EQ(command(2, "consumer list").output, "audit: 1 batches unread\n");
+  EXPECT_EQ(command(2, "tail --raw --count 1 --consumer audit").output, "three\n");
+  EXPECT_EQ(command(2, "consumer remove audit").exit_code, 0);
+  EXPECT_EQ(command(2, "consumer list").output, "");
+}
+
+TEST_F(Command, StatusNamesASilentMemberAndARefusal) {
+  start_network(3);
+  EXPECT_TRUE(
+      eventually([&] { return command(0, "status").output.find("Yes, all 3") != std::string::npos; }));
+  EXPECT_EQ(command(0, "submit < /dev/null").exit_code, 1);
+  kill(2);
+  EXPECT_TRUE(
+      eventually([&] { return command(0, "status").output.find("Silent: node2") != std::string::npos; }));
+  EXPECT_THAT(command(0, "status").output, HasSubstr("1 bad_size"));
+  EXPECT_EQ(nlohmann::json::parse(command(0, "status --json").output)["members"][2]["live"], false);
+  EXPECT_THAT(command(2, "status").output, HasSubstr("no node answers"));
+}
+
+TEST_F(Command, WaivingLetsAWipedNodeGoOnWithoutADeadMember) {
+  start_network(3);
+  ASSERT_EQ(command(0, "submit before --wait all").exit_code, 0);
+  kill(0);
+  kill(2);
+  std::filesystem::remove_all(member(0).config.origin_log);
+  std::filesystem::remove_all(member(0).config.replicas);
+  start(0);
+  ASSERT_TRUE(eventually([&] {
+    const v1::NodeStatus status = client(0).status().value_or(v1::NodeStatus{});
+    return status.waiting_for_size() == 1 && status.waiting_for(0) == index_of(member(2).id);
+  }));
+  EXPECT_THAT(command(0, "waive nobody").output, HasSubstr("no member nobody"));
+  EXPECT_EQ(command(0, "waive node2").exit_code, 0);
+  EXPECT_THAT(command(0, "submit after").output, HasSubstr("saved as batch 2 "));
+}
+
+}  // namespace
+}  // namespace tallyrun::tests

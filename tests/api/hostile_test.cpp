@@ -1,0 +1,132 @@
+// Clients that stall, flood or lie cost the node bounded memory, and cost other clients nothing lasting.
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <deque>
+
+#include "tests/api/fixture.h"
+
+namespace tallyrun::tests {
+namespace {
+
+class Hostile : public Nodes {
+ protected:
+  void expect_bounded_and_serving(std::size_t index) {
+    EXPECT_EQ(producer(index)->save("still here").status(), absl::OkStatus());
+#ifndef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory
+    const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process(index).id()));
+    EXPECT_LT(std::stol(peak.output), 256'000) << "kB";
+#endif
+  }
+};
+
+// A subscription that is never read, on a connection of its own.
+struct Stalled {
+  explicit Stalled(const client::Node& node)
+      : reader{v1::Delivery::Stub{node.channel()}.Subscribe(&context, {})} {}
+  ~Stalled() { context.TryCancel(); }
+
+  grpc::ClientContext context;
+  std::unique_ptr<grpc::ClientReader<v1::SubscribeResponse>> reader;
+};
+
+TEST_F(Hostile, SubscribersThatNeverReadHoldUpNobody) {
+  constexpr std::size_t kBatches = 300;
+  start_network(1);
+  std::deque<Stalled> stalled;
+  for (int count = 0; count < 40; ++count) stalled.emplace_back(client(0));
+  const auto sender = producer(0);
+  for (std::size_t count = 0; count < kBatches; ++count) {
+    sender->submit(std::string(1 << 20, 'x'), [](const auto& receipt) { EXPECT_TRUE(receipt.ok()); });
+  }
+  sender->flush();
+  client::Subscriber healthy{client(0), {}};
+  for (std::size_t read = 0; read < kBatches;) read += read_payloads(healthy, 1).size();
+  expect_bounded_and_serving(0);
+}
+
+TEST_F(Hostile, AProducerThatNeverReadsIsReadNoFurther) {
+  start_network(1);
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + 5s);
+  const auto stream = v1::Submission::Stub{client(0).channel()}.SubmitStream(&context);
+  const v1::SubmitRequest empty = signed_request(0, 1, "");
+  while (stream->Write(empty)) continue;
+  expect_bounded_and_serving(0);
+}
+
+// HTTP/2 by hand, since no library will send this.
+class RawConnection {
+ public:
+  explicit RawConnection(const std::string& address) {
+    sockaddr_in to{
+        AF_INET, htons(std::stoi(address.substr(address.rfind(':') + 1))), {htonl(INADDR_LOOPBACK)}};
+    EXPECT_EQ(connect(socket_, reinterpret_cast<sockaddr*>(&to), sizeof to), 0);
+    send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+    frame(kSettings, 0, 0, "");
+  }
+  ~RawConnection() { close(socket_); }
+
+  void call(std::string_view path) {
+    std::string headers;
+    const std::initializer_list<std::pair<std::string_view, std::string_view>> fields{
+        {":method", "POST"}, {":scheme", "http"}, {":path", path},
+        {":authority", "x"}, {"te", "trailers"},  {"content-type", "application/grpc"}};
+    for (const auto& [name, value] : fields) {
+      headers += fmt::format("{:c}{:c}{}{:c}{}", 0, name.size(), name, value.size(), value);
+    }
+    frame(kHeaders, kEndHeaders, 1, headers);
+  }
+  bool data(std::string_view bytes) { return frame(kData, 0, 1, bytes); }
+
+ private:
+  static constexpr char kData = 0, kHeaders = 1, kSettings = 4, kEndHeaders = 4;
+
+  bool frame(char type, char flags, char stream, std::string_view body) {
+    const std::string head{
+        0, static_cast<char>(body.size() >> 8), static_cast<char>(body.size()), type, flags, 0, 0, 0, stream};
+    return send(head + std::string{body});
+  }
+  bool send(std::string_view bytes) const {
+    std::array<char, 4096> ignored{};
+    while (recv(socket_, ignored.data(), ignored.size(), MSG_DONTWAIT) > 0) continue;
+    return ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL) > 0;
+  }
+
+  int socket_ = socket(AF_INET, SOCK_STREAM, 0);
+};
+
+TEST_F(Hostile, AMessageOfGigabytesIsCutOff) {
+  start_network(1);
+  RawConnection connection{member(0).config.api_listen};
+  connection.call("/tallyrun.v1.Submission/Submit");
+  connection.data(std::string{"\0\x7f\xff\xff\xff", 5});
+  const std::string filler(16'000, 'x');
+  for (std::size_t sent = 0; sent < 1'000'000'000 && connection.data(filler);) sent += filler.size();
+  expect_bounded_and_serving(0);
+}
+
+TEST_F(Hostile, NonsenseDoesNoHarm) {
+  start_network(1);
+  for (const char* method :
+       {"Submission/Submit", "Submission/SubmitStream", "Delivery/Subscribe", "No/Such"}) {
+    RawConnection connection{member(0).config.api_listen};
+    connection.call(fmt::format("/tallyrun.v1.{}", method));
+    connection.data(std::string{"\0\0\0\0\3\xff\xff\xff", 8});
+    expect_bounded_and_serving(0);
+  }
+}
+
+TEST_F(Hostile, OpenCallsDoNotKeepTheNodeFromStopping) {
+  start_network(1);
+  const Stalled stalled{client(0)};
+  const auto sender = producer(0);
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(sender->save(std::string(1 << 20, 'x')).ok());
+  RawConnection silent{member(0).config.api_listen};
+  silent.call("/tallyrun.v1.Submission/Submit");
+  EXPECT_EQ(network_->stop(0, SIGTERM), 0);
+}
+
+}  // namespace
+}  // namespace tallyrun::tests
