@@ -7,7 +7,7 @@ SEEDS ?= 1..2000
 CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
-.PHONY: all packages test-packages configure everything demo test sim bench clean
+.PHONY: all packages test-packages configure everything demo test sim bench calibrate clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -37,6 +37,11 @@ sim: all
 # Every scenario. For less: make bench BENCH="scenarios/eight.toml --seeds 1,2,3"
 bench: all
 	@tools/bench --lab $(BUILD)/bin/tallyrun-lab --reports $(BUILD)/bench $(BENCH)
+
+# The lab's network against ping and iperf3. It asserts timing, so it wants a quiet machine.
+calibrate: configure
+	@cmake --build $(BUILD) -j $(JOBS) --target lab_calibration
+	$(BUILD)/test/lab_calibration --gtest_brief=1
 
 clean:
 	rm -rf $(BUILD)

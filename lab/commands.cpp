@@ -27,6 +27,7 @@ struct Arguments {
   RunOptions run;
   DriveOptions drive;
   std::vector<std::string> histories, hosts;
+  double nats_link_use = kBestNatsLinkUse;
   int port = 7400;
   std::string listen = "0.0.0.0:7399";
 };
@@ -57,7 +58,7 @@ Result present(const History& history, const Arguments& arguments) {
 }
 
 std::unique_ptr<System> system_for(const Arguments& arguments) {
-  if (arguments.setup.system == "nats") return make_nats();
+  if (arguments.setup.system == "nats") return make_nats(arguments.nats_link_use);
   const fs::path beside = fs::read_symlink("/proc/self/exe").replace_filename("tallyrun");
   return std::make_unique<TallyrunSystem>(arguments.program.empty() ? beside : arguments.program,
                                           arguments.setup.system != "direct");
@@ -121,10 +122,28 @@ void add_report_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--history", arguments.history, "Saves the history, for `check`");
 }
 
+void add_interference_options(CLI::App& command, Interference& interference) {
+  command
+      .add_option("--tcp-uplink", interference.tcp_uplinks, "Sites whose uplink an iperf3 transfer shares")
+      ->delimiter(',');
+  command.add_option("--tcp-downlink", interference.tcp_downlinks, "Sites whose downlink one shares")
+      ->delimiter(',');
+  command.add_option("--tcp-rtt-ms", interference.tcp_round_trip_ms, "The round trip of those transfers")
+      ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--limit-path", interference.limited_paths, "FROM,TO,MBIT: congests that path in the core")
+      ->delimiter(',');
+}
+
 void add_run_options(CLI::App& command, Arguments& arguments) {
   RunOptions& options = arguments.run;
   add_scenario_options(command, arguments);
   add_report_options(command, arguments);
+  add_interference_options(command, options.interference);
+  command
+      .add_option("--nats-link-use", arguments.nats_link_use,
+                  "The part of its links that NATS is paced to; 0: unpaced")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--system", arguments.setup.system, "What to test")
       ->check(CLI::IsMember({"tallyrun", "direct", "nats"}));
   command.add_option("--program", arguments.program, "The node's program; default: beside this one");

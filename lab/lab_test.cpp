@@ -85,6 +85,15 @@ TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
   for (const auto& site : sites) EXPECT_GT(site["saved"], 100) << output();
 }
 
+TEST_F(Lab, SharesLinksWithTcpAndCongestsAPath) {
+  const Words words{"scenarios/eight.toml", "--scale=0.1",      "--warmup=1",          "--measure=4",
+                    "--tcp-uplink=0",       "--tcp-downlink=1", "--limit-path=0,1,0.5"};
+  ASSERT_EQ(start_run(words).wait(), 0) << output();
+  const nlohmann::json meters = report()["unjudged"]["interference"];
+  ASSERT_EQ(meters.size(), 3U);
+  for (const nlohmann::json& meter : meters) EXPECT_GT(meter["mean_mbit"], 0) << meter;
+}
+
 TEST_F(Lab, CatchesNodesThatDoNotSync) {
   EXPECT_EQ(
       start_run({"lab/short-faults.toml", "--ignore-syncs", "--measure", "5", "--patience", "3"}).wait(), 1);

@@ -43,6 +43,7 @@ std::string escape(std::string_view text) {
 }
 
 std::string figure(double value) {
+  if (std::isnan(value)) return "–";
   if (std::isinf(value)) return "∞";
   return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
 }

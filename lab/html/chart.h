@@ -7,7 +7,7 @@
 namespace tallyrun::lab::html {
 
 std::string escape(std::string_view text);
-// Three digits or so, and the sign for infinity.
+// Three digits or so, the sign for infinity, or a dash for what was not measured.
 std::string figure(double value);
 
 struct Axis {

@@ -45,9 +45,7 @@ std::string scores(const Report& report) {
          score("p99 to the last site", milliseconds(report.p99_ms),
                "two round trips are " + milliseconds(html::latency_limit_ms(report))) +
          score("Batches saved", std::to_string(report.saved), fmt::format("{} refused", report.refused)) +
-         score("Wire expansion", fmt::format("{:.3f}", report.wire_expansion),
-               "bytes sent for each one received") +
-         "</div>";
+         score("Wire expansion", figure(report.wire_expansion), "bytes sent per byte delivered") + "</div>";
 }
 
 // Nothing without rows.
@@ -93,7 +91,7 @@ Rows latencies(const Report& report) {
 Rows costs(const Report& report) {
   return {
       {"Memory of the largest node", figure(report.peak_rss_mb) + " MB"},
-      {"CPU of the busiest node", fmt::format("{:.2f} cores", report.node_cores)},
+      {"CPU of the busiest node", figure(report.node_cores) + " cores"},
       {"Plan churn", fmt::format("{:.3f}", report.plan_churn)},
       {"Batches lost with a disk", std::to_string(report.lost_with_disk)},
       {"Disks watched for missing syncs", std::to_string(report.disks_watched)},

@@ -22,6 +22,7 @@ struct Installation {
   // What `power_loss`, `wipe` and `rollback` act on. The first holds the site's own saved batches.
   std::vector<std::filesystem::path> data;
   std::string client_address;  // IP:port, as seen from inside the site
+  std::size_t tcp_window = 0;  // bytes that a connection may have in flight; zero for the default
 };
 
 // What a node says of itself.

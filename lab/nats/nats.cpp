@@ -63,8 +63,9 @@ class Nats : public System {
       if (!(std::ofstream{file} << configuration(grounds.hosts, site) << std::flush)) {
         return absl::InternalError("cannot write " + file.string());
       }
-      installations.push_back(
-          {.command = {kServer, "--config", file}, .client_address = grounds.hosts[site] + ":4222"});
+      installations.push_back({.command = {kServer, "--config", file},
+                               .client_address = grounds.hosts[site] + ":4222",
+                               .tcp_window = 256 << 20});
     }
     return installations;
   }

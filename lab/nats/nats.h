@@ -9,6 +9,9 @@ namespace tallyrun::lab {
 
 // NATS cannot tell what the network will carry, so the lab does it the favour: each publisher is paced to
 // `link_use` of what its true links can send straight to every peer. Zero leaves them unpaced.
-std::unique_ptr<System> make_nats(double link_use = 0.7);
+std::unique_ptr<System> make_nats(double link_use);
+
+// See docs/lab-nats.md.
+inline constexpr double kBestNatsLinkUse = 0.7;
 
 }  // namespace tallyrun::lab

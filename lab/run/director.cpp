@@ -1,6 +1,6 @@
 #include "lab/run/director.h"
 
-#include <condition_variable>
+#include "lab/run/sleep.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -10,14 +10,6 @@ using scenario::Event;
 
 bool kills(const Event& event) {
   return event.is_fault() && event.action != Action::kPause && event.action != Action::kCut;
-}
-
-// False if it was stopped first.
-bool sleep_until(Instant instant, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock{mutex};
-  std::condition_variable_any{}.wait_until(lock, stop, instant, [] { return false; });
-  return !stop.stop_requested();
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ class Run {
         emulator_{*testbed.emulator},
         hosts_{testbed.hosts},
         patience_{from_seconds(options.patience_s)},
+        interference_{options.interference},
         history_{history},
         observers_{scenario, system, testbed.endpoints, options.traced},
         clients_{scenario, system, testbed.endpoints, history},
@@ -61,6 +62,9 @@ class Run {
     Director director{scenario_, emulator_, hosts_};
     std::stop_source stop;
     auto events = std::async(std::launch::async, [&] { return director.play(clock_, stop.get_token()); });
+    auto interfering = std::async(std::launch::async, [&] {
+      return interference_.play(scenario_, emulator_, clock_, stop.get_token());
+    });
     const absl::Cleanup stopper = [&] { stop.request_stop(); };
 
     // Off the whole seconds, at which events tend to fall.
@@ -80,8 +84,11 @@ class Run {
         if (!occurrences.ok()) return occurrences.status();
         history_.events = *std::move(occurrences);
       }
-      if (!events.valid() && over(progress)) return absl::OkStatus();
+      if (!events.valid() && over(progress)) break;
     }
+    const absl::StatusOr<nlohmann::json> notes = interfering.get();
+    interference_notes_ = notes.value_or(nullptr);
+    return notes.status();
   }
 
   void conclude() {
@@ -100,7 +107,10 @@ class Run {
     const wan::Lateness lateness = emulator_.lateness();
     history_.emulator = {lateness.packets - lateness_before_.packets,
                          lateness.over_10ms - lateness_before_.over_10ms};
-    history_.notes = nlohmann::json{{"nodes_claim", observers_.claims()}, {"lab", own_notes()}}.dump();
+    history_.notes =
+        nlohmann::json{
+            {"nodes_claim", observers_.claims()}, {"lab", own_notes()}, {"interference", interference_notes_}}
+            .dump();
   }
 
  private:
@@ -170,6 +180,8 @@ class Run {
   wan::Emulator& emulator_;
   std::deque<Host>& hosts_;
   const Duration patience_;
+  const Interference& interference_;
+  nlohmann::json interference_notes_;
   History& history_;
   Observers observers_;
   Clients clients_;
@@ -193,7 +205,8 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   std::error_code error;
   std::filesystem::create_directories(logs, error);
   Testbed testbed;
-  absl::Status status = build_testbed(*scenario, system, **workspace, {logs, options.ignore_syncs}, testbed);
+  absl::Status status = build_testbed(*scenario, system, **workspace,
+                                      {logs, options.ignore_syncs, options.interference}, testbed);
   if (!status.ok()) return status;
   setup.storage = system.storage();
   fmt::print(stderr, "{}: {} sites; {}\n", scenario->name, scenario->sites.size(), setup.storage);

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "lab/load/system.h"
+#include "lab/run/interference.h"
 
 namespace tallyrun::lab {
 
@@ -15,6 +16,7 @@ struct RunOptions {
   std::filesystem::path keep;  // for the nodes' logs; empty: they are removed with the rest
   std::vector<std::size_t> traced;
   bool ignore_syncs = false;
+  Interference interference;
   // The drain ends when nothing has moved for this long, and a node that is silent as long has hung.
   double patience_s = 30;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/try.h"
+
 namespace tallyrun::lab {
 namespace {
 
@@ -61,13 +63,16 @@ absl::Status build_testbed(const scenario::Scenario& scenario, System& system, c
   const auto installations = system.install(scenario, grounds);
   if (!installations.ok()) return installations.status();
 
-  auto emulator = wan::Emulator::start(topology_of(scenario));
+  wan::Topology topology = topology_of(scenario);
+  TALLYRUN_TRY(options.interference.add_outsiders(topology));
+  auto emulator = wan::Emulator::start(topology);
   if (!emulator.ok()) return emulator.status();
   testbed.emulator = *std::move(emulator);
 
   for (const Installation& installation : *installations) {
     const std::size_t index = testbed.hosts.size();
     const wan::Site& site = testbed.emulator->site(index);
+    if (installation.tcp_window > 0) TALLYRUN_TRY(site.allow_tcp_window(installation.tcp_window));
     const auto address = resolve(installation.client_address);
     if (!address.ok()) return address.status();
     const auto open_socket = [&site] {

@@ -5,6 +5,7 @@
 
 #include "lab/run/endpoint.h"
 #include "lab/run/host.h"
+#include "lab/run/interference.h"
 #include "lab/run/workspace.h"
 #include "lab/wan/emulator.h"
 
@@ -19,6 +20,7 @@ struct Testbed {
 struct TestbedOptions {
   std::filesystem::path logs;
   bool ignore_syncs = false;
+  Interference interference;
 };
 
 absl::Status build_testbed(const scenario::Scenario& scenario, System& system, const Workspace& workspace,
