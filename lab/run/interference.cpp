@@ -25,9 +25,10 @@ struct Meter {
 
   nlohmann::json summary() const {
     const double mean = std::reduce(megabits.begin(), megabits.end()) / megabits.size();
-    fmt::print(stderr, "{}: {:.1f} Mbit/s on average, and {} packets dropped there\n", name, mean,
-               read().dropped);
-    return {{"what", name}, {"mean_mbit", mean}, {"mbit_each_second", megabits}, {"dropped", read().dropped}};
+    fmt::print(stderr, "{}: {:.1f} Mbit/s on average\n", name, mean);
+    nlohmann::json summary{{"what", name}, {"mean_mbit", mean}, {"mbit_each_second", megabits}};
+    if (read().dropped > 0) summary["dropped"] = read().dropped;
+    return summary;
   }
 };
 
