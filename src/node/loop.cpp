@@ -3,9 +3,9 @@
 namespace tallyrun::node {
 namespace {
 
-// Waking for each datagram costs more than handling it. While they keep coming, the thread lets them and
-// the completions gather for this long. The kernel stamps their arrival, so measurements lose nothing.
-constexpr Duration kGatherTime = 1ms;
+// Waking for each datagram costs more than handling it. While they keep coming or going, the thread takes one
+// turn in this time. The kernel stamps arrivals and the pacer makes up for lateness, so neither suffers.
+constexpr Duration kBusyTurn = 1ms;
 // A backlog is read in parts, so that sending and timers go on meanwhile.
 constexpr Duration kReadTimeMax = 1ms;
 
@@ -29,7 +29,7 @@ Loop::~Loop() {
 
 void Loop::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "engine");
-  Instant last_heard = kLongAgo;
+  Instant last_traffic = kLongAgo;
   while (true) {
     const Instant began = clock_now();
     for (custody::Completion& completion : mailbox_.take()) completion(began);
@@ -42,10 +42,11 @@ void Loop::run(const std::stop_token& stop) {
     lanes_.end_turn();
     after_poll_(output, now);
 
-    const bool busy = received.datagrams > 0 && began - std::exchange(last_heard, began) < 2 * kGatherTime;
+    const bool traffic = received.datagrams > 0 || !output.trains.empty();
+    const bool busy = traffic && began - std::exchange(last_traffic, began) < 2 * kBusyTurn;
     if (received.more_waiting) continue;
     if (busy) {
-      std::this_thread::sleep_until(std::min(engine_.next_deadline(), began + kGatherTime));
+      std::this_thread::sleep_until(began + kBusyTurn);
     } else {
       mailbox_.sleep(engine_.next_deadline(), transport_.descriptor());
     }
