@@ -154,6 +154,7 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
       ->delimiter(',');
   command.add_option("--patience", options.patience_s,
                      "Seconds of silence that end the drain, or mean a hang");
+  command.add_option("--drain", options.drain_s_max, "Seconds after which the drain ends in any case");
   command.add_flag("--ignore-syncs", options.ignore_syncs, "Plants a bug: the nodes' syncs do nothing");
 }
 

@@ -16,7 +16,6 @@ namespace tallyrun::lab {
 namespace {
 
 constexpr Duration kStartTimeMax = 3min;
-constexpr Duration kDrainTimeMax = 10min;
 
 class Run {
  public:
@@ -27,6 +26,7 @@ class Run {
         emulator_{*testbed.emulator},
         hosts_{testbed.hosts},
         patience_{from_seconds(options.patience_s)},
+        drain_max_{from_seconds(options.drain_s_max)},
         interference_{options.interference},
         history_{history},
         observers_{scenario, system, testbed.endpoints, options.traced},
@@ -161,7 +161,7 @@ class Run {
   bool over(const Progress& progress) const {
     const Moment now = clock_.now();
     const Duration wait = clients_.drained() ? 1s + 2 * scenario_.round_trip_max() : patience_;
-    return progress.quiet_for(now) > wait || now > scenario_.load_end() + kDrainTimeMax;
+    return progress.quiet_for(now) > wait || now > scenario_.load_end() + drain_max_;
   }
 
   nlohmann::json own_notes() const {
@@ -179,7 +179,7 @@ class Run {
   const Workspace& workspace_;
   wan::Emulator& emulator_;
   std::deque<Host>& hosts_;
-  const Duration patience_;
+  const Duration patience_, drain_max_;
   const Interference& interference_;
   nlohmann::json interference_notes_;
   History& history_;

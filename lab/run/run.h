@@ -19,6 +19,7 @@ struct RunOptions {
   Interference interference;
   // The drain ends when nothing has moved for this long, and a node that is silent as long has hung.
   double patience_s = 30;
+  double drain_s_max = 600;
 };
 
 // Call it before any thread is started. A failure means that the lab could not do its work.
