@@ -52,8 +52,9 @@ absl::Status spawn(const wan::Site& site, std::vector<std::string> arguments,
   constexpr std::size_t kWindow = 256 << 20;
   TALLYRUN_TRY(site.allow_tcp_window(kWindow));
   absl::StatusOr<wan::Process> process = site.spawn({std::move(arguments)});
-  if (process.ok()) processes.push_back(*std::move(process));
-  return process.status();
+  TALLYRUN_TRY(process);
+  processes.push_back(*std::move(process));
+  return absl::OkStatus();
 }
 
 std::vector<std::string> client_of(const Transfer& transfer) {

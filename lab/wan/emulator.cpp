@@ -22,7 +22,7 @@ Rate capacity(const Topology& topology) {
   return std::min(uplinks, downlinks);
 }
 
-// One thread for each Gbit/s, on at most a quarter of the cores. Even an idle one costs a tenth of a core.
+// One thread for each Gbit/s, on at most a quarter of the cores. Each beats even when it is idle.
 std::size_t egress_count(const Topology& topology) {
   cpu_set_t allowed;
   ::sched_getaffinity(0, sizeof allowed, &allowed);
