@@ -20,7 +20,7 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
   if (consumers.size() >= kConsumersMax && !consumers.contains(name)) {
     return absl::ResourceExhaustedError(fmt::format("a node keeps at most {} consumers", kConsumersMax));
   }
-  if (keeper_.waiting() >= kCommitsWaitingMax)
+  if (unconfirmed_.size() >= kCommitsWaitingMax)
     return absl::ResourceExhaustedError("too many commits are waiting");
   return absl::OkStatus();
 }
@@ -29,15 +29,16 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
                        Instant now) {
   if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
   const bool is_new = !keeper_.latest().consumers.contains(name);
-  Memory& memory = keeper_.change(is_new ? now : now + context_.periods.heartbeat);
+  Memory& memory = keeper_.change(now + context_.periods.background());
   if (is_new && memory.consumers_lost > 0) --memory.consumers_lost;
   NamedCursor& consumer = memory.consumers.try_emplace(name, NamedCursor{.scope = scope}).first->second;
-  for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
+  hurry_ |= is_new || (consumer.rewound && !cursor.positions.empty());
+for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
   if (!cursor.positions.empty()) {
     consumer.rewound = false;
     committed_.insert(name);
   }
-  keeper_.when_stored(std::move(on_done));
+  await_confirmation(std::move(on_done), now);
 }
 
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
@@ -49,7 +50,20 @@ void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
   } else {
     return on_done(absl::NotFoundError(fmt::format("there is no consumer '{}'", name)));
   }
-  keeper_.when_stored(std::move(on_done));
+  hurry_ = true;
+await_confirmation(std::move(on_done), now);
+}
+
+void Consumers::await_confirmation(OnDone on_done, Instant now) {
+  unconfirmed_.push_back({keeper_.latest().counter + 1, now + context_.periods.lease(), std::move(on_done)});
+}
+
+void Consumers::confirm(std::uint64_t counter, Instant now) {
+  for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
+    Change& change = unconfirmed_.front();
+    if (change.counter > counter && now < change.deadline) return;
+    change.on_done(change.counter <= counter ? absl::OkStatus() : absl::UnavailableError("the change has not reached this node's disk and a majority yet"));
+  }
 }
 
 absl::StatusOr<ledger::Cursor> Consumers::resume(const std::string& name) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "custody/keeper.h"
@@ -7,7 +8,8 @@
 namespace tallyrun::custody {
 
 // Cursors that the node keeps by name. Peers remember how many there are, so that losing the disk does not
-// let them trim what a consumer has yet to read.
+// let them trim what a consumer has yet to read. A change is confirmed once a majority has synced a later
+// value of the counter, so that it cannot be undone unnoticed.
 class Consumers {
  public:
   Consumers(Context& context, Keeper& keeper) : context_{context}, keeper_{keeper} {}
@@ -15,6 +17,10 @@ class Consumers {
   void commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
               Instant now);
   void remove(const std::string& name, OnDone on_done, Instant now);
+  // `counter` is stored here and by a majority.
+  void confirm(std::uint64_t counter, Instant now);
+  // Whether a subscriber has begun to wait for a confirmation since the last call.
+  [[nodiscard]] bool take_hurry() { return std::exchange(hurry_, false); }
   // Only once the node knows whether its disk was current.
   absl::StatusOr<ledger::Cursor> resume(const std::string& name) const;
   std::vector<Consumer> list() const;
@@ -28,11 +34,20 @@ class Consumers {
   ledger::Sequence passed(MemberId origin) const;
 
  private:
+struct Change {
+std::uint64_t counter = 0;
+Instant deadline;
+OnDone on_done;
+};
+
+void await_confirmation(OnDone on_done, Instant now);
   absl::Status check(const std::string& name, const ledger::Cursor& cursor) const;
 
   Context& context_;
   Keeper& keeper_;
   std::set<std::string> committed_;  // in this run
+std::deque<Change> unconfirmed_;
+bool hurry_ = false;
 };
 
 }  // namespace tallyrun::custody

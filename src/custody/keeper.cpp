@@ -48,12 +48,7 @@ void Keeper::poll(Instant now) {
   context_.run(
       Lane::kSync,
       [&archive = context_.archive, record = encode(latest_)] { return archive.put(kRecord, record); },
-      [this, memory = latest_, waiting = std::exchange(waiting_, {})](const absl::Status& status,
-                                                                      Instant then) mutable {
-        on_written(std::move(memory), status, then);
-        for (OnDone& on_done : waiting)
-          on_done(status.ok() ? status : absl::UnavailableError(status.message()));
-      });
+      [this, memory = latest_](const absl::Status& status, Instant then) mutable { on_written(std::move(memory), status, then); });
 }
 
 void Keeper::on_written(Memory memory, const absl::Status& status, Instant now) {

@@ -20,9 +20,7 @@ class Keeper {
   Memory& change(Instant due);
   // Brings forward the write of what has changed, if anything has.
   void hurry(Instant now);
-  // After the next write, which a change must have asked for.
-  void when_stored(OnDone on_done) { waiting_.push_back(std::move(on_done)); }
-  std::size_t waiting() const { return waiting_.size(); }
+  
   // The disk is not what it was: nothing that it says of others can be relied on.
   void distrust(Instant now);
 
@@ -38,7 +36,7 @@ class Keeper {
   Instant due_ = kNever;
   Instant not_before_ = kLongAgo;
   bool writing_ = false, failing_ = false;
-  std::vector<OnDone> waiting_;
+  
 };
 
 }  // namespace tallyrun::custody

@@ -18,10 +18,10 @@ void Lease::on_synced(MemberId peer, std::uint64_t counter) {
   synced = std::max(synced, counter);
 }
 
-Instant Lease::renewed_at(std::size_t peers) const {
+Lease::Rise Lease::renewal(std::size_t peers) const {
   const auto rise =
       std::find_if(rises_.rbegin(), rises_.rend(), [&](const Rise& it) { return it.peers >= peers; });
-  return rise == rises_.rend() ? kLongAgo : rise->at;
+  return rise == rises_.rend() ? Rise{} : *rise;
 }
 
 }  // namespace tallyrun::custody

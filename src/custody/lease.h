@@ -12,18 +12,19 @@ namespace tallyrun::custody {
 // that is older than one lease is known to be old by any majority.
 class Lease {
  public:
-  // The counter was raised to `counter` just now.
+  struct Rise {
+std::uint64_t counter = 0;
+Instant at = kLongAgo;
+std::size_t peers = 0;  // that have synced it
+};
+
+// The counter was raised to `counter` just now.
   void on_raised(std::uint64_t counter, Instant now);
   void on_synced(MemberId peer, std::uint64_t counter);
-  // When the counter was raised to the highest value that this many peers have synced.
-  Instant renewed_at(std::size_t peers) const;
+  // The latest rise that this many peers have synced.
+Rise renewal(std::size_t peers) const;
 
  private:
-  struct Rise {
-    std::uint64_t counter = 0;
-    Instant at;
-    std::size_t peers = 0;
-  };
 
   std::deque<Rise> rises_;
   std::vector<std::uint64_t> synced_;  // by member

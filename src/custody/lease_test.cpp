@@ -15,10 +15,10 @@ TEST(Lease, CountsFromWhenTheCounterRoseAndEachPeerOnce) {
   lease.on_synced(MemberId{1}, 8);
   lease.on_synced(MemberId{2}, 6);
   lease.on_synced(MemberId{3}, 9);  // of another run
-  EXPECT_EQ(lease.renewed_at(2), kLongAgo);
+  EXPECT_EQ(lease.renewal(2).at, kLongAgo);
   lease.on_synced(MemberId{2}, 7);
-  EXPECT_EQ(lease.renewed_at(2), start);
-  EXPECT_EQ(lease.renewed_at(1), start + 1s);
+  EXPECT_EQ(lease.renewal(2).at, start);
+  EXPECT_EQ(lease.renewal(1).at, start + 1s);
 }
 
 }  // namespace

@@ -74,7 +74,8 @@ class Engine {
 
   custody::Delivery& delivery();
 
-  // Changes the positions that `cursor` names, and creates an unknown consumer. Done once it is on disk.
+  // Changes the positions that `cursor` names, and creates an unknown consumer. Done once it is on disk and a
+  // majority would notice its loss, which takes a second or two. UNAVAILABLE: not yet; commit again.
   void commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done, Instant now,
               custody::Scope scope = custody::Scope::kAllStreams);
   void remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now);

@@ -82,13 +82,13 @@ void Parts::post_headline(Instant now) {
   const custody::Periods& periods = context.periods;
   if (spread.is_awaited()) awaited_at = now;
   const bool lease_is_short =
-      !service || now - lease.renewed_at(context.majority_peers()) > periods.lease() * 3 / 4;
+      !service || now - renewal().at > periods.lease() * 3 / 4;
   // When a large network is founded all start together, and hurrying would only be a storm.
   const bool founding = first_start && periods.heartbeat > 1s && !(service && service->was_leased);
   const Headline next{.roster_version = context.roster->version,
                       .counter = keeper.stored().counter,
                       .claim = startup.claim(),
-                      .hurry = (lease_is_short && !founding) || now - awaited_at < periods.background()};
+                      .hurry = !founding && (lease_is_short || now - awaited_at < periods.background())};
   if (next == headline) return;
   headline = next;
   for (const MemberId peer : context.peers) post_note(peer, headline.hurry);

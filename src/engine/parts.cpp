@@ -56,6 +56,7 @@ void Parts::advance(Instant now) {
   if (now >= tick_at) tick(now);
   startup.poll(now);
   if (startup.settled()) keep_lease(now);
+consumers.confirm(std::min(renewal().counter, keeper.stored().counter), now);
   intake.set_door(door(now));
   intake.poll(now);
   saver.poll(now);
@@ -88,11 +89,12 @@ void Parts::keep_lease(Instant now) {
     lease.on_raised(keeper.latest().counter, now);
     feed.set_recovered(true);
   }
-  if (now >= service->raise_at) {
+  if (consumers.take_hurry()) service->raise_at = awaited_at = now;
+if (now >= service->raise_at) {
     service->raise_at = now + context.periods.background();
     lease.on_raised(++keeper.change(now).counter, now);
   }
-  service->was_leased |= lease.renewed_at(context.majority_peers()) != kLongAgo;
+  service->was_leased |= renewal().at != kLongAgo;
 }
 
 Instant Parts::next_deadline() const {

@@ -26,7 +26,8 @@ struct Parts {
   void on_growth(MemberId origin, const ledger::Tip& end);
   void on_fork(const custody::Fork& fork, Instant now);
   void halt(MemberId origin, Instant now);
-  Instant next_deadline() const;
+  custody::Lease::Rise renewal() const { return lease.renewal(context.majority_peers()); }
+Instant next_deadline() const;
 
   // notes.cpp
   void on_note(MemberId peer, const custody::Note& note, Instant now);

@@ -13,7 +13,7 @@ State Parts::state(Instant now) const {
   if (retiring) return State::kStopping;
   if (!service) return keeper.latest().recovering ? State::kRecovering : State::kStarting;
   if (saver.disk_full(now) || disks.is_nearly_full()) return State::kDiskFull;
-  if (now - lease.renewed_at(context.majority_peers()) <= context.periods.lease()) return State::kServing;
+  if (now - renewal().at <= context.periods.lease()) return State::kServing;
   return service->was_leased ? State::kNoMajority : State::kStarting;
 }
 
