@@ -9,7 +9,7 @@ enable_testing()
 # From the inside out: a folder may use only those before it.
 foreach(folder
     src/base src/ledger src/plan src/measure src/multicast src/store src/custody src/engine src/net
-    proto src/rpc src/api clients/cpp src/node lab src/cli sim fuzz tests)
+    proto src/rpc src/api clients/cpp clients/python src/node lab src/cli sim fuzz packaging tests tests/shipping)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
     add_subdirectory(${folder})
   endif()

@@ -7,7 +7,7 @@ SEEDS ?= 1..2000
 CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
-.PHONY: all packages test-packages configure everything demo test sim bench calibrate clean
+.PHONY: all packages test-packages configure everything demo test package sim bench calibrate clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -30,6 +30,10 @@ demo: configure
 
 test: test-packages everything
 	@$(CTEST) --test-dir $(BUILD)
+
+package: configure
+	@cmake --build $(BUILD) -j $(JOBS) --target tallyrun python_client manual
+	@cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)/packages
 
 sim: all
 	$(BUILD)/bin/tallyrun-sim --seeds $(SEEDS)

@@ -13,13 +13,19 @@ namespace {
 
 struct CreateOptions {
   std::string directory;
+  std::filesystem::path data;
   node::MemberPlan plan;
 };
 
 absl::Status create(const CreateOptions& options) {
   TALLYRUN_TRY(net::parse_address(options.plan.address));
   const std::filesystem::path home = options.directory;
-  const absl::StatusOr<ledger::Member> entry = node::lay_out_member(home, options.plan);
+  node::MemberPlan plan = options.plan;
+  if (!options.data.empty()) {
+    plan.config.origin_log = std::filesystem::absolute(options.data / "origin");
+    plan.config.replicas = std::filesystem::absolute(options.data / "replicas");
+  }
+  const absl::StatusOr<ledger::Member> entry = node::lay_out_member(home, plan);
   TALLYRUN_TRY(entry);
   TALLYRUN_TRY(node::write_text_file(home / "entry.toml", ledger::to_toml(*entry)));
   fmt::print(
@@ -50,6 +56,7 @@ void add_member(Commands& commands) {
     command.add_option("directory", options.directory, "Where to put them")->required();
     command.add_option("--name", options.plan.name, "Its name in the roster")->required();
     command.add_option("--address", options.plan.address, "HOST:PORT, where its peers reach it")->required();
+    command.add_option("--data", options.data, "Where to keep the streams; default: data in its directory");
     command.add_option("--api", options.plan.config.api_listen, "Where its API listens")
         ->capture_default_str();
   }

@@ -15,6 +15,7 @@ namespace {
 
 struct Options {
   Target target;
+  double wait_seconds = 0;
   bool watch = false, json = false;
 };
 
@@ -92,9 +93,23 @@ std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& stat
   }
 }
 
+absl::Status wait_until_ready(const Options& options, const client::Node& node) {
+  const Instant deadline = Instant::clock::now() + from_seconds(options.wait_seconds);
+  for (;; std::this_thread::sleep_for(100ms)) {
+    const absl::StatusOr<v1::NodeStatus> status = node.status(/*brief=*/true);
+    if (status.ok() && status->ready()) return absl::OkStatus();
+    if (Instant::clock::now() < deadline) continue;
+    if (!status.ok()) return options.target.explain(status.status());
+    return absl::UnavailableError(fmt::format("not ready ({}): {}", status->state(), status->detail()));
+  }
+}
+
 absl::Status run_status(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect(3s);
   TALLYRUN_TRY(node);
+  if (options.wait_seconds > 0) {
+    TALLYRUN_TRY(wait_until_ready(options, *node));
+  }
   if (options.watch) watch(options, *node);
 
   const absl::StatusOr<v1::NodeStatus> before = node->status();
@@ -114,6 +129,9 @@ absl::Status run_status(const Options& options) {
 void add_status(Commands& commands) {
   auto [command, options] =
       commands.add("status", "Show who is current, who is slow, and what limits a node", run_status);
+  command
+      .add_option("--wait", options.wait_seconds, "First wait until it can save; fail after so many seconds")
+      ->check(CLI::Range(0.0, 86400.0));
   command.add_flag("--watch", options.watch, "Again every second");
   command.add_flag("--json", options.json, "All that the node knows, as one JSON object");
   options.target.add_flags(command);

@@ -86,7 +86,7 @@ absl::Status run_verify(const VerifyOptions& options) {
 
 void add_verify(Commands& commands) {
   auto [command, options] =
-      commands.add("verify", "Audits a stopped node's checksums, hash chains and signatures", run_verify);
+      commands.add("verify", "Audit a stopped node's checksums, hash chains and signatures", run_verify);
   command.add_option("directory", options.directory, "A store, or any directory above stores")->required();
   command.add_option("--roster", options.roster,
                      "The roster; by default roster.toml in or above the directory");

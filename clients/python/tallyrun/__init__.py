@@ -1,0 +1,22 @@
+"""A client of one Tallyrun node. The generated API is in tallyrun.v1, for whatever is not wrapped here."""
+
+from .errors import AlreadySaved, CursorError, Error, OutcomeUnknown, Refused
+from .node import Cursor, Node, Position
+from .producer import Producer
+from .signing import read_key
+from .subscriber import Batch, Subscriber
+
+__all__ = [
+    "AlreadySaved",
+    "Batch",
+    "Cursor",
+    "CursorError",
+    "Error",
+    "Node",
+    "OutcomeUnknown",
+    "Position",
+    "Producer",
+    "Refused",
+    "Subscriber",
+    "read_key",
+]

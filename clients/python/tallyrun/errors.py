@@ -1,0 +1,29 @@
+class Error(Exception):
+    """`reason` is for programs: a Refusal.reason of submission.proto, or a gRPC code, in lower case."""
+
+    def __init__(self, reason: str, message: str):
+        super().__init__(reason, message)
+        self.reason = reason
+
+    def __str__(self):
+        return "{1} ({0})".format(*self.args)
+
+
+class Refused(Error):
+    """The batch is not saved, and no attempt of this producer will save it later."""
+
+
+class AlreadySaved(Error):
+    """A batch of this number is saved, but too long ago for the node to have its receipt."""
+
+
+class OutcomeUnknown(Error):
+    """The batch may be saved. To find out, submit the same payload with the same `sequence`."""
+
+    def __init__(self, reason: str, message: str, sequence: int):
+        super().__init__(reason, message)
+        self.sequence = sequence
+
+
+class CursorError(Error):
+    """The node cannot go on from this cursor without skipping or misleading, so trying again is useless."""

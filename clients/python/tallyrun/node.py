@@ -1,0 +1,99 @@
+from pathlib import Path
+from typing import NamedTuple, Optional
+
+import grpc
+
+from .errors import Error
+from .v1 import delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
+from .v1.delivery_pb2_grpc import DeliveryStub
+from .v1.monitoring_pb2_grpc import MonitoringStub
+from .v1.submission_pb2_grpc import SubmissionStub
+
+RECONNECT_SECONDS = 0.05
+
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", 64 << 20),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 250),
+    # A repeat that gRPC made by itself could leave a batch in doubt without our knowing.
+    ("grpc.enable_retries", 0),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+]
+_LEVELS = {"majority": submission_pb2.LEVEL_HELD_BY_MAJORITY, "all": submission_pb2.LEVEL_DELIVERED_TO_ALL}
+
+
+class Position(NamedTuple):
+    """How far a reader has come in one stream. Both are unsigned 64-bit numbers."""
+
+    next_sequence: int
+    mark: int = 0
+
+
+# By origin.
+Cursor = dict[int, Position]
+
+
+def cursor_to_message(cursor: Cursor) -> types_pb2.Cursor:
+    return types_pb2.Cursor(
+        positions=[
+            types_pb2.Position(origin=origin, next_sequence=next_sequence, mark=mark)
+            for origin, (next_sequence, mark) in cursor.items()
+        ]
+    )
+
+
+def cursor_from_message(cursor: types_pb2.Cursor) -> Cursor:
+    return {position.origin: Position(position.next_sequence, position.mark) for position in cursor.positions}
+
+
+class Node:
+    """A connection to a node, for any number of threads. It connects when needed, and again after a break.
+
+    `tls_*` are PEM files: all three, or none for a node on loopback. Each call waits for `timeout` seconds
+    at most, also for a node that is not listening yet, and then raises Error.
+    """
+
+    def __init__(self, address="127.0.0.1:7401", *, tls_ca=None, tls_certificate=None, tls_key=None, timeout=10.0):
+        tls = [Path(file).read_bytes() for file in (tls_ca, tls_key, tls_certificate) if file]
+        if len(tls) == 3:
+            self._channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(*tls), _CHANNEL_OPTIONS)
+        elif not tls:
+            self._channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        else:
+            raise ValueError("give tls_ca, tls_certificate and tls_key together")
+        self.timeout = timeout
+        self.submission = SubmissionStub(self._channel)
+        self.delivery = DeliveryStub(self._channel)
+        self.monitoring = MonitoringStub(self._channel)
+
+    def describe(self, producer: Optional[int] = None) -> submission_pb2.Identity:
+        return self._call(self.submission.Describe, submission_pb2.DescribeRequest(producer=producer))
+
+    def status(self) -> monitoring_pb2.NodeStatus:
+        return self._call(self.monitoring.GetStatus, monitoring_pb2.GetStatusRequest())
+
+    def wait_for(self, receipt: types_pb2.Receipt, level: str):
+        """Returns once the batch, and all before it, is on the disks of a "majority" or of "all"."""
+        self._call(self.submission.Await, submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]))
+
+    def commit(self, consumer: str, cursor: Cursor):
+        """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are."""
+        request = delivery_pb2.CommitRequest(consumer=consumer, cursor=cursor_to_message(cursor))
+        self._call(self.delivery.Commit, request)
+
+    def close(self):
+        """After its producers and subscribers are closed."""
+        self._channel.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def _call(self, method, request):
+        try:
+            return method(request, timeout=self.timeout, wait_for_ready=True)
+        except grpc.RpcError as failure:
+            raise Error(failure.code().name.lower(), failure.details()) from None

@@ -1,0 +1,118 @@
+"""What a producer has been given and not yet answered, and the rules for trying again. No I/O, and no locks."""
+
+import heapq
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import Optional
+
+import grpc
+
+from .errors import AlreadySaved, Error, OutcomeUnknown, Refused
+from .signing import batch_digest
+from .v1.submission_pb2 import SubmitRequest
+from .v1.types_pb2 import Batch
+
+_UNAVAILABLE = grpc.StatusCode.UNAVAILABLE.value[0]
+_RESOURCE_EXHAUSTED = grpc.StatusCode.RESOURCE_EXHAUSTED.value[0]
+# What Python spends on an entry besides its payload, roughly.
+_ENTRY_BYTES = 2048
+
+
+@dataclass
+class Entry:
+    payload: bytes
+    deadline: float
+    # The caller chose the number, so it names this payload for good.
+    pinned: bool
+    future: Future = field(default_factory=Future)
+    sequence: int = 0
+    digest: bytes = b""
+    signature: bytes = b""
+    # Some attempt may have saved it. From then on only a receipt, or a rival under its number, settles it.
+    in_doubt: bool = False
+
+    def cost(self) -> int:
+        return len(self.payload) + _ENTRY_BYTES
+
+    def failure(self, reason: str, message: str) -> Error:
+        return OutcomeUnknown(reason, message, self.sequence) if self.in_doubt else Refused(reason, message)
+
+
+class Outbox:
+    """Methods that settle batches return them, as pairs of an entry and its receipt or error."""
+
+    def __init__(self, key, identity, producer: int):
+        self._key, self._identity, self._producer = key, identity, producer
+        self._entries: dict[int, Entry] = {}
+        self._unsent: list[int] = []  # a heap, so that repeats go before newer batches
+        self._sent: set[int] = set()
+        self.sequence_last = identity.producer_sequence_last
+        self.resting_until = 0.0
+
+    def add(self, entry: Entry, sequence: Optional[int] = None):
+        entry.sequence = self.sequence_last + 1 if sequence is None else sequence
+        if not 0 < entry.sequence < 2**64 or entry.sequence in self._entries:
+            raise ValueError(f"sequence {entry.sequence} is out of range, or under way already")
+        self.sequence_last = max(self.sequence_last, entry.sequence)
+        entry.digest = batch_digest(
+            self._identity.network, self._identity.member, self._producer, entry.sequence, entry.payload
+        )
+        entry.signature = self._key.sign(entry.digest).signature
+        self._entries[entry.sequence] = entry
+        heapq.heappush(self._unsent, entry.sequence)
+
+    def next_request(self, now: float) -> Optional[SubmitRequest]:
+        if not self._unsent or now < self.resting_until:
+            return None
+        entry = self._entries[heapq.heappop(self._unsent)]
+        self._sent.add(entry.sequence)
+        batch = Batch(
+            producer=self._producer, producer_sequence=entry.sequence, signature=entry.signature, payload=entry.payload
+        )
+        return SubmitRequest(batch=batch, admission_timeout_ms=int(1000 * min(max(entry.deadline - now, 0.1), 60)))
+
+    def on_outcome(self, outcome, now: float) -> list:
+        self._sent.remove(outcome.producer_sequence)
+        entry = self._entries.pop(outcome.producer_sequence)
+        if outcome.HasField("refusal"):
+            error = self._on_refusal(entry, outcome.refusal, now)
+            return [(entry, error)] if error else []
+        if outcome.receipt.digest != entry.digest:
+            return [(entry, OutcomeUnknown("internal", "the node's receipt is for another batch", entry.sequence))]
+        return [(entry, outcome.receipt)]
+
+    def on_broken(self):
+        for sequence in self._sent:
+            self._entries[sequence].in_doubt = True
+            heapq.heappush(self._unsent, sequence)
+        self._sent.clear()
+
+    def give_up(self, reason: str, message: str, hopeless) -> list:
+        """Between calls, when nothing is sent."""
+        lost = [entry for entry in self._entries.values() if hopeless(entry)]
+        for entry in lost:
+            del self._entries[entry.sequence]
+        self._unsent = sorted(self._entries)
+        return [(entry, entry.failure(reason, message)) for entry in lost]
+
+    def _on_refusal(self, entry: Entry, refusal, now: float) -> Optional[Error]:
+        reason = refusal.reason
+        if reason == "already_saved" and (entry.pinned or entry.in_doubt):
+            return AlreadySaved(reason, refusal.message)
+        if reason == "too_old" and entry.pinned:
+            return OutcomeUnknown(reason, refusal.message, entry.sequence)
+        if reason in ("conflict", "already_saved"):
+            # The key's last user still had batches under way. This one can never be saved under that number.
+            entry.in_doubt = False
+            return Refused(reason, refusal.message) if entry.pinned else self.add(entry)
+
+        retry_at = now + max(refusal.retry_after_ms, 1) / 1000
+        entry.in_doubt |= refusal.code == _UNAVAILABLE
+        passing = refusal.code in (_UNAVAILABLE, _RESOURCE_EXHAUSTED)
+        if passing:
+            self.resting_until = max(self.resting_until, retry_at)
+        if not passing or (retry_at > entry.deadline and not entry.in_doubt):
+            return entry.failure(reason, refusal.message)
+        self._entries[entry.sequence] = entry
+        heapq.heappush(self._unsent, entry.sequence)
+        return None

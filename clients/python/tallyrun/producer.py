@@ -1,0 +1,163 @@
+import threading
+import time
+from concurrent.futures import Future
+from typing import Optional
+
+import grpc
+
+from .errors import Error, Refused
+from .node import RECONNECT_SECONDS, Node
+from .outbox import Entry, Outbox
+from .v1.submission_pb2 import DescribeRequest
+
+
+class Producer:
+    """Signs payloads and has them saved, many at a time, each exactly once. For any number of threads.
+
+    A refused batch is offered again when the node's hint says, for `patience` seconds; later ones may overtake it.
+    One whose outcome is unknown is repeated for as long as it takes. Only one Producer may use a key at a time.
+    """
+
+    def __init__(self, node: Node, key, *, patience: float = 30.0, window_bytes: int = 32 << 20):
+        self._node, self._patience, self._window_bytes = node, patience, window_bytes
+        producer, self._identity = _introduce(node, key)
+        self._outbox = Outbox(key, self._identity, producer)
+        lock = threading.RLock()
+        self._sendable, self._answered = threading.Condition(lock), threading.Condition(lock)
+        self._unanswered_bytes = 0
+        self._call = None
+        self._closed = False
+        self._thread = threading.Thread(target=self._run, name="tallyrun-producer", daemon=True)
+        self._thread.start()
+
+    def submit(self, payload: bytes, *, sequence: Optional[int] = None) -> Future:
+        """Returns a future of the receipt, or of Refused, AlreadySaved or OutcomeUnknown. Blocks on a full window.
+
+        To be exactly once across a crash of this process too, keep a `sequence` with each payload, and submit
+        both again afterwards. The future's callbacks run on the producer's thread, and must not block or submit.
+        """
+        entry = Entry(bytes(memoryview(payload)), time.monotonic() + self._patience, pinned=sequence is not None)
+        entry.future.set_running_or_notify_cancel()  # what has been sent cannot be called back
+        # gRPC would end the whole call over a far too large one.
+        limit = self._identity.payload_bytes_max
+        if not 0 < len(entry.payload) <= limit:
+            entry.future.set_exception(Refused("bad_size", f"a batch has from 1 to {limit} bytes"))
+            return entry.future
+        with self._answered:
+            self._answered.wait_for(lambda: self._closed or self._unanswered_bytes < self._window_bytes)
+            if self._closed:
+                raise Refused("closed", "the producer is closed")
+            self._outbox.add(entry, sequence)
+            self._unanswered_bytes += entry.cost()
+            self._sendable.notify_all()
+        return entry.future
+
+    def flush(self, timeout: Optional[float] = None) -> bool:
+        """Waits until every batch is answered, one way or another. False if time ran out first."""
+        with self._answered:
+            return self._answered.wait_for(lambda: self._unanswered_bytes == 0, timeout)
+
+    def close(self):
+        """Stops at once. Unanswered batches end as Refused if they were never sent, else as OutcomeUnknown."""
+        with self._answered:
+            self._closed = True
+            if self._call:
+                self._call.cancel()
+            self._answered.notify_all()
+        self._thread.join()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, error, *_):
+        try:
+            if not error:
+                self.flush()
+        finally:
+            self.close()
+
+    def _run(self):
+        try:
+            while not self._closed:
+                if self._node_answers():
+                    self._converse()
+                self._give_up("unreachable", "the node is out of reach", _is_overdue)
+                time.sleep(RECONNECT_SECONDS)
+        finally:
+            self._closed = True
+            self._give_up("closed", "the producer is closed", lambda entry: True)
+
+    def _node_answers(self) -> bool:
+        """Asked first, because a batch handed to a call that cannot connect would be in doubt for nothing."""
+        try:
+            identity = self._node.submission.Describe(DescribeRequest(), timeout=2)
+        except grpc.RpcError:
+            return False
+        return (identity.network, identity.member) == (self._identity.network, self._identity.member)
+
+    def _converse(self):
+        over = threading.Event()
+        with self._sendable:
+            if self._closed:
+                return
+            self._call = self._node.submission.SubmitStream(self._requests(over))
+        try:
+            for response in self._call:
+                with self._sendable:
+                    now = time.monotonic()
+                    settled = [pair for outcome in response.outcomes for pair in self._outbox.on_outcome(outcome, now)]
+                    self._sendable.notify_all()
+                self._settle(settled)
+        except grpc.RpcError:
+            pass
+        finally:
+            with self._sendable:
+                over.set()
+                self._call.cancel()
+                self._outbox.on_broken()
+                self._sendable.notify_all()
+
+    def _requests(self, over: threading.Event):
+        """gRPC draws from this on a thread of its own, which may outlive the call."""
+        while True:
+            with self._sendable:
+                while not over.is_set() and (request := self._outbox.next_request(now := time.monotonic())) is None:
+                    rest = self._outbox.resting_until - now
+                    self._sendable.wait(rest if rest > 0 else None)
+                if over.is_set():
+                    return
+            yield request
+
+    def _give_up(self, reason: str, message: str, hopeless):
+        with self._answered:
+            settled = self._outbox.give_up(reason, message, hopeless)
+        self._settle(settled)
+
+    def _settle(self, settled):
+        for entry, result in settled:
+            if isinstance(result, Error):
+                entry.future.set_exception(result)
+            else:
+                entry.future.set_result(result)
+        with self._answered:
+            self._unanswered_bytes -= sum(entry.cost() for entry, _ in settled)
+            self._answered.notify_all()
+
+
+def _is_overdue(entry: Entry) -> bool:
+    return not entry.in_doubt and entry.deadline < time.monotonic()
+
+
+def _introduce(node: Node, key):
+    """Asks which producer the key is, and its last number. Within the node's timeout, it waits out a start."""
+    deadline = time.monotonic() + node.timeout
+    while True:
+        try:
+            for producer in node.describe().producers:
+                if producer.public_key == bytes(key.verify_key):
+                    return producer.id, node.describe(producer.id)
+            raise Refused("unknown_producer", "the roster has no such key among this member's producers")
+        except Error as error:
+            if error.reason != "unavailable" or time.monotonic() > deadline:
+                raise
+        time.sleep(RECONNECT_SECONDS)

@@ -1,0 +1,17 @@
+import hashlib
+import struct
+from pathlib import Path
+
+from nacl.signing import SigningKey
+
+
+def read_key(path) -> SigningKey:
+    """Reads a file that `tallyrun keygen` wrote."""
+    return SigningKey(bytes.fromhex(Path(path).read_text()))
+
+
+def batch_digest(network: bytes, origin: int, producer: int, sequence: int, payload: bytes) -> bytes:
+    """What a producer signs, as types.proto lays it out."""
+    digest = hashlib.sha256(b"tallyrun batch v1" + network + struct.pack("<IIQ", origin, producer, sequence))
+    digest.update(payload)
+    return digest.digest()

@@ -1,0 +1,110 @@
+import threading
+from typing import Iterable, Iterator, NamedTuple, Optional
+
+import grpc
+
+from .errors import CursorError
+from .node import RECONNECT_SECONDS, Cursor, Node, Position, cursor_from_message, cursor_to_message
+from .v1.delivery_pb2 import SubscribeRequest
+
+# The node's own verdicts. Whatever else ends a call is an accident of the connection.
+_FINAL = {"out_of_range", "failed_precondition", "data_loss", "invalid_argument", "not_found", "unimplemented"}
+
+
+class Batch(NamedTuple):
+    origin: int
+    sequence: int
+    producer: int
+    producer_sequence: int
+    payload: bytes
+    # Where to resume this origin's stream once the batch is applied.
+    position: Position
+
+
+class Subscriber:
+    """Iterates over lists of batches: each stream in order, without gaps or repeats, across restarts of the node.
+
+    A stream begins at its position in `cursor`; else where `consumer` last committed; else at `start`, which is
+    "beginning", "oldest" or "new". It raises CursorError where the node would have to skip.
+    """
+
+    def __init__(
+        self,
+        node: Node,
+        cursor: Optional[Cursor] = None,
+        *,
+        origins: Iterable[int] = (),
+        consumer: str = "",
+        start: str = "beginning",
+        linger_ms: int = 0,
+    ):
+        # After the last list that was handed out.
+        self.cursor: Cursor = dict(cursor or {})
+        self._node = node
+        self._request = SubscribeRequest(
+            origins=origins, consumer=consumer, start=f"START_{start.upper()}", linger_ms=linger_ms
+        )
+        self._lock = threading.Lock()
+        self._closed = threading.Event()
+        self._call = None
+        self._batches = self._follow()
+
+    def __iter__(self):
+        return self
+
+    def __next__(self) -> list[Batch]:
+        return next(self._batches)
+
+    def close(self):
+        """Ends the iteration; from any thread."""
+        with self._lock:
+            self._closed.set()
+            if self._call:
+                self._call.cancel()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def _follow(self) -> Iterator[list[Batch]]:
+        while call := self._subscribe():
+            try:
+                for response in call:
+                    if batches := self._advance(response):
+                        yield batches
+            except grpc.RpcError as failure:
+                if (reason := failure.code().name.lower()) in _FINAL:
+                    raise CursorError(reason, failure.details()) from None
+            finally:
+                call.cancel()
+            self._closed.wait(RECONNECT_SECONDS)
+
+    def _subscribe(self):
+        # Even an empty cursor would tell the node that we know better than a consumer that it has lost.
+        if self.cursor:
+            self._request.cursor.CopyFrom(cursor_to_message(self.cursor))
+        with self._lock:
+            if self._closed.is_set():
+                return None
+            self._call = self._node.delivery.Subscribe(self._request, wait_for_ready=True)
+            return self._call
+
+    def _advance(self, response) -> list[Batch]:
+        if response.HasField("start"):
+            # From here on the cursor says it all: "new" must not be applied again after a break.
+            self.cursor.update(cursor_from_message(response.start))
+            self._request.start = SubscribeRequest.START_BEGINNING
+        batches, cursor = [], dict(self.cursor)
+        for run in response.runs:
+            due = max(1, cursor.get(run.origin, Position(1))[0])
+            if run.first_sequence != due:
+                raise CursorError("internal", f"the node sent {run.origin}:{run.first_sequence} in place of {due}")
+            for sequence, batch in enumerate(run.batches, due):
+                position = cursor[run.origin] = Position(sequence + 1, run.mark)
+                batches.append(
+                    Batch(run.origin, sequence, batch.producer, batch.producer_sequence, batch.payload, position)
+                )
+        self.cursor = cursor
+        return batches

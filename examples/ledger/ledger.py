@@ -1,0 +1,86 @@
+#!/usr/bin/python3
+"""A member's ledger: applies every member's transfers to SQLite, exactly once.
+
+A batch is lines of "PAYER MEMBER/PAYEE AMOUNT", where PAYER is an account at the member that submits it.
+"""
+
+import argparse
+import re
+import sqlite3
+import sys
+import threading
+import time
+
+import tallyrun
+
+CONSUMER = "ledger"
+TRANSFER = re.compile(rb"(\w+) (\d+/\w+) (\d{1,9})")
+SCHEMA = """
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    CREATE TABLE IF NOT EXISTS balances (account TEXT PRIMARY KEY, amount INTEGER NOT NULL);
+    -- A mark has 64 bits and no sign, which SQLite's integers cannot hold.
+    CREATE TABLE IF NOT EXISTS cursor (origin INTEGER PRIMARY KEY, next_sequence INTEGER NOT NULL, mark TEXT NOT NULL);
+"""
+CREDIT = "INSERT INTO balances VALUES (?, ?) ON CONFLICT (account) DO UPDATE SET amount = amount + excluded.amount"
+
+
+def stored_cursor(database) -> tallyrun.Cursor:
+    rows = database.execute("SELECT origin, next_sequence, mark FROM cursor")
+    return {origin: tallyrun.Position(next_sequence, int(mark)) for origin, next_sequence, mark in rows}
+
+
+def apply(database, batch: tallyrun.Batch):
+    """Within a transaction, so that the balances and the cursor move together or not at all."""
+    # A line that is no transfer is passed over, alike at every member.
+    for transfer in filter(None, map(TRANSFER.fullmatch, batch.payload.splitlines())):
+        payer, payee, amount = (part.decode() for part in transfer.groups())
+        database.execute(CREDIT, (f"{batch.origin}/{payer}", -int(amount)))
+        database.execute(CREDIT, (payee, int(amount)))
+    next_sequence, mark = batch.position
+    database.execute("INSERT OR REPLACE INTO cursor VALUES (?, ?, ?)", (batch.origin, next_sequence, str(mark)))
+
+
+def hold_back_trimming(node: tallyrun.Node, path: str):
+    """Keeps telling the node how far the database has come, so that the network keeps the rest for us."""
+    database = sqlite3.connect(path)
+    while True:
+        try:
+            node.commit(CONSUMER, stored_cursor(database))
+        except tallyrun.Error as error:
+            print(f"will commit again: {error}", file=sys.stderr)
+        time.sleep(2)
+
+
+def follow(node: tallyrun.Node, path: str):
+    database = sqlite3.connect(path, isolation_level=None)
+    database.executescript(SCHEMA)
+    threading.Thread(target=hold_back_trimming, args=(node, path), daemon=True).start()
+    # Only the database says where to resume. After a restore from a backup, the node's copy would be ahead of it.
+    cursor = stored_cursor(database)
+    subscriber = tallyrun.Subscriber(node, cursor, linger_ms=5)
+    for batches in subscriber:
+        database.execute("BEGIN IMMEDIATE")
+        if stored_cursor(database) != cursor:
+            sys.exit(f"another process is applying transfers to {path}")
+        for batch in batches:
+            apply(database, batch)
+            cursor[batch.origin] = batch.position
+        database.execute("COMMIT")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("database", help="the SQLite file")
+    parser.add_argument("--node", default="127.0.0.1:7401", help="the API of this member's node")
+    arguments = parser.parse_args()
+    try:
+        follow(tallyrun.Node(arguments.node), arguments.database)
+    except tallyrun.CursorError as error:
+        sys.exit(f"cannot go on without skipping: {error}")
+    except KeyboardInterrupt:
+        pass
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,61 @@
+# Three Debian packages: the node, the Python client and the C++ client. `make package` builds them.
+add_custom_command(
+  OUTPUT tallyrun.1.gz
+  COMMAND ${DEBIAN_PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/manual.py $<TARGET_FILE:tallyrun> tallyrun.1.gz
+  DEPENDS tallyrun manual.py tallyrun.1.in)
+add_custom_target(manual ALL DEPENDS tallyrun.1.gz)
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME node)
+install(TARGETS tallyrun)
+install(FILES tallyrun.service DESTINATION /lib/systemd/system)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tallyrun.conf)
+install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME tallyrun.conf)
+install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME tallyrun)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyrun.1.gz DESTINATION share/man/man1)
+install(FILES node.toml ../monitoring/alerts.yml ../monitoring/dashboard.json DESTINATION share/tallyrun)
+install(DIRECTORY ../proto/tallyrun DESTINATION share/tallyrun/proto)
+install(DIRECTORY ../docs/ DESTINATION share/doc/tallyrun)
+install(FILES ../LICENSE DESTINATION share/doc/tallyrun RENAME copyright)
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME python)
+install(DIRECTORY ${PROJECT_BINARY_DIR}/python/tallyrun DESTINATION lib/python3/dist-packages
+  PATTERN __pycache__ EXCLUDE)
+install(FILES ../LICENSE DESTINATION share/doc/python3-tallyrun RENAME copyright)
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME cpp)
+configure_file(tallyrun.pc.in tallyrun.pc @ONLY)
+install(TARGETS client rpc ledger base proto ARCHIVE DESTINATION lib/tallyrun)
+install(DIRECTORY ../src/base ../src/ledger ${PROJECT_BINARY_DIR}/proto/tallyrun DESTINATION include/tallyrun
+  FILES_MATCHING PATTERN *.h)
+install(FILES ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/subscriber.h
+  DESTINATION include/tallyrun/clients/cpp)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyrun.pc DESTINATION lib/pkgconfig)
+install(FILES ../LICENSE DESTINATION share/doc/libtallyrun-dev RENAME copyright)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Tallyrun project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "all-to-all multicast of signed batches over wide-area networks")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+
+set(CPACK_DEBIAN_NODE_PACKAGE_NAME tallyrun)
+set(CPACK_DEBIAN_NODE_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_NODE_DESCRIPTION "A member's node, its systemd unit, and the commands that operate it.")
+set(CPACK_DEBIAN_NODE_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_NODE_PACKAGE_DEPENDS "systemd | systemd-sysusers, systemd | systemd-tmpfiles")
+file(GLOB CPACK_DEBIAN_NODE_PACKAGE_CONTROL_EXTRA debian/*)
+
+set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-tallyrun)
+set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
+set(CPACK_DEBIAN_PYTHON_PACKAGE_ARCHITECTURE all)
+set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The Python client.")
+set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-grpcio, python3-nacl, python3-protobuf")
+
+set(CPACK_DEBIAN_CPP_PACKAGE_NAME libtallyrun-dev)
+set(CPACK_DEBIAN_CPP_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_CPP_DESCRIPTION "The C++ client: headers and static libraries.")
+set(CPACK_DEBIAN_CPP_PACKAGE_DEPENDS
+  "libabsl-dev, libfmt-dev, libgrpc++-dev, libprotobuf-dev, libsodium-dev, libssl-dev, libtomlplusplus-dev")
+include(CPack)

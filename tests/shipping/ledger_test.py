@@ -1,0 +1,123 @@
+"""Kills the example's ledgers and their nodes under load. Every member must end with the very same balances."""
+
+import random
+import shutil
+import sqlite3
+import sys
+import threading
+import time
+import unittest
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+from network import PATIENCE, REPOSITORY, Process, eventually, lay_out, start
+from tallyrun import Producer
+from tallyrun.v1.delivery_pb2 import ListConsumersRequest
+
+MEMBERS = 4
+ROUNDS = 8
+BATCHES_PER_SECOND = 500  # at each member
+
+
+class Ledger(Process):
+    def __init__(self, test, member):
+        self.database = member.home / "books/ledger.db"
+        self.database.parent.mkdir()
+        script = REPOSITORY / "examples/ledger/ledger.py"
+        super().__init__(
+            test, member.home / "ledger.log", sys.executable, script, self.database, "--node", member.address
+        )
+
+    def query(self, text) -> dict:
+        try:
+            with closing(sqlite3.connect(f"file:{self.database}?mode=ro", uri=True)) as database:
+                return dict(database.execute(text))
+        except sqlite3.OperationalError:  # not made yet, or being recovered
+            return {}
+
+    def applied(self) -> dict:
+        return self.query("SELECT origin, next_sequence - 1 FROM cursor")
+
+    def wait_for_progress(self):
+        before = sum(self.applied().values())
+        eventually(lambda: sum(self.applied().values()) > before + 100, f"progress in {self.database}")
+
+
+def pay(origin, producer, done):
+    """Returns the number of batches, and what they add to each account."""
+    draw, balances, futures = random.Random(origin), Counter(), []
+    while not done.wait(10 / BATCHES_PER_SECOND):
+        for _ in range(10):
+            lines = ["this line is no transfer"]
+            for _ in range(draw.randint(1, 5)):
+                payer, payee = f"a{draw.randrange(20)}", f"{draw.randrange(MEMBERS)}/a{draw.randrange(20)}"
+                amount = draw.randrange(1, 10**9)
+                balances.update({payee: amount})
+                balances.subtract({f"{origin}/{payer}": amount})
+                lines.append(f"{payer} {payee} {amount}")
+            futures.append(producer.submit("\n".join(lines).encode()))
+    return len([future.result(PATIENCE) for future in futures]), balances
+
+
+class ExampleLedger(unittest.TestCase):
+    def test_every_transfer_is_applied_once_at_every_member(self):
+        self.members = start(lay_out(self, MEMBERS))
+        self.ledgers = [Ledger(self, member) for member in self.members]
+        for ledger in self.ledgers:
+            ledger.start()
+
+        pool, done, paying = self.enterContext(ThreadPoolExecutor(MEMBERS)), threading.Event(), []
+        for origin, member in enumerate(self.members):
+            producer = Producer(member.node, member.key, patience=PATIENCE)
+            self.addCleanup(producer.close)
+            paying.append(pool.submit(pay, origin, producer, done))
+        try:
+            self.kill_at_random(random.Random(1))
+            self.restore_a_backup(self.members[0], self.ledgers[0])
+        finally:
+            done.set()
+
+        counts, expected = {}, Counter()
+        for origin, future in enumerate(paying):
+            counts[origin], balances = future.result()
+            expected.update(balances)
+        for ledger in self.ledgers:
+            eventually(lambda: sum(ledger.applied().values()) >= sum(counts.values()), f"{ledger.database} to finish")
+            self.assertEqual(ledger.applied(), counts)
+            self.assertEqual(ledger.query("SELECT account, amount FROM balances"), dict(expected))
+        print(f"{sum(counts.values())} batches", file=sys.stderr)
+
+    def kill_at_random(self, draw):
+        for turn in range(ROUNDS):
+            member, ledger = self.members[turn % MEMBERS], self.ledgers[turn % MEMBERS]
+            for victims in ([ledger], [member], [ledger, member]):
+                ledger.wait_for_progress()
+                time.sleep(draw.uniform(0, 0.05))
+                for victim in victims:
+                    victim.stop()
+                for victim in victims:
+                    victim.start()
+
+    def restore_a_backup(self, member, ledger):
+        """The database goes back to before what the ledger has committed to its node."""
+        books, backup = ledger.database.parent, member.home / "backup"
+        ledger.stop()
+        shutil.copytree(books, backup)
+        backed_up = sum(ledger.applied().values())
+        ledger.start()
+
+        def committed():
+            consumers = member.node.delivery.ListConsumers(ListConsumersRequest(), wait_for_ready=True).consumers
+            return sum(position.next_sequence - 1 for each in consumers for position in each.cursor.positions)
+
+        eventually(lambda: committed() > backed_up, "a commit past the backup")
+        ledger.stop()
+        shutil.rmtree(books)
+        backup.rename(books)
+        ledger.start()
+        ledger.wait_for_progress()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,100 @@
+"""A network of real nodes on loopback, for one test."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+import tallyrun
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("TALLYRUN_BUILD", REPOSITORY / "build"))
+PROGRAM = BUILD / "bin/tallyrun"
+# Far longer than a slow machine needs.
+PATIENCE = 120
+
+
+def eventually(holds, what="a condition"):
+    deadline = time.monotonic() + PATIENCE
+    while not holds():
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting for {what}")
+        time.sleep(0.02)
+
+
+def run(*command, expect=0, **options) -> str:
+    """Returns both streams."""
+    command = [str(word) for word in command]
+    ran = subprocess.run(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=5 * PATIENCE, **options
+    )
+    if ran.returncode != expect:
+        raise AssertionError(f"{' '.join(command)} exited with {ran.returncode}:\n{ran.stdout}")
+    return ran.stdout
+
+
+def scratch(test: unittest.TestCase) -> Path:
+    return Path(test.enterContext(tempfile.TemporaryDirectory(prefix="tallyrun-")))
+
+
+class Process:
+    """Can be started again and again, and never outlives its test."""
+
+    def __init__(self, test: unittest.TestCase, log: Path, *command):
+        self.log, self._command, self._process = log, command, None
+        test.addCleanup(self.stop)
+
+    def start(self):
+        with self.log.open("a") as log:
+            self._process = subprocess.Popen(self._command, stdout=log, stderr=log)
+
+    def send(self, number):
+        self._process.send_signal(number)
+
+    def stop(self, number=signal.SIGKILL):
+        """Fails if the process has ended by itself."""
+        process, self._process = self._process, None
+        if not process:
+            return None
+        if process.poll() is not None:
+            raise AssertionError(f"{self._command} ended with {process.returncode}:\n{self.log.read_text()[-4000:]}")
+        process.send_signal(number)
+        return process.wait(PATIENCE)
+
+
+class Member(Process):
+    def __init__(self, test: unittest.TestCase, description: dict):
+        self.config, self.address = Path(description["config"]), description["api"]
+        self.home, self.key_file = self.config.parent, description["producer_key"]
+        self.key = tallyrun.read_key(self.key_file)
+        super().__init__(test, self.home / "node.log", PROGRAM, "node", "--config", self.config)
+        self.node = test.enterContext(tallyrun.Node(self.address, timeout=PATIENCE))
+
+    def configure(self, section: str, lines: str):
+        self.config.write_text(self.config.read_text().replace(f"[{section}]\n", f"[{section}]\n{lines}\n"))
+
+    def wait_until_ready(self):
+        def is_ready():
+            try:
+                return self.node.status().ready
+            except tallyrun.Error:
+                return False
+
+        eventually(is_ready, f"{self.home.name} to be ready")
+
+
+def lay_out(test: unittest.TestCase, size: int) -> list[Member]:
+    network = json.loads(run(PROGRAM, "init", scratch(test), "--nodes", size, "--port", 0, "--json"))
+    return [Member(test, description) for description in network["members"]]
+
+
+def start(members: list[Member]) -> list[Member]:
+    for member in members:
+        member.start()
+    for member in members:
+        member.wait_until_ready()
+    return members

@@ -1,0 +1,260 @@
+import os
+import shutil
+import signal
+import sys
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from nacl.signing import SigningKey
+from network import PATIENCE, REPOSITORY, eventually, lay_out, run, scratch, start
+from tallyrun import CursorError, Error, Node, OutcomeUnknown, Position, Producer, Refused, Subscriber
+from tallyrun.outbox import Entry, Outbox
+from tallyrun.v1.submission_pb2 import Identity, Outcome, Refusal
+
+
+class ClientTest(unittest.TestCase):
+    def producer(self, member, **options):
+        producer = Producer(member.node, member.key, **options)
+        self.addCleanup(producer.close)
+        return producer
+
+    def subscriber(self, member, *cursor, **options):
+        subscriber = self.enterContext(Subscriber(member.node, *cursor, **options))
+        alarm = threading.Timer(PATIENCE, subscriber.close)
+        alarm.start()
+        self.addCleanup(alarm.cancel)
+        return subscriber
+
+    def read(self, subscriber, count):
+        batches = []
+        while len(batches) < count:
+            batches += next(subscriber)
+        return batches
+
+    def assert_stream_is(self, member, payloads, futures):
+        """Each payload is where its receipt says, and the stream has nothing else."""
+        saved = sorted((future.result(PATIENCE).sequence, payload) for payload, future in zip(payloads, futures))
+        self.assertEqual([sequence for sequence, _ in saved], list(range(1, len(payloads) + 1)))
+        batches = self.read(self.subscriber(member), len(payloads))
+        self.assertTrue([(batch.sequence, batch.payload) for batch in batches] == saved)
+
+
+class Saving(ClientTest):
+    def test_batches_of_every_size_reach_a_peer_in_order(self):
+        origin, peer = start(lay_out(self, 2))
+        payloads = [b"x", os.urandom(16 << 20), *(b"%d" % i for i in range(2000))]
+        with self.producer(origin) as producer:
+            futures = [producer.submit(payload) for payload in payloads]
+        origin.node.wait_for(futures[-1].result(0), "all")
+        self.assert_stream_is(peer, payloads, futures)
+
+    def test_a_killed_node_costs_no_batch_and_repeats_none(self):
+        origin, peer, _ = start(lay_out(self, 3))
+        producer, done = self.producer(origin, patience=PATIENCE, window_bytes=1 << 20), threading.Event()
+        payloads, futures = [], []
+
+        def produce():
+            while not done.is_set():
+                payloads.append(os.urandom(100))
+                futures.append(producer.submit(payloads[-1]))
+
+        with ThreadPoolExecutor() as pool:
+            producing = pool.submit(produce)
+            try:
+                for number in (signal.SIGKILL, signal.SIGKILL, signal.SIGTERM, signal.SIGKILL, None):
+                    goal = len(futures) + 1000
+                    eventually(lambda: len(futures) > goal, "more batches")
+                    if number:
+                        origin.stop(number)
+                        origin.start()
+            except BaseException:
+                producer.close()
+                raise
+            done.set()
+            producing.result()
+        self.assert_stream_is(peer, payloads, futures)
+        self.assertEqual(origin.node.status().members[0].next_sequence, len(payloads) + 1)
+
+    def test_a_new_producer_goes_on_after_the_last_number(self):
+        (member,) = start(lay_out(self, 1))
+        futures = []
+        for _ in range(2):
+            with self.producer(member) as producer:
+                futures.append(producer.submit(b"the same"))
+        self.assert_stream_is(member, [b"the same"] * 2, futures)
+
+    def test_a_number_that_was_taken_meanwhile_is_replaced(self):
+        (member,) = start(lay_out(self, 1))
+        old, new = self.producer(member), self.producer(member)
+        first = old.submit(b"old")
+        first.result(PATIENCE)
+        self.assert_stream_is(member, [b"old", b"new"], [first, new.submit(b"new")])
+
+    def test_a_kept_number_makes_a_repeat_by_another_process_harmless(self):
+        (member,) = start(lay_out(self, 1))
+        receipt = self.producer(member).submit(b"pay", sequence=7).result(PATIENCE)
+        again = self.producer(member)
+        self.assertEqual(again.submit(b"pay", sequence=7).result(PATIENCE), receipt)
+        with self.assertRaisesRegex(Refused, "conflict"):
+            again.submit(b"pay more", sequence=7).result(PATIENCE)
+
+    def test_closing_tells_a_batch_in_doubt_from_one_never_sent(self):
+        (member,) = start(lay_out(self, 1))
+        producer = self.producer(member)
+        producer.submit(b"first").result(PATIENCE)
+        member.send(signal.SIGSTOP)
+        doubtful = producer.submit(b"in doubt")
+        eventually(lambda: producer._outbox._sent, "the batch to be sent")
+        producer.close()
+        self.assertIsInstance(doubtful.exception(0), OutcomeUnknown)
+        with self.assertRaises(Refused):
+            producer.submit(b"never sent")
+        member.send(signal.SIGCONT)
+        receipt = self.producer(member).submit(b"in doubt", sequence=doubtful.exception().sequence).result(PATIENCE)
+        self.assertEqual(receipt.sequence, 2)
+
+    def test_patience_with_an_absent_node_ends_in_a_refusal(self):
+        (member,) = start(lay_out(self, 1))
+        producer = self.producer(member, patience=0.2)
+        member.stop()
+        eventually(lambda: not producer._call or producer._call.done(), "the call to break")
+        self.assertIsInstance(producer.submit(b"nobody there").exception(PATIENCE), Refused)
+
+    def test_bad_input_is_refused_and_harms_no_other_batch(self):
+        (member,) = start(lay_out(self, 1))
+        with self.assertRaisesRegex(Refused, "unknown_producer"):
+            Producer(member.node, SigningKey.generate())
+        producer = self.producer(member)
+        for payload in (b"", bytes(40 << 20)):
+            self.assertEqual(producer.submit(payload).exception(0).reason, "bad_size")
+        self.assert_stream_is(member, [b"good"], [producer.submit(b"good")])
+
+
+class Overload(ClientTest):
+    def setUp(self):
+        self.origin, self.peer = lay_out(self, 2)
+
+    def test_refused_batches_are_offered_again_until_all_are_saved(self):
+        self.origin.configure("network", 'stream_rate_max = "10 MB/s"')
+        self.origin.config.write_text(self.origin.config.read_text() + '[resources]\nmemory = "64 MB"\n')
+        start([self.origin, self.peer])
+        producer, payloads = self.producer(self.origin, patience=PATIENCE), [os.urandom(100_000) for _ in range(300)]
+        self.assert_stream_is(self.peer, payloads, [producer.submit(payload) for payload in payloads])
+        self.assertGreater(sum(self.origin.node.status().refusals.values()), 0)
+
+    def test_a_batch_that_ends_as_refused_is_not_in_the_stream(self):
+        self.origin.configure("network", 'stream_rate_max = "200 kB/s"')
+        start([self.origin, self.peer])
+        with self.producer(self.origin, patience=0.5) as producer:
+            attempts = {(payload := os.urandom(50_000)): producer.submit(payload) for _ in range(200)}
+        saved = {payload: future for payload, future in attempts.items() if not future.exception()}
+        self.assertEqual({type(future.exception()) for future in attempts.values()}, {type(None), Refused})
+        saved[b"last"] = self.producer(self.origin, patience=PATIENCE).submit(b"last")
+        self.assert_stream_is(self.peer, saved.keys(), saved.values())
+
+
+class Rules(unittest.TestCase):
+    """The outbox alone, with the time in our hands."""
+
+    def setUp(self):
+        self.outbox = Outbox(SigningKey.generate(), Identity(network=bytes(16)), producer=0)
+        self.outbox.add(Entry(b"batch", deadline=10, pinned=False))
+        self.assertTrue(self.outbox.next_request(now=0))
+
+    def refuse(self, now, code=8, reason="network_busy"):
+        refusal = Refusal(code=code, reason=reason, retry_after_ms=500)
+        return [type(error) for _, error in self.outbox.on_outcome(Outcome(producer_sequence=1, refusal=refusal), now)]
+
+    def test_nothing_is_sent_until_the_hint_is_over(self):
+        self.assertEqual(self.refuse(now=1), [])
+        self.outbox.add(Entry(b"newer", deadline=10, pinned=False))
+        self.assertIsNone(self.outbox.next_request(now=1.499))
+        self.assertEqual(self.outbox.next_request(now=1.5).batch.payload, b"batch")
+
+    def test_a_batch_in_doubt_outlasts_all_patience(self):
+        self.outbox.on_broken()
+        self.assertTrue(self.outbox.next_request(now=99))
+        self.assertEqual(self.refuse(now=99), [])
+
+    def test_a_revoked_key_does_not_prove_that_an_earlier_attempt_failed(self):
+        self.outbox.on_broken()
+        self.assertTrue(self.outbox.next_request(now=1))
+        self.assertEqual(self.refuse(now=1, code=7, reason="unknown_producer"), [OutcomeUnknown])
+
+
+class Reading(ClientTest):
+    def save(self, member, *payloads):
+        with self.producer(member) as producer:
+            futures = [producer.submit(payload) for payload in payloads]
+        member.node.wait_for(futures[-1].result(), "all")
+
+    def test_it_resumes_after_any_batch_even_at_another_member(self):
+        origin, peer = start(lay_out(self, 2))
+        self.save(origin, b"1", b"2", b"3", b"4")
+        second = self.read(self.subscriber(origin), 4)[1]
+        rest = self.read(self.subscriber(peer, {second.origin: second.position}), 2)
+        self.assertEqual([batch.payload for batch in rest], [b"3", b"4"])
+
+    def test_from_new_it_misses_nothing_that_came_while_its_node_was_away(self):
+        origin, peer, _ = start(lay_out(self, 3))
+        self.save(origin, b"old")
+        subscriber = self.subscriber(peer, start="new")
+        with ThreadPoolExecutor() as pool:
+            reading = pool.submit(self.read, subscriber, 2)
+            eventually(lambda: subscriber.cursor, "the subscription to begin")
+            peer.stop()
+            self.producer(origin).submit(b"meanwhile").result(PATIENCE)
+            peer.start()
+            self.save(origin, b"after")
+            self.assertEqual([batch.payload for batch in reading.result()], [b"meanwhile", b"after"])
+
+    def test_a_named_consumer_goes_on_from_its_commit_unless_the_disk_was_lost(self):
+        origin, peer = start(lay_out(self, 2))
+        self.save(origin, b"1", b"2")
+        first = self.read(self.subscriber(peer), 2)[0]
+        peer.node.commit("reader", {first.origin: first.position})
+        self.assertEqual(self.read(self.subscriber(peer, consumer="reader"), 1)[0].payload, b"2")
+
+        eventually(lambda: origin.node.status().members[1].own_bytes_unconsumed, "the origin to know of it")
+        peer.stop(signal.SIGTERM)
+        shutil.rmtree(peer.home / "data")
+        start([peer])
+        with self.assertRaisesRegex(CursorError, "failed_precondition"):
+            next(self.subscriber(peer, consumer="reader"))
+
+    def test_a_cursor_from_another_history_is_an_error(self):
+        (member,) = start(lay_out(self, 1))
+        self.save(member, b"1", b"2")
+        with self.assertRaisesRegex(CursorError, "failed_precondition"):
+            next(self.subscriber(member, {0: Position(2, mark=12345)}))
+
+
+class Connecting(ClientTest):
+    def test_tls_lets_in_only_a_client_with_a_certificate(self):
+        (member,) = lay_out(self, 1)
+        key, certificate = member.home / "api.key", member.home / "api.crt"
+        request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
+        run("openssl", *request.split(), "-keyout", key, "-out", certificate)
+        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
+        member.start()
+        with Node(
+            member.address, tls_ca=certificate, tls_certificate=certificate, tls_key=key, timeout=PATIENCE
+        ) as node:
+            with Producer(node, member.key) as producer:
+                self.assertEqual(producer.submit(b"secret").result(PATIENCE).sequence, 1)
+        with Node(member.address, timeout=0.5) as node, self.assertRaises(Error):
+            node.describe()
+
+    def test_pip_installs_it(self):
+        copy = scratch(self)
+        for folder in ("clients/python", "proto"):
+            shutil.copytree(REPOSITORY / folder, copy / folder)
+        offline = ("--no-index", "--no-deps", "--no-build-isolation")
+        run(sys.executable, "-m", "pip", "install", *offline, "--target", copy / "site", copy / "clients/python")
+        show = "import tallyrun.v1.submission_pb2_grpc as api; print(api.__file__)"
+        self.assertIn(str(copy / "site"), run(sys.executable, "-c", show, env={"PYTHONPATH": copy / "site"}))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,71 @@
+"""`tallyrun verify` on what real nodes wrote."""
+
+import json
+import os
+import signal
+import unittest
+
+from network import PROGRAM, eventually, lay_out, run, start
+from tallyrun import Producer
+
+BATCHES = 50
+
+
+class Verify(unittest.TestCase):
+    def setUp(self):
+        self.members = start(lay_out(self, 3))
+        for member in self.members:
+            with Producer(member.node, member.key) as producer:
+                futures = [producer.submit(os.urandom(2000)) for _ in range(BATCHES)]
+            member.node.wait_for(futures[-1].result(), "all")
+        self.member = self.members[0]
+        self.data = self.member.home / "data"
+
+    def verify(self, expect):
+        output = run(PROGRAM, "verify", self.data, "--json", expect=expect)
+        reports, _ = json.JSONDecoder().raw_decode(output, output.index("[\n"))
+        return {os.path.basename(report["directory"]): report for report in reports}
+
+    def segment(self, store):
+        return max((self.data / store).glob("*.segment"), key=os.path.getsize)
+
+    def contents(self):
+        return {file: file.read_bytes() for file in self.data.glob("*/*")}
+
+    def test_a_killed_node_is_intact_and_every_batch_is_counted(self):
+        self.member.stop()
+        counts = {store: report["batches"] for store, report in self.verify(expect=0).items()}
+        self.assertEqual(counts, {"origin": BATCHES, "replicas": 2 * BATCHES})
+
+    def test_a_flipped_bit_is_reported_left_alone_and_mended_by_the_node(self):
+        self.member.stop(signal.SIGTERM)
+        for store, other in (("origin", "replicas"), ("replicas", "origin")):
+            segment = self.segment(store)
+            damaged = bytearray(segment.read_bytes())
+            damaged[len(damaged) // 3] ^= 1
+            segment.write_bytes(damaged)
+            before = self.contents()
+            reports = self.verify(expect=1)
+            self.assertEqual((reports[store]["intact"], reports[other]["intact"]), (False, True))
+            self.assertTrue(self.contents() == before)
+
+            start([self.member])
+            run(PROGRAM, "tail", "--config", self.member.config, "-n", 3 * BATCHES)
+            eventually(lambda: not any(each.damaged_bytes for each in self.member.node.status().members), "mending")
+            self.member.stop(signal.SIGTERM)
+            self.verify(expect=0)
+
+    def test_a_truncated_or_missing_segment_is_reported(self):
+        self.member.stop(signal.SIGTERM)
+        os.truncate(self.segment("origin"), 1000)
+        self.segment("replicas").unlink()
+        self.assertEqual([report["intact"] for report in self.verify(expect=1).values()], [False, False])
+
+    def test_another_networks_roster_does_not_pass(self):
+        self.member.stop(signal.SIGTERM)
+        (stranger,) = lay_out(self, 1)
+        run(PROGRAM, "verify", self.data, "--roster", stranger.home.parent / "roster.toml", expect=1)
+
+
+if __name__ == "__main__":
+    unittest.main()
