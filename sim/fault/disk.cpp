@@ -69,10 +69,13 @@ void Disk::synced(const std::string& path, store::File& file, bool succeeded) {
 
 bool Disk::holds(const Entry& entry) {
   return std::any_of(copies_.begin(), copies_.end(), [&](const Copy& copy) {
-    if (copy.entry != &entry || copy.damaged || copy.torn) return false;
-    const auto file = files_.open(copy.path, store::Access::kRead);
-    return file.ok() && is_in(**file, copy);
+    return copy.entry == &entry && !copy.damaged && !copy.torn && is_intact(copy);
   });
+}
+
+bool Disk::is_intact(const Copy& copy) {
+  const auto file = files_.open(copy.path, store::Access::kRead);
+  return file.ok() && is_in(**file, copy);
 }
 
 void Disk::lose_power() {
@@ -99,8 +102,8 @@ std::string Disk::damage(Dice& dice) {
   });
   if (files.empty()) return "nothing to damage";
   const auto& file = dice.pick(files);
-  for (Copy& copy : copies_)
-    copy.damaged |= copy.path == file.path || file.path.find("manifest") != file.path.npos;
+  const bool touches_all = file.path.find("manifest") != std::string::npos;
+  for (Copy& copy : copies_) copy.damaged |= (touches_all || copy.path == file.path) && is_intact(copy);
 
   const std::uint64_t position = dice.below(file.size);
   switch (dice.below(3)) {

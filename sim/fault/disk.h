@@ -50,6 +50,7 @@ class Disk {
  private:
   class WatchedFile;
 
+  bool is_intact(const Copy& copy);
   void written(const std::string& path, std::uint64_t position, ByteView bytes);
   void synced(const std::string& path, store::File& file, bool succeeded);
 

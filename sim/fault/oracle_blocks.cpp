@@ -165,7 +165,8 @@ const Entry* Oracle::first_hole(MemberId origin) {
   const std::vector<MemberId> members = world_.members();
   for (const Entry* entry : world_.chronicle.stream(origin).chain) {
     const auto holds = [&](MemberId member) {
-      return !record(member).dead && world_.machine(member).holds(*entry);
+      return !record(member).dead && !world_.saboteur.controls(member) &&
+             world_.machine(member).holds(*entry);
     };
     if (!entry->trimmed && std::none_of(members.begin(), members.end(), holds)) return entry;
   }

@@ -36,7 +36,7 @@ void Saboteur::reform() {
 }
 
 bool Saboteur::tamper(Datagram& datagram) {
-  if (!vice_ || datagram.from != member_) return true;
+  if (!controls(datagram.from)) return true;
   if (recorded_.size() < 200) recorded_.emplace_back();
   recorded_.back() = datagram.bytes;
   std::swap(recorded_.back(), dice_.pick(recorded_));

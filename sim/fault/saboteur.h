@@ -23,6 +23,7 @@ class Saboteur {
   bool has_babbled() const { return has_babbled_; }
   // The one member that was ever hostile.
   std::optional<MemberId> member() const { return member_; }
+  bool controls(MemberId member) const { return vice_ && member == member_; }
   std::size_t misdeeds() const { return misdeeds_; }
 
   // False if nothing is left to send.

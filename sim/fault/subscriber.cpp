@@ -103,8 +103,8 @@ void Subscriber::take(const custody::Run& run) {
                    run.first_sequence + run.batches.size(), origin);
   if (kind_ == Kind::kAuditor && !cursor_.positions.contains(origin)) {
     world_.oracle.inspect(machine_);
-    const bool forked = world_.chronicle.stream(origin).may_fork;
-    const ledger::Sequence oldest = forked ? run.first_sequence : position(origin).next;
+    const bool untracked = world_.chronicle.stream(origin).may_fork || !world_.registry.is_member(origin);
+    const ledger::Sequence oldest = untracked ? run.first_sequence : position(origin).next;
     cursor_.positions[origin] = {std::min(run.first_sequence, oldest)};
   }
   world_.oracle.on_delivery(home(), cursor_.of(origin), run);

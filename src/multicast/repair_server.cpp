@@ -39,9 +39,12 @@ void RepairServer::on_request(MemberId from, const Request& request) {
   int& refusals = clients_[from].refusals_in_a_row;
   refusals = std::max(0, refusals - 2);
 
+  const std::size_t bytes_max = std::max(context_.memory_for_repairs(), 8 * context_.settings.datagram_bytes);
+  const Range range = request.range.within({0, request.range.begin + bytes_max});
+  if (range != request.range) context_.send(from, Lack{origin, {range.end, request.range.end}, true});
   const Inflow& inflow = receiver_.stream(origin).inflow;
-  read(from, origin, request.range.within({0, inflow.accepted()}));
-  Range rest = request.range.within({inflow.accepted(), request.range.end});
+  read(from, origin, range.within({0, inflow.accepted()}));
+  Range rest = range.within({inflow.accepted(), range.end});
   if (!request.verified_only) {
     inflow.for_each_held(rest, [&](Offset offset, Slice bytes) {
       if (offset > rest.begin) context_.send(from, Lack{origin, {rest.begin, offset}});

@@ -62,10 +62,10 @@ void Requester::poll(Instant now) {
 
   std::vector<Want> large = wants(now);
   std::erase_if(large, [&](Want& want) { return !survey(want, now); });
-  // A node cannot save until it has its own stream back, so that goes first.
+  // A node cannot save until it has its own stream back, so that goes first, unless nobody has it.
   for (Want& want : large) {
-    while (want.need.origin == context_.self() && pacer_.debt(now) <= 0 && ask_next_large(want, now))
-      continue;
+    const bool first = want.need.origin == context_.self() && !want.in_vain;
+    while (first && pacer_.debt(now) <= 0 && ask_next_large(want, now)) continue;
   }
   while (!large.empty() && pacer_.debt(now) <= 0) {
     std::erase_if(large, [&](Want& want) { return pacer_.debt(now) <= 0 && !ask_next_large(want, now); });
@@ -78,23 +78,22 @@ void Requester::poll(Instant now) {
 bool Requester::survey(Want& want, Instant now) {
   const double debt_for_small = pacer_.rate().bytes_in(context_.timing.horizon / 10);
   bool large_due = false;
-  bool in_vain = false;
   for (const Gap* next = want.gaps->after(0); next != nullptr;) {
     const Gap gap = *next;
     if (gap.due > now) {
       due_ = std::min(due_, gap.due);
-    } else if (gap.range.begin >= want.room_end || (in_vain && gap.attempts == 0)) {
+    } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
-      if (!in_vain) backlog_bytes_ += gap.range.size();
+      if (!want.in_vain) backlog_bytes_ += gap.range.size();
     } else if (!is_small(gap) || pacer_.debt(now) > debt_for_small) {
       if (!large_due) want.next = gap.range.begin;
       large_due = true;
-      if (!in_vain) backlog_bytes_ += gap.range.size();
+      if (!want.in_vain) backlog_bytes_ += gap.range.size();
     } else {
       ask(want, gap, now);
     }
-    if (gap.attempts >= kAttemptsInVain && !in_vain) {
-      in_vain = true;
+    if (gap.attempts >= kAttemptsInVain && !want.in_vain) {
+      want.in_vain = true;
       want.room_end = std::min(want.room_end, gap.range.end + 64 * context_.settings.datagram_bytes);
     }
     next = want.gaps->after(gap.range.end);
@@ -118,7 +117,9 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   Holders::Need need = want.need;
   need.verified_only = gap.range.begin < want.wary_end;
   const std::optional<MemberId> holder = holders_.choose(need, gap, now);
-  if (!holder || (!is_small(gap) && gap.attempts == 0 && holders_.backlog(*holder, now) > timing.horizon)) {
+  // Asking a holder that keeps refusing would only fill its uplink with refusals.
+  const Duration backlog_max = timing.horizon * (!is_small(gap) && gap.attempts == 0 ? 1 : 2);
+  if (!holder || (!gap.asked && holders_.backlog(*holder, now) > backlog_max)) {
     due_ = std::min(due_, now + (holder ? timing.receipt_interval() : timing.heartbeat));
     return false;
   }

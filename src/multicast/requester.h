@@ -29,6 +29,7 @@ class Requester {
     Gaps* gaps = nullptr;
     Offset wary_end = 0;
     Offset room_end = 0;
+    bool in_vain = false;
     Offset next = 0;  // where the search for a large gap that is due goes on
   };
 

@@ -66,7 +66,9 @@ absl::Status Log::write(std::span<const Outgoing> blocks, const ledger::Tip* end
   TALLYRUN_TRY(make_room());
   std::uint64_t position = active_->size;
   if (const absl::Status written = active_->file->write_records(position, blocks).status(); !written.ok()) {
+    // Durably, or a power loss could bring back a block whose batches were refused.
     TALLYRUN_TRY(fatal(active_->file->file().truncate(position)));
+    TALLYRUN_TRY(fatal(active_->file->file().sync()));
     return written;
   }
   active_records_ += blocks.size();
