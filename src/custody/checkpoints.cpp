@@ -22,23 +22,34 @@ Checkpoints::Checkpoints(Context& context, Parcels& parcels, Receiver& receiver,
   const Bytes record = context.archive.get(kRecord).value_or(Bytes{});
   for (Reader reader{record}; reader.left() > 0;) {
     const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(reader.sized_bytes());
-    if (checkpoint.ok()) latest_[checkpoint->origin] = *checkpoint;
+    if (checkpoint.ok()) stored_[checkpoint->origin] = *checkpoint;
   }
 }
 
 const ledger::Checkpoint& Checkpoints::of(MemberId origin) const {
   static const ledger::Checkpoint kBeginning;
-  const auto found = latest_.find(origin);
-  return found == latest_.end() ? kBeginning : found->second;
+  const auto found = stored_.find(origin);
+  return found == stored_.end() ? kBeginning : found->second;
 }
 
-void Checkpoints::add_own(ledger::Checkpoint checkpoint) {
-  latest_[context_.self] = std::move(checkpoint);
-  changed_ = true;
+std::uint64_t Checkpoints::height_known(MemberId origin) const {
+  const auto found = unstored_.find(origin);
+  return (found == unstored_.end() ? of(origin) : found->second).tip.height;
+}
+
+// Somebody waits for it if it is this node's own, or if the stream cannot go on from the one before.
+void Checkpoints::add(ledger::Checkpoint checkpoint, Instant now) {
+  const MemberId origin = checkpoint.origin;
+  if (checkpoint.tip.height <= height_known(origin)) return;
+  const store::Extent extent = context_.archive.extent(origin);
+  if (origin == context_.self || checkpoint.tip.height > extent.end.height || of(origin).tip.height < extent.begin.height) {
+    store_at_ = std::min(store_at_, now + context_.periods.hurried());
+  }
+  unstored_[origin] = std::move(checkpoint);
 }
 
 void Checkpoints::on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now) {
-  if (height <= of(origin).tip.height) return;
+  if (height <= height_known(origin)) return;
   // With room for producers that only a newer roster lists.
   const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size() + 8;
   parcels_.fetch(origin, holder, producers * SavedNumbers::kProducerBytesMax, now);
@@ -59,10 +70,7 @@ void Checkpoints::on_fetched(MemberId holder, ByteView document, Instant now) {
     ++context_.counters.malformed_messages;
     return;
   }
-  if (checkpoint->tip.height <= of(checkpoint->origin).tip.height) return;
-  latest_[checkpoint->origin] = *checkpoint;
-  changed_ = true;
-  jump_if_behind(checkpoint->origin, now);
+  add(*checkpoint, now);
 }
 
 void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
@@ -73,36 +81,37 @@ void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
   if (ahead && context_.roster->find(origin) != nullptr) receiver_.jump(origin, tip, now);
 }
 
-void Checkpoints::tick(Instant now) {
-  if (now < store_at_ || storing_) return;
+void Checkpoints::poll(Instant now) {
+  if (now < next_deadline()) return;
   store_at_ = now + context_.periods.checkpoint(0s) / 2;
-  for (const auto& [origin, checkpoint] : latest_) jump_if_behind(origin, now);
-  store_and_trim();
-}
-
-// A full disk may have no room for the record, and trimming is what makes room, so that goes ahead anyway.
-void Checkpoints::store_and_trim() {
-  std::vector<std::pair<MemberId, ledger::Tip>> trims;
+  ByOrigin next = unstored_;
+  next.insert(stored_.begin(), stored_.end());
   Bytes record;
-  for (const auto& [origin, checkpoint] : latest_) {
-    if (changed_) Writer{record}.sized_bytes(ledger::encode(checkpoint));
+  std::vector<std::pair<MemberId, ledger::Tip>> trims;
+  for (const auto& [origin, checkpoint] : next) {
+    if (!unstored_.empty()) Writer{record}.sized_bytes(ledger::encode(checkpoint));
     if (checkpoint.tip.offset > context_.archive.extent(origin).begin.offset &&
         checkpoint.tip.next_sequence <= consumers_.passed(origin)) {
       trims.emplace_back(origin, checkpoint.tip);
     }
   }
-  if (!std::exchange(changed_, false) && trims.empty()) return;
+
   storing_ = true;
   context_.run(
       Lane::kSync,
-      [&archive = context_.archive, record = std::move(record), trims = std::move(trims)] {
-        const bool stored = record.empty() || archive.put(kRecord, record).ok();
-        for (const auto& [origin, tip] : trims) trim_if_held(archive, origin, tip);
+      [&context = context_, record = std::move(record), trims = std::move(trims)] {
+        const bool stored = record.empty() || context.archive.put(kRecord, record).ok();
+        // A full disk may have no room for the record. Replicas make room anyway: their origins have it.
+        for (const auto& [origin, tip] : trims) {
+          if (stored || origin != context.self) trim_if_held(context.archive, origin, tip);
+        }
         return stored;
       },
-      [this](bool stored, Instant) {
+      [this, next = std::move(next)](bool stored, Instant then) mutable {
         storing_ = false;
-        changed_ |= !stored;
+        if (stored) stored_ = std::move(next);
+        std::erase_if(unstored_, [&](const auto& entry) { return entry.second.tip == of(entry.first).tip; });
+        for (const auto& [origin, checkpoint] : stored_) jump_if_behind(origin, then);
       });
 }
 

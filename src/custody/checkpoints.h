@@ -13,26 +13,31 @@ class Checkpoints {
  public:
   Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers);
 
-  // That of the stream's beginning if there is none.
+  // The latest that is stored, or that of the stream's beginning. Nothing is done with one before.
   const ledger::Checkpoint& of(MemberId origin) const;
-  void add_own(ledger::Checkpoint checkpoint);
+  // An old one is ignored.
+void add(ledger::Checkpoint checkpoint, Instant now);
 
   // `holder` has a checkpoint of this height.
   void on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now);
   void on_want(MemberId peer, const Want& want);
   void on_fetched(MemberId holder, ByteView document, Instant now);
-  void tick(Instant now);
+  void poll(Instant now);
+Instant next_deadline() const { return storing_ ? kNever : store_at_; }
 
  private:
+using ByOrigin = std::map<MemberId, ledger::Checkpoint>;
+
+std::uint64_t height_known(MemberId origin) const;
   void jump_if_behind(MemberId origin, Instant now);
-  void store_and_trim();
+  
 
   Context& context_;
   Parcels& parcels_;
   Receiver& receiver_;
   const Consumers& consumers_;
-  std::map<MemberId, ledger::Checkpoint> latest_;
-  bool changed_ = false, storing_ = false;
+  ByOrigin stored_, unstored_;
+bool storing_ = false;
   Instant store_at_ = kLongAgo;
 };
 

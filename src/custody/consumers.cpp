@@ -33,7 +33,7 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
   if (is_new && memory.consumers_lost > 0) --memory.consumers_lost;
   NamedCursor& consumer = memory.consumers.try_emplace(name, NamedCursor{.scope = scope}).first->second;
   hurry_ |= is_new || (consumer.rewound && !cursor.positions.empty());
-for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
+  for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
   if (!cursor.positions.empty()) {
     consumer.rewound = false;
     committed_.insert(name);
@@ -51,7 +51,7 @@ void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
     return on_done(absl::NotFoundError(fmt::format("there is no consumer '{}'", name)));
   }
   hurry_ = true;
-await_confirmation(std::move(on_done), now);
+  await_confirmation(std::move(on_done), now);
 }
 
 void Consumers::await_confirmation(OnDone on_done, Instant now) {
@@ -62,7 +62,10 @@ void Consumers::confirm(std::uint64_t counter, Instant now) {
   for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
     Change& change = unconfirmed_.front();
     if (change.counter > counter && now < change.deadline) return;
-    change.on_done(change.counter <= counter ? absl::OkStatus() : absl::UnavailableError("the change has not reached this node's disk and a majority yet"));
+    change.on_done(
+        change.counter <= counter
+            ? absl::OkStatus()
+            : absl::UnavailableError("the change has not reached this node's disk and a majority yet"));
   }
 }
 

@@ -34,20 +34,20 @@ class Consumers {
   ledger::Sequence passed(MemberId origin) const;
 
  private:
-struct Change {
-std::uint64_t counter = 0;
-Instant deadline;
-OnDone on_done;
-};
+  struct Change {
+    std::uint64_t counter = 0;
+    Instant deadline;
+    OnDone on_done;
+  };
 
-void await_confirmation(OnDone on_done, Instant now);
+  void await_confirmation(OnDone on_done, Instant now);
   absl::Status check(const std::string& name, const ledger::Cursor& cursor) const;
 
   Context& context_;
   Keeper& keeper_;
   std::set<std::string> committed_;  // in this run
-std::deque<Change> unconfirmed_;
-bool hurry_ = false;
+  std::deque<Change> unconfirmed_;
+  bool hurry_ = false;
 };
 
 }  // namespace tallyrun::custody

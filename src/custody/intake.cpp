@@ -100,7 +100,7 @@ void Intake::answer_retry(Submission submission) {
   if (Submission* first = saver_.find_saving(number);
       first != nullptr && first->callbacks.size() < kAttemptsMax) {
     // A rival is no conflict yet: its write may fail.
-if (first->digest != submission.digest) return refuse(std::move(submission), Reason::kUnchecked);
+    if (first->digest != submission.digest) return refuse(std::move(submission), Reason::kUnchecked);
     ++context_.counters.retries_answered;
     return first->join(std::move(submission));
   }

@@ -48,7 +48,9 @@ void Keeper::poll(Instant now) {
   context_.run(
       Lane::kSync,
       [&archive = context_.archive, record = encode(latest_)] { return archive.put(kRecord, record); },
-      [this, memory = latest_](const absl::Status& status, Instant then) mutable { on_written(std::move(memory), status, then); });
+      [this, memory = latest_](const absl::Status& status, Instant then) mutable {
+        on_written(std::move(memory), status, then);
+      });
 }
 
 void Keeper::on_written(Memory memory, const absl::Status& status, Instant now) {

@@ -20,7 +20,7 @@ class Keeper {
   Memory& change(Instant due);
   // Brings forward the write of what has changed, if anything has.
   void hurry(Instant now);
-  
+
   // The disk is not what it was: nothing that it says of others can be relied on.
   void distrust(Instant now);
 
@@ -36,7 +36,6 @@ class Keeper {
   Instant due_ = kNever;
   Instant not_before_ = kLongAgo;
   bool writing_ = false, failing_ = false;
-  
 };
 
 }  // namespace tallyrun::custody

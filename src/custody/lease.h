@@ -13,19 +13,18 @@ namespace tallyrun::custody {
 class Lease {
  public:
   struct Rise {
-std::uint64_t counter = 0;
-Instant at = kLongAgo;
-std::size_t peers = 0;  // that have synced it
-};
+    std::uint64_t counter = 0;
+    Instant at = kLongAgo;
+    std::size_t peers = 0;  // that have synced it
+  };
 
-// The counter was raised to `counter` just now.
+  // The counter was raised to `counter` just now.
   void on_raised(std::uint64_t counter, Instant now);
   void on_synced(MemberId peer, std::uint64_t counter);
   // The latest rise that this many peers have synced.
-Rise renewal(std::size_t peers) const;
+  Rise renewal(std::size_t peers) const;
 
  private:
-
   std::deque<Rise> rises_;
   std::vector<std::uint64_t> synced_;  // by member
 };

@@ -16,7 +16,7 @@ void Trimmer::tick(const ledger::Tip& saved, Instant now) {
   memory.uptime += now - std::exchange(ticked_at_, now).value_or(now);
   add_waypoint(memory, saved);
   shorten_replay(memory, saved);
-  sign_checkpoint(memory);
+  sign_checkpoint(memory, now);
 }
 
 Waypoint Trimmer::waypoint_at(const ledger::Tip& saved) const {
@@ -50,7 +50,7 @@ void Trimmer::shorten_replay(Memory& memory, const ledger::Tip& saved) {
   next_replay_from_ = waypoint_at(saved);
 }
 
-void Trimmer::sign_checkpoint(Memory& memory) {
+void Trimmer::sign_checkpoint(Memory& memory, Instant now) {
   std::vector<Waypoint>& waypoints = memory.waypoints;
   const ledger::SigningKey* key = context_.signing_key();
   if (key == nullptr || waypoints.empty() || overdue(waypoints.front()) < 0s) return;
@@ -63,9 +63,9 @@ void Trimmer::sign_checkpoint(Memory& memory) {
   if (kept == waypoints.begin()) return;
   ledger::Checkpoint checkpoint = std::move(std::prev(kept)->unsigned_checkpoint);
   waypoints.erase(waypoints.begin(), kept);
-  if (checkpoint.tip.height <= checkpoints_.of(context_.self).tip.height) return;  // signed before a crash
+  
   checkpoint.sign(context_.network, *key);
-  checkpoints_.add_own(std::move(checkpoint));
+  checkpoints_.add(std::move(checkpoint), now);
   ++context_.counters.checkpoints_signed;
 }
 

@@ -21,7 +21,7 @@ class Trimmer {
   Waypoint waypoint_at(const ledger::Tip& saved) const;
   void add_waypoint(Memory& memory, const ledger::Tip& saved);
   void shorten_replay(Memory& memory, const ledger::Tip& saved);
-  void sign_checkpoint(Memory& memory);
+  void sign_checkpoint(Memory& memory, Instant now);
   ledger::Sequence passed_by(MemberId member) const;
   Duration overdue(const Waypoint& waypoint) const;
 

@@ -81,8 +81,7 @@ void Parts::post_to_the_hurried() {
 void Parts::post_headline(Instant now) {
   const custody::Periods& periods = context.periods;
   if (spread.is_awaited()) awaited_at = now;
-  const bool lease_is_short =
-      !service || now - renewal().at > periods.lease() * 3 / 4;
+  const bool lease_is_short = !service || now - renewal().at > periods.lease() * 3 / 4;
   // When a large network is founded all start together, and hurrying would only be a storm.
   const bool founding = first_start && periods.heartbeat > 1s && !(service && service->was_leased);
   const Headline next{.roster_version = context.roster->version,

@@ -56,13 +56,14 @@ void Parts::advance(Instant now) {
   if (now >= tick_at) tick(now);
   startup.poll(now);
   if (startup.settled()) keep_lease(now);
-consumers.confirm(std::min(renewal().counter, keeper.stored().counter), now);
+  consumers.confirm(std::min(renewal().counter, keeper.stored().counter), now);
   intake.set_door(door(now));
   intake.poll(now);
   saver.poll(now);
   spread.poll(now);
   keeper.poll(now);
-  disks.poll(now);
+  checkpoints.poll(now);
+disks.poll(now);
   post_headline(now);
   // Were it read here and then lost with the disk, its sequence would be used again.
   if (service) feed.offer(context.self, std::min(saver.published(), spread.received_by_any()));
@@ -75,7 +76,7 @@ void Parts::tick(Instant now) {
   mender.tick(now);
   parcels.tick(now);
   rosters.tick();
-  checkpoints.tick(now);
+  
   witness.tick(now);
   if (service && state(now) != custody::State::kHalted) trimmer.tick(saver.saved(), now);
   if (now >= choose_at) choose_prompt_peers(now);
@@ -90,7 +91,7 @@ void Parts::keep_lease(Instant now) {
     feed.set_recovered(true);
   }
   if (consumers.take_hurry()) service->raise_at = awaited_at = now;
-if (now >= service->raise_at) {
+  if (now >= service->raise_at) {
     service->raise_at = now + context.periods.background();
     lease.on_raised(++keeper.change(now).counter, now);
   }
@@ -100,7 +101,7 @@ if (now >= service->raise_at) {
 Instant Parts::next_deadline() const {
   return std::min({tick_at, service ? service->raise_at : kNever, multicast.next_deadline(),
                    startup.next_deadline(), intake.next_deadline(), saver.next_deadline(),
-                   spread.next_deadline(), keeper.next_deadline(), disks.next_deadline()});
+                   spread.next_deadline(), keeper.next_deadline(), checkpoints.next_deadline(), disks.next_deadline()});
 }
 
 // Candidates come first, because a note may void them.

@@ -27,7 +27,7 @@ struct Parts {
   void on_fork(const custody::Fork& fork, Instant now);
   void halt(MemberId origin, Instant now);
   custody::Lease::Rise renewal() const { return lease.renewal(context.majority_peers()); }
-Instant next_deadline() const;
+  Instant next_deadline() const;
 
   // notes.cpp
   void on_note(MemberId peer, const custody::Note& note, Instant now);

@@ -60,7 +60,7 @@ TEST_F(Trimming, WaitsForAnAbsentMemberAndNamesIt) {
 TEST_F(Trimming, WaitsForANamedConsumerEvenWhenItsNodeIsWiped) {
   commit(2, 1);
   network.save(0, 1, "a");
-network.wipe(2);
+  network.wipe(2);
   network.start(2);
   network.run(40s);
   EXPECT_EQ(*network.read(2, 0), Payloads{"a"});
@@ -76,7 +76,7 @@ TEST_F(Trimming, ARewoundConsumerIsNotResumedByName) {
   const auto image = network.node(2).disk.snapshot();
   network.save(0, 1, "a");
   commit(2, 2);
-network.rewind(2, *image);
+  network.rewind(2, *image);
   network.start(2);
   EXPECT_TRUE(absl::IsUnavailable(network[2].resume("ledger").status()));
   ASSERT_TRUE(network.run_until_serving(2));
