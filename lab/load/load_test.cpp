@@ -59,6 +59,14 @@ TEST_F(ProducerTest, RetriesWhatIsInDoubtEvenAfterItsDeadline) {
   EXPECT_EQ(history.offers[2].sent, 1s);
 }
 
+TEST_F(ProducerTest, SendsWhatHasTimeLeftFirstButGivesUpNothingBeforeItsDeadline) {
+  producer.advance(2s);
+  EXPECT_GE(producer.next(2s)->patience, 500ms);
+  std::size_t sent = 1;
+  while (producer.next(2s)) ++sent;
+  EXPECT_EQ(sent, history.offers.size());
+}
+
 TEST_F(ProducerTest, ComplainsOfASecondAnswer) {
   producer.advance(1s);
   const Serial serial = producer.next(1s)->serial;

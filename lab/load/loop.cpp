@@ -21,6 +21,25 @@ void Loop::start() {
   if (!clients_.empty()) thread_ = std::jthread{[this](const std::stop_token& stop) { run(stop); }};
 }
 
+bool Loop::serve(Moment begun, MutableByteView buffer) {
+  bool busy = false;
+  Moment now = begun;
+  for (Client& client : clients_) {
+    if (std::exchange(client.readable, false)) {
+      busy |= client.connection.read(clock_, buffer) >= kBusyBytes;
+      now = clock_.now();
+    } else {
+      client.connection.found_empty(begun);
+    }
+    if (client.chore) client.chore(now);
+    if (const std::size_t written = client.connection.write(now); written > 0) {
+      busy |= written >= kBusyBytes;
+      now = clock_.now();
+    }
+  }
+  return busy;
+}
+
 void Loop::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "clients");
   wan::ask_to_be_punctual(wan::Urgency::kClients);
@@ -32,26 +51,18 @@ void Loop::run(const std::stop_token& stop) {
   }
   std::vector<epoll_event> events(clients_.size());
   Bytes buffer(kReadBytes);
+  Moment counted_from = clock_.now(), worked{};
   while (!stop.stop_requested()) {
     const Moment begun = clock_.now();
     const int count = ::epoll_wait(epoll.get(), events.data(), static_cast<int>(events.size()), 0);
     if (count < 0) continue;
     for (int index = 0; index < count; ++index) static_cast<Client*>(events[index].data.ptr)->readable = true;
 
-    bool busy = false;
-    Moment now = begun;
-    for (Client& client : clients_) {
-      if (std::exchange(client.readable, false)) {
-        busy |= client.connection.read(clock_, buffer) >= kBusyBytes;
-        now = clock_.now();
-      } else {
-        client.connection.found_empty(begun);
-      }
-      if (client.chore) client.chore(now);
-      if (const std::size_t written = client.connection.write(now); written > 0) {
-        busy |= written >= kBusyBytes;
-        now = clock_.now();
-      }
+    const bool busy = serve(begun, buffer);
+    worked += clock_.now() - begun;
+    if (const Moment span = clock_.now() - counted_from; span >= 1s) {
+      busy_share_max_ = std::max<double>(busy_share_max_, ratio(std::exchange(worked, {}), span));
+      counted_from += span;
     }
     if (!busy) std::this_thread::sleep_until(clock_.zero + begun + turn_);
   }

@@ -20,17 +20,32 @@ void Producer::advance(Moment now) {
     offers.push_back(
         {.due = moment_of(upcoming_->due), .bytes = static_cast<std::uint32_t>(upcoming_->bytes())});
   }
-  for (; unsent_ < offers.size() && offers[unsent_].due + deadline_ < now; ++unsent_) {
-    offers[unsent_].outcome = Outcome::kRefused;
-    offers[unsent_].answer = {now, now};
+  // Under a standing backlog the oldest batch has no time left to be admitted, and would only use up the
+  // connection. So old batches keep their chance until their deadline, but behind the younger ones.
+  while (fresh_ < offers.size() && offers[fresh_].due + deadline_ * 3 / 4 < now) stale_.push_back(fresh_++);
+  for (; !stale_.empty() && offers[stale_.front()].due + deadline_ < now; stale_.pop_front()) {
+    offers[stale_.front()].outcome = Outcome::kRefused;
+    offers[stale_.front()].answer = {now, now};
     ++progress_.refused;
   }
-  if (!upcoming_ && unsent_ == offers.size() && unanswered_.empty()) progress_.finished = true;
+  if (!upcoming_ && !waiting() && unanswered_.empty()) progress_.finished = true;
+}
+
+bool Producer::waiting() const {
+  return !retries_.empty() || fresh_ < history_.offers.size() || !stale_.empty();
+}
+
+Serial Producer::take_waiting() {
+  if (!retries_.empty()) return retries_.extract(retries_.begin()).value();
+  if (fresh_ < history_.offers.size()) return fresh_++;
+  const Serial serial = stale_.front();
+  stale_.pop_front();
+  return serial;
 }
 
 std::optional<Producer::Attempt> Producer::next(Moment now) {
-  if (now < paused_until_ || (retries_.empty() && unsent_ == history_.offers.size())) return std::nullopt;
-  const Serial serial = retries_.empty() ? unsent_++ : retries_.extract(retries_.begin()).value();
+  if (now < paused_until_ || !waiting()) return std::nullopt;
+  const Serial serial = take_waiting();
   unanswered_.insert(serial);
   Offer& offer = history_.offers[serial];
   offer.sent = std::min(offer.sent, now);

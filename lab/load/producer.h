@@ -50,6 +50,8 @@ class Producer {
   const Progress& progress() const { return progress_; }
 
  private:
+  bool waiting() const;
+  Serial take_waiting();
   Offer* answer(Serial serial, Sighting sighting);
 
   std::size_t site_;
@@ -58,7 +60,9 @@ class Producer {
   Payloads payloads_;
   scenario::Load load_;
   std::optional<scenario::Offer> upcoming_;
-  Serial unsent_ = 0;  // the first that has been neither sent nor given up
+  // Not sent yet: all from `fresh_` on, and those that are near their deadline.
+  Serial fresh_ = 0;
+  std::deque<Serial> stale_;
   std::set<Serial> unanswered_, retries_;
   Moment paused_until_ = Moment::min();
   std::uint64_t incarnation_ = 0;

@@ -30,6 +30,7 @@ void Clients::start(Clock clock) {
 }
 
 void Clients::stop() {
+  for (const Loop& loop : loops_) busy_share_max_ = std::max(busy_share_max_, loop.busy_share_max());
   loops_.clear();
   for (const Site& site : sites_) {
     history_.clients += site.producer.punctuality();

@@ -19,6 +19,8 @@ class Clients {
   Producer& producer(std::size_t endpoint) { return sites_[endpoint].producer; }
   void start(Clock clock);
   void stop();
+  // After stop(): the busiest thread's work in its busiest second.
+  double busy_share_max() const { return busy_share_max_; }
 
   struct Totals {
     std::uint64_t saved = 0, saved_bytes = 0, refused = 0, deliveries = 0, delivered_bytes = 0;
@@ -44,6 +46,7 @@ class Clients {
   History& history_;
   std::deque<Site> sites_;
   std::deque<Loop> loops_;
+  double busy_share_max_ = 0;
 };
 
 }  // namespace tallyrun::lab

@@ -167,6 +167,7 @@ class Run {
   nlohmann::json own_notes() const {
     nlohmann::json notes{
         {"cores", (cpu_seconds_of(::getpid()) - cpu_seconds_before_) / to_seconds(scenario_.load_end())},
+        {"client_thread_busy_max", clients_.busy_share_max()},
         {"emulator_late_ms_max", to_seconds(emulator_.lateness().worst) * 1e3}};
     for (std::size_t site = 0; site < hosts_.size(); ++site) {
       notes["uplink_drops"].push_back(emulator_.uplink_counters(site).dropped);
