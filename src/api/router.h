@@ -11,7 +11,7 @@
 
 namespace tallyrun::api {
 
-// Reading for subscribers may wait for a disk, and receipts must not wait behind it.
+// Reading for subscribers may wait for a disk, so a large node keeps it apart from receipts.
 enum class Lane { kCalls, kDelivery };
 
 struct Route {

@@ -4,6 +4,7 @@
 #include <grpc/support/log.h>
 #include <grpcpp/server.h>
 
+#include "absl/synchronization/mutex.h"
 #include "api/http.h"
 #include "api/listener.h"
 #include "api/services.h"
@@ -24,6 +25,9 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
                                                       custody::Workers& workers) {
   // gRPC would write a line for every bad handshake, past our log and its limits.
   if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
+
+  // Debian builds Abseil with its deadlock detector, which puts one global lock inside each of gRPC's.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
 
   auto parts = std::make_unique<Parts>();
   parts->backend = std::make_shared<Backend>(options, engine, workers);
@@ -55,8 +59,10 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   }
 
   for (auto& queue : queues) {
-    const Lane lane = parts->loops.empty() ? Lane::kCalls : Lane::kDelivery;
-    parts->router.serve(lane, parts->loops.emplace_back(std::make_shared<rpc::Loop>(std::move(queue))));
+    const auto& loop = parts->loops.emplace_back(std::make_shared<rpc::Loop>(std::move(queue)));
+    const bool first = parts->loops.size() == 1;
+    if (first) parts->router.serve(Lane::kCalls, loop);
+    if (!first || options.delivery_threads == 0) parts->router.serve(Lane::kDelivery, loop);
   }
   if (parts->observer) parts->observer->start(parts->loops.front());
   return std::unique_ptr<Server>{new Server{std::move(parts)}};

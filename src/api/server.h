@@ -16,8 +16,9 @@ struct Options {
   // For requests on their way to the engine, and responses on their way to subscribers.
   std::size_t memory_bytes = 32 << 20;
   std::size_t payload_bytes_max = custody::Settings{}.payload_bytes_max;
-  // Threads that read and send for subscribers. One more serves all other calls.
-  std::size_t delivery_threads = 1;
+  // Threads that read and send for subscribers. One more serves all other calls, and with 0 those too: that
+  // takes a third less CPU at low rates, but a receipt may then wait for a subscriber's read from disk.
+  std::size_t delivery_threads = 0;
 };
 
 class Server {

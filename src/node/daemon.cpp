@@ -113,7 +113,7 @@ absl::Status Daemon::open_api() {
                                  .tls_client_ca = config_.tls_client_ca,
                                  .http_listen = config_.http_listen,
                                  .memory_bytes = budget_.api_bytes,
-                                 .delivery_threads = 1 + budget_.threads / 2},
+                                 .delivery_threads = (budget_.threads + 3) / 4},
                                 *engine_, lanes_);
   TALLYRUN_TRY(api);
   api_ = *std::move(api);
