@@ -19,6 +19,8 @@ endif()
 
 set(TALLYRUN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 if(TALLYRUN_SANITIZE)
+  # Compiles a third faster than -O2, and hides less.
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG -D_GLIBCXX_ASSERTIONS")
   add_compile_options(-fsanitize=${TALLYRUN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${TALLYRUN_SANITIZE})
 endif()
