@@ -42,7 +42,8 @@ void Checkpoints::add(ledger::Checkpoint checkpoint, Instant now) {
   const MemberId origin = checkpoint.origin;
   if (checkpoint.tip.height <= height_known(origin)) return;
   const store::Extent extent = context_.archive.extent(origin);
-  if (origin == context_.self || checkpoint.tip.height > extent.end.height || of(origin).tip.height < extent.begin.height) {
+  if (origin == context_.self || checkpoint.tip.height > extent.end.height ||
+      of(origin).tip.height < extent.begin.height) {
     store_at_ = std::min(store_at_, now + context_.periods.hurried());
   }
   unstored_[origin] = std::move(checkpoint);

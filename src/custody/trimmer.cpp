@@ -63,7 +63,7 @@ void Trimmer::sign_checkpoint(Memory& memory, Instant now) {
   if (kept == waypoints.begin()) return;
   ledger::Checkpoint checkpoint = std::move(std::prev(kept)->unsigned_checkpoint);
   waypoints.erase(waypoints.begin(), kept);
-  
+
   checkpoint.sign(context_.network, *key);
   checkpoints_.add(std::move(checkpoint), now);
   ++context_.counters.checkpoints_signed;

@@ -63,7 +63,7 @@ void Parts::advance(Instant now) {
   spread.poll(now);
   keeper.poll(now);
   checkpoints.poll(now);
-disks.poll(now);
+  disks.poll(now);
   post_headline(now);
   // Were it read here and then lost with the disk, its sequence would be used again.
   if (service) feed.offer(context.self, std::min(saver.published(), spread.received_by_any()));
@@ -76,7 +76,7 @@ void Parts::tick(Instant now) {
   mender.tick(now);
   parcels.tick(now);
   rosters.tick();
-  
+
   witness.tick(now);
   if (service && state(now) != custody::State::kHalted) trimmer.tick(saver.saved(), now);
   if (now >= choose_at) choose_prompt_peers(now);
@@ -101,7 +101,8 @@ void Parts::keep_lease(Instant now) {
 Instant Parts::next_deadline() const {
   return std::min({tick_at, service ? service->raise_at : kNever, multicast.next_deadline(),
                    startup.next_deadline(), intake.next_deadline(), saver.next_deadline(),
-                   spread.next_deadline(), keeper.next_deadline(), checkpoints.next_deadline(), disks.next_deadline()});
+                   spread.next_deadline(), keeper.next_deadline(), checkpoints.next_deadline(),
+                   disks.next_deadline()});
 }
 
 // Candidates come first, because a note may void them.

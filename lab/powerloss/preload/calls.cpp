@@ -16,10 +16,10 @@ using tallyrun::Offset;
 using namespace tallyrun::lab::powerloss;
 
 // The C library's own function of this name.
-#define REAL(name)                                                                       \
-  ([] {                                                                                  \
+#define REAL(name)                                                                         \
+  ([] {                                                                                    \
     static const auto real = reinterpret_cast<decltype(&(name))>(dlsym(RTLD_NEXT, #name)); \
-    return real;                                                                         \
+    return real;                                                                           \
   }())
 
 namespace {
