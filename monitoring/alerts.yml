@@ -29,6 +29,12 @@ groups:
         annotations:
           summary: "A disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}."
 
+      - alert: TallyrunNotReceiving
+        expr: tallyrun_replicas_unwritable == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store the others' streams: that disk is full or has failed."
+
       - alert: TallyrunLogPinned
         expr: tallyrun_store_full_in_seconds * on (job, instance) group_right () (tallyrun_member_pins_log == 1)
         for: 15m

@@ -36,6 +36,9 @@ void name_group(Answer& answer, const Groups& groups, Condition condition, std::
 
 Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
   Answer answer{"Is everyone current?"};
+  if (status.replicas_unwritable())
+    add(answer, Concern::kAlarm,
+        "This node cannot store the others' streams: that disk is full or has failed.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kSilent, "Silent");
   name_group(answer, groups, Condition::kCatchingUp, "Catching up");

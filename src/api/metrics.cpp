@@ -91,6 +91,8 @@ void add_stores(Metrics& metrics, const v1::NodeStatus& status) {
   };
   add_store("origin_log", status.origin_log_bytes(), status.origin_log_free_bytes());
   add_store("replicas", status.replica_bytes(), status.replica_free_bytes());
+  metrics.add("replicas_unwritable", "1 while others' streams cannot be stored.",
+              status.replicas_unwritable());
   metrics.add("store_full_in_seconds", "Time until a disk is full, at the present growth.",
               status.has_full_in_seconds() ? status.full_in_seconds() : INFINITY);
 }

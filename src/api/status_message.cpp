@@ -86,6 +86,7 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
   message.set_replica_bytes(status.replica_bytes);
   message.set_replica_free_bytes(status.replica_free_bytes);
   if (status.last_refusal) message.set_last_refusal(std::string{custody::describe(*status.last_refusal)});
+  message.set_replicas_unwritable(status.replicas_unwritable);
   if (status.full_in) message.set_full_in_seconds(to_seconds(*status.full_in));
   for (const MemberId member : status.waiting_for) message.add_waiting_for(index_of(member));
   for (const MemberId member : status.pinned_by) message.add_pinned_by(index_of(member));

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
 #include "api/wording.h"
 #include "base/try.h"
 #include "cli/target.h"
@@ -40,9 +41,15 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Run& 
 }
 
 absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v1::NodeStatus& status) {
-  const absl::StatusOr<std::vector<MemberId>> origins = find_members(status, options.origins);
-  TALLYRUN_TRY(origins);
   v1::SubscribeRequest request;
+  std::vector<std::string> names;
+  // A member that has left has only its number.
+  for (const std::string& origin : options.origins) {
+    std::uint32_t number = 0;
+    absl::SimpleAtoi(origin, &number) ? request.add_origins(number) : names.push_back(origin);
+  }
+  const absl::StatusOr<std::vector<MemberId>> origins = find_members(status, names);
+  TALLYRUN_TRY(origins);
   for (const MemberId origin : *origins) request.add_origins(index_of(origin));
   request.set_consumer(options.consumer);
   if (options.from == "oldest") request.set_start(v1::SubscribeRequest::START_OLDEST);
@@ -83,7 +90,7 @@ absl::Status run_tail(const Options& options) {
 
 void add_tail(Commands& commands) {
   auto [command, options] = commands.add("tail", "Print batches as a node delivers them", run_tail);
-  command.add_option("--origin", options.origins, "Only these members' streams");
+  command.add_option("--origin", options.origins, "Only these members' streams, by name or number");
   command.add_option("--from", options.from, "Where to begin")
       ->check(CLI::IsMember({"beginning", "oldest", "new"}))
       ->capture_default_str();

@@ -122,6 +122,7 @@ void Receiver::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) 
 
 void Receiver::on_written(MemberId origin, const absl::Status& status, Instant now) {
   --at(origin).writes;
+  at(origin).last_write_failed = !status.ok();
   if (status.ok()) return conclude(origin, now);
   if (now - complained_at_ > context_.periods.lease()) {
     context_.alarm("disk", fmt::format("cannot store the stream of {}: {}", context_.name_of(origin),

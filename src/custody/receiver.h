@@ -40,6 +40,7 @@ class Receiver {
   bool idle(MemberId origin) const { return at(origin).writes == 0; }
   // Whether what comes next in the stream has been rejected or fenced off.
   bool stuck(MemberId origin) const { return at(origin).failures > 0; }
+  bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
 
  private:
   struct Check {
@@ -57,6 +58,7 @@ class Receiver {
     Offset expected = 0;  // where the next candidate begins
     std::list<Check> checks;
     int writes = 0;
+    bool last_write_failed = false;
     int failures = 0;  // since a block was last taken
     Verdict verdict = Verdict::kNone;
     std::optional<ledger::Tip> jump;

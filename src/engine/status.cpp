@@ -58,6 +58,7 @@ custody::Status Parts::status(Instant now) const {
   for (const store::Damage& damage : archive->damage()) damaged_bytes[damage.origin] += damage.range.size();
   for (const ledger::Member& member : context.roster->members) {
     status.streams.push_back(stream_status(member.id));
+    status.replicas_unwritable |= member.id != context.self && receiver.cannot_store(member.id);
     if (damaged_bytes.contains(member.id)) status.streams.back().damaged_bytes = damaged_bytes[member.id];
   }
   return status;
