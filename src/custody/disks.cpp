@@ -4,6 +4,9 @@ namespace tallyrun::custody {
 
 using store::Store;
 
+// In each round. The replicas' next sync waits behind it.
+constexpr std::size_t kCompactBytes = 16 << 20;
+
 Instant Disks::next_deadline() const {
   if (working_) return kNever;
   return hurried_ ? began_at_ + context_.periods.hurried() : rounded_at_ + context_.periods.background();
@@ -28,6 +31,7 @@ void Disks::poll(Instant now) {
         if (full_round) {
           archive.sync(Store::kOrigin).IgnoreError();
           archive.scrub(scrub_bytes);
+          archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
         }
         return std::pair{archive.usage(Store::kOrigin), archive.usage(Store::kReplicas)};
       },

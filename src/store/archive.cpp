@@ -91,6 +91,8 @@ absl::Status Archive::reset(MemberId origin, const ledger::Tip& tip) {
 
 void Archive::trim(MemberId origin, const ledger::Tip& tip) { parts_->log(origin).trim(origin, tip); }
 
+absl::Status Archive::compact(std::size_t bytes) { return parts_->replicas.compact(bytes); }
+
 absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {
   return store::read_bytes(parts_->log(origin), origin, range);
 }

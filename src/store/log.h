@@ -44,6 +44,9 @@ class Log {
   absl::Status cut(MemberId origin, const ledger::Tip& tip, Keep keep);
   Latch& latch() { return latch_; }
 
+  // log_compact.cpp
+  absl::Status compact(std::size_t bytes);
+
   // log_read.cpp
   enum class Cache { kUse, kFill, kBypass };
   using Visit = std::function<bool(const Entry&, Record)>;
@@ -84,7 +87,9 @@ class Log {
   Manifest manifest() const;
   Commit prepare_commit();
   std::vector<Damage> find_damage() const;
+  std::optional<std::uint64_t> sparsest_segment() const;
 
+  absl::Status write_anew(MemberId origin, Range range, std::uint64_t history, std::size_t& bytes_left);
   // Reads from the disk the blocks that touch `range`, and says how far it came.
   Offset check(MemberId origin, Range range);
   absl::StatusOr<Lookup> look_up(MemberId origin, Scale scale, std::uint64_t value) const;

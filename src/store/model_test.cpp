@@ -7,7 +7,7 @@ namespace {
 
 class Trial {
  public:
-  explicit Trial(std::uint64_t seed) : random_{seed}, disk_{seed} {
+  Trial(std::uint64_t seed, bool compacting) : random_{seed}, disk_{seed}, compacting_{compacting} {
     settings_ = {.owner = {kNetwork, kSelf},
                  .segment_bytes = 500 + random_.below(6000),
                  .cache_bytes = random_.below(2) * 5000,
@@ -22,6 +22,7 @@ class Trial {
       if (random_.chance(0.05)) disk_.set_capacity(random_.chance(0.3) ? disk_.used_bytes() + 300 : 1 << 30);
       disk_.fail_syncs(random_.chance(0.01));
       act(streams_[random_.below(streams_.size())]);
+      if (compacting_) compact();
       const bool failed =
           !archive_->failure(Store::kOrigin).ok() || !archive_->failure(Store::kReplicas).ok();
       if (failed || random_.chance(0.03)) restart();
@@ -99,6 +100,12 @@ class Trial {
     if (status.ok()) stream.rewind(height);
   }
 
+  void compact() {
+    disk_.set_capacity(disk_.used_bytes() + random_.below(3000));
+    archive_->compact(random_.below(3000)).IgnoreError();
+    disk_.set_capacity(1 << 30);
+  }
+
   void put() {
     const Bytes value(random_.below(1500), static_cast<std::uint8_t>(random_.next()));
     if (archive_->put("state", value).ok()) states_.clear();
@@ -164,6 +171,7 @@ class Trial {
 
   Random random_;
   MemoryFileSystem disk_;
+  bool compacting_;
   Settings settings_;
   std::unique_ptr<Archive> archive_;
   std::vector<Stream> streams_;
@@ -171,14 +179,17 @@ class Trial {
   bool spoiled_ = false;
 };
 
-TEST(ArchiveModel, AgreesThroughCrashesFullDisksAndDamage) {
+void run_trials(bool compacting) {
   const char* asked = std::getenv("TALLYRUN_STORE_SEEDS");
   const std::uint64_t seeds = asked ? std::stoull(asked) : 300;
-  for (std::uint64_t seed = 0; seed < seeds && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    Trial{seed}.run();
+    Trial{seed, compacting}.run();
   }
 }
+
+TEST(ArchiveModel, AgreesThroughCrashesFullDisksAndDamage) { run_trials(/*compacting=*/false); }
+TEST(ArchiveModel, AgreesWhileSegmentsAreCompacted) { run_trials(/*compacting=*/true); }
 
 }  // namespace
 }  // namespace tallyrun::store

@@ -33,7 +33,7 @@ def run(*command, expect=0, **options) -> str:
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=5 * PATIENCE, **options
     )
     if ran.returncode != expect:
-        raise AssertionError(f"{' '.join(command)} exited with {ran.returncode}:\n{ran.stdout}")
+        raise AssertionError(f"{' '.join(command)[:200]} exited with {ran.returncode}:\n{ran.stdout}")
     return ran.stdout
 
 
