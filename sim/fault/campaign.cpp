@@ -12,7 +12,7 @@ namespace tallyrun::sim::fault {
 namespace {
 
 // Hundreds of times what a seed takes, so that sanitizers fit too.
-constexpr rlim_t kProcessorSecondsMax = 300;
+constexpr rlim_t kProcessorSecondsMax = 60;
 // A report must fit the pipe, since the parent reads it only after the child has ended.
 constexpr std::size_t kFailureBytesMax = 2000;
 
