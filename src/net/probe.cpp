@@ -5,6 +5,7 @@
 #include <asio/io_context.hpp>
 
 #include "net/handshake.h"
+#include "net/transport.h"
 #include "net/udp_socket.h"
 
 namespace tallyrun::net {
@@ -36,11 +37,11 @@ absl::StatusOr<std::shared_ptr<Session>> exchange_keys(std::shared_ptr<const Tls
 
 class Echoes {
  public:
-  Echoes(MemberId self, Session& session, UdpSocket& socket)
-      : self_{self}, session_{session}, socket_{socket} {}
+  Echoes(MemberId self, std::size_t header_bytes, Session& session, UdpSocket& socket)
+      : self_{self}, header_bytes_{header_bytes}, session_{session}, socket_{socket} {}
 
   void send(std::size_t packet_bytes) {
-    Bytes sealed(packet_bytes - header_bytes());
+    Bytes sealed(packet_bytes - header_bytes_);
     const SealHeader header{self_, kProbeKeyNumber, static_cast<std::uint32_t>(session_.datagrams_sealed++)};
     cipher_.seal(session_.sealing_key, header, Bytes(sealed.size() - kSealBytes), sealed.data());
     const Message message{session_.endpoint, sealed, sealed.size()};
@@ -56,16 +57,15 @@ class Echoes {
     for (const Message& message : inbox_.messages()) {
       message.for_each_datagram([&](ByteView sealed) {
         if (!cipher_.open(session_.opening_key, sealed, Bytes(sealed.size()).data())) return;
-        largest = std::max(largest, sealed.size() + header_bytes());
+        largest = std::max(largest, sealed.size() + header_bytes_);
       });
     }
     return largest;
   }
 
  private:
-  std::size_t header_bytes() const { return session_.endpoint.address().is_v6() ? 48 : 28; }
-
   const MemberId self_;
+  const std::size_t header_bytes_;
   Session& session_;
   UdpSocket& socket_;
   Cipher cipher_;
@@ -83,7 +83,10 @@ ProbeResult probe(std::shared_ptr<const ledger::Roster> roster, const ledger::Si
   (*socket)->forbid_ipv6_fragments();
 
   ProbeResult result;
-  Echoes echoes{roster->find(key.public_key())->id, **session, **socket};
+  // As the nodes count them: with a DNS name in the roster they leave room for IPv6, and echo no more than
+  // that.
+  const std::size_t header_bytes = datagram_overhead(*roster) - kSealBytes;
+  Echoes echoes{roster->find(key.public_key())->id, header_bytes, **session, **socket};
   for (int round = 0; round < kRounds && result.path_mtu < mtu; ++round) {
     const Instant sent_at = now();
     for (const std::size_t size : kUsualMtus) {

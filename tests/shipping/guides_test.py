@@ -55,7 +55,7 @@ class Documents(unittest.TestCase):
 for each in DOCUMENTS:
     if RUNNABLE.search(each.read_text()):
         name = re.sub(r"\W", "_", str(each.relative_to(REPOSITORY)))
-        setattr(Documents, f"test_{name}", functools.partialmethod(Documents.run_commands_of, each))
+        setattr(Documents, f"test_{name}", lambda test, document=each: test.run_commands_of(document))
 
 if __name__ == "__main__":
     unittest.main()
