@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <deque>
+#include <thread>
 
 #include "tests/api/fixture.h"
 
@@ -56,6 +57,27 @@ TEST_F(Hostile, AProducerThatNeverReadsIsReadNoFurther) {
   expect_bounded_and_serving(0);
 }
 
+TEST_F(Hostile, AHugeMessageIsNotGathered) {
+  start_network(1);
+  v1::SubmitRequest request;
+  request.mutable_batch()->mutable_payload()->resize(600'000'000);
+  EXPECT_FALSE(submit(0, request).ok());
+  expect_bounded_and_serving(0);
+}
+
+TEST_F(Hostile, ACrowdWithTheLargestBatchesIsServedInTheEnd) {
+  start_network(1);
+  std::vector<std::jthread> crowd;
+  for (std::uint64_t sequence = 1; sequence <= 24; ++sequence) {
+    crowd.emplace_back([this, sequence] {
+      const v1::SubmitRequest request = signed_request(0, sequence, std::string(16 << 20, 'x'));
+      EXPECT_TRUE(eventually([&] { return submit(0, request).ok(); }));
+    });
+  }
+  crowd.clear();
+  expect_bounded_and_serving(0);
+}
+
 // HTTP/2 by hand, since no library will send this.
 class RawConnection {
  public:
@@ -97,7 +119,7 @@ class RawConnection {
   int socket_ = socket(AF_INET, SOCK_STREAM, 0);
 };
 
-TEST_F(Hostile, AMessageOfGigabytesIsCutOff) {
+TEST_F(Hostile, AClientThatIgnoresFlowControlIsCutOff) {
   start_network(1);
   RawConnection connection{member(0).config.api_listen};
   connection.call("/tallyrun.v1.Submission/Submit");
