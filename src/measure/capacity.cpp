@@ -11,12 +11,14 @@ constexpr std::size_t kSamplesKept = 8;
 // After a queue has drained we restart this close to the capacity.
 constexpr double kRestart = 0.99;
 constexpr double kAimMin = 0.85;
+constexpr Duration kOverflowMemory = 5s;
 // Growth per second right after a queue. It rises e-fold with each unit of `climbed_`.
 constexpr double kCreep = 0.004;
 constexpr double kClimbedMax = 6;
 // Loss beyond the ambient: beside a queue it shows a shallow buffer, and without one, a policer.
 constexpr double kLossWithQueue = 0.02;
 constexpr double kLossAlone = 0.15;
+constexpr double kLossOfOurOwn = 0.04;
 constexpr double kDatagramsLostMin = 5;
 
 double loss_of(const LinkSample& sample) {
@@ -69,7 +71,7 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
 
 void Capacity::climb(const LinkSample& sample, const Tuning& tuning) {
   const Rate used = Rate::of(sample.bytes, sample.span);
-  alone_ = std::min(steady(), std::max(alone_, used));
+  alone_ = std::max(steady(), alone_ * (1 - std::min(ratio(sample.span, 60s), 0.01)));
   if (used < rate_ * tuning.use_to_climb) return;
 
   const double seconds = std::min(to_seconds(sample.span), 0.5);
@@ -83,17 +85,23 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning) {
 // Bursts overflow a shallow buffer well below the capacity. If the rate that we asked for was too much
 // although the link carries more, then we aim that much lower, and lower still while it does not help.
 void Capacity::take_aim(Duration queue, double loss, const Tuning& tuning, Instant now) {
+  if (loss > 0) overflowed_at_ = now;
   if (!draining_) {
-    aim_ = std::min(kRestart, rate_ / measured_ - tuning.overshoot);
+    const bool shallow = now - overflowed_at_ < kOverflowMemory;
+    aim_ = std::min(kRestart, shallow ? rate_ / measured_ - tuning.overshoot : aim_ + 0.02);
   } else if (now - aimed_at_ < 2 * tuning.reaction) {
     return;
-  } else if (loss > 0 || queue >= queue_at_aim_) {
+  } else if (loss > 0 || queue >= std::max(queue_at_aim_, 3 * tuning.queue_tolerated)) {
     aim_ -= std::clamp(loss / 2, 0.01, 0.05);
   }
   aim_ = std::max(aim_, kAimMin);
   aimed_at_ = now;
   queue_at_aim_ = queue;
 }
+
+// TCP keeps a queue full however far we yield. Once we have yielded enough to drain it twice over, it
+// is not ours, and we hold on to half of the link.
+bool Capacity::queue_is_foreign() const { return yielded_ > 2 * queue_peak_ + 20ms; }
 
 void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now) {
   Rate carried = Rate::of(busy.bytes, busy.span);
@@ -108,14 +116,18 @@ void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tunin
     halved_at_ = now;
     halved_from_ = rate_;
   }
-  // TCP keeps a queue full however far we yield. Unless the link is plainly smaller, we keep half of it.
-  const bool overrun = loss > 0.05 || carried < rate_ * 0.8;
-  if (overrun) alone_ = std::min(alone_, carried);
-  measured_ = std::max({carried, halved_from_ / 2, alone_ / 2, kRateMin});
+  measured_ = std::max({carried, halved_from_ / 2, kRateMin});
 
+  if (!draining_) yielded_ = queue_peak_ = {};
+  queue_peak_ = std::max(queue_peak_, busy.queue);
   take_aim(busy.queue, loss, tuning, now);
-  const double drain = ratio(busy.queue, std::max<Duration>(3 * tuning.reaction, 300ms));
-  rate_ = measured_ * (aim_ - std::min(drain, 0.15));
+  if (queue_is_foreign() && loss < kLossOfOurOwn) {
+    rate_ = std::max(measured_ * kRestart, std::min(rate_ * 1.01, alone_ / 2));
+  } else {
+    const double drain = ratio(busy.queue, std::max<Duration>(3 * tuning.reaction, 300ms));
+    rate_ = measured_ * (aim_ - std::min(drain, 0.15));
+    if (draining_ && loss == 0) yielded_ += scaled(now - congested_at_, 1 - rate_ / measured_);
+  }
   climbed_ = 0;
   draining_ = true;
   congested_at_ = now;

@@ -44,6 +44,7 @@ class Capacity {
  private:
   void climb(const LinkSample& sample, const Tuning& tuning);
   void take_aim(Duration queue, double loss, const Tuning& tuning, Instant now);
+  bool queue_is_foreign() const;
   void back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now);
 
   Rate rate_;
@@ -51,12 +52,14 @@ class Capacity {
   Rate alone_;      // what the link carried before anyone else's traffic kept its queue full
   double aim_ = 1;  // the part of the capacity to restart from
   Instant aimed_at_ = kLongAgo;
+  Instant overflowed_at_ = kLongAgo;
   Duration queue_at_aim_{};
   double climbed_;
   double loss_ambient_ = 0;
   std::deque<LinkSample> samples_;
   std::size_t busy_samples_ = 0;  // how many of the newest samples ended with a queue
   bool draining_ = false;
+  Duration queue_peak_{}, yielded_{};
   Instant congested_at_ = kLongAgo;
   Instant halved_at_ = kLongAgo;
   Rate halved_from_;

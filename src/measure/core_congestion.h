@@ -18,8 +18,11 @@ class CoreCongestion {
     const bool losing = lost_ >= 3 && lost_ > (received_ + lost_) * (0.04 + 2 * loss_ambient);
     const bool suffering = edges_fine && (losing || queue_ > queue_tolerated);
     bad_verdicts_ = suffering ? bad_verdicts_ + 1 : 0;
-    if (bad_verdicts_ >= (congested() ? 1 : 4)) part_to_send_ = std::max(0.02, part_to_send_ * 0.75);
-    if (!suffering) part_to_send_ = std::min(1.0, part_to_send_ * 1.03 + 0.01);
+    const double arrived = (received_ + 1) / (received_ + lost_ + 1);
+    if (bad_verdicts_ >= (congested() ? 1 : 4)) part_to_send_ = std::max(0.02, part_to_send_ * arrived * 0.8);
+    // Slowly at first, since each probe that fails makes some blocks late.
+    good_verdicts_ = suffering ? 0 : good_verdicts_ + 1;
+    part_to_send_ = std::min(1.0, part_to_send_ * (1 + 0.001 * std::min(good_verdicts_, 100)));
     judged_ = passage.sent;
     queue_ = Duration::max();
     received_ = lost_ = 0;
@@ -32,7 +35,7 @@ class CoreCongestion {
   static constexpr Duration kVerdictSpan = 240ms;
 
   double part_to_send_ = 1;
-  int bad_verdicts_ = 0;
+  int bad_verdicts_ = 0, good_verdicts_ = 0;
   Instant judged_ = kLongAgo;
   Duration queue_ = Duration::max();
   double received_ = 0, lost_ = 0;

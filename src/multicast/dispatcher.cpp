@@ -21,6 +21,7 @@ void Dispatcher::on_plan(Instant now) {
   std::erase_if(routes_, [&](auto& route) {
     return route.first != context_.self() && plan_.share_of(route.first) == 0;
   });
+  routes_[context_.self()].share = 0;
   for (const plan::RelayShare& share : plan_.shares) routes_[share.relay].share = share.fraction;
   audit_.poll(now);
   update_grants(now);
@@ -67,7 +68,8 @@ void Dispatcher::update_grants(Instant now) {
   burst_bytes_ = std::max(
       rate_.bytes_in(timing.horizon / 4),
       std::min(capacity.bytes_in(timing.horizon / 6), plan_.intake_least.bytes_in(timing.horizon / 30)));
-  pacer_.set_rate(rate_ * 1.1, 0s, now);
+  if (plan_.downlink_overflows) burst_bytes_ = 0;
+  pacer_.set_rate(rate_ * (plan_.downlink_overflows ? 1.6 : 1.1), 0s, now);
 }
 
 void Dispatcher::publish(Offset offset, Slice block) {

@@ -17,7 +17,7 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
 
   // A block is as late as its last byte, so it holds only a moment's worth of the stream.
   // Where a downlink is the limit, the relays have room to fan out a longer moment's worth.
-  const Duration moment = plan_.limit == Limit::kDownlink ? horizon / 2 : horizon / 6;
+  const Duration moment = plan_.limit == Limit::kDownlink ? horizon / 4 : horizon / 6;
   const double block_bytes = std::clamp(
       std::max(rate.bytes_in(horizon / 12), std::min(kBlockBytesThrifty, rate.bytes_in(moment))), 512.0,
       std::max(512.0,

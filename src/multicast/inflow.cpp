@@ -66,6 +66,12 @@ void Inflow::drop_pieces_from(Offset offset) {
   gaps_.truncate(offset);
 }
 
+void Inflow::shed(Instant now) {
+  const Offset known_end = gaps_.known_end();
+  drop_pieces_from(head_end());
+  gaps_.extend(known_end, now);
+}
+
 void Inflow::forget_pieces(Instant now) {
   if (!pieces_.empty()) wary_end_ = std::max(wary_end_, cut_ + kLengthBytes);
   drop_pieces_from(cut_);

@@ -45,6 +45,9 @@ class Inflow {
   // Gives up on bytes that nobody can complete. They are gathered anew if anyone still claims them.
   void forget_pieces(Instant now);
 
+  // Drops the pieces behind the block in progress. They will be fetched again.
+  void shed(Instant now);
+
   // Visits what is held of the range beyond accepted(), in order.
   void for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const;
 

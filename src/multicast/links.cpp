@@ -48,7 +48,7 @@ void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant no
   if (!news.outbound) return;
   uplink_gauge_.on_passage(*news.outbound);
   const bool edges_fine = now - uplink_.congested_at() > timing.horizon && !from.report.downlink_congested;
-  from.core.on_passage(*news.outbound, edges_fine, loss_ambient_, 4 * timing.link_queue_tolerated());
+  from.core.on_passage(*news.outbound, edges_fine, loss_ambient_, 3 * timing.link_queue_tolerated());
 }
 
 void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
@@ -91,9 +91,9 @@ void Links::probe(Instant now) {
   }
   uplink_gauge_.on_stamped(witnesses_.size(), bytes_sent(), now);
 
-  // Probes cost at most a hundredth of the traffic that they watch over.
+  // Probes cost under a hundredth of the traffic that they watch over.
   const Rate watched = std::min(uplink_.steady(), std::max(sent_.rate(now), received_.rate(now)));
-  probe_interval_ = std::clamp((watched / 100).time_for(kProbeRoundBytes), context_.timing.probe_interval(),
+  probe_interval_ = std::clamp((watched / 150).time_for(kProbeRoundBytes), context_.timing.probe_interval(),
                                context_.timing.heartbeat);
   probe_due_ = now + probe_interval_;
 }

@@ -76,6 +76,8 @@ void Planner::solve_rates(Instant now) {
 void Planner::name_limit() {
   const Report& own = context_.report;
   const bool uplinks_full = plan_.total > output_each_ * 0.97;
+  plan_.downlink_overflows =
+      plan_.total > plan_.intake_least * 0.9 && context_.peer(plan_.limiting_member).report.sees_loss;
   plan_.contended = uplinks_full || plan_.total > plan_.intake_least * 0.9;
   if (plan_.allowance >= own.demand) {
     plan_.limit = Limit::kDemand;
@@ -121,11 +123,16 @@ void Planner::solve_shares(bool retiring, Instant now) {
 
   // A quiet origin plans for an average one's stream, so that its bursts have somewhere to go.
   const Rate planned_for = std::max({usual_rate_, usual_total_ / static_cast<double>(copies_ + 1), kTrickle});
-  const double direct = plan::direct_fraction(plan_.terms.capacity, planned_for, usual_total_ / output_each_);
+  const double load = usual_total_ / output_each_;
   plan_.terms.spare = plan::spare_capacity(plan_.terms.capacity, usual_rate_);
-  std::vector<plan::RelayShare> shares = plan::relay_shares(offers(now), context_.timing.relay_softness());
-  plan::add_direct(shares, context_.self(), direct);
-  if (plan::is_worth_moving(plan_.shares, shares)) plan_.shares = std::move(shares);
+  const std::vector<plan::RelayOffer> offers = this->offers(now);
+  std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness());
+  plan::add_direct(ideal, context_.self(), plan::direct_fraction(plan_.terms.capacity, planned_for, load));
+  std::erase_if(plan_.shares, [&](const plan::RelayShare& share) {
+    return std::none_of(offers.begin(), offers.end(),
+                        [&](auto& offer) { return offer.relay == share.relay; });
+  });
+  plan_.shares = plan::follow(plan_.shares, std::move(ideal), load);
 
   set_terms(now);
   if (retiring || !context_.settings.relaying) plan_.terms.spare = {};

@@ -108,6 +108,17 @@ void Receiver::forget_hopeless(Instant now) {
   });
 }
 
+void Receiver::shed(Instant now) {
+  const std::size_t limit = context_.memory_for_receiving();
+  if (memory_ < limit / 8 * 7) return;
+  for (const MemberId origin : unfinished_) {
+    const std::size_t before = memory_;
+    change(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
+    context_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
+    if (memory_ < limit / 8 * 5) return;
+  }
+}
+
 Offset Receiver::room_end(MemberId origin, Instant now) {
   if (memory_ < context_.memory_for_receiving() / 8 * 7) return kOffsetMax;
   const Inflow* favoured = favoured_ ? &stream(*favoured_).inflow : nullptr;

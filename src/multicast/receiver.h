@@ -30,6 +30,8 @@ class Receiver {
   Inflow::Verdict accept(MemberId origin, Offset end, Instant now);
   void reject(MemberId origin, Instant now);
   void forget_hopeless(Instant now);
+  // Makes room for repairs if pieces that lie far ahead have taken it.
+  void shed(Instant now);
 
   Stream& stream(MemberId origin) { return streams_[index_of(origin)]; }
   const Stream& stream(MemberId origin) const { return streams_[index_of(origin)]; }

@@ -48,7 +48,7 @@ void Relay::on_first_hop(const Chunk& chunk, Slice bytes, Instant arrived, Insta
   } else {
     client.on_taken(chunk.ticket, now);
     change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
-    queue_.push_back({chunk.origin, chunk.offset, std::move(bytes), chunk.ticket});
+    queue_.push_back({chunk.origin, chunk.offset, std::move(bytes), now, chunk.ticket});
   }
   receipts_due_ = std::min(receipts_due_, client.receipt_due());
 }
@@ -56,7 +56,7 @@ void Relay::on_first_hop(const Chunk& chunk, Slice bytes, Instant arrived, Insta
 void Relay::add_own(Offset offset, Slice bytes, Instant now) {
   own_bytes_ += bytes.size();
   change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
-  queue_.push_back({context_.self(), offset, std::move(bytes)});
+  queue_.push_back({context_.self(), offset, std::move(bytes), now});
 }
 
 void Relay::on_woken(Instant now) {
@@ -85,7 +85,7 @@ void Relay::begin_round(Instant now) {
       round_.entries.push_back(std::move(head));
       queue_.pop_front();
     } else {
-      round_.entries.push_back({head.origin, head.offset, head.bytes.part(0, added)});
+      round_.entries.push_back({head.origin, head.offset, head.bytes.part(0, added), head.queued_at});
       head.offset += added;
       head.bytes = head.bytes.after(added);
     }
@@ -133,6 +133,10 @@ Slice Relay::train_for(const Peer& receiver) {
     told_only ? train.add(Sent{chunk.origin, chunk.range()}) : train.add_all(chunk);
   }
   return train.finish();
+}
+
+bool Relay::is_overdue(Instant now) const {
+  return !round_.entries.empty() && now - round_.entries.front().queued_at > context_.timing.horizon / 2;
 }
 
 std::optional<Train> Relay::next_train(Instant now) {

@@ -23,6 +23,7 @@ class Relay {
   void on_woken(Instant now);
 
   bool has_train() const { return !queue_.empty() || turn_ < round_.receivers.size(); }
+  bool is_overdue(Instant now) const;
   std::optional<Train> next_train(Instant now);
   void poll(Instant now);
   Instant next_deadline() const;
@@ -40,6 +41,7 @@ class Relay {
     MemberId origin{};
     Offset offset = 0;
     Slice bytes;
+    Instant queued_at;
     std::optional<Ticket> ticket;  // to be reported once these bytes are out
   };
   struct Round {

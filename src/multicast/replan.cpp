@@ -18,6 +18,7 @@ void Multicast::Parts::replan(Instant now) {
   if (whole) {
     planner.solve_shares(retiring_since.has_value(), now);
     receiver.forget_hopeless(now);
+    receiver.shed(now);
     gossip.ask();
     replan_due = now + context.timing.heartbeat;
   }

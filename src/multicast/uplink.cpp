@@ -28,8 +28,11 @@ bool Uplink::send_data(Instant now) {
   Counters& counters = context_.counters;
   const bool repairs_waiting = repairs_.has_train();
   if (!repairs_waiting || repair_share_.debt(now) > 0) {
-    if (std::optional<Train> train = dispatcher_.next_train(now)) {
+    // A burst of our own takes turns with chunks that have waited long.
+    const bool yield = std::exchange(sent_first_hop_, false) && relay_.is_overdue(now);
+    if (std::optional<Train> train = yield ? std::nullopt : dispatcher_.next_train(now)) {
       send(std::move(*train), counters.first_hop_bytes_sent, now);
+      sent_first_hop_ = true;
       return true;
     }
     if (std::optional<Train> train = relay_.next_train(now)) {

@@ -7,13 +7,26 @@ namespace {
 
 // More relays fan a burst out sooner, but a block is as late as the worst of them.
 constexpr std::size_t kRelaysMax = 20;
-constexpr double kMoveMin = 0.02;
+
 constexpr double kFractionMin = 0.012;
+constexpr double kSlackMin = 0.012;
 // Some of every stream goes elsewhere, so that a burst has somewhere to spread.
 constexpr double kDirectMax = 0.7;
 // Prices act through reports that are two or three rounds old; a full step would overshoot.
 constexpr double kPriceStep = 0.15;
 constexpr int kPriceMaxInSoftness = 30;
+
+void add_to(std::vector<RelayShare>& shares, MemberId relay, double fraction) {
+  const auto found =
+      std::find_if(shares.begin(), shares.end(), [&](auto& share) { return share.relay == relay; });
+  found == shares.end() ? shares.push_back({relay, fraction}) : void(found->fraction += fraction);
+}
+
+void normalise(std::vector<RelayShare>& shares) {
+  double total = 0;
+  for (const RelayShare& share : shares) total += share.fraction;
+  for (RelayShare& share : shares) share.fraction /= total;
+}
 
 }  // namespace
 
@@ -29,9 +42,7 @@ Rate spare_capacity(Rate relay_capacity, Rate stream) {
 void add_direct(std::vector<RelayShare>& shares, MemberId origin, double direct) {
   if (shares.empty()) direct = 1;
   for (RelayShare& share : shares) share.fraction *= 1 - direct;
-  const auto own =
-      std::find_if(shares.begin(), shares.end(), [&](auto& share) { return share.relay == origin; });
-  own == shares.end() ? shares.push_back({origin, direct}) : void(own->fraction += direct);
+  add_to(shares, origin, direct);
 }
 
 double share_of(std::span<const RelayShare> shares, MemberId relay) {
@@ -40,10 +51,19 @@ double share_of(std::span<const RelayShare> shares, MemberId relay) {
   return found == shares.end() ? 0 : found->fraction;
 }
 
-bool is_worth_moving(std::span<const RelayShare> present, std::span<const RelayShare> next) {
-  double kept = 0;
-  for (const RelayShare& share : present) kept += std::min(share.fraction, share_of(next, share.relay));
-  return 1 - kept > kMoveMin;
+std::vector<RelayShare> follow(std::span<const RelayShare> present, std::vector<RelayShare> ideal,
+                               double load) {
+  double distance = 1;
+  for (const RelayShare& share : present) distance -= std::min(share.fraction, share_of(ideal, share.relay));
+  const double slack = kSlackMin + std::clamp((1 - load) / 2, 0.0, 0.12);
+  if (present.empty()) return ideal;
+  const double kept = slack / std::max(distance, slack);
+
+  for (RelayShare& share : ideal) share.fraction *= 1 - kept;
+  for (const RelayShare& share : present) add_to(ideal, share.relay, share.fraction * kept);
+  std::erase_if(ideal, [](const RelayShare& share) { return share.fraction < kFractionMin / 10; });
+  normalise(ideal);
+  return ideal;
 }
 
 std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness) {
@@ -67,9 +87,8 @@ std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duratio
       std::min(std::max(total * kFractionMin, shares.size() > kRelaysMax ? shares[kRelaysMax].fraction : 0.0),
                shares.front().fraction / 2);
   std::erase_if(shares, [&](const RelayShare& share) { return share.fraction <= cut_off; });
-  total = 0;
-  for (RelayShare& share : shares) total += share.fraction -= cut_off;
-  for (RelayShare& share : shares) share.fraction /= total;
+  for (RelayShare& share : shares) share.fraction -= cut_off;
+  normalise(shares);
   return shares;
 }
 

@@ -38,8 +38,10 @@ std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duratio
 // Shrinks the shares to make room for the direct part.
 void add_direct(std::vector<RelayShare>& shares, MemberId origin, double direct);
 double share_of(std::span<const RelayShare> shares, MemberId relay);
-// The present plan stays unless the new one is clearly different.
-bool is_worth_moving(std::span<const RelayShare> present, std::span<const RelayShare> next);
+// Moves the present shares only as far as it takes to be near the ideal ones, so that noise moves
+// nothing. The emptier the uplinks, the less it matters how near.
+std::vector<RelayShare> follow(std::span<const RelayShare> present, std::vector<RelayShare> ideal,
+                               double load);
 
 // Rates count each stream byte once, not its copies.
 struct Seller {
