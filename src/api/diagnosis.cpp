@@ -9,6 +9,9 @@
 namespace tallyrun::api {
 namespace {
 
+// In a larger network it is no news that two members have no direct path.
+constexpr int kAllPairsMax = 100;
+
 // Some bytes are always on their way, and word of a member's sync takes a while to come back.
 double bytes_excused(double rate, const v1::NodeStatus& status) {
   return (1 << 20) + rate * (2 + 2 * status.round_trip_max_seconds());
@@ -80,7 +83,8 @@ Answer who_is_slow(const v1::NodeStatus& status, const Groups& groups) {
   if (!lacking.empty()) add(answer, Concern::kWarning, "Behind on our stream: " + list_text(lacking) + ".");
   name_group(answer, groups, Condition::kSuspect, "Seen to misbehave");
   name_group(answer, groups, Condition::kCongested, "On a congested path");
-  name_group(answer, groups, Condition::kRelayed, "Reached only through others");
+  if (status.members_size() <= kAllPairsMax)
+    name_group(answer, groups, Condition::kRelayed, "Reached only through others");
 
   for (const std::uint32_t member : status.pinned_by()) pinning.push_back(member_name(status, member));
   if (!pinning.empty()) {
@@ -102,6 +106,8 @@ Answer why_refused(const v1::NodeStatus& status) {
   answer.text = counts.empty() ? "None has been, since this node started."
                                : fmt::format("Last time: {}. So far: {}.", status.last_refusal(),
                                              fmt::join(counts, ", "));
+  const bool room = status.ready() && status.limit() == v1::LIMIT_DEMAND;
+  if (!counts.empty() && !room) answer.concern = Concern::kWarning;
   return answer;
 }
 

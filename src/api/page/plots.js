@@ -39,10 +39,10 @@ export function plots(history) {
   };
   const [goodput, optimum, confirm] = ["goodput", "optimum", "confirm"].map(recent);
   return [
-    card("Goodput", rate(goodput ?? 0), optimum ? `${percent(goodput / optimum)} of the optimum` : "nothing is offered",
+    card("Goodput", rate(goodput ?? 0), optimum ? `${percent(goodput / optimum)} of the optimum, net of overhead` : "nothing is offered",
       plot(history, rate, 1000, [
         { key: "goodput", tint: "blue", label: "all streams, as they arrive here" },
-        { key: "optimum", tint: "faint", label: "optimum on the measured links" },
+        { key: "optimum", tint: "faint", label: "what the measured links can carry" },
       ])),
     card("Latency", confirm === null ? "–" : time(confirm), "until every member has confirmed a batch",
       plot(history, time, 0.01, [

@@ -32,12 +32,15 @@ function map(peers) {
     const turn = 0.03 + (0.94 * (index + 0.5)) / peers.length;
     const distance = radius(member.round_trip_seconds || reach);
     const at = [distance * Math.sin(2 * Math.PI * turn), -distance * Math.cos(2 * Math.PI * turn)];
+    const spoke = { class: "grid", d: `M0 ${-distance}V${-OUTER - 6}`, transform: `rotate(${360 * turn})` };
     const active = member.relay_share > 0 || member.relayed_for_rate > 0;
     if (member.relay_share > 0) flows.push(flow(at, 0.12, member.relay_share / share, "blue"));
     if (member.relayed_for_rate > 0) flows.push(flow(at, -0.12, member.relayed_for_rate / relayed, "violet"));
     const site = { class: `site concern-${member.condition.concern}`, cx: at[0], cy: at[1], r: active ? 4.5 : 3.5 };
     sites.push(svg("circle", site, svg("title", {}, `${member.name}: ${member.condition.name}`)));
-    if (peers.length <= NAMES_MAX || active) names.push(name(member, turn, active));
+    if (peers.length > NAMES_MAX && member.relay_share < share / 4) return;
+    rings.push(svg("path", spoke));
+    names.push(name(member, turn, active));
   });
   return svg("svg", { viewBox: `${-EDGE} ${-EDGE} ${2 * EDGE} ${2 * EDGE}` },
     rings, flows, sites, names, svg("circle", { class: "site blue", r: 9 }));

@@ -1,0 +1,31 @@
+# What a client can cost a node
+
+**The problem.** A node has one memory limit, its clients may be slow, stuck or wrong, and a large node sends 1.8 GB/s
+to its ledger. The load program is in commit `4781ba0`; the bounds are listed in [docs/api.md](../docs/api.md).
+
+**Subscribers pull.** A queue for each subscriber has to drop, block or grow. Instead a subscriber is only a position.
+It gets its next response when the socket has taken the last, from the stores if it has fallen behind. Forty subscribers
+that never read, beside one that read 300 MiB, left the node's peak at 67 MB.
+
+One response each is still too much with 256 subscribers and 16 MiB batches, so they share a budget. A budget alone
+would let the stalled starve the healthy. When it is spent, those who have stalled for a second are cancelled; they lose
+nothing, since they come back with their cursors.
+
+**Producers are always read.** Leaving batches in the socket would be backpressure for free, but there they would wait
+with no deadline, and the plan would not see the demand. And the API must not refuse a batch itself when it is short of
+room: the batch may be the retry of a saved one, which only the engine knows. Where the API has to say no, it says
+`UNAVAILABLE`, which means "unknown", and never `RESOURCE_EXHAUSTED`.
+
+**Payloads are not copied on the way out.** The generated code would copy each into a message and again into gRPC's
+buffer. `run_encoding.cpp` writes the few bytes of framing by hand and lends the socket the block itself; a test holds it
+to the generated code's meaning. We did not build the copying version. On the way in there is one copy, from gRPC's
+pieces into one buffer. With 1 MB batches the API's threads took 0.98 cores for 507 MB/s in and 1,518 MB/s out (to
+three subscribers), on a busy machine.
+
+**gRPC's own limit on a message is not enough**: the node grew to 92 MB while a client sent a message of 600 MB, though
+the limit is 17 MiB. What stops it is the resource quota. Our first test of this proved nothing, because its hand-made
+client ignored flow control and was cut off for that; both are tests now. Twenty-four clients sending 16 MiB each at once
+were all served, at a peak of 193 MB.
+
+**Not solved.** The bounds are not fair shares, and idle connections are not counted. Whoever can reach the API is
+trusted not to lock the others out.
