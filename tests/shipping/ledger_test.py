@@ -44,6 +44,10 @@ class Ledger(Process):
         eventually(lambda: sum(self.applied().values()) > before + 100, f"progress in {self.database}")
 
 
+def consumers_at(member):
+    return member.node.delivery.ListConsumers(ListConsumersRequest(), wait_for_ready=True).consumers
+
+
 def pay(origin, producer, done):
     """Returns the number of batches, and what they add to each account."""
     draw, balances, futures = random.Random(origin), Counter(), []
@@ -88,6 +92,24 @@ class ExampleLedger(unittest.TestCase):
             self.assertEqual(ledger.query("SELECT account, amount FROM balances"), dict(expected))
         print(f"{sum(counts.values())} batches", file=sys.stderr)
 
+    def test_the_network_trims_what_a_ledger_has_applied_and_nothing_more(self):
+        origin, reader = lay_out(self, 2)
+        origin.configure("storage", 'retention = "1 s"')
+        start([origin, reader])
+        ledger, producer = Ledger(self, reader), Producer(origin.node, origin.key)
+        self.addCleanup(producer.close)
+        ledger.start()
+        eventually(lambda: consumers_at(reader), "the ledger to name itself")
+        producer.submit(b"alice 1/bob 1").result(PATIENCE)
+        eventually(lambda: reader.node.status().members[0].first_sequence == 2, "trimming")
+
+        ledger.stop()
+        producer.submit(b"alice 1/bob 2").result(PATIENCE)
+        eventually(lambda: origin.node.status().pinned_by == [1], "the log to be kept for the ledger")
+        ledger.start()
+        eventually(lambda: ledger.applied() == {0: 2}, "the second transfer")
+        self.assertEqual(ledger.query("SELECT account, amount FROM balances"), {"0/alice": -3, "1/bob": 3})
+
     def kill_at_random(self, draw):
         for turn in range(ROUNDS):
             member, ledger = self.members[turn % MEMBERS], self.ledgers[turn % MEMBERS]
@@ -108,8 +130,7 @@ class ExampleLedger(unittest.TestCase):
         ledger.start()
 
         def committed():
-            consumers = member.node.delivery.ListConsumers(ListConsumersRequest(), wait_for_ready=True).consumers
-            return sum(position.next_sequence - 1 for each in consumers for position in each.cursor.positions)
+            return sum(position.next_sequence - 1 for each in consumers_at(member) for position in each.cursor.positions)
 
         eventually(lambda: committed() > backed_up, "a commit past the backup")
         ledger.stop()
