@@ -1,28 +1,42 @@
-// The record is (length checkpoint)*.
+// Each store has a record of its streams' checkpoints, so that losing the other disk cannot leave them
+// trimmed without one. It is (length checkpoint)*.
 #include "custody/checkpoints.h"
 
+#include "custody/compare.h"
 #include "custody/saved_numbers.h"
 
 namespace tallyrun::custody {
 namespace {
 
+using store::Store;
+
 constexpr std::string_view kRecord = "checkpoints";
 
-// An origin cannot be kept from signing nonsense, but the store can be kept from acting on it.
-void trim_if_held(store::Archive& archive, MemberId origin, const ledger::Tip& tip) {
-  if (tip.offset > archive.extent(origin).end.offset) return;
+// False if the stream does not pass through `tip`. An origin cannot be kept from signing nonsense, but the
+// store can be kept from acting on it.
+bool trim_if_held(store::Archive& archive, MemberId origin, const ledger::Tip& tip) {
+  if (tip.offset > archive.extent(origin).end.offset) return false;
   const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, tip.offset);
-  if (held.ok() ? *held == tip : absl::IsDataLoss(held.status())) archive.trim(origin, tip);
+  if (held.ok() ? *held != tip : !absl::IsDataLoss(held.status())) return false;
+  archive.trim(origin, tip);
+  return true;
 }
 
 }  // namespace
 
-Checkpoints::Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers)
-    : context_{context}, parcels_{parcels}, receiver_{receiver}, consumers_{consumers} {
-  const Bytes record = context.archive.get(kRecord).value_or(Bytes{});
-  for (Reader reader{record}; reader.left() > 0;) {
-    const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(reader.sized_bytes());
-    if (checkpoint.ok()) stored_[checkpoint->origin] = *checkpoint;
+Checkpoints::Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers,
+                         OnFork on_fork)
+    : context_{context},
+      parcels_{parcels},
+      receiver_{receiver},
+      consumers_{consumers},
+      on_fork_{std::move(on_fork)} {
+  for (const Store store : {Store::kOrigin, Store::kReplicas}) {
+    const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
+    for (Reader reader{record}; reader.left() > 0;) {
+      const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(reader.sized_bytes());
+      if (checkpoint.ok()) stored_[checkpoint->origin] = *checkpoint;
+    }
   }
 }
 
@@ -85,35 +99,59 @@ void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
 void Checkpoints::poll(Instant now) {
   if (now < next_deadline()) return;
   store_at_ = now + context_.periods.checkpoint(0s) / 2;
-  ByOrigin next = unstored_;
-  next.insert(stored_.begin(), stored_.end());
-  Bytes record;
-  std::vector<std::pair<MemberId, ledger::Tip>> trims;
-  for (const auto& [origin, checkpoint] : next) {
-    if (!unstored_.empty()) Writer{record}.sized_bytes(ledger::encode(checkpoint));
-    if (checkpoint.tip.offset > context_.archive.extent(origin).begin.offset &&
-        checkpoint.tip.next_sequence <= consumers_.passed(origin)) {
-      trims.emplace_back(origin, checkpoint.tip);
-    }
+  for (const Store store : {Store::kOrigin, Store::kReplicas}) {
+    ++rounds_;
+    context_.run(
+        Lane::kSync,
+        [&archive = context_.archive, roster = context_.roster, round = plan(store)]() mutable {
+          carry_out(round, archive, *roster);
+          return std::move(round);
+        },
+        [this](const Round& round, Instant then) { finish(round, then); });
   }
+}
 
-  storing_ = true;
-  context_.run(
-      Lane::kSync,
-      [&context = context_, record = std::move(record), trims = std::move(trims)] {
-        const bool stored = record.empty() || context.archive.put(kRecord, record).ok();
-        // A full disk may have no room for the record. Replicas make room anyway: their origins have it.
-        for (const auto& [origin, tip] : trims) {
-          if (stored || origin != context.self) trim_if_held(context.archive, origin, tip);
-        }
-        return stored;
-      },
-      [this, next = std::move(next)](bool stored, Instant then) mutable {
-        storing_ = false;
-        if (stored) stored_ = std::move(next);
-        std::erase_if(unstored_, [&](const auto& entry) { return entry.second.tip == of(entry.first).tip; });
-        for (const auto& [origin, checkpoint] : stored_) jump_if_behind(origin, then);
-      });
+Checkpoints::Round Checkpoints::plan(store::Store store) const {
+  Round round{store};
+  const auto is_here = [&](MemberId origin) { return context_.archive.store_of(origin) == store; };
+  for (const auto& [origin, checkpoint] : unstored_) {
+    if (is_here(origin)) round.fresh.push_back(checkpoint);
+  }
+  const auto consider = [&](const ledger::Checkpoint& checkpoint) {
+    if (!round.fresh.empty()) Writer{round.record}.sized_bytes(ledger::encode(checkpoint));
+    if (checkpoint.tip.offset > context_.archive.extent(checkpoint.origin).begin.offset &&
+        checkpoint.tip.next_sequence <= consumers_.passed(checkpoint.origin)) {
+      round.trims.push_back(checkpoint);
+    }
+  };
+  for (const ledger::Checkpoint& checkpoint : round.fresh) consider(checkpoint);
+  for (const auto& [origin, checkpoint] : stored_) {
+    if (is_here(origin) && !unstored_.contains(origin)) consider(checkpoint);
+  }
+  return round;
+}
+
+void Checkpoints::carry_out(Round& round, store::Archive& archive, const ledger::Roster& roster) {
+  if (!round.fresh.empty() && !archive.put(kRecord, round.record, round.store).ok()) {
+    round.fresh.clear();
+    // A full disk may have no room for the record. Replicas make room anyway: their origins have it.
+    if (round.store == Store::kOrigin) return;
+  }
+  for (const ledger::Checkpoint& checkpoint : round.trims) {
+    if (trim_if_held(archive, checkpoint.origin, checkpoint.tip)) continue;
+    if (const std::optional<Fork> fork = find_fork(archive, roster, checkpoint.seal))
+      round.forks.push_back(*fork);
+  }
+}
+
+void Checkpoints::finish(const Round& round, Instant now) {
+  for (const ledger::Checkpoint& checkpoint : round.fresh) {
+    stored_[checkpoint.origin] = checkpoint;
+    if (unstored_.at(checkpoint.origin) == checkpoint) unstored_.erase(checkpoint.origin);
+  }
+  for (const Fork& fork : round.forks) on_fork_(fork, now);
+  if (--rounds_ > 0) return;
+  for (const auto& [origin, checkpoint] : stored_) jump_if_behind(origin, now);
 }
 
 }  // namespace tallyrun::custody

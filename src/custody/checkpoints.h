@@ -11,7 +11,8 @@ namespace tallyrun::custody {
 // whoever asks, so that a stream outlives its origin and an origin outlives its disk.
 class Checkpoints {
  public:
-  Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers);
+  Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers,
+              OnFork on_fork);
 
   // The latest that is stored, or that of the stream's beginning. Nothing is done with one before.
   const ledger::Checkpoint& of(MemberId origin) const;
@@ -23,20 +24,30 @@ class Checkpoints {
   void on_want(MemberId peer, const Want& want);
   void on_fetched(MemberId holder, ByteView document, Instant now);
   void poll(Instant now);
-  Instant next_deadline() const { return storing_ ? kNever : store_at_; }
+  Instant next_deadline() const { return rounds_ > 0 ? kNever : store_at_; }
 
  private:
-  using ByOrigin = std::map<MemberId, ledger::Checkpoint>;
+  // One store's share of the periodic work.
+  struct Round {
+    store::Store store{};
+    std::vector<ledger::Checkpoint> fresh, trims;
+    Bytes record;
+    std::vector<Fork> forks;
+  };
 
   std::uint64_t height_known(MemberId origin) const;
   void jump_if_behind(MemberId origin, Instant now);
+  Round plan(store::Store store) const;
+  static void carry_out(Round& round, store::Archive& archive, const ledger::Roster& roster);
+  void finish(const Round& round, Instant now);
 
   Context& context_;
   Parcels& parcels_;
   Receiver& receiver_;
   const Consumers& consumers_;
-  ByOrigin stored_, unstored_;
-  bool storing_ = false;
+  OnFork on_fork_;
+  std::map<MemberId, ledger::Checkpoint> stored_, unstored_;
+  int rounds_ = 0;  // in progress
   Instant store_at_ = kLongAgo;
 };
 

@@ -20,4 +20,11 @@ std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::Netwo
   return ledger::hash_block(network, *std::move(block)).seal();
 }
 
+std::optional<Fork> find_fork(store::Archive& archive, const ledger::Roster& roster,
+                              const ledger::Seal& other) {
+  const std::optional<ledger::Seal> held = seal_at(archive, roster.network, other.origin, other.height);
+  if (!held || !Fork{*held, other}.is_proven(roster)) return std::nullopt;
+  return Fork{*held, other};
+}
+
 }  // namespace tallyrun::custody

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/fork.h"
 #include "custody/note.h"
 #include "store/archive.h"
 
@@ -13,5 +14,9 @@ Comparison compare(store::Archive& archive, MemberId origin, Landmark landmark);
 // Of the stored block at that height. It reads the disk.
 std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::NetworkId& network,
                                     MemberId origin, std::uint64_t height);
+
+// If the stored stream has another block than `other` at that height. It reads the disk.
+std::optional<Fork> find_fork(store::Archive& archive, const ledger::Roster& roster,
+                              const ledger::Seal& other);
 
 }  // namespace tallyrun::custody

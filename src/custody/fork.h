@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "ledger/roster.h"
 #include "ledger/seal.h"
 
@@ -16,6 +18,9 @@ struct Fork {
   }
   bool operator==(const Fork&) const = default;
 };
+
+// Is given proof that this node holds `fork.one` where another holds `fork.other`.
+using OnFork = std::function<void(const Fork& fork, Instant now)>;
 
 inline void write_fork(Writer& writer, const Fork& fork) {
   ledger::write_seal(writer, fork.one);

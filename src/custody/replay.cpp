@@ -9,6 +9,7 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
     TALLYRUN_CHECK(before.has_value());  // this node signed it
     retries_ = RetryState{context_.settings.retry_bytes() / RetryState::kBytesPerReceipt, *std::move(before)};
     reached_ = checkpoint.tip.offset;
+    seal_ = checkpoint.seal;
   }
   if (*reached_ >= end) return *reached_ == end;
 
@@ -18,9 +19,13 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
       [this](const Stretch& stretch, Instant then) {
         reading_ = false;
         if (!reached_) return;
-        if (stretch.end == *reached_) retry_at_ = then + context_.periods.heartbeat;
+        if (stretch.end == *reached_) {
+          retry_at_ = then + context_.periods.heartbeat;
+          return;
+        }
         for (const RetryState::Entry& entry : stretch.entries) retries_.add(entry);
         reached_ = stretch.end;
+        seal_ = stretch.seal;
       });
   return false;
 }
@@ -33,7 +38,9 @@ Replay::Stretch Replay::read(const Context& context, Offset from) {
   if (!blocks.ok()) return stretch;
   for (store::StoredBlock& block : *blocks) {
     stretch.end = block.range().end;
-    const auto entries = RetryState::entries_of(ledger::hash_block(context.network, std::move(block)));
+    const ledger::HashedBlock hashed = ledger::hash_block(context.network, std::move(block));
+    stretch.seal = hashed.seal();
+    const auto entries = RetryState::entries_of(hashed);
     stretch.entries.insert(stretch.entries.end(), entries.begin(), entries.end());
   }
   return stretch;

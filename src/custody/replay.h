@@ -16,17 +16,21 @@ class Replay {
   [[nodiscard]] bool advance(const ledger::Checkpoint& checkpoint, Offset end, Instant now);
   // The log that it has read is gone.
   void forget();
+  // Of the last block before the point that it has reached.
+  const ledger::Seal& seal() const { return seal_; }
 
  private:
   struct Stretch {
     Offset end = 0;
     std::vector<RetryState::Entry> entries;
+    ledger::Seal seal;
   };
   static Stretch read(const Context& context, Offset from);
 
   Context& context_;
   RetryState& retries_;
   std::optional<Offset> reached_;
+  ledger::Seal seal_;
   bool reading_ = false;
   Instant retry_at_ = kLongAgo;
 };

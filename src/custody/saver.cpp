@@ -10,10 +10,11 @@ constexpr std::size_t kBlockOverheadUsual = 112;
 
 }  // namespace
 
-void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip) {
+void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal) {
   TALLYRUN_CHECK(idle());
   incarnation_ = incarnation;
   saved_ = tip;
+  seal_ = seal;
   published_ = tip.next_sequence;
 }
 
@@ -110,6 +111,7 @@ void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::siz
       saving_.extract(entry.number).mapped().answer(Saved{entry.receipt, hold});
     }
     saved_ = block.tip_after(saved_);
+    seal_ = block.seal();
     commit.blocks.push_back(block.bytes);
     context_.counters.blocks_saved += 1;
     context_.counters.batches_saved += block.batches.size();

@@ -6,6 +6,7 @@
 #include "custody/context.h"
 #include "custody/retry_state.h"
 #include "custody/submission.h"
+#include "ledger/checkpoint.h"
 
 namespace tallyrun::custody {
 
@@ -15,8 +16,8 @@ class Saver {
  public:
   Saver(Context& context, RetryState& retries) : context_{context}, retries_{retries} {}
 
-  // The log ends at `tip`, and the retry state has caught up with it.
-  void begin(ledger::Incarnation incarnation, const ledger::Tip& tip);
+  // The log ends at `tip` with the block of `seal`, and the retry state has caught up with it.
+  void begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal);
   // Takes a checked batch for the next block. Its number must be free.
   void add(Submission submission);
   // Ends that block, and returns about how large it will be.
@@ -30,6 +31,10 @@ class Saver {
   Submission* find_saving(Number number);
 
   const ledger::Tip& saved() const { return saved_; }
+  // Of all that is saved, and not signed.
+  ledger::Checkpoint checkpoint() const {
+    return {context_.self, saved_, retries_.numbers().encode(), seal_};
+  }
   ledger::Sequence published() const { return published_; }
   bool syncing() const { return syncing_; }
   bool idle() const { return backlog_bytes_ == 0; }
@@ -66,6 +71,7 @@ class Saver {
   RetryState& retries_;
   ledger::Incarnation incarnation_ = 0;
   ledger::Tip saved_;
+  ledger::Seal seal_;
   ledger::Sequence published_ = 0;  // the first that is not
   absl::node_hash_map<Number, Submission> saving_;
   std::vector<ledger::HashedBatch> open_block_;

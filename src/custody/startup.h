@@ -29,6 +29,8 @@ class Startup {
   std::optional<Claim> claim() const;
   ledger::Incarnation incarnation() const { return keeper_.latest().incarnation; }
   bool settled() const { return phase_ == Phase::kSettled; }
+  // Of the last block that it has adopted.
+  const ledger::Seal& seal() const { return replay_.seal(); }
   bool has_waived(MemberId peer) const { return survey_.is_waived(peer); }
   // Says what it waits for.
   void report(Status& status, Instant now) const;

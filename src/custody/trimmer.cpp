@@ -2,35 +2,33 @@
 
 namespace tallyrun::custody {
 
-Trimmer::Trimmer(Context& context, Keeper& keeper, const RetryState& retries, const Spread& spread,
+Trimmer::Trimmer(Context& context, Keeper& keeper, const Saver& saver, const Spread& spread,
                  const Consumers& consumers, Checkpoints& checkpoints)
     : context_{context},
       keeper_{keeper},
-      retries_{retries},
+      saver_{saver},
       spread_{spread},
       consumers_{consumers},
       checkpoints_{checkpoints} {}
 
-void Trimmer::tick(const ledger::Tip& saved, Instant now) {
+void Trimmer::tick(Instant now) {
   Memory& memory = keeper_.change(kNever);  // goes to the disk with the counter
   memory.uptime += now - std::exchange(ticked_at_, now).value_or(now);
-  add_waypoint(memory, saved);
-  shorten_replay(memory, saved);
+  add_waypoint(memory);
+  shorten_replay(memory);
   sign_checkpoint(memory, now);
 }
 
-Waypoint Trimmer::waypoint_at(const ledger::Tip& saved) const {
-  return {{context_.self, saved, retries_.numbers().encode()}, keeper_.latest().uptime};
-}
+Waypoint Trimmer::waypoint_here() const { return {saver_.checkpoint(), keeper_.latest().uptime}; }
 
-void Trimmer::add_waypoint(Memory& memory, const ledger::Tip& saved) {
+void Trimmer::add_waypoint(Memory& memory) {
   constexpr std::size_t kWaypointsMax = 32;
   std::vector<Waypoint>& waypoints = memory.waypoints;
   const ledger::Checkpoint& last =
       waypoints.empty() ? checkpoints_.of(context_.self) : waypoints.back().unsigned_checkpoint;
-  if (saved.height <= last.tip.height || memory.uptime < add_at_) return;
+  if (saver_.saved().height <= last.tip.height || memory.uptime < add_at_) return;
   add_at_ = memory.uptime + context_.periods.checkpoint(context_.settings.retention);
-  waypoints.push_back(waypoint_at(saved));
+  waypoints.push_back(waypoint_here());
   // While a member is away they pile up. Doing without one only makes a step of trimming larger.
   if (waypoints.size() > kWaypointsMax) {
     waypoints.erase(waypoints.begin() + 1 +
@@ -39,15 +37,15 @@ void Trimmer::add_waypoint(Memory& memory, const ledger::Tip& saved) {
 }
 
 // A replay begins between one and two steps before the end, and so finds every receipt still on its way.
-void Trimmer::shorten_replay(Memory& memory, const ledger::Tip& saved) {
+void Trimmer::shorten_replay(Memory& memory) {
   if (next_replay_from_) {
     const auto& [checkpoint, uptime] = *next_replay_from_;
-    if (saved.offset - checkpoint.tip.offset < context_.settings.replay_bytes ||
+    if (saver_.saved().offset - checkpoint.tip.offset < context_.settings.replay_bytes ||
         memory.uptime - uptime < context_.periods.lease())
       return;
     memory.replay_from = checkpoint;
   }
-  next_replay_from_ = waypoint_at(saved);
+  next_replay_from_ = waypoint_here();
 }
 
 void Trimmer::sign_checkpoint(Memory& memory, Instant now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/checkpoints.h"
+#include "custody/saver.h"
 #include "custody/spread.h"
 
 namespace tallyrun::custody {
@@ -9,25 +10,25 @@ namespace tallyrun::custody {
 // synced all before it, and every named consumer has passed it.
 class Trimmer {
  public:
-  Trimmer(Context& context, Keeper& keeper, const RetryState& retries, const Spread& spread,
+  Trimmer(Context& context, Keeper& keeper, const Saver& saver, const Spread& spread,
           const Consumers& consumers, Checkpoints& checkpoints);
 
-  // Only in service. `saved` is as far as the retry state goes.
-  void tick(const ledger::Tip& saved, Instant now);
+  // Only in service.
+  void tick(Instant now);
   // Who keeps the oldest waypoint from becoming a checkpoint, well after its retention.
   std::vector<MemberId> pinned_by() const;
 
  private:
-  Waypoint waypoint_at(const ledger::Tip& saved) const;
-  void add_waypoint(Memory& memory, const ledger::Tip& saved);
-  void shorten_replay(Memory& memory, const ledger::Tip& saved);
+  Waypoint waypoint_here() const;
+  void add_waypoint(Memory& memory);
+  void shorten_replay(Memory& memory);
   void sign_checkpoint(Memory& memory, Instant now);
   ledger::Sequence passed_by(MemberId member) const;
   Duration overdue(const Waypoint& waypoint) const;
 
   Context& context_;
   Keeper& keeper_;
-  const RetryState& retries_;
+  const Saver& saver_;
   const Spread& spread_;
   const Consumers& consumers_;
   Checkpoints& checkpoints_;

@@ -87,10 +87,8 @@ void Witness::on_testimony(MemberId peer, const Testimony& testimony, Instant no
   if (!testimony.instead || !may_read()) return;
   context_.run(
       Lane::kReads,
-      [&archive = context_.archive, roster = context_.roster, origin, other = *testimony.instead] {
-        const std::optional<ledger::Seal> held = seal_at(archive, roster->network, origin, other.height);
-        return held && Fork{*held, other}.is_proven(*roster) ? std::optional{Fork{*held, other}}
-                                                             : std::nullopt;
+      [&archive = context_.archive, roster = context_.roster, other = *testimony.instead] {
+        return find_fork(archive, *roster, other);
       },
       [this](const std::optional<Fork>& fork, Instant then) {
         if (fork) on_fork_(*fork, then);

@@ -9,9 +9,6 @@ namespace tallyrun::custody {
 // at random. That finds forks, and tells what a silent origin cannot. Only signed evidence halts a stream.
 class Witness {
  public:
-  using OnFork = std::function<void(const Fork& fork, Instant now)>;
-
-  // `on_fork` is given proof that this node holds `fork.one` where another holds `fork.other`.
   Witness(Context& context, const Keeper& keeper, const Receiver& receiver, Fences& fences,
           Checkpoints& checkpoints, OnFork on_fork);
 

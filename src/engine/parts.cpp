@@ -78,7 +78,7 @@ void Parts::tick(Instant now) {
   rosters.tick();
 
   witness.tick(now);
-  if (service && state(now) != custody::State::kHalted) trimmer.tick(saver.saved(), now);
+  if (service && state(now) != custody::State::kHalted) trimmer.tick(now);
   if (now >= choose_at) choose_prompt_peers(now);
   for (const MemberId peer : context.peers) post_note(peer, false);
 }
@@ -86,7 +86,7 @@ void Parts::tick(Instant now) {
 void Parts::keep_lease(Instant now) {
   if (!service) {
     service = Service{.base = startup.claim()->adopted, .raise_at = now + context.periods.background()};
-    saver.begin(startup.incarnation(), archive->extent(context.self).end);
+    saver.begin(startup.incarnation(), archive->extent(context.self).end, startup.seal());
     lease.on_raised(keeper.latest().counter, now);
     feed.set_recovered(true);
   }
@@ -154,6 +154,11 @@ void Parts::on_growth(MemberId origin, const ledger::Tip& end) {
   const Correspondent& correspondent = correspondents[index_of(origin)];
   if (correspondent.hurried) disks.hurry();
   if (correspondent.wants_prompt) post_note(origin, true);
+}
+
+// This node holds `fork.one`. If that is its own block on an old disk, the fork need not be a real one.
+void Parts::on_contradiction(const custody::Fork& fork, Instant now) {
+  if (fork.one.origin != context.self || !startup.yield_to_peers(now)) on_fork(fork, now);
 }
 
 void Parts::on_fork(const custody::Fork& fork, Instant now) {

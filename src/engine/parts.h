@@ -24,6 +24,7 @@ struct Parts {
   void serve(const multicast::Read& read);
   void on_letter(MemberId peer, const custody::Letter& letter, Instant now);
   void on_growth(MemberId origin, const ledger::Tip& end);
+  void on_contradiction(const custody::Fork& fork, Instant now);
   void on_fork(const custody::Fork& fork, Instant now);
   void halt(MemberId origin, Instant now);
   custody::Lease::Rise renewal() const { return lease.renewal(context.majority_peers()); }
@@ -61,15 +62,15 @@ struct Parts {
   custody::Fences fences{context, keeper, receiver};
   custody::Parcels parcels{context};
   custody::Rosters rosters{context, parcels, [this](Instant now) { follow_roster(now); }};
-  custody::Checkpoints checkpoints{context, parcels, receiver, consumers};
-  custody::Witness witness{
-      context, keeper, receiver, fences, checkpoints, [this](const custody::Fork& fork, Instant now) {
-        if (fork.one.origin != context.self || !startup.yield_to_peers(now)) on_fork(fork, now);
-      }};
+  custody::OnFork on_evidence = [this](const custody::Fork& fork, Instant now) {
+    on_contradiction(fork, now);
+  };
+  custody::Checkpoints checkpoints{context, parcels, receiver, consumers, on_evidence};
+  custody::Witness witness{context, keeper, receiver, fences, checkpoints, on_evidence};
   custody::Startup startup{context, keeper, receiver, checkpoints, consumers, witness, retries};
   custody::Lease lease;
   custody::Spread spread{context, retries};
-  custody::Trimmer trimmer{context, keeper, retries, spread, consumers, checkpoints};
+  custody::Trimmer trimmer{context, keeper, saver, spread, consumers, checkpoints};
 
   // What this node says to every peer alike.
   struct Headline {

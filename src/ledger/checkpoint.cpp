@@ -1,4 +1,4 @@
-// checkpoint = origin tip producers_length producers signature:64. Fields without a size are varints.
+// checkpoint = origin tip producers_length producers seal signature:64. Fields without a size are varints.
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::ledger {
@@ -10,6 +10,7 @@ Bytes encode_contents(const Checkpoint& checkpoint) {
   writer.varint(index_of(checkpoint.origin));
   write_tip(writer, checkpoint.tip);
   writer.sized_bytes(checkpoint.producers);
+  write_seal(writer, checkpoint.seal);
   return bytes;
 }
 
@@ -38,6 +39,7 @@ absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes) {
   Checkpoint checkpoint{.origin = member_at(reader.varint(UINT16_MAX)), .tip = read_tip(reader)};
   const ByteView producers = reader.sized_bytes();
   checkpoint.producers.assign(producers.begin(), producers.end());
+  checkpoint.seal = read_seal(reader);
   checkpoint.signature = reader.array<sizeof(Signature)>();
   if (!reader.done()) return absl::InvalidArgumentError("malformed checkpoint");
   return checkpoint;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/seal.h"
 #include "ledger/tip.h"
 
 namespace tallyrun::ledger {
@@ -11,6 +12,8 @@ struct Checkpoint {
   Tip tip;
   // Which of its producers' sequences were saved before `tip`, encoded by the origin.
   Bytes producers;
+  // Of the block before `tip`: a member that holds another there can prove the fork, though all have trimmed.
+  Seal seal;
   Signature signature{};
 
   void sign(const NetworkId& network, const SigningKey& key);
@@ -18,7 +21,7 @@ struct Checkpoint {
   bool operator==(const Checkpoint&) const = default;
 };
 
-// About 120 bytes, besides `producers`.
+// About 230 bytes, besides `producers`.
 Bytes encode(const Checkpoint& checkpoint);
 absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes);
 

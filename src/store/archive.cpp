@@ -35,14 +35,18 @@ struct Archive::Parts {
   Parts(FileSystem& files, const Settings& settings)
       : origin{files, options_of(settings, Store::kOrigin)},
         replicas{files, options_of(settings, Store::kReplicas)},
-        records{files, settings.origin_directory} {}
+        origin_records{files, settings.origin_directory},
+        replica_records{files, settings.replica_directory} {}
 
   Log& log(Store store) { return store == Store::kOrigin ? origin : replicas; }
   Log& log(MemberId member) { return member == origin.options().owner.member ? origin : replicas; }
 
+  Records& records(Store store) { return store == Store::kOrigin ? origin_records : replica_records; }
+
   Log origin;
   Log replicas;
-  Records records;
+  Records origin_records;
+  Records replica_records;
   Opening opening;
 };
 
@@ -57,7 +61,8 @@ absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const 
   const absl::StatusOr<Findings> replicas = parts->replicas.open();
   TALLYRUN_TRY(replicas);
   parts->opening = {*origin, *replicas};
-  TALLYRUN_TRY(parts->records.load(Access::kWrite, parts->opening.origin.warnings));
+  TALLYRUN_TRY(parts->origin_records.load(Access::kWrite, parts->opening.origin.warnings));
+  TALLYRUN_TRY(parts->replica_records.load(Access::kWrite, parts->opening.replicas.warnings));
   return std::unique_ptr<Archive>{new Archive{std::move(parts)}};
 }
 
@@ -130,21 +135,23 @@ void Archive::scrub(std::size_t bytes) {
   parts_->replicas.scrub(bytes);
 }
 
-absl::Status Archive::put(std::string_view name, ByteView value) {
+absl::Status Archive::put(std::string_view name, ByteView value, Store store) {
   TALLYRUN_TRY(check_record(name, value));
-  TALLYRUN_TRY(failure(Store::kOrigin));
-  return parts_->origin.latch().note(parts_->records.put(name, value));
+  TALLYRUN_TRY(failure(store));
+  return parts_->log(store).latch().note(parts_->records(store).put(name, value));
 }
 
 absl::Status Archive::erase(std::string_view name) {
   TALLYRUN_TRY(check_record(name, {}));
   TALLYRUN_TRY(failure(Store::kOrigin));
-  return parts_->origin.latch().note(parts_->records.erase(name));
+  return parts_->origin.latch().note(parts_->origin_records.erase(name));
 }
 
-absl::StatusOr<Bytes> Archive::get(std::string_view name) const { return parts_->records.get(name); }
+absl::StatusOr<Bytes> Archive::get(std::string_view name, Store store) const {
+  return parts_->records(store).get(name);
+}
 std::vector<std::string> Archive::names(std::string_view prefix) const {
-  return parts_->records.names(prefix);
+  return parts_->origin_records.names(prefix);
 }
 Usage Archive::usage(Store store) const { return parts_->log(store).usage(); }
 absl::Status Archive::failure(Store store) const { return parts_->log(store).latch().status(); }

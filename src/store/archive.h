@@ -19,7 +19,7 @@ namespace tallyrun::store {
 
 struct Settings {
   Owner owner;
-  std::string origin_directory = "origin";  // also has the named records
+  std::string origin_directory = "origin";
   std::string replica_directory = "replicas";
   // Segments grow with their store, from this size to 64 times as much.
   std::uint64_t segment_bytes = 8 << 20;
@@ -94,13 +94,13 @@ class Archive {
   void scrub(std::size_t bytes);
 
   // Named records. A name is any 1 to 80 bytes. Each is kept twice, so that damage to one file cannot bring
-  // back an older value. Their failures count as the origin log's.
+  // back an older value. Each store has its own, whose failures count as that store's.
 
   // Atomic, and durable when it returns: two small writes in place, each synced.
-  absl::Status put(std::string_view name, ByteView value);
+  absl::Status put(std::string_view name, ByteView value, Store store = Store::kOrigin);
   absl::Status erase(std::string_view name);
   // From memory. NOT_FOUND if it was never put, and DATA_LOSS if both copies were damaged.
-  absl::StatusOr<Bytes> get(std::string_view name) const;
+  absl::StatusOr<Bytes> get(std::string_view name, Store store = Store::kOrigin) const;
   std::vector<std::string> names(std::string_view prefix = {}) const;
 
   // Health.
