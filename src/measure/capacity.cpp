@@ -58,6 +58,9 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
   const bool standing = busy_samples_ >= 3;
   if (standing && (draining_ || sample.queue > tuning.queue_tolerated || loss > kLossWithQueue)) {
     const LinkSample stretch = sum(samples_, busy_samples_ - 1);
+    // On a nearly idle link a short delay is somebody's hiccup. Had the link shrunk that far, it would grow.
+    const bool idle = Rate::of(stretch.bytes, stretch.span) < rate_ * 0.25;
+    if (idle && loss <= kLossWithQueue && sample.queue < 15 * tuning.queue_tolerated) return;
     return back_off(stretch, loss > kLossWithQueue ? loss_of(stretch) - loss_ambient_ : 0, tuning, now);
   }
   if (loss > kLossAlone && loss_of(sample) > kLossAlone) return back_off(lately, loss, tuning, now);

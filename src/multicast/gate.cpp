@@ -9,10 +9,16 @@ constexpr double kBlockBytesAmple = 1'000'000;
 
 }  // namespace
 
+void Gate::on_admitted(std::size_t bytes, Instant now) {
+  pacer_.charge(static_cast<double>(bytes), now);
+  waiting_bytes_ -= std::min(waiting_bytes_, bytes);
+}
+
 Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   const Duration horizon = context_.timing.horizon;
   const Rate rate = dispatcher_.rate();
   waiting_bytes_ = waiting_bytes;
+  asked_ = now;
   pacer_.set_rate(rate, horizon / 6, now);
 
   // A block is as late as its last byte, so it holds only a moment's worth of the stream.
@@ -32,7 +38,9 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
 }
 
 Rate Gate::demand(Instant now) const {
-  const Rate wanted = offered_.rate(now) + Rate::of(static_cast<double>(waiting_bytes_), 1s);
+  // Whoever has stopped asking has nothing waiting.
+  const std::size_t waiting = now - asked_ < context_.timing.heartbeat ? waiting_bytes_ : 0;
+  const Rate wanted = offered_.rate(now) + Rate::of(static_cast<double>(waiting), 1s);
   return std::min(wanted, context_.settings.stream_rate_max);
 }
 

@@ -12,7 +12,7 @@ class Gate {
       : context_{context}, plan_{plan}, dispatcher_{dispatcher} {}
 
   void on_offered(std::size_t bytes, Instant now) { offered_.add(static_cast<double>(bytes), now); }
-  void on_admitted(std::size_t bytes, Instant now) { pacer_.charge(static_cast<double>(bytes), now); }
+  void on_admitted(std::size_t bytes, Instant now);
   Admission admission(std::size_t waiting_bytes, Instant now);
 
   // What clients offer, plus enough to clear what waits within a second.
@@ -24,6 +24,7 @@ class Gate {
   const Dispatcher& dispatcher_;
   measure::Meter offered_{1s};
   std::size_t waiting_bytes_ = 0;
+  Instant asked_ = kLongAgo;
   Pacer pacer_;
 };
 
