@@ -1,6 +1,12 @@
+#include <malloc.h>
+
 #include "lab/commands.h"
 
 int main(int argc, char** argv) {
+  // Buffers of megabytes come and go. Giving each back to the kernel would make the clients late.
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 512 << 20);
+
   CLI::App program{
       "Plays a scenario on real nodes over an emulated wide-area network, and checks every promise.",
       "tallyrun-lab"};

@@ -157,17 +157,25 @@ bool Channel::has_room(CallId id) const {
   return static_cast<std::int64_t>(call->second.queued) < window;
 }
 
+Slice Channel::hold(ByteView message) {
+  if (assembled_ == nullptr) return Slice::copy_of(message);
+  return Slice::adopt(std::move(*assembled_)).after(kPrefixBytes);
+}
+
 void Channel::receive(Call& call, ByteView bytes) {
   while (!bytes.empty() && !hung_up_) {
     ByteView framed;
     if (call.incoming.empty() && bytes.size() >= framed_size(bytes)) {
+      assembled_ = nullptr;
       framed = bytes.first(framed_size(bytes));
       bytes = bytes.subspan(framed.size());
     } else {
       const std::size_t taken = std::min(bytes.size(), framed_size(call.incoming) - call.incoming.size());
+      call.incoming.reserve(framed_size(call.incoming));
       Writer{call.incoming}.bytes(bytes.first(taken));
       bytes = bytes.subspan(taken);
       if (call.incoming.size() < framed_size(call.incoming)) continue;
+      assembled_ = &call.incoming;
       framed = call.incoming;
     }
     if (!call.handlers.message(framed.subspan(kPrefixBytes))) hang_up();

@@ -40,6 +40,8 @@ class Channel : public Conversation {
 
   // Within handlers: when the bytes came, and a way to end the connection.
   Sighting sighting() const { return sighting_; }
+  // Keeps the message beyond the handler, mostly without a copy.
+  Slice hold(ByteView message);
   void hang_up() { hung_up_ = true; }
 
  private:
@@ -59,6 +61,7 @@ class Channel : public Conversation {
   std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> session_{nullptr, nghttp2_session_del};
   std::map<CallId, Call> calls_;
   Bytes* out_ = nullptr;
+  Bytes* assembled_ = nullptr;  // holds the message being handled, unless that came in one piece
   Sighting sighting_;
   bool hung_up_ = false;
 };

@@ -8,8 +8,11 @@ namespace tallyrun::lab {
 
 // As the member's producer 0. A batch's producer_sequence is its serial plus one.
 Opener submitting(std::size_t site, const ledger::SigningKey& key, Producer& producer);
-// As a named consumer that keeps its own cursor, and commits it this often.
-Opener consuming(Subscriber& subscriber, Duration commit_period);
+struct CommitSchedule {
+  Duration period{}, phase{};
+};
+// As a named consumer that keeps its own cursor.
+Opener consuming(Subscriber& subscriber, CommitSchedule schedule);
 Opener observing(Inquiry& inquiry);
 
 }  // namespace tallyrun::lab

@@ -2,6 +2,7 @@
 
 #include "lab/client/channel.h"
 #include "lab/client/conversations.h"
+#include "lab/client/helper.h"
 #include "ledger/batch.h"
 #include "tallyrun/v1/submission.pb.h"
 
@@ -38,32 +39,50 @@ class Submitting final : public Channel {
     hang_up();
   }
 
+  // A batch on its way from the producer, through the helper, to the connection.
+  struct Job {
+    Producer::Attempt attempt;
+    v1::SubmitRequest request;
+    ledger::Digest digest{};
+    std::atomic<bool> ready = false;
+  };
+
   void act(Moment now) override {
     while (has_room(stream_)) {
-      const auto attempt = producer_.next(now);
+      if (Job& oldest = jobs_[sent_ % jobs_.size()]; oldest.ready.exchange(false)) {
+        submit(oldest);
+        continue;
+      }
+      const auto attempt = taken_ - sent_ < jobs_.size() ? producer_.next(now) : std::nullopt;
       if (!attempt) return;
-      submit(*attempt);
+      Job& job = jobs_[taken_++ % jobs_.size()];
+      job.attempt = *attempt;
+      helper_.run(attempt->payload_bytes, [this, &job] { prepare(job); });
     }
   }
 
-  void submit(const Producer::Attempt& attempt) {
-    thread_local v1::SubmitRequest request;
-    v1::Batch& batch = *request.mutable_batch();
+  void prepare(Job& job) {
+    v1::Batch& batch = *job.request.mutable_batch();
     std::string& text = *batch.mutable_payload();
-    text.resize(attempt.payload_bytes);
+    text.resize(job.attempt.payload_bytes);
     const MutableByteView payload{reinterpret_cast<std::uint8_t*>(text.data()), text.size()};
-    producer_.fill(attempt.serial, payload);
+    producer_.fill(job.attempt.serial, payload);
 
-    const std::uint64_t number = std::uint64_t{attempt.serial} + 1;
+    const std::uint64_t number = std::uint64_t{job.attempt.serial} + 1;
     const ledger::HashedBatch hashed = ledger::sign_batch(
         network_, member_at(site_), {.producer_sequence = number, .payload = {nullptr, payload}}, key_);
-    producer_.signed_with(attempt.serial, hashed.batch.signature);
-    digests_[attempt.serial] = hashed.digest;
-
     batch.set_producer_sequence(number);
     batch.set_signature(hashed.batch.signature.data(), hashed.batch.signature.size());
-    request.set_admission_timeout_ms(std::clamp<std::int64_t>(attempt.patience / 1ms, 1, 60'000));
-    send(stream_, request);
+    job.request.set_admission_timeout_ms(std::clamp<std::int64_t>(job.attempt.patience / 1ms, 1, 60'000));
+    job.digest = hashed.digest;
+    job.ready = true;
+  }
+
+  void submit(const Job& job) {
+    producer_.signed_with(job.attempt.serial, as_bytes(job.request.batch().signature()));
+    digests_[job.attempt.serial] = job.digest;
+    send(stream_, job.request);
+    ++sent_;
   }
 
   bool take(ByteView bytes) {
@@ -106,6 +125,9 @@ class Submitting final : public Channel {
   ledger::NetworkId network_{};
   CallId stream_ = 0;
   std::map<Serial, ledger::Digest> digests_;  // of the unanswered
+  std::array<Job, 8> jobs_;                   // a ring
+  std::size_t taken_ = 0, sent_ = 0;
+  Helper helper_;
 };
 
 }  // namespace

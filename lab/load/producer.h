@@ -23,6 +23,7 @@ class Producer {
 
   // For conversations. `next` gives retries first, in order; what it gives counts as sent.
   std::optional<Attempt> next(Moment now);
+  // Apart from the rest, so one other thread may do it.
   void fill(Serial serial, MutableByteView payload) { payloads_.fill(site_, serial, payload); }
   void signed_with(Serial serial, ByteView signature);
   void saved(Serial serial, std::uint64_t incarnation, std::uint64_t sequence, Sighting sighting);

@@ -43,7 +43,7 @@ absl::Status play(const scenario::Scenario& scenario, System& system, std::span<
   Clients clients{scenario, system, endpoints, history};
   Progress progress{scenario, endpoints.size()};
   clients.start(clock);
-  for (Instant tick = clock.zero + 500ms; progress.quiet_for(clock.now()) < patience; tick += 1s) {
+  for (Instant tick = clock.zero + 500ms; progress.quiet_for() < patience; tick += 1s) {
     if (absl::Status status = sleep_until(tick); !status.ok()) return status;
     observers.poll(clock, history);
     progress.note(clock.now(), clients.totals());

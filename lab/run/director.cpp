@@ -1,6 +1,7 @@
 #include "lab/run/director.h"
 
 #include "lab/run/sleep.h"
+#include "lab/wan/punctual.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -15,6 +16,7 @@ bool kills(const Event& event) {
 }  // namespace
 
 absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const std::stop_token& stop) {
+  wan::ask_to_be_punctual(wan::Urgency::kClients);
   const std::vector<Event>& events = scenario_.events;
   std::vector<Occurrence> occurrences(events.size());
   absl::Status status;

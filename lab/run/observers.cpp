@@ -19,6 +19,12 @@ double moved_between(const std::map<std::size_t, double>& before,
 void Observers::Mailbox::ask(Depth depth) {
   const std::lock_guard lock{mutex_};
   question_ = depth;
+  waiting_since_ = std::min(waiting_since_, Instant::clock::now());
+}
+
+Instant Observers::Mailbox::waiting_since() {
+  const std::lock_guard lock{mutex_};
+  return waiting_since_;
 }
 
 Observers::Answer Observers::Mailbox::latest() {
@@ -34,12 +40,13 @@ std::optional<Depth> Observers::Mailbox::question() {
 
 void Observers::Mailbox::answer(Claims claims) {
   const std::lock_guard lock{mutex_};
+  waiting_since_ = kNever;
   latest_ = {std::move(claims), asked_, Instant::clock::now()};
 }
 
 Observers::Observers(const scenario::Scenario& scenario, System& system, std::span<const Endpoint> endpoints,
                      const std::vector<std::size_t>& traced)
-    : scenario_{scenario} {
+    : scenario_{scenario}, churn_periods_{churn_periods(scenario)} {
   for (const Endpoint& endpoint : endpoints) {
     Site& site = sites_.emplace_back();
     site.index = endpoint.site;
@@ -61,15 +68,23 @@ std::size_t Observers::count_ready() {
   return count;
 }
 
-Instant Observers::last_heard(std::size_t endpoint) { return sites_[endpoint].mailbox.latest().at; }
+Duration Observers::silent_for(std::size_t endpoint, Instant since) {
+  const Instant now = Instant::clock::now();
+  return now - std::min(now, std::max(since, sites_[endpoint].mailbox.waiting_since()));
+}
 
 void Observers::poll(const Clock& clock, History& history) {
   const Duration left = scenario_.load_end() - clock.now();
   const Depth depth = left > 0s && left <= 1s ? Depth::kSummary : Depth::kBrief;
+  // A status costs its node work, so each is asked every second only while the plans count.
+  const bool plans_count = std::any_of(churn_periods_.begin(), churn_periods_.end(),
+                                       [&](Period period) { return period.contains(clock.now()); });
+  ++polls_;
   for (Site& site : sites_) {
     Answer answer = site.mailbox.latest();
     if (answer.at != site.previous.at) take(site, std::move(answer), clock, history.sites[site.index]);
-    site.mailbox.ask(site.traced ? Depth::kFull : depth);
+    const bool due = plans_count || site.traced || (polls_ + site.index) % 5 == 0;
+    if (due) site.mailbox.ask(site.traced ? Depth::kFull : depth);
   }
 }
 

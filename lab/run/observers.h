@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
+#include "lab/judge/phases.h"
 #include "lab/load/loop.h"
 #include "lab/load/system.h"
 #include "lab/run/endpoint.h"
@@ -21,7 +22,8 @@ class Observers {
   std::size_t count_ready();
   // About once a second during the run. Takes in the answers so far, and asks what is needed next.
   void poll(const Clock& clock, History& history);
-  Instant last_heard(std::size_t endpoint);
+  // Since the oldest question that has had no answer, but from `since` at the earliest.
+  Duration silent_for(std::size_t endpoint, Instant since);
 
   // The counters' rates in the scored period, the nodes' last summaries in it, and the traces.
   nlohmann::json claims() const;
@@ -36,6 +38,7 @@ class Observers {
    public:
     void ask(Depth depth);
     Answer latest();
+    Instant waiting_since();
     std::optional<Depth> question() override;
     void answer(Claims claims) override;
 
@@ -43,6 +46,7 @@ class Observers {
     std::mutex mutex_;
     std::optional<Depth> question_;
     Depth asked_{};
+    Instant waiting_since_ = kNever;
     Answer latest_;
   };
   struct Site {
@@ -59,6 +63,8 @@ class Observers {
   void take(Site& site, Answer answer, const Clock& clock, SiteHistory& history);
 
   const scenario::Scenario& scenario_;
+  const std::vector<Period> churn_periods_;
+  std::size_t polls_ = 0;
   std::deque<Site> sites_;
   Loop loop_{Clock{}, 10ms};
 };

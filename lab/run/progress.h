@@ -12,8 +12,8 @@ class Progress {
       : scenario_{scenario}, subscribers_{subscribers} {}
 
   void note(Moment now, const Clients::Totals& totals);
-  // Since the last answer or delivery, or the end of the load.
-  Duration quiet_for(Moment now) const { return now - std::max<Duration>(moved_, scenario_.load_end()); }
+  // From the last answer or delivery, or the end of the load, to the last note.
+  Duration quiet_for() const { return noted_ - std::max<Duration>(moved_, scenario_.load_end()); }
 
  private:
   const scenario::Scenario& scenario_;

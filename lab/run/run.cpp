@@ -7,10 +7,11 @@
 #include "absl/cleanup/cleanup.h"
 #include "lab/run/director.h"
 #include "lab/run/observers.h"
-#include "lab/run/proc.h"
+#include "lab/run/overhead.h"
 #include "lab/run/progress.h"
 #include "lab/run/testbed.h"
 #include "lab/wan/privileges.h"
+#include "lab/wan/punctual.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -33,22 +34,22 @@ class Run {
         clients_{scenario, system, testbed.endpoints, history},
         excused_until_(hosts_.size(), Instant::clock::now()) {}
 
+  // Nodes that take too long get their load anyway, and are judged by what they do with it.
   absl::Status start_nodes() {
+    const Instant begun = Instant::clock::now();
     for (Host& host : hosts_) {
       if (absl::Status status = host.start(); !status.ok()) return status;
     }
-    const Instant give_up = Instant::clock::now() + kStartTimeMax;
     while (observers_.count_ready() < hosts_.size()) {
       for (Host& host : hosts_) {
         host.usage();
         if (const auto death = host.death()) return absl::InternalError("a node " + *death);
       }
-      if (Instant::clock::now() > give_up) {
-        return absl::DeadlineExceededError(
-            fmt::format("only {} nodes became ready", observers_.count_ready()));
-      }
+      if (Instant::clock::now() > begun + kStartTimeMax) break;
       if (absl::Status status = sleep_until(Instant::clock::now() + 250ms); !status.ok()) return status;
     }
+    fmt::print(stderr, "{} nodes are ready after {:.1f} s\n", observers_.count_ready(),
+               to_seconds(Instant::clock::now() - begun));
     return absl::OkStatus();
   }
 
@@ -57,7 +58,7 @@ class Run {
     // The clients need a moment to connect.
     clock_.zero = Instant::clock::now() + 1500ms + 2ms * hosts_.size();
     clients_.start(clock_);
-    const std::jthread follower{[this](const std::stop_token& stop) { follow_disks(stop); }};
+    follower_ = std::jthread{[this](const std::stop_token& stop) { follow_disks(stop); }};
 
     Director director{scenario_, emulator_, hosts_};
     std::stop_source stop;
@@ -67,6 +68,7 @@ class Run {
     });
     const absl::Cleanup stopper = [&] { stop.request_stop(); };
 
+    wan::ask_to_be_punctual(wan::Urgency::kClients);
     // Off the whole seconds, at which events tend to fall.
     Progress progress{scenario_, hosts_.size()};
     for (Instant tick = clock_.zero + 500ms;; tick += 1s) {
@@ -78,6 +80,7 @@ class Run {
       // Costs are read where the scored period is most likely to begin and end.
       if (absl::Status status = sleep_until(tick + 500ms); !status.ok()) return status;
       record_usage();
+      overhead_.note(scenario_, clock_.now());
 
       if (events.valid() && events.wait_for(0s) == std::future_status::ready) {
         auto occurrences = events.get();
@@ -96,6 +99,9 @@ class Run {
     for (std::size_t site = 0; site < hosts_.size(); ++site) {
       examine(site);
       hosts_[site].kill();
+    }
+    follower_ = {};
+    for (std::size_t site = 0; site < hosts_.size(); ++site) {
       hosts_[site].follow_disk();
       const DiskWatch* watch = hosts_[site].watch();
       if (watch == nullptr) continue;
@@ -116,7 +122,6 @@ class Run {
  private:
   void watch_signatures() {
     lateness_before_ = emulator_.lateness();
-    cpu_seconds_before_ = cpu_seconds_of(::getpid());
     for (std::size_t site = 0; site < hosts_.size(); ++site) {
       DiskWatch* watch = hosts_[site].watch();
       if (watch != nullptr)
@@ -141,7 +146,7 @@ class Run {
     }
     const Instant now = Instant::clock::now();
     if (!hosts_[site].undisturbed()) excused_until_[site] = now;
-    if (now - std::max(excused_until_[site], observers_.last_heard(site)) > patience_) {
+    if (observers_.silent_for(site, excused_until_[site]) > patience_) {
       fail(fmt::format("hung: it did not answer for {:.0f} s", to_seconds(patience_)));
       excused_until_[site] = now;
     }
@@ -161,14 +166,13 @@ class Run {
   bool over(const Progress& progress) const {
     const Moment now = clock_.now();
     const Duration wait = clients_.drained() ? 1s + 2 * scenario_.round_trip_max() : patience_;
-    return progress.quiet_for(now) > wait || now > scenario_.load_end() + drain_max_;
+    return progress.quiet_for() > wait || now > scenario_.load_end() + drain_max_;
   }
 
   nlohmann::json own_notes() const {
-    nlohmann::json notes{
-        {"cores", (cpu_seconds_of(::getpid()) - cpu_seconds_before_) / to_seconds(scenario_.load_end())},
-        {"client_thread_busy_max", clients_.busy_share_max()},
-        {"emulator_late_ms_max", to_seconds(emulator_.lateness().worst) * 1e3}};
+    nlohmann::json notes = overhead_.to_json();
+    notes["client_thread_busy_max"] = clients_.busy_share_max();
+    notes["emulator_late_ms_max"] = to_seconds(emulator_.lateness().worst) * 1e3;
     for (std::size_t site = 0; site < hosts_.size(); ++site) {
       notes["uplink_drops"].push_back(emulator_.uplink_counters(site).dropped);
       notes["downlink_drops"].push_back(emulator_.downlink_counters(site).dropped);
@@ -189,7 +193,8 @@ class Run {
   Clock clock_;
   std::vector<Instant> excused_until_;  // from answering
   wan::Lateness lateness_before_;
-  double cpu_seconds_before_ = 0;
+  Overhead overhead_;
+  std::jthread follower_;
 };
 
 }  // namespace

@@ -68,8 +68,9 @@ Opener TallyrunSystem::produce(std::size_t site, Producer& producer) {
   return submitting(site, producer_keys_.at(site), producer);
 }
 
-Opener TallyrunSystem::subscribe(std::size_t, Subscriber& subscriber) {
-  return consuming(subscriber, commit_period_);
+Opener TallyrunSystem::subscribe(std::size_t site, Subscriber& subscriber) {
+  // Real ledgers do not all commit at the same instant.
+  return consuming(subscriber, {commit_period_, commit_period_ * site / subscriber.origins()});
 }
 
 Opener TallyrunSystem::observe(std::size_t, Inquiry& inquiry) { return observing(inquiry); }
