@@ -22,6 +22,7 @@ std::string rate_text(double bytes_per_second) { return with_prefix(bytes_per_se
 std::string link_text(double bytes_per_second) { return with_prefix(8 * bytes_per_second, "bit/s"); }
 
 std::string time_text(double seconds) {
+  if (seconds < 0.001) return fmt::format("{:.2f} ms", seconds * 1000);
   if (seconds < 0.01) return fmt::format("{:.1f} ms", seconds * 1000);
   if (seconds < 1) return fmt::format("{:.0f} ms", seconds * 1000);
   if (seconds < 120) return fmt::format("{:.0f} s", seconds);

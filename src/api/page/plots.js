@@ -38,17 +38,19 @@ export function plots(history) {
     return values.length ? values.reduce((sum, value) => sum + value) / values.length : null;
   };
   const [goodput, optimum, confirm] = ["goodput", "optimum", "confirm"].map(recent);
+  const verdict = goodput < optimum ? `${percent(goodput / optimum)} of the optimum, net of overhead`
+    : goodput ? "at the optimum" : "nothing is offered";
   return [
-    card("Goodput", rate(goodput ?? 0), optimum ? `${percent(goodput / optimum)} of the optimum, net of overhead` : "nothing is offered",
+    card("Goodput", rate(goodput ?? 0), verdict,
       plot(history, rate, 1000, [
         { key: "goodput", tint: "blue", label: "all streams, as they arrive here" },
-        { key: "optimum", tint: "faint", label: "what the measured links can carry" },
+        { key: "optimum", tint: "faint", label: "what the links can carry of the offers" },
       ])),
     card("Latency", confirm === null ? "–" : time(confirm), "until every member has confirmed a batch",
       plot(history, time, 0.01, [
         { key: "confirm", tint: "blue", label: "receipt to confirmed by all" },
         { key: "save", tint: "violet", label: "request to receipt" },
-        { key: "round_trip", tint: "faint", label: "largest round trip" },
+        { key: "round_trip", tint: "faint", label: "round trip planned for" },
       ])),
     card("Lag", bytes(recent("behind") ?? 0), "known to exist, and not here yet",
       plot(history, bytes, 1000, [
