@@ -43,7 +43,7 @@ bench: all
 	@tools/bench --lab $(BUILD)/bin/tallyrun-lab --reports $(BUILD)/bench $(BENCH)
 
 # The lab's network against ping and iperf3. It asserts timing, so it wants a quiet machine.
-calibrate: configure
+calibrate: test-packages configure
 	@cmake --build $(BUILD) -j $(JOBS) --target lab_calibration
 	$(BUILD)/test/lab_calibration --gtest_brief=1
 

@@ -1,2 +1,1 @@
-find_package(nlohmann_json REQUIRED)
-tallyrun_library(nats USES load absl::strings nlohmann_json::nlohmann_json)
+tallyrun_library(nats USES load TEST_USES absl::strings)

@@ -40,7 +40,6 @@ absl::StatusOr<std::size_t> Client::take_command(std::string_view text, Sighting
     return body_at + size + kLineEnd.size();
   }
   if (line.starts_with("-ERR")) return absl::UnavailableError(std::string{line});
-  if (line.starts_with("INFO ")) on_info(line.substr(line.find(' ')));
   if (line == "PING") say("PONG\r\n");
   if (line == "PONG") on_pong(sighting);
   return body_at;

@@ -18,7 +18,6 @@ class Client : public Conversation {
   // Sent with the next speak().
   void say(std::string_view text) { unsent_ += text; }
 
-  virtual void on_info(std::string_view /*json*/) {}
   virtual void on_message(ByteView /*body*/, Sighting) {}
   // The server has dealt with everything that came before the matching PING.
   virtual void on_pong(Sighting) {}
@@ -28,8 +27,7 @@ class Client : public Conversation {
   // How many bytes the first command took, or zero if it is not whole yet.
   absl::StatusOr<std::size_t> take_command(std::string_view text, Sighting sighting);
 
-  // Protocol 1 asks for an INFO whenever the cluster changes.
-  std::string unsent_ = "CONNECT {\"verbose\":false,\"protocol\":1}\r\n";
+  std::string unsent_ = "CONNECT {\"verbose\":false}\r\n";
   std::string unread_;
 };
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
-#include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/random.h"
 #include "lab/nats/client.h"
@@ -96,23 +96,45 @@ class Subscribing : public Client {
 
 class Observing : public Client {
  public:
-  Observing(std::size_t sites, Inquiry& inquiry) : sites_{sites}, inquiry_{inquiry} {}
+  Observing(std::size_t site, Mesh& mesh, Inquiry& inquiry)
+      : site_{site}, mesh_{mesh}, inquiry_{inquiry}, heard_(mesh.size()) {
+    say("SUB greetings 1\r\n");
+  }
 
  private:
-  void on_info(std::string_view json) override {
-    const auto info = nlohmann::json::parse(json, nullptr, false);
-    meshed_ = info.contains("connect_urls") && info["connect_urls"].size() >= sites_;
-  }
+  static constexpr Duration kGreetingGap = 250ms;
+  static constexpr unsigned kGreetingsNeeded = 12;
 
-  void on_turn(Bytes& /*out*/, Moment /*now*/) override {
+  struct Heard {
+    unsigned last = 0;
+    unsigned in_a_row = 0;
+  };
+
+  void on_turn(Bytes& /*out*/, Moment now) override {
     if (inquiry_.question()) say("PING\r\n");
+    if (now < greeting_due_ || std::all_of(mesh_.begin(), mesh_.end(), std::identity{})) return;
+    greeting_due_ = now + moment_of(kGreetingGap);
+    const std::string greeting = fmt::format("{} {}", site_, ++greetings_);
+    say(fmt::format("PUB greetings {}\r\n{}\r\n", greeting.size(), greeting));
   }
 
-  void on_pong(Sighting /*sighting*/) override { inquiry_.answer({.ready = meshed_, .json = "{}"}); }
+  void on_message(ByteView body, Sighting /*sighting*/) override {
+    std::size_t site = 0;
+    unsigned number = 0;
+    if (!(std::istringstream{std::string{as_text(body)}} >> site >> number) || site >= heard_.size()) return;
+    heard_[site] = {number, number == heard_[site].last + 1 ? heard_[site].in_a_row + 1 : 1};
+    const auto steady = [](Heard heard) { return heard.in_a_row >= kGreetingsNeeded; };
+    mesh_[site_] = std::all_of(heard_.begin(), heard_.end(), steady);
+  }
 
-  std::size_t sites_;
+  void on_pong(Sighting /*sighting*/) override { inquiry_.answer({.ready = mesh_[site_], .json = "{}"}); }
+
+  std::size_t site_;
+  Mesh& mesh_;
   Inquiry& inquiry_;
-  bool meshed_ = false;
+  std::vector<Heard> heard_;
+  unsigned greetings_ = 0;
+  Moment greeting_due_ = Moment::min();
 };
 
 }  // namespace
@@ -127,8 +149,8 @@ Opener subscribe(Subscriber& subscriber) {
   return [&subscriber] { return std::make_unique<Subscribing>(subscriber); };
 }
 
-Opener observe(std::size_t sites, Inquiry& inquiry) {
-  return [sites, &inquiry] { return std::make_unique<Observing>(sites, inquiry); };
+Opener observe(std::size_t site, Mesh& mesh, Inquiry& inquiry) {
+  return [site, &mesh, &inquiry] { return std::make_unique<Observing>(site, mesh, inquiry); };
 }
 
 }  // namespace tallyrun::lab::nats

@@ -9,7 +9,11 @@ namespace tallyrun::lab::nats {
 Opener publish(std::size_t site, Producer& producer, Rate pace);
 // There are no cursors either: what is published while the subscriber is away is lost to it.
 Opener subscribe(Subscriber& subscriber);
-// A server is ready once it knows all the others.
-Opener observe(std::size_t sites, Inquiry& inquiry);
+
+// For each site, whether it hears all the others.
+using Mesh = std::vector<std::atomic<bool>>;
+// Servers know of each other before their routes have settled, and lose messages meanwhile. So the observers
+// greet each other, until each has heard every site for a few seconds without a gap.
+Opener observe(std::size_t site, Mesh& mesh, Inquiry& inquiry);
 
 }  // namespace tallyrun::lab::nats

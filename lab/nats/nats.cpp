@@ -57,6 +57,7 @@ class Nats : public System {
     if (!std::filesystem::exists(kServer))
       return absl::NotFoundError("--system nats needs the package nats-server");
     paces_ = direct_paces(scenario.plan_at(0s), link_use_);
+    mesh_ = nats::Mesh(scenario.sites.size());
     std::vector<Installation> installations;
     for (std::size_t site = 0; site < scenario.sites.size(); ++site) {
       const std::filesystem::path file = grounds.disk / fmt::format("nats-{}.conf", site);
@@ -81,13 +82,12 @@ class Nats : public System {
   Opener subscribe(std::size_t /*site*/, Subscriber& subscriber) override {
     return nats::subscribe(subscriber);
   }
-  Opener observe(std::size_t /*site*/, Inquiry& inquiry) override {
-    return nats::observe(paces_.size(), inquiry);
-  }
+  Opener observe(std::size_t site, Inquiry& inquiry) override { return nats::observe(site, mesh_, inquiry); }
 
  private:
   double link_use_;
   std::vector<Rate> paces_;
+  nats::Mesh mesh_;
 };
 
 }  // namespace
