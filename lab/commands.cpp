@@ -27,7 +27,7 @@ struct Arguments {
   RunOptions run;
   DriveOptions drive;
   std::vector<std::string> histories, hosts;
-  double nats_link_use = kBestNatsLinkUse;
+  double nats_link_use = kNatsLinkUse;
   int port = 7400;
   std::string listen = "0.0.0.0:7399";
 };

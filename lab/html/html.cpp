@@ -45,7 +45,7 @@ std::string scores(const Report& report) {
          score("p99 to the last site", milliseconds(report.p99_ms),
                "two round trips are " + milliseconds(html::latency_limit_ms(report))) +
          score("Batches saved", std::to_string(report.saved), fmt::format("{} refused", report.refused)) +
-         score("Wire expansion", figure(report.wire_expansion), "bytes sent per byte delivered") + "</div>";
+         score("Wire expansion", figure(report.wire_expansion), "bytes sent per byte read") + "</div>";
 }
 
 // Nothing without rows.

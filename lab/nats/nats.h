@@ -12,6 +12,6 @@ namespace tallyrun::lab {
 std::unique_ptr<System> make_nats(double link_use);
 
 // See docs/lab-nats.md.
-inline constexpr double kBestNatsLinkUse = 0.7;
+inline constexpr double kNatsLinkUse = 0.7;
 
 }  // namespace tallyrun::lab
