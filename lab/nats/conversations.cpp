@@ -103,7 +103,7 @@ class Observing : public Client {
 
  private:
   static constexpr Duration kGreetingGap = 250ms;
-  static constexpr unsigned kGreetingsNeeded = 12;
+  static constexpr unsigned kGreetingsNeeded = 40;
 
   struct Heard {
     unsigned last = 0;

@@ -13,7 +13,7 @@ Opener subscribe(Subscriber& subscriber);
 // For each site, whether it hears all the others.
 using Mesh = std::vector<std::atomic<bool>>;
 // Servers know of each other before their routes have settled, and lose messages meanwhile. So the observers
-// greet each other, until each has heard every site for a few seconds without a gap.
+// greet each other, until each has heard every site for ten seconds without a gap.
 Opener observe(std::size_t site, Mesh& mesh, Inquiry& inquiry);
 
 }  // namespace tallyrun::lab::nats
