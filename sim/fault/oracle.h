@@ -44,9 +44,9 @@ class Oracle {
   std::vector<MemberId> holders_of(const Entry& entry);
   // The first block of the chain of which no copy is certain; null if there is none.
   const Entry* first_hole(MemberId origin);
-  // Whether the design allows that this member's start did not notice a rewind that undid a deed of this
-  // moment.
-  bool may_have_missed_rewind(MemberId member, Moment deed);
+
+  // Whether most members have had their origin logs, and so their memories, harmed since then.
+  bool most_were_harmed_since(Moment moment);
 
   // oracle_answers.cpp: what clients are told.
 
@@ -69,6 +69,7 @@ class Oracle {
   void abandon(const Entry& entry);
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);
+  bool may_have_missed_rewind(MemberId member, Moment deed);
   bool may_fork(const Entry& lost, const std::vector<MemberId>& holders);
   // Those who had to hold the block, and are still members.
   std::vector<MemberId> audience_of(const Entry& entry);

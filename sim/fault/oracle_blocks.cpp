@@ -109,6 +109,14 @@ bool Oracle::may_have_missed_rewind(MemberId member, Moment deed) {
   return deed - own.rewound_to < kShortRewind || witness_rewound;
 }
 
+bool Oracle::most_were_harmed_since(Moment moment) {
+  const std::vector<MemberId> members = world_.members();
+  const auto forgot = [&](MemberId member) {
+    return record(member).dead || record(member).harmed_at >= moment;
+  };
+  return 2 * std::count_if(members.begin(), members.end(), forgot) > std::ssize(members);
+}
+
 void Oracle::check_contents(const Entry& entry) {
   const MemberId origin = entry.origin();
   std::set<std::pair<ledger::ProducerId, std::uint64_t>> numbers;
@@ -168,7 +176,12 @@ const Entry* Oracle::first_hole(MemberId origin) {
       return !record(member).dead && !world_.saboteur.controls(member) &&
              world_.machine(member).holds(*entry);
     };
-    if (!entry->trimmed && std::none_of(members.begin(), members.end(), holds)) return entry;
+    // Checkpoints are kept beside the origin logs.
+    const auto remembers = [&](MemberId member) {
+      return !record(member).dead && record(member).harmed_at < entry->sealed_at;
+    };
+    if (entry->trimmed && std::any_of(members.begin(), members.end(), remembers)) continue;
+    if (std::none_of(members.begin(), members.end(), holds)) return entry;
   }
   return nullptr;
 }

@@ -89,15 +89,16 @@ std::string lack_in_stream(World& world, const Statuses& statuses, MemberId orig
   const Entry* hole = lack.empty() ? nullptr : world.oracle.first_hole(origin);
   if (!hole) return lack;
 
-  // Those that report damage, or cannot start for want of the block, may be stuck. The others must get as far
-  // as it.
+  // Those that report damage may be stuck, and an origin that cannot start holds up its whole stream.
   Statuses unhurt = statuses;
-  std::erase_if(unhurt, [&](const auto& told) {
-    const auto& [member, status] = told;
-    return stream_in(status, origin).damaged_bytes > 0 ||
-           (member == origin && status.state == custody::State::kRecovering);
-  });
-  if (unhurt.size() == statuses.size() && statuses.contains(origin)) return lack;
+  std::erase_if(unhurt, [&](const auto& told) { return stream_in(told.second, origin).damaged_bytes > 0; });
+  if (statuses.contains(origin)) {
+    const custody::State state = statuses.at(origin).state;
+    if (state == custody::State::kRecovering ||
+        (state == custody::State::kStarting && !unhurt.contains(origin)))
+      unhurt.clear();
+    if (unhurt.size() == statuses.size()) return lack;
+  }
   world.trace.count("limit: no copy of a block is left");
   return lack_of_delivery(world, unhurt, origin, hole->block.header.first_sequence);
 }

@@ -28,6 +28,10 @@ class Story {
         break;
     }
     audit();
+    if (dice_.chance(0.2) && world_.setup.settings[0].custody.retention < 1min && is_unscathed() &&
+        running() == world_.members()) {
+      world_.expect_soon("logs are trimmed", [this] { return lack_of_trimming(world_); });
+    }
   }
 
  private:
@@ -103,6 +107,11 @@ class Story {
     world_.saboteur.corrupt(culprit, vice, 1);
     for (Producer& producer : world_.producers) producer.produce(world_.setup.load.batches / 2, 1s);
     settle("progress despite a hostile member");
+    if (vice == Vice::kBabbles && members.size() > 1) {
+      world_.expect_soon("a culprit is named", [&] {
+        return world_.oracle.record(culprit).was_named ? "" : "nobody minds the garbage";
+      });
+    }
     faults_.reform();
     world_.run_for(200ms);
   }
@@ -122,9 +131,9 @@ class Story {
     }
   }
 
-  // A member that has lost its memory is no witness, so those that are left may be too few.
+  // A member that has lost its memory is no witness, and a liar can make a node doubt its disk.
   bool a_start_may_need_everyone() {
-    return world_.setup.settings[0].custody.restart_needs_everyone ||
+    return world_.setup.settings[0].custody.restart_needs_everyone || world_.saboteur.member() ||
            std::ranges::any_of(world_.members(),
                                [&](MemberId member) { return world_.oracle.record(member).harmed_at >= 0s; });
   }

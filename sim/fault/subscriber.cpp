@@ -26,9 +26,15 @@ MemberId Subscriber::home() const { return machine_.id(); }
 
 bool Subscriber::pins(const Entry& entry) const {
   if (!registered_at_ || entry.sealed_at < *registered_at_ || entry.block.batches.empty()) return false;
-  if (world_.oracle.may_have_missed_rewind(home(), *registered_at_)) return false;
+  if (may_be_forgotten(first_began_at_)) return false;
   const auto furthest = furthest_committed_.find(entry.origin());
   return furthest == furthest_committed_.end() || furthest->second < entry.tip.next_sequence;
+}
+
+// A commit is confirmed once a majority would notice its loss.
+bool Subscriber::may_be_forgotten(Moment committed_at) const {
+  return world_.oracle.record(home()).harmed_at >= committed_at &&
+         world_.oracle.most_were_harmed_since(committed_at);
 }
 
 ledger::Position Subscriber::position(MemberId origin) const {
@@ -61,10 +67,11 @@ bool Subscriber::resume() {
   const absl::StatusOr<ledger::Cursor> kept = machine_.engine().resume(kName);
   if (absl::IsUnavailable(kept.status())) return false;
   if (must_commit_) return true;
-  const bool excused = world_.oracle.may_have_missed_rewind(home(), confirmed_at_);
+  const bool excused = may_be_forgotten(confirmed_at_);
   if (!kept.ok()) {
-    const bool told =
-        absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).harmed_at >= 0s;
+    // A liar can make a node doubt its disk.
+    const bool told = absl::IsFailedPrecondition(kept.status()) &&
+                      (world_.oracle.record(home()).harmed_at >= 0s || world_.saboteur.member());
     world_.trace.expect(told || excused, "a cursor is kept", "{} says {}", home(), kept.status().ToString());
     world_.trace.count("limit: a named cursor lost, and said so");
     return must_commit_ = true;
@@ -147,14 +154,16 @@ void Subscriber::commit(Instant now) {
     cursor.positions[origin] = position;
     furthest_committed_[origin] = std::max(furthest_committed_[origin], position.next);
   }
-  const auto on_done = [this, cursor, run = machine_.run()](const absl::Status& status) {
+  const auto on_done = [this, cursor, run = machine_.run(),
+                        began = world_.timeline.now()](const absl::Status& status) {
     if (!machine_.is_up() || machine_.run() != run) return;
     commit_due_ = !status.ok() || cursor_.positions != cursor.positions;
     if (commit_due_) machine_.enter(500ms, [this](Instant later) { commit(later); });
     if (!status.ok()) return;
     confirmed_ = cursor;
-    confirmed_at_ = world_.timeline.now();
-    registered_at_ = registered_at_.value_or(confirmed_at_);
+    confirmed_at_ = began;
+    if (!registered_at_) first_began_at_ = began;
+    registered_at_ = registered_at_.value_or(world_.timeline.now());
     must_commit_ = must_commit_ && commit_due_;
   };
   cursor_ = cursor;

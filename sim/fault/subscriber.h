@@ -27,6 +27,7 @@ class Subscriber {
   ledger::Position position(MemberId origin) const;
 
  private:
+  bool may_be_forgotten(Moment committed_at) const;
   void connect_soon();
   void connect(Instant now);
   bool resume();
@@ -46,7 +47,7 @@ class Subscriber {
   // Of a named one.
   std::optional<Moment> registered_at_;
   ledger::Cursor confirmed_;
-  Moment confirmed_at_{};
+  Moment first_began_at_{}, confirmed_at_{};  // when the first and the last confirmed commit began
   std::map<MemberId, ledger::Sequence> furthest_committed_;  // confirmed or not
   bool commit_due_ = false;
   bool must_commit_ = true;  // before the node's cursor counts again

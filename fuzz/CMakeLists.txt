@@ -1,0 +1,25 @@
+# Every build compiles the targets. With TALLYRUN_FUZZ, which `make fuzz` sets, they become programs and tests.
+set(TALLYRUN_FUZZ_SECONDS 10 CACHE STRING "How long each fuzzer runs")
+file(GLOB targets CONFIGURE_DEPENDS *.cpp)
+list(FILTER targets EXCLUDE REGEX "/main\\.cpp$")
+add_custom_target(fuzzers)
+
+# The rest of the node's folder would bring in all of gRPC.
+file(GLOB configuration_sources ${PROJECT_SOURCE_DIR}/src/node/config*.cpp ${PROJECT_SOURCE_DIR}/src/node/units.cpp)
+list(FILTER configuration_sources EXCLUDE REGEX "_test\\.cpp$")
+
+if(NOT TALLYRUN_FUZZ)
+  add_library(fuzz OBJECT ${targets} main.cpp)
+  target_link_libraries(fuzz custody net)
+  return()
+endif()
+
+foreach(source ${targets})
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(fuzz-${name} ${source} main.cpp ${${name}_sources})
+  target_link_libraries(fuzz-${name} custody net absl::time -fsanitize=fuzzer)
+  add_dependencies(fuzzers fuzz-${name})
+  file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
+  add_test(NAME fuzz-${name}
+    COMMAND fuzz-${name} -max_total_time=${TALLYRUN_FUZZ_SECONDS} -timeout=60 -artifact_prefix=${name}- corpus/${name})
+endforeach()

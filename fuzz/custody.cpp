@@ -1,0 +1,30 @@
+// Notes and letters from peers, and the record that custody keeps on disk.
+#include "custody/letter.h"
+#include "custody/memory.h"
+#include "custody/note.h"
+#include "fuzz/samples.h"
+#include "fuzz/target.h"
+
+namespace tallyrun::fuzz {
+
+std::vector<Bytes> examples() {
+  using namespace custody;
+  const ledger::Seal seal = sample_blocks(1).front().seal();
+  Memory memory{.incarnation = 9, .peers = {{.promised = 4}}, .forks = {{member_at(0), {seal, seal}}}};
+  memory.consumers["ledger"].cursor.positions[member_at(1)] = {3, 5};
+  return {encode(Note{.counter = 3, .claim = Claim{8, 100}, .answer = Answer{.end = 100}}),
+          encode(Letter{Inquiry{member_at(1), {2, 3}}}),
+          encode(Letter{Testimony{.instead = seal}}),
+          encode(Letter{Fork{seal, seal}}),
+          encode(Letter{Want{member_at(1), 900}}),
+          encode(Letter{Piece{.version = 2, .size = 3, .bytes = {1, 2, 3}}}),
+          encode(memory)};
+}
+
+void check(ByteView input) {
+  check_round_trip(input, custody::parse_note);
+  check_round_trip(input, custody::parse_letter);
+  check_round_trip(input, custody::parse_memory);
+}
+
+}  // namespace tallyrun::fuzz
