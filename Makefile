@@ -71,6 +71,7 @@ tidy: checkers everything
 
 .PHONY: asan tsan test-asan test-tsan
 
+# Their unit tests run under ThreadSanitizer, and then whole nodes do, in the demo.
 THREADED = net node api
 
 asan:
@@ -78,13 +79,15 @@ asan:
 
 tsan:
 	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/tsan CMAKE_FLAGS=-DTALLYRUN_SANITIZE=thread
-	@cmake --build $(BUILD)/tsan -j $(JOBS) --target $(THREADED:=_test)
+	@cmake --build $(BUILD)/tsan -j $(JOBS) --target tallyrun $(THREADED:=_test)
 
 test-asan: test-packages asan
 	@$(CTEST) --test-dir $(BUILD)/asan
 
 test-tsan: tsan
 	@$(CTEST) --test-dir $(BUILD)/tsan -R "^($$(echo $(THREADED) | tr ' ' '|'))$$"
+	@TSAN_OPTIONS="halt_on_error=1 history_size=7 suppressions=$(CURDIR)/.ci/tsan-suppressions.txt" \
+	  tools/demo $(BUILD)/tsan/bin/tallyrun
 
 # Fuzzing, with clang.
 

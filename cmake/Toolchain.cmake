@@ -22,5 +22,6 @@ if(TALLYRUN_SANITIZE)
   # Compiles a third faster than -O2, and hides less.
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG -D_GLIBCXX_ASSERTIONS")
   add_compile_options(-fsanitize=${TALLYRUN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # about fences in Asio
   add_link_options(-fsanitize=${TALLYRUN_SANITIZE})
 endif()

@@ -28,8 +28,9 @@ absl::Status Host::journal_disk(powerloss::DiskOptions options) {
     if (write.file.native().starts_with(own)) watch_->search(write);
   };
   auto disk = powerloss::Disk::create(std::move(options), on_durable);
-  if (disk.ok()) disk_ = *std::move(disk);
-  return disk.status();
+  if (!disk.ok()) return disk.status();
+  disk_ = *std::move(disk);
+  return absl::OkStatus();
 }
 
 void Host::follow_disk() {

@@ -54,7 +54,8 @@ Entry* Chronicle::add(ledger::HashedBlock block) {
   const ledger::Tip before = parent ? parent->tip : ledger::Tip{};
   if (!block.header.follows(before)) return nullptr;
 
-  Entry& entry = stream(block.header.origin).entries.emplace_back(Entry{std::move(block), parent});
+  auto& entries = stream(block.header.origin).entries;
+  Entry& entry = entries.emplace_back(Entry{std::move(block), parent});
   entry.tip = entry.block.tip_after(before);
   for (const ledger::Digest& digest : entry.block.digests) entry.submissions.push_back(find(digest));
   return by_hash_[entry.block.hash] = by_signature_[entry.block.signature] = &entry;
