@@ -47,6 +47,7 @@ Json findings_of(const Report& report) {
   return {{"violations_by_kind", report.violations.by_kind},
           {"violation_examples", report.violations.examples},
           {"order_undecided", report.order_undecided},
+          {"recovery_apart_s", report.recovery_apart_s},
           {"disks_watched", report.disks_watched},
           {"emulator_late_share", report.emulator.late_share()},
           {"clients_late_share", report.clients.late_share()},

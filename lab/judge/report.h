@@ -55,6 +55,8 @@ struct Report {
   Punctuality emulator, clients;
   // Batches whose receipt and first delivery came too close together for the lab to tell their order.
   std::uint64_t order_undecided = 0;
+  // Not a score: recovery_s without the batches saved within two round trips of the next change.
+  double recovery_apart_s = 0;
   std::size_t disks_watched = 0;  // only at these sites could a missing sync be seen
   double clock_error_ms = 0;
 

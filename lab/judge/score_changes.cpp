@@ -46,6 +46,11 @@ void score_changes(const Fates& fates, std::span<const Phase> phases, Report& re
       double& settled = report.event_settled_s[index];
       settled = std::max(settled, recovery_s(timeline, phase, scenario.round_trip_max()));
       report.recovery_s = std::max(report.recovery_s, settled);
+
+      Phase shortened = phase;
+      if (phase.end < scenario.load_end()) shortened.end -= 2 * scenario.round_trip_max();
+      report.recovery_apart_s =
+          std::max(report.recovery_apart_s, recovery_s(timeline, shortened, scenario.round_trip_max()));
     }
   }
   for (const Period period : churn_periods(scenario)) {

@@ -81,6 +81,13 @@ TEST(Scores, TimeARecoveryToTheEndOfTheLastBadWindow) {
   EXPECT_EQ(run.report().recovery_s, kInfinite);
 }
 
+TEST(Scores, HoldBatchesThatTheNextChangeDelayedAgainstARecoveryButAlsoShowItWithoutThem) {
+  ExampleRun run{R"({at_s = 2, for_s = 3, do = "set_link", sites = [0], uplink_mbit = 50})"};
+  run.delivery(1, 0, 69)->seen = ExampleRun::seen_at(7200ms);
+  EXPECT_EQ(run.report().recovery_s, kInfinite);
+  EXPECT_EQ(run.report().recovery_apart_s, 0);
+}
+
 TEST(Scores, WeighPlanMovesByTraffic) {
   ExampleRun run;
   run.history.sites[0].plan_moves = {{500ms, 1500ms, 1}, {5500ms, 6500ms, 0.375}, {6500ms, 7500ms, 0.5}};
