@@ -6,7 +6,7 @@
 
 namespace tallyrun::measure {
 
-// A recent rate: every byte counts in full when it is added, and fades with time.
+// A recent rate: every byte counts in full when it passes, and fades with time.
 class Meter {
  public:
   explicit Meter(Duration memory) : memory_{memory} {}
@@ -14,6 +14,11 @@ class Meter {
   void add(double bytes, Instant now) {
     bytes_ = faded(now) + bytes;
     at_ = std::max(at_, now);
+  }
+  // For bytes that passed evenly since the last addition, and so have partly faded already.
+  void add_since_last(double bytes, Instant now) {
+    const double span = ratio(now - at_, memory_);
+    add(span > 0 ? bytes * -std::expm1(-span) / span : bytes, now);
   }
   Rate rate(Instant now) const { return Rate::of(faded(now), memory_); }
 

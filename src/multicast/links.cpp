@@ -92,7 +92,8 @@ void Links::probe(Instant now) {
   uplink_gauge_.on_stamped(witnesses_.size(), bytes_sent(), now);
 
   // Probes cost under a hundredth of the traffic that they watch over.
-  const Rate watched = std::min(uplink_.steady(), std::max(sent_.rate(now), received_.rate(now)));
+  const Report& own = context_.report;
+  const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
   probe_interval_ = std::clamp((watched / 150).time_for(kProbeRoundBytes), context_.timing.probe_interval(),
                                context_.timing.heartbeat);
   probe_due_ = now + probe_interval_;
@@ -121,16 +122,16 @@ void Links::describe(Report& report, Instant now) {
     return static_cast<double>(counters.*counter - counted_.*counter);
   };
   const double reserved = since(&Counters::control_bytes_sent) + since(&Counters::repair_bytes_sent);
-  reserved_.add(reserved, now);
-  sent_.add(reserved + since(&Counters::first_hop_bytes_sent) + since(&Counters::fan_out_bytes_sent), now);
-  received_.add(since(&Counters::bytes_received), now);
-  overhead_received_.add(
+  reserved_.add_since_last(reserved, now);
+  sent_.add_since_last(reserved + since(&Counters::first_hop_bytes_sent) + since(&Counters::fan_out_bytes_sent), now);
+  received_.add_since_last(since(&Counters::bytes_received), now);
+  overhead_received_.add_since_last(
       since(&Counters::bytes_received) * context_.efficiency() - since(&Counters::chunk_bytes_received), now);
   overhead_in_ = overhead_received_.rate(now);
-  datagrams_.add(static_cast<double>(std::exchange(datagrams_received_, 0)), now);
+  datagrams_.add_since_last(static_cast<double>(std::exchange(datagrams_received_, 0)), now);
   const std::int64_t lost = std::max<std::int64_t>(0, datagrams_lost_);
   datagrams_lost_ = 0;
-  lost_.add(static_cast<double>(lost), now);
+  lost_.add_since_last(static_cast<double>(lost), now);
   context_.counters.datagrams_lost += lost;
   counted_ = counters;
   loss_ambient_ = lost_.rate(now) / (datagrams_.rate(now) + lost_.rate(now) + Rate{1});

@@ -47,8 +47,8 @@ void Multicast::Parts::describe_self(Instant now) {
 void Multicast::Parts::follow_downlink(Instant now) {
   Report& report = context.report;
   const Rate intake = links.intake();
-  live_inflow.add(static_cast<double>(std::exchange(live_bytes, 0)), now);
-  repair_inflow.add(static_cast<double>(std::exchange(repair_bytes, 0)), now);
+  live_inflow.add_since_last(static_cast<double>(std::exchange(live_bytes, 0)), now);
+  repair_inflow.add_since_last(static_cast<double>(std::exchange(repair_bytes, 0)), now);
   const Rate for_repairs =
       std::min(intake * kCatchUpShare, report.catching_up ? kUnlimited : repair_inflow.rate(now));
   const Rate before = std::exchange(report.intake, intake - for_repairs);
