@@ -12,11 +12,12 @@ Lanes::Lanes(std::size_t threads, Mailbox& mailbox)
     : mailbox_{mailbox},
       in_place_per_turn_{threads == 0 ? kInPlacePerTurn : 0s},
       in_place_left_{in_place_per_turn_} {
-  pools_.emplace_back("origin log", 1, mailbox);
-  pools_.emplace_back("replicas", 1, mailbox);
-  pools_.emplace_back("sync", 1, mailbox);
-  pools_.emplace_back("reads", 1 + threads / 2, mailbox);
-  pools_.emplace_back("compute", std::max<std::size_t>(threads, 2), mailbox);
+  using Urgency = Mailbox::Urgency;
+  pools_.emplace_back("origin log", 1, mailbox, Urgency::kUrgent);
+  pools_.emplace_back("replicas", 1, mailbox, Urgency::kRoutine);
+  pools_.emplace_back("sync", 1, mailbox, Urgency::kRoutine);
+  pools_.emplace_back("reads", 1 + threads / 2, mailbox, Urgency::kUrgent);
+  pools_.emplace_back("compute", std::max<std::size_t>(threads, 2), mailbox, Urgency::kUrgent);
 }
 
 void Lanes::run(custody::Lane lane, custody::Job job) {

@@ -53,5 +53,18 @@ TEST_F(LanesTest, AStalledSyncHoldsUpNoOtherLane) {
   EXPECT_EQ(completed_.back(), 0);
 }
 
+TEST(Mailbox, OnlyUrgentNewsEndsADoze) {
+  Mailbox mailbox;
+  mailbox.post([](Instant) {}, Mailbox::Urgency::kRoutine);
+  mailbox.sleep(kNever, -1);
+  const Instant deadline = std::chrono::steady_clock::now() + 20ms;
+  mailbox.doze(deadline);
+  EXPECT_GE(std::chrono::steady_clock::now(), deadline);
+
+  const std::jthread client{[&] { mailbox.post([](Instant) {}); }};
+  mailbox.doze(kNever);
+  EXPECT_EQ(mailbox.take().size(), 2U);
+}
+
 }  // namespace
 }  // namespace tallyrun::node

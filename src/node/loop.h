@@ -19,12 +19,15 @@ class Loop {
  private:
   void run(const std::stop_token& stop);
   net::Transport::Received receive();
+  void rest(Instant turn_began, std::size_t traffic);
 
   engine::Engine& engine_;
   net::Transport& transport_;
   Lanes& lanes_;
   Mailbox& mailbox_;
   const AfterPoll after_poll_;
+  Instant last_traffic_ = kLongAgo;
+  Instant gathers_until_ = kLongAgo;
   std::jthread thread_;
 };
 

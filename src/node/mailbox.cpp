@@ -18,32 +18,33 @@ Mailbox::~Mailbox() {
   close(bell_);
 }
 
-void Mailbox::post(custody::Completion completion) {
+void Mailbox::post(custody::Completion completion, Urgency urgency) {
   std::unique_lock lock{mutex_};
   completions_.push_back(std::move(completion));
-  ring(std::move(lock));
+  ring(urgency, std::move(lock));
 }
 
-void Mailbox::wake() { ring(std::unique_lock{mutex_}); }
+void Mailbox::wake() { ring(Urgency::kUrgent, std::unique_lock{mutex_}); }
 
-void Mailbox::ring(std::unique_lock<std::mutex> lock) {
-  news_ = true;
-  const bool was_asleep = std::exchange(asleep_, false);
+void Mailbox::ring(Urgency urgency, std::unique_lock<std::mutex> lock) {
+  news_ = std::max(news_, urgency);
+  if (!wakes_for_ || urgency < *wakes_for_) return;
+  wakes_for_.reset();
   lock.unlock();
-  if (was_asleep) eventfd_write(bell_, 1);
+  eventfd_write(bell_, 1);
 }
 
 std::vector<custody::Completion> Mailbox::take() {
   const std::lock_guard lock{mutex_};
-  news_ = false;
+  news_ = Urgency::kNone;
   return std::exchange(completions_, {});
 }
 
-void Mailbox::sleep(Instant deadline, int descriptor) {
+void Mailbox::wait(Instant deadline, int descriptor, Urgency wakes_for) {
   const Instant now = std::chrono::steady_clock::now();
   std::unique_lock lock{mutex_};
-  if (news_ || deadline <= now) return;
-  asleep_ = true;
+  if (news_ >= wakes_for || deadline <= now) return;
+  wakes_for_ = wakes_for;
   lock.unlock();
 
   const Duration span = deadline - now;
@@ -53,7 +54,7 @@ void Mailbox::sleep(Instant deadline, int descriptor) {
   if (eventfd_t rings; watched[0].revents != 0) eventfd_read(bell_, &rings);
 
   lock.lock();
-  asleep_ = false;
+  wakes_for_.reset();
 }
 
 }  // namespace tallyrun::node

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "custody/workers.h"
@@ -11,27 +12,33 @@ namespace tallyrun::node {
 // Posting costs a system call only while it sleeps here.
 class Mailbox {
  public:
+  // Routine news does not end a doze.
+  enum class Urgency { kNone, kRoutine, kUrgent };
+
   Mailbox();
   Mailbox(const Mailbox&) = delete;
   ~Mailbox();
 
   // From any thread.
-  void post(custody::Completion completion);
+  void post(custody::Completion completion, Urgency urgency = Urgency::kUrgent);
   void wake();
 
   // From the engine's thread.
   std::vector<custody::Completion> take();
   // Until `deadline`, or something to take, or a wake, or until `descriptor` is readable (if not negative).
-  void sleep(Instant deadline, int descriptor);
+  void sleep(Instant deadline, int descriptor) { wait(deadline, descriptor, Urgency::kRoutine); }
+  // Until `deadline`, or urgent news.
+  void doze(Instant deadline) { wait(deadline, -1, Urgency::kUrgent); }
 
  private:
-  void ring(std::unique_lock<std::mutex> lock);
+  void ring(Urgency urgency, std::unique_lock<std::mutex> lock);
+  void wait(Instant deadline, int descriptor, Urgency wakes_for);
 
   const int bell_;
   std::mutex mutex_;
   std::vector<custody::Completion> completions_;
-  bool news_ = false;
-  bool asleep_ = false;
+  Urgency news_ = Urgency::kNone;
+  std::optional<Urgency> wakes_for_;  // set while the engine's thread waits here
 };
 
 }  // namespace tallyrun::node

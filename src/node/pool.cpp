@@ -30,7 +30,7 @@ void Pool::work() {
     queue_.pop_front();
     ++busy_;
     lock.unlock();
-    if (custody::Completion completion = job()) mailbox_.post(std::move(completion));
+    if (custody::Completion completion = job()) mailbox_.post(std::move(completion), urgency_);
     job = nullptr;
     lock.lock();
     --busy_;
