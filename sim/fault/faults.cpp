@@ -196,6 +196,7 @@ void Faults::hold(MemberId member, Duration length) {
 
 void Faults::harm(MemberId member, Disks disks) {
   if (disks != Disks::kReplicas) world_.oracle.record(member).harmed_at = world_.timeline.now();
+  if (disks != Disks::kOriginLog) world_.oracle.record(member).replicas_harmed_at = world_.timeline.now();
 }
 
 std::vector<Disk*> Faults::disks_of(MemberId member, Disks disks) {

@@ -17,7 +17,8 @@ struct World;
 struct Record {
   static constexpr Moment kNone = -1s;
 
-  Moment harmed_at = kNone;                       // its origin log was wiped, rewound or damaged
+  Moment harmed_at = kNone;  // its origin log was wiped, rewound or damaged
+  Moment replicas_harmed_at = kNone;
   std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of it
   Moment waived_at = kNone;

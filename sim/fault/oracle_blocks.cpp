@@ -176,9 +176,10 @@ const Entry* Oracle::first_hole(MemberId origin) {
       return !record(member).dead && !world_.saboteur.controls(member) &&
              world_.machine(member).holds(*entry);
     };
-    // Checkpoints are kept beside the origin logs.
+    // A checkpoint stands for the trimmed blocks, as long as it is kept.
     const auto remembers = [&](MemberId member) {
-      return !record(member).dead && record(member).harmed_at < entry->sealed_at;
+      const Record& past = record(member);
+      return !past.dead && (member == origin ? past.harmed_at : past.replicas_harmed_at) < entry->sealed_at;
     };
     if (entry->trimmed && std::any_of(members.begin(), members.end(), remembers)) continue;
     if (std::none_of(members.begin(), members.end(), holds)) return entry;

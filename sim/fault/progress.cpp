@@ -94,10 +94,9 @@ std::string lack_in_stream(World& world, const Statuses& statuses, MemberId orig
   std::erase_if(unhurt, [&](const auto& told) { return stream_in(told.second, origin).damaged_bytes > 0; });
   if (statuses.contains(origin)) {
     const custody::State state = statuses.at(origin).state;
-    if (state == custody::State::kRecovering ||
-        (state == custody::State::kStarting && !unhurt.contains(origin)))
-      unhurt.clear();
-    if (unhurt.size() == statuses.size()) return lack;
+    // A block that nobody remembers is simply replaced.
+    if (unhurt.size() == statuses.size() && !hole->trimmed) return lack;
+    if (state == custody::State::kRecovering || state == custody::State::kStarting) unhurt.clear();
   }
   world.trace.count("limit: no copy of a block is left");
   return lack_of_delivery(world, unhurt, origin, hole->block.header.first_sequence);

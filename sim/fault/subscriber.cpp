@@ -33,8 +33,9 @@ bool Subscriber::pins(const Entry& entry) const {
 
 // A commit is confirmed once a majority would notice its loss.
 bool Subscriber::may_be_forgotten(Moment committed_at) const {
-  return world_.oracle.record(home()).harmed_at >= committed_at &&
-         world_.oracle.most_were_harmed_since(committed_at);
+  const Record& record = world_.oracle.record(home());
+  return record.harmed_at >= committed_at &&
+         (record.waived_at >= committed_at || world_.oracle.most_were_harmed_since(committed_at));
 }
 
 ledger::Position Subscriber::position(MemberId origin) const {
