@@ -54,6 +54,9 @@ void Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
     status.ok() ? on_open(interest) : on_open(status);
   };
   const auto scope = interest_.origins.empty() ? custody::Scope::kAllStreams : custody::Scope::kNamedStreams;
+  // Only a place that the node has chosen needs to be safe first: the client could not name it again.
+  if (start_ == v1::SubscribeRequest::START_BEGINNING)
+    return on_committed(engine.enrol(consumer_, interest_.cursor, scope, now));
   engine.commit(consumer_, interest_.cursor, std::move(on_committed), now, scope);
 }
 

@@ -1,11 +1,23 @@
 #include "custody/consumers.h"
 
+#include "base/try.h"
+
 namespace tallyrun::custody {
 namespace {
 
 constexpr std::size_t kConsumersMax = 64;
 constexpr std::size_t kNameBytesMax = 64;
 constexpr std::size_t kCommitsWaitingMax = 4096;
+
+ledger::Sequence passed_in(const Memory& memory, MemberId origin) {
+  if (memory.consumers_lost > 0) return 0;
+  ledger::Sequence passed = UINT64_MAX;
+  for (const auto& [name, consumer] : memory.consumers) {
+    if (consumer.scope == Scope::kNamedStreams && !consumer.cursor.positions.contains(origin)) continue;
+    passed = std::min(passed, consumer.cursor.of(origin).next);
+  }
+  return passed;
+}
 
 }  // namespace
 
@@ -25,19 +37,26 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
   return absl::OkStatus();
 }
 
-void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
-                       Instant now) {
-  if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
+absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope,
+                              Instant now) {
+  TALLYRUN_TRY(check(name, cursor));
   const bool is_new = !keeper_.latest().consumers.contains(name);
-  Memory& memory = keeper_.change(now + context_.periods.background());
+  Memory& memory = keeper_.change(is_new ? now : now + context_.periods.background());
   if (is_new && memory.consumers_lost > 0) --memory.consumers_lost;
   NamedCursor& consumer = memory.consumers.try_emplace(name, NamedCursor{.scope = scope}).first->second;
-  hurry_ |= is_new || (consumer.rewound && !cursor.positions.empty());
   for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
   if (!cursor.positions.empty()) {
     consumer.rewound = false;
     committed_.insert(name);
   }
+  return absl::OkStatus();
+}
+
+void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
+                       Instant now) {
+  const bool is_new = !keeper_.latest().consumers.contains(name);
+  if (const absl::Status status = enrol(name, cursor, scope, now); !status.ok()) return on_done(status);
+  hurry_ |= is_new;
   await_confirmation(std::move(on_done), now);
 }
 
@@ -107,13 +126,7 @@ std::uint32_t Consumers::count() const {
 }
 
 ledger::Sequence Consumers::passed(MemberId origin) const {
-  if (keeper_.stored().consumers_lost > 0) return 0;
-  ledger::Sequence passed = UINT64_MAX;
-  for (const auto& [name, consumer] : keeper_.stored().consumers) {
-    if (consumer.scope == Scope::kNamedStreams && !consumer.cursor.positions.contains(origin)) continue;
-    passed = std::min(passed, consumer.cursor.of(origin).next);
-  }
-  return passed;
+  return std::min(passed_in(keeper_.stored(), origin), passed_in(keeper_.latest(), origin));
 }
 
 }  // namespace tallyrun::custody

@@ -14,12 +14,14 @@ class Consumers {
  public:
   Consumers(Context& context, Keeper& keeper) : context_{context}, keeper_{keeper} {}
 
+  // A commit that nobody waits for.
+  absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
   void commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
               Instant now);
   void remove(const std::string& name, OnDone on_done, Instant now);
   // `counter` is stored here and by a majority.
   void confirm(std::uint64_t counter, Instant now);
-  // Whether a subscriber has begun to wait for a confirmation since the last call.
+  // Whether a consumer has come or gone since the last call, which somebody is likely to wait for.
   [[nodiscard]] bool take_hurry() { return std::exchange(hurry_, false); }
   // Only once the node knows whether its disk was current.
   absl::StatusOr<ledger::Cursor> resume(const std::string& name) const;
@@ -28,9 +30,9 @@ class Consumers {
   // The disk was old or empty, and peers remember this many consumers.
   void on_recovered(std::uint32_t remembered, Instant now);
 
-  // These two go by what is stored.
+  // Of those that are stored.
   std::uint32_t count() const;
-  // The first sequence that some consumer has not passed.
+  // The first sequence that some consumer has not passed, or would not have after a crash.
   ledger::Sequence passed(MemberId origin) const;
 
  private:

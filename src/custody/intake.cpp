@@ -67,13 +67,15 @@ bool Intake::may_submit(const ledger::Batch& batch) const {
 // One batch of any size fits.
 bool Intake::has_room_for(const Submission& submission) const {
   return room_.empty() ||
-         room_.memory_bytes() + submission.memory_bytes() <= context_.settings.waiting_bytes();
+         room_.memory_bytes() + retry_bytes_ + submission.memory_bytes() <= context_.settings.waiting_bytes();
 }
 
 // Retries wait for no admission: they take nothing from the network.
 void Intake::check_retry(Submission submission) {
   const std::size_t bytes = submission.memory_bytes();
-  if (retry_bytes_ > context_.settings.waiting_bytes() / 4)
+  // A quarter of the queue's memory comes on top for them, however full it is.
+  const std::size_t budget = context_.settings.waiting_bytes();
+  if (retry_bytes_ > budget / 4 + budget - std::min(budget, room_.memory_bytes()))
     return refuse(std::move(submission), Reason::kUnchecked);
   retry_bytes_ += bytes;
   Unchecked unchecked{submission.batch, producer_of(submission.batch)->key};

@@ -86,6 +86,11 @@ void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, c
   parts_->consumers.commit(consumer, cursor, scope, std::move(on_done), now);
 }
 
+absl::Status Engine::enrol(const std::string& consumer, const ledger::Cursor& cursor, custody::Scope scope,
+                           Instant now) {
+  return parts_->consumers.enrol(consumer, cursor, scope, now);
+}
+
 void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now) {
   parts_->consumers.remove(consumer, std::move(on_done), now);
 }

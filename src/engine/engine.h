@@ -78,6 +78,9 @@ class Engine {
   // majority would notice its loss, which takes a second or two. UNAVAILABLE: not yet; commit again.
   void commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done, Instant now,
               custody::Scope scope = custody::Scope::kAllStreams);
+  // A commit that nobody waits for. It holds back trimming from now on.
+  absl::Status enrol(const std::string& consumer, const ledger::Cursor& cursor, custody::Scope scope,
+                     Instant now);
   void remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now);
   // Where a consumer that brings no cursor of its own goes on. NOT_FOUND: it is new. UNAVAILABLE: the node
   // does not know yet whether its disk is current. FAILED_PRECONDITION: the cursor was, or may have been,

@@ -72,10 +72,8 @@ void Parts::post_note(MemberId peer, bool urgent) {
   multicast.set_note(peer, std::move(note), urgent);
 }
 
-void Parts::post_to_the_hurried() {
-  for (const MemberId peer : context.peers) {
-    if (correspondents[index_of(peer)].hurried) post_note(peer, true);
-  }
+void Parts::post_notes() {
+  for (const MemberId peer : context.peers) post_note(peer, correspondents[index_of(peer)].hurried);
 }
 
 void Parts::post_headline(Instant now) {

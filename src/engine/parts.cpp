@@ -80,7 +80,7 @@ void Parts::tick(Instant now) {
   witness.tick(now);
   if (service && state(now) != custody::State::kHalted) trimmer.tick(now);
   if (now >= choose_at) choose_prompt_peers(now);
-  for (const MemberId peer : context.peers) post_note(peer, false);
+  post_notes();
 }
 
 void Parts::keep_lease(Instant now) {

@@ -35,7 +35,7 @@ struct Parts {
   void on_report(MemberId peer, const custody::Note& note, Instant now);
   custody::Note note_for(MemberId peer) const;
   void post_note(MemberId peer, bool urgent);
-  void post_to_the_hurried();
+  void post_notes();
   void post_headline(Instant now);
   void choose_prompt_peers(Instant now);
 
@@ -51,8 +51,8 @@ struct Parts {
   custody::Context context;
   custody::Feed feed{*archive};
   custody::RetryState retries{0};
-  custody::Keeper keeper{context, [this](Instant) { post_to_the_hurried(); }};
-  custody::Disks disks{context, [this](Instant) { post_to_the_hurried(); }};
+  custody::Keeper keeper{context, [this](Instant) { post_notes(); }};
+  custody::Disks disks{context, [this](Instant) { post_notes(); }};
   custody::Saver saver{context, retries};
   custody::Intake intake{context, retries, saver};
   custody::Receiver receiver{context,
