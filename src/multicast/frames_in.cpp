@@ -47,15 +47,16 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
     return;
   }
   context.counters.chunk_bytes_received += chunk.bytes.size();
-  Slice copy;
-  if (chunk.leg == Leg::kFirstHop) {
-    copy = Slice::copy_of(chunk.bytes);
-    relay.on_first_hop(chunk, copy, arrival.at, now);
-  }
+  if (chunk.leg == Leg::kFirstHop) relay.on_first_hop(chunk, arrival.at, now);
   if (chunk.leg == Leg::kRepair) mender.on_chunk(chunk, now);
   (chunk.leg == Leg::kFirstHop || chunk.leg == Leg::kFanOut ? live_bytes : repair_bytes) +=
       chunk.bytes.size();
-  receiver.on_chunk(arrival.from, chunk, copy, now);
+  if (!splicer.is_continued_by(arrival.from, chunk)) hand_on_spliced(now);
+  splicer.add(arrival.from, chunk);
+}
+
+void Multicast::Parts::hand_on_spliced(Instant now) {
+  splicer.flush([&](MemberId from, const Chunk& chunk) { receiver.on_chunk(from, chunk, now); });
 }
 
 void Multicast::Parts::on_post(MemberId from, const Post& post, Instant now) {

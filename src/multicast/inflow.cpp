@@ -8,8 +8,7 @@ constexpr std::size_t kBlockBytesMin = 32;
 
 }  // namespace
 
-Inflow::Taken Inflow::add(const Chunk& chunk, const Slice& copy, MemberId from, Room room, Instant gap_due,
-                          Instant now) {
+Inflow::Taken Inflow::add(const Chunk& chunk, MemberId from, Room room, Instant gap_due, Instant now) {
   Range range = chunk.range();
   if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_end_, range.end});
   Taken taken;
@@ -23,9 +22,8 @@ Inflow::Taken Inflow::add(const Chunk& chunk, const Slice& copy, MemberId from, 
       return false;
     }
     const ByteView part = chunk.bytes.subspan(gap.range.begin - chunk.offset, gap.range.size());
-    pieces_.emplace_hint(
-        pieces_.end(), gap.range.begin,
-        Held{part.size() == copy.size() ? copy : Slice::copy_of(part), from, chunk.leg != Leg::kHearsay});
+    pieces_.emplace_hint(pieces_.end(), gap.range.begin,
+                         Held{Slice::copy_of(part), from, chunk.leg != Leg::kHearsay});
     memory_ += part.size() + kPieceBytes;
     taken.bytes += part.size();
     return true;

@@ -26,8 +26,8 @@ class Inflow {
     std::size_t bytes = 0;
     std::size_t bytes_without_room = 0;
   };
-  // `gap_due`: when to ask for any gap that this chunk reveals. `copy`: the chunk's bytes, if one is at hand.
-  Taken add(const Chunk& chunk, const Slice& copy, MemberId from, Room room, Instant gap_due, Instant now);
+  // `gap_due`: when to ask for any gap that this chunk reveals.
+  Taken add(const Chunk& chunk, MemberId from, Room room, Instant gap_due, Instant now);
   // Somebody says that the stream reaches this far.
   void extend(Offset end, Instant gap_due, Instant now);
   // The origin says that a block ends here, and that it had sent nothing further a moment ago.

@@ -123,7 +123,8 @@ void Links::describe(Report& report, Instant now) {
   };
   const double reserved = since(&Counters::control_bytes_sent) + since(&Counters::repair_bytes_sent);
   reserved_.add_since_last(reserved, now);
-  sent_.add_since_last(reserved + since(&Counters::first_hop_bytes_sent) + since(&Counters::fan_out_bytes_sent), now);
+  sent_.add_since_last(
+      reserved + since(&Counters::first_hop_bytes_sent) + since(&Counters::fan_out_bytes_sent), now);
   received_.add_since_last(since(&Counters::bytes_received), now);
   overhead_received_.add_since_last(
       since(&Counters::bytes_received) * context_.efficiency() - since(&Counters::chunk_bytes_received), now);

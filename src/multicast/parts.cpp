@@ -55,6 +55,7 @@ void Multicast::Parts::notice_stall(Instant now) {
 
 void Multicast::Parts::poll(Instant now) {
   notice_stall(now);
+  hand_on_spliced(now);
   if (now >= std::min(replan_due, rates_due)) replan(now);
   links.poll(now);
   follow_downlink(now);
@@ -70,7 +71,7 @@ void Multicast::Parts::poll(Instant now) {
 }
 
 Instant Multicast::Parts::next_deadline() const {
-  if (!letters.empty()) return kLongAgo;
+  if (!letters.empty() || !splicer.empty()) return kLongAgo;
   return std::min({replan_due, rates_due, links.next_deadline(), heartbeats.next_deadline(),
                    post_office.next_deadline(), relay.next_deadline(), dispatcher.next_deadline(),
                    requester.next_deadline(), uplink.next_deadline()});

@@ -11,6 +11,7 @@
 #include "multicast/links.h"
 #include "multicast/multicast.h"
 #include "multicast/requester.h"
+#include "multicast/splicer.h"
 #include "multicast/uplink.h"
 
 namespace tallyrun::multicast {
@@ -27,6 +28,7 @@ struct Multicast::Parts {
   // In frames_in.cpp.
   void on_datagram(const Arrival& arrival, Instant now);
   void on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now);
+  void hand_on_spliced(Instant now);
   void on_post(MemberId from, const Post& post, Instant now);
   void on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now);
 
@@ -43,6 +45,7 @@ struct Multicast::Parts {
   Relay relay{context};
   Dispatcher dispatcher{context, planner.plan(), relay};
   Gate gate{context, planner.plan(), dispatcher};
+  Splicer splicer;
   Receiver receiver{context};
   Mender mender{context};
   Requester requester{context, receiver, mender};

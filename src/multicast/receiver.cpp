@@ -22,7 +22,7 @@ void Receiver::change(MemberId origin, Instant now, Change apply) {
   if (!inflow.gaps().empty()) gap_due_ = std::min(gap_due_, now + patience_);
 }
 
-void Receiver::on_chunk(MemberId from, const Chunk& chunk, const Slice& copy, Instant now) {
+void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   if (!is_gathered(chunk.origin)) return;
   const bool vouched = chunk.leg == Leg::kRepair || from == chunk.origin;
   if (!vouched && now < context_.peer(from).misconduct.distrusted_until) return;
@@ -33,7 +33,7 @@ void Receiver::on_chunk(MemberId from, const Chunk& chunk, const Slice& copy, In
                         memory_ < limit + context_.settings.block_bytes_max / 4 * 5;
   const Inflow::Room room{favoured || memory_ < limit / 4 * 3, favoured || memory_ < limit};
   change(chunk.origin, now, [&](Inflow& inflow) {
-    const Inflow::Taken taken = inflow.add(chunk, copy, from, room, now + patience_, now);
+    const Inflow::Taken taken = inflow.add(chunk, from, room, now + patience_, now);
     context_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
     context_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   });

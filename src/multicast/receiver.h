@@ -22,7 +22,7 @@ class Receiver {
   // How long a chunk may be later than its successors before we ask for it.
   void set_patience(Duration patience) { patience_ = patience; }
 
-  void on_chunk(MemberId from, const Chunk& chunk, const Slice& copy, Instant now);
+  void on_chunk(MemberId from, const Chunk& chunk, Instant now);
   void on_sent(const Sent& sent, Instant now);
   void on_claim(MemberId from, MemberId origin, Offset end, Instant now);
 

@@ -37,7 +37,8 @@ Duration Relay::queue_smoothed(Instant now) const {
                           std::exp(-ratio(now - queue_changed_, context_.timing.horizon / 6)));
 }
 
-void Relay::on_first_hop(const Chunk& chunk, Slice bytes, Instant arrived, Instant now) {
+void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now) {
+  const ByteView bytes = chunk.bytes;
   RelayClient& client = clients_[chunk.origin];
   const bool stale = now - arrived > 2 * context_.timing.stall();
   const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
@@ -48,7 +49,7 @@ void Relay::on_first_hop(const Chunk& chunk, Slice bytes, Instant arrived, Insta
   } else {
     client.on_taken(chunk.ticket, now);
     change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
-    queue_.push_back({chunk.origin, chunk.offset, std::move(bytes), now, chunk.ticket});
+    queue_.push_back({chunk.origin, chunk.offset, Slice::copy_of(bytes), now, chunk.ticket});
   }
   receipts_due_ = std::min(receipts_due_, client.receipt_due());
 }

@@ -17,7 +17,7 @@ class Relay {
 
   // `capacity`: stream bytes a second that it can rebroadcast.
   void on_plan(Rate capacity, Instant now);
-  void on_first_hop(const Chunk& chunk, Slice bytes, Instant arrived, Instant now);
+  void on_first_hop(const Chunk& chunk, Instant arrived, Instant now);
   void add_own(Offset offset, Slice bytes, Instant now);
   // After a stall the origins have sent their chunks another way, and a second copy would be a storm.
   void on_woken(Instant now);
