@@ -19,8 +19,14 @@ room: the batch may be the retry of a saved one, which only the engine knows. Wh
 **Payloads are not copied on the way out.** The generated code would copy each into a message and again into gRPC's
 buffer. `run_encoding.cpp` writes the few bytes of framing by hand and lends the socket the block itself; a test holds it
 to the generated code's meaning. We did not build the copying version. On the way in there is one copy, from gRPC's
-pieces into one buffer. With 1 MB batches the API's threads took 0.98 cores for 507 MB/s in and 1,518 MB/s out (to
-three subscribers), on a busy machine.
+pieces into one buffer. Three runs of one node on memory-backed disks, on a machine busy with other work:
+
+| batches | saved | sent to subscribers | the API's threads, in cores |
+| --- | --- | --- | --- |
+| 1 MB, three subscribers | 312, 303, 1,130 MB/s | 935, 909, 1,694 MB/s | 0.55, 0.49, 1.28 |
+| 512 bytes, one subscriber | 42,658, 49,088, 56,323 a second | all | 0.47, 0.48, 0.51 |
+
+No thread of the node was busy in the two slow runs with large batches; we did not find what they waited for.
 
 **gRPC's own limit on a message is not enough**: the node grew to 92 MB while a client sent a message of 600 MB, though
 the limit is 17 MiB. What stops it is the resource quota. Our first test of this proved nothing, because its hand-made
