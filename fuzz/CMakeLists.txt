@@ -5,8 +5,8 @@ list(FILTER targets EXCLUDE REGEX "/main\\.cpp$")
 add_custom_target(fuzzers)
 
 # The rest of the node's folder would bring in all of gRPC.
-file(GLOB configuration_sources ${PROJECT_SOURCE_DIR}/src/node/config*.cpp ${PROJECT_SOURCE_DIR}/src/node/units.cpp)
-list(FILTER configuration_sources EXCLUDE REGEX "_test\\.cpp$")
+set(configuration_sources config.cpp config_fields.cpp text_file.cpp units.cpp)
+list(TRANSFORM configuration_sources PREPEND ${PROJECT_SOURCE_DIR}/src/node/)
 
 if(NOT TALLYRUN_FUZZ)
   add_library(fuzz OBJECT ${targets} main.cpp)

@@ -75,7 +75,7 @@ void Producer::send(Submission& submission, Instant now) {
   in_flight_.push_back(&submission);
   ++submission.attempts_open;
   // An impatient client sends a batch again while its first attempt is still open.
-  if (dice_.chance(0.03)) waiting_.push_back(&submission);
+  if (!std::exchange(submission.was_sent, true) && dice_.chance(0.05)) waiting_.push_back(&submission);
   machine_.engine().submit(
       submission.hashed.batch, now + world_.setup.load.patience,
       [this, &submission, run = machine_.run()](custody::Outcome outcome) {

@@ -41,6 +41,18 @@ std::string lack_of_alarm(World& world, const Statuses& statuses, MemberId origi
   return "";
 }
 
+// A member has taken the other side of a fork and lost it to damage, so all that it can report is the damage.
+bool has_unprovable_fork(World& world, const Statuses& statuses, MemberId origin) {
+  const Stream& stream = world.chronicle.stream(origin);
+  return stream.may_fork && std::any_of(statuses.begin(), statuses.end(), [&](const auto& told) {
+           const auto was_its_own = [&](const Entry& entry) {
+             return !stream.has(entry) && entry.synced_by.contains(told.first);
+           };
+           return stream_in(told.second, origin).damaged_bytes > 0 &&
+                  std::any_of(stream.entries.begin(), stream.entries.end(), was_its_own);
+         });
+}
+
 std::string lack_of_saving(World& world, const custody::Status& status, MemberId origin) {
   if (status.state != custody::State::kServing) {
     return fmt::format("{} is {}: {}", origin, name_of(status.state), status.detail);
@@ -86,7 +98,8 @@ std::string lack_in_stream(World& world, const Statuses& statuses, MemberId orig
     return lack_of_alarm(world, statuses, origin);
   }
   std::string lack = lack_in_whole_stream(world, statuses, origin);
-  const Entry* hole = lack.empty() ? nullptr : world.oracle.first_hole(origin);
+  if (lack.empty() || has_unprovable_fork(world, statuses, origin)) return "";
+  const Entry* hole = world.oracle.first_hole(origin);
   if (!hole) return lack;
 
   // Those that report damage may be stuck, and an origin that cannot start holds up its whole stream.

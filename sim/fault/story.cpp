@@ -102,6 +102,7 @@ class Story {
   void endure_hostility() {
     const std::vector<MemberId> members = running();
     const MemberId culprit = world_.saboteur.member().value_or(dice_.pick(members));
+    if (!world_.machine(culprit).is_up() || !world_.registry.is_member(culprit)) return;
     const auto vice = static_cast<Vice>(dice_.below(kViceCount - 1));
     world_.trace.count("ordeal: a hostile member");
     world_.saboteur.corrupt(culprit, vice, 1);

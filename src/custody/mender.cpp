@@ -4,6 +4,8 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr std::size_t kRepairsMax = 8;
+// Mending goes backwards from the end. If nobody has that, all that was fetched before it is wasted.
+constexpr std::uint64_t kFirstStepBytes = 4 << 10;
 constexpr std::uint64_t kStepBytes = 1 << 20;
 
 }  // namespace
@@ -37,7 +39,8 @@ void Mender::tick(Instant now) {
     if (repairs_.contains(origin)) continue;
     context_.warn("damage", fmt::format("fetching the damaged bytes {} to {} of the stream of {} again",
                                         range.begin, range.end, context_.name_of(origin)));
-    fetch(origin, repairs_[origin] = {.damage = range}, kStepBytes, now);
+    fetch(origin, repairs_[origin] = {.damage = range},
+          std::clamp(std::exchange(next_steps_[origin], 0), kFirstStepBytes, kStepBytes), now);
   }
 }
 
@@ -68,6 +71,7 @@ void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now)
   repair.writing = false;
   if (status.ok()) {
     ++context_.counters.blocks_mended;
+    next_steps_[origin] = 8 * repair.wanted.size();
     repairs_.erase(origin);
     feed_.touch(origin);
     tick(now);

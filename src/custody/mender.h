@@ -30,6 +30,7 @@ class Mender {
   Context& context_;
   Feed& feed_;
   std::map<MemberId, Repair> repairs_;
+  std::map<MemberId, std::uint64_t> next_steps_;  // after one that succeeded
 };
 
 }  // namespace tallyrun::custody

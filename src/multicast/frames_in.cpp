@@ -48,7 +48,7 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
   }
   context.counters.chunk_bytes_received += chunk.bytes.size();
   if (chunk.leg == Leg::kFirstHop) relay.on_first_hop(chunk, arrival.at, now);
-  if (chunk.leg == Leg::kRepair) mender.on_chunk(chunk, now);
+  if (chunk.leg == Leg::kRepair) mender.on_chunk(arrival.from, chunk, now);
   (chunk.leg == Leg::kFirstHop || chunk.leg == Leg::kFanOut ? live_bytes : repair_bytes) +=
       chunk.bytes.size();
   if (!splicer.is_continued_by(arrival.from, chunk)) hand_on_spliced(now);

@@ -10,8 +10,9 @@ std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instan
   const std::optional<MemberId> claimant = if_direct(need.claimant);
   // Where somebody has lied, chance must pick, or the same liar would be asked for ever.
   if (need.verified_only) {
+    if (if_direct(*need.source) && gap.attempts % 4 != 3) return *need.source;
     const std::optional<MemberId> likely = origin ? origin : claimant;
-    return likely && context_.random.chance(0.6) ? likely : anyone();
+    return *need.source = likely && context_.random.chance(0.6) ? likely : anyone();
   }
   // Two neighbours, then those who must have it. Chance again, in case they are wrong.
   switch (gap.attempts % 5) {

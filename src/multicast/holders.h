@@ -17,6 +17,8 @@ class Holders {
     MemberId origin{};
     std::optional<MemberId> claimant;
     bool verified_only = false;
+    // Whom the wanted block's other vouched-for bytes come from. Mixed with a liar's, none would be of use.
+    std::optional<MemberId>* source = nullptr;
   };
 
   explicit Holders(Context& context) : context_{context} {}

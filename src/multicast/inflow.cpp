@@ -17,6 +17,7 @@ Inflow::Taken Inflow::add(const Chunk& chunk, MemberId from, Room room, Instant 
   const Offset missing_before = gaps_.first_missing();
 
   const auto take = [&](const Gap& gap) {
+    if (gap.range.begin < wary_end_ && from != origin_ && gap.asked != from) return false;
     if (!(gap.attempts > 0 ? room.for_asked : room.for_unasked)) {
       taken.bytes_without_room += gap.range.size();
       return false;

@@ -18,10 +18,11 @@ void Mender::cancel(MemberId origin, Range range) {
   }
 }
 
-void Mender::on_chunk(const Chunk& chunk, Instant now) {
+void Mender::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   running_.remove_if([&](Job& job) {
     if (job.origin != chunk.origin) return false;
     job.gaps.fill(chunk.range(), [&](const Gap& gap) {
+      if (gap.asked != from) return false;
       std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset],
                   gap.range.size());
       job.progressed = now;

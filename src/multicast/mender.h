@@ -16,13 +16,14 @@ class Mender {
     Gaps gaps;
     Bytes bytes;
     Instant progressed;
+    std::optional<MemberId> source;
   };
 
   explicit Mender(Context& context) : context_{context} {}
 
   void add(MemberId origin, Range range);
   void cancel(MemberId origin, Range range);
-  void on_chunk(const Chunk& chunk, Instant now);
+  void on_chunk(MemberId from, const Chunk& chunk, Instant now);
   // Starts waiting jobs, and sends those that nobody can serve to the back of the line. True if any started.
   bool poll(Instant now);
 

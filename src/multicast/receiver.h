@@ -15,6 +15,7 @@ class Receiver {
     bool gathering = true;
     std::optional<MemberId> claimant;  // who last said that it has more than we do
     Instant sought = kLongAgo;
+    std::optional<MemberId> source;  // see Holders::Need
   };
 
   explicit Receiver(Context& context) : context_{context} {}

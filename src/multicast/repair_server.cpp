@@ -22,7 +22,7 @@ bool RepairServer::has_room(MemberId from, std::uint64_t bytes) {
   const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.horizon / 2);
   const std::size_t limit = std::min(static_cast<std::size_t>(soon), context_.memory_for_repairs());
   const std::size_t waiting = clients_[from].bytes;
-  if (bytes > kRequestBytesMax) return false;
+  if (bytes > kRequestBytesMax || bytes_ >= context_.memory_for_repairs()) return false;
   if (waiting == 0) return bytes_ < limit || bytes <= 8 * context_.settings.datagram_bytes;
   return bytes_ < limit && waiting < limit / 2;
 }
@@ -39,7 +39,7 @@ void RepairServer::on_request(MemberId from, const Request& request) {
   int& refusals = clients_[from].refusals_in_a_row;
   refusals = std::max(0, refusals - 2);
 
-  const std::size_t bytes_max = std::max(context_.memory_for_repairs(), 8 * context_.settings.datagram_bytes);
+  const std::size_t bytes_max = std::max(context_.memory_for_repairs() / 4, context_.settings.datagram_bytes);
   const Range range = request.range.within({0, request.range.begin + bytes_max});
   if (range != request.range) context_.send(from, Lack{origin, {range.end, request.range.end}, true});
   const Inflow& inflow = receiver_.stream(origin).inflow;

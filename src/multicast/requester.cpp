@@ -31,7 +31,9 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   }
   if (bytes == 0) return;
   pacer_.charge(-bytes, now);
-  holders_.burden(from, lack.busy ? timing.horizon / 3 : timing.horizon / 30, now);
+  // What it will not send keeps it from nothing else.
+  const Duration spared = holders_.rate_of(from).time_for(bytes);
+  holders_.burden(from, lack.busy ? timing.horizon / 3 : timing.horizon / 30 - spared, now);
 }
 
 std::vector<Requester::Want> Requester::wants(Instant now) {
@@ -39,13 +41,13 @@ std::vector<Requester::Want> Requester::wants(Instant now) {
   for (const MemberId origin : receiver_.unfinished()) {
     Receiver::Stream& stream = receiver_.stream(origin);
     if (stream.inflow.gaps().empty()) continue;
-    wants.push_back({{origin, stream.claimant},
+    wants.push_back({{origin, stream.claimant, false, &stream.source},
                      &stream.inflow.gaps(),
                      stream.inflow.wary_end(),
                      receiver_.room_end(origin, now)});
   }
   for (Mender::Job& job : mender_.running())
-    wants.push_back({{job.origin}, &job.gaps, kOffsetMax, kOffsetMax});
+    wants.push_back({{.origin = job.origin, .source = &job.source}, &job.gaps, kOffsetMax, kOffsetMax});
   if (!wants.empty())
     std::rotate(wants.begin(), wants.begin() + static_cast<std::ptrdiff_t>(turn_ % wants.size()),
                 wants.end());
