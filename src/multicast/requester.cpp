@@ -128,9 +128,11 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
 
   // A request is served in one burst, which neither link's buffer should notice.
   const Rate rate = holders_.rate_of(*holder);
+  const auto datagram = static_cast<double>(context_.settings.datagram_bytes);
+  const double bytes_min = std::clamp(pacer_.rate().bytes_in(timing.horizon), 2 * datagram, 8 * datagram);
   const double bytes_max =
       std::clamp(std::min(rate.bytes_in(timing.horizon / 10), pacer_.rate().bytes_in(timing.horizon / 60)),
-                 8 * static_cast<double>(context_.settings.datagram_bytes), kRequestBytesMax);
+                 bytes_min, kRequestBytesMax);
   const Range range = gap.range.within({gap.range.begin, gap.range.begin + static_cast<Offset>(bytes_max)});
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, rate.time_for(bytes), now);
