@@ -7,8 +7,16 @@ void RelayAudit::Record::add(bool has_failed) {
   failed = 0.9 * failed + (has_failed ? 1 : 0);
 }
 
+std::deque<RelayAudit::Assignment>::iterator RelayAudit::first_within(Range range) {
+  return std::partition_point(recent_.begin(), recent_.end(),
+                              [&](auto& past) { return past.range.end <= range.begin; });
+}
+
 void RelayAudit::on_assigned(MemberId relay, Range range, Instant now) {
-  if (!recent_.empty() && range.begin < recent_.back().range.end) return;
+  if (!recent_.empty() && range.begin < recent_.back().range.end) {
+    if (const auto past = first_within(range); past->range.begin < range.end) past->handed_back = true;
+    return;
+  }
   recent_.push_back({relay, range, now});
 }
 
@@ -17,8 +25,7 @@ void RelayAudit::on_request(MemberId from, Range range) {
   if (context_.peer(from).report.catching_up) return;
   // One complainer may just be lying, or losing packets, unless there is nobody else to complain.
   const bool one_is_enough = context_.neighbours.size() <= 2;
-  auto at = std::partition_point(recent_.begin(), recent_.end(),
-                                 [&](auto& past) { return past.range.end <= range.begin; });
+  auto at = first_within(range);
   for (int i = 0; i < kAssignmentsPerRequest && at != recent_.end() && at->range.begin < range.end;
        ++i, ++at) {
     at->failed |= one_is_enough || (at->complainer && at->complainer != from);
@@ -29,7 +36,19 @@ void RelayAudit::on_request(MemberId from, Range range) {
 void RelayAudit::poll(Instant now) {
   for (; !recent_.empty() && now - recent_.front().at > 5 * context_.timing.horizon; recent_.pop_front()) {
     judge(recent_.front(), now);
+    judge_capacity(recent_.front());
   }
+}
+
+// A stall or a burst of loss hands chunks back too, but only for a moment.
+void RelayAudit::judge_capacity(const Assignment& assignment) {
+  Shortfall& shortfall = shortfalls_[assignment.relay];
+  shortfall.handed_back += ((assignment.handed_back ? 1 : 0) - shortfall.handed_back) / 20;
+  Peer& relay = context_.peer(assignment.relay);
+  if (shortfall.handed_back < 0.4 || !relay.report.terms || relay.report.terms->pressure >= 0.5) return;
+  if (assignment.at - shortfall.until > 10 * context_.timing.horizon) shortfall.since = assignment.at;
+  shortfall.until = assignment.at;
+  relay.misconduct.overstates_capacity |= shortfall.until - shortfall.since > 30 * context_.timing.horizon;
 }
 
 void RelayAudit::judge(const Assignment& assignment, Instant now) {

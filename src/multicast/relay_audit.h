@@ -25,6 +25,7 @@ class RelayAudit {
     Instant at;
     std::optional<MemberId> complainer;
     bool failed = false;
+    bool handed_back = false;
   };
   // The last ten or so assignments.
   struct Record {
@@ -32,11 +33,20 @@ class RelayAudit {
     void add(bool has_failed);
   };
 
+  // A relay that keeps handing chunks back, although by its own word it has room, overstates its capacity.
+  struct Shortfall {
+    double handed_back = 0;                      // the part of its last twenty or so assignments
+    Instant since = kLongAgo, until = kLongAgo;  // the present spell of handing back many
+  };
+
+  std::deque<Assignment>::iterator first_within(Range range);
   void judge(const Assignment& assignment, Instant now);
+  void judge_capacity(const Assignment& assignment);
 
   Context& context_;
   std::deque<Assignment> recent_;
   std::map<MemberId, Record> records_;
+  std::map<MemberId, Shortfall> shortfalls_;
 };
 
 }  // namespace tallyrun::multicast
