@@ -7,7 +7,7 @@ SEEDS ?= 1..2000
 CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
-.PHONY: all packages test-packages configure everything demo test package sim bench calibrate clean
+.PHONY: all packages test-packages configure everything demo test package sim planted-bugs bench calibrate clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -46,6 +46,9 @@ bench: all
 calibrate: test-packages configure
 	@cmake --build $(BUILD) -j $(JOBS) --target lab_calibration
 	$(BUILD)/test/lab_calibration --gtest_brief=1
+
+planted-bugs: checkers packages
+	@tools/plant-bugs $(BUILD) $(JOBS)
 
 clean:
 	rm -rf $(BUILD)

@@ -9,9 +9,5 @@ if(NOT TALLYRUN_SANITIZE)
   target_link_libraries(tallyrun-sim jemalloc)
 endif()
 
-if(TALLYRUN_SANITIZE)
-  add_test(NAME seeds COMMAND tallyrun-sim --seeds 1..200)
-else()
-  add_test(NAME seeds COMMAND tallyrun-sim --seeds 1..2000)
-endif()
-set_tests_properties(seeds PROPERTIES RUN_SERIAL ON)
+# `make sim` runs more.
+add_test(NAME seeds COMMAND tallyrun-sim --seeds 1..200 --jobs 4)

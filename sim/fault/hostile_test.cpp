@@ -1,0 +1,85 @@
+// A hostile member stops nobody, and is named for what it does.
+#include "sim/fault/test_world.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+using multicast::MemberStatus;
+
+constexpr MemberId kCulprit{4};
+
+// The culprit has most of the network's uplink, so that the others want it as their relay.
+Setup setup_with_one_strong_member() {
+  Setup setup = plain_setup(5);
+  setup.load = {.payload_bytes_max = 60'000, .window = 16, .patience = 2s};
+  for (std::size_t index = 0; index < index_of(kCulprit); ++index) {
+    setup.settings[index].multicast.uplink_hint = setup.sites[index].uplink = Rate::megabits(4);
+  }
+  return setup;
+}
+
+// The members that an honest one charges with something, after load has gone through despite the vice.
+template <typename Charge>
+std::set<MemberId> accused_of(Vice vice, Charge charge, const Setup& setup = setup_with_one_strong_member()) {
+  TestWorld world{setup};
+  world.saboteur.corrupt(kCulprit, vice, 1);
+  world.save(kOrigin, 400, 5s);
+  world.settle();
+  std::set<MemberId> accused;
+  for (const MemberId member : world.members()) {
+    for (const MemberStatus& other : world.machine(member).status().multicast.members) {
+      if (member != kCulprit && other.*charge) accused.insert(other.id);
+    }
+  }
+  return accused;
+}
+
+TEST(HostileMember, IsNamedForAltering) {
+  EXPECT_EQ(accused_of(Vice::kAlters, &MemberStatus::altered_chunks), std::set{kCulprit});
+}
+
+TEST(HostileMember, IsNamedForWithholding) {
+  EXPECT_EQ(accused_of(Vice::kWithholds, &MemberStatus::withheld_chunks), std::set{kCulprit});
+}
+
+TEST(HostileMember, IsNamedForFlooding) {
+  EXPECT_EQ(accused_of(Vice::kFloods, &MemberStatus::excess_requests), std::set{kCulprit});
+}
+
+TEST(HostileMember, IsNamedForGarbage) {
+  EXPECT_EQ(accused_of(Vice::kBabbles, &MemberStatus::malformed_datagrams), std::set{kCulprit});
+}
+
+TEST(HostileMember, IsNamedForOverstatingItsLinks) {
+  fault::Setup setup = setup_with_one_strong_member();
+  setup.settings[index_of(kCulprit)].multicast.uplink_hint = setup.sites[index_of(kCulprit)].uplink =
+      Rate::megabits(1);
+  EXPECT_EQ(accused_of(Vice::kBoasts, &MemberStatus::overstates_capacity, setup), std::set{kCulprit});
+}
+
+TEST(HostileMember, ThatSignsTwoHistoriesIsHaltedEverywhere) {
+  TestWorld world{plain_setup(5)};
+  world.saboteur.corrupt(kCulprit, Vice::kSignsTwoHistories, 1);
+  world.save_everywhere(5);
+  world.settle();
+  EXPECT_TRUE(world.has_met("limit: a fork, reported by all"));
+}
+
+// Once a request for up to a megabyte was read whole, whatever the limit.
+TEST(HostileMember, CannotFillASmallMemoryByAskingForMuchAtOnce) {
+  fault::Setup setup = setup_with_one_strong_member();
+  setup.load.payload_bytes_max = 8000;
+  for (engine::Settings& settings : setup.settings) {
+    settings.custody.payload_bytes_max = setup.load.payload_bytes_max;
+    settings.multicast.block_bytes_max = settings.custody.block_bytes_max();
+    settings.multicast.memory_bytes = 200'000;
+  }
+  TestWorld world{setup};
+  world.save(kOrigin, 400, 3s);
+  world.settle();
+  world.saboteur.corrupt(kCulprit, Vice::kFloods, 1);
+  world.run_for(3s);
+}
+
+}  // namespace
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,84 @@
+// The one hole in the design: an origin's disk goes back in time while the only holder of its tail is away.
+#include <gmock/gmock.h>
+
+#include "sim/fault/test_world.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+using custody::State;
+using testing::ElementsAre;
+
+// Only the peer gets the origin's last batches. Then the origin loses the last `age` of its disks, and
+// comes back while the peer is away for half a minute.
+void rewind_out_of_sight(TestWorld& world, Duration age) {
+  world.faults.rewind(kOrigin, Disks::kBoth, age, 100ms);
+  world.run_for(age - 300ms);
+  world.faults.partition({kOrigin, kPeer}, 300ms);
+  world.save(kOrigin, 2);
+  world.run_for(300ms);
+  world.faults.partition({kPeer}, 30s);
+  EXPECT_THAT(world.oracle.holders_of(*world.chronicle.stream(kOrigin).chain.back()), ElementsAre(kPeer));
+  world.save(kOrigin, 2);
+  world.run_for(25s);
+}
+
+void expect_wait_for_the_holder(TestWorld& world) {
+  EXPECT_NE(world.status(kOrigin).state, State::kServing);
+  EXPECT_THAT(world.status(kOrigin).waiting_for, ElementsAre(kPeer));
+  world.settle();
+  EXPECT_EQ(world.status(kOrigin).state, State::kServing);
+  EXPECT_FALSE(world.chronicle.stream(kOrigin).has_branches());
+}
+
+void expect_alarm_everywhere(TestWorld& world) {
+  world.run_for(6s);
+  world.settle();
+  EXPECT_EQ(world.status(kOrigin).state, State::kHalted);
+  for (const MemberId member : world.members()) {
+    EXPECT_TRUE(world.status(member).streams.at(index_of(kOrigin)).forked);
+    EXPECT_TRUE(world.oracle.record(member).has_complained);
+  }
+}
+
+TEST(ShortRewind, ForksTheStreamAndEveryMemberSaysSo) {
+  TestWorld world{plain_setup(5)};
+  rewind_out_of_sight(world, 310ms);
+  ASSERT_TRUE(world.has_met("limit: a held block replaced"));
+  expect_alarm_everywhere(world);
+}
+
+TEST(ShortRewind, IsStillReportedAfterEveryMemberHasLostPower) {
+  TestWorld world{plain_setup(5)};
+  rewind_out_of_sight(world, 310ms);
+  expect_alarm_everywhere(world);
+  for (const MemberId member : world.members()) {
+    world.faults.cut_power(member, 1s);
+    world.oracle.record(member).has_complained = false;
+  }
+  expect_alarm_everywhere(world);
+}
+
+TEST(ShortRewind, IsNoticedWhenARestartNeedsEveryone) {
+  fault::Setup setup = plain_setup(5);
+  for (engine::Settings& settings : setup.settings) settings.custody.restart_needs_everyone = true;
+  TestWorld world{setup};
+  rewind_out_of_sight(world, 310ms);
+  expect_wait_for_the_holder(world);
+}
+
+TEST(LongRewind, IsNoticedWithoutTheHolder) {
+  TestWorld world{plain_setup(5)};
+  rewind_out_of_sight(world, 8s);
+  expect_wait_for_the_holder(world);
+}
+
+TEST(LongRewind, ForksLoudlyIfTheOperatorWaivesTheHolder) {
+  TestWorld world{plain_setup(5)};
+  rewind_out_of_sight(world, 8s);
+  world.faults.waive(kOrigin, {kPeer});
+  expect_alarm_everywhere(world);
+}
+
+}  // namespace
+}  // namespace tallyrun::sim::fault
