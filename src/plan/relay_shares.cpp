@@ -55,7 +55,7 @@ std::vector<RelayShare> follow(std::span<const RelayShare> present, std::vector<
                                double load) {
   double distance = 1;
   for (const RelayShare& share : present) distance -= std::min(share.fraction, share_of(ideal, share.relay));
-  const double slack = kSlackMin + std::clamp((1 - load) / 2, 0.0, 0.12);
+  const double slack = kSlackMin + std::clamp((1 - load) / 2, 0.0, 0.06);
   if (present.empty()) return ideal;
   const double kept = slack / std::max(distance, slack);
 
@@ -108,7 +108,7 @@ Duration next_price(const Seller& seller, std::span<const Seller> market, Durati
   // With room in the network, a well-placed relay may be somewhat busier than the rest.
   const double room = std::max(0.0, 1 - pressure_mean);
   const double target =
-      std::clamp(seller.pressure, pressure_mean * 0.993 - 0.4 * room, pressure_mean * 1.007 + 0.4 * room);
+      std::clamp(seller.pressure, pressure_mean * 0.993 - 0.4 * room, pressure_mean * 1.007 + 0.25 * room);
   // Only the spare part of the load answers to the price.
   const double excess =
       seller.pressure == target
