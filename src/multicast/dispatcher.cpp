@@ -38,14 +38,15 @@ void Dispatcher::update_grants(Instant now) {
   const auto grant = [&](MemberId id, Route& route, const RelayTerms& terms, double share) {
     const Peer& relay = context_.peer(id);
     const Duration round_trip_max = (id == context_.self() ? context_.report : relay.report).round_trip_max;
-    // Until a relay has heard that we want more, we take only what it has left over.
+    // Until a relay has heard that we want more, we take only some of what it has left: others do too.
     const double part = share / std::max(terms.pressure, 0.01);
-    const Rate unclaimed = terms.capacity * std::max(1 - terms.pressure, 0.1);
+    const Rate unclaimed =
+        terms.capacity * std::max((1 - terms.pressure) * (id == context_.self() ? 0.7 : 0.3), 0.05);
     const Rate ours =
         std::min({plan_.allowance * part, plan_.rate_announced * part + unclaimed, terms.capacity});
     route.capacity = terms.capacity;
-    route.distance =
-        (relay.path.round_trip() + round_trip_max) / 2 + terms.capacity.time_for(context_.datagram_payload());
+    route.distance = (relay.path.round_trip() + round_trip_max) / 2 +
+                     terms.capacity.time_for(context_.datagram_payload()) + terms.price;
     route.backlog.set_rate(ours * correction(queue_of(id, now), relay.path.round_trip(), timing), 0s, now);
     granted += route.backlog.rate();
     capacity += terms.capacity;

@@ -40,7 +40,7 @@ class Dispatcher {
   struct Route {
     double share = 0;
     Rate capacity;
-    Duration distance{};  // to the last peer, when its queue is empty
+    Duration distance{};  // to the last peer when its queue is empty, plus its price
     Pacer backlog;        // paid off at our grant
     bool usable = false;
   };
