@@ -64,7 +64,7 @@ void Checkpoints::add(ledger::Checkpoint checkpoint, Instant now) {
 }
 
 void Checkpoints::on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now) {
-  if (height <= height_known(origin)) return;
+  if (height <= height_known(origin) || (origin == context_.self && !recovering_own_)) return;
   // With room for producers that only a newer roster lists.
   const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size() + 8;
   parcels_.fetch(origin, holder, producers * SavedNumbers::kProducerBytesMax, now);
@@ -85,7 +85,7 @@ void Checkpoints::on_fetched(MemberId holder, ByteView document, Instant now) {
     ++context_.counters.malformed_messages;
     return;
   }
-  add(*checkpoint, now);
+  if (checkpoint->origin != context_.self || recovering_own_) add(*checkpoint, now);
 }
 
 void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
@@ -93,7 +93,8 @@ void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
   const ledger::Tip end = context_.archive.extent(origin).end;
   const bool ahead =
       tip.offset > end.offset && tip.height > end.height && tip.next_sequence >= end.next_sequence;
-  if (ahead && context_.roster->find(origin) != nullptr) receiver_.jump(origin, tip, now);
+  if (ahead && receiver_.idle(origin) && context_.roster->find(origin) != nullptr)
+    receiver_.jump(origin, tip, now);
 }
 
 void Checkpoints::poll(Instant now) {

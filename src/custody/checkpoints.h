@@ -16,9 +16,13 @@ class Checkpoints {
 
   // The latest that is stored, or that of the stream's beginning. Nothing is done with one before.
   const ledger::Checkpoint& of(MemberId origin) const;
+  // Also of one that is not stored yet.
+  std::uint64_t height_known(MemberId origin) const;
   // An old one is ignored.
   void add(ledger::Checkpoint checkpoint, Instant now);
 
+  // Whether to take the node's own from peers. Once it has settled, its log must not jump.
+  void recover_own(bool recovering) { recovering_own_ = recovering; }
   // `holder` has a checkpoint of this height.
   void on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now);
   void on_want(MemberId peer, const Want& want);
@@ -35,7 +39,6 @@ class Checkpoints {
     std::vector<Fork> forks;
   };
 
-  std::uint64_t height_known(MemberId origin) const;
   void jump_if_behind(MemberId origin, Instant now);
   Round plan(store::Store store) const;
   static void carry_out(Round& round, store::Archive& archive, const ledger::Roster& roster);
@@ -47,6 +50,7 @@ class Checkpoints {
   const Consumers& consumers_;
   OnFork on_fork_;
   std::map<MemberId, ledger::Checkpoint> stored_, unstored_;
+  bool recovering_own_ = false;
   int rounds_ = 0;  // in progress
   Instant store_at_ = kLongAgo;
 };

@@ -111,6 +111,7 @@ void Receiver::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) 
       },
       [this, origin, end, batches, bytes](const absl::Status& status, Instant now) {
         if (status.ok()) {
+          at(origin).pauses = 0;
           context_.counters.batches_received += batches;
           context_.counters.bytes_received += bytes;
           context_.multicast.accept(origin, end.offset, now);
@@ -135,7 +136,8 @@ void Receiver::on_written(MemberId origin, const absl::Status& status, Instant n
 void Receiver::tick(Instant now) {
   for (const ledger::Member& member : context_.roster->members) {
     const bool storable = context_.archive.failure(context_.archive.store_of(member.id)).ok();
-    if (at(member.id).paused && at(member.id).open && storable) restart(member.id, now);
+    const Stream& stream = at(member.id);
+    if (stream.paused && stream.open && storable && now >= stream.resume_at) restart(member.id, now);
   }
 }
 
@@ -173,6 +175,9 @@ void Receiver::conclude(MemberId origin, Instant now) {
   stream.expected = stream.taken.offset;
   if (verdict == Verdict::kReject) return context_.multicast.reject(origin, now);
   stream.paused = verdict == Verdict::kPause;
+  // Each try costs the network all that is gathered before the verdict.
+  if (stream.paused)
+    stream.resume_at = now + context_.periods.heartbeat * ((1 << std::min(stream.pauses++, 4)) - 1);
   context_.multicast.seek(origin, stream.taken.offset, now);
   if (stream.paused || !stream.open) context_.multicast.suspend(origin);
   on_growth_(origin, stream.taken);
@@ -185,7 +190,8 @@ void Receiver::write_jump(MemberId origin, const ledger::Tip& tip) {
       lane_of(origin),
       [&archive = context_.archive, origin, own = origin == context_.self, tip] {
         if (own) return archive.reset(origin, tip);
-        if (tip.offset > archive.extent(origin).end.offset) archive.trim(origin, tip);
+        if (tip.offset < archive.extent(origin).end.offset) return archive.cut(origin, tip);
+        archive.trim(origin, tip);
         return absl::OkStatus();
       },
       [this, origin](const absl::Status& status, Instant now) { on_written(origin, status, now); });

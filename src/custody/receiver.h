@@ -30,7 +30,7 @@ class Receiver {
   void set_open(MemberId origin, bool open, Instant now);
   // Forgets the bytes that were gathered but not taken.
   void restart(MemberId origin, Instant now);
-  // Forgets the whole stream, and goes on from `tip`. Only the node's own stream can jump back.
+  // Forgets the whole stream, and goes on from `tip`. Going back, a replica keeps what lies before it.
   void jump(MemberId origin, const ledger::Tip& tip, Instant now);
 
   // The end of what has passed the gate, stored or about to be.
@@ -52,6 +52,8 @@ class Receiver {
   enum class Verdict { kNone, kReject, kSeek, kPause };
   struct Stream {
     bool known = false, open = false, paused = false;
+    int pauses = 0;  // since a block was last stored
+    Instant resume_at;
     Gate gate;
     ledger::Tip taken;
     ledger::Incarnation incarnation = 0;

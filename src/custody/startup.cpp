@@ -24,6 +24,7 @@ Startup::Startup(Context& context, Keeper& keeper, Receiver& receiver, Checkpoin
 
 void Startup::begin(Instant now) {
   phase_ = Phase::kSurveying;
+  checkpoints_.recover_own(true);
   began_at_ = survey_at_ = inquire_at_ = now;
   if (keeper_.latest().recovering) {
     context_.warn("recovery",
@@ -104,21 +105,20 @@ void Startup::survey(Instant now) {
     receiver_.set_open(self, end().offset < tally.end, now);
   }
   const bool heard_enough = has_heard_enough(tally, now);
+  // While it waits, its stream need not wait too: what one member holds, all may take.
+  const bool overdue = now - began_at_ > context_.periods.lease();
+  if (overdue) adopted_ = std::max(adopted_, tally.end);
   if (!receiver_.idle(self)) return;
   confirm(tally, now);
 
   const ledger::Checkpoint& checkpoint = checkpoints_.of(self);
-  const std::uint64_t checkpoint_needed =
-      std::max(tally.checkpoint, context_.archive.extent(self).begin.height);
+  const std::uint64_t checkpoint_needed = std::max(
+      {tally.checkpoint, checkpoints_.height_known(self), context_.archive.extent(self).begin.height});
   if (checkpoint.tip.height < checkpoint_needed || confirmed_checkpoint_ != Landmark::at(checkpoint.tip))
     return;
   if (!tally.unconfirmed.empty()) return;
 
-  // While it waits for the absent, its stream need not wait too.
-  if (now - began_at_ > context_.periods.lease()) {
-    const bool disk_is_vouched_for = !keeper_.latest().recovering && tally.intact > 0;
-    adopted_ = std::max(adopted_, disk_is_vouched_for ? end().offset : std::min(tally.end, end().offset));
-  }
+  if (overdue && !keeper_.latest().recovering && tally.intact > 0) adopted_ = end().offset;
 
   const ledger::Checkpoint& shortcut = keeper_.latest().replay_from;
   const bool take_shortcut = !keeper_.latest().recovering && shortcut.tip.offset > checkpoint.tip.offset;
@@ -175,6 +175,7 @@ bool Startup::has_heard_enough(const Survey::Tally& tally, Instant now) {
 
 void Startup::settle(const Survey::Tally& tally, Instant now) {
   receiver_.set_open(context_.self, false, now);
+  checkpoints_.recover_own(false);
   Memory& memory = keeper_.change(now);
   if (memory.recovering) {
     consumers_.on_recovered(tally.consumers, now);
@@ -201,9 +202,17 @@ void Startup::report(Status& status, Instant now) const {
       status.detail += "; an operator may waive members that are gone for good";
     return;
   }
+  const std::vector<store::Damage> damage = context_.archive.damage();
+  if (std::any_of(damage.begin(), damage.end(),
+                  [&](const store::Damage& it) { return it.origin == context_.self; })) {
+    status.detail =
+        "fetching damaged parts of its log; if no member has them, move the origin log aside and restart, "
+        "which gives up those batches and all after them";
+    return;
+  }
   for (const auto& [peer, landmark] : tally.unconfirmed) status.waiting_for.push_back(peer);
   status.detail = status.waiting_for.empty()
-                      ? "reading its log; damaged parts must first be fetched from peers"
+                      ? "reading its log"
                       : fmt::format("fetching its own stream from {}", context_.names_of(status.waiting_for));
 }
 

@@ -5,6 +5,15 @@
 #include "base/try.h"
 
 namespace tallyrun::custody {
+namespace {
+
+bool is_plainly_next(const store::StoredBlock& block, ledger::Position position) {
+  const bool begins_block = position.next == block.header.first_sequence;
+  return position.mark == 0 ||
+         position.mark == ledger::mark_of(begins_block ? block.header.previous : block.hash);
+}
+
+}  // namespace
 
 Run run_of(store::StoredBlock block, ledger::Sequence from, ledger::Sequence until) {
   const ledger::BlockHeader header = block.header;
@@ -33,6 +42,8 @@ absl::StatusOr<std::size_t> StreamReader::read(store::Archive& archive, ledger::
   std::size_t bytes_read = 0;
   for (store::StoredBlock& block : *blocks) {
     if (position_.next == until) break;
+    // The stream may have been cut and fetched anew since the last read.
+    if (!is_plainly_next(block, position_)) TALLYRUN_TRY(check_position(archive));
     bytes_read += block.bytes.size();
     const Run& run = runs.emplace_back(run_of(std::move(block), position_.next, until));
     position_ = {run.first_sequence + run.batches.size(), run.mark};

@@ -11,7 +11,7 @@ constexpr int kReadsPerTick = 4 * kInquiriesPerTick;
 
 }  // namespace
 
-Witness::Witness(Context& context, const Keeper& keeper, const Receiver& receiver, Fences& fences,
+Witness::Witness(Context& context, const Keeper& keeper, Receiver& receiver, Fences& fences,
                  Checkpoints& checkpoints, OnFork on_fork)
     : context_{context},
       keeper_{keeper},
@@ -22,6 +22,8 @@ Witness::Witness(Context& context, const Keeper& keeper, const Receiver& receive
 
 void Witness::tick(Instant now) {
   reads_left_ = kReadsPerTick;
+  damaged_.clear();
+  for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
   const std::vector<MemberId>& peers = context_.peers;
   int inquiries = 0;
   for (std::size_t seen = 0; seen < peers.size() && inquiries < kInquiriesPerTick; ++seen) {
@@ -45,7 +47,7 @@ std::optional<MemberId> Witness::whom_to_ask(MemberId origin, Instant now) {
   if (keeper_.latest().forks.contains(origin)) return std::nullopt;
   if (fences_.is_silent(origin, now)) return context_.random_live_peer(now);
   if (fences_.in_doubt(origin)) return origin;
-  if (receiver_.stuck(origin)) return context_.random_live_peer(now);
+  if (receiver_.stuck(origin) || damaged_.contains(origin)) return context_.random_live_peer(now);
   return std::nullopt;
 }
 
@@ -84,14 +86,24 @@ void Witness::on_testimony(MemberId peer, const Testimony& testimony, Instant no
   if (context_.roster->find(origin) == nullptr) return;
   fences_.on_testimony(peer, testimony, now);
   checkpoints_.on_heard_of(origin, testimony.checkpoint, peer, now);
-  if (!testimony.instead || !may_read()) return;
+  if (testimony.instead && testimony.instead->origin == origin && may_read()) examine(*testimony.instead);
+}
+
+void Witness::examine(const ledger::Seal& other) {
+  using Findings = std::pair<std::optional<Fork>, std::optional<ledger::Tip>>;
   context_.run(
       Lane::kReads,
-      [&archive = context_.archive, roster = context_.roster, other = *testimony.instead] {
-        return find_fork(archive, *roster, other);
+      [&archive = context_.archive, roster = context_.roster, other] {
+        return Findings{find_fork(archive, *roster, other), before_stray_damage(archive, *roster, other)};
       },
-      [this](const std::optional<Fork>& fork, Instant then) {
-        if (fork) on_fork_(*fork, then);
+      [this, origin = other.origin](const Findings& findings, Instant now) {
+        const auto& [fork, intact_until] = findings;
+        if (fork) return on_fork_(*fork, now);
+        if (!intact_until || origin == context_.self) return;
+        context_.alarm("fork", fmt::format("the damaged end of the stream of {} was of another history than "
+                                           "a peer's: giving it up from batch {}",
+                                           context_.name_of(origin), intact_until->next_sequence));
+        receiver_.jump(origin, *intact_until, now);
       });
 }
 

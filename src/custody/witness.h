@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "custody/checkpoints.h"
 #include "custody/fences.h"
 
@@ -9,7 +11,7 @@ namespace tallyrun::custody {
 // at random. That finds forks, and tells what a silent origin cannot. Only signed evidence halts a stream.
 class Witness {
  public:
-  Witness(Context& context, const Keeper& keeper, const Receiver& receiver, Fences& fences,
+  Witness(Context& context, const Keeper& keeper, Receiver& receiver, Fences& fences,
           Checkpoints& checkpoints, OnFork on_fork);
 
   // Asks about the end of the stream or, from a peer that holds less, about its block at `height`.
@@ -20,16 +22,18 @@ class Witness {
 
  private:
   bool may_read();
+  void examine(const ledger::Seal& other);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
 
   Context& context_;
   const Keeper& keeper_;
-  const Receiver& receiver_;
+  Receiver& receiver_;
   Fences& fences_;
   Checkpoints& checkpoints_;
   OnFork on_fork_;
-  std::size_t turn_ = 0;  // among the peers
-  int reads_left_ = 0;    // until the next tick
+  std::size_t turn_ = 0;        // among the peers
+  std::set<MemberId> damaged_;  // streams, as of the last tick
+  int reads_left_ = 0;          // until the next tick
   Instant audit_at_ = kLongAgo;
 };
 
