@@ -19,6 +19,7 @@ void Helper::run(std::size_t bytes, std::function<void()> job) {
   if (!thread_.joinable()) thread_ = std::thread{&Helper::work, this};
   std::unique_lock lock{mutex_};
   changed_.wait(lock, [this] { return jobs_.size() < kJobsMax; });
+  ++unfinished_;
   jobs_.push_back(std::move(job));
   changed_.notify_all();
 }
@@ -35,6 +36,7 @@ void Helper::work() {
     lock.unlock();
     changed_.notify_all();
     job();
+    --unfinished_;
   }
 }
 

@@ -1,6 +1,7 @@
 // A second thread for one connection. At gigabytes a second, moving bytes and hashing them are a core each.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -9,14 +10,16 @@
 
 namespace tallyrun::lab {
 
-// Does jobs in order: on the caller's thread until the first large one comes, and on its own from then on.
+// Does jobs in order: large ones on a thread of its own, and small ones there only if they must wait their
+// turn.
 class Helper {
  public:
   // Finishes the jobs first.
   ~Helper();
 
-  bool takes(std::size_t bytes) const { return thread_.joinable() || bytes >= kLargeBytes; }
-  // Waits if it is far behind, which then shows as the caller's lateness.
+  bool takes(std::size_t bytes) const { return unfinished_ > 0 || bytes >= kLargeBytes; }
+  // Waits if it is far behind, which then shows as the caller's lateness. If takes() has just said no, the
+  // job is done before this returns.
   void run(std::size_t bytes, std::function<void()> job);
 
  private:
@@ -27,6 +30,7 @@ class Helper {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::function<void()>> jobs_;
+  std::atomic<std::size_t> unfinished_ = 0;
   bool ending_ = false;
   std::thread thread_;
 };
