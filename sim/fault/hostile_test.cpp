@@ -65,6 +65,16 @@ TEST(HostileMember, ThatSignsTwoHistoriesIsHaltedEverywhere) {
   EXPECT_TRUE(world.has_met("limit: a fork, reported by all"));
 }
 
+// Once every refusal was sent, and ahead of all data.
+TEST(HostileMember, CannotFillANarrowUplinkWithRefusals) {
+  fault::Setup setup = plain_setup(2);
+  setup.settings[0].multicast.uplink_hint = setup.sites[0].uplink = Rate::megabits(0.2);
+  TestWorld world{setup};
+  world.saboteur.corrupt(kPeer, Vice::kFloods, 10);
+  world.save(kOrigin, 100, 5s);
+  world.settle();
+}
+
 // Once a request for up to a megabyte was read whole, whatever the limit.
 TEST(HostileMember, CannotFillASmallMemoryByAskingForMuchAtOnce) {
   fault::Setup setup = setup_with_one_strong_member();

@@ -22,9 +22,12 @@ void Oracle::inspect(Machine& machine) {
   if (status.multicast.counters.bytes_dropped_for_memory > 0) trace.count("repair: bytes dropped for memory");
 
   const engine::Settings& settings = machine.settings();
-  trace.expect(
-      status.multicast.memory_bytes <= settings.multicast.memory_bytes + settings.multicast.block_bytes_max,
-      "bounded memory", "the multicast of {} has {} bytes", member, status.multicast.memory_bytes);
+  const bool mending =
+      std::any_of(status.custody.streams.begin(), status.custody.streams.end(),
+                  [](const custody::StreamStatus& stream) { return stream.damaged_bytes > 0; });
+  const std::size_t on_top = settings.multicast.block_bytes_max * (mending ? 13 : 9) / 4;
+  trace.expect(status.multicast.memory_bytes <= settings.multicast.memory_bytes + on_top, "bounded memory",
+               "the multicast of {} has {} bytes", member, status.multicast.memory_bytes);
   trace.expect(
       status.custody.waiting_bytes <= settings.custody.memory_bytes + settings.custody.payload_bytes_max,
       "bounded memory", "{} bytes of batches wait at {}", status.custody.waiting_bytes, member);

@@ -132,7 +132,8 @@ void Saboteur::harass(std::uint64_t spell) {
     const Slice bytes = Slice::adopt(invent());
     if (!bytes.empty()) world_.network.send(*member_, victim, bytes);
   }
-  world_.timeline.after(dice_.up_to(40ms), [this, spell] { harass(spell); });
+  world_.timeline.after(dice_.up_to(scaled(40ms, 1 / std::max(1.0, zeal_))),
+                        [this, spell] { harass(spell); });
 }
 
 Bytes Saboteur::invent() {

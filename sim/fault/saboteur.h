@@ -17,7 +17,7 @@ class Saboteur {
  public:
   explicit Saboteur(World& world);
 
-  // `zeal` is the part of its chances that it takes.
+  // `zeal` is the part of its chances that it takes. Above 1, it makes itself more of them.
   void corrupt(MemberId member, Vice vice, double zeal);
   void reform();
   bool has_babbled() const { return has_babbled_; }

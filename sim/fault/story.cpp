@@ -63,22 +63,28 @@ class Story {
     }
   }
 
-  // All members can talk with one of them, and perhaps with no other.
+  // Only a tree of paths is sure to be open. Saving needs a majority within two hops, so it is a star unless
+  // the network is so small that any tree will do.
   void endure_cuts() {
-    const std::vector<MemberId> members = running();
-    const MemberId hub = dice_.pick(members);
+    std::vector<MemberId> members = running();
+    const bool is_star = members.size() > 5 || members != world_.members() || dice_.chance(0.5);
+    std::swap(members.front(), dice_.pick(members));
     const double severity = dice_.spread(0.3, 1.5);
     std::vector<std::pair<MemberId, MemberId>> cuts;
-    for (const MemberId from : members) {
-      for (const MemberId to : members) {
-        if (from != to && from != hub && to != hub && dice_.chance(severity)) cuts.emplace_back(from, to);
+    for (std::size_t one = 1; one < members.size(); ++one) {
+      const std::size_t parent = is_star ? 0 : dice_.below(one);
+      for (std::size_t other = 0; other < one; ++other) {
+        if (other != parent && dice_.chance(severity)) cuts.emplace_back(members[one], members[other]);
+        if (other != parent && dice_.chance(severity)) cuts.emplace_back(members[other], members[one]);
       }
     }
-    world_.trace.say(Detail::kFaults, "*** {} paths are cut, but none of {}", cuts.size(), hub);
     world_.trace.count("ordeal: lasting cuts");
-    for (const auto& [from, to] : cuts) world_.network.cut(from, to);
-    if (dice_.chance(0.5)) faults_.kill(dice_.pick(members), 100ms);
-    world_.run_for(200ms);
+    for (const auto& [from, to] : cuts) {
+      world_.trace.say(Detail::kFaults, "*** {} is cut off from {}", from, to);
+      world_.network.cut(from, to);
+    }
+    if (is_star && dice_.chance(0.5)) faults_.kill(dice_.pick(members), 100ms);
+    world_.run_for(dice_.spread(200ms, 8s));
     settle("progress despite cuts");
     for (const auto& [from, to] : cuts) world_.network.mend(from, to);
   }

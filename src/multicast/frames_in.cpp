@@ -26,7 +26,7 @@ void Multicast::Parts::on_datagram(const Arrival& arrival, Instant now) {
       [&](const RelayReceipt& receipt) { dispatcher.on_receipt(from, receipt, now); },
       [&](const Request& request) {
         if (request.origin == context.self()) dispatcher.on_request(from, request.range);
-        repair_server.on_request(from, request);
+        repair_server.on_request(from, request, now);
       },
       [&](const Lack& lack) { requester.on_lack(from, lack, now); },
       [&](const Stamp& stamp) { links.on_stamp(context.peer(from), stamp, arrival.at, now); },

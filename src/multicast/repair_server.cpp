@@ -27,9 +27,23 @@ bool RepairServer::has_room(MemberId from, std::uint64_t bytes) {
   return bytes_ < limit && waiting < limit / 2;
 }
 
-void RepairServer::on_request(MemberId from, const Request& request) {
+// Even a refusal takes the uplink, and ahead of all data. No member gets more than a tenth of it that way.
+bool RepairServer::is_flooding(MemberId from, Instant now) {
+  constexpr double kRefusalBytes = 16;
+  Pacer& requests = clients_[from].requests;
+  requests.set_rate(std::max(context_.report.uplink / 10, Rate{1000}), 1s, now);
+  if (requests.debt(now) > 0) return true;
+  requests.charge(kRefusalBytes, now);
+  return false;
+}
+
+void RepairServer::on_request(MemberId from, const Request& request, Instant now) {
   const MemberId origin = request.origin;
   if (request.range.empty()) return;
+  if (is_flooding(from, now)) {
+    ++context_.peer(from).misconduct.excess_requests;
+    return;
+  }
   if (!receiver_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
   if (!has_room(from, request.range.size())) {
     if (++clients_[from].refusals_in_a_row > kRefusalsTolerated)

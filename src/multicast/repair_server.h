@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "multicast/lane.h"
+#include "multicast/pacer.h"
 #include "multicast/receiver.h"
 
 namespace tallyrun::multicast {
@@ -12,7 +13,7 @@ class RepairServer {
  public:
   RepairServer(Context& context, const Receiver& receiver) : context_{context}, receiver_{receiver} {}
 
-  void on_request(MemberId from, const Request& request);
+  void on_request(MemberId from, const Request& request, Instant now);
   void on_read(std::uint64_t id, Slice bytes);
 
   bool has_train() const { return !turns_.empty(); }
@@ -32,6 +33,7 @@ class RepairServer {
     std::deque<Answer> answers;
     std::size_t bytes = 0;  // being read, or waiting to be sent
     int refusals_in_a_row = 0;
+    Pacer requests;
   };
   struct Reading {
     MemberId client{};
@@ -39,6 +41,7 @@ class RepairServer {
     Range range;
   };
 
+  bool is_flooding(MemberId from, Instant now);
   bool has_room(MemberId from, std::uint64_t bytes);
   void read(MemberId client, MemberId origin, Range range);
   void answer(MemberId to, Answer answer);
