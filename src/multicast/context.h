@@ -33,6 +33,8 @@ struct Context {
   std::map<MemberId, TrainBuilder> outbox;
 
   Duration downlink_queue{};
+  // The size of the block that a byte of our own stream is usually in.
+  double block_bytes_usual = 0;
   // The last time that this process did not run.
   Instant stalled_at = kLongAgo;
   Duration stalled_for{};

@@ -9,10 +9,14 @@ namespace {
 constexpr double kTicketBytes = 8;
 
 // How a relay's queue scales our grant. In the exponent, the loop's gain does not depend on how far the
-// plan is off; over two round trips, it does not oscillate.
-double correction(Duration queue, Duration round_trip, const Timing& timing) {
+// plan is off; over two round trips, it does not oscillate. A swing that one of our own blocks explains
+// is answered more gently, or the relay would stand idle between large blocks.
+double correction(Duration queue, Duration round_trip, Duration block_time, const Timing& timing) {
   const Duration response = std::max(timing.horizon * 2 / 3, 2 * round_trip);
-  return std::exp(std::max(-6.0, ratio(timing.relay_queue_target() - queue, response)));
+  const Duration excess = queue - timing.relay_queue_target();
+  const Duration explained = std::min(excess, block_time);
+  return std::exp(
+      -std::min(6.0, ratio(explained, response + 2 * block_time) + ratio(excess - explained, response)));
 }
 
 }  // namespace
@@ -33,6 +37,8 @@ Duration Dispatcher::queue_of(MemberId relay, Instant now) const {
 
 void Dispatcher::update_grants(Instant now) {
   const Timing& timing = context_.timing;
+  const Duration block_time =
+      std::min(plan_.allowance.time_for(context_.block_bytes_usual), 2 * timing.horizon);
   Rate granted;
   Rate capacity;
   const auto grant = [&](MemberId id, Route& route, const RelayTerms& terms, double share) {
@@ -47,7 +53,8 @@ void Dispatcher::update_grants(Instant now) {
     route.capacity = terms.capacity;
     route.distance = (relay.path.round_trip() + round_trip_max) / 2 +
                      terms.capacity.time_for(context_.datagram_payload()) + terms.price;
-    route.backlog.set_rate(ours * correction(queue_of(id, now), relay.path.round_trip(), timing), 0s, now);
+    route.backlog.set_rate(ours * correction(queue_of(id, now), relay.path.round_trip(), block_time, timing),
+                           0s, now);
     granted += route.backlog.rate();
     capacity += terms.capacity;
   };
@@ -75,6 +82,9 @@ void Dispatcher::update_grants(Instant now) {
 
 void Dispatcher::publish(Offset offset, Slice block) {
   if (!dispatched_end_) dispatched_end_ = offset;
+  const auto size = static_cast<double>(block.size());
+  double& usual = context_.block_bytes_usual;
+  usual += (size - usual) * std::min(0.2, 0.03 * size / std::max(usual, 1.0));
   bytes_fresh_ += block.size();
   fresh_.push_back({offset, std::move(block)});
 }

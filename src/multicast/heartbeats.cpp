@@ -41,7 +41,6 @@ void Heartbeats::hurry(MemberId peer) {
 }
 
 void Heartbeats::hurry_all() {
-  if (!is_small(context_.group)) return;
   for (const Group::Member& member : context_.group.members) hurry(member.id);
 }
 
@@ -60,8 +59,8 @@ bool Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, Insta
       peer.path = {};
       peer.core = {};
     }
+    if (known.run || is_small(context_.group) || heartbeat.report.terms) hurry(author);
     known.run = heartbeat.run;
-    if (is_small(context_.group) || heartbeat.report.terms) hurry(author);
   }
   known.serial_heard = heartbeat.serial;
   peer.report = heartbeat.report;

@@ -19,7 +19,7 @@ class Heartbeats {
   void on_group();
 
   void set_note(MemberId peer, Bytes note, bool urgent);
-  // For news that should not wait for its turn. Does nothing in a large network.
+  // For news that should not wait for its turn.
   void hurry_all();
   // Takes in the report. False if the heartbeat is older than one already heard.
   bool on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now);

@@ -124,10 +124,14 @@ void Planner::solve_shares(bool retiring, Instant now) {
   // A quiet origin plans for an average one's stream, so that its bursts have somewhere to go.
   const Rate planned_for = std::max({usual_rate_, usual_total_ / static_cast<double>(copies_ + 1), kTrickle});
   const double load = usual_total_ / output_each_;
-  plan_.terms.spare = plan::spare_capacity(plan_.terms.capacity, usual_rate_);
+  const double block_length =
+      ratio(plan_.allowance.time_for(context_.block_bytes_usual), context_.timing.horizon);
+  usual_block_length_ += (std::min(block_length, 2.0) - usual_block_length_) * 0.05;
+  const plan::OwnRelay own{plan_.terms.capacity, usual_block_length_};
+  plan_.terms.spare = own.spare(usual_rate_);
   const std::vector<plan::RelayOffer> offers = this->offers(now);
   std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness());
-  plan::add_direct(ideal, context_.self(), plan::direct_fraction(plan_.terms.capacity, planned_for, load));
+  plan::add_direct(ideal, context_.self(), own.direct_fraction(planned_for, load));
   std::erase_if(plan_.shares, [&](const plan::RelayShare& share) {
     return std::none_of(offers.begin(), offers.end(),
                         [&](auto& offer) { return offer.relay == share.relay; });

@@ -51,6 +51,7 @@ class Planner {
   std::array<Rate, 3> recent_rates_{};
   // Without the noise of arrivals, which relay shares should not follow.
   Rate usual_rate_, usual_total_;
+  double usual_block_length_ = 0;
 };
 
 }  // namespace tallyrun::multicast

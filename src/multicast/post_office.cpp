@@ -35,7 +35,8 @@ std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
   if (neighbours.empty()) return std::nullopt;
   const auto usable = [&](MemberId courier) {
     const Peer& peer = context_.peer(courier);
-    return courier != to && peer.report.terms && context_.is_direct(peer, now);
+    const bool talking = now - peer.heard < context_.timing.heartbeat + context_.timing.horizon;
+    return courier != to && talking && peer.report.terms && context_.is_direct(peer, now);
   };
   // Now and then another way, so that no single courier can keep two members apart for ever.
   const bool usual = !context_.random.chance(context_.report.terms ? 0.2 : 0.05);

@@ -12,7 +12,13 @@ constexpr double kCatchUpShare = 0.3;
 
 void Multicast::Parts::replan(Instant now) {
   const bool whole = now >= replan_due;
+  const bool was_alone = context.neighbours.empty();
   survey_network(context, now);
+  if (was_alone && !context.neighbours.empty()) {
+    // Among a thousand members, waiting for our turn to tell and to ask would take many seconds.
+    heartbeats.hurry_all();
+    gossip.ask();
+  }
   if (whole) describe_self(now);
   planner.solve_rates(now);
   if (whole) {

@@ -10,11 +10,13 @@ constexpr std::size_t kRelaysMax = 20;
 
 constexpr double kFractionMin = 0.012;
 constexpr double kSlackMin = 0.012;
-// Some of every stream goes elsewhere, so that a burst has somewhere to spread.
-constexpr double kDirectMax = 0.7;
+
 // Prices act through reports that are two or three rounds old; a full step would overshoot.
 constexpr double kPriceStep = 0.15;
 constexpr int kPriceMaxInSoftness = 30;
+
+// Some of every stream goes elsewhere, so that a burst has somewhere to spread.
+double direct_max(double block_length) { return std::clamp(0.95 - 0.5 * block_length, 0.2, 0.7); }
 
 void add_to(std::vector<RelayShare>& shares, MemberId relay, double fraction) {
   const auto found =
@@ -30,13 +32,13 @@ void normalise(std::vector<RelayShare>& shares) {
 
 }  // namespace
 
-double direct_fraction(Rate relay_capacity, Rate stream, double load) {
+double OwnRelay::direct_fraction(Rate stream, double load) const {
   const double need = std::clamp((load - 0.5) / 0.45, 0.0, 1.0);
-  return std::min(kDirectMax, need * (relay_capacity / stream));
+  return std::min(direct_max(block_length), need * (capacity / stream));
 }
 
-Rate spare_capacity(Rate relay_capacity, Rate stream) {
-  return std::max(Rate{}, relay_capacity - stream * kDirectMax);
+Rate OwnRelay::spare(Rate stream) const {
+  return std::max(Rate{}, capacity - stream * direct_max(block_length));
 }
 
 void add_direct(std::vector<RelayShare>& shares, MemberId origin, double direct) {

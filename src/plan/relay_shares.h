@@ -25,11 +25,18 @@ struct RelayShare {
   double fraction = 0;
 };
 
-// The part of its stream that an origin sends directly, whatever is on offer. `load`: how full the
-// uplinks are, all together. While they have room, a small one is spared.
-double direct_fraction(Rate relay_capacity, Rate stream, double load);
-// What a member offers to others. A small uplink is best filled by its own origin, who sees its queue.
-Rate spare_capacity(Rate relay_capacity, Rate stream);
+// How a member divides its own relay between its stream and the others'.
+struct OwnRelay {
+  Rate capacity;
+  // How long one of its blocks lasts at its fair rate, in round trips. Long ones must spread to be quick.
+  double block_length = 0;
+
+  // The part of its stream that it sends directly, whatever is on offer. `load`: how full the uplinks
+  // are, all together. While they have room, a small one is spared.
+  double direct_fraction(Rate stream, double load) const;
+  // What it offers to others. A small uplink is best filled by its own origin, who sees its queue.
+  Rate spare(Rate stream) const;
+};
 
 // Fractions that sum to 1, over a few of the offers, or nothing if nothing is spare. A relay that costs
 // `softness` more gets 1/e as much. They change continuously with the offers, so noise moves little.
