@@ -2,12 +2,13 @@
 BUILD ?= build
 JOBS ?= $(shell nproc)
 SEEDS ?= 1..2000
+AUDIT_SEEDS ?= 1 2 3 4
 
 # A test may start a dozen threads or processes.
 CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
-.PHONY: all packages test-packages configure everything demo test package sim planted-bugs bench calibrate clean
+.PHONY: all packages test-packages configure everything demo test package sim audit-tools audit planted-bugs bench calibrate clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -37,6 +38,14 @@ package: configure
 
 sim: all
 	$(BUILD)/bin/tallyrun-sim --seeds $(SEEDS)
+
+audit-tools: test-packages configure
+	@cmake --build $(BUILD) -j $(JOBS) --target audit
+
+# Real nodes under load and faults, judged from outside. See tests/audit/README.md.
+audit: audit-tools
+	@status=0; for seed in $(AUDIT_SEEDS); do \
+	  /usr/bin/python3 tests/audit --build $(BUILD) run --seed $$seed || status=1; done; exit $$status
 
 # Every scenario. For less: make bench BENCH="scenarios/eight.toml --seeds 1,2,3"
 bench: all

@@ -4,3 +4,4 @@ target_compile_definitions(processes PUBLIC TALLYRUN_PROGRAM="$<TARGET_FILE:tall
 add_dependencies(processes tallyrun)
 
 add_subdirectory(api)
+add_subdirectory(audit)

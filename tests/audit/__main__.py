@@ -1,0 +1,93 @@
+"""A black-box audit of Tallyrun's promises. README.md in this folder explains it."""
+
+import argparse
+import asyncio
+import pathlib
+import shutil
+import sys
+import tempfile
+
+import local_run
+from checking.verdict import check_folder
+from faults import episodes, wires
+from founding import found
+from journal import Journal
+
+SKIPPED = 77
+
+
+def path(text):
+    return pathlib.Path(text).resolve()
+
+
+def run(options):
+    if reason := wires.why_not_isolated():
+        print(f"Skipped: the audit needs user and network namespaces, tc and nft. ({reason})")
+        return SKIPPED
+    chosen = episodes.SHORT if options.short else episodes.LONG
+    if options.only:
+        chosen = [getattr(episodes, name) for name in options.only]
+    scratch = path(tempfile.mkdtemp(prefix="tallyrun-audit-"))
+    folder = options.keep or scratch / "run"
+    members = options.members or 5 + options.seed % 4
+    print(f"Seed {options.seed}, {members} members, recorded in {folder}", flush=True)
+    kept = local_run.run(options.build, folder, members, chosen, options.seed)
+    if kept or options.keep:
+        shutil.rmtree(scratch, ignore_errors=True)
+    return 0 if kept else 1
+
+
+def client(options):
+    sys.path.append(str(options.build / "audit"))  # The generated stubs.
+    from recording import recorder
+
+    journal = Journal(options.folder / f"member{options.member}.jsonl", member=options.member)
+    target = options.folder, options.member, options.address, journal
+    enrolling = options.command == "enrol"
+    asyncio.run(recorder.enrol(*target) if enrolling else recorder.record(*target, options.seed))
+
+
+def found_network(options):
+    found(options.build / "bin/tallyrun", options.folder, options.hosts, options.data)
+
+
+def check(options):
+    return 0 if check_folder(options.folder, options.skew) else 1
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="tests/audit", description=__doc__)
+    parser.add_argument("--build", type=path, default="build")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def command(name, action, text, with_folder=True):
+        subparser = commands.add_parser(name, help=text)
+        subparser.set_defaults(action=action)
+        if with_folder:
+            subparser.add_argument("folder", type=path, help="the network's files and journals")
+        return subparser.add_argument
+
+    add = command("run", run, "do everything on this machine", with_folder=False)
+    add("--seed", type=int, default=1)
+    add("--members", type=int, help="by default 5 to 8, by the seed")
+    add("--short", action="store_true", help="play four episodes only")
+    add("--only", nargs="+", metavar="EPISODE", help="play these, of faults/episodes.py")
+    add("--keep", type=path, metavar="FOLDER", help="record there; by default only failures stay")
+
+    add = command("found", found_network, "make keys and configurations for separate machines")
+    add("hosts", nargs="+")
+    add("--data", required=True, help="the data directory on each host")
+
+    for name, text in ("enrol", "create a node's consumers"), ("record", "load a node until SIGTERM"):
+        add = command(name, client, text)
+        add("--member", type=int, required=True)
+        add("--address", required=True, help="its API, as HOST:PORT")
+        add("--seed", type=int, default=1)
+
+    add = command("check", check, "judge the journals in a folder")
+    add("--skew", type=float, default=0, help="seconds by which the journals' clocks may differ")
+    return parser.parse_args()
+
+
+options = parse()
+sys.exit(options.action(options))

@@ -1,0 +1,1 @@
+"""Judges a record against the promises. It needs nothing but the files."""

@@ -1,0 +1,118 @@
+"""What readers get."""
+
+import collections
+
+from .promise import promise
+from .record import LOSES_OWN_STREAM, Highest, Place
+from .spreading import ledger_ends
+
+BREAKS = {"OK", "UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "ABANDONED"}
+
+
+@promise(2, "There is one history: no reader anywhere sees a batch that is later replaced")
+def there_is_one_history(record, expect):
+    for run in record.all("run"):
+        stream = record.history[run["origin"]]
+        for sequence, batch in enumerate(run["batches"], run["first"]):
+            same = stream[sequence] == Place(run["incarnation"], batch)
+            expect(same, "another reader saw another batch", (sequence, stream[sequence], run))
+    for status in record.ok("status"):
+        expect(not status["forked"] and status["state"] != "halted", "a fork", status)
+
+
+@promise(12, "Each stream comes in order, without gaps or repeats, also across breaks")
+def streams_come_in_order(record, expect):
+    positions = {}
+    for start in record.all("start"):
+        positions[start["member"], start["reader"], start["call"]] = dict(start["start"])
+        begins_there = all(start["start"].get(o, 1) == at for o, at in start["cursor"].items())
+        expect(begins_there, "it does not begin at the cursor", start)
+        for origin in set(record.members) - set(start["origins"] or record.members):
+            positions[start["member"], start["reader"], start["call"]][origin] = None
+    for run in record.all("run"):
+        if run["reader"] != "fetch":
+            # A ledger is held to one sequence over all its calls.
+            call = None if run["reader"] == "ledger" else run["call"]
+            position = positions.setdefault((run["member"], run["reader"], call), {})
+            due = position.get(run["origin"], 1)
+            expect(run["first"] == due, f"{due} was due", run)
+            position[run["origin"]] = run["first"] + len(run["batches"])
+    for fetch in record.ok("fetch"):
+        expect(fetch["got"] == [fetch["origin"], fetch["sequence"], 1], "not that batch", fetch)
+
+
+@promise(13, "Only what a producer signed and sent is delivered, unchanged")
+def nothing_is_invented(record, expect):
+    for run in record.all("run"):
+        for batch in run["batches"]:
+            attempts = record.attempts.get((run["origin"], batch))
+            expect(attempts and "flaw" not in attempts[0], "nobody sent this", (batch, run))
+
+
+@promise(14, "In the end every node has delivered everything")
+def everyone_gets_everything(record, expect):
+    ends = [max(record.history[origin], default=0) for origin in record.members]
+    for member in record.members:
+        finishes = record.all("finish", member)
+        expect(finishes and not finishes[0]["stuck"], "clients did not finish", (member, finishes))
+        read = ledger_ends(record, member, float("inf"))
+        expect(all(ends) and read == ends, f"the streams end at {ends}", (member, read))
+
+
+@promise(15, "A reader gets an error only for a cause")
+def errors_are_true(record, expect):
+    for call in record.all("subscribe"):
+        code = call["code"]
+        if code == "FAILED_PRECONDITION" and call["consumer"] and not call["cursor"]:
+            member, began = call["member"], call["began"]
+            commits = [c for c in record.ok("commit", member) if c["reader"] == call["reader"]]
+            since = max((c["began"] for c in commits if c["ended"] < began), default=0)
+            lost = record.faults(LOSES_OWN_STREAM, member, since, call["ended"])
+            expect(lost, "the cursor is said to be lost, but no disk was", call)
+        else:
+            unprotected = call["reader"] in ("browser", "sweeper")
+            expect(code in BREAKS or (code == "OUT_OF_RANGE" and unprotected), "no cause", call)
+    for call in record.all("fetch"):
+        expect(call["code"] in BREAKS | {"NOT_FOUND", "OUT_OF_RANGE"}, "no cause", call)
+    for call in record.all("commit"):
+        expect(call["code"] in BREAKS, "no cause", call)
+
+
+@promise(16, "A named consumer resumes where it committed, or is told that its cursor is lost")
+def commits_are_kept(record, expect):
+    for start in record.all("start"):
+        if not start["consumer"] or start["cursor"]:
+            continue
+        commits = [c for c in record.all("commit", start["member"]) if c["reader"] == start["reader"]]
+        confirmed = [c["began"] for c in commits if c["code"] == "OK" and c["ended"] < start["began"]]
+        possible = [c for c in commits if max(confirmed, default=0) <= c["began"] < start["ended"]]
+        for origin in record.members:
+            allowed = {commit["cursor"][origin] for commit in possible}
+            expect(start["start"].get(origin, 1) in allowed, f"{origin} was at {allowed}", start)
+
+
+def trims(record):
+    """Each sign that a batch is no longer retained."""
+    for status in record.ok("status"):
+        for origin, first in status["first"].items():
+            if first > 1:
+                yield status, origin, first - 1
+    for fetch in record.all("fetch"):
+        if fetch["code"] == "OUT_OF_RANGE":
+            yield fetch, fetch["origin"], fetch["sequence"]
+
+
+@promise(17, "Nothing is trimmed before its retention is over and every consumer has passed it")
+def nothing_is_trimmed_early(record, expect):
+    commits = collections.defaultdict(list)
+    for commit in record.all("commit"):
+        commits[commit["member"], commit["reader"]].append(commit)
+    passed = {
+        origin: [Highest((c["began"], c["cursor"][origin]) for c in own) for own in commits.values()]
+        for origin in record.members
+    }
+    for event, origin, sequence in trims(record):
+        time = event["ended"] + record.skew_s
+        old = time - record.sent_at(origin, sequence) >= record.retention_s
+        wanted = any(consumer.by(time) <= sequence for consumer in passed[origin])
+        expect(old and not wanted, f"{origin}/{sequence} is young or unread", event)

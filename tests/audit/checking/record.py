@@ -1,0 +1,140 @@
+"""The journals of one run, merged, and the history that they tell."""
+
+import bisect
+import collections
+import functools
+import itertools
+import json
+import math
+
+Place = collections.namedtuple("Place", "incarnation batch")
+
+DOWN = {"kill", "stop", "power_loss", "wipe", "wipe_replicas", "rewind", "damage"}
+ABSENT = DOWN | {"pause", "isolate"}
+LOSES_OWN_STREAM = {"wipe", "rewind"}
+LOSES_DATA = LOSES_OWN_STREAM | {"wipe_replicas", "damage", "rot"}
+
+
+def name_of(batch):
+    """The producer, and its number for the batch."""
+    return tuple(int(part) for part in batch.split(":")[:2])
+
+
+def digest_of(batch):
+    return batch.split(":")[2]
+
+
+class Events:
+    """Events by kind. `skew_s` bounds the difference between any two journals' clocks."""
+
+    def __init__(self, members, retention_s, skew_s=0):
+        self.members, self.retention_s, self.skew_s = range(members), retention_s, skew_s
+        self._events = collections.defaultdict(list)
+        self._read_bytes = collections.Counter()
+
+    def add(self, event):
+        for field in ("cursor", "start", "first", "next"):
+            if isinstance(event.get(field), dict):
+                event[field] = {int(origin): value for origin, value in event[field].items()}
+        self._events[event["event"], None].append(event)
+        if "member" in event:
+            self._events[event["event"], event["member"]].append(event)
+
+    def read(self, folder):
+        """Adds the lines that are new since the last call."""
+        for path in sorted(folder.glob("*.jsonl")):
+            with open(path, "rb") as file:
+                file.seek(self._read_bytes[path])
+                for line in itertools.takewhile(lambda line: line.endswith(b"\n"), file):
+                    self.add(json.loads(line))
+                    self._read_bytes[path] += len(line)
+        return self
+
+    def all(self, kind, member=None):
+        """One member's events are in the order of their ends."""
+        return self._events[kind, member]
+
+    def ok(self, kind, member=None):
+        return [event for event in self.all(kind, member) if event["code"] == "OK"]
+
+    def faults(self, kinds, member, since=-math.inf, until=math.inf):
+        """Those that may have touched the member at some time in that span."""
+        return [
+            fault
+            for fault in self.all("fault")
+            if (kinds is None or fault["kind"] in kinds)
+            and member in fault["members"]
+            and fault["began"] - self.skew_s <= until
+            and fault["ended"] + self.skew_s >= since
+        ]
+
+    def surely_during(self, fault, began, ended):
+        return fault["applied"] + self.skew_s < began and ended < fault["lifted"] - self.skew_s
+
+
+class Highest:
+    """The highest value that had been seen by a given time."""
+
+    def __init__(self, times_and_values):
+        pairs = sorted(times_and_values)
+        self._times = [time for time, _ in pairs]
+        self._values = [0, *itertools.accumulate((value for _, value in pairs), max)]
+
+    def by(self, time):
+        return self._values[bisect.bisect_left(self._times, time)]
+
+
+class Record(Events):
+    """The events of a finished run."""
+
+    @functools.cached_property
+    def history(self):
+        """For each origin and sequence, what was first seen there by any reader."""
+        streams = collections.defaultdict(dict)
+        for run in self.all("run"):
+            for sequence, batch in enumerate(run["batches"], run["first"]):
+                if sequence not in streams[run["origin"]]:
+                    streams[run["origin"]][sequence] = Place(run["incarnation"], batch)
+        return streams
+
+    @functools.cached_property
+    def sequence_of(self):
+        """By origin and name."""
+        return {
+            (origin, name_of(place.batch)): sequence
+            for origin, stream in self.history.items()
+            for sequence, place in stream.items()
+        }
+
+    @functools.cached_property
+    def attempts(self):
+        """By origin and batch."""
+        attempts = collections.defaultdict(list)
+        for attempt in self.all("submit"):
+            attempts[attempt["member"], attempt["batch"]].append(attempt)
+        return dict(attempts)
+
+    @functools.cached_property
+    def saved(self):
+        """For each origin, how far receipts had shown its lasting stream to reach."""
+        return {
+            origin: Highest(
+                (attempt["ended"], attempt["receipt"][2])
+                for attempt in self.ok("submit", origin)
+                if self.lasted(attempt["receipt"])
+            )
+            for origin in self.members
+        }
+
+    def lasted(self, receipt):
+        origin, incarnation, sequence, digest = receipt
+        place = self.history[origin].get(sequence)
+        return bool(place) and (place.incarnation, digest_of(place.batch)) == (incarnation, digest)
+
+    def first_sent(self, origin, batch):
+        attempts = self.attempts.get((origin, batch), [])
+        return min((attempt["began"] for attempt in attempts), default=math.inf)
+
+    def sent_at(self, origin, sequence):
+        place = self.history[origin].get(sequence)
+        return self.first_sent(origin, place.batch) if place else math.inf

@@ -1,0 +1,115 @@
+"""Receipts, retries and refusals."""
+
+import collections
+
+from .promise import promise
+from .record import LOSES_OWN_STREAM, Highest, digest_of, name_of
+
+LEASE_MAX_S = 15  # The documents say "about 6 s".
+REASONS = {
+    "RESOURCE_EXHAUSTED": {"network_busy", "queue_full", "disk_full", "no_majority"},
+    "UNAVAILABLE": {"recovering", "disk_failed", "stopping", "unchecked"},
+    "ALREADY_EXISTS": {"already_saved"},
+    "OUT_OF_RANGE": {"too_old"},
+    "INVALID_ARGUMENT": {"bad_size", "conflict"},
+    "PERMISSION_DENIED": {"unknown_producer", "bad_signature"},
+}
+
+
+def is_refusal(attempt):
+    return bool(attempt.get("reason")) and attempt["code"] != "UNAVAILABLE"
+
+
+def may_have_gone_with_a_disk(record, attempt):
+    losses = record.faults(LOSES_OWN_STREAM, attempt["member"], since=attempt["began"])
+    return any(
+        loss["applied"] + record.skew_s >= attempt["began"]
+        and loss.get("copied_at", 0) - record.skew_s <= attempt["ended"]
+        for loss in losses
+    )
+
+
+@promise(1, "A receipt is true")
+def receipts_are_true(record, expect):
+    last_of_incarnation = {
+        (origin, place.incarnation): sequence
+        for origin, stream in record.history.items()
+        for sequence, place in sorted(stream.items())
+    }
+    for attempt in record.ok("submit"):
+        origin, incarnation, sequence, digest = attempt["receipt"]
+        fits = (origin, digest) == (attempt["member"], digest_of(attempt["batch"]))
+        in_the_tail = sequence > last_of_incarnation.get((origin, incarnation), 0)
+        lasted = record.lasted(attempt["receipt"])
+        true = lasted or (in_the_tail and may_have_gone_with_a_disk(record, attempt))
+        expect(fits and true, "the stream does not have this batch there", attempt)
+
+
+@promise(3, "Nothing is saved twice")
+def nothing_is_saved_twice(record, expect):
+    for origin, stream in record.history.items():
+        for name, count in collections.Counter(name_of(p.batch) for p in stream.values()).items():
+            expect(count == 1, "saved more than once", (origin, name))
+
+
+@promise(4, "A refusal is true")
+def refusals_are_true(record, expect):
+    for attempt in filter(is_refusal, record.all("submit")):
+        origin, batch, reason = attempt["member"], attempt["batch"], attempt["reason"]
+        sequence = record.sequence_of.get((origin, name_of(batch)))
+        is_saved = sequence and record.history[origin][sequence].batch == batch
+        if reason in ("already_saved", "conflict"):
+            taken = sequence and not (reason == "conflict" and is_saved)
+            expect(taken or may_have_gone_with_a_disk(record, attempt), "not so", attempt)
+        elif reason == "too_old":
+            expect(not attempt.get("gapless"), "too old, though it left no gaps", attempt)
+        else:
+            was_saved = is_saved and sequence <= record.saved[origin].by(attempt["began"])
+            never_taken = all(map(is_refusal, record.attempts[origin, batch]))
+            expect(not was_saved, "refused after it was saved", attempt)
+            expect(not (is_saved and never_taken), "always refused, yet saved", attempt)
+
+
+@promise(5, "Every attempt is answered, and overload is refused with a hint")
+def nothing_is_dropped_silently(record, expect):
+    for attempt in record.all("submit"):
+        code, reason = attempt["code"], attempt.get("reason")
+        if reason:
+            expect(reason in REASONS.get(code, ()), "an answer without cause", attempt)
+            expect(code != "RESOURCE_EXHAUSTED" or attempt["hint_ms"], "no hint", attempt)
+            wrongly = reason in ("bad_size", *REASONS["PERMISSION_DENIED"]) and "flaw" not in attempt
+            expect(not wrongly, "a good batch was called bad", attempt)
+        elif code == "DEADLINE_EXCEEDED":
+            span = attempt["member"], attempt["began"], attempt["ended"]
+            expect(record.faults(None, *span), "an untouched node never answered", attempt)
+    for stray in record.all("stray_outcome"):
+        expect(False, "an outcome without a request", stray)
+
+
+@promise(6, "Without a majority, a node stops saving after a lease")
+def a_minority_does_not_save(record, expect):
+    for fault in record.all("fault"):
+        if fault["kind"] != "isolate" or 2 * len(fault["members"]) > len(record.members):
+            continue
+        for member in fault["members"]:
+            for attempt in record.all("submit", member):
+                late = record.surely_during(fault, attempt["began"] - LEASE_MAX_S, attempt["ended"])
+                if late and attempt.get("new"):
+                    expect(attempt["code"] != "OK", "saved while cut off", attempt)
+
+
+@promise(7, "A node knows its producers' last numbers before it answers")
+def describe_is_current(record, expect):
+    for origin in record.members:
+        numbers = collections.defaultdict(list)
+        for sequence, place in record.history[origin].items():
+            producer, number = name_of(place.batch)
+            numbers[producer].append((sequence, number))
+        highest = {producer: Highest(pairs) for producer, pairs in numbers.items()}
+        for answer in record.ok("describe", origin):
+            producer, last = answer["producer"], answer["last"]
+            known = record.saved[origin].by(answer["began"])
+            least = highest[producer].by(known + 1) if producer in highest else 0
+            real = not last or (origin, (producer, last)) in record.sequence_of
+            expect(last >= least, f"{least} was saved by then", answer)
+            expect(real or may_have_gone_with_a_disk(record, answer), "never saved", answer)

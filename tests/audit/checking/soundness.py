@@ -1,0 +1,67 @@
+"""Recovery, bad input, and the processes themselves."""
+
+from .promise import promise
+from .record import ABSENT, LOSES_OWN_STREAM
+from .saving import is_refusal
+
+PEAK_MB_MAX = 256
+
+
+def recoveries_with_an_absentee(record):
+    """A member that came back without its disk, the fault that kept others away, and those."""
+    for loss in record.all("fault"):
+        for fault in record.all("fault") if loss["kind"] in LOSES_OWN_STREAM else ():
+            if fault["kind"] in ABSENT and record.surely_during(fault, loss["lifted"], loss["ended"]):
+                for member in set(loss["members"]) - set(fault["members"]):
+                    yield member, loss["ended"] + record.skew_s, fault
+
+
+@promise(18, "On an empty or old disk a node saves nothing until all have answered, and names them")
+def recovery_waits_for_everyone(record, expect):
+    for member, restarted, fault in recoveries_with_an_absentee(record):
+
+        def meanwhile(events):
+            return [
+                event
+                for event in events
+                if event["began"] > restarted and record.surely_during(fault, event["began"], event["ended"])
+            ]
+
+        for attempt in meanwhile(record.all("submit", member)):
+            expect(attempt["code"] != "OK", f"{fault['members']} was away", attempt)
+        for status in meanwhile(record.ok("status", member)):
+            named = set(fault["members"]) <= set(status["waiting_for"])
+            expect(named or status["state"] == "starting", f"{fault['members']} was away", status)
+
+
+@promise(19, "Damage is mended: all that is retained can be read, and verifies")
+def damage_is_mended(record, expect):
+    for member in record.members:
+        swept = {
+            run["origin"]: run["first"] + len(run["batches"]) - 1
+            for run in record.all("run", member)
+            if run["reader"] == "sweeper"
+        }
+        ends = {origin: max(record.history[origin], default=0) for origin in record.members}
+        expect(swept == ends, f"the streams end at {ends}", (member, swept))
+    for verify in record.all("verify"):
+        expect(verify["code"] == 0, "the disk does not verify", verify)
+
+
+@promise(20, "Bad input gets its error")
+def bad_input_is_refused(record, expect):
+    for attempt in record.all("submit"):
+        if "flaw" in attempt and (attempt["code"] == "OK" or is_refusal(attempt)):
+            refused = attempt.get("reason") == attempt["flaw"]
+            expect(refused or attempt["code"] == "RESOURCE_EXHAUSTED", "not its error", attempt)
+    for call in record.all("foreign_cursor"):
+        expect(not call["runs"], "a cursor from another history was served", call)
+    for call in record.all("stranger"):
+        expect(call["code"] != "OK", "a client without a certificate was served", call)
+
+
+@promise(21, "A node does not crash, and its memory stays bounded")
+def processes_stay_sound(record, expect):
+    for process in record.all("exit"):
+        expect(process["clean"], "it ended by itself", process)
+        expect(process["peak_mb"] <= PEAK_MB_MAX, "too much memory", process)

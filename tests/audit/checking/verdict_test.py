@@ -1,0 +1,167 @@
+"""Plants one violation at a time in a small, true record, and sees that it is caught."""
+
+import unittest
+
+from .promise import CHECKS
+from .record import Record
+from .verdict import judge
+
+MEMBERS = (0, 1, 2)
+
+
+def batch(origin, number):
+    return f"0:{number}:digest{origin}{number}:signature"
+
+
+def event(event, time, member, **fields):
+    times = {"began": time, "ended": time + 0.1}
+    return {"event": event, "member": member, "code": "OK", **times, **fields}
+
+
+def receipt(origin, number, sequence=None):
+    return [origin, 1, sequence or number, f"digest{origin}{number}"]
+
+
+def saved(time, origin, number, sequence=None, **fields):
+    given = receipt(origin, number, sequence)
+    return event("submit", time, origin, batch=batch(origin, number), receipt=given, **fields)
+
+
+def refused(time, sent, code="RESOURCE_EXHAUSTED", reason="network_busy", **fields):
+    return event("submit", time, 0, batch=sent, code=code, reason=reason, **{"hint_ms": 9, **fields})
+
+
+def run(time, member, origin, first, batches, reader="ledger", incarnation=1):
+    fields = {"origin": origin, "first": first, "batches": batches, "incarnation": incarnation}
+    return event("run", time, member, reader=reader, call=0, **fields)
+
+
+def status(time, member, **fields):
+    usual = {"state": "serving", "waiting_for": [], "first": {}, "next": {}, "forked": []}
+    return event("status", time, member, **{**usual, **fields})
+
+
+def fault(kind, member, began, ended, **fields):
+    times = {"began": began, "applied": began, "lifted": ended, "ended": ended}
+    return {"event": "fault", "kind": kind, "members": [member], **times, **fields}
+
+
+def demand(began, ended, present):
+    return {"event": "demand", "began": began, "ended": ended, "present": present}
+
+
+def wait(time, number, level="majority", **fields):
+    return event("await", time, 0, receipt=receipt(0, number), level=level, **fields)
+
+
+def commit(time, position):
+    return event("commit", time, 0, reader="named", cursor=dict.fromkeys(MEMBERS, position))
+
+
+def start(time, position, cursor=None):
+    fields = {"reader": "named", "consumer": "named", "call": 0, "origins": [], "cursor": cursor or {}}
+    return event("start", time, 0, start=dict.fromkeys(MEMBERS, position), **fields)
+
+
+def broken_off(reader, code, consumer=""):
+    return event("subscribe", 50, 0, reader=reader, code=code, consumer=consumer, cursor={})
+
+
+def true_events():
+    """Each member saves batches at 10, 20 and 30 seconds, and all read them a second later."""
+    for origin in MEMBERS:
+        for number in (1, 2, 3):
+            yield saved(10 * number, origin, number, new=True)
+            for member in MEMBERS:
+                yield run(10 * number + 1, member, origin, number, [batch(origin, number)])
+        for member in MEMBERS:
+            yield run(90, member, origin, 3, [batch(origin, 3)], reader="sweeper")
+    for member in MEMBERS:
+        yield {**start(89, 3), "member": member, "reader": "sweeper", "consumer": ""}
+        yield event("finish", 99, member, stuck=[])
+    yield from (commit(1, 1), commit(25, 3), start(27, 3), wait(12, 1, "all"), demand(5, 15, MEMBERS))
+
+
+def broken(*planted, without=lambda event: False):
+    record = Record(len(MEMBERS), retention_s=15)
+    events = [event for event in true_events() if not without(event)] + list(planted)
+    for each in sorted(events, key=lambda event: event["ended"]):
+        record.add(each)
+    return {outcome.number for outcome in judge(record) if outcome.violations}
+
+
+LOST = saved(40, 0, 4)
+PLANTED = {
+    "a saved batch vanishes": (1, LOST),
+    "it vanishes with the power": (1, LOST, fault("power_loss", 0, 41, 42)),
+    "it vanishes with another's disk": (1, LOST, fault("wipe", 1, 41, 42)),
+    "it vanishes after a wipe": (1, LOST, fault("wipe", 0, 35, 36)),
+    "it vanishes though the copy had it": (1, LOST, fault("rewind", 0, 50, 51, copied_at=45)),
+    "it vanishes from the middle": (1, saved(15, 0, 9, sequence=2), fault("wipe", 0, 41, 42)),
+    "a retry gets another receipt": (1, saved(40, 0, 1, sequence=2)),
+    "two histories": (2, run(50, 1, 0, 1, [batch(0, 2)], reader="fetch")),
+    "another incarnation": (2, run(50, 1, 0, 1, [batch(0, 1)], reader="fetch", incarnation=2)),
+    "a fork is reported": (2, status(50, 0, forked=[1])),
+    "saved twice": (3, run(50, 0, 0, 4, [batch(0, 1)])),
+    "refused after saving": (4, refused(50, batch(0, 1))),
+    "saved after refusing": (4, refused(50, batch(0, 4)), run(51, 0, 0, 4, [batch(0, 4)])),
+    "falsely already saved": (4, refused(50, batch(0, 4), "ALREADY_EXISTS", "already_saved")),
+    "in conflict with itself": (4, refused(50, batch(0, 1), "INVALID_ARGUMENT", "conflict")),
+    "falsely too old": (4, refused(50, batch(0, 1), "OUT_OF_RANGE", "too_old", gapless=True)),
+    "no hint": (5, refused(50, batch(0, 4), hint_ms=0)),
+    "no answer": (5, refused(50, batch(0, 4), "DEADLINE_EXCEEDED", None)),
+    "two answers": (5, event("stray_outcome", 50, 0)),
+    "saved without a lease": (6, fault("isolate", 0, 14, 35)),
+    "a last number is forgotten": (7, event("describe", 25, 0, producer=0, last=1)),
+    "a last number is invented": (7, event("describe", 25, 0, producer=0, last=7)),
+    "a majority loses it": (8, LOST, wait(41, 4), fault("wipe", 0, 42, 43)),
+    "a majority of one": (8, wait(32, 3), fault("isolate", 0, 29, 33)),
+    "a saved batch is denied": (8, wait(32, 3, code="NOT_FOUND")),
+    "all but the dead one": (9, fault("kill", 2, 9, 13)),
+    "all, but not synced": (9, fault("power_loss", 2, 14, 15), status(16, 2, next={0: 1})),
+    "all, but not to be fetched": (9, event("fetch", 16, 2, origin=0, sequence=1, code="NOT_FOUND")),
+    "nothing is saved meanwhile": (10, demand(12, 18, MEMBERS)),
+    "nothing is delivered meanwhile": (10, demand(15, 20.5, MEMBERS)),
+    "uneven": (11, run(40, 1, 0, 4, [batch(0, 4)]), demand(25, 45, [1, 2])),
+    "a repeat": (12, run(50, 0, 1, 3, [batch(1, 3)])),
+    "a gap": (12, run(28, 0, 1, 4, [batch(1, 4)], reader="named")),
+    "the cursor is ignored": (12, start(50, 3, cursor={0: 2})),
+    "an altered batch": (13, run(50, 0, 0, 4, ["0:4:other:signature"])),
+    "only one has it": (14, LOST, run(50, 0, 0, 4, [batch(0, 4)])),
+    "a ledger is trimmed away": (15, broken_off("ledger", "OUT_OF_RANGE")),
+    "a cursor is lost for no reason": (15, broken_off("named", "FAILED_PRECONDITION", "named")),
+    "a commit is forgotten": (16, start(50, 1)),
+    "a consumer skips": (16, start(50, 4)),
+    "trimmed too young": (17, status(30, 1, first={0: 3})),
+    "trimmed unread": (17, status(80, 1, first={0: 4})),
+    "recovery does not wait": (18, fault("pause", 1, 24, 35), fault("wipe", 0, 25, 26)),
+    "it does not say for whom": (
+        *(18, fault("pause", 1, 44, 55), fault("wipe", 0, 45, 46)),
+        status(50, 0, state="recovering", waiting_for=[2]),
+    ),
+    "damage stays": (19, event("verify", 99, 0, code=1)),
+    "a forgery is taken": (20, saved(40, 0, 4, flaw="bad_signature")),
+    "a foreign cursor is served": (20, event("foreign_cursor", 50, 0, runs=1)),
+    "a stranger is served": (20, event("stranger", 50, 0)),
+    "a crash": (21, event("exit", 50, 0, clean=False, peak_mb=0)),
+    "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
+}
+
+
+class VerdictTest(unittest.TestCase):
+    def test_a_true_record_passes(self):
+        self.assertEqual(broken(), set())
+
+    def test_an_unforwarded_tail_may_go_with_its_disk(self):
+        self.assertEqual(broken(LOST, fault("wipe", 0, 41, 42)), set())
+
+    def test_each_planted_violation_is_caught(self):
+        for name, (number, *events) in PLANTED.items():
+            with self.subTest(name):
+                self.assertIn(number, broken(*events))
+
+    def test_every_promise_has_a_planted_violation(self):
+        self.assertEqual({number for number, *_ in PLANTED.values()}, set(CHECKS))
+
+    def test_a_missing_recorder_does_not_pass(self):
+        self.assertLessEqual({14, 19}, broken(without=lambda event: event.get("member") == 2))

@@ -1,0 +1,207 @@
+"""Stories of failure. Each keeps within the limits that docs/guarantees.md states, and ends healed."""
+
+import signal
+import time
+
+from . import damage
+
+LONGER_THAN_A_LEASE_S = 10
+
+
+def kill_a_minority(stage):
+    absent = stage.pick((len(stage.members) - 1) // 2)
+    with stage.down("kill", *absent):
+        stage.linger(1, 5)
+        with stage.down("kill", stage.random.choice(stage.others(*absent))):
+            stage.linger(0, 1)
+        stage.expect_progress(*absent)
+
+
+def restart_gently(stage):
+    for member in stage.pick(2):
+        with stage.down("stop", member, how=signal.SIGTERM):
+            pass
+
+
+def lose_power_often(stage):
+    members = stage.pick(2)
+    for _ in range(8):
+        with stage.without_power(stage.random.choice(members)):
+            stage.linger(0, 0.3)
+        stage.linger(0.05, 2.5)
+
+
+def lose_power_everywhere(stage):
+    with stage.without_power(*stage.members):
+        stage.linger(0, 2)
+
+
+def pause(stage):
+    (member,) = stage.pick(1)
+    with stage.paused(member):
+        stage.linger(1, 12)
+        stage.expect_progress(member)
+
+
+def isolate(stage):
+    (member,) = stage.pick(1)
+    with stage.isolated(member):
+        stage.linger(17, 20)
+        stage.expect_progress(member)
+
+
+def split_in_half(stage):
+    with stage.isolated(*stage.pick(len(stage.members) // 2)):
+        stage.linger(3, 12)
+
+
+def leave_one_link(stage):
+    member, friend = stage.pick(2)
+    rest = stage.others(member, friend)
+    with stage.cut("cut", [member], lambda: stage.wires.separate([member], rest)):
+        stage.linger(8, 12)
+        stage.expect_progress()
+
+
+def cut_one_way(stage):
+    member, friend = stage.pick(2)
+    ends = stage.random.sample([[member], stage.others(member, friend)], 2)
+    with stage.cut("cut", [member], lambda: stage.wires.cut(*ends)):
+        stage.linger(8, 12)
+        stage.expect_progress()
+
+
+def lose_packets(stage):
+    everyone = stage.members
+    with stage.cut("cut", everyone, lambda: stage.wires.cut(everyone, everyone, percent=5)):
+        stage.wires.pester(*stage.pick(1), count=20_000)
+        stage.linger(2, 5)
+        stage.expect_progress()
+
+
+def kill_an_origin_that_few_hear(stage):
+    origin, friend = stage.pick(2)
+    with stage.cut("cut", [origin], lambda: stage.wires.cut([origin], stage.others(origin, friend))):
+        stage.linger(0.3, 2)
+        with stage.down("kill", origin):
+            stage.expect_progress(origin)
+
+
+def storm(stage):
+    """Flapping cuts, pauses and crashes at once, with no regard for a majority."""
+    for _ in range(8):
+        first, second, third = stage.pick(3)
+        with stage.cut("cut", stage.members, lambda: stage.wires.cut(stage.pick(3), stage.pick(3))):
+            with stage.paused(first), stage.without_power(second), stage.down("kill", third):
+                stage.linger(0, 1)
+            stage.linger(0, 2)
+
+
+def wipe(stage):
+    (member,), store = stage.pick(1), stage.random.choice(["", "origin"])
+    with stage.down("wipe", member):
+        stage.hosts[member].wipe(store)
+
+
+def wipe_replicas(stage):
+    (member,) = stage.pick(1)
+    with stage.down("wipe_replicas", member):
+        stage.hosts[member].wipe("replicas")
+
+
+def wipe_what_nobody_has(stage):
+    (member,) = stage.pick(1)
+    with stage.isolated(member):
+        stage.linger(1, 3)
+        with stage.down("wipe", member):
+            stage.hosts[member].wipe()
+
+
+def wipe_while_a_holder_is_away(stage):
+    """The one member that has the end of the stream is paused, for longer than the retention."""
+    member, holder = stage.pick(2)
+    with stage.cut("cut", [member], lambda: stage.wires.cut([member], stage.others(member, holder))):
+        stage.linger(0.3, 1)
+        with stage.paused(holder):
+            with stage.down("wipe", member):
+                stage.hosts[member].wipe()
+                stage.wires.heal()
+            stage.linger(16, 20)
+
+
+def wipe_two(stage):
+    """The first one's stream evens out beforehand, or the two might be its only holders."""
+    first, second = stage.pick(2)
+    with stage.down("wipe", first):
+        stage.expect_progress(first)
+        with stage.down("wipe", second):
+            stage.hosts[first].wipe()
+            stage.hosts[second].wipe()
+
+
+def rewind(stage):
+    """A member that was rewound before gets the same copy again, now much older."""
+    member = next(iter(stage.copied_at), stage.pick(1)[0])
+    if member not in stage.copied_at:
+        stage.copied_at[member] = time.time()
+        stage.hosts[member].copy_disk()
+        stage.linger(LONGER_THAN_A_LEASE_S, 15)
+        stage.expect_progress()
+    with stage.down("rewind", member, copied_at=stage.copied_at[member]):
+        stage.hosts[member].rewind()
+
+
+def rewind_while_another_is_away(stage):
+    member = next(iter(stage.copied_at), None)
+    if member is None:
+        return rewind(stage)
+    with stage.down("kill", stage.random.choice(stage.others(member))):
+        stage.linger(2, 4)
+        rewind(stage)
+        stage.linger(3, 6)
+
+
+def rot_while_running(stage):
+    (member,) = stage.pick(1)
+    store = stage.hosts[member].data / "replicas"
+    with stage.fault("rot", [member], lambda: damage.flip_bits(store, stage.random), lambda: None):
+        pass
+
+
+def damage_both_stores(stage):
+    """The clients are shut out first, because a block that nobody else has cannot be mended."""
+    (member,) = stage.pick(1)
+    host = stage.hosts[member]
+
+    def all_is_held():
+        time.sleep(1)
+        status = host.status()
+        unheld = sum(int(peer["own_bytes_unheld"]) for peer in status.get("members", []))
+        return status.get("ready") and not int(status["waiting_batches"]) and not unheld
+
+    with stage.cut("cut", [member], lambda: stage.wires.shut_out_clients(member)):
+        if not stage.wait_until(lambda: all_is_held() and all_is_held()):
+            return
+        with stage.down("damage", member) as details:
+            host.sync()
+            for store in ("origin", "replicas"):
+                kind = stage.random.choice(damage.KINDS)
+                kind(host.data / store, stage.random)
+                details[store] = kind.__name__
+
+
+def fill_a_disk(stage):
+    (member,) = stage.pick(1)
+    resize = stage.hosts[member].resize_disk
+    with stage.fault("full", [member], lambda: resize(full=True), lambda: resize(full=False)):
+        stage.linger(5, 10)
+
+
+SHORT = (lose_power_everywhere, leave_one_link, kill_a_minority, wipe_what_nobody_has)
+LONG = SHORT + (
+    *(restart_gently, lose_power_often, pause, storm),
+    *(isolate, split_in_half, cut_one_way, lose_packets, kill_an_origin_that_few_hear),
+    *(wipe, wipe_replicas, wipe_while_a_holder_is_away, wipe_two),
+    *(rewind, rewind_while_another_is_away),
+    *(rot_while_running, damage_both_stores, damage_both_stores, fill_a_disk),
+)

@@ -1,0 +1,114 @@
+"""One member's process and disk."""
+
+import json
+import os
+import pathlib
+import re
+import shutil
+import signal
+import subprocess
+
+from founding import API_PORT
+
+from . import power
+from .wires import Wires, shell
+
+DISK_BYTES = 3 << 30
+
+
+class Host:
+    def __init__(self, member, folder, program, undo_library, journal):
+        self.member, self._program, self._journal = member, program, journal
+        self._network, self._home = folder, folder / f"member{member}"
+        self._disk, self._undo_log = self._home / "disk", self._home / "undo.log"
+        self.data = self._disk / "data"
+        self._preload = {
+            "LD_PRELOAD": undo_library,
+            "AUDIT_DATA": self.data,
+            "AUDIT_UNDO_LOG": self._undo_log,
+            "AUDIT_UNLINKED": self._disk / "unlinked",
+        }
+        self._process = None
+        self._disk.mkdir()
+        shell(f"mount -t tmpfs -o size={DISK_BYTES} disk '{self._disk}'")
+        self._tallyrun("member", "format", "--config", self._home / "node.toml").check_returncode()
+        self.sync()
+
+    def _tallyrun(self, *arguments):
+        command = [*Wires.inside(self.member), self._program, *arguments]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def start(self):
+        if self._process:
+            return
+        with open(self._home / "node.log", "a") as log:
+            self._process = subprocess.Popen(
+                [*Wires.inside(self.member), self._program, "node", "--config", "node.toml"],
+                cwd=self._home,
+                env={**os.environ, **self._preload},
+                stdout=log,
+                stderr=log,
+            )
+
+    def send(self, number):
+        self._process.send_signal(number)
+
+    def stop(self, number=signal.SIGKILL):
+        if not self._process:
+            return
+        crashed, peak = self._process.poll() is not None, None
+        if not crashed:
+            status = pathlib.Path(f"/proc/{self._process.pid}/status").read_text()
+            peak = re.search(r"VmHWM:\s*(\d+)", status)
+            self.send(number)
+        code = self._process.wait()
+        self._process = None
+        clean = not crashed and code in (0, -number)
+        peak_mb = int(peak[1]) // 1000 if peak else 0
+        self._journal.note("exit", member=self.member, code=code, clean=clean, peak_mb=peak_mb)
+
+    def has_crashed(self):
+        return self._process and self._process.poll() is not None
+
+    def status(self):
+        certificate, key = self._network / "api.crt", self._network / "api.key"
+        answer = self._tallyrun(
+            *("status", "--json", "--node", f"127.0.0.1:{API_PORT}", "--tls-ca", certificate),
+            *("--tls-certificate", certificate, "--tls-key", key),
+        )
+        return json.loads(answer.stdout or "{}")
+
+    def verify(self):
+        answer = self._tallyrun("verify", self.data, "--roster", self._network / "roster.toml")
+        said = (answer.stdout + answer.stderr)[-600:]
+        self._journal.note("verify", member=self.member, code=answer.returncode, said=said)
+
+    def sync(self):
+        """As if the system had written everything out by itself."""
+        self._undo_log.write_text("")
+        shutil.rmtree(self._disk / "unlinked", ignore_errors=True)
+        (self._disk / "unlinked").mkdir()
+
+    def drop_unsynced(self, random):
+        lost = power.lose_power(self._undo_log, random)
+        self.sync()
+        return lost
+
+    def wipe(self, store=""):
+        shutil.rmtree(self.data / store)
+        self.sync()
+
+    def copy_disk(self):
+        self.send(signal.SIGSTOP)
+        os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        shutil.rmtree(self._disk / "copy", ignore_errors=True)
+        shutil.copytree(self.data, self._disk / "copy")
+        self.send(signal.SIGCONT)
+
+    def rewind(self):
+        self.wipe()
+        shutil.copytree(self._disk / "copy", self.data)
+
+    def resize_disk(self, full):
+        size = shutil.disk_usage(self._disk).used + (2 << 20) if full else DISK_BYTES
+        shell(f"mount --options-mode ignore -o remount,size={size} '{self._disk}'")

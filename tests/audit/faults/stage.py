@@ -1,0 +1,82 @@
+"""What the episodes are played with: hosts, wires, chance, and the declaring of faults."""
+
+import contextlib
+import signal
+import time
+
+PATIENCE_S = 120
+
+
+class Stage:
+    def __init__(self, hosts, wires, random, journal, shows_progress):
+        self.hosts, self.wires, self.random = hosts, wires, random
+        self.members = list(range(len(hosts)))
+        self.copied_at = {}
+        self._journal, self._shows_progress = journal, shows_progress
+
+    def pick(self, count):
+        return self.random.sample(self.members, count)
+
+    def others(self, *members):
+        return [member for member in self.members if member not in members]
+
+    def linger(self, least_s, most_s):
+        time.sleep(self.random.uniform(least_s, most_s))
+
+    @staticmethod
+    def wait_until(condition):
+        deadline = time.monotonic() + PATIENCE_S
+        while not (met := condition()) and time.monotonic() < deadline:
+            time.sleep(0.5)
+        return met
+
+    @contextlib.contextmanager
+    def fault(self, kind, members, do, undo, **details):
+        """From `began` to `ended` it may be in force; from `applied` to `lifted` it surely is."""
+        began = time.time()
+        do()
+        applied = time.time()
+        yield details
+        lifted = time.time()
+        undo()
+        times = {"began": began, "applied": applied, "lifted": lifted}
+        self._journal.note("fault", kind=kind, members=members, **times, **details)
+
+    def expect_progress(self, *absent):
+        """Keeps things as they are until the others have saved and delivered, or patience ends."""
+        demand = {"began": time.time(), "present": self.others(*absent)}
+
+        def is_met():
+            demand["ended"] = time.time()
+            time.sleep(0.1)  # For the recorders to write down what happened until then.
+            return self._shows_progress(demand)
+
+        met = self.wait_until(is_met)
+        self._journal.note("demand", **demand)
+        return met
+
+    def _each(self, members, act):
+        return lambda: [act(self.hosts[member]) for member in members]
+
+    def down(self, kind, *members, how=signal.SIGKILL, **details):
+        stop = self._each(members, lambda host: host.stop(how))
+        return self.fault(kind, members, stop, self._each(members, lambda h: h.start()), **details)
+
+    @contextlib.contextmanager
+    def without_power(self, *members):
+        self._each(members, lambda host: host.send(signal.SIGSTOP))()  # All in the same instant.
+        with self.down("power_loss", *members) as details:
+            details["undone"] = sum(self.hosts[m].drop_unsynced(self.random) for m in members)
+            yield
+
+    def paused(self, *members):
+        pause = self._each(members, lambda host: host.send(signal.SIGSTOP))
+        resume = self._each(members, lambda host: host.send(signal.SIGCONT))
+        return self.fault("pause", members, pause, resume)
+
+    def isolated(self, *members):
+        """They can still talk among themselves."""
+        return self.cut("isolate", members, lambda: self.wires.separate(members, self.others(*members)))
+
+    def cut(self, kind, members, do):
+        return self.fault(kind, members, do, self.wires.heal)

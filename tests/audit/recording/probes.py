@@ -1,0 +1,90 @@
+"""Single questions and bad input, asked again and again beside the load."""
+
+import asyncio
+
+from tallyrun.v1 import delivery_pb2, delivery_pb2_grpc, monitoring_pb2, submission_pb2, types_pb2
+
+from .node import CALL_TIMEOUT_S
+from .submitting import Signer, Single
+
+UNUSED_NUMBER = 1 << 40
+
+
+class Probes:
+    def __init__(self, node, random, ledger):
+        self._node, self._random, self._ledger = node, random, ledger
+        self._signer = Signer(node, "hasty")
+
+    def tasks(self):
+        pauses_s = {
+            self.status: 0.4,
+            self.describe: 0.1,
+            self.fetch: 0.1,
+            self.bad_batch: 0.5,
+            self.foreign_cursor: 1,
+            self.stranger: 10,
+        }
+        return [self._repeat(probe, pause_s) for probe, pause_s in pauses_s.items()]
+
+    async def _repeat(self, probe, pause_s):
+        while not self._node.closing.is_set():
+            await probe()
+            await asyncio.sleep(pause_s)
+
+    async def status(self):
+        with self._node.call("status") as call:
+            request = monitoring_pb2.GetStatusRequest()
+            status = await self._node.monitoring.GetStatus(request, timeout=CALL_TIMEOUT_S)
+            call.update(
+                state=status.state,
+                waiting_for=list(status.waiting_for),
+                first={member.id: member.first_sequence for member in status.members},
+                next={member.id: member.next_sequence for member in status.members},
+                forked=[member.id for member in status.members if member.forked],
+            )
+
+    async def describe(self):
+        producer = self._random.choice(list(self._node.producers.values()))
+        with self._node.call("describe", producer=producer) as call:
+            request = submission_pb2.DescribeRequest(producer=producer)
+            identity = await self._node.submission.Describe(request, timeout=CALL_TIMEOUT_S)
+            call.update(last=identity.producer_sequence_last)
+
+    async def fetch(self):
+        position = self._ledger.positions[self._random.choice(self._node.origins)]
+        back = int(self._random.expovariate(1 / 500)) - 5
+        asked = {"origin": position.origin, "sequence": max(1, position.next_sequence - back)}
+        with self._node.call("fetch", **asked) as call:
+            request = delivery_pb2.FetchRequest(**asked)
+            run = await self._node.delivery.Fetch(request, timeout=CALL_TIMEOUT_S)
+            self._node.note_run(run, reader="fetch")
+            call.update(got=[run.origin, run.first_sequence, len(run.batches)])
+
+    async def bad_batch(self):
+        elsewhere = (self._node.member + 1) % len(self._node.origins)
+        flaw, changes = self._random.choice(
+            [
+                ("bad_signature", {"origin": elsewhere}),
+                ("unknown_producer", {"producer": 99}),
+                ("bad_size", {"payload": b""}),
+            ]
+        )
+        fields = {"payload": b"bad", "producer_sequence": UNUSED_NUMBER, **changes}
+        await Single(self._node).attempt(self._signer.sign(**fields), flaw=flaw)
+
+    async def foreign_cursor(self):
+        true = self._ledger.positions[self._random.choice(self._node.origins)]
+        if not true.mark:
+            return
+        false = types_pb2.Position(origin=true.origin, next_sequence=true.next_sequence, mark=true.mark ^ 1 << 17)
+        cursor = types_pb2.Cursor(positions=[false])
+        request = delivery_pb2.SubscribeRequest(origins=[false.origin], cursor=cursor)
+        with self._node.call("foreign_cursor", runs=0) as call:
+            async for response in self._node.delivery.Subscribe(request, timeout=2):
+                call["runs"] += len(response.runs)
+
+    async def stranger(self):
+        async with self._node.connect(with_certificate=False) as channel:
+            with self._node.call("stranger"):
+                request = delivery_pb2.ListConsumersRequest()
+                await delivery_pb2_grpc.DeliveryStub(channel).ListConsumers(request, timeout=2)

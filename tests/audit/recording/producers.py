@@ -1,0 +1,99 @@
+"""Two producers of opposite tempers, and the batch that ends a run."""
+
+import asyncio
+import collections
+import time
+
+from tallyrun.v1 import submission_pb2
+
+from .node import CALL_TIMEOUT_S
+from .submitting import Pipelined, Signer, Single, describe
+
+LAST_WORDS = b"This is the last batch of this stream."
+LEVELS = {
+    "majority": submission_pb2.LEVEL_HELD_BY_MAJORITY,
+    "all": submission_pb2.LEVEL_DELIVERED_TO_ALL,
+}
+
+# One flood is more than the whole network carries.
+Mood = collections.namedtuple("Mood", "weight batches_a_second bytes_max")
+MOODS = (Mood(4, 4, 100), Mood(4, 25, 8_000), Mood(2, 150, 600), Mood(1, 80, 200_000))
+OPEN_BATCHES_MAX = 300
+
+
+async def wait_for(node, receipt, level):
+    request = submission_pb2.AwaitRequest(receipt=receipt, level=LEVELS[level])
+    with node.call("await", receipt=describe(receipt), level=level) as call:
+        await node.submission.Await(request, timeout=CALL_TIMEOUT_S)
+    return call["code"]
+
+
+class Hasty:
+    """Pipelines at a changing rate, and drops most of what is refused."""
+
+    def __init__(self, node, random):
+        self._node, self._random = node, random
+        self._signer, self._submitter = Signer(node, "hasty"), Pipelined(node)
+        self._open = set()
+
+    async def run(self):
+        while not self._node.closing.is_set():
+            (mood,) = self._random.choices(MOODS, [mood.weight for mood in MOODS])
+            until = time.monotonic() + self._random.uniform(2, 6)
+            while time.monotonic() < until and not self._node.closing.is_set():
+                await asyncio.sleep(self._random.expovariate(mood.batches_a_second))
+                if len(self._open) < OPEN_BATCHES_MAX:
+                    task = asyncio.create_task(self._produce(mood))
+                    self._open.add(task)
+                    task.add_done_callback(self._open.discard)
+        await asyncio.gather(*self._open)
+
+    async def _produce(self, mood):
+        random = self._random
+        batch = self._signer.sign(random.randbytes(random.randint(1, mood.bytes_max)))
+        wait_ms = random.choice([0, 0, 20, 500])
+        receipt = await self._submitter.insist(batch, self._gives_up, wait_ms, new=True)
+        if receipt and random.random() < 0.05:
+            await wait_for(self._node, receipt, random.choice(list(LEVELS)))
+        if receipt and random.random() < 0.03:
+            await self._submitter.insist(batch, self._gives_up)
+
+    def _gives_up(self):
+        return self._node.closing.is_set() or self._random.random() < 0.8
+
+
+class Careful:
+    """Leaves no gaps, and keeps each batch until a majority holds it. Repeats old ones, too."""
+
+    def __init__(self, node, random):
+        self._node, self._random = node, random
+        self._signer, self._submitter = Signer(node, "careful"), Single(node)
+        self._kept = []
+
+    async def run(self):
+        while not self._node.closing.is_set():
+            batch = self._signer.sign(self._random.randbytes(self._random.randint(1, 2_000)))
+            await self._secure(batch, "majority")
+            self._kept.append(batch)
+            await self._repeat(self._random.choice(self._kept))
+            await asyncio.sleep(self._random.uniform(0, 0.3))
+
+    async def save_the_largest(self):
+        batch = self._signer.sign(self._random.randbytes(16 << 20))
+        await self._secure(batch, "majority", wait_ms=30_000)
+
+    async def close(self):
+        await self._secure(self._signer.sign(LAST_WORDS), "all")
+
+    async def _secure(self, batch, level, wait_ms=0):
+        while receipt := await self._submitter.insist(batch, wait_ms=wait_ms, gapless=True):
+            while (code := await wait_for(self._node, receipt, level)) not in ("OK", "NOT_FOUND"):
+                await asyncio.sleep(0.2)
+            if code == "OK":
+                return
+            await asyncio.sleep(0.2)
+
+    async def _repeat(self, old):
+        if self._random.random() < 0.3:
+            old = self._signer.sign(b"other", producer_sequence=old.producer_sequence)
+        await self._submitter.attempt(old, gapless=True)

@@ -1,0 +1,132 @@
+"""Readers of three kinds. Each subscription is short, so that resuming is tried all the time."""
+
+import asyncio
+import itertools
+
+from tallyrun.v1 import delivery_pb2, types_pb2
+
+from .node import CALL_TIMEOUT_S
+from .producers import LAST_WORDS
+
+Request = delivery_pb2.SubscribeRequest
+
+
+def cursor_of(positions):
+    return types_pb2.Cursor(positions=list(positions.values()))
+
+
+def describe(cursor):
+    return {position.origin: max(position.next_sequence, 1) for position in cursor.positions}
+
+
+class Reader:
+    name = None
+
+    def __init__(self, node, random):
+        self.node, self.random = node, random
+        self.positions = {o: types_pb2.Position(origin=o, next_sequence=1) for o in node.origins}
+        self.closed = set()
+        self._calls = itertools.count()
+
+    def is_done(self):
+        return self.closed == set(self.node.origins)
+
+    async def subscribe(self, request, dawdle_s=0):
+        """Reads until the call breaks or its time is up, and gives its status."""
+        fields = {"reader": self.name, "call": next(self._calls), "origins": list(request.origins)}
+        asked = {"cursor": describe(request.cursor), "consumer": request.consumer}
+        with self.node.call("subscribe", **fields, **asked) as call:
+            responses = self.node.delivery.Subscribe(request, timeout=self.random.uniform(3, 12))
+            async for response in responses:
+                if response.HasField("start"):
+                    start = describe(response.start)
+                    self.node.note("start", began=call["began"], start=start, **fields, **asked)
+                    self.on_start(response.start)
+                for run in response.runs:
+                    self.node.note_run(run, reader=self.name, call=fields["call"])
+                    self._advance(run)
+                if self.is_done():
+                    responses.cancel()
+                    break
+                await asyncio.sleep(dawdle_s)
+        await asyncio.sleep(0.1)
+        return call["code"]
+
+    def on_start(self, cursor):
+        self.positions.update({position.origin: position for position in cursor.positions})
+
+    def _advance(self, run):
+        after = run.first_sequence + len(run.batches)
+        position = types_pb2.Position(origin=run.origin, next_sequence=after, mark=run.mark)
+        self.positions[run.origin] = position
+        if run.batches[-1].payload == LAST_WORDS:
+            self.closed.add(run.origin)
+
+    async def commit(self):
+        request = delivery_pb2.CommitRequest(consumer=self.name, cursor=cursor_of(self.positions))
+        with self.node.call("commit", reader=self.name, cursor=describe(request.cursor)) as call:
+            await self.node.delivery.Commit(request, timeout=CALL_TIMEOUT_S)
+        return call["code"] == "OK"
+
+    async def keep_committing(self):
+        """Stops at the close, so that the streams' ends stay for the last sweep."""
+        while not self.node.closing.is_set():
+            await self.commit()
+            await asyncio.sleep(self.random.uniform(0.5, 3))
+
+
+class Ledger(Reader):
+    """Keeps its own cursor, and commits it only to hold back trimming."""
+
+    name = "ledger"
+
+    def on_start(self, cursor):
+        pass
+
+    async def run(self):
+        while not self.is_done():
+            await self.subscribe(Request(cursor=cursor_of(self.positions), linger_ms=10))
+
+
+class Named(Reader):
+    """Resumes by name alone. Once told that its cursor is lost, it brings its own."""
+
+    name = "named"
+    _lost = False
+
+    async def run(self):
+        while not self.is_done():
+            cursor = cursor_of(self.positions) if self._lost or self.node.closing.is_set() else None
+            request = Request(consumer=self.name, cursor=cursor, linger_ms=50)
+            if await self.subscribe(request) == "FAILED_PRECONDITION":
+                self._lost = True
+
+    async def commit(self):
+        was_lost = self._lost
+        if (confirmed := await super().commit()) and was_lost:
+            self._lost = False
+        return confirmed
+
+
+class Browser(Reader):
+    """Reads one stream from its oldest or newest batch, often slowly, and so from the disk."""
+
+    name = "browser"
+
+    async def run(self):
+        while not self.node.closing.is_set():
+            start = self.random.choice([Request.START_OLDEST, Request.START_OLDEST, Request.START_NEW])
+            request = Request(origins=[self.random.choice(self.node.origins)], start=start)
+            await self.subscribe(request, dawdle_s=self.random.choice([0, 0.5]))
+
+
+class Sweeper(Reader):
+    """Reads all that the node retains, once, after the last fault."""
+
+    name = "sweeper"
+
+    async def run(self):
+        resume = None
+        while not self.is_done():
+            code = await self.subscribe(Request(cursor=resume, start=Request.START_OLDEST))
+            resume = cursor_of(self.positions) if code == "DEADLINE_EXCEEDED" else None

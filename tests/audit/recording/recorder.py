@@ -1,0 +1,60 @@
+"""All the clients of one node, from the first batch to the last."""
+
+import asyncio
+import random
+import signal
+
+from .node import Node
+from .probes import Probes
+from .producers import Careful, Hasty
+from .readers import Browser, Ledger, Named, Sweeper
+
+PATIENCE_S = 240
+
+
+async def enrol(folder, member, address, journal):
+    """Creates the named consumers. All nodes need theirs before any load, lest it be trimmed."""
+    node = Node(folder, member, address, journal)
+    async with asyncio.timeout(PATIENCE_S):
+        for reader in (Ledger(node, None), Named(node, None)):
+            while not await reader.commit():
+                await asyncio.sleep(0.2)
+
+
+async def record(folder, member, address, journal, seed):
+    """Runs until SIGTERM, then ends its own stream and reads all streams to their ends."""
+    node = Node(folder, member, address, journal)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, node.closing.set)
+
+    def make(client, *more):
+        return client(node, random.Random(f"{seed} {member} {client.__name__}"), *more)
+
+    ledger, named, careful = make(Ledger), make(Named), make(Careful)
+
+    async def produce():
+        if member == 0:
+            await careful.save_the_largest()
+        await careful.run()
+
+    async def produce_and_close():
+        await asyncio.gather(make(Hasty).run(), produce())
+        await careful.close()
+
+    async def read_and_sweep():
+        await ledger.run()
+        await make(Sweeper).run()
+
+    parts = {
+        "producers": produce_and_close(),
+        "ledger": read_and_sweep(),
+        "named consumer": named.run(),
+        "browser": make(Browser).run(),
+        "commits": asyncio.gather(ledger.keep_committing(), named.keep_committing()),
+        "probes": asyncio.gather(*make(Probes, ledger).tasks()),
+    }
+    tasks = {asyncio.ensure_future(part): name for name, part in parts.items()}
+    await node.closing.wait()
+    done, stuck = await asyncio.wait(tasks, timeout=PATIENCE_S)
+    for task in done:
+        task.result()
+    node.note("finish", stuck=[tasks[task] for task in stuck])
