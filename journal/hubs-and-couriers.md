@@ -1,0 +1,32 @@
+# All pairs talk, but few pairs meet
+
+## The problem
+
+An origin must hear from every member: what it holds, for receipts and trimming, and that it has synced the origin's counter. Among 1,000
+members that is half a million pairs. A key exchange costs about 1 ms at each end, so meeting them all is 1,000 core-seconds, and a
+datagram for each heartbeat is mostly header. The same need arises in a small network when two members cannot reach each other.
+
+## Options
+
+| option | why, or why not |
+| --- | --- |
+| Hubs report the minimum over their members | Small, but a hub could then make an origin trim early, or claim a false "delivered to all". Not built. |
+| A committee of witnesses for each origin | It weakens "a majority" to a majority of a few, and does nothing for trimming. Not built. |
+| Heartbeats stay pairwise, and a third member carries them | Chosen. One mechanism serves both needs, and custody cannot tell the difference. |
+
+A carried heartbeat has an eight-byte tag under a key that only its two ends have, so a courier can delay it but not alter it. Up to 96
+members, all talk directly and use couriers only around cuts. Beyond that, members elect themselves hubs, large uplinks first, until the hubs
+together have 64 times the candidate's uplink. The others hand all their heartbeats to the nearest hub, which bundles them by addressee.
+
+On `thousand` in the simulator, control takes 1.0% of the smallest uplink.
+
+## What it costs
+
+Control at each node still grows with n, so the period does too: five seconds at 1,000. Everything that waits for a heartbeat is that much
+slower there: "delivered to all", noticing a dead member, and a downlink's news. Stalled relays and loss do not wait for it.
+
+## Wrong guesses
+
+- In the first simulation of `thousand`, origins were allowed 1.5 kB/s on a network that was 4% used. We suspected the couriers, then the
+  downlink estimates. It was demand: each origin went on reporting the last batch that had waited, and a thousand of those filled a downlink.
+- A courier counted as reachable for 25 s after its death, longer than its members count as alive. Now one missed heartbeat is enough.
