@@ -18,7 +18,7 @@ constexpr double kClimbedMax = 6;
 // Loss beyond the ambient: beside a queue it shows a shallow buffer, and without one, a policer.
 constexpr double kLossWithQueue = 0.02;
 constexpr double kLossAlone = 0.15;
-constexpr double kLossOfOurOwn = 0.04;
+
 constexpr double kDatagramsLostMin = 5;
 
 double loss_of(const LinkSample& sample) {
@@ -114,17 +114,20 @@ void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tunin
   if (loss == 0 && busy.queue < 2 * tuning.queue_tolerated)
     carried = std::max(carried, std::min(measured_, rate_ / aim_) * 0.998);
 
-  // A stall looks like a link of no capacity, so the estimate at most halves in each reaction.
+  // A stall looks like a link of no capacity, so without heavy loss the estimate at most halves in
+  // each reaction.
   if (now - halved_at_ > tuning.reaction) {
     halved_at_ = now;
     halved_from_ = rate_;
   }
-  measured_ = std::max({carried, halved_from_ / 2, kRateMin});
+  measured_ = std::max({carried, halved_from_ / (loss > kLossAlone ? 8 : 2), kRateMin});
 
-  if (!draining_) yielded_ = queue_peak_ = {};
+  // Loss on this scale is our own doing: the link is smaller than we remember.
+  if (loss > 0 && queue_is_foreign()) alone_ = alone_ * 0.7;
+  if (!draining_ || loss > 0) yielded_ = queue_peak_ = {};
   queue_peak_ = std::max(queue_peak_, busy.queue);
   take_aim(busy.queue, loss, tuning, now);
-  if (queue_is_foreign() && loss < kLossOfOurOwn) {
+  if (queue_is_foreign()) {
     rate_ = std::max(measured_ * kRestart, std::min(rate_ * 1.01, alone_ / 2));
   } else {
     const double drain = ratio(busy.queue, std::max<Duration>(3 * tuning.reaction, 300ms));

@@ -56,6 +56,7 @@ void Planner::solve_rates(Instant now) {
   if (others == 0) {
     plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;
   } else if (copies_ * 2 <= others || sites.size() == 1) {
+    isolated_ = now;
     // Starting, or cut off. What we admit now, we may have to send to each of the others ourselves.
     plan_.ceiling =
         std::min(plan_.ceiling, std::max(context_.report.output / static_cast<double>(others), kTrickle));
@@ -128,7 +129,9 @@ void Planner::solve_shares(bool retiring, Instant now) {
       ratio(plan_.allowance.time_for(context_.block_bytes_usual), context_.timing.horizon);
   usual_block_length_ += (std::min(block_length, 2.0) - usual_block_length_) * 0.05;
   const plan::OwnRelay own{plan_.terms.capacity, usual_block_length_};
-  plan_.terms.spare = own.spare(usual_rate_);
+  // Who comes back knows no prices yet. Its own would be so low that everyone piled onto it.
+  const bool newcomer = now - isolated_ < 2 * context_.timing.heartbeat + context_.timing.horizon;
+  plan_.terms.spare = newcomer ? Rate{} : own.spare(usual_rate_);
   const std::vector<plan::RelayOffer> offers = this->offers(now);
   std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness());
   plan::add_direct(ideal, context_.self(), own.direct_fraction(planned_for, load));

@@ -52,6 +52,7 @@ class Planner {
   // Without the noise of arrivals, which relay shares should not follow.
   Rate usual_rate_, usual_total_;
   double usual_block_length_ = 0;
+  Instant isolated_ = kLongAgo;  // when it last heard no majority
 };
 
 }  // namespace tallyrun::multicast

@@ -105,7 +105,7 @@ Duration next_price(const Seller& seller, std::span<const Seller> market, Durati
   }
   const double pressure_mean = pressed / spare;
   const Duration price_mean = from_seconds(priced / spare);
-  if (seller.spare <= Rate{}) return price_mean;
+  if (seller.spare <= Rate{}) return price_mean;  // which is where a newcomer starts, too
 
   // With room in the network, a well-placed relay may be somewhat busier than the rest.
   const double room = std::max(0.0, 1 - pressure_mean);
@@ -116,7 +116,7 @@ Duration next_price(const Seller& seller, std::span<const Seller> market, Durati
       seller.pressure == target
           ? 0
           : std::clamp((seller.pressure / std::max(target, 0.01) - 1) * (seller.capacity / seller.spare),
-                       -0.7, 0.7);
+                       -0.7, 2.0);
   // Only differences between prices matter. With room, they rest on zero, and a slow relay cannot buy
   // itself work. Without, they float, so that an idle relay can undercut the others at once.
   const double fullness = std::clamp((pressure_mean - 0.8) / 0.1, 0.0, 1.0);
