@@ -108,7 +108,7 @@ test-tsan: tsan
 FUZZ_SECONDS ?= 10
 
 fuzz: checkers
-	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/fuzz CMAKE_FLAGS="-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
+	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/fuzzing CMAKE_FLAGS="-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
 	  -DTALLYRUN_SANITIZE=address,undefined,fuzzer-no-link -DTALLYRUN_FUZZ=ON -DTALLYRUN_FUZZ_SECONDS=$(FUZZ_SECONDS)"
-	@cmake --build $(BUILD)/fuzz -j $(JOBS) --target fuzzers
-	@ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir $(BUILD)/fuzz -R ^fuzz-
+	@cmake --build $(BUILD)/fuzzing -j $(JOBS) --target fuzzers
+	@ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir $(BUILD)/fuzzing -R ^fuzz-
