@@ -42,7 +42,7 @@ void Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
     if (!engine.roster()->keys_of(origin).empty()) continue;
     return on_open(absl::NotFoundError("the roster has no member " + std::to_string(index_of(origin))));
   }
-  absl::StatusOr<ledger::Cursor> stored = consumer_.empty() ? ledger::Cursor{} : engine.resume(consumer_);
+  absl::StatusOr<ledger::Cursor> stored = consumer_.empty() ? ledger::Cursor{} : stored_cursor(engine);
   const bool must_commit =
       absl::IsNotFound(stored.status()) || (absl::IsFailedPrecondition(stored.status()) && brings_cursor_);
   if (!stored.ok() && !must_commit) return on_open(stored.status());
@@ -58,6 +58,22 @@ void Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   if (start_ == v1::SubscribeRequest::START_BEGINNING)
     return on_committed(engine.enrol(consumer_, interest_.cursor, scope, now));
   engine.commit(consumer_, interest_.cursor, std::move(on_committed), now, scope);
+}
+
+// A starting node cannot vouch for its consumers yet, but a client whose own cursor says it all need not
+// wait.
+absl::StatusOr<ledger::Cursor> Opening::stored_cursor(const engine::Engine& engine) const {
+  absl::StatusOr<ledger::Cursor> stored = engine.resume(consumer_);
+  if (!absl::IsUnavailable(stored.status()) || interest_.cursor.positions.empty()) return stored;
+  for (const custody::Consumer& consumer : engine.consumers()) {
+    if (consumer.name != consumer_) continue;
+    for (const auto& [origin, position] : consumer.cursor.positions) {
+      if (position.next > ledger::kFirstSequence && !interest_.cursor.positions.contains(origin))
+        return stored;
+    }
+    return ledger::Cursor{};
+  }
+  return absl::NotFoundError("the consumer is new, or was lost");
 }
 
 absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant now) {

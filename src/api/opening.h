@@ -19,6 +19,7 @@ class Opening {
   void open(engine::Engine& engine, const OnOpen& on_open, Instant now);
 
  private:
+  absl::StatusOr<ledger::Cursor> stored_cursor(const engine::Engine& engine) const;
   absl::Status place_other_streams(const engine::Engine& engine, Instant now);
 
   custody::Interest interest_;

@@ -26,7 +26,8 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
     return absl::InvalidArgumentError(fmt::format("a consumer's name has 1 to {} characters", kNameBytesMax));
   }
   if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit()) {
-    return absl::InvalidArgumentError("the cursor names a member that is not in the roster");
+    // A node that recovers may have lost a newer roster.
+return {keeper_.latest().recovering ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument, "the cursor names a member that is not in the roster"};
   }
   const auto& consumers = keeper_.latest().consumers;
   if (consumers.size() >= kConsumersMax && !consumers.contains(name)) {
