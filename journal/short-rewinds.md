@@ -54,4 +54,5 @@ kept availability, and wait a whole lease instead of one exchange when exactly h
 - *Checkpoints can be stored at leisure, beside the origin log.* The simulator found streams that were intact but
   trimmed, with the last copy of their checkpoint lost, so that their origin could never recover. A checkpoint is now stored
   before it is used, on the disk of the stream that it trims.
-- *Comparing blocks finds every fork.* Not if the others have trimmed that height. A checkpoint now carries its block's seal.
+- *Comparing blocks finds every fork.* Not if the others have trimmed that height. A checkpoint now carries its block's seal,
+  and a later incarnation at a lower height is proof too.

@@ -118,10 +118,19 @@ Checkpoints::Round Checkpoints::plan(store::Store store) const {
   for (const auto& [origin, checkpoint] : unstored_) {
     if (is_here(origin)) round.fresh.push_back(checkpoint);
   }
+  // A consumer may have come or been rewound since the origin heard of it. It is given time to read, unless
+  // it would wait at damage that nobody can mend any more.
+  const std::vector<store::Damage> damage = context_.archive.damage();
+  const auto is_wanted = [&](const ledger::Checkpoint& checkpoint) {
+    return consumers_.passed(checkpoint.origin) < checkpoint.tip.next_sequence &&
+           std::none_of(damage.begin(), damage.end(), [&](const store::Damage& it) {
+             return it.origin == checkpoint.origin && it.range.begin < checkpoint.tip.offset;
+           });
+  };
   const auto consider = [&](const ledger::Checkpoint& checkpoint) {
     if (!round.fresh.empty()) Writer{round.record}.sized_bytes(ledger::encode(checkpoint));
     if (checkpoint.tip.offset > context_.archive.extent(checkpoint.origin).begin.offset &&
-        checkpoint.tip.next_sequence <= consumers_.passed(checkpoint.origin)) {
+        !is_wanted(checkpoint)) {
       round.trims.push_back(checkpoint);
     }
   };

@@ -36,7 +36,8 @@ std::optional<ledger::Tip> before_stray_damage(store::Archive& archive, const le
 
 std::optional<Fork> find_fork(store::Archive& archive, const ledger::Roster& roster,
                               const ledger::Seal& other) {
-  const std::optional<ledger::Seal> held = seal_at(archive, roster.network, other.origin, other.height);
+  const std::optional<ledger::Seal> held = seal_at(
+      archive, roster.network, other.origin, std::min(other.height, archive.extent(other.origin).end.height));
   if (!held || !Fork{*held, other}.is_proven(roster)) return std::nullopt;
   return Fork{*held, other};
 }

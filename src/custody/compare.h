@@ -20,7 +20,7 @@ std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::Netwo
 std::optional<ledger::Tip> before_stray_damage(store::Archive& archive, const ledger::Roster& roster,
                                                const ledger::Seal& other);
 
-// If the stored stream has another block than `other` at that height. It reads the disk.
+// If the stored stream contradicts `other`. It reads the disk.
 std::optional<Fork> find_fork(store::Archive& archive, const ledger::Roster& roster,
                               const ledger::Seal& other);
 

@@ -27,7 +27,8 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
   }
   if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit()) {
     // A node that recovers may have lost a newer roster.
-return {keeper_.latest().recovering ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument, "the cursor names a member that is not in the roster"};
+    return {keeper_.latest().recovering ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument,
+            "the cursor names a member that is not in the roster"};
   }
   const auto& consumers = keeper_.latest().consumers;
   if (consumers.size() >= kConsumersMax && !consumers.contains(name)) {

@@ -13,8 +13,13 @@ struct Fork {
 
   bool is_proven(const ledger::Roster& roster) const {
     const std::span<const ledger::PublicKey> keys = roster.keys_of(one.origin);
-    return one.origin == other.origin && one.height == other.height && one.content != other.content &&
-           one.signed_by(roster.network, keys) && other.signed_by(roster.network, keys);
+    // Along one history, incarnations never fall.
+    const bool contradict = one.height == other.height
+                                ? one.content != other.content
+                                : one.incarnation != other.incarnation &&
+                                      (one.height < other.height) != (one.incarnation < other.incarnation);
+    return one.origin == other.origin && contradict && one.signed_by(roster.network, keys) &&
+           other.signed_by(roster.network, keys);
   }
   bool operator==(const Fork&) const = default;
 };

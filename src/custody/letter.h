@@ -19,7 +19,7 @@ struct Inquiry {
 struct Testimony {
   Inquiry inquiry;
   bool agrees = false;
-  std::optional<ledger::Seal> instead;  // the block that it holds at that height, if it is another
+  std::optional<ledger::Seal> instead;  // its block there if that is another or, if trimmed, its checkpoint's
   Offset synced = 0;
   std::uint64_t checkpoint = 0;  // the height of the latest that it holds
   ledger::Incarnation promised = 0;

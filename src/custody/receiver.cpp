@@ -9,7 +9,7 @@ namespace {
 // A run shares one signature check, but only separate runs are hashed in parallel.
 constexpr std::size_t kRunBytesMax = 1 << 20;
 // After this many, fetching again is unlikely to help soon: the roster may be old, or the stream forked.
-constexpr int kRejectsInARowMax = 3;
+constexpr int kRejectsInARow = 4;
 
 }  // namespace
 
@@ -73,7 +73,7 @@ void Receiver::take_checked(MemberId origin, Instant now) {
   }
   if (!blocks.empty()) append(origin, std::move(blocks));
   if (verdict == Verdict::kNone) return;
-  interrupt(origin, ++stream.failures > kRejectsInARowMax ? Verdict::kPause : verdict, now);
+  interrupt(origin, ++stream.failures % kRejectsInARow == 0 ? Verdict::kPause : verdict, now);
 }
 
 Receiver::Verdict Receiver::take(Stream& stream, Check& check, std::vector<ledger::HashedBlock>& taken) {

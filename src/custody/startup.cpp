@@ -47,7 +47,8 @@ std::optional<Claim> Startup::claim() const {
 }
 
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
-  if (phase_ != Phase::kSurveying || survey_.is_waived(peer)) return;
+  if (phase_ != Phase::kSurveying || ignores(peer)) return;
+  survey_.unwaive(peer);
   if (note.promised > kCredibleMax || note.counter_synced > kCredibleMax) return;
   const bool outbid = note.promised > incarnation();
   if (outbid || note.counter_synced > keeper_.latest().counter) distrust(peer, now);
@@ -84,6 +85,7 @@ bool Startup::yield_to_peers(Instant now) {
 
 void Startup::waive(MemberId peer, Instant now) {
   survey_.waive(peer);
+  if (context_.multicast.is_live(peer, now)) overruled_.insert(peer);
   survey_at_ = now;
 }
 

@@ -21,6 +21,7 @@ class Startup {
   void on_note(MemberId peer, const Note& note, Instant now);
   // A peer holds another block than this node does. True if the node's own has been given up for it.
   [[nodiscard]] bool yield_to_peers(Instant now);
+  // A member that is absent counts again if it turns up. One that is present is disbelieved for good.
   void waive(MemberId peer, Instant now);
   void poll(Instant now);
   Instant next_deadline() const;
@@ -31,7 +32,7 @@ class Startup {
   bool settled() const { return phase_ == Phase::kSettled; }
   // Of the last block that it has adopted.
   const ledger::Seal& seal() const { return replay_.seal(); }
-  bool has_waived(MemberId peer) const { return survey_.is_waived(peer); }
+  bool ignores(MemberId peer) const { return overruled_.contains(peer); }
   // Says what it waits for.
   void report(Status& status, Instant now) const;
 
@@ -54,6 +55,7 @@ class Startup {
   Witness& witness_;
   Replay replay_;
   Survey survey_;
+  std::set<MemberId> overruled_;
   Phase phase_ = Phase::kSurveying;
   Offset adopted_ = 0;
   Instant began_at_, survey_at_, inquire_at_;

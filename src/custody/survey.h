@@ -31,6 +31,7 @@ class Survey {
   void add(MemberId peer, const Reply& reply) { replies_[peer] = reply; }
   void confirm(Landmark landmark) { confirmed_.insert(landmark); }
   void waive(MemberId peer) { waived_.insert(peer); }
+  void unwaive(MemberId peer) { waived_.erase(peer); }
   bool is_waived(MemberId peer) const { return waived_.contains(peer); }
   // For another incarnation, or another log. Waivers last.
   void forget();

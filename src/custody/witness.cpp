@@ -69,13 +69,15 @@ void Witness::on_inquiry(MemberId peer, const Inquiry& inquiry) {
                       .promised = keeper_.stored().peer(origin).promised};
   context_.run(
       Lane::kReads,
-      [&context = context_, origin, testimony]() mutable {
+      [&context = context_, origin, testimony, oldest = checkpoints_.of(origin).seal]() mutable {
         const Landmark landmark = testimony.inquiry.landmark;
         const Comparison comparison = compare(context.archive, origin, landmark);
         testimony.agrees = comparison == Comparison::kAgrees;
         if (comparison == Comparison::kDiffers) {
           testimony.instead = seal_at(context.archive, context.network, origin, landmark.height);
         }
+        if (!testimony.agrees && !testimony.instead && oldest.height >= landmark.height)
+          testimony.instead = oldest;
         return encode(testimony);
       },
       [this, peer](Bytes letter, Instant) { context_.multicast.send_letter(peer, std::move(letter)); });

@@ -91,7 +91,7 @@ class Engine {
   // Operating.
 
   // Lets this recovery go on without these members. If one holds more of this node's stream than all the
-  // others, the stream forks.
+  // others, and is not back before the next batch is saved, the stream forks.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
   // Takes a newer roster, stores it and spreads it.
   absl::Status set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now);

@@ -24,21 +24,31 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
 
 void Parts::on_report(MemberId peer, const custody::Note& note, Instant now) {
   spread.on_note(peer, note, note.promised == startup.incarnation() && !note.answer);
-  if (note.promised != startup.incarnation()) return;
-  lease.on_synced(peer, note.counter_synced);
-  if (!note.answer || note.answer->end <= service->base) return;
+  if (note.promised == startup.incarnation()) lease.on_synced(peer, note.counter_synced);
+  const bool holds_more =
+      note.promised == startup.incarnation() && note.answer && note.answer->end > service->base;
+  if (holds_more || note.promised > startup.incarnation()) on_late_news(peer, note, now);
+}
 
-  // A member that did not answer in time may hold what this disk has lost.
-  if (saver.saved().offset == service->base && saver.idle() && !startup.has_waived(peer)) {
+// A member that did not answer in time may hold what this disk has lost.
+void Parts::on_late_news(MemberId peer, const custody::Note& note, Instant now) {
+  if (saver.saved().offset == service->base && saver.idle() && !startup.ignores(peer)) {
     service.reset();
     lease = {};
-    keeper.distrust(now);
     feed.set_recovered(false);
+    keeper.distrust(now);
     startup.begin(now);
+    startup.on_note(peer, note, now);
     intake.set_door(door(now));
-  } else if (note.answer->landmark.height >= saver.saved().height) {
-    witness.inquire(context.self, peer);
+    return;
   }
+  if (!note.answer || now < service->inquire_at) return;
+  service->inquire_at = now + context.periods.hurried();
+  witness.inquire(context.self, peer, note.answer->landmark.height);
+  if (note.answer->end <= archive->extent(context.self).end.offset || now < service->complain_at) return;
+  service->complain_at = now + context.periods.lease();
+  context.alarm("fork", fmt::format("{} says that it holds more of this node's stream than this node does",
+                                    context.name_of(peer)));
 }
 
 custody::Note Parts::note_for(MemberId peer) const {

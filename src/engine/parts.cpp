@@ -172,9 +172,10 @@ void Parts::halt(MemberId origin, Instant now) {
   const custody::Fork& fork = keeper.latest().forks.at(origin);
   context.alarm(
       "fork",
-      fmt::format("{} has signed two blocks of height {}, in incarnations {} and {}: its stream "
-                  "is halted, and members may have delivered different batches of it",
-                  context.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.incarnation));
+      fmt::format("{} has signed two histories, with block {} of incarnation {} and block {} of incarnation "
+                  "{}: its stream is halted, and members may have delivered different batches of it",
+                  context.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.height,
+                  fork.other.incarnation));
   feed.mark_forked(origin);
   if (context.roster->find(origin) != nullptr) receiver.set_open(origin, false, now);
 }

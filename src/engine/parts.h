@@ -33,6 +33,7 @@ struct Parts {
   // notes.cpp
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void on_report(MemberId peer, const custody::Note& note, Instant now);
+  void on_late_news(MemberId peer, const custody::Note& note, Instant now);
   custody::Note note_for(MemberId peer) const;
   void post_note(MemberId peer, bool urgent);
   void post_notes();
@@ -94,6 +95,7 @@ struct Parts {
   struct Service {
     Offset base = 0;
     Instant raise_at;
+    Instant inquire_at = kLongAgo, complain_at = kLongAgo;
     bool was_leased = false;
   };
   std::optional<Service> service;

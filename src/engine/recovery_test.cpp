@@ -154,6 +154,44 @@ TEST(Recovery, TheStreamOfAnOriginThatDiesWhileStartingEvensOut) {
   EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
 }
 
+// Only m2 remembers m0's stream, all of it trimmed, and the operator tells m0 to do without m2.
+class WaivedHolder : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.settings.custody.retention = 1s;
+    network.start_all();
+    for (std::uint64_t number = 1; number <= 3; ++number) network.save(0, number, "a");
+    ASSERT_TRUE(network.run_until_trimmed(2, 0, 4));
+    network.isolate({2});
+    for (const std::size_t index : {0, 1}) network.wipe(index);
+    for (const std::size_t index : {0, 1}) {
+      network.start(index);
+      ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
+    }
+    ASSERT_TRUE(network.run_until_serving(0));
+  }
+
+  TestNetwork network{3};
+};
+
+TEST_F(WaivedHolder, CountsAgainIfItIsBackBeforeTheNextBatch) {
+  network.heal();
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 4));
+  EXPECT_EQ(network.save(0, 4, "b").sequence, 4);
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"b"}, {4}));
+}
+
+TEST_F(WaivedHolder, OtherwiseRaisesAnAlarmAndThenProvesTheFork) {
+  EXPECT_EQ(network.save(0, 4, "b").sequence, 1);
+  network.heal();
+  network.run(20s);
+  EXPECT_THAT(network.node(0).log, HasSubstr("m2 says that it holds more"));
+  for (std::uint64_t number = 5; number <= 6; ++number) network.submit(0, network.batch(0, number, "c"));
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; }));
+  }
+}
+
 // The one way to a fork without malice: m0 is cut off together with m4, saves what only m4 gets, and is
 // rewound to just before. To the majority that is an ordinary restart.
 class ShortRewind : public testing::Test {
@@ -197,7 +235,7 @@ TEST_F(ShortRewind, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
   network.heal();
   for (std::size_t index = 0; index < 5; ++index) {
     EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; }));
-    EXPECT_THAT(network.node(index).log, HasSubstr("m0 has signed two blocks of height 1"));
+    EXPECT_THAT(network.node(index).log, HasSubstr("m0 has signed two histories, with block 1"));
     EXPECT_TRUE(absl::IsDataLoss(network.read(index, 0).status()));
   }
   network.run(1s);
