@@ -58,6 +58,7 @@ class Capacity {
   double loss_ambient_ = 0;
   std::deque<LinkSample> samples_;
   std::size_t busy_samples_ = 0;  // how many of the newest samples ended with a queue
+  std::size_t lossy_samples_ = 0;
   bool draining_ = false;
   Duration queue_peak_{}, yielded_{};
   Instant congested_at_ = kLongAgo;

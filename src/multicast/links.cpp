@@ -23,12 +23,15 @@ std::uint64_t Links::bytes_sent() const {
 void Links::on_datagram(const Arrival& arrival) {
   const std::size_t bytes = arrival.datagram.size() + context_.settings.datagram_overhead;
   Peer& peer = context_.peer(arrival.from);
+  // What went missing during a silence was lost to a cut, not to a full link.
+  const bool after_cut = arrival.missed > 2 && arrival.at - peer.heard > context_.timing.horizon / 2;
+  const int missed = after_cut ? 0 : arrival.missed;
   peer.heard = std::max(peer.heard, arrival.at);
-  peer.path.on_datagram(arrival.missed);
-  downlink_gauge_.on_datagram(bytes, arrival.missed);
+  peer.path.on_datagram(missed);
+  downlink_gauge_.on_datagram(bytes, missed);
   context_.counters.bytes_received += bytes;
   ++datagrams_received_;
-  datagrams_lost_ += arrival.missed;
+  datagrams_lost_ += missed;
 }
 
 void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant now) {
@@ -73,7 +76,7 @@ void Links::choose_witnesses() {
   const std::vector<MemberId>& neighbours = context_.neighbours;
   const auto has_room = [&](MemberId id) {
     const Report& report = context_.peer(id).report;
-    return !report.downlink_congested && report.downlink_used < report.downlink * 0.85;
+    return !report.downlink_congested && !report.catching_up && report.downlink_used < report.downlink * 0.85;
   };
   const auto nearest_end =
       neighbours.begin() + static_cast<std::ptrdiff_t>(std::min(kWitnesses, neighbours.size()));
