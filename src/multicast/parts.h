@@ -5,6 +5,7 @@
 //   Links (measure) -> Heartbeats (tell everyone) -> Planner -> Gate, Dispatcher, Relay
 #pragma once
 
+#include "multicast/catch_up.h"
 #include "multicast/gate.h"
 #include "multicast/gossip.h"
 #include "multicast/heartbeats.h"
@@ -50,6 +51,7 @@ struct Multicast::Parts {
   Mender mender{context};
   Requester requester{context, receiver, mender};
   RepairServer repair_server{context, receiver};
+  CatchUp catch_up;
   Gossip gossip{context, receiver};
   Uplink uplink{context, dispatcher, relay, repair_server};
 

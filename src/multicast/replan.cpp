@@ -3,12 +3,6 @@
 #include "multicast/survey.h"
 
 namespace tallyrun::multicast {
-namespace {
-
-// The part of its intake that a member keeps for catching up, so that it outruns the live streams.
-constexpr double kCatchUpShare = 0.3;
-
-}  // namespace
 
 void Multicast::Parts::replan(Instant now) {
   const bool whole = now >= replan_due;
@@ -45,7 +39,12 @@ void Multicast::Parts::describe_self(Instant now) {
   const std::uint64_t dropped = context.counters.bytes_dropped_for_memory;
   const bool overflowing = dropped != std::exchange(bytes_dropped_before, dropped);
   const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
-  report.catching_up = backlog > intake.bytes_in(context.timing.horizon / (report.catching_up ? 8 : 2));
+  const Counters& counters = context.counters;
+  const std::size_t reached = context.neighbours.size();
+  catch_up.update({requester.backlog_bytes(), counters.chunk_bytes_received - counters.duplicate_bytes,
+                   reached > 0 && 2 * reached < context.group.members.size()},
+                  intake, context.timing.horizon, now);
+  report.catching_up = catch_up.is_behind();
   report.muted = below_floor || (backlog > memory / 4 && (report.muted || overflowing));
   follow_downlink(now);
 }
@@ -55,9 +54,7 @@ void Multicast::Parts::follow_downlink(Instant now) {
   const Rate intake = links.intake();
   live_inflow.add_since_last(static_cast<double>(std::exchange(live_bytes, 0)), now);
   repair_inflow.add_since_last(static_cast<double>(std::exchange(repair_bytes, 0)), now);
-  const Rate for_repairs =
-      std::min(intake * kCatchUpShare, report.catching_up ? kUnlimited : repair_inflow.rate(now));
-  const Rate before = std::exchange(report.intake, intake - for_repairs);
+  const Rate before = std::exchange(report.intake, catch_up.for_live(intake, repair_inflow.rate(now)));
   if (report.intake < before * 0.97 && report.intake < planner.plan().total &&
       now - alarmed > context.timing.heartbeat / 2) {
     alarmed = now;

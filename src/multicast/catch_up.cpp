@@ -1,0 +1,40 @@
+#include "multicast/catch_up.h"
+
+#include <utility>
+
+namespace tallyrun::multicast {
+namespace {
+
+// The part of its intake that a member keeps for catching up.
+constexpr double kCatchUpShare = 0.3;
+// Long enough for slower origins to show in the backlog.
+constexpr int kHorizonsPerVerdict = 10;
+
+}  // namespace
+
+void CatchUp::update(const Standing& standing, Rate intake, Duration horizon, Instant now) {
+  const auto [backlog_bytes, received_bytes, reaches_few] = standing;
+  if (!reaches_few) limit_ = kUnlimited;
+  const Mark present{now, backlog_bytes, received_bytes};
+  const double tolerated = std::min(intake, limit_).bytes_in(horizon / (behind_ ? 8 : 2));
+  const bool was_behind = std::exchange(behind_, static_cast<double>(backlog_bytes) > tolerated);
+  if (!behind_) limit_ = limit_ < intake ? limit_ * 1.05 : kUnlimited;
+  // The backlog shows in full only once every origin has been heard, so the first moments do not count.
+  if (!was_behind || !reaches_few) mark_ = {now + 4 * horizon};
+  if (!behind_ || now < mark_.at) return;
+  if (mark_.backlog_bytes == 0) mark_ = present;
+  if (now - mark_.at < kHorizonsPerVerdict * horizon) return;
+
+  const Rate received = Rate::of(static_cast<double>(received_bytes - mark_.received_bytes), now - mark_.at);
+  const Rate affordable = std::max(received * (1 - kCatchUpShare), intake / 100);
+  const Rate gain =
+      Rate::of(static_cast<double>(mark_.backlog_bytes) - static_cast<double>(backlog_bytes), now - mark_.at);
+  limit_ = gain < received / 10 ? affordable : std::max(limit_, affordable);
+  mark_ = present;
+}
+
+Rate CatchUp::for_live(Rate intake, Rate repairs) const {
+  return std::min(limit_, intake - std::min(intake * kCatchUpShare, behind_ ? kUnlimited : repairs));
+}
+
+}  // namespace tallyrun::multicast
