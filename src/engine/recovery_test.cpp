@@ -114,6 +114,24 @@ TEST(Recovery, TwoNodesWipedTogetherRecoverAfterTrimming) {
   }
 }
 
+TEST(Recovery, IncarnationsRiseEvenIfOnlyTheBlocksRememberThem) {
+  TestNetwork network{2};
+  network.start_all();
+  network.kill(0);
+  network.start(0);
+  const ledger::Receipt before = network.save(0, 1, "a");
+  network.run(3s);
+  network.wipe(0);
+  network.kill(1);
+  for (const auto& [path, size] : network.node(1).disk.files()) {
+    if (path.starts_with("origin")) network.node(1).disk.lose_file(path);
+  }
+  network.start_all();
+  const ledger::Receipt after = network.save(0, 2, "b");
+  EXPECT_EQ(after.sequence, 2);
+  EXPECT_GT(after.incarnation, before.incarnation);
+}
+
 TEST(Recovery, AnOldDiskGivesUpATailThatTheStreamWentOnWithout) {
   TestNetwork network{3};
   network.start_all();
