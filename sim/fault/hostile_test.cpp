@@ -38,6 +38,19 @@ TEST(HostileMember, IsNamedForAltering) {
   EXPECT_EQ(accused_of(Vice::kAlters, &MemberStatus::altered_chunks), std::set{kCulprit});
 }
 
+// Once it was asked first after every pause, so that a member that had fallen behind never caught up.
+TEST(HostileMember, ThatAltersAndIsNearestCannotKeepAMemberBehind) {
+  fault::Setup setup = setup_with_one_strong_member();
+  setup.sites[index_of(kCulprit)].distance = 0s;
+  TestWorld world{setup};
+  world.network.set_weather({.loss = 0.15});
+  world.saboteur.corrupt(kCulprit, Vice::kAlters, 1);
+  world.faults.kill(kPeer, 5s);
+  world.save(kOrigin, 100, 3s);
+  world.run_for(6s);
+  world.settle();
+}
+
 TEST(HostileMember, IsNamedForWithholding) {
   EXPECT_EQ(accused_of(Vice::kWithholds, &MemberStatus::withheld_chunks), std::set{kCulprit});
 }

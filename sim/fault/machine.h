@@ -14,7 +14,7 @@ class Machine {
  public:
   using Action = std::function<void(Instant now)>;
 
-  // It is off until as many calls to release as to hold, and one more.
+  // It begins held.
   Machine(World& world, MemberId id);
   ~Machine();
 

@@ -41,7 +41,7 @@ class Oracle {
   Entry* on_write(MemberId member, ByteView bytes);
   void on_sync(MemberId member, Entry& entry);
   void on_sent(const Datagram& datagram);
-  // The honest, living members that certainly have the block.
+  // The living members that certainly have the block.
   std::vector<MemberId> holders_of(const Entry& entry);
   // The first block of the chain of which no copy is certain; null if there is none.
   const Entry* first_hole(MemberId origin);

@@ -34,7 +34,8 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       true_answer = entry != nullptr;
       break;
     case absl::StatusCode::kOutOfRange:
-      true_answer = stream.first_untrimmed() > ledger::kFirstSequence || stream.block_of(64) != nullptr;
+      // Only the 32 highest runs of a producer's numbers are remembered for ever.
+      true_answer = stream.block_of(ledger::Sequence{32}) != nullptr;
       break;
     case absl::StatusCode::kInvalidArgument:
       true_answer = !saved && (entry || submission.has_rival);

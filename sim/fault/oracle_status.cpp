@@ -32,11 +32,13 @@ void Oracle::inspect(Machine& machine) {
       status.custody.waiting_bytes <= settings.custody.memory_bytes + settings.custody.payload_bytes_max,
       "bounded memory", "{} bytes of batches wait at {}", status.custody.waiting_bytes, member);
 
+  // A member that has left may hold a history that the others have since lost and replaced.
+  if (!world_.registry.is_member(member)) return;
   for (const custody::StreamStatus& told : status.custody.streams) {
     Stream& stream = world_.chronicle.stream(told.origin);
     trace.expect(!told.forked || stream.may_fork, "no false alarm", "{} says that {} has forked", member,
                  told.origin);
-    if (stream.may_fork) continue;
+
     for (Entry* entry : stream.chain) {
       if (!entry->trimmed && entry->tip.offset <= told.retained.begin) check_trim(member, *entry);
     }
@@ -48,6 +50,7 @@ void Oracle::check_trim(MemberId trimmer, Entry& entry) {
   Trace& trace = world_.trace;
   const MemberId origin = entry.origin();
   entry.trimmed = true;
+  if (world_.chronicle.stream(origin).may_fork) return;
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
   const Duration retention = world_.machine(origin).settings().custody.retention;

@@ -44,6 +44,23 @@ TEST(Recovery, TwoMembersWipedAfterTrimmingSaveNothingTwice) {
   EXPECT_TRUE(world.has_met("answer: already_saved"));
 }
 
+// Once the multicast went on gathering such a stream, into blocks that nobody took off its hands.
+TEST(Recovery, TheStreamOfADismissedMemberTakesNoMemory) {
+  TestWorld world{plain_setup(4)};
+  world.faults.partition({kPeer}, 2s);
+  world.save(kOrigin, 50);
+  world.run_for(1s);
+  world.faults.kill_for_good(kOrigin);
+  world.registry.dismiss(kOrigin);
+  world.faults.spread_roster();
+  world.faults.kill(kPeer, 2s);
+  world.run_for(3s);
+  world.faults.wipe(kPeer, Disks::kReplicas, 100ms);
+  world.run_for(10s);
+  world.settle();
+  EXPECT_EQ(world.machine(kPeer).status().multicast.memory_bytes, 0);
+}
+
 // A node asks for its own stream first. Once it did so for ever, on a narrow link to the exclusion of all
 // else.
 TEST(Recovery, AnOriginThatCannotMendItsLogStillGetsOtherStreams) {

@@ -24,7 +24,6 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   member_ = member;
   vice_ = vice;
   zeal_ = zeal;
-  misdeeds_ = 0;
   fork_height_ = world_.chronicle.stream(member).chain.size() + 1;
   has_babbled_ |= vice == Vice::kBabbles;
   harass(++spell_);
@@ -77,7 +76,6 @@ void Saboteur::boast(Post post, Writer& out) {
   std::optional<Heartbeat> heartbeat;
   if (post.kind == Post::Kind::kHeartbeat) heartbeat = decode_heartbeat(post.body);
   if (!heartbeat) return write_frame(out, post);
-  ++misdeeds_;
   Report& report = heartbeat->report;
   for (Rate* rate : {&report.uplink, &report.downlink, &report.output, &report.intake})
     *rate = *rate * (1000 * zeal_);
@@ -118,7 +116,6 @@ const Entry& Saboteur::twin_of(const Entry& entry) {
   if (!twin) twin = world_.chronicle.add(std::move(block));
   twin->synced_by.insert(author.origin);
   world_.chronicle.stream(author.origin).may_fork = true;
-  ++misdeeds_;
   return *(twins_[&entry] = twin);
 }
 

@@ -24,7 +24,6 @@ class Saboteur {
   // The one member that was ever hostile.
   std::optional<MemberId> member() const { return member_; }
   bool controls(MemberId member) const { return vice_ && member == member_; }
-  std::size_t misdeeds() const { return misdeeds_; }
 
   // False if nothing is left to send.
   bool tamper(Datagram& datagram);
@@ -39,7 +38,7 @@ class Saboteur {
   void harass(std::uint64_t spell);
   Bytes invent();
   multicast::Frame invent_frame(ByteView filling);
-  bool tempted() { return dice_.chance(zeal_) && ++misdeeds_ > 0; }
+  bool tempted() { return dice_.chance(zeal_); }
 
   World& world_;
   Dice dice_;
@@ -48,7 +47,7 @@ class Saboteur {
   double zeal_ = 0;
   bool has_babbled_ = false;
   std::uint64_t spell_ = 0;
-  std::size_t misdeeds_ = 0;
+
   std::vector<Slice> recorded_;
   // Members with odd numbers get another history from this height on.
   std::uint64_t fork_height_ = 0;

@@ -22,7 +22,7 @@ void Receiver::follow_roster(Instant now) {
   }
   for (const ledger::Member& member : context_.roster->former_members) {
     at(member.id).open = false;
-    at(member.id).checks.clear();
+    restart(member.id, now);
   }
 }
 

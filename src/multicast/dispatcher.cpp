@@ -7,6 +7,7 @@ namespace {
 
 // A first hop's header is longer than a fan-out's by its ticket.
 constexpr double kTicketBytes = 8;
+constexpr int kRelaysTriedMax = 4;
 
 // How a relay's queue scales our grant. In the exponent, the loop's gain does not depend on how far the
 // plan is off; over two round trips, it does not oscillate. A swing that one of our own blocks explains
@@ -140,8 +141,8 @@ Piece Dispatcher::take(std::size_t bytes_max) {
   const bool is_fresh = returned_.empty();
   std::deque<Piece>& source = is_fresh ? fresh_ : returned_;
   Piece& head = source.front();
-  Piece piece{head.offset, head.bytes.part(0, std::min(bytes_max, head.bytes.size()))};
-  head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size())};
+  Piece piece{head.offset, head.bytes.part(0, std::min(bytes_max, head.bytes.size())), head.relays_tried};
+  head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size()), head.relays_tried};
   if (is_fresh) {
     bytes_fresh_ -= piece.bytes.size();
     if (head.bytes.empty()) dispatched_end_ = head.offset;
@@ -154,7 +155,9 @@ Piece Dispatcher::take(std::size_t bytes_max) {
 
 std::optional<Train> Dispatcher::next_train(Instant now) {
   while (now >= train_due()) {
-    const MemberId relay = choose(now);
+    // Where every relay seems too slow, one piece could go round them for ever, and ahead of all others.
+    const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
+    const MemberId relay = is_shunned ? context_.self() : choose(now);
     Route& route = routes_[relay];
     const std::size_t datagrams =
         context_.datagrams_for(route.capacity.bytes_in(context_.timing.fan_out_round() / 2));
@@ -179,8 +182,8 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
   while (!piece.bytes.empty()) {
     const std::size_t added = train.add_some(
         {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes.view(), lane.next_ticket()});
-    lane.on_handed({piece.offset, piece.bytes.part(0, added)}, now);
-    piece = {piece.offset + added, piece.bytes.after(added)};
+    lane.on_handed({piece.offset, piece.bytes.part(0, added), piece.relays_tried + 1}, now);
+    piece = {piece.offset + added, piece.bytes.after(added), piece.relays_tried};
   }
   return {relay, train.finish()};
 }

@@ -2,7 +2,18 @@
 
 namespace tallyrun::multicast {
 
+// A member that was caught altering is asked only when several draws find nobody else.
 std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instant now) {
+  std::optional<MemberId> holder = propose(need, gap, now);
+  for (int draws = 0; holder && draws < 4 && now < context_.peer(*holder).misconduct.distrusted_until;
+       ++draws) {
+    holder = anyone();
+    if (need.verified_only) *need.source = {holder, now};
+  }
+  return holder;
+}
+
+std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Instant now) {
   const auto if_direct = [&](std::optional<MemberId> member) {
     return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
   };
@@ -10,9 +21,11 @@ std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instan
   const std::optional<MemberId> claimant = if_direct(need.claimant);
   // Where somebody has lied, chance must pick, or the same liar would be asked for ever.
   if (need.verified_only) {
-    if (if_direct(*need.source) && gap.attempts % 4 != 3) return *need.source;
+    Source& source = *need.source;
+    if (if_direct(source.member) && now - source.useful_at < context_.timing.liveness()) return source.member;
     const std::optional<MemberId> likely = origin ? origin : claimant;
-    return *need.source = likely && context_.random.chance(0.6) ? likely : anyone();
+    source = {likely && context_.random.chance(0.6) ? likely : anyone(), now};
+    return source.member;
   }
   // Two neighbours, then those who must have it. Chance again, in case they are wrong.
   switch (gap.attempts % 5) {

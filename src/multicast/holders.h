@@ -13,12 +13,16 @@ inline constexpr double kRepairShare = 0.4;
 
 class Holders {
  public:
+  // Whom a block's vouched-for bytes come from. Mixed with a liar's, none of them would be of use.
+  struct Source {
+    std::optional<MemberId> member;
+    Instant useful_at;  // when it was chosen, or the block last grew
+  };
   struct Need {
     MemberId origin{};
     std::optional<MemberId> claimant;
     bool verified_only = false;
-    // Whom the wanted block's other vouched-for bytes come from. Mixed with a liar's, none would be of use.
-    std::optional<MemberId>* source = nullptr;
+    Source* source = nullptr;
   };
 
   explicit Holders(Context& context) : context_{context} {}
@@ -39,6 +43,7 @@ class Holders {
   void burden(MemberId holder, Duration span, Instant now);
 
  private:
+  std::optional<MemberId> propose(const Need& need, const Gap& gap, Instant now);
   std::optional<MemberId> nearest(const Need& need, const Gap& gap, Instant now) const;
   std::optional<MemberId> anyone();
 

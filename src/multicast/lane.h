@@ -10,6 +10,7 @@ namespace tallyrun::multicast {
 struct Piece {
   Offset offset = 0;
   Slice bytes;
+  int relays_tried = 0;
 };
 
 class Lane {

@@ -25,7 +25,7 @@ void Mender::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
       if (gap.asked != from) return false;
       std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset],
                   gap.range.size());
-      job.progressed = now;
+      job.progressed = job.source.useful_at = now;
       return true;
     });
     if (!job.gaps.empty()) return false;

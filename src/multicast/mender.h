@@ -5,6 +5,7 @@
 
 #include "multicast/context.h"
 #include "multicast/gaps.h"
+#include "multicast/holders.h"
 
 namespace tallyrun::multicast {
 
@@ -16,7 +17,7 @@ class Mender {
     Gaps gaps;
     Bytes bytes;
     Instant progressed;
-    std::optional<MemberId> source;
+    Holders::Source source;
   };
 
   explicit Mender(Context& context) : context_{context} {}

@@ -34,6 +34,8 @@ void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   const Inflow::Room room{favoured || memory_ < limit / 4 * 3, favoured || memory_ < limit};
   change(chunk.origin, now, [&](Inflow& inflow) {
     const Inflow::Taken taken = inflow.add(chunk, from, room, now + patience_, now);
+    if (Holders::Source& source = stream(chunk.origin).source; taken.bytes > 0 && source.member == from)
+      source.useful_at = now;
     context_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
     context_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   });
@@ -84,13 +86,15 @@ Inflow::Verdict Receiver::accept(MemberId origin, Offset end, Instant now) {
       misconduct.unused_until = misconduct.distrusted_until = now + 30s;
     }
   }
+  // What else has come of the stream is probably spoiled too.
+  if (!verdict.liars.empty()) change(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
   if (!known) seek(origin, end, stream(origin).gathering, now);
   return verdict;
 }
 
 void Receiver::reject(MemberId origin, Instant now) {
   ++context_.counters.blocks_rejected;
-  stream(origin).source.reset();
+  stream(origin).source = {};
   std::erase_if(context_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
   change(origin, now, [&](Inflow& inflow) { inflow.reject(now); });

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "multicast/context.h"
+#include "multicast/holders.h"
 #include "multicast/inflow.h"
 
 namespace tallyrun::multicast {
@@ -15,7 +16,7 @@ class Receiver {
     bool gathering = true;
     std::optional<MemberId> claimant;  // who last said that it has more than we do
     Instant sought = kLongAgo;
-    std::optional<MemberId> source;  // see Holders::Need
+    Holders::Source source;
   };
 
   explicit Receiver(Context& context) : context_{context} {}

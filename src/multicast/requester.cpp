@@ -24,10 +24,17 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
     gap.due = now + (gap.attempts < 2 ? 0s : timing.horizon * std::min(gap.attempts, 12) / 12);
     due_ = std::min(due_, gap.due);
   };
-  if (receiver_.has_stream(lack.origin))
-    receiver_.stream(lack.origin).inflow.gaps().change(lack.range, give_up);
+  const auto give_up_in = [&](Gaps& gaps, Holders::Source& source) {
+    const double before = bytes;
+    gaps.change(lack.range, give_up);
+    if (bytes > before && !lack.busy && source.member == from) source = {};
+  };
+  if (receiver_.has_stream(lack.origin)) {
+    Receiver::Stream& stream = receiver_.stream(lack.origin);
+    give_up_in(stream.inflow.gaps(), stream.source);
+  }
   for (Mender::Job& job : mender_.running()) {
-    if (job.origin == lack.origin) job.gaps.change(lack.range, give_up);
+    if (job.origin == lack.origin) give_up_in(job.gaps, job.source);
   }
   if (bytes == 0) return;
   pacer_.charge(-bytes, now);

@@ -13,13 +13,21 @@ constexpr Duration kCredit = 4ms;
 void Uplink::poll(Rate rate, Instant now) {
   pacer_.set_rate(rate, kCredit, now);
   repair_share_.set_rate(rate * kRepairShare, kCredit, now);
+  control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;
 }
 
 void Uplink::send_control(Instant now) {
   for (auto& [to, train] : context_.outbox) {
-    if (context_.knows(to)) send({to, train.finish()}, context_.counters.control_bytes_sent, now);
+    if (!context_.knows(to)) continue;
+    const double bytes = send({to, train.finish()}, context_.counters.control_bytes_sent, now);
+    // Control may take only half of the rate from data, or too low an estimate would never be corrected.
+    if (control_share_.debt(now) <= 0) {
+      control_share_.charge(bytes, now);
+    } else {
+      pacer_.charge(-bytes, now);
+    }
   }
   context_.outbox.clear();
 }

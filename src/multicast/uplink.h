@@ -27,6 +27,7 @@ class Uplink {
   RepairServer& repairs_;
   Pacer pacer_;
   Pacer repair_share_;
+  Pacer control_share_;
   bool sent_first_hop_ = false;
 };
 

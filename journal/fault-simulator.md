@@ -1,0 +1,48 @@
+# The fault simulator, and what it found
+
+## The problem
+
+The promises must hold under faults that come in any order and at any instant. A scripted test checks an order that
+somebody thought of. But the design also allows some losses, so a checker that only compares what went in with what came out
+either fails on those or excuses everything after a wiped disk.
+
+## The choice
+
+The oracle watches the disks. It recognises blocks in the writes, notes the syncs, and compares bytes, so it knows at each
+instant who holds what. "Was this loss allowed?" is then a question about copies, and needs nothing from the code under
+test. Asking the stores would have been less code, and blind to the stores' own mistakes.
+
+Each seed has its own process, so an assertion or an endless loop costs one seed. The linker routes Ed25519 through a cache of the
+signatures that the process has made, so the product needs no hook. A seed takes about 0.08 s.
+
+## Bugs
+
+On its first 2,000 seeds 99 failed. Most of those were the first bug here, or the oracle's own mistakes.
+
+| what went wrong | cause | fix |
+| --- | --- | --- |
+| After a wipe or a rewind of a third of a second, a ledger resumed from an older cursor, or none, and saw duplicates. Trimming passed it. | A commit was confirmed when one disk had it, before any peer could notice its loss. | It is confirmed once a majority would notice. |
+| A member that altered what it served stopped a stream for good, and was never named. | After a rejection each part of the block was asked of a random holder, so a long block nearly always had a part from the liar. | A disputed block comes from one holder, and only parts that were asked for count. |
+| A flood of requests kept an origin from sending at all. | Every refusal was sent, and control frames go ahead of data. | A member's requests are rationed to a tenth of the uplink; the rest are dropped and counted. |
+| A flood of requests more than doubled a small node's memory. | A request of up to a megabyte was read whole, whatever the limit. | Only a part is served. |
+| An origin with a log that nobody could mend received no other stream. | Its own stream always went first; requests that were refused still counted against the holder; each attempt fetched again all but the missing end. | No priority once it is in vain, refusals are refunded, and mending begins with a small step. |
+| With one hub between all members, nothing was repaired. | A busy answer was followed at once by the same request. | A holder that keeps refusing is left alone for a while. |
+| After a waiver, a healthy disk was reported as failed. | A checkpoint that came late made the origin jump within a log that it was writing. | A settled log never jumps. |
+| A relay that claimed a thousand times its uplink was avoided, but named only by luck. | The audit counted only chunks that receivers missed, and this relay handed them back first. | Handing back for long is counted too. |
+
+The hub's cause was read from one trace, and no test keeps it; that kind of failure has not come back since.
+
+Reading the store to explain one seed showed another: a refused append on a full disk was cut off without a sync, so a power
+loss could have brought a refused batch back. The simulated disk cannot show that one.
+
+## Wrong guesses
+
+- The multicast promised its memory limit plus one block. It can need three and a quarter: one being sent, one being
+  gathered with its overhead, and one being mended. Less would let large blocks deadlock, so the statement changed, and the
+  oracle's bound with it.
+- The oracle first excused any recovering origin whose last block had no copy. That let a run pass before the recovery was
+  over. Now somebody must report the damage.
+- Two seeds that looked like endless loops were the simulated producer: it doubled some attempts, retries included, so that
+  they grew without bound while a node refused.
+- Failing seeds kept "passing" after unrelated changes, since every change moves every seed. Debug on a copy of the binary.
+  The first regression test for the flood passed without the fix, too; run each against the old code.
