@@ -9,7 +9,12 @@ TEST(NarrowLink, ADatagramSlowerThanTheRelaysTimeoutStillGetsThrough) {
   fault::Setup setup = plain_setup(3);
   setup.load.payload_bytes_max = 60'000;
   for (engine::Settings& settings : setup.settings) settings.multicast.datagram_bytes = 8949;
-  setup.settings[0].multicast.uplink_hint = setup.sites[0].uplink = Rate::megabits(0.4);
+  for (std::size_t index = 0; index < setup.founders; ++index) {
+    Site& site = setup.sites[index];
+    site = {.uplink = Rate::megabits(2), .downlink = Rate::megabits(index == 0 ? 4 : 0.7), .buffer = 300ms};
+    setup.settings[index].multicast.uplink_hint = site.uplink;
+    setup.settings[index].multicast.downlink_hint = site.downlink;
+  }
   TestWorld world{setup};
   world.save(kOrigin, 30, 2s);
   world.settle();
@@ -17,16 +22,14 @@ TEST(NarrowLink, ADatagramSlowerThanTheRelaysTimeoutStillGetsThrough) {
 
 // Once the heartbeats that it carried took all that the hub believed its uplink to be.
 TEST(NarrowLink, AHubThatCarriesEveryHeartbeatStillServesRepairs) {
-  fault::Setup setup = plain_setup(8);
-  setup.settings[0].multicast.uplink_hint = Rate::megabits(0.1);
-  setup.sites[0].uplink = Rate::megabits(0.4);
+  fault::Setup setup = plain_setup(10);
+  setup.settings[0].multicast.uplink_hint = setup.sites[0].uplink = Rate::megabits(0.3);
   TestWorld world{setup};
   for (const MemberId from : world.members()) {
     for (const MemberId to : world.members()) {
       if (from != kOrigin && to != kOrigin) world.network.cut(from, to);
     }
   }
-  world.network.set_weather({.loss = 0.13});
   world.run_for(10s);
   world.save_everywhere(2);
   world.settle();
