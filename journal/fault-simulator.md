@@ -22,15 +22,20 @@ On its first 2,000 seeds 99 failed. Most of those were the first bug here, or th
 | what went wrong | cause | fix |
 | --- | --- | --- |
 | After a wipe or a rewind of a third of a second, a ledger resumed from an older cursor, or none, and saw duplicates. Trimming passed it. | A commit was confirmed when one disk had it, before any peer could notice its loss. | It is confirmed once a majority would notice. |
-| A member that altered what it served stopped a stream for good, and was never named. | After a rejection each part of the block was asked of a random holder, so a long block nearly always had a part from the liar. | A disputed block comes from one holder, and only parts that were asked for count. |
+| A member that altered what it served stopped a stream for good, and was never named. | After a rejection each part of the block was asked of a random holder, so a long block nearly always had a part from the liar. | A disputed block comes from one holder, and only parts that were asked for count. A liar that is caught is not asked again. |
 | A flood of requests kept an origin from sending at all. | Every refusal was sent, and control frames go ahead of data. | A member's requests are rationed to a tenth of the uplink; the rest are dropped and counted. |
 | A flood of requests more than doubled a small node's memory. | A request of up to a megabyte was read whole, whatever the limit. | Only a part is served. |
 | An origin with a log that nobody could mend received no other stream. | Its own stream always went first; requests that were refused still counted against the holder; each attempt fetched again all but the missing end. | No priority once it is in vain, refusals are refunded, and mending begins with a small step. |
-| With one hub between all members, nothing was repaired. | A busy answer was followed at once by the same request. | A holder that keeps refusing is left alone for a while. |
+| With one hub between all members and 13% loss, nothing was repaired. | The heartbeats that the hub carried took all that it believed its uplink to be, and a busy answer was followed at once by the same request. | Control takes at most half of the rate from data. A holder that keeps refusing is left alone for a while. |
+| Under 15% random loss, a member caught up at 14 kB/s on a link of 20 Mbit/s. | Five lost datagrams passed for a policer, and the estimate fell to its floor. | It takes 25. |
+| On narrow links with large datagrams, an origin sent one piece for ever and nothing else. | The piece timed out at each relay in turn, and rerouted pieces go first. | After four relays the origin sends it itself. |
+| After a member was dismissed, a node with little memory received nothing more. | The multicast went on gathering that stream, into blocks that nobody took. | The stream is suspended. |
 | After a waiver, a healthy disk was reported as failed. | A checkpoint that came late made the origin jump within a log that it was writing. | A settled log never jumps. |
 | A relay that claimed a thousand times its uplink was avoided, but named only by luck. | The audit counted only chunks that receivers missed, and this relay handed them back first. | Handing back for long is counted too. |
 
-The hub's cause was read from one trace, and no test keeps it; that kind of failure has not come back since.
+No story reproduces the hub or the circling piece: two attempts passed on the old code too, and were removed. Those fixes
+were checked on the failing seeds instead (711, 12903 and 15999 at commit e9fc88c, with only the two fixes applied). Each run is
+the same as before for its first eight seconds or more, and then passes.
 
 Reading the store to explain one seed showed another: a refused append on a full disk was cut off without a sync, so a power
 loss could have brought a refused batch back. The simulated disk cannot show that one.
@@ -44,5 +49,7 @@ loss could have brought a refused batch back. The simulated disk cannot show tha
   over. Now somebody must report the damage.
 - Two seeds that looked like endless loops were the simulated producer: it doubled some attempts, retries included, so that
   they grew without bound while a node refused.
+- The first fix for the hub, and the first for the altering member, each cured only part of the trouble. It took 20,000
+  more seeds to show the rest.
 - Failing seeds kept "passing" after unrelated changes, since every change moves every seed. Debug on a copy of the binary.
   The first regression test for the flood passed without the fix, too; run each against the old code.
