@@ -168,26 +168,29 @@ def rot_while_running(stage):
         pass
 
 
-def damage_both_stores(stage):
+def is_held_by_all(host):
+    time.sleep(1)
+    status = host.status()
+    unheld = sum(int(peer["own_bytes_unheld"]) for peer in status.get("members", []))
+    return status.get("ready") and not int(status["waiting_batches"]) and not unheld
+
+
+def damage_stores(stage, host, kinds):
     """The clients are shut out first, because a block that nobody else has cannot be mended."""
-    (member,) = stage.pick(1)
-    host = stage.hosts[member]
-
-    def all_is_held():
-        time.sleep(1)
-        status = host.status()
-        unheld = sum(int(peer["own_bytes_unheld"]) for peer in status.get("members", []))
-        return status.get("ready") and not int(status["waiting_batches"]) and not unheld
-
-    with stage.cut("cut", [member], lambda: stage.wires.shut_out_clients(member)):
-        if not stage.wait_until(lambda: all_is_held() and all_is_held()):
+    with stage.cut("cut", [host.member], lambda: stage.wires.shut_out_clients(host.member)):
+        if not stage.wait_until(lambda: is_held_by_all(host) and is_held_by_all(host)):
             return
-        with stage.down("damage", member) as details:
+        with stage.down("damage", host.member, **{store: kind.__name__ for store, kind in kinds.items()}):
             host.sync()
-            for store in ("origin", "replicas"):
-                kind = stage.random.choice(damage.KINDS)
+            for store, kind in kinds.items():
                 kind(host.data / store, stage.random)
-                details[store] = kind.__name__
+
+
+def damage_both_stores(stage):
+    """Each store suffers each kind of damage once."""
+    for origin, replicas in zip(damage.KINDS, stage.random.sample(damage.KINDS, len(damage.KINDS))):
+        damage_stores(stage, stage.random.choice(stage.hosts), {"origin": origin, "replicas": replicas})
+        stage.expect_progress()
 
 
 def fill_a_disk(stage):
