@@ -51,6 +51,10 @@ audit: audit-tools
 bench: all
 	@tools/bench --lab $(BUILD)/bin/tallyrun-lab --reports $(BUILD)/bench $(BENCH)
 
+# Half an hour of sixty nodes under random faults.
+soak: all
+	@tools/soak --lab $(BUILD)/bin/tallyrun-lab
+
 # The lab's network against ping and iperf3. It asserts timing, so it wants a quiet machine.
 calibrate: test-packages configure
 	@cmake --build $(BUILD) -j $(JOBS) --target lab_calibration
