@@ -51,7 +51,8 @@ class Delivery {
 
   // `wake` runs on the engine's thread, under a lock: it must be quick, and must not read or unsubscribe.
   virtual std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) = 0;
-  // A run of one. NOT_FOUND: not here yet. OUT_OF_RANGE: trimmed. UNAVAILABLE: recovering or being mended.
+  // A run of one. NOT_FOUND: not here yet. OUT_OF_RANGE: trimmed. UNAVAILABLE: the node is recovering or
+  // mending it, or it is the node's own and no peer has reported it yet.
   virtual absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) = 0;
 };
 

@@ -116,6 +116,9 @@ std::unique_ptr<Subscription> Feed::subscribe(Interest interest, std::function<v
 absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
   const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
   if (sequence < ledger::kFirstSequence || sequence >= offered(origin)) {
+    if (sequence >= ledger::kFirstSequence && sequence < archive_.extent(origin).end.next_sequence) {
+      return absl::UnavailableError(batch + " is here, but not offered yet");
+    }
     const std::lock_guard lock{mutex_};
     return recovered_ ? absl::NotFoundError(batch + " is not here yet")
                       : absl::UnavailableError("the node has not recovered yet");

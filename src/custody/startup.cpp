@@ -126,8 +126,9 @@ void Startup::survey(Instant now) {
   const bool take_shortcut = !keeper_.latest().recovering && shortcut.tip.offset > checkpoint.tip.offset;
   const bool replayed = replay_.advance(take_shortcut ? shortcut : checkpoint, end().offset, now);
   // Peers that have lost their promises may still hold the blocks.
-if (replayed && replay_.seal().incarnation >= incarnation()) return bid_above(replay_.seal().incarnation, now);
-if (replayed && heard_enough && claim() && tally.roster_version <= context_.roster->version)
+  if (replayed && replay_.seal().incarnation >= incarnation())
+    return bid_above(replay_.seal().incarnation, now);
+  if (replayed && heard_enough && claim() && tally.roster_version <= context_.roster->version)
     settle(tally, now);
 }
 

@@ -43,6 +43,7 @@ TEST(Saving, TheOriginsSubscribersWaitUntilAnotherMemberHasTheBatch) {
   network.save(0, 1, "a");
   network.run(2s);
   EXPECT_EQ(*network.read(0, 0), Payloads{});
+  EXPECT_TRUE(absl::IsUnavailable(network[0].delivery().fetch(member_at(0), 1).status()));
   network.heal();
   EXPECT_TRUE(network.run_until_read({0}, 0, {"a"}));
 }
