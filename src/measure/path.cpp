@@ -44,7 +44,8 @@ Path::News Path::on_stamp(const Stamp& stamp, Instant arrived) {
 std::optional<Passage> Path::on_echo(const Stamp::Echo& echo, Tick replied, Instant arrived) {
   const Duration age = between(echo.sent, tick_of(arrived));
   const Duration held = between(echo.arrived, replied);
-  const bool repeated = last_echo_ && last_echo_->sent == echo.sent;
+  const bool repeated =
+      last_echo_ && std::chrono::abs(between(last_echo_->sent, echo.sent)) <= 2 * kTickError;
   if (repeated || age < 0s || held < 0s || arrived - age < confirmed_) return std::nullopt;
 
   confirmed_ = arrived - age;

@@ -11,6 +11,8 @@ namespace tallyrun::measure {
 
 // Microseconds on somebody's monotonic clock, wrapping around.
 using Tick = std::uint32_t;
+// How far a moment may move on its way through ticks and back.
+inline constexpr Duration kTickError = 2us;
 
 struct Stamp {
   // The last stamp that came the other way, and the datagrams that came and were lost up to it.

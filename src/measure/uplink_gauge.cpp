@@ -10,7 +10,7 @@ void UplinkGauge::on_stamped(std::size_t witnesses, std::uint64_t bytes_sent, In
 
 void UplinkGauge::on_passage(const Passage& passage) {
   for (Round& round : open_) {
-    if (std::chrono::abs(round.sent - passage.sent) > 2us) continue;
+    if (std::chrono::abs(round.sent - passage.sent) > kTickError) continue;
     ++round.answered;
     round.queue = std::min(round.queue, passage.queue);
     round.received += passage.received;

@@ -60,6 +60,16 @@ struct Context {
     outbox.try_emplace(to, settings.datagram_bytes).first->second.add(frame);
   }
 
+  // Whether to echo a stamp or carry a post for this peer. It gets a tenth of our uplink, or at least enough
+  // for a few posts to every member in each heartbeat.
+  bool grants_favour(Peer& to, std::size_t bytes, Instant now) const {
+    const Rate for_posts = Rate::of(400 * static_cast<double>(group.members.size()), timing.heartbeat);
+    const bool granted = to.favours.spend(static_cast<double>(bytes), std::max(report.uplink / 10, for_posts),
+                                          timing.liveness(), now);
+    if (!granted) ++to.misconduct.excess_requests;
+    return granted;
+  }
+
   // Stream bytes in a full datagram, and their part of what it costs on a link.
   double datagram_payload() const { return static_cast<double>(settings.datagram_bytes) - 11; }
   double efficiency() const {

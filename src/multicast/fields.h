@@ -38,7 +38,7 @@ inline void write(Writer& out, Range range) {
 }
 inline Range read_range(Reader& in) {
   const Offset begin = in.varint(kOffsetMax);
-  return {begin, begin + in.varint(kOffsetMax)};
+  return {begin, begin + in.varint(kOffsetMax - begin)};
 }
 
 }  // namespace tallyrun::multicast

@@ -85,7 +85,10 @@ struct FrameWriter {
 
 Chunk read_chunk(Reader& in, Leg leg) {
   const Ticket ticket = leg == Leg::kFirstHop ? in.varint(kOffsetMax) : 0;
-  return {leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()), ticket};
+  const Chunk chunk{leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()), ticket};
+  // Or a relay that cuts it in two would itself send a malformed frame.
+  if (chunk.range().end > kOffsetMax) in.fail();
+  return chunk;
 }
 
 RelayReceipt read_receipt(Reader& in) {

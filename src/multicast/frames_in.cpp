@@ -66,18 +66,18 @@ void Multicast::Parts::on_post(MemberId from, const Post& post, Instant now) {
     context.actions.letters.push_back(
         {delivery->author, Bytes(delivery->body.begin(), delivery->body.end())});
   } else if (const std::optional<Heartbeat> heartbeat = decode_heartbeat(delivery->body)) {
-    on_heartbeat(delivery->author, *heartbeat, now);
+    on_heartbeat(delivery->author, *heartbeat, post.route == Post::Route::kDirect, now);
   } else {
     ++context.peer(delivery->author).misconduct.malformed_datagrams;
   }
 }
 
-void Multicast::Parts::on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now) {
+void Multicast::Parts::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now) {
   const Report& report = heartbeat.report;
   const Peer& peer = context.peer(author);
   const bool was_live = context.is_live(peer, now);
   const Rate intake_before = peer.report.intake;
-  if (!heartbeats.on_heartbeat(author, heartbeat, now)) return;
+  if (!heartbeats.on_heartbeat(author, heartbeat, direct, now)) return;
 
   if (!heartbeat.note.empty())
     context.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});

@@ -5,9 +5,10 @@ namespace tallyrun::multicast {
 void Gaps::extend(Offset end, Instant due) {
   if (end <= end_) return;
   Gap gap{{end_, end}, due};
-  if (gaps_.size() >= kCrowded && gaps_.rbegin()->first == end_) {
-    gap.range.begin = gaps_.rbegin()->second.range.begin;
-    gaps_.erase(end_);
+  if (gaps_.size() >= crowded_ && gaps_.rbegin()->first == end_) {
+    // The last gap grows instead. It keeps its turn, or endless claims would put off the asking for ever.
+    gap = gaps_.extract(end_).mapped();
+    gap.range.end = end;
   }
   gaps_.emplace_hint(gaps_.end(), end, gap);
   end_ = end;
@@ -26,7 +27,7 @@ const Gap* Gaps::after(Offset offset) const {
 
 void Gaps::split(Offset at) {
   const auto gap = gaps_.upper_bound(at);
-  if (gap == gaps_.end() || gap->second.range.begin >= at || gaps_.size() >= kCrowded) return;
+  if (gap == gaps_.end() || gap->second.range.begin >= at || gaps_.size() >= crowded_) return;
   Gap front = gap->second;
   front.range.end = gap->second.range.begin = at;
   gaps_.emplace_hint(gap, at, front);

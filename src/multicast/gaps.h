@@ -18,7 +18,10 @@ struct Gap {
 
 class Gaps {
  public:
-  explicit Gaps(Offset end = 0) : end_{end} {}
+  static constexpr std::size_t kCrowded = 8192;
+
+  // Once there are `crowded` gaps, only arriving bytes make more, and those pay for their memory.
+  explicit Gaps(Offset end = 0, std::size_t crowded = kCrowded) : end_{end}, crowded_{crowded} {}
 
   // The stream is known to reach this far.
   Offset known_end() const { return end_; }
@@ -64,13 +67,13 @@ class Gaps {
  private:
   // By their ends, so that a gap which fills from the front keeps its place.
   using Map = std::map<Offset, Gap>;
-  static constexpr std::size_t kCrowded = 8192;
 
   void split(Offset at);
   Map::iterator remove(Map::iterator gap, Range part);
 
   Map gaps_;
   Offset end_;
+  std::size_t crowded_;
 };
 
 }  // namespace tallyrun::multicast

@@ -44,24 +44,35 @@ void Heartbeats::hurry_all() {
   for (const Group::Member& member : context_.group.members) hurry(member.id);
 }
 
-bool Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now) {
+// Runs have no order, and a courier may bring a heartbeat late, or again. So while a peer is heard from, a
+// run that it has left stays left, unless it speaks to us itself and its successor never has.
+bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const {
+  const Correspondent& known = correspondents_[index_of(author.id)];
+  if (known.run == heartbeat.run) return heartbeat.serial <= known.serial_heard;
+  const bool left = std::count(known.runs_before.begin(), known.runs_before.end(), heartbeat.run) > 0;
+  return left && context_.is_live(author, now) && (!direct || known.heard_directly);
+}
+
+void Heartbeats::on_new_run(Peer& author, const Heartbeat& heartbeat) {
+  Correspondent& known = correspondents_[index_of(author.id)];
+  if (known.run) {
+    known.runs_before.insert(known.runs_before.begin(), *known.run);
+    known.runs_before.resize(std::min(known.runs_before.size(), kRunsRemembered));
+    // Its clock and its counts start afresh.
+    author.path = {};
+    author.core = {};
+  }
+  if (known.run || is_small(context_.group) || heartbeat.report.terms) hurry(author.id);
+  known.run = heartbeat.run;
+  known.heard_directly = false;
+}
+
+bool Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now) {
   Correspondent& known = correspondents_[index_of(author)];
   Peer& peer = context_.peer(author);
-  if (known.run == heartbeat.run && heartbeat.serial <= known.serial_heard) return false;
-  if (known.run != heartbeat.run) {
-    std::vector<std::uint32_t>& before = known.runs_before;
-    const bool bygone = std::find(before.begin(), before.end(), heartbeat.run) != before.end();
-    if (bygone && context_.is_live(peer, now)) return false;
-    if (known.run) {
-      before.insert(before.begin(), *known.run);
-      before.resize(std::min(before.size(), kRunsRemembered));
-      // Its clock and its counts start afresh.
-      peer.path = {};
-      peer.core = {};
-    }
-    if (known.run || is_small(context_.group) || heartbeat.report.terms) hurry(author);
-    known.run = heartbeat.run;
-  }
+  if (is_stale(peer, heartbeat, direct, now)) return false;
+  if (known.run != heartbeat.run) on_new_run(peer, heartbeat);
+  known.heard_directly |= direct;
   known.serial_heard = heartbeat.serial;
   peer.report = heartbeat.report;
   peer.planned = heartbeat.planned;

@@ -22,7 +22,7 @@ class Heartbeats {
   // For news that should not wait for its turn.
   void hurry_all();
   // Takes in the report. False if the heartbeat is older than one already heard.
-  bool on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now);
+  bool on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
 
   void poll(Instant now);
   Instant next_deadline() const { return std::min(round_due_, hurried_.empty() ? kNever : hurry_due_); }
@@ -34,9 +34,12 @@ class Heartbeats {
     std::uint64_t serial_sent = 0;
     std::optional<std::uint32_t> run;
     std::uint64_t serial_heard = 0;
+    bool heard_directly = false;  // in this run
     std::vector<std::uint32_t> runs_before;
   };
 
+  bool is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const;
+  void on_new_run(Peer& author, const Heartbeat& heartbeat);
   void hurry(MemberId peer);
   void send(MemberId to, bool urgent, Instant now);
 

@@ -18,6 +18,8 @@ Inflow::Taken Inflow::add(const Chunk& chunk, MemberId from, Room room, Instant 
 
   const auto take = [&](const Gap& gap) {
     if (gap.range.begin < wary_end_ && from != origin_ && gap.asked != from) return false;
+    // Nobody answers for hearsay, so a liar could otherwise spoil every block and never be named.
+    if (chunk.leg == Leg::kHearsay && gap.attempts == 0) return false;
     if (!(gap.attempts > 0 ? room.for_asked : room.for_unasked)) {
       taken.bytes_without_room += gap.range.size();
       return false;

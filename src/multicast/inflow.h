@@ -15,8 +15,8 @@ namespace tallyrun::multicast {
 
 class Inflow {
  public:
-  Inflow(MemberId origin, Offset from, Instant now)
-      : origin_{origin}, accepted_{from}, cut_{from}, gaps_{from}, progressed_{now} {}
+  Inflow(MemberId origin, Offset from, Instant now, std::size_t gaps_crowded = Gaps::kCrowded)
+      : origin_{origin}, accepted_{from}, cut_{from}, gaps_{from, gaps_crowded}, progressed_{now} {}
 
   struct Room {
     bool for_unasked = true;

@@ -4,7 +4,8 @@ namespace tallyrun::multicast {
 namespace {
 
 constexpr std::size_t kWitnesses = 3;
-constexpr double kProbeRoundBytes = 2 * kWitnesses * 72;
+constexpr std::size_t kStampPacketBytes = 72;
+constexpr double kProbeRoundBytes = 2 * kWitnesses * kStampPacketBytes;
 
 }  // namespace
 
@@ -37,7 +38,8 @@ void Links::on_datagram(const Arrival& arrival) {
 void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant now) {
   const Timing& timing = context_.timing;
   const measure::Path::News news = from.path.on_stamp(stamp, arrived);
-  if (stamp.wants_echo) context_.send(from.id, from.path.stamp(false, now));
+  if (stamp.wants_echo && context_.grants_favour(from, kStampPacketBytes, now))
+    context_.send(from.id, from.path.stamp(false, now));
 
   const auto sample = downlink_gauge_.on_stamp(from.id, news.queue_inbound, arrived, timing.probe_interval(),
                                                context_.neighbours.size());

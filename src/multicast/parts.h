@@ -31,7 +31,7 @@ struct Multicast::Parts {
   void on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now);
   void hand_on_spliced(Instant now);
   void on_post(MemberId from, const Post& post, Instant now);
-  void on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now);
+  void on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
 
   // In replan.cpp.
   void replan(Instant now);

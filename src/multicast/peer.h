@@ -2,6 +2,7 @@
 
 #include "measure/core_congestion.h"
 #include "measure/path.h"
+#include "multicast/quota.h"
 #include "multicast/report.h"
 
 namespace tallyrun::multicast {
@@ -29,6 +30,7 @@ struct Peer {
   measure::Path path;
   measure::CoreCongestion core;
   Misconduct misconduct;
+  Quota favours;
 };
 
 }  // namespace tallyrun::multicast

@@ -87,6 +87,7 @@ void PostOffice::carry(MemberId author, const Post& post, Instant now) {
   const std::size_t size = post.body.size() + kHeaderBytes;
   if (size > context_.settings.datagram_bytes || now - context_.peer(to).heard > context_.timing.liveness())
     return;
+  if (!context_.grants_favour(context_.peer(author), size, now)) return;
 
   Address& address = addresses_[index_of(to)];
   if (address.parcel_bytes + size > context_.settings.datagram_bytes) hand_over(to);

@@ -7,7 +7,14 @@ namespace tallyrun::multicast {
 // A member that has left keeps its stream: whatever one node holds of it, all still get.
 void Receiver::on_group(Instant now) {
   while (streams_.size() < context_.peers.size())
-    streams_.push_back({Inflow{member_at(streams_.size()), 0, now}});
+    streams_.push_back({new_inflow(member_at(streams_.size()), 0, now)});
+}
+
+// A peer's mere words can make gaps in every stream, and each costs memory, and time in every scan.
+Inflow Receiver::new_inflow(MemberId origin, Offset from, Instant now) const {
+  constexpr std::size_t kGapsInAll = 65'536;
+  return {origin, from, now,
+          std::clamp<std::size_t>(kGapsInAll / context_.peers.size(), 256, Gaps::kCrowded)};
 }
 
 template <typename Change>
@@ -22,10 +29,15 @@ void Receiver::change(MemberId origin, Instant now, Change apply) {
   if (!inflow.gaps().empty()) gap_due_ = std::min(gap_due_, now + patience_);
 }
 
+// A member that has been caught altering chunks is heard only when we have asked it to vouch for them.
+bool Receiver::is_credible(MemberId from, const Chunk& chunk, Instant now) const {
+  if (from == chunk.origin || now >= context_.peer(from).misconduct.distrusted_until) return true;
+  const Gap* gap = stream(chunk.origin).inflow.gaps().after(chunk.offset);
+  return chunk.leg == Leg::kRepair && gap != nullptr && gap->asked == from;
+}
+
 void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
-  if (!is_gathered(chunk.origin)) return;
-  const bool vouched = chunk.leg == Leg::kRepair || from == chunk.origin;
-  if (!vouched && now < context_.peer(from).misconduct.distrusted_until) return;
+  if (!is_gathered(chunk.origin) || !is_credible(from, chunk, now)) return;
 
   // Live chunks leave a quarter of the room to the repairs that will turn them into blocks.
   const std::size_t limit = context_.memory_for_receiving();
@@ -69,7 +81,7 @@ void Receiver::on_claim(MemberId from, MemberId origin, Offset end, Instant now)
 
 void Receiver::seek(MemberId origin, Offset offset, bool gathering, Instant now) {
   memory_ -= stream(origin).inflow.memory();
-  stream(origin) = {Inflow{origin, offset, now}, gathering, std::nullopt, now};
+  stream(origin) = {new_inflow(origin, offset, now), gathering, std::nullopt, now};
   std::erase_if(context_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
 }

@@ -47,9 +47,11 @@ class Receiver {
   std::size_t memory() const { return memory_; }
 
  private:
+  Inflow new_inflow(MemberId origin, Offset from, Instant now) const;
   template <typename Change>
   void change(MemberId origin, Instant now, Change apply);
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
+  bool is_credible(MemberId from, const Chunk& chunk, Instant now) const;
 
   Context& context_;
   std::vector<Stream> streams_;

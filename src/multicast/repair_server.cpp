@@ -30,11 +30,8 @@ bool RepairServer::has_room(MemberId from, std::uint64_t bytes) {
 // Even a refusal takes the uplink, and ahead of all data. No member gets more than a tenth of it that way.
 bool RepairServer::is_flooding(MemberId from, Instant now) {
   constexpr double kRefusalBytes = 16;
-  Pacer& requests = clients_[from].requests;
-  requests.set_rate(std::max(context_.report.uplink / 10, Rate{1000}), 1s, now);
-  if (requests.debt(now) > 0) return true;
-  requests.charge(kRefusalBytes, now);
-  return false;
+  const Rate allowed = std::max(context_.report.uplink / 10, Rate{1000});
+  return !clients_[from].requests.spend(kRefusalBytes, allowed, 1s, now);
 }
 
 void RepairServer::on_request(MemberId from, const Request& request, Instant now) {

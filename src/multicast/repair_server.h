@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "multicast/lane.h"
-#include "multicast/pacer.h"
 #include "multicast/receiver.h"
 
 namespace tallyrun::multicast {
@@ -33,7 +32,7 @@ class RepairServer {
     std::deque<Answer> answers;
     std::size_t bytes = 0;  // being read, or waiting to be sent
     int refusals_in_a_row = 0;
-    Pacer requests;
+    Quota requests;
   };
   struct Reading {
     MemberId client{};

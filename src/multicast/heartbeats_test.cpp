@@ -1,0 +1,62 @@
+#include "multicast/heartbeats.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+class HeartbeatsOfBob : public testing::Test {
+ protected:
+  HeartbeatsOfBob() { heartbeats.on_group(); }
+
+  bool direct(std::uint32_t run, std::uint64_t serial) {
+    return heartbeats.on_heartbeat(kBob, {run, serial}, true, now);
+  }
+  bool carried(std::uint32_t run, std::uint64_t serial) {
+    return heartbeats.on_heartbeat(kBob, {run, serial}, false, now);
+  }
+
+  Instant now = kStart;
+  TestContext context{2, kAnn};
+  PostOffice post{context};
+  Heartbeats heartbeats{context, post, {}, now};
+};
+
+TEST_F(HeartbeatsOfBob, NeverGoBackWithinARun) {
+  EXPECT_TRUE(direct(1, 5));
+  EXPECT_FALSE(carried(1, 5));
+  EXPECT_FALSE(direct(1, 4));
+  EXPECT_TRUE(carried(1, 6));
+}
+
+TEST_F(HeartbeatsOfBob, FromARunThatItHasLeftAreIgnoredWhileItIsHeardFrom) {
+  EXPECT_TRUE(direct(1, 5));
+  EXPECT_TRUE(direct(2, 1));
+  EXPECT_FALSE(carried(1, 6));
+  EXPECT_FALSE(direct(1, 7));
+  now += context.timing.liveness();
+  EXPECT_TRUE(direct(1, 8));
+}
+
+TEST_F(HeartbeatsOfBob, AreNotShutOutByACourierThatReplaysAnOldRun) {
+  EXPECT_TRUE(direct(2, 1));
+  EXPECT_TRUE(carried(1, 100));
+  EXPECT_TRUE(direct(2, 2));
+  EXPECT_FALSE(carried(1, 101));
+}
+
+TEST(Heartbeats, ReachEveryPeerOnceAPeriod) {
+  TestNode ann{30};
+  ann.trains.clear();
+  ann.run(10 * ann.node.heartbeat_period());
+  for (std::size_t peer = 1; peer < 30; ++peer) EXPECT_NEAR(ann.sent_to<Post>(member_at(peer)).size(), 10, 1);
+}
+
+TEST(HeartbeatPeriod, GrowsWithTheNetworkButNoTinyLinkDrawsItOutFar) {
+  EXPECT_EQ(heartbeat_period(60, Rate::megabits(100)), 250ms);
+  EXPECT_EQ(heartbeat_period(60, Rate{}), 600ms);
+  EXPECT_EQ(heartbeat_period(1000, Rate::megabits(1)), 5s);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

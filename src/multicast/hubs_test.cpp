@@ -1,0 +1,60 @@
+#include "multicast/hubs.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Rate kUplink = Rate::megabits(100);
+
+// Whether Ann elects herself within five minutes, among 200 of whom `hubs` are hubs already.
+bool becomes_hub(std::size_t hubs, Rate own_uplink, Rate load) {
+  TestContext context{200, kAnn};
+  context.report.uplink = own_uplink;
+  HubElection election{context};
+  for (Instant now = kStart; now < kStart + 5min; now += 1s) {
+    for (std::size_t index = 1; index < context.peers.size(); ++index) {
+      Peer& peer = context.peers[index];
+      peer.reported = now;
+      peer.report.uplink = kUplink;
+      if (index <= hubs) peer.report.terms.emplace();
+    }
+    if (election.is_hub(load, now)) return true;
+  }
+  return false;
+}
+
+// How long Ann leaves it to others, in a network that has no hub yet.
+Duration hesitation(Rate uplink) {
+  TestContext context{200, kAnn};
+  context.report.uplink = uplink;
+  HubElection election{context};
+  Instant now = kStart;
+  while (now < kStart + 5min && !election.is_hub(Rate{}, now)) now += 100ms;
+  return now - kStart;
+}
+
+TEST(Hubs, AreEverybodyInASmallNetwork) {
+  TestContext context{60, kAnn};
+  EXPECT_TRUE(HubElection{context}.is_hub(Rate{}, kStart));
+}
+
+TEST(Hubs, AreElectedUntilThereAreEnough) {
+  EXPECT_TRUE(becomes_hub(30, kUplink, Rate{}));
+  EXPECT_FALSE(becomes_hub(70, kUplink, Rate{}));
+}
+
+TEST(Hubs, GetHelpWhenTheyAreBusyButNotFromSmallUplinks) {
+  const Rate load = kUplink * 70 / 200;
+  EXPECT_TRUE(becomes_hub(70, kUplink, load));
+  EXPECT_FALSE(becomes_hub(70, kUplink / 10, load));
+}
+
+TEST(Hubs, ComeFromTheLargeUplinksFirst) {
+  EXPECT_GT(hesitation(kUplink), 0s);
+  EXPECT_LT(hesitation(kUplink), hesitation(kUplink / 50));
+  EXPECT_LT(hesitation(kUplink / 50), 1min);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

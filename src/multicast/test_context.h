@@ -1,0 +1,38 @@
+// For tests of a single part: a context in which peers can be given a standing by hand.
+#pragma once
+
+#include "multicast/context.h"
+#include "multicast/test_node.h"
+
+namespace tallyrun::multicast {
+
+struct TestContext : Context {
+  TestContext(std::size_t members, MemberId self) : Context{{.self = self}, index_of(self) + 1} {
+    group = group_of(members, self);
+    for (const Group::Member& member : group.members) peers.push_back({member.id, true});
+    report.uplink = TestNode::kLink;
+  }
+
+  // Makes the peer a live hub, which datagrams have just reached and come back from.
+  void meet(MemberId id, Instant now, Duration round_trip = 20ms) {
+    Peer& met = peer(id);
+    measure::Path far_end;
+    far_end.on_stamp(met.path.stamp(true, now - round_trip), now - round_trip / 2);
+    met.path.on_stamp(far_end.stamp(false, now - round_trip / 2), now);
+    met.heard = met.reported = now;
+    met.report.terms.emplace();
+    neighbours.push_back(id);
+  }
+
+  // Empties the outbox for one peer. The frames are good until the next call.
+  template <typename Kind>
+  std::vector<Kind> take(MemberId to) {
+    auto train = outbox.extract(to);
+    taken = train ? train.mapped().finish() : Slice{};
+    return frames_in<Kind>(taken.view());
+  }
+
+  Slice taken;
+};
+
+}  // namespace tallyrun::multicast
