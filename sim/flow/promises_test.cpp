@@ -1,0 +1,77 @@
+// The promises of speed, on networks small enough to play in a second. Time is simulated, so they cannot
+// flake.
+#include <gtest/gtest.h>
+
+#include "lab/scenario/parse.h"
+#include "sim/flow/play.h"
+#include "sim/flow/score.h"
+
+namespace tallyrun::sim::flow {
+namespace {
+
+using scenario::Action;
+
+// Eight saturated sites on four continents, whose busiest origins have the smallest uplinks.
+class Promises : public testing::Test {
+ protected:
+  Figures play_it(bool relaying = true) const {
+    const Record record = play(network, {.relaying = relaying});
+    Figures figures = score(Deliveries{record});
+    EXPECT_EQ(figures["violations"], 0);
+    return figures;
+  }
+  void expect_kept() const {
+    const Figures figures = play_it();
+    EXPECT_GT(figures["share_of_optimum"], 0.9);
+    EXPECT_GT(figures["worst_origin_share"], 0.8);
+    EXPECT_LT(figures["p99_ms"], two_round_trips_ms());
+  }
+  double two_round_trips_ms() const { return to_milliseconds(2 * network.round_trip_max()); }
+  void lighten_load() {
+    for (scenario::Site& site : network.sites) site.offered = Rate::megabytes(0.15);
+  }
+
+  scenario::Scenario network = scenario::read("scenarios/eight.toml").value();
+};
+
+TEST_F(Promises, HoldWhenTheUplinksAreFull) { expect_kept(); }
+
+TEST_F(Promises, HoldWhenOneDownlinkIsTheLimit) {
+  network.sites[3].downlink = network.sites[3].declared_downlink = Rate::megabits(12);
+  expect_kept();
+}
+
+TEST_F(Promises, HoldForOriginsOfUnequalWeight) {
+  network.sites[2].weight = 3;
+  expect_kept();
+}
+
+TEST_F(Promises, HoldWhenNoCapacityIsDeclared) {
+  for (scenario::Site& site : network.sites) site.declared_uplink = site.declared_downlink = Rate{};
+  expect_kept();
+}
+
+TEST_F(Promises, HoldThroughALittleRandomLoss) {
+  network.network.loss = 0.001;
+  expect_kept();
+}
+
+TEST_F(Promises, AreOutOfReachWithoutRelays) {
+  EXPECT_LT(play_it(/*relaying=*/false)["share_of_optimum"], 0.7);
+}
+
+TEST_F(Promises, HoldForTheOthersWhileTheLargestRelayIsPaused) {
+  lighten_load();
+  network.events = {{.action = Action::kPause, .begin = 14s, .end = 18s, .sites = {0}}};
+  EXPECT_LT(play_it()["bystander_p99_ms"], two_round_trips_ms());
+}
+
+TEST_F(Promises, CostNoRefusalAndNoRepairBelowTheOptimum) {
+  lighten_load();
+  const Figures figures = play_it();
+  EXPECT_EQ(figures["refused"], 0);
+  EXPECT_EQ(figures["repair_requests"], 0);
+}
+
+}  // namespace
+}  // namespace tallyrun::sim::flow

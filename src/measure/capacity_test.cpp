@@ -1,0 +1,158 @@
+#include "measure/capacity.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace tallyrun::measure {
+namespace {
+
+constexpr Rate kLink = Rate::megabits(100);
+constexpr Duration kStep = 30ms;
+constexpr Capacity::Tuning kTuning{.queue_tolerated = 8ms,
+                                   .reaction = 3 * kStep,
+                                   .use_to_climb = 0.8,
+                                   .overshoot = 0.01,
+                                   .bytes_include_lost = false};
+
+// A link with a drop-tail buffer, fed at the rate that a Capacity chooses. Samples come two steps late.
+class Bottleneck {
+ public:
+  explicit Bottleneck(Rate hint) : estimate{hint} {}
+
+  struct Outcome {
+    double share = 0;  // of the link, that carried our bytes
+    Duration queue_mean{};
+  };
+
+  Outcome run(Duration span) {
+    Outcome outcome;
+    const auto steps = span / kStep;
+    for (int step = 0; step < steps; ++step) {
+      const LinkSample& sample = on_the_way_.emplace_back(carry());
+      outcome.share += sample.bytes / capacity.bytes_in(kStep) / static_cast<double>(steps);
+      outcome.queue_mean += sample.queue / steps;
+      now_ += kStep;
+      if (on_the_way_.size() <= 2) continue;
+      estimate.on_sample(on_the_way_.front(), kTuning, now_);
+      on_the_way_.pop_front();
+    }
+    return outcome;
+  }
+
+  Capacity estimate;
+  Rate capacity = kLink;
+  Rate demand = kUnlimited;
+  Duration buffer = 50ms;
+  double loss = 0;
+  // A rival that, like TCP, takes whatever we leave, and keeps the queue this long.
+  Duration rival_queue{};
+
+ private:
+  static constexpr double kDatagramBytes = 1500;
+
+  LinkSample carry() {
+    const double sent = std::min(estimate.rate(), demand).bytes_in(kStep);
+    const double served = std::min(queued_ + sent, capacity.bytes_in(kStep));
+    const double dropped = std::max(0.0, queued_ + sent - served - capacity.bytes_in(buffer));
+    queued_ += sent - served - dropped;
+    double lost = 0;
+    for (int datagram = 0; datagram < served / kDatagramBytes; ++datagram)
+      lost += random_.chance(loss) ? 1 : 0;
+    return {kStep, std::max(capacity.time_for(queued_), rival_queue), served, served / kDatagramBytes - lost,
+            lost + dropped / kDatagramBytes};
+  }
+
+  Random random_{1};
+  Instant now_;
+  double queued_ = 0;
+  std::deque<LinkSample> on_the_way_;
+};
+
+void expect_settled(Bottleneck& link) {
+  const Bottleneck::Outcome outcome = link.run(20s);
+  EXPECT_GT(outcome.share, 0.95);
+  EXPECT_LT(outcome.queue_mean, kTuning.queue_tolerated);
+  EXPECT_NEAR(link.estimate.steady() / link.capacity, 1, 0.03);
+}
+
+TEST(Capacity, IsFoundWithoutAHint) {
+  for (const double megabits : {1, 100, 1000}) {
+    SCOPED_TRACE(megabits);
+    Bottleneck link{Rate{}};
+    link.capacity = Rate::megabits(megabits);
+    link.run(10s);
+    expect_settled(link);
+  }
+}
+
+TEST(Capacity, IsFoundWhateverTheHint) {
+  for (const double error : {0.1, 0.5, 1.0, 2.0, 10.0}) {
+    SCOPED_TRACE(error);
+    Bottleneck link{kLink * error};
+    link.run(10s);
+    expect_settled(link);
+  }
+}
+
+TEST(Capacity, FollowsADropWithinASecond) {
+  Bottleneck link{kLink};
+  link.run(10s);
+  link.capacity = kLink / 4;
+  link.run(1s);
+  EXPECT_LT(link.estimate.rate(), link.capacity);
+  link.run(5s);
+  expect_settled(link);
+}
+
+TEST(Capacity, FollowsARiseWithinSeconds) {
+  Bottleneck link{kLink};
+  link.run(10s);
+  link.capacity = kLink * 4;
+  link.run(8s);
+  expect_settled(link);
+}
+
+TEST(Capacity, IgnoresRandomLoss) {
+  for (const double loss : {0.001, 0.01, 0.03}) {
+    SCOPED_TRACE(loss);
+    Bottleneck link{kLink};
+    link.loss = loss;
+    link.run(10s);
+    expect_settled(link);
+  }
+}
+
+TEST(Capacity, IsFoundFromLossAloneBehindAPolicer) {
+  Bottleneck link{kLink * 4};
+  link.buffer = 0s;
+  link.run(10s);
+  EXPECT_GT(link.run(20s).share, 0.85);
+  EXPECT_LT(link.estimate.rate(), kLink * 1.4);
+}
+
+TEST(Capacity, KeepsItsPartBesideAQueueThatNeverDrains) {
+  Bottleneck link{kLink};
+  link.run(10s);
+  link.rival_queue = 30ms;
+  link.run(10s);
+  EXPECT_NEAR(link.run(30s).share, 0.55, 0.2);
+
+  link.rival_queue = 0s;
+  link.run(10s);
+  expect_settled(link);
+}
+
+TEST(Capacity, LearnsNothingFromAnIdleLinkOrItsHiccups) {
+  Bottleneck link{kLink};
+  link.demand = kLink / 10;
+  link.run(10s);
+  link.rival_queue = 20ms;
+  link.run(300ms);
+  link.rival_queue = 0s;
+  link.run(10s);
+  EXPECT_EQ(link.estimate.steady(), kLink);
+}
+
+}  // namespace
+}  // namespace tallyrun::measure

@@ -1,0 +1,97 @@
+#include <gtest/gtest.h>
+
+#include "measure/downlink_gauge.h"
+#include "measure/meter.h"
+#include "measure/uplink_gauge.h"
+
+namespace tallyrun::measure {
+namespace {
+
+constexpr Instant kStart = Instant{} + 1h;
+constexpr Duration kPatience = 200ms;
+
+// One round has been answered by three witnesses, and a second is open, 30 ms and 9,000 bytes later.
+class Uplink : public testing::Test {
+ protected:
+  Uplink() {
+    gauge.on_stamped(3, 1000, kStart);
+    for (int witness = 0; witness < 3; ++witness) gauge.on_passage({kStart, 0s});
+    gauge.on_stamped(3, 10'000, kSecond);
+  }
+
+  static constexpr Instant kSecond = kStart + 30ms;
+  UplinkGauge gauge;
+};
+
+TEST_F(Uplink, HasTheLeastOfItsWitnessesQueuesAndItsBytesLeaveOverALongerSpanForIt) {
+  for (const Duration queue : {40ms, 6ms, 9ms}) gauge.on_passage({kSecond, queue});
+  const LinkSample sample = gauge.poll(kPatience, kSecond + 50ms).value();
+  EXPECT_EQ(sample.queue, 6ms);
+  EXPECT_EQ(sample.span, 36ms);
+  EXPECT_EQ(sample.bytes, 9000);
+}
+
+TEST_F(Uplink, WaitsForASilentWitnessButNotForEver) {
+  gauge.on_passage({kSecond, 1ms});
+  EXPECT_FALSE(gauge.poll(kPatience, kSecond + kPatience - 1ms));
+  EXPECT_TRUE(gauge.poll(kPatience, kSecond + kPatience));
+}
+
+TEST_F(Uplink, SaysNothingOfARoundThatNobodyAnswered) { EXPECT_FALSE(gauge.poll(kPatience, kSecond + 1s)); }
+
+TEST_F(Uplink, IsNotBlamedForWhatOneWitnessLost) {
+  for (const double lost : {0, 50, 0}) gauge.on_passage({kSecond, 0s, 100, lost});
+  EXPECT_EQ(gauge.poll(kPatience, kSecond).value().datagrams_lost, 0);
+}
+
+TEST_F(Uplink, IsBlamedForWhatMostWitnessesLost) {
+  for (const double lost : {5, 7, 0}) gauge.on_passage({kSecond, 0s, 100, lost});
+  EXPECT_EQ(gauge.poll(kPatience, kSecond).value().datagrams_lost, 12);
+}
+
+class Downlink : public testing::Test {
+ protected:
+  Downlink() { stamp(1, 0s, 0s); }
+
+  std::optional<LinkSample> stamp(std::size_t from, Duration queue, Duration at, std::size_t senders = 5) {
+    return gauge.on_stamp(member_at(from), queue, kStart + at, 30ms, senders);
+  }
+
+  DownlinkGauge gauge;
+};
+
+TEST_F(Downlink, HasTheLeastQueueOfASpan) {
+  gauge.on_datagram(1500, 0);
+  EXPECT_FALSE(stamp(1, 4ms, 10ms));
+  EXPECT_FALSE(stamp(2, 50ms, 20ms));
+  const LinkSample sample = stamp(3, 9ms, 35ms).value();
+  EXPECT_EQ(sample.queue, 4ms);
+  EXPECT_EQ(sample.span, 35ms);
+  EXPECT_EQ(sample.bytes, 1500);
+}
+
+TEST_F(Downlink, DoesNotTakeOneSendersWordUnlessThereIsNoOther) {
+  EXPECT_FALSE(stamp(1, 50ms, 100ms));
+  EXPECT_TRUE(stamp(1, 50ms, 110ms, /*senders=*/1));
+}
+
+TEST_F(Downlink, CountsLittleOfALongGapAndNothingOfAReordering) {
+  gauge.on_datagram(1500, 100'000);
+  EXPECT_LT(stamp(1, 0s, 40ms, 1).value().datagrams_lost, 10);
+  gauge.on_datagram(1500, 1);
+  gauge.on_datagram(1500, -1);
+  EXPECT_EQ(stamp(1, 0s, 80ms, 1).value().datagrams_lost, 0);
+}
+
+TEST(Meter, ShowsASteadyRateHoweverSeldomItIsToldAndThenForgetsIt) {
+  for (const Duration period : {10ms, 5000ms}) {
+    Meter meter{1s};
+    Instant now = kStart;
+    while (now < kStart + 20s) meter.add_since_last(Rate{1000}.bytes_in(period), now += period);
+    EXPECT_NEAR(meter.rate(now).bytes_per_second, 1000, 1);
+    EXPECT_LT(meter.rate(now + 10s), Rate{1});
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::measure
