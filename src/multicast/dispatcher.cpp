@@ -7,6 +7,8 @@ namespace {
 
 // A first hop's header is longer than a fan-out's by its ticket.
 constexpr double kTicketBytes = 8;
+// How far apart a busy caller's polls may be.
+constexpr Duration kPollInterval = 2ms;
 constexpr int kRelaysTriedMax = 4;
 
 // How a relay's queue scales our grant. In the exponent, the loop's gain does not depend on how far the
@@ -77,7 +79,8 @@ void Dispatcher::update_grants(Instant now) {
   burst_bytes_ = std::max(
       rate_.bytes_in(timing.horizon / 4),
       std::min(capacity.bytes_in(timing.horizon / 6), plan_.intake_least.bytes_in(timing.horizon / 30)));
-  if (plan_.downlink_overflows) burst_bytes_ = 0;
+  // Never nothing: a caller that polls once a millisecond could then send only one train in that time.
+  if (plan_.downlink_overflows) burst_bytes_ = rate_.bytes_in(kPollInterval);
   pacer_.set_rate(rate_ * (plan_.downlink_overflows ? 1.6 : 1.1), 0s, now);
 }
 
