@@ -1,7 +1,5 @@
 #include "node/budget.h"
 
-#include <malloc.h>
-
 #include <cmath>
 
 namespace tallyrun::node {
@@ -27,19 +25,9 @@ Budget budget_for(const Config& config) {
       .custody_bytes = percent(22),
       .store_cache_bytes = percent(8),
       .api_bytes = percent(12),
-      .transport_queue_bytes = percent(1),
-      .allocator_slack_bytes = percent(4),  // the last tenth is for the program itself
+      .transport_queue_bytes = percent(1),  // the rest is for the allocator and the program itself
       .socket_buffer_bytes = static_cast<std::size_t>(std::clamp(link.bytes_in(kSocketTime), 0x1p22, 0x1p28)),
       .threads = config.threads.value_or(std::min(threads, 32.0))};
-}
-
-void tune_allocator(const Budget& budget) {
-  // Buffers are made on one thread and freed on another, and each arena would keep its own high-water mark.
-  mallopt(M_ARENA_MAX, static_cast<int>(1 + budget.threads));
-  // Mapping each large buffer afresh costs more in page faults than sealing it does.
-  mallopt(M_MMAP_THRESHOLD,
-          static_cast<int>(std::min<std::size_t>(budget.allocator_slack_bytes / 2, 32 << 20)));
-  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<std::size_t>(budget.allocator_slack_bytes, 1 << 30)));
 }
 
 }  // namespace tallyrun::node

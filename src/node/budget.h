@@ -12,14 +12,10 @@ struct Budget {
   std::size_t store_cache_bytes = 0;
   std::size_t api_bytes = 0;
   std::size_t transport_queue_bytes = 0;  // each way
-  std::size_t allocator_slack_bytes = 0;  // freed, but kept from the kernel to spare page faults
   std::size_t socket_buffer_bytes = 0;    // the kernel's memory, so not a part of the total
   std::size_t threads = 0;
 };
 
 Budget budget_for(const Config& config);
-
-// For the whole process. Call it before any thread starts.
-void tune_allocator(const Budget& budget);
 
 }  // namespace tallyrun::node

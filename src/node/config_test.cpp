@@ -64,7 +64,7 @@ TEST(Budget, FollowsTheLinksAndStaysWithinTheLimit) {
   EXPECT_NEAR(large.total_bytes, 3e9, 1e3);
   EXPECT_EQ(large.threads, 4U);
   EXPECT_LT(large.multicast_bytes + large.custody_bytes + large.store_cache_bytes + large.api_bytes +
-                2 * large.transport_queue_bytes + large.allocator_slack_bytes,
+                2 * large.transport_queue_bytes,
             large.total_bytes);
 }
 

@@ -35,7 +35,6 @@ absl::Status run(const std::filesystem::path& config_file) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then an error, like a full disk
   allow_many_open_files();
-  tune_allocator(budget_for(*config));
 
   Log log{config->log_level};
   const absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::start(*config, log);
