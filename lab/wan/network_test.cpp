@@ -16,7 +16,7 @@ const Instant kStart = Instant{} + 1h;
 Packet datagrams(std::size_t count, std::uint32_t to) {
   const OffloadHeader offload{.kind = count > 1 ? OffloadHeader::kUdp : OffloadHeader::kNone,
                               .segment_size = kPayload};
-  const iphdr ip{.ihl = 5, .version = 4, .daddr = htonl(0x0a4d0001 + to)};
+  const iphdr ip{.ihl = 5, .version = 4, .daddr = htonl(0x0a3c0001 + to)};
   Bytes frame(sizeof offload + sizeof ip + 8 + count * kPayload);
   std::memcpy(frame.data(), &offload, sizeof offload);
   std::memcpy(frame.data() + sizeof offload, &ip, sizeof ip);

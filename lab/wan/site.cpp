@@ -19,7 +19,7 @@
 namespace tallyrun::lab::wan {
 namespace {
 
-constexpr std::uint32_t kNetwork = 10U << 24 | 77U << 16;
+constexpr std::uint32_t kNetwork = 10U << 24 | 60U << 16;
 constexpr std::uint32_t kNetmask = 0xffff0000;
 constexpr const char* kDeviceName = "wan0";
 

@@ -12,7 +12,7 @@
 
 namespace tallyrun::lab::wan {
 
-// Site 0 is 10.77.0.1, site 1 is 10.77.0.2, and so on. These addresses exist only inside the sites.
+// Site 0 is 10.60.0.1, site 1 is 10.60.0.2, and so on. These addresses exist only inside the sites.
 std::string address_of(std::size_t site);
 // `address` is in host byte order.
 std::optional<std::size_t> site_at(std::uint32_t address);
