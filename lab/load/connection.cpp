@@ -23,6 +23,11 @@ wan::Descriptor open_tcp_socket() {
   wan::Descriptor socket{::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   const int on = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  // A machine that loses power closes nothing, so a client that only listens must ask every second.
+  const int second = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, &second, sizeof second);
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, &second, sizeof second);
   return socket;
 }
 

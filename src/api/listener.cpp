@@ -68,6 +68,8 @@ absl::Status add_listener(grpc::ServerBuilder& builder, const Options& options) 
   builder.AddListeningPort(options.listen, *credentials);
   // Otherwise two nodes could share a port without a word.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  // Clients ping to learn that this machine has vanished. By default gRPC hangs up on them for it.
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 1'000);
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
   bound_memory(builder, options);
   return absl::OkStatus();

@@ -71,6 +71,22 @@ TEST_F(Client, SavesAndReadsEachBatchOnceWhileItsNodesAreKilledUnderLoad) {
   EXPECT_TRUE(read.get() == saved);
 }
 
+// To gRPC, a stopped node looks like a machine without power: silent, with its connection open.
+TEST_F(Client, LeavesANodeThatFallsSilentAndReadsOnWhenItIsBack) {
+  start_network(1);
+  const client::Node node = client(0);
+  client::Subscriber subscriber{node, {}};
+  must(producer(0)->save("first"));
+  EXPECT_THAT(read_payloads(subscriber, 1), testing::ElementsAre("first"));
+  auto read = std::async(std::launch::async, [&] { return read_payloads(subscriber, 1); });
+
+  process(0).signal(SIGSTOP);
+  EXPECT_TRUE(node.channel()->WaitForStateChange(GRPC_CHANNEL_READY, std::chrono::system_clock::now() + 60s));
+  process(0).signal(SIGCONT);
+  must(producer(0)->save("second"));
+  EXPECT_THAT(read.get(), testing::ElementsAre("second"));
+}
+
 TEST_F(Client, GivesUpWhenPatienceEndsAndThenNothingIsSaved) {
   start_network(2, [](node::Config& config) { config.stream_rate_max = Rate::megabytes(0.1); });
   const auto key = must(ledger::read_key_file(member(0).producer_key));

@@ -19,6 +19,10 @@ _CHANNEL_OPTIONS = [
     ("grpc.enable_retries", 0),
     ("grpc.enable_http_proxy", 0),
     ("grpc.use_local_subchannel_pool", 1),
+    # A machine that loses power closes nothing. Without pings, a subscriber would wait for it for ever.
+    ("grpc.keepalive_time_ms", 5_000),
+    ("grpc.keepalive_timeout_ms", 10_000),
+    ("grpc.http2.max_pings_without_data", 0),
 ]
 _LEVELS = {"majority": submission_pb2.LEVEL_HELD_BY_MAJORITY, "all": submission_pb2.LEVEL_DELIVERED_TO_ALL}
 
