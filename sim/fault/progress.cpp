@@ -42,15 +42,12 @@ std::string lack_of_alarm(World& world, const Statuses& statuses, MemberId origi
 }
 
 // A member has taken the other side of a fork and lost it to damage, so all that it can report is the damage.
-bool has_unprovable_fork(World& world, const Statuses& statuses, MemberId origin) {
-  const Stream& stream = world.chronicle.stream(origin);
-  return stream.may_fork && std::any_of(statuses.begin(), statuses.end(), [&](const auto& told) {
-           const auto was_its_own = [&](const Entry& entry) {
-             return !stream.has(entry) && entry.synced_by.contains(told.first);
-           };
-           return stream_in(told.second, origin).damaged_bytes > 0 &&
-                  std::any_of(stream.entries.begin(), stream.entries.end(), was_its_own);
-         });
+bool has_unprovable_fork(const Stream& stream, MemberId member, const custody::StreamStatus& told) {
+  const auto was_its_own = [&](const Entry& entry) {
+    return !stream.has(entry) && entry.synced_by.contains(member);
+  };
+  return stream.may_fork && told.damaged_bytes > 0 &&
+         std::any_of(stream.entries.begin(), stream.entries.end(), was_its_own);
 }
 
 std::string lack_of_saving(World& world, const custody::Status& status, MemberId origin) {
@@ -91,14 +88,21 @@ std::string lack_in_whole_stream(World& world, const Statuses& statuses, MemberI
   return lack_of_delivery(world, statuses, origin, chain.empty() ? 0 : chain.back()->tip.next_sequence);
 }
 
-std::string lack_in_stream(World& world, const Statuses& statuses, MemberId origin) {
+std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
   if (world.chronicle.stream(origin).may_fork &&
       (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
     return lack_of_alarm(world, statuses, origin);
   }
   std::string lack = lack_in_whole_stream(world, statuses, origin);
-  if (lack.empty() || has_unprovable_fork(world, statuses, origin)) return "";
+  if (lack.empty()) return "";
+  const auto is_stranded = [&](const auto& told) {
+    return has_unprovable_fork(world.chronicle.stream(origin), told.first, stream_in(told.second, origin));
+  };
+  if (std::erase_if(statuses, is_stranded) > 0) {
+    world.trace.count("limit: a fork that only damage tells of");
+    return lack_in_stream(world, statuses, origin);
+  }
   const Entry* hole = world.oracle.first_hole(origin);
   if (!hole) return lack;
 

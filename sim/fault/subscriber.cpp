@@ -119,6 +119,14 @@ void Subscriber::take(const custody::Run& run) {
   cursor_.positions[origin] = {run.first_sequence + run.batches.size(), run.mark};
 }
 
+bool Subscriber::is_true_of(MemberId origin, const absl::Status& error) const {
+  const Stream& stream = world_.chronicle.stream(origin);
+  const ledger::Position at = cursor_.of(origin);
+  const bool trimmed = absl::IsOutOfRange(error) && at.next < stream.first_untrimmed();
+  const bool astray = absl::IsFailedPrecondition(error) && world_.oracle.is_astray(origin, at);
+  return trimmed || astray || stream.may_fork;
+}
+
 // An error must be true of some stream. The ledger then takes that stream up again where it can.
 void Subscriber::start_over(const absl::Status& error) {
   world_.trace.say(Detail::kFaults, "a subscriber at {} is told {}", home(), error.ToString());
@@ -126,16 +134,13 @@ void Subscriber::start_over(const absl::Status& error) {
   world_.oracle.inspect(machine_);
   bool explained = false;
   for (const ledger::Member& former : machine_.roster()->former_members) {
-    // Status no longer tells how far such a stream is trimmed, and nobody needs to read it.
-    const ledger::Position beyond{UINT32_MAX};
-    explained |= std::exchange(cursor_.positions[former.id], beyond) != beyond;
+    if (!is_true_of(former.id, error)) continue;
+    explained = true;
+    cursor_.positions[former.id] = {UINT32_MAX};  // nobody needs to read on in it
   }
   for (const custody::StreamStatus& told : machine_.status().custody.streams) {
     const Stream& stream = world_.chronicle.stream(told.origin);
-    const ledger::Position at = cursor_.of(told.origin);
-    const bool trimmed = absl::IsOutOfRange(error) && at.next < stream.first_untrimmed();
-    const bool astray = absl::IsFailedPrecondition(error) && world_.oracle.is_astray(told.origin, at);
-    if (!trimmed && !astray && !stream.may_fork) continue;
+    if (!is_true_of(told.origin, error)) continue;
     explained = true;
     cursor_.positions[told.origin] = {
         std::max(told.first_sequence, stream.may_fork ? 0 : stream.first_untrimmed())};

@@ -28,6 +28,7 @@ class Subscriber {
 
  private:
   bool may_be_forgotten(Moment committed_at) const;
+  bool is_true_of(MemberId origin, const absl::Status& error) const;
   void connect_soon();
   void connect(Instant now);
   bool resume();
