@@ -43,6 +43,12 @@ multicast::Group group_of(const scenario::Scenario& scenario, std::size_t self) 
   return group;
 }
 
+// What the daemon gives the multicast by default.
+std::size_t memory_for(const scenario::Site& site) {
+  const Rate link = std::max(site.declared_uplink, site.declared_downlink);
+  return static_cast<std::size_t>(0.42 * std::max(192e6, link.bytes_in(2400ms)));
+}
+
 }  // namespace
 
 Host::Host(World& world, std::size_t site, std::uint64_t seed)
@@ -139,6 +145,7 @@ void Host::start(Duration now) {
                                      .downlink_hint = scenario.sites[site_].declared_downlink,
                                      .datagram_bytes = scenario.network.mtu - kPacketOverhead,
                                      .datagram_overhead = kPacketOverhead,
+                                     .memory_bytes = memory_for(scenario.sites[site_]),
                                      .relaying = world_.relaying};
   node_ = std::make_unique<Node>(settings, group_of(scenario, site_), random_.next(), now);
   seals_.restart(now);

@@ -62,6 +62,13 @@ std::optional<MemberId> Holders::anyone() {
   return context_.neighbours[context_.random.below(context_.neighbours.size())];
 }
 
+// With few holders to choose from, each is asked for more than its share. It says so if it is busy.
+Rate Holders::rate_of(MemberId holder) const {
+  const auto holders = static_cast<double>(std::max<std::size_t>(1, context_.neighbours.size()));
+  return std::max(context_.peer(holder).report.uplink * std::clamp(1.2 / holders, kRepairShare / 2, 0.9),
+                  Rate{10'000});
+}
+
 void Holders::burden(MemberId holder, Duration span, Instant now) {
   busy_until_[index_of(holder)] = now + std::min(backlog(holder, now) + span, 3 * context_.timing.horizon);
 }

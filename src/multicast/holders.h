@@ -30,12 +30,7 @@ class Holders {
 
   std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
   // What we may count on a holder to send us.
-  Rate rate_of(MemberId holder) const {
-    return std::max(context_.peer(holder).report.output *
-                        std::max(kRepairShare / 2, 0.8 / static_cast<double>(std::max<std::size_t>(
-                                                             1, context_.neighbours.size()))),
-                    Rate{10'000});
-  }
+  Rate rate_of(MemberId holder) const;
   Duration backlog(MemberId holder, Instant now) const {
     return std::max<Duration>(0s, busy_until_[index_of(holder)] - now);
   }

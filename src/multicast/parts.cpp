@@ -17,6 +17,7 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                      heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
                  },
                  now},
+      planner{context, now},
       started{now},
       replan_due{now} {}
 

@@ -42,7 +42,7 @@ struct Multicast::Parts {
   Links links;
   PostOffice post_office{context};
   Heartbeats heartbeats;
-  Planner planner{context};
+  Planner planner;
   Relay relay{context};
   Dispatcher dispatcher{context, planner.plan(), relay};
   Gate gate{context, planner.plan(), dispatcher};

@@ -53,13 +53,17 @@ void Planner::solve_rates(Instant now) {
   for (std::size_t i = 1; i < sites.size(); ++i) sites[i].uplink = kUnlimited;
   plan_.ceiling = std::max(plan::guarded_rates(sites)[0], plan_.allowance);
   const std::size_t others = context_.group.members.size() - 1;
+  // The far members' keys come last, and in a small network each of them is much of the plan.
+  const bool starting = now - started_ < 6 * context_.timing.horizon;
   if (others == 0) {
     plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;
-  } else if (copies_ * 2 <= others || sites.size() == 1) {
+  } else if (sites.size() * 2 <= others + 1 ||
+             (starting && context_.neighbours.size() < std::min<std::size_t>(others, 16))) {
     isolated_ = now;
-    // Starting, or cut off. What we admit now, we may have to send to each of the others ourselves.
+    // Starting, or cut off. What we admit now, we may have to send to each of the others ourselves, on top
+    // of the live stream.
     plan_.ceiling =
-        std::min(plan_.ceiling, std::max(context_.report.output / static_cast<double>(others), kTrickle));
+        std::min(plan_.ceiling, std::max(context_.report.output / static_cast<double>(4 * others), kTrickle));
     plan_.allowance = std::min(plan_.allowance, plan_.ceiling);
   }
   output_each_ = std::max(output_total / static_cast<double>(copies_), kTrickle);

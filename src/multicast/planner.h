@@ -28,7 +28,7 @@ struct Plan {
 
 class Planner {
  public:
-  explicit Planner(Context& context) : context_{context}, election_{context} {}
+  Planner(Context& context, Instant now) : context_{context}, election_{context}, started_{now} {}
 
   const Plan& plan() const { return plan_; }
   // Cheap, and for every change in a report that must act at once.
@@ -45,6 +45,7 @@ class Planner {
 
   Context& context_;
   HubElection election_;
+  Instant started_;
   Plan plan_;
   std::size_t copies_ = 1;  // that the network makes of each byte
   Rate output_each_;        // all uplinks, over the copies
