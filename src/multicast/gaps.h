@@ -13,7 +13,8 @@ struct Gap {
   Range range;
   Instant due;  // when to ask, or ask again
   int attempts = 0;
-  std::optional<MemberId> asked;  // whose answer is awaited
+  std::optional<MemberId> asked;   // whose answer is awaited
+  std::optional<MemberId> sender;  // who said that it had sent this
 };
 
 class Gaps {
