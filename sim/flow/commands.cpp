@@ -25,7 +25,6 @@ struct Request {
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, json = false, trace = false, sites = false, print = false;
   std::vector<std::size_t> traced_sites;
-  multicast::Trial trial;
 };
 
 scenario::Scenario adjust(scenario::Scenario scenario, const Request& request) {
@@ -36,8 +35,7 @@ scenario::Scenario adjust(scenario::Scenario scenario, const Request& request) {
 }
 
 int play_one(const scenario::Scenario& scenario, const Request& request) {
-  const Record record =
-      play(scenario, {.threads = request.threads, .relaying = !request.direct, .trial = request.trial});
+  const Record record = play(scenario, {.threads = request.threads, .relaying = !request.direct});
   const Deliveries deliveries{record};
   Figures figures = score(deliveries);
   const auto show = [&](const std::string& key, const std::vector<Figures>& rows) {
@@ -99,8 +97,7 @@ Figures summary_of(const Figures& figures, const scenario::Scenario& scenario) {
 
 int play_many(const std::vector<scenario::Scenario>& scenarios, const Request& request) {
   const std::size_t at_once = std::min(request.threads, scenarios.size());
-  const Options options{
-      .threads = request.threads / at_once, .relaying = !request.direct, .trial = request.trial};
+  const Options options{.threads = request.threads / at_once, .relaying = !request.direct};
   std::vector<Figures> scores(scenarios.size());
   Crew{at_once, scenarios.size(),
        [&](std::size_t index, std::size_t) {
@@ -157,28 +154,7 @@ int play_drawn(const Request& request) {
   return request.print ? 0 : play_all(parsed, request);
 }
 
-void choose_trials(multicast::Trial& trial, const std::vector<std::string>& names) {
-  const std::map<std::string, bool*> switches{{"proportional", &trial.proportional},
-                                              {"round-robin", &trial.round_robin},
-                                              {"fixed-turns", &trial.fixed_turns},
-                                              {"sender", &trial.sender},
-                                              {"parity", &trial.parity},
-                                              {"spare-parity", &trial.spare_parity},
-                                              {"twice", &trial.twice},
-                                              {"copy", &trial.copy},
-                                              {"hedge", &trial.hedge}};
-  for (const std::string& name : names) {
-    if (!switches.contains(name)) throw CLI::ValidationError{"--trial", "knows no " + name};
-    *switches.at(name) = true;
-  }
-}
-
 void add_common_options(CLI::App& command, Request& request) {
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--trial", [&request](auto& names) { choose_trials(request.trial, names); },
-          "Alternatives from multicast/trial.h, joined by +")
-      ->delimiter('+');
   command.add_option("--scale", request.scale, "Multiply all rates and batch sizes")
       ->check(CLI::PositiveNumber);
   command.add_option("--load", request.load, "Multiply the offered load")->check(CLI::PositiveNumber);

@@ -146,8 +146,7 @@ void Host::start(Duration now) {
                                      .datagram_bytes = scenario.network.mtu - kPacketOverhead,
                                      .datagram_overhead = kPacketOverhead,
                                      .memory_bytes = memory_for(scenario.sites[site_]),
-                                     .relaying = world_.relaying,
-                                     .trial = world_.trial};
+                                     .relaying = world_.relaying};
   node_ = std::make_unique<Node>(settings, group_of(scenario, site_), random_.next(), now);
   seals_.restart(now);
   replica_.start(*node_, now);

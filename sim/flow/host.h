@@ -13,7 +13,6 @@ namespace tallyrun::sim::flow {
 struct World {
   const scenario::Scenario& scenario;
   bool relaying;
-  multicast::Trial trial;
   std::vector<Duration> turning_points, sample_times;
   Core core;
   std::deque<Stream> streams;

@@ -1,7 +1,6 @@
 // Plays a scenario: one real multicast a site, over a packet-level network, without disks or cryptography.
 #pragma once
 
-#include "multicast/trial.h"
 #include "sim/flow/record.h"
 
 namespace tallyrun::sim::flow {
@@ -9,7 +8,6 @@ namespace tallyrun::sim::flow {
 struct Options {
   std::size_t threads = 1;  // changes nothing but the time that it takes
   bool relaying = true;
-  multicast::Trial trial;
   Duration drain_max = 30s;
 };
 

@@ -104,10 +104,6 @@ void Dispatcher::poll(Instant now) {
   bool grants_stale = now - granted_ > context_.timing.receipt_interval() / 2;
   for (auto& [id, lane] : lanes_) {
     const Peer& relay = context_.peer(id);
-    if (hedges() && now >= lane.hedge_due(relay, context_.timing)) {
-      lane.hedge(relay, context_.timing, returned_, now);
-      grants_stale = true;
-    }
     if (now < lane.check_due(relay, context_.timing)) continue;
     if (lane.check(relay, context_.timing, returned_, now)) ++context_.counters.stalled_relays;
     if (relay.in_group && lane.suspected(relay)) context_.send(id, relay.path.stamp(true, now + 1us));
@@ -122,22 +118,19 @@ Instant Dispatcher::next_deadline() const {
       fresh_.empty() && !own_relay_.has_train() ? kNever : granted_ + context_.timing.receipt_interval();
   for (const auto& [id, lane] : lanes_)
     due = std::min(due, lane.check_due(context_.peer(id), context_.timing));
-  for (const auto& [id, lane] : lanes_) {
-    if (hedges()) due = std::min(due, lane.hedge_due(context_.peer(id), context_.timing));
-  }
   return due;
 }
 
 Instant Dispatcher::train_due() const {
-  if (!returned_.empty() || !copies_.empty()) return kLongAgo;
+  if (!returned_.empty()) return kLongAgo;
   return fresh_.empty() ? kNever : pacer_.clear_at(burst_bytes_);
 }
 
-MemberId Dispatcher::choose(Instant now, std::optional<MemberId> but) const {
+MemberId Dispatcher::choose(Instant now) const {
   MemberId best = context_.self();
   Duration soonest = Duration::max();
   for (const auto& [id, route] : routes_) {
-    if (!route.usable || id == but) continue;
+    if (!route.usable) continue;
     const Duration queue = id == context_.self() ? own_relay_.queue() : queue_of(id, now);
     const Duration arrival = route.backlog.rate().time_for(route.backlog.debt(now)) + queue + route.distance;
     if (arrival >= soonest) continue;
@@ -145,40 +138,6 @@ MemberId Dispatcher::choose(Instant now, std::optional<MemberId> but) const {
     best = id;
   }
   return best;
-}
-
-double Dispatcher::weight_of(const Route& route) const {
-  if (!route.usable) return 0;
-  return context_.settings.trial.fixed_turns ? route.share + 1e-9
-                                             : route.backlog.rate().bytes_per_second + 1e-9;
-}
-
-// Smooth weighted round robin. The dither keeps origins from visiting the relays in step.
-MemberId Dispatcher::choose_by_turns() {
-  std::pair<double, MemberId> best{-INFINITY, context_.self()};
-  for (const auto& [id, route] : routes_) {
-    if (route.usable) best = std::max(best, {route.credit + 100 * context_.random.fraction(), id});
-  }
-  return best.second;
-}
-
-void Dispatcher::pass_turn(Route& chosen, double bytes) {
-  double total = 0;
-  for (const auto& [id, route] : routes_) total += weight_of(route);
-  for (auto& [id, route] : routes_) route.credit += bytes * weight_of(route) / total;
-  chosen.credit -= bytes;
-}
-
-// A copy is dropped if it would make other chunks wait.
-std::optional<Train> Dispatcher::next_copy(Instant now) {
-  Copy copy = std::move(copies_.front());
-  copies_.pop_front();
-  const MemberId relay = choose(now, copy.first_relay);
-  if (queue_of(relay, now) > context_.timing.relay_queue_target() / 2) return std::nullopt;
-  routes_[relay].backlog.charge(static_cast<double>(copy.piece.bytes.size()), now);
-  if (relay != context_.self()) return first_hop(relay, std::move(copy.piece), now);
-  own_relay_.add_own(copy.piece.offset, std::move(copy.piece.bytes), now);
-  return std::nullopt;
 }
 
 Piece Dispatcher::take(std::size_t bytes_max) {
@@ -201,19 +160,7 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
   while (now >= train_due()) {
     // Where every relay seems too slow, one piece could go round them for ever, and ahead of all others.
     const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
-    const Trial& trial = context_.settings.trial;
-    if (returned_.empty() && (fresh_.empty() || now < pacer_.clear_at(burst_bytes_))) {
-      if (std::optional<Train> copy = next_copy(now)) return copy;
-      continue;
-    }
-    // A block is safe only if all of it is copied, so the draw is for whole blocks.
-    if (trial.copy && returned_.empty() && fresh_.front().offset >= drawn_end_) {
-      drawn_end_ = fresh_.front().offset + fresh_.front().bytes.size();
-      if (context_.random.chance(plan_.room)) copied_end_ = drawn_end_;
-    }
-    const bool copied = returned_.empty() && fresh_.front().offset < copied_end_;
-    const bool by_turns = trial.round_robin || trial.fixed_turns;
-    const MemberId relay = is_shunned ? context_.self() : by_turns ? choose_by_turns() : choose(now);
+    const MemberId relay = is_shunned ? context_.self() : choose(now);
     Route& route = routes_[relay];
     const std::size_t datagrams =
         context_.datagrams_for(route.capacity.bytes_in(context_.timing.fan_out_round() / 2));
@@ -221,8 +168,6 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
     const auto size = static_cast<double>(piece.bytes.size());
     route.backlog.charge(size, now);
     pacer_.charge(size, now);
-    if (by_turns) pass_turn(route, size);
-    if (copied && relay != context_.self()) copies_.push_back({relay, piece});
     audit_.on_assigned(relay, {piece.offset, piece.offset + piece.bytes.size()}, now);
     if (relay != context_.self()) return first_hop(relay, std::move(piece), now);
     own_relay_.add_own(piece.offset, std::move(piece.bytes), now);

@@ -43,16 +43,10 @@ class Dispatcher {
     Duration distance{};  // to the last peer when its queue is empty, plus its price
     Pacer backlog;        // paid off at our grant
     bool usable = false;
-    double credit = 0;  // bytes that it is owed, when relays take turns
   };
 
   void update_grants(Instant now);
-  MemberId choose(Instant now, std::optional<MemberId> but = std::nullopt) const;
-  MemberId choose_by_turns();
-  void pass_turn(Route& chosen, double bytes);
-  double weight_of(const Route& route) const;
-  std::optional<Train> next_copy(Instant now);
-  bool hedges() const { return context_.settings.trial.hedge && plan_.room > 0; }
+  MemberId choose(Instant now) const;
   Piece take(std::size_t bytes_max);
   Train first_hop(MemberId relay, Piece piece, Instant now);
   Duration queue_of(MemberId relay, Instant now) const;
@@ -65,12 +59,6 @@ class Dispatcher {
   std::deque<Piece> fresh_;
   std::size_t bytes_fresh_ = 0;
   Lane::Returned returned_;
-  struct Copy {
-    MemberId first_relay{};
-    Piece piece;
-  };
-  std::deque<Copy> copies_;
-  Offset copied_end_ = 0, drawn_end_ = 0;
   std::optional<Offset> dispatched_end_;
 
   std::map<MemberId, Route> routes_;

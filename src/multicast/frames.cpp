@@ -16,8 +16,6 @@ enum Type : std::uint8_t {
   kPost,
   kHoldingsQuery,
   kHoldings,
-  kCovered,
-  kParity,
 };
 
 constexpr std::uint64_t kListMax = 256;
@@ -34,11 +32,6 @@ struct FrameWriter {
 
   void operator()(Padding) const { byte(kPadding); }
   void operator()(HoldingsQuery) const { byte(kHoldingsQuery); }
-  void operator()(const Cover& cover) const {
-    byte(cover.is_parity ? kParity : kCovered);
-    byte(cover.group);
-    byte(cover.index);
-  }
   void operator()(const Sent& sent) const { stream_range(kSent, sent.origin, sent.range); }
   void operator()(const Lack& lack) const {
     stream_range(kLack, lack.origin, lack.range);
@@ -149,9 +142,6 @@ Frame read_body(Reader& in, std::uint8_t type) {
       return read_stamp(in);
     case kPost:
       return read_post(in);
-    case kCovered:
-    case kParity:
-      return Cover{type == kParity, in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>()};
     case kHoldingsQuery:
       return HoldingsQuery{};
     case kHoldings:

@@ -81,16 +81,9 @@ struct Holdings {
 
 struct Padding {};
 
-// Begins a datagram that parity covers, or the parity itself, whose bytes are the rest of the datagram.
-struct Cover {
-  bool is_parity = false;
-  std::uint8_t group = 0;
-  std::uint8_t index = 0;  // for the parity: how many it covers
-};
-
 using measure::Stamp;
-using Frame = std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Stamp, Post, HoldingsQuery,
-                           Holdings, Cover>;
+using Frame =
+    std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Stamp, Post, HoldingsQuery, Holdings>;
 
 void write_frame(Writer& out, const Frame& frame);
 std::optional<Frame> read_frame(Reader& in);

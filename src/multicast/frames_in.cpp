@@ -19,25 +19,10 @@ void Multicast::Parts::on_datagram(const Arrival& arrival, Instant now) {
   notice_stall(now);
   links.on_datagram(arrival);
 
-  const Trial& trial = context.settings.trial;
-  if (trial.parity || trial.spare_parity) {
-    Reader in{arrival.datagram};
-    const std::optional<Frame> first = read_frame(in);
-    if (const Cover* cover = first ? std::get_if<Cover>(&*first) : nullptr) {
-      on_frames(arrival, decoders[from].add(*cover, arrival.datagram.subspan(kCoverBytes)), now);
-      if (cover->is_parity) return;
-    }
-  }
-  on_frames(arrival, arrival.datagram, now);
-}
-
-void Multicast::Parts::on_frames(const Arrival& arrival, ByteView frames, Instant now) {
-  const MemberId from = arrival.from;
   const Cases handle{
-      [](Cover) {},
       [](Padding) {},
       [&](const Chunk& chunk) { on_chunk(arrival, chunk, now); },
-      [&](const Sent& sent) { receiver.on_sent(from, sent, now); },
+      [&](const Sent& sent) { receiver.on_sent(sent, now); },
       [&](const RelayReceipt& receipt) { dispatcher.on_receipt(from, receipt, now); },
       [&](const Request& request) {
         if (request.origin == context.self()) dispatcher.on_request(from, request.range);
@@ -49,7 +34,7 @@ void Multicast::Parts::on_frames(const Arrival& arrival, ByteView frames, Instan
       [&](HoldingsQuery) { gossip.on_query(from, own_end(), now); },
       [&](const Holdings& holdings) { gossip.on_holdings(from, holdings, now); },
   };
-  for (Reader in{frames}; in.left() > 0;) {
+  for (Reader in{arrival.datagram}; in.left() > 0;) {
     const std::optional<Frame> frame = read_frame(in);
     frame ? std::visit(handle, *frame) : void(++context.peer(from).misconduct.malformed_datagrams);
   }

@@ -13,8 +13,7 @@ struct Gap {
   Range range;
   Instant due;  // when to ask, or ask again
   int attempts = 0;
-  std::optional<MemberId> asked;   // whose answer is awaited
-  std::optional<MemberId> sender;  // who said that it had sent this
+  std::optional<MemberId> asked;  // whose answer is awaited
 };
 
 class Gaps {

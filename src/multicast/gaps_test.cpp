@@ -88,7 +88,7 @@ TEST(Gaps, ThatAPeerTalksIntoEveryStreamAreBoundedInAll) {
   receiver.on_group(kStart);
   std::size_t count = 0;
   for (const Peer& origin : context.peers) {
-    for (Offset at = 0; at < 6000; at += 2) receiver.on_sent(origin.id, {origin.id, {at, at + 1}}, kStart);
+    for (Offset at = 0; at < 6000; at += 2) receiver.on_sent({origin.id, {at, at + 1}}, kStart);
     count += count_of(receiver.stream(origin.id).inflow.gaps());
   }
   EXPECT_LE(count, 65'536);

@@ -27,9 +27,6 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
     source = {likely && context_.random.chance(0.6) ? likely : anyone(), now};
     return source.member;
   }
-  const std::optional<MemberId> sender =
-      context_.settings.trial.sender ? if_direct(gap.sender) : std::nullopt;
-  if (sender && gap.attempts < 2 && !context_.peer(*sender).core.congested()) return sender;
   // Two neighbours, then those who must have it. Chance again, in case they are wrong.
   switch (gap.attempts % 5) {
     case 2:

@@ -60,22 +60,6 @@ Instant Lane::check_due(const Peer& relay, const Timing& timing) const {
                    open_.front().at + kHorizonsToForget * timing.horizon});
 }
 
-Instant Lane::hedge_due(const Peer& relay, const Timing& timing) const {
-  if (open_.empty() || hedged_end_ == next_) return kNever;
-  return std::max(relay.heard, open_.front().at + relay.path.round_trip()) +
-         timing.receipt_interval() * 3 / 2;
-}
-
-void Lane::hedge(const Peer& relay, const Timing& timing, Returned& copies, Instant now) {
-  if (now < hedge_due(relay, timing)) return;
-  for (Ticket ticket = std::max(hedged_end_, first_open()); ticket < next_; ++ticket) {
-    const Piece& piece = open_[ticket - first_open()].piece;
-    if (!piece.bytes.empty()) copies.push_back(piece);
-  }
-  hedged_end_ = next_;
-  suspected_ = now;
-}
-
 bool Lane::check(const Peer& relay, const Timing& timing, Returned& returned, Instant now) {
   if (now >= silence_due(relay, timing)) {
     close({0, next_}, &returned);

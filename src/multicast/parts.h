@@ -28,7 +28,6 @@ struct Multicast::Parts {
 
   // In frames_in.cpp.
   void on_datagram(const Arrival& arrival, Instant now);
-  void on_frames(const Arrival& arrival, ByteView frames, Instant now);
   void on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now);
   void hand_on_spliced(Instant now);
   void on_post(MemberId from, const Post& post, Instant now);
@@ -56,7 +55,6 @@ struct Multicast::Parts {
   Gossip gossip{context, receiver};
   Uplink uplink{context, dispatcher, relay, repair_server};
 
-  std::map<MemberId, ParityDecoder> decoders;
   // Letters wait here for the next poll, which knows the time.
   std::vector<std::pair<MemberId, Bytes>> letters;
   const Instant started;

@@ -8,16 +8,6 @@ namespace {
 // Keeps every ratio of rates a number, and every stream moving.
 constexpr Rate kTrickle{100};
 
-std::vector<plan::RelayShare> in_proportion(const std::vector<plan::RelayOffer>& offers) {
-  Rate total;
-  for (const plan::RelayOffer& offer : offers) total += offer.spare;
-  std::vector<plan::RelayShare> shares;
-  for (const plan::RelayOffer& offer : offers) {
-    if (offer.spare > Rate{}) shares.push_back({offer.relay, offer.spare / total});
-  }
-  return shares;
-}
-
 }  // namespace
 
 // This node comes first.
@@ -147,9 +137,7 @@ void Planner::solve_shares(bool retiring, Instant now) {
   const bool newcomer = now - isolated_ < 2 * context_.timing.heartbeat + context_.timing.horizon;
   plan_.terms.spare = newcomer ? Rate{} : own.spare(usual_rate_);
   const std::vector<plan::RelayOffer> offers = this->offers(now);
-  plan_.room = std::min(output_each_ * 0.9, plan_.intake_least * 0.8) / std::max(usual_total_, kTrickle) - 1;
   std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness());
-  if (context_.settings.trial.proportional) ideal = in_proportion(offers);
   plan::add_direct(ideal, context_.self(), own.direct_fraction(planned_for, load));
   std::erase_if(plan_.shares, [&](const plan::RelayShare& share) {
     return std::none_of(offers.begin(), offers.end(),

@@ -16,7 +16,6 @@ struct Plan {
   Rate ceiling;         // what its own uplink and the downlinks allow, even if relays have room
   Rate intake_least = kUnlimited;
   bool contended = false;
-  double room = 0;                  // by what part the traffic could grow, with slack left on every link
   bool downlink_overflows = false;  // the narrowest one is nearly full, and losing datagrams
   Limit limit = Limit::kDemand;
   MemberId limiting_member{};

@@ -53,14 +53,13 @@ void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   });
 }
 
-void Receiver::on_sent(MemberId from, const Sent& sent, Instant now) {
+void Receiver::on_sent(const Sent& sent, Instant now) {
   if (!is_gathered(sent.origin) || sent.range.size() > kTrainBytesMax) return;
   if (sent.range.end <= stream(sent.origin).inflow.gaps().first_missing()) return;
   const Instant due = now + context_.timing.reordering();
   change(sent.origin, now, [&](Inflow& inflow) {
     inflow.extend(sent.range.end, now + patience_, now);
     inflow.gaps().change(sent.range, [&](Gap& gap) {
-      gap.sender = from;
       if (gap.attempts > 0) return;
       gap.due = std::min(gap.due, due);
       gap_due_ = std::min(gap_due_, due);

@@ -25,7 +25,7 @@ class Receiver {
   void set_patience(Duration patience) { patience_ = patience; }
 
   void on_chunk(MemberId from, const Chunk& chunk, Instant now);
-  void on_sent(MemberId from, const Sent& sent, Instant now);
+  void on_sent(const Sent& sent, Instant now);
   void on_claim(MemberId from, MemberId origin, Offset end, Instant now);
 
   void seek(MemberId origin, Offset offset, bool gathering, Instant now);

@@ -74,14 +74,9 @@ void Relay::on_woken(Instant now) {
 
 void Relay::begin_round(Instant now) {
   const std::size_t datagrams = context_.datagrams_for(capacity_.bytes_in(context_.timing.fan_out_round()));
-  const Trial& trial = context_.settings.trial;
-  const bool covered = recalling_ && (trial.parity || (trial.spare_parity && room_));
-  round_.datagram_bytes = context_.settings.datagram_bytes - (covered ? kCoverBytes : 0);
-  TrainBuilder train{round_.datagram_bytes,
+  TrainBuilder train{context_.settings.datagram_bytes,
                      std::min(datagrams, queued_bytes_ / context_.settings.datagram_bytes + 2)};
-  round_.recalled = std::exchange(to_recall_again_, trial.twice ? to_recall_ : std::vector<Sent>{});
-  round_.recalled.insert(round_.recalled.end(), to_recall_.begin(), to_recall_.end());
-  to_recall_.clear();
+  round_.recalled = std::exchange(to_recall_, {});
   recall_due_ = kNever;
   for (const Sent& sent : round_.recalled) train.add(sent);
   while (!queue_.empty() && (round_.entries.empty() || train.datagrams_full() < datagrams)) {
@@ -118,8 +113,7 @@ void Relay::end_round(Instant now) {
     }
   }
   round_.entries.clear();
-  if (!to_recall_.empty() || !to_recall_again_.empty())
-    recall_due_ = now + 2 * context_.timing.fan_out_round();
+  if (!to_recall_.empty()) recall_due_ = now + 2 * context_.timing.fan_out_round();
 }
 
 // Most receivers get the round's own train. An origin is spared its own bytes, and behind a congested
@@ -130,7 +124,7 @@ Slice Relay::train_for(const Peer& receiver) {
   if (!told_only && std::none_of(round_.entries.begin(), round_.entries.end(), is_its_own))
     return round_.train;
 
-  TrainBuilder train{round_.datagram_bytes};
+  TrainBuilder train{context_.settings.datagram_bytes};
   for (const Sent& sent : round_.recalled) {
     if (sent.origin != receiver.id) train.add(sent);
   }
@@ -140,35 +134,6 @@ Slice Relay::train_for(const Peer& receiver) {
     told_only ? train.add(Sent{chunk.origin, chunk.range()}) : train.add_all(chunk);
   }
   return train.finish();
-}
-
-Slice Relay::cover(const Peer& receiver, const Slice& train) {
-  constexpr std::size_t kGroup = 16;
-  const Trial& trial = context_.settings.trial;
-  if (round_.datagram_bytes == context_.settings.datagram_bytes || train.empty()) return train;
-  if (round_.entries.empty() && train.size() <= round_.datagram_bytes) return train;
-  ParityEncoder& encoder = encoders_[receiver.id];
-  Slice covered = encoder.cover(train.view(), context_.settings.datagram_bytes);
-  if (!receiver.report.sees_loss) return covered;
-  if (trial.parity && encoder.covered() >= kGroup) parity_owed_ = receiver.id;
-  if (trial.spare_parity && room_ && std::count(unclosed_.begin(), unclosed_.end(), receiver.id) == 0)
-    unclosed_.push_back(receiver.id);
-  return covered;
-}
-
-std::optional<Train> Relay::next_parity() {
-  const std::optional<MemberId> to = std::exchange(parity_owed_, std::nullopt);
-  if (!to) return std::nullopt;
-  return Train{*to, encoders_[*to].close()};
-}
-
-std::optional<Train> Relay::next_spare_parity() {
-  while (!unclosed_.empty()) {
-    const MemberId to = unclosed_.front();
-    unclosed_.pop_front();
-    if (encoders_[to].covered() > 0) return Train{to, encoders_[to].close()};
-  }
-  return std::nullopt;
 }
 
 bool Relay::is_overdue(Instant now) const {
@@ -182,7 +147,7 @@ std::optional<Train> Relay::next_train(Instant now) {
       continue;
     }
     const Peer& receiver = context_.peer(round_.receivers[turn_++]);
-    Train train{receiver.id, cover(receiver, train_for(receiver))};
+    Train train{receiver.id, train_for(receiver)};
     if (turn_ == round_.receivers.size()) end_round(now);
     if (!train.datagrams.empty()) return train;
   }

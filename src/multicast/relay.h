@@ -7,7 +7,6 @@
 #include <deque>
 
 #include "multicast/context.h"
-#include "multicast/parity.h"
 #include "multicast/relay_client.h"
 
 namespace tallyrun::multicast {
@@ -27,12 +26,6 @@ class Relay {
   bool is_overdue(Instant now) const;
   std::optional<Train> next_train(Instant now);
   void poll(Instant now);
-
-  // Parity that a full group is owed, and parity that may go out while there is nothing else to send.
-  std::optional<Train> next_parity();
-  std::optional<Train> next_spare_parity();
-  bool has_parity() const { return parity_owed_ || !unclosed_.empty(); }
-  void set_room(bool room) { room_ = room; }
   Instant next_deadline() const;
 
   Duration queue() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
@@ -56,14 +49,12 @@ class Relay {
     std::vector<Sent> recalled;  // what the round before had sent
     Slice train;
     std::vector<MemberId> receivers;
-    std::size_t datagram_bytes = 0;  // less than the settings say, if they get a cover
   };
 
   void change_queue(std::ptrdiff_t bytes, Instant now);
   void begin_round(Instant now);
   void end_round(Instant now);
   Slice train_for(const Peer& receiver);
-  Slice cover(const Peer& receiver, const Slice& train);
 
   Context& context_;
   Rate capacity_ = kUnlimited;
@@ -77,13 +68,8 @@ class Relay {
 
   Round round_;
   std::size_t turn_ = 0;
-  std::vector<Sent> to_recall_, to_recall_again_;
+  std::vector<Sent> to_recall_;
   Instant recall_due_ = kNever;
-
-  std::map<MemberId, ParityEncoder> encoders_;
-  std::optional<MemberId> parity_owed_;
-  std::deque<MemberId> unclosed_;
-  bool room_ = false;
 
   std::map<MemberId, RelayClient> clients_;
   Instant receipts_due_ = kNever;

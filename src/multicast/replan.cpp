@@ -25,7 +25,6 @@ void Multicast::Parts::replan(Instant now) {
   rates_due = kNever;
   receiver.set_patience(chunk_patience(context, now));
   relay.on_plan(planner.plan().terms.capacity, now);
-  relay.set_room(planner.plan().room > 0.1);
   dispatcher.on_plan(now);
 }
 

@@ -151,9 +151,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const Instant due = now + context_.peer(*holder).path.round_trip() + holders_.backlog(*holder, now) +
                       std::min(context_.downlink_queue, timing.horizon) +
                       slack * (1 + std::min(gap.attempts, 8) / 2);
-  want.gaps->change(range, [&](Gap& asked) {
-    asked = {asked.range, due, gap.attempts + 1, holder, asked.sender};
-  });
+  want.gaps->change(range, [&](Gap& asked) { asked = {asked.range, due, gap.attempts + 1, holder}; });
   due_ = std::min(due_, due);
   return true;
 }

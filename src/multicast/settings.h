@@ -6,7 +6,6 @@
 
 #include "base/ids.h"
 #include "base/rate.h"
-#include "multicast/trial.h"
 
 namespace tallyrun::multicast {
 
@@ -26,7 +25,6 @@ struct Settings {
   bool relaying = true;
   // The operator's cap on this origin's stream.
   Rate stream_rate_max = kUnlimited;
-  Trial trial;
 };
 
 // A secret that only this node and one peer know. It protects what a third member carries between them.

@@ -34,11 +34,6 @@ void Uplink::send_control(Instant now) {
 
 bool Uplink::send_data(Instant now) {
   Counters& counters = context_.counters;
-  if (std::optional<Train> parity = relay_.next_parity()) {
-    // Counted with the repairs, so that the plan leaves room for it.
-    send(std::move(*parity), counters.repair_bytes_sent, now);
-    return true;
-  }
   const bool repairs_waiting = repairs_.has_train();
   if (!repairs_waiting || repair_share_.debt(now) > 0) {
     // A burst of our own takes turns with chunks that have waited long.
@@ -53,11 +48,7 @@ bool Uplink::send_data(Instant now) {
       return true;
     }
   }
-  if (!repairs_waiting) {
-    std::optional<Train> parity = relay_.next_spare_parity();
-    if (parity) send(std::move(*parity), counters.fan_out_bytes_sent, now);
-    return parity.has_value();
-  }
+  if (!repairs_waiting) return false;
   const double bytes = send(repairs_.next_train(), counters.repair_bytes_sent, now);
   if (repair_share_.debt(now) <= 0) repair_share_.charge(bytes, now);
   return true;
@@ -76,8 +67,7 @@ double Uplink::send(Train train, std::uint64_t& counter, Instant now) {
 
 Instant Uplink::next_deadline() const {
   if (!context_.outbox.empty()) return kLongAgo;
-  const Instant work =
-      relay_.has_train() || relay_.has_parity() || repairs_.has_train() ? kLongAgo : dispatcher_.train_due();
+  const Instant work = relay_.has_train() || repairs_.has_train() ? kLongAgo : dispatcher_.train_due();
   return work == kNever ? kNever : std::max(work, pacer_.clear_at() + 1us);
 }
 
