@@ -151,6 +151,9 @@ void Links::describe(Report& report, Instant now) {
   report.output = std::max(report.uplink - reserved_.rate(now), report.uplink / 4) * context_.efficiency();
   report.intake = intake();
   report.sees_loss = loss_ambient_ > 2e-5;
+  // From here on, a block of twenty datagrams loses one and the word of it, somewhere, once in a thousand.
+  report.sees_heavy_loss =
+      loss_ambient_ * loss_ambient_ * static_cast<double>(context_.group.members.size()) > 5e-5;
   report.downlink_congested = now - downlink_.congested_at() < 2 * context_.timing.horizon;
 }
 

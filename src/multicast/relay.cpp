@@ -8,11 +8,12 @@ void Relay::on_plan(Rate capacity, Instant now) {
   change_queue(0, now);
   capacity_ = capacity;
   receivers_.clear();
-  std::size_t seeing_loss = 0;
+  std::size_t seeing_loss = 0, seeing_heavy_loss = 0;
   const auto add = [&](const Peer& peer) {
     if (!context_.is_live(peer, now) || peer.report.muted) return;
     receivers_.push_back(peer.id);
     seeing_loss += peer.report.sees_loss ? 1 : 0;
+    seeing_heavy_loss += peer.report.sees_heavy_loss ? 1 : 0;
   };
   std::vector<bool> is_neighbour(context_.peers.size());
   for (const MemberId id : context_.neighbours) is_neighbour[index_of(id)] = true;
@@ -22,6 +23,7 @@ void Relay::on_plan(Rate capacity, Instant now) {
   std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
                 [&](MemberId id) { add(context_.peer(id)); });
   recalling_ = seeing_loss > 0;
+  recalling_twice_ = 4 * seeing_heavy_loss > receivers_.size();
 }
 
 void Relay::change_queue(std::ptrdiff_t bytes, Instant now) {
@@ -76,7 +78,9 @@ void Relay::begin_round(Instant now) {
   const std::size_t datagrams = context_.datagrams_for(capacity_.bytes_in(context_.timing.fan_out_round()));
   TrainBuilder train{context_.settings.datagram_bytes,
                      std::min(datagrams, queued_bytes_ / context_.settings.datagram_bytes + 2)};
-  round_.recalled = std::exchange(to_recall_, {});
+  round_.recalled = std::exchange(to_recall_again_, recalling_twice_ ? to_recall_ : std::vector<Sent>{});
+  round_.recalled.insert(round_.recalled.end(), to_recall_.begin(), to_recall_.end());
+  to_recall_.clear();
   recall_due_ = kNever;
   for (const Sent& sent : round_.recalled) train.add(sent);
   while (!queue_.empty() && (round_.entries.empty() || train.datagrams_full() < datagrams)) {
@@ -113,7 +117,8 @@ void Relay::end_round(Instant now) {
     }
   }
   round_.entries.clear();
-  if (!to_recall_.empty()) recall_due_ = now + 2 * context_.timing.fan_out_round();
+  if (!to_recall_.empty() || !to_recall_again_.empty())
+    recall_due_ = now + 2 * context_.timing.fan_out_round();
 }
 
 // Most receivers get the round's own train. An origin is spared its own bytes, and behind a congested

@@ -46,7 +46,7 @@ class Relay {
   };
   struct Round {
     std::vector<Entry> entries;
-    std::vector<Sent> recalled;  // what the round before had sent
+    std::vector<Sent> recalled;  // what the last round or two had sent
     Slice train;
     std::vector<MemberId> receivers;
   };
@@ -59,7 +59,7 @@ class Relay {
   Context& context_;
   Rate capacity_ = kUnlimited;
   std::vector<MemberId> receivers_;
-  bool recalling_ = false;
+  bool recalling_ = false, recalling_twice_ = false;
 
   std::deque<Entry> queue_;
   std::size_t queued_bytes_ = 0, own_bytes_ = 0;
@@ -68,7 +68,7 @@ class Relay {
 
   Round round_;
   std::size_t turn_ = 0;
-  std::vector<Sent> to_recall_;
+  std::vector<Sent> to_recall_, to_recall_again_;
   Instant recall_due_ = kNever;
 
   std::map<MemberId, RelayClient> clients_;

@@ -8,8 +8,9 @@ namespace {
 constexpr std::array kRates{&Report::uplink, &Report::uplink_used, &Report::downlink, &Report::downlink_used,
                             &Report::output, &Report::intake,      &Report::demand};
 // From bit 1 up; bit 0 says that relay terms follow.
-constexpr std::array kFlags{&Report::catching_up, &Report::muted, &Report::gathering, &Report::sees_loss,
-                            &Report::downlink_congested};
+constexpr std::array kFlags{&Report::catching_up,        &Report::muted,
+                            &Report::gathering,          &Report::sees_loss,
+                            &Report::downlink_congested, &Report::sees_heavy_loss};
 constexpr double kPressureScale = 1e4;
 
 void write(Writer& out, const RelayTerms& terms) {

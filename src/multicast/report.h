@@ -28,6 +28,7 @@ struct Report {
   bool gathering = false;  // has published nothing in this run, and may lack part of its own stream
   bool sees_loss = false;
   bool downlink_congested = false;
+  bool sees_heavy_loss = false;  // so much that word of a lost datagram is too often lost as well
 };
 
 struct Heartbeat {
