@@ -104,6 +104,10 @@ void Dispatcher::poll(Instant now) {
   bool grants_stale = now - granted_ > context_.timing.receipt_interval() / 2;
   for (auto& [id, lane] : lanes_) {
     const Peer& relay = context_.peer(id);
+    if (plan_.has_room && now >= lane.hedge_due(relay, context_.timing)) {
+      lane.hedge(returned_, now);
+      grants_stale = true;
+    }
     if (now < lane.check_due(relay, context_.timing)) continue;
     if (lane.check(relay, context_.timing, returned_, now)) ++context_.counters.stalled_relays;
     if (relay.in_group && lane.suspected(relay)) context_.send(id, relay.path.stamp(true, now + 1us));
@@ -116,8 +120,10 @@ Instant Dispatcher::next_deadline() const {
   // While work waits on the grants, they must follow our own relay's queue even if no datagram comes.
   Instant due =
       fresh_.empty() && !own_relay_.has_train() ? kNever : granted_ + context_.timing.receipt_interval();
-  for (const auto& [id, lane] : lanes_)
+  for (const auto& [id, lane] : lanes_) {
     due = std::min(due, lane.check_due(context_.peer(id), context_.timing));
+    if (plan_.has_room) due = std::min(due, lane.hedge_due(context_.peer(id), context_.timing));
+  }
   return due;
 }
 

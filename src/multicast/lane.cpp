@@ -60,6 +60,22 @@ Instant Lane::check_due(const Peer& relay, const Timing& timing) const {
                    open_.front().at + kHorizonsToForget * timing.horizon});
 }
 
+// From the bare round trip: the answer time stays long for a while after any hiccup.
+Instant Lane::hedge_due(const Peer& relay, const Timing& timing) const {
+  if (open_.empty() || hedged_end_ == next_) return kNever;
+  return std::max(relay.heard, open_.front().at + relay.path.round_trip()) + timing.hedge();
+}
+
+void Lane::hedge(Returned& copies, Instant now) {
+  for (Ticket ticket = std::max(hedged_end_, first_open()); ticket < next_; ++ticket) {
+    const Piece& piece = open_[ticket - first_open()].piece;
+    // Copies of copies would multiply where every relay is late.
+    if (!piece.bytes.empty() && piece.relays_tried == 1) copies.push_back(piece);
+  }
+  hedged_end_ = next_;
+  suspected_ = now;
+}
+
 bool Lane::check(const Peer& relay, const Timing& timing, Returned& returned, Instant now) {
   if (now >= silence_due(relay, timing)) {
     close({0, next_}, &returned);

@@ -27,6 +27,10 @@ class Lane {
   bool check(const Peer& relay, const Timing& timing, Returned& returned, Instant now);
   Instant check_due(const Peer& relay, const Timing& timing) const;
 
+  // Copies what the relay holds as soon as one receipt is late, long before it counts as stalled.
+  void hedge(Returned& copies, Instant now);
+  Instant hedge_due(const Peer& relay, const Timing& timing) const;
+
   // From a missed receipt until the relay shows that it hears us again.
   bool suspected(const Peer& relay) const { return suspected_ > std::max(answered_, relay.path.confirmed()); }
   std::size_t bytes_open() const { return bytes_open_; }
@@ -45,6 +49,7 @@ class Lane {
 
   Ticket next_;
   Ticket seen_end_;
+  Ticket hedged_end_ = 0;
   std::deque<Handed> open_;
   std::size_t bytes_open_ = 0;
   // The longest recent wait for a receipt, queues included, and the chunk that is being timed for it.

@@ -129,6 +129,7 @@ void Planner::solve_shares(bool retiring, Instant now) {
   // A quiet origin plans for an average one's stream, so that its bursts have somewhere to go.
   const Rate planned_for = std::max({usual_rate_, usual_total_ / static_cast<double>(copies_ + 1), kTrickle});
   const double load = usual_total_ / output_each_;
+  plan_.has_room = load < 0.9 && usual_total_ < plan_.intake_least * 0.8;
   const double block_length =
       ratio(plan_.allowance.time_for(context_.block_bytes_usual), context_.timing.horizon);
   usual_block_length_ += (std::min(block_length, 2.0) - usual_block_length_) * 0.05;

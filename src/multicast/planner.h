@@ -16,6 +16,7 @@ struct Plan {
   Rate ceiling;         // what its own uplink and the downlinks allow, even if relays have room
   Rate intake_least = kUnlimited;
   bool contended = false;
+  bool has_room = false;            // for second copies, with slack left on every link
   bool downlink_overflows = false;  // the narrowest one is nearly full, and losing datagrams
   Limit limit = Limit::kDemand;
   MemberId limiting_member{};

@@ -23,6 +23,8 @@ struct Timing {
   Duration receipt_interval() const { return horizon / 15; }
   // Silence, beyond the round trip, after which a relay counts as stalled.
   Duration stall() const { return 3 * receipt_interval() + 20ms; }
+  // Silence after which a second copy is sent, if the network has room. Never less than a time slice.
+  Duration hedge() const { return receipt_interval() + std::max<Duration>(receipt_interval() / 2, 10ms); }
   Duration reordering() const { return horizon / 50; }
   Duration probe_interval() const { return horizon / 10; }
   Duration link_queue_tolerated() const { return std::max<Duration>(horizon / 36, 5ms); }

@@ -1,0 +1,47 @@
+#include "multicast/lane.h"
+
+#include <gtest/gtest.h>
+
+namespace tallyrun::multicast {
+namespace {
+
+class ThreeChunksHanded : public testing::Test {
+ protected:
+  ThreeChunksHanded() {
+    for (const Offset offset : {0, 10, 20}) lane_.on_handed({offset, Slice::adopt(Bytes(10)), 1}, start_);
+  }
+
+  const Instant start_{};
+  const Timing timing_;
+  Peer relay_;
+  Lane lane_{0};
+  Lane::Returned returned_;
+};
+
+TEST_F(ThreeChunksHanded, ThoseNotDoneAreCopiedOnceAndStillAwaited) {
+  lane_.on_receipt({.seen_end = 3, .done_end = 1}, timing_, returned_, start_);
+  const Instant due = lane_.hedge_due(relay_, timing_);
+  ASSERT_LT(due, lane_.check_due(relay_, timing_));
+  lane_.hedge(returned_, due);
+
+  ASSERT_EQ(returned_.size(), 2);
+  EXPECT_EQ(returned_.front().offset, 10);
+  EXPECT_EQ(lane_.bytes_open(), 20);
+  EXPECT_EQ(lane_.hedge_due(relay_, timing_), kNever);
+}
+
+TEST_F(ThreeChunksHanded, ACopyIsNotCopiedAgain) {
+  lane_.on_handed({30, Slice::adopt(Bytes(10)), 2}, start_);
+  lane_.hedge(returned_, start_ + 30ms);
+  EXPECT_EQ(returned_.size(), 3);
+}
+
+TEST_F(ThreeChunksHanded, ARelayThatWasOnlyLateIsUsedAgainAtItsNextReceipt) {
+  lane_.hedge(returned_, start_ + 30ms);
+  EXPECT_TRUE(lane_.suspected(relay_));
+  lane_.on_receipt({.seen_end = 3, .done_end = 3}, timing_, returned_, start_ + 40ms);
+  EXPECT_FALSE(lane_.suspected(relay_));
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast
