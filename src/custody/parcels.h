@@ -12,7 +12,7 @@ class Parcels {
  public:
   explicit Parcels(Context& context) : context_{context} {}
 
-  // False, and does nothing, while that subject is being fetched.
+  // False while that subject is being fetched. If that takes long, this holder may be asked as well.
   bool fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now);
   void serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document);
   // The whole document, with its last piece.
@@ -21,7 +21,6 @@ class Parcels {
 
  private:
   struct Transfer {
-    MemberId holder{};
     std::size_t size_max = 0;
     std::uint64_t version = 0;
     Bytes bytes;
@@ -29,11 +28,20 @@ class Parcels {
     Instant asked_at;
     int silences = 0;
   };
+  // Those who offered a subject while another was sending it, and how large it may be.
+  struct Bystanders {
+    Instant since;
+    std::map<MemberId, std::size_t> size_max;
+  };
+  using Source = std::pair<Subject, MemberId>;
 
-  void ask(Subject subject, Transfer& transfer, Instant now);
+  void begin(Source source, std::size_t size_max, Instant now);
+  void ask(Source source, Transfer& transfer, Instant now);
+  void call_on_bystanders(Instant now);
 
   Context& context_;
-  std::map<Subject, Transfer> transfers_;
+  std::map<Source, Transfer> transfers_;
+  std::map<Subject, Bystanders> bystanders_;
   std::map<MemberId, std::size_t> served_bytes_;  // since the last tick
 };
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "engine/engine.h"
+#include "multicast/multicast.h"
 #include "store/memory_file_system.h"
 
 namespace tallyrun::engine {
@@ -41,6 +42,9 @@ class TestNetwork {
     std::unique_ptr<Engine> engine;
     std::string log;
     bool keeps_holds = false;  // as a client that does not read its receipts
+    // In place of an engine: says whatever the test likes, in this member's name.
+    std::unique_ptr<multicast::Multicast> liar;
+    std::function<void(const multicast::Actions&)> on_liar_polled = [](const auto&) {};
   };
 
   Settings settings{.multicast = {.uplink_hint = Rate::megabits(100), .downlink_hint = Rate::megabits(100)},
@@ -80,6 +84,15 @@ class TestNetwork {
   void kill(std::size_t index) {
     node(index).completions.clear();
     node(index).engine.reset();
+    node(index).liar.reset();
+  }
+  multicast::Multicast& turn_liar(std::size_t index) {
+    kill(index);
+    multicast::Group group{.pair_key = [](MemberId) { return multicast::PairKey{}; }};
+    for (const ledger::Member& member : roster->members) group.members.push_back({member.id, member.weight});
+    settings.multicast.self = member_at(index);
+    node(index).liar = std::make_unique<multicast::Multicast>(settings.multicast, group, ++seed_, now);
+    return *node(index).liar;
   }
   void wipe(std::size_t index) {
     kill(index);
@@ -173,11 +186,17 @@ class TestNetwork {
     now += 2ms;
     for (; !flights_.empty() && flights_.front().arrives <= now; flights_.pop_front()) {
       const auto& [arrives, from, to, datagram] = flights_.front();
-      if (to >= nodes_.size() || !node(to).engine || side_.contains(from) != side_.contains(to)) continue;
-      (*this)[to].on_datagram({member_at(from), datagram.view(), arrives}, now);
+      if (to >= nodes_.size() || side_.contains(from) != side_.contains(to)) continue;
+      const multicast::Arrival arrival{member_at(from), datagram.view(), arrives};
+      if (node(to).engine) node(to).engine->on_datagram(arrival, now);
+      if (node(to).liar) node(to).liar->on_datagram(arrival, now);
     }
     for (std::size_t index = 0; index < nodes_.size(); ++index) {
       if (node(index).engine) poll(index);
+      if (!node(index).liar) continue;
+      const multicast::Actions actions = node(index).liar->poll(now);
+      send(index, actions.trains);
+      node(index).on_liar_polled(actions);
     }
   }
 
@@ -185,8 +204,12 @@ class TestNetwork {
     for (custody::Completion& completion : std::exchange(node(index).completions, {})) completion(now);
     const Output output = (*this)[index].poll(now);
     for (const custody::Notice& notice : output.notices) node(index).log += notice.text + "\n";
+    send(index, output.trains);
+  }
+
+  void send(std::size_t index, std::span<const multicast::Train> trains) {
     const std::size_t size = settings.multicast.datagram_bytes;
-    for (const auto& [to, datagrams] : output.trains) {
+    for (const auto& [to, datagrams] : trains) {
       for (std::size_t at = 0; at < datagrams.size(); at += size) {
         flights_.push_back(
             {now + 10ms, index, index_of(to), datagrams.part(at, std::min(size, datagrams.size() - at))});

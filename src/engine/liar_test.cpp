@@ -1,0 +1,96 @@
+// m4 holds its own key, and says what does the others most harm.
+#include <gmock/gmock.h>
+
+#include "custody/letter.h"
+#include "engine/test_network.h"
+#include "ledger/checkpoint.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::Letter;
+using custody::Note;
+using testing::ElementsAre;
+
+constexpr MemberId kLiar = member_at(4);
+
+class Liar : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.settings.custody.retention = 1s;
+    network.start_all();
+    liar = &network.turn_liar(4);
+  }
+
+  void tell(std::size_t member, const Note& note) { liar->set_note(member_at(member), encode(note), true); }
+  void write(MemberId member, const Letter& letter) { liar->send_letter(member, encode(letter)); }
+
+  // Sends one full piece at a time, of a document that would take an hour.
+  void drip(const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.letters) {
+      const Letter letter = custody::parse_letter(text).value();
+      const auto* want = std::get_if<custody::Want>(&letter);
+      if (want == nullptr || network.now < dripped_at[peer] + 500ms) continue;
+      dripped_at[peer] = network.now;
+      write(peer, custody::Piece{want->subject, 99, 4'000'000, want->from, Bytes(960)});
+    }
+  }
+
+  // Agrees to whatever m0 claims, with the lies that `edit` adds.
+  void answer_claims(std::function<void(Note&)> edit) {
+    network.node(4).on_liar_polled = [this, edit](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.notes) {
+        const std::optional<Note> heard = custody::parse_note(text);
+        if (peer != member_at(0) || !heard || !heard->claim) continue;
+        Note note{.promised = heard->claim->incarnation, .answer = custody::Answer{.intact = true}};
+        edit(note);
+        tell(0, note);
+      }
+    };
+  }
+
+  void restart(std::size_t member) {
+    network.kill(member);
+    network.start(member);
+  }
+
+  TestNetwork network{5};
+  multicast::Multicast* liar = nullptr;
+  std::map<MemberId, Instant> dripped_at;
+};
+
+TEST_F(Liar, CannotHoldOffTheRosterThatRemovesIt) {
+  for (std::size_t member = 0; member < 4; ++member) tell(member, {.roster_version = 99});
+  network.node(4).on_liar_polled = [this](const multicast::Actions& actions) { drip(actions); };
+  network.run(2s);
+
+  ledger::Roster next = *network.roster;
+  next.former_members.push_back(next.members.back());
+  next.members.pop_back();
+  ++next.version;
+  next.sign(test_key(0, kOperatorKey));
+  ASSERT_TRUE(network[0].set_roster(std::make_shared<ledger::Roster>(next), network.now).ok());
+  for (std::size_t member = 1; member < 4; ++member) {
+    EXPECT_TRUE(network.run_until([&] { return *network[member].roster() == next; })) << member;
+  }
+}
+
+TEST_F(Liar, CannotKeepAnothersCheckpointFromAWipedNode) {
+  network.kill(4);
+  network.start(4);
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
+  liar = &network.turn_liar(4);
+  network.node(4).on_liar_polled = [this](const multicast::Actions&) {
+    write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .checkpoint = 99});
+  };
+  network.wipe(1);
+  network.isolate({1, 4});
+  network.start(1);
+  network.run(1s);
+  network.heal();
+  EXPECT_TRUE(network.run_until_trimmed(1, 0, 2));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
