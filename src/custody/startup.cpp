@@ -7,8 +7,8 @@ namespace {
 
 // An incarnation is a count of starts, above random bits that tell apart two starts from copies of one disk.
 constexpr int kRandomBits = 24;
-// No honest member gets this far, and a liar must not push this node to the end of the numbers.
-constexpr std::uint64_t kCredibleMax = std::uint64_t{1} << 56;
+// An honest member knows of one higher incarnation, and is content once that is outbid.
+constexpr int kOutbidsHonestMax = 3;
 
 }  // namespace
 
@@ -25,6 +25,7 @@ Startup::Startup(Context& context, Keeper& keeper, Receiver& receiver, Checkpoin
 void Startup::begin(Instant now) {
   phase_ = Phase::kSurveying;
   checkpoints_.recover_own(true);
+  outbids_.clear();
   began_at_ = survey_at_ = inquire_at_ = now;
   if (keeper_.latest().recovering) {
     context_.warn("recovery",
@@ -49,15 +50,26 @@ std::optional<Claim> Startup::claim() const {
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   if (phase_ != Phase::kSurveying || ignores(peer)) return;
   survey_.unwaive(peer);
-  if (note.promised > kCredibleMax || note.counter_synced > kCredibleMax) return;
+  if (!believes(peer, note)) return;
   const bool outbid = note.promised > incarnation();
   if (outbid || note.counter_synced > keeper_.latest().counter) distrust(peer, now);
-  if (outbid) bid_above(note.promised, now);
+  if (outbid) {
+    outbids_[peer] = std::min(outbids_[peer], kOutbidsHonestMax) + 1;
+    bid_above(note.promised, now);
+  }
   if (note.promised != incarnation() || !note.answer) return;
 
   if (note.answer->end > end().offset) distrust(peer, now);
   survey_.add(peer, {*note.answer, note.counter_synced, note.roster_version, now});
   checkpoints_.on_heard_of(context_.self, note.answer->checkpoint, peer, now);
+}
+
+bool Startup::believes(MemberId peer, const Note& note) {
+  const Memory& stored = keeper_.stored();
+  const auto is_counted = [&](MemberId other) { return !survey_.is_waived(other); };
+  return credence_.believes(peer, std::max(note.promised, note.counter_synced),
+                            std::max(stored.incarnation, stored.counter),
+                            std::count_if(context_.peers.begin(), context_.peers.end(), is_counted));
 }
 
 void Startup::distrust(MemberId peer, Instant now) {
@@ -198,8 +210,28 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
                   tally.absent.empty() ? "" : ", without an answer from ", context_.names_of(tally.absent)));
 }
 
+// What a single member can hold a start up with. It is named, so that the operator can waive it if it lies.
+bool Startup::report_hindrance(const Survey::Tally& tally, Status& status) const {
+  const auto blame = [&](MemberId peer, std::string_view what) {
+    status.waiting_for = {peer};
+    status.detail = fmt::format("{} {}", what, context_.name_of(peer));
+    return true;
+  };
+  for (const auto& [peer, count] : outbids_) {
+    if (count > kOutbidsHonestMax && context_.is_peer(peer) && !survey_.is_waived(peer))
+      return blame(peer, "each new incarnation is outbid by");
+  }
+  if (!tally.absent.empty()) return false;
+  if (tally.roster_version > context_.roster->version)
+    return blame(tally.roster_holder, "fetching a newer roster from");
+  if (tally.checkpoint > checkpoints_.height_known(context_.self))
+    return blame(tally.checkpoint_holder, "fetching its own checkpoint from");
+  return false;
+}
+
 void Startup::report(Status& status, Instant now) const {
   const Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
+  if (report_hindrance(tally, status)) return;
   status.waiting_for = tally.absent;
   if (!tally.absent.empty()) {
     status.detail = fmt::format("waiting for an answer from {}", context_.names_of(tally.absent));

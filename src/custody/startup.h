@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/credence.h"
 #include "custody/replay.h"
 #include "custody/survey.h"
 #include "custody/witness.h"
@@ -40,11 +41,13 @@ class Startup {
   enum class Phase { kSurveying, kStoring, kSettled };
 
   void bid_above(ledger::Incarnation known, Instant now);
+  bool believes(MemberId peer, const Note& note);
   void distrust(MemberId peer, Instant now);
   void survey(Instant now);
   void confirm(const Survey::Tally& tally, Instant now);
   bool has_heard_enough(const Survey::Tally& tally, Instant now);
   void settle(const Survey::Tally& tally, Instant now);
+  bool report_hindrance(const Survey::Tally& tally, Status& status) const;
   ledger::Tip end() const { return context_.archive.extent(context_.self).end; }
 
   Context& context_;
@@ -55,6 +58,8 @@ class Startup {
   Witness& witness_;
   Replay replay_;
   Survey survey_;
+  Credence credence_;
+  std::map<MemberId, int> outbids_;
   std::set<MemberId> overruled_;
   Phase phase_ = Phase::kSurveying;
   Offset adopted_ = 0;

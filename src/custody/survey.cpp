@@ -21,6 +21,8 @@ Survey::Tally Survey::tally(std::span<const MemberId> peers, const Periods& peri
     tally.intact += reply.answer.intact ? 1 : 0;
     tally.end = std::max(tally.end, reply.answer.end);
     tally.counter = std::max(tally.counter, reply.counter);
+    if (reply.answer.checkpoint > tally.checkpoint) tally.checkpoint_holder = peer;
+    if (reply.roster_version > tally.roster_version) tally.roster_holder = peer;
     tally.checkpoint = std::max(tally.checkpoint, reply.answer.checkpoint);
     tally.roster_version = std::max(tally.roster_version, reply.roster_version);
     tally.consumers = std::max(tally.consumers, reply.answer.consumers);

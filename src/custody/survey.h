@@ -24,6 +24,7 @@ class Survey {
     Offset end = 0;
     std::uint64_t counter = 0, checkpoint = 0, roster_version = 0;
     std::uint32_t consumers = 0;
+    MemberId checkpoint_holder{}, roster_holder{};
     // Whose end is not known to lie on this node's log.
     std::map<MemberId, Landmark> unconfirmed;
   };

@@ -92,5 +92,64 @@ TEST_F(Liar, CannotKeepAnothersCheckpointFromAWipedNode) {
   EXPECT_TRUE(network.run_until_trimmed(1, 0, 2));
 }
 
+class LiarAboutNumbers : public Liar, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  // Once the liar is gone, m0 must get over it: in this start, in the next, and on an empty disk.
+  void expect_no_lasting_harm() {
+    network.run(10s);
+    network.kill(4);
+    network.start(4);
+    ASSERT_TRUE(network.run_until_serving(0));
+    restart(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+    network.wipe(0);
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+    network.save(0, 1, "a");
+    EXPECT_TRUE(network.run_until_read({1, 2, 3, 4}, 0, {"a"}));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(AtEachLimit, LiarAboutNumbers, testing::Values(1ULL << 56, 1ULL << 63, UINT64_MAX));
+
+TEST_P(LiarAboutNumbers, CannotUseUpAnothersIncarnations) {
+  tell(0, {.promised = GetParam()});
+  restart(0);
+  expect_no_lasting_harm();
+}
+
+TEST_P(LiarAboutNumbers, CannotUseUpAnothersCounter) {
+  answer_claims([](Note& note) { note.counter_synced = GetParam(); });
+  restart(0);
+  expect_no_lasting_harm();
+}
+
+TEST_F(Liar, IsNamedIfAStartWaitsForItsRoster) {
+  answer_claims([](Note& note) { note.roster_version = 99; });
+  restart(0);
+  network.run(20s);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
+  ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST_F(Liar, IsNamedIfAStartWaitsForItsCheckpoint) {
+  answer_claims([](Note& note) { note.answer->checkpoint = 99; });
+  restart(0);
+  network.run(20s);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
+  ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST_F(Liar, IsNamedIfItOutbidsEveryClaim) {
+  answer_claims([](Note& note) { ++note.promised; });
+  restart(0);
+  network.run(20s);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
+  ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine
