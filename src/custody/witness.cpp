@@ -8,6 +8,8 @@ namespace {
 constexpr int kInquiriesPerTick = 16;
 // Whatever others ask, they cannot keep the disk busy.
 constexpr int kReadsPerTick = 4 * kInquiriesPerTick;
+// A peer's own inquiries, its answers to ours, and a few more.
+constexpr int kLettersPerTick = 2 * kInquiriesPerTick + 4;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ Witness::Witness(Context& context, const Keeper& keeper, Receiver& receiver, Fen
 
 void Witness::tick(Instant now) {
   reads_left_ = kReadsPerTick;
+  letters_.clear();
   damaged_.clear();
   for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
   const std::vector<MemberId>& peers = context_.peers;
@@ -57,6 +60,8 @@ void Witness::inquire(MemberId origin, MemberId peer, std::uint64_t height) {
   context_.multicast.send_letter(peer,
                                  encode(Inquiry{origin, height < end.height ? Landmark{height, 0} : end}));
 }
+
+bool Witness::has_time_for(MemberId peer) { return ++letters_[peer] <= kLettersPerTick; }
 
 bool Witness::may_read() { return reads_left_ > 0 && reads_left_-- > 0; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "custody/checkpoints.h"
@@ -16,6 +17,8 @@ class Witness {
 
   // Asks about the end of the stream or, from a peer that holds less, about its block at `height`.
   void inquire(MemberId origin, MemberId peer, std::uint64_t height = UINT64_MAX);
+  // Each inquiry, testimony or proof may cost a read or a signature check, so each peer has a ration.
+  [[nodiscard]] bool has_time_for(MemberId peer);
   void on_inquiry(MemberId peer, const Inquiry& inquiry);
   void on_testimony(MemberId peer, const Testimony& testimony, Instant now);
   void tick(Instant now);
@@ -31,9 +34,10 @@ class Witness {
   Fences& fences_;
   Checkpoints& checkpoints_;
   OnFork on_fork_;
-  std::size_t turn_ = 0;        // among the peers
-  std::set<MemberId> damaged_;  // streams, as of the last tick
-  int reads_left_ = 0;          // until the next tick
+  std::size_t turn_ = 0;             // among the peers
+  std::set<MemberId> damaged_;       // streams, as of the last tick
+  int reads_left_ = 0;               // until the next tick
+  std::map<MemberId, int> letters_;  // since the last tick
   Instant audit_at_ = kLongAgo;
 };
 

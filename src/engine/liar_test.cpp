@@ -151,5 +151,24 @@ TEST_F(Liar, IsNamedIfItOutbidsEveryClaim) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+TEST_F(Liar, CannotUseUpTheAnswersThatOthersNeed) {
+  multicast::Multicast& asker = network.turn_liar(3);
+  network.node(4).on_liar_polled = [this](const multicast::Actions&) {
+    for (int count = 0; count < 40; ++count) write(member_at(0), custody::Inquiry{member_at(1)});
+  };
+  std::size_t answers = 0;
+  network.node(3).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.letters) {
+      answers += std::holds_alternative<custody::Testimony>(custody::parse_letter(text).value());
+    }
+  };
+  for (int count = 0; count < 10; ++count) {
+    network.run(330ms);
+    asker.send_letter(member_at(0), encode(Letter{custody::Inquiry{member_at(1)}}));
+  }
+  network.run(1s);
+  EXPECT_EQ(answers, 10);
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -130,6 +130,9 @@ void Parts::serve(const multicast::Read& read) {
 }
 
 void Parts::on_letter(MemberId peer, const custody::Letter& letter, Instant now) {
+  const bool is_parcel =
+      std::holds_alternative<custody::Want>(letter) || std::holds_alternative<custody::Piece>(letter);
+  if (!is_parcel && !witness.has_time_for(peer)) return;
   if (const auto* inquiry = std::get_if<custody::Inquiry>(&letter)) {
     // Until it has settled, this node cannot vouch for its own log.
     if (inquiry->origin != context.self || service) witness.on_inquiry(peer, *inquiry);
