@@ -12,7 +12,12 @@ std::vector<ledger::HashedBlock> verify_run(const ledger::NetworkId& network, Me
     if (!blocks.empty() && !block->header.follows(blocks.back().tip_after({}))) break;
     blocks.push_back(ledger::hash_block(network, *std::move(block)));
   }
-  while (!blocks.empty() && !blocks.back().signed_by(keys)) blocks.pop_back();
+  // Anybody can make a chain of thousands of unsigned blocks, so a bad end is searched by halves.
+  std::size_t good = 0;
+  for (std::size_t count = blocks.size(), bad = count + 1; count > good; count = (good + bad) / 2) {
+    (blocks[count - 1].signed_by(keys) ? good : bad) = count;
+  }
+  blocks.resize(good);
   return blocks;
 }
 

@@ -28,5 +28,23 @@ TEST(VerifyRun, StopsBeforeTheBlockInWhichAnyByteWasChanged) {
   }
 }
 
+TEST(VerifyRun, FindsWhereAChainOfForgeriesBeginsWithoutCheckingEach) {
+  const ledger::SigningKey forger{ledger::Seed{99}}, owner = store::key_of(store::kPeer);
+  const auto chain = [&](auto is_genuine) {
+    std::vector<Slice> run;
+    for (ledger::Tip tip; run.size() < 33;) {
+      const ledger::HashedBlock block = ledger::seal_block({store::kNetwork, store::kPeer}, tip, {},
+                                                           is_genuine(run.size()) ? owner : forger);
+      run.push_back(block.bytes);
+      tip = block.tip_after(tip);
+    }
+    return run;
+  };
+  for (std::size_t genuine = 0; genuine <= 33; ++genuine) {
+    EXPECT_EQ(count_verified(chain([&](std::size_t index) { return index < genuine; })), genuine);
+  }
+  EXPECT_EQ(count_verified(chain([](std::size_t index) { return index == 31; })), 0) << "it looked there";
+}
+
 }  // namespace
 }  // namespace tallyrun::custody
