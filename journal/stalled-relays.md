@@ -60,7 +60,8 @@ network. At 75% load there is room to copy only a few blocks, and at saturation 
 The hedge is a small gain: it leaves the p99 alone and shortens the worst batch among sixty sites, for no traffic that shows.
 With real processes (`tallyrun-lab`, random 4 with stalls, one run each) the bystanders had a p99 of 223 ms and a worst of 402 with it,
 and 512 and 806 without, for 0.8% more traffic. That network's runs scatter as widely by themselves, so this shows no harm and little
-more. On a starved host, a hiccup of 30 ms will pass for a stall. After these runs one rule was added: a copy is not hedged again.
+more. On a starved host, a hiccup of 30 ms will pass for a stall. After these runs two rules were added: a copy is not hedged again, and what was hedged
+is not resent once more when the stall is confirmed. A unit test had caught the origin sending such bytes twice.
 
 ## Wrong guesses
 

@@ -18,9 +18,10 @@ void Lane::on_handed(Piece piece, Instant now) {
 void Lane::close(Range tickets, Returned* returned) {
   tickets = tickets.within({first_open(), next_});
   for (Ticket ticket = tickets.begin; ticket < tickets.end; ++ticket) {
-    Piece piece = std::exchange(open_[ticket - first_open()].piece, {});
+    Handed& handed = open_[ticket - first_open()];
+    Piece piece = std::exchange(handed.piece, {});
     bytes_open_ -= piece.bytes.size();
-    if (returned != nullptr && !piece.bytes.empty()) returned->push_back(std::move(piece));
+    if (returned != nullptr && !handed.copied && !piece.bytes.empty()) returned->push_back(std::move(piece));
   }
   while (!open_.empty() && open_.front().piece.bytes.empty()) open_.pop_front();
 }
@@ -68,9 +69,10 @@ Instant Lane::hedge_due(const Peer& relay, const Timing& timing) const {
 
 void Lane::hedge(Returned& copies, Instant now) {
   for (Ticket ticket = std::max(hedged_end_, first_open()); ticket < next_; ++ticket) {
-    const Piece& piece = open_[ticket - first_open()].piece;
+    Handed& handed = open_[ticket - first_open()];
     // Copies of copies would multiply where every relay is late.
-    if (!piece.bytes.empty() && piece.relays_tried == 1) copies.push_back(piece);
+    handed.copied = !handed.piece.bytes.empty() && handed.piece.relays_tried == 1;
+    if (handed.copied) copies.push_back(handed.piece);
   }
   hedged_end_ = next_;
   suspected_ = now;

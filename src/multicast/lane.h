@@ -39,6 +39,7 @@ class Lane {
   struct Handed {
     Piece piece;  // empty once it is done or returned
     Instant at;
+    bool copied = false;  // its copy is another lane's concern, so it is never returned
   };
 
   Ticket first_open() const { return next_ - open_.size(); }
