@@ -46,7 +46,7 @@ multicast::Group group_of(const scenario::Scenario& scenario, std::size_t self) 
 // What the daemon gives the multicast by default.
 std::size_t memory_for(const scenario::Site& site) {
   const Rate link = std::max(site.declared_uplink, site.declared_downlink);
-  return static_cast<std::size_t>(0.42 * std::max(192e6, link.bytes_in(2400ms)));
+  return static_cast<std::size_t>(0.42 * std::max(192e6, link.bytes_in(3s)));
 }
 
 }  // namespace

@@ -13,7 +13,9 @@ class CatchUp {
   struct Standing {
     std::uint64_t backlog_bytes = 0;   // missing and overdue
     std::uint64_t received_bytes = 0;  // of all streams, since this node started
-    bool reaches_few = false;          // some members, but under half
+    std::uint64_t room_bytes = 0;      // for live chunks, which must be kept until the backlog is in
+    bool muted = false;
+    bool reaches_few = false;  // some members, but under half
   };
 
   void update(const Standing& standing, Rate intake, Duration horizon, Instant now);
@@ -30,6 +32,7 @@ class CatchUp {
   };
 
   bool behind_ = false;
+  double live_share_ = 1;
   Mark mark_;
   Rate limit_ = kUnlimited;
 };

@@ -53,6 +53,13 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
       chunk.bytes.size();
   if (!splicer.is_continued_by(arrival.from, chunk)) hand_on_spliced(now);
   splicer.add(arrival.from, chunk);
+
+  // When a burst is lost, so are the hints about it. If the origin sent it, it lay just before this chunk.
+  constexpr int kBurst = 8;
+  if (arrival.missed >= kBurst && chunk.leg == Leg::kFanOut && chunk.origin == arrival.from) {
+    const Offset lost = static_cast<Offset>(arrival.missed) * context.settings.datagram_bytes;
+    receiver.on_lost(chunk.origin, {chunk.offset - std::min(chunk.offset, lost), chunk.offset}, now);
+  }
 }
 
 void Multicast::Parts::hand_on_spliced(Instant now) {

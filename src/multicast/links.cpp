@@ -75,7 +75,11 @@ void Links::poll(Instant now) {
 // The nearest peers answer soonest. But if all their downlinks are full, their queues would pass for
 // ours, so then one is chosen for having room.
 void Links::choose_witnesses() {
-  const std::vector<MemberId>& neighbours = context_.neighbours;
+  // A peer on our own site may be reached without the uplink, and would never see its queue.
+  constexpr Duration kSameSite = 1500us;
+  std::vector<MemberId> neighbours = context_.neighbours;
+  std::erase_if(neighbours, [&](MemberId id) { return context_.peer(id).path.round_trip() < kSameSite; });
+  if (neighbours.empty()) neighbours = context_.neighbours;
   const auto has_room = [&](MemberId id) {
     const Report& report = context_.peer(id).report;
     return !report.downlink_congested && !report.catching_up && report.downlink_used < report.downlink * 0.85;
@@ -112,7 +116,9 @@ void Links::judge_host(Instant now) {
     const double drain = std::min(0.3, ratio(wait, 10 * context_.timing.horizon));
     host_limit_ = std::max(accepted_.rate(now) * (1 - drain), std::min(host_limit_, downlink) * 0.7);
   } else {
-    host_limit_ = host_limit_ < downlink ? host_limit_ * 1.04 : kUnlimited;
+    // No wait at all means that it was only a stall.
+    const double growth = wait < context_.timing.horizon / 20 ? 1.2 : 1.04;
+    host_limit_ = host_limit_ < downlink ? host_limit_ * growth : kUnlimited;
   }
 }
 

@@ -39,11 +39,10 @@ bool Receiver::is_credible(MemberId from, const Chunk& chunk, Instant now) const
 void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   if (!is_gathered(chunk.origin) || !is_credible(from, chunk, now)) return;
 
-  // Live chunks leave a quarter of the room to the repairs that will turn them into blocks.
   const std::size_t limit = context_.memory_for_receiving();
   const bool favoured = favoured_ == chunk.origin && chunk.offset < stream(chunk.origin).inflow.head_end() &&
                         memory_ < limit + context_.settings.block_bytes_max / 4 * 5;
-  const Inflow::Room room{favoured || memory_ < limit / 4 * 3, favoured || memory_ < limit};
+  const Inflow::Room room{favoured || room_for_live() > 0, favoured || memory_ < limit};
   change(chunk.origin, now, [&](Inflow& inflow) {
     const Inflow::Taken taken = inflow.add(chunk, from, room, now + patience_, now);
     if (Holders::Source& source = stream(chunk.origin).source; taken.bytes > 0 && source.member == from)
@@ -53,13 +52,22 @@ void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   });
 }
 
+std::size_t Receiver::room_for_live() const {
+  // A quarter is left to the repairs that will turn live chunks into blocks.
+  const std::size_t limit = context_.memory_for_receiving() / 4 * 3;
+  return limit - std::min(limit, memory_);
+}
+
 void Receiver::on_sent(const Sent& sent, Instant now) {
-  if (!is_gathered(sent.origin) || sent.range.size() > kTrainBytesMax) return;
-  if (sent.range.end <= stream(sent.origin).inflow.gaps().first_missing()) return;
+  if (sent.range.size() <= kTrainBytesMax) on_lost(sent.origin, sent.range, now);
+}
+
+void Receiver::on_lost(MemberId origin, Range range, Instant now) {
+  if (!is_gathered(origin) || range.end <= stream(origin).inflow.gaps().first_missing()) return;
   const Instant due = now + context_.timing.reordering();
-  change(sent.origin, now, [&](Inflow& inflow) {
-    inflow.extend(sent.range.end, now + patience_, now);
-    inflow.gaps().change(sent.range, [&](Gap& gap) {
+  change(origin, now, [&](Inflow& inflow) {
+    inflow.extend(range.end, now + patience_, now);
+    inflow.gaps().change(range, [&](Gap& gap) {
       if (gap.attempts > 0) return;
       gap.due = std::min(gap.due, due);
       gap_due_ = std::min(gap_due_, due);

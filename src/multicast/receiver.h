@@ -26,6 +26,8 @@ class Receiver {
 
   void on_chunk(MemberId from, const Chunk& chunk, Instant now);
   void on_sent(const Sent& sent, Instant now);
+  // What is missing of this range was lost, and need not be waited for.
+  void on_lost(MemberId origin, Range range, Instant now);
   void on_claim(MemberId from, MemberId origin, Offset end, Instant now);
 
   void seek(MemberId origin, Offset offset, bool gathering, Instant now);
@@ -45,6 +47,7 @@ class Receiver {
   // How far it makes sense to ask for this stream, given the memory that is left.
   Offset room_end(MemberId origin, Instant now);
   std::size_t memory() const { return memory_; }
+  std::size_t room_for_live() const;
 
  private:
   Inflow new_inflow(MemberId origin, Offset from, Instant now) const;

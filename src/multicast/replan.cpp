@@ -41,9 +41,10 @@ void Multicast::Parts::describe_self(Instant now) {
   const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
   const Counters& counters = context.counters;
   const std::size_t reached = context.neighbours.size();
-  catch_up.update({requester.backlog_bytes(), counters.chunk_bytes_received - counters.duplicate_bytes,
-                   reached > 0 && 2 * reached < context.group.members.size()},
-                  intake, context.timing.horizon, now);
+  catch_up.update(
+      {requester.backlog_bytes(), counters.chunk_bytes_received - counters.duplicate_bytes,
+       receiver.room_for_live(), report.muted, reached > 0 && 2 * reached < context.group.members.size()},
+      intake, context.timing.horizon, now);
   report.catching_up = catch_up.is_behind();
   report.muted = below_floor || (backlog > memory / 4 && (report.muted || overflowing));
   follow_downlink(now);

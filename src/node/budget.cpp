@@ -6,8 +6,8 @@ namespace tallyrun::node {
 namespace {
 
 constexpr double kMemoryBytesDefaultMin = 192e6;
-// Eight of the world's longest round trips: for bytes in flight, their repair, and waiting clients.
-constexpr Duration kMemoryTime = 2400ms;
+// Ten of the world's longest round trips: for bytes in flight, their repair, and waiting clients.
+constexpr Duration kMemoryTime = 3s;
 // How long the node may fail to read its socket without losing datagrams.
 constexpr Duration kSocketTime = 50ms;
 

@@ -61,7 +61,7 @@ TEST(Budget, FollowsTheLinksAndStaysWithinTheLimit) {
   EXPECT_EQ(budget_for({}).threads, 0U);
   EXPECT_EQ(budget_for({.downlink = Rate::megabits(200)}).total_bytes, 192'000'000U);
   const Budget large = budget_for({.uplink = Rate::megabits(10'000)});
-  EXPECT_NEAR(large.total_bytes, 3e9, 1e3);
+  EXPECT_NEAR(large.total_bytes, 3.75e9, 1e3);
   EXPECT_EQ(large.threads, 4U);
   EXPECT_LT(large.multicast_bytes + large.custody_bytes + large.store_cache_bytes + large.api_bytes +
                 2 * large.transport_queue_bytes,
