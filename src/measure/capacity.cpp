@@ -63,7 +63,7 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
     if (idle && loss <= kLossWithQueue && sample.queue < 15 * tuning.queue_tolerated) return;
     return back_off(stretch, loss > kLossWithQueue ? loss_of(stretch) - loss_ambient_ : 0, tuning, now);
   }
-  lossy_samples_ = loss_of(sample) > kLossAlone ? lossy_samples_ + 1 : 0;
+  lossy_samples_ = loss_of(sample) > kLossAlone && !sample.lost_on_one_path ? lossy_samples_ + 1 : 0;
   if (loss > kLossAlone && lossy_samples_ >= 3) return back_off(lately, loss, tuning, now);
   if (busy && draining_) return;
 

@@ -18,6 +18,7 @@ struct LinkSample {
   double bytes = 0;
   double datagrams_received = 0;
   double datagrams_lost = 0;
+  bool lost_on_one_path = false;  // which may be that path's fault, or a sender's pretence
 };
 
 class Capacity {

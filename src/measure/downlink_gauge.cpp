@@ -2,12 +2,14 @@
 
 namespace tallyrun::measure {
 
-void DownlinkGauge::on_datagram(std::size_t bytes, int missed) {
+void DownlinkGauge::on_datagram(MemberId from, std::size_t bytes, int missed) {
   // A long gap is a cut or a restart, not a full queue.
   constexpr int kGapCounted = 8;
   sample_.bytes += static_cast<double>(bytes);
   sample_.datagrams_received += 1;
+  if (missed == 0) return;
   sample_.datagrams_lost += std::min(missed, kGapCounted);
+  lost_by_sender_[from] += std::min(missed, kGapCounted);
 }
 
 std::optional<LinkSample> DownlinkGauge::on_stamp(MemberId from, Duration queue, Instant arrived,
@@ -20,6 +22,9 @@ std::optional<LinkSample> DownlinkGauge::on_stamp(MemberId from, Duration queue,
   LinkSample sample = sample_;
   sample.span = arrived - opened_.value_or(arrived);
   sample.datagrams_lost = std::max(sample.datagrams_lost, 0.0);
+  const auto lost_most = [&](const auto& sender) { return sender.second > sample.datagrams_lost * 0.8; };
+  sample.lost_on_one_path =
+      senders > 1 && std::any_of(lost_by_sender_.begin(), lost_by_sender_.end(), lost_most);
   *this = {};
   opened_ = arrived;
   return sample;

@@ -1,6 +1,7 @@
 // A queue on our downlink delays the stamps of every peer alike, so it is the least of their delays.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "base/ids.h"
@@ -10,7 +11,7 @@ namespace tallyrun::measure {
 
 class DownlinkGauge {
  public:
-  void on_datagram(std::size_t bytes, int missed);
+  void on_datagram(MemberId from, std::size_t bytes, int missed);
   // Ends a sample if `span` has passed and `senders` different peers (one or two) have been heard in it.
   std::optional<LinkSample> on_stamp(MemberId from, Duration queue, Instant arrived, Duration span,
                                      std::size_t senders);
@@ -18,6 +19,7 @@ class DownlinkGauge {
  private:
   std::optional<Instant> opened_;
   LinkSample sample_{0s, Duration::max()};
+  std::map<MemberId, double> lost_by_sender_;
   std::optional<MemberId> first_sender_;
   bool several_senders_ = false;
 };

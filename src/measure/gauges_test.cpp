@@ -49,6 +49,8 @@ TEST_F(Uplink, IsBlamedForWhatMostWitnessesLost) {
   EXPECT_EQ(gauge.poll(kPatience, kSecond).value().datagrams_lost, 12);
 }
 
+constexpr MemberId kSender{1};
+
 class Downlink : public testing::Test {
  protected:
   Downlink() { stamp(1, 0s, 0s); }
@@ -61,7 +63,7 @@ class Downlink : public testing::Test {
 };
 
 TEST_F(Downlink, HasTheLeastQueueOfASpan) {
-  gauge.on_datagram(1500, 0);
+  gauge.on_datagram(kSender, 1500, 0);
   EXPECT_FALSE(stamp(1, 4ms, 10ms));
   EXPECT_FALSE(stamp(2, 50ms, 20ms));
   const LinkSample sample = stamp(3, 9ms, 35ms).value();
@@ -76,11 +78,19 @@ TEST_F(Downlink, DoesNotTakeOneSendersWordUnlessThereIsNoOther) {
 }
 
 TEST_F(Downlink, CountsLittleOfALongGapAndNothingOfAReordering) {
-  gauge.on_datagram(1500, 100'000);
+  gauge.on_datagram(kSender, 1500, 100'000);
   EXPECT_LT(stamp(1, 0s, 40ms, 1).value().datagrams_lost, 10);
-  gauge.on_datagram(1500, 1);
-  gauge.on_datagram(1500, -1);
+  gauge.on_datagram(kSender, 1500, 1);
+  gauge.on_datagram(kSender, 1500, -1);
   EXPECT_EQ(stamp(1, 0s, 80ms, 1).value().datagrams_lost, 0);
+}
+
+TEST_F(Downlink, TellsLossOnOnePathFromLossOnSeveral) {
+  for (const std::size_t lossy : {1, 2}) {
+    for (std::size_t sender = 0; sender < lossy; ++sender) gauge.on_datagram(member_at(sender), 1500, 3);
+    stamp(1, 0s, lossy * 40ms);
+    EXPECT_EQ(stamp(2, 0s, lossy * 40ms).value().lost_on_one_path, lossy == 1);
+  }
 }
 
 TEST(Meter, ShowsASteadyRateHoweverSeldomItIsToldAndThenForgetsIt) {

@@ -32,6 +32,15 @@ TEST(HostilePeer, CannotFillAnUplinkWithPostsToCarry) {
   EXPECT_GT(ann.status_of(kBob).excess_requests, 0);
 }
 
+TEST(HostilePeer, CannotShrinkADownlinkByPretendingThatItsDatagramsAreLost) {
+  TestNode ann{4};
+  for (int step = 0; step < 10'000; ++step) {
+    ann.node.on_datagram({kBob, datagram_of({Padding{}}), ann.now, /*missed=*/8}, ann.now);
+    ann.run(1ms);
+  }
+  EXPECT_GT(ann.status_of(kAnn).downlink / TestNode::kLink, 0.9);
+}
+
 TEST(HonestPeer, MayAskForSeveralThingsInItsFirstDatagram) {
   TestNode ann{3};
   ann.hear(kBob, {Request{kCarol, {0, 10}}, Request{kCarol, {20, 30}}, Request{kCarol, {40, 50}}});

@@ -29,7 +29,7 @@ void Links::on_datagram(const Arrival& arrival) {
   const int missed = after_cut ? 0 : arrival.missed;
   peer.heard = std::max(peer.heard, arrival.at);
   peer.path.on_datagram(missed);
-  downlink_gauge_.on_datagram(bytes, missed);
+  downlink_gauge_.on_datagram(arrival.from, bytes, missed);
   context_.counters.bytes_received += bytes;
   ++datagrams_received_;
   datagrams_lost_ += missed;
