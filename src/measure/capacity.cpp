@@ -1,6 +1,7 @@
 #include "measure/capacity.h"
 
 #include <cmath>
+#include <utility>
 
 namespace tallyrun::measure {
 namespace {
@@ -46,6 +47,7 @@ Capacity::Capacity(Rate hint)
 Rate Capacity::steady() const { return rate_ > measured_ * 1.08 ? rate_ : measured_; }
 
 void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant now) {
+  watch_for_stall(sample.queue, tuning, now);
   if (sample.span <= 0s) return;
   samples_.push_back(sample);
   if (samples_.size() > kSamplesKept) samples_.pop_front();
@@ -67,10 +69,24 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
   if (loss > kLossAlone && lossy_samples_ >= 3) return back_off(lately, loss, tuning, now);
   if (busy && draining_) return;
 
-  if (draining_) rate_ = measured_ * aim_;
-  draining_ = false;
+  if (draining_) end_draining();
   if (!busy) loss_ambient_ += 0.02 * (std::min(loss_of(sample), kLossAlone) - loss_ambient_);
   climb(sample, tuning);
+}
+
+// A link drains its queue only as fast as we yield. A queue that vanishes at once was a stall, of this
+// machine or on the way, and said nothing about the link.
+void Capacity::watch_for_stall(Duration queue, const Tuning& tuning, Instant now) {
+  const Duration fall = std::exchange(queue_last_, queue) - queue;
+  const Duration elapsed = now - std::exchange(sampled_at_, now);
+  was_stall_ |= draining_ && fall > elapsed * 2 / 5 + tuning.queue_tolerated;
+}
+
+void Capacity::end_draining() {
+  if (was_stall_ && overflowed_at_ < draining_since_ && !queue_is_foreign())
+    measured_ = std::max(measured_, measured_before_);
+  rate_ = measured_ * aim_;
+  draining_ = was_stall_ = false;
 }
 
 void Capacity::climb(const LinkSample& sample, const Tuning& tuning) {
@@ -108,6 +124,10 @@ void Capacity::take_aim(Duration queue, double loss, const Tuning& tuning, Insta
 bool Capacity::queue_is_foreign() const { return yielded_ > 2 * queue_peak_ + 20ms; }
 
 void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now) {
+  if (!draining_) {
+    draining_since_ = now;
+    measured_before_ = steady() * 0.97;
+  }
   Rate carried = Rate::of(busy.bytes, busy.span);
   if (tuning.bytes_include_lost) carried = carried * (1 - std::clamp(loss, 0.0, 0.95));
 

@@ -43,6 +43,8 @@ class Capacity {
   Instant congested_at() const { return congested_at_; }
 
  private:
+  void watch_for_stall(Duration queue, const Tuning& tuning, Instant now);
+  void end_draining();
   void climb(const LinkSample& sample, const Tuning& tuning);
   void take_aim(Duration queue, double loss, const Tuning& tuning, Instant now);
   bool queue_is_foreign() const;
@@ -61,6 +63,11 @@ class Capacity {
   std::size_t busy_samples_ = 0;  // how many of the newest samples ended with a queue
   std::size_t lossy_samples_ = 0;
   bool draining_ = false;
+  Instant draining_since_ = kLongAgo;
+  Rate measured_before_;
+  bool was_stall_ = false;
+  Duration queue_last_{};
+  Instant sampled_at_ = kLongAgo;
   Duration queue_peak_{}, yielded_{};
   Instant congested_at_ = kLongAgo;
   Instant halved_at_ = kLongAgo;
