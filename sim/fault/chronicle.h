@@ -15,7 +15,8 @@ struct Submission {
   ledger::HashedBatch hashed;
   bool genuine = true;     // properly signed
   bool has_rival = false;  // another batch has its number
-  bool was_sent = false;
+
+  int duplicates = 0;
   int attempts_open = 0;      // not answered yet
   bool may_be_saved = false;  // an attempt ended otherwise than by a refusal
   std::optional<ledger::Receipt> receipt;

@@ -134,11 +134,6 @@ void Faults::flap(MemberId one, MemberId other, Duration length) {
   }
 }
 
-void Faults::reform() {
-  if (world_.saboteur.has_babbled()) kill(*world_.saboteur.member(), 10ms);
-  world_.saboteur.reform();
-}
-
 void Faults::spread_roster() {
   const std::shared_ptr<const ledger::Roster> roster = world_.registry.roster();
   std::vector<Machine*> behind;

@@ -34,8 +34,6 @@ class Faults {
   void partition(const std::vector<MemberId>& side, Duration length);
   void flap(MemberId one, MemberId other, Duration length);
 
-  // Ends the hostility. What a member has babbled of itself is believed until it restarts.
-  void reform();
   // Gives the newest roster to some member, unless one has it.
   void spread_roster();
   void waive(MemberId member, const std::vector<MemberId>& absent);

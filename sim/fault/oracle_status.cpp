@@ -5,6 +5,11 @@ namespace tallyrun::sim::fault {
 void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
   world_.trace.say(Detail::kFaults, "{} logs: {}", member, notice.text);
   world_.trace.count(fmt::format("notice: {}", notice.topic));
+  if (Record& past = record(member);
+      notice.topic == "recovery" && past.has_met_garbage && past.harmed_at < 0s) {
+    past.was_misled = true;
+    world_.trace.count("limit: a lie made a node doubt its disk");
+  }
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }
 
@@ -22,12 +27,9 @@ void Oracle::inspect(Machine& machine) {
   if (status.multicast.counters.bytes_dropped_for_memory > 0) trace.count("repair: bytes dropped for memory");
 
   const engine::Settings& settings = machine.settings();
-  const bool mending =
-      std::any_of(status.custody.streams.begin(), status.custody.streams.end(),
-                  [](const custody::StreamStatus& stream) { return stream.damaged_bytes > 0; });
-  const std::size_t on_top = settings.multicast.block_bytes_max * (mending ? 13 : 9) / 4;
-  trace.expect(status.multicast.memory_bytes <= settings.multicast.memory_bytes + on_top, "bounded memory",
-               "the multicast of {} has {} bytes", member, status.multicast.memory_bytes);
+  trace.expect(
+      status.multicast.memory_bytes <= settings.multicast.memory_bytes + settings.multicast.block_bytes_max,
+      "bounded memory", "the multicast of {} has {} bytes", member, status.multicast.memory_bytes);
   trace.expect(
       status.custody.waiting_bytes <= settings.custody.memory_bytes + settings.custody.payload_bytes_max,
       "bounded memory", "{} bytes of batches wait at {}", status.custody.waiting_bytes, member);

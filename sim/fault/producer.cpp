@@ -3,6 +3,11 @@
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
+namespace {
+
+constexpr int kDuplicatesMax = 32;
+
+}  // namespace
 
 Producer::Producer(World& world, Machine& machine, ledger::ProducerId id)
     : world_{world}, machine_{machine}, id_{id}, dice_{world.dice.split()} {
@@ -75,7 +80,8 @@ void Producer::send(Submission& submission, Instant now) {
   in_flight_.push_back(&submission);
   ++submission.attempts_open;
   // An impatient client sends a batch again while its first attempt is still open.
-  if (!std::exchange(submission.was_sent, true) && dice_.chance(0.05)) waiting_.push_back(&submission);
+  // Without a bound, a node that refuses for long would see the attempts multiply for ever.
+  if (dice_.chance(0.03) && submission.duplicates++ < kDuplicatesMax) waiting_.push_back(&submission);
   machine_.engine().submit(
       submission.hashed.batch, now + world_.setup.load.patience,
       [this, &submission, run = machine_.run()](custody::Outcome outcome) {

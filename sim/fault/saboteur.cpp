@@ -25,13 +25,8 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   vice_ = vice;
   zeal_ = zeal;
   fork_height_ = world_.chronicle.stream(member).chain.size() + 1;
-  has_babbled_ |= vice == Vice::kBabbles;
-  harass(++spell_);
-}
 
-void Saboteur::reform() {
-  vice_.reset();
-  has_babbled_ = false;
+  harass(++spell_);
 }
 
 bool Saboteur::tamper(Datagram& datagram) {
@@ -127,6 +122,8 @@ void Saboteur::harass(std::uint64_t spell) {
   const MemberId victim = dice_.pick(members);
   if (victim != member_ && world_.machine(*member_).is_awake() && !recorded_.empty() && tempted()) {
     const Slice bytes = Slice::adopt(invent());
+    for (const MemberId party : {*member_, victim})
+      world_.oracle.record(party).has_met_garbage |= vice_ == Vice::kBabbles;
     if (!bytes.empty()) world_.network.send(*member_, victim, bytes);
   }
   world_.timeline.after(dice_.up_to(scaled(40ms, 1 / std::max(1.0, zeal_))),

@@ -19,8 +19,7 @@ class Saboteur {
 
   // `zeal` is the part of its chances that it takes. Above 1, it makes itself more of them.
   void corrupt(MemberId member, Vice vice, double zeal);
-  void reform();
-  bool has_babbled() const { return has_babbled_; }
+  void reform() { vice_.reset(); }
   // The one member that was ever hostile.
   std::optional<MemberId> member() const { return member_; }
   bool controls(MemberId member) const { return vice_ && member == member_; }
@@ -45,7 +44,7 @@ class Saboteur {
   std::optional<MemberId> member_;
   std::optional<Vice> vice_;
   double zeal_ = 0;
-  bool has_babbled_ = false;
+
   std::uint64_t spell_ = 0;
 
   std::vector<Slice> recorded_;

@@ -171,7 +171,7 @@ void Storm::waive_rashly(MemberId) {
 void Storm::corrupt(MemberId member) {
   const auto vice = static_cast<Vice>(dice_.below(kViceCount));
   world_.saboteur.corrupt(world_.saboteur.member().value_or(member), vice, dice_.spread(0.05, 1));
-  faults_.later(dice_.spread(1s, 10s), [this] { faults_.reform(); });
+  faults_.later(dice_.spread(1s, 10s), [this] { world_.saboteur.reform(); });
 }
 
 }  // namespace tallyrun::sim::fault

@@ -30,6 +30,7 @@ class Story {
     audit();
     if (dice_.chance(0.2) && world_.setup.settings[0].custody.retention < 1min && is_unscathed() &&
         running() == world_.members()) {
+      remove_invented_consumers();
       world_.expect_soon("logs are trimmed", [this] { return lack_of_trimming(world_); });
     }
   }
@@ -55,6 +56,11 @@ class Story {
 
   void operate() {
     faults_.spread_roster();
+    // The chronicle learns that a lost block is given up only from the block that replaces it.
+    for (Producer& producer : world_.producers) {
+      const bool serves = world_.oracle.record(producer.origin()).state == custody::State::kServing;
+      if (serves && producer.is_done() && is_behind_its_chain(producer.origin())) producer.produce(1, 0s);
+    }
     for (const MemberId member : running()) {
       const custody::Status status = world_.machine(member).status().custody;
       std::vector<MemberId> dead = status.waiting_for;
@@ -119,8 +125,7 @@ class Story {
         return world_.oracle.record(culprit).was_named ? "" : "nobody minds the garbage";
       });
     }
-    faults_.reform();
-    world_.run_for(200ms);
+    world_.saboteur.reform();
   }
 
   // New subscribers read everything again, which finds hidden damage, and producers repeat everything.
@@ -140,9 +145,31 @@ class Story {
 
   // A member that has lost its memory is no witness, and a liar can make a node doubt its disk.
   bool a_start_may_need_everyone() {
-    return world_.setup.settings[0].custody.restart_needs_everyone || world_.saboteur.member() ||
-           std::ranges::any_of(world_.members(),
-                               [&](MemberId member) { return world_.oracle.record(member).harmed_at >= 0s; });
+    return world_.setup.settings[0].custody.restart_needs_everyone ||
+           std::ranges::any_of(world_.members(), [&](MemberId member) {
+             return world_.oracle.record(member).harmed_at >= 0s || world_.oracle.record(member).was_misled;
+           });
+  }
+
+  bool is_behind_its_chain(MemberId origin) {
+    const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
+    return !chain.empty() && !chain.back()->trimmed && world_.oracle.holders_of(*chain.back()).empty();
+  }
+
+  // A liar can invent consumers that a recovering node then waits for.
+  void remove_invented_consumers() {
+    for (const MemberId member : running()) {
+      Machine& machine = world_.machine(member);
+      if (!world_.oracle.record(member).has_met_garbage) continue;
+      machine.enter(0s, [&, this](Instant now) {
+        machine.engine().remove_consumer(
+            std::string{custody::kLostConsumers},
+            [this](const absl::Status& status) {
+              if (status.ok()) world_.trace.count("limit: a lie held back trimming");
+            },
+            now);
+      });
+    }
   }
 
   bool is_unscathed() {

@@ -71,8 +71,9 @@ bool Subscriber::resume() {
   const bool excused = may_be_forgotten(confirmed_at_);
   if (!kept.ok()) {
     // A liar can make a node doubt its disk.
-    const bool told = absl::IsFailedPrecondition(kept.status()) &&
-                      (world_.oracle.record(home()).harmed_at >= 0s || world_.saboteur.member());
+    const bool told =
+        absl::IsFailedPrecondition(kept.status()) &&
+        (world_.oracle.record(home()).harmed_at >= 0s || world_.oracle.record(home()).was_misled);
     world_.trace.expect(told || excused, "a cursor is kept", "{} says {}", home(), kept.status().ToString());
     world_.trace.count("limit: a named cursor lost, and said so");
     return must_commit_ = true;

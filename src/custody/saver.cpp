@@ -6,6 +6,7 @@ namespace {
 // Only a client that does not read its receipts uses this up. It delays blocks, but not their rate.
 constexpr Duration kReceiptPatience = 500ms;
 
+constexpr Duration kRoomPatience = 5ms;
 constexpr std::size_t kBlockOverheadUsual = 112;
 
 }  // namespace
@@ -43,7 +44,14 @@ Submission* Saver::find_saving(Number number) {
 void Saver::poll(Instant now) {
   while (!acknowledged_.empty() && acknowledged_.front().publish_at <= now) {
     Acknowledged& commit = acknowledged_.front();
-    for (Slice& block : commit.blocks) context_.multicast.publish(std::move(block), now);
+    for (; !commit.blocks.empty() && context_.multicast.has_room_to_publish(commit.blocks.front().size());
+         commit.blocks.pop_front()) {
+      context_.multicast.publish(std::move(commit.blocks.front()), now);
+    }
+    if (!commit.blocks.empty()) {
+      commit.publish_at = now + kRoomPatience;
+      break;
+    }
     published_ = commit.next_sequence;
     backlog_bytes_ -= commit.bytes;
     acknowledged_.pop_front();

@@ -54,7 +54,7 @@ class Saver {
     std::size_t bytes = 0;
   };
   struct Acknowledged {
-    std::vector<Slice> blocks;
+    std::deque<Slice> blocks;
     std::size_t bytes = 0;
     ledger::Sequence next_sequence = 0;
     Instant publish_at;

@@ -82,6 +82,9 @@ struct Context {
   }
 
   // The memory limit, shared out.
+  // One block may come on top, so that one of any size gets through. This is what is left of that allowance
+  // beside what sending and receiving have beyond their shares, and all that mending has.
+  std::function<std::size_t()> allowance_left;
   std::size_t memory_for_receiving() const { return settings.memory_bytes / 16 * 11; }
   std::size_t memory_for_relaying() const { return settings.memory_bytes / 8; }
   std::size_t memory_for_repairs() const { return settings.memory_bytes / 16; }

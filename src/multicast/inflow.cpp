@@ -16,30 +16,54 @@ Inflow::Taken Inflow::add(const Chunk& chunk, MemberId from, Room room, Instant 
   if (is_whole()) progressed_ = now;
   const Offset missing_before = gaps_.first_missing();
 
-  const auto take = [&](const Gap& gap) {
+  const Offset end = range.end;
+  const auto fitting = [&](std::size_t bytes) { return range.begin + bytes - std::min(bytes, kPieceBytes); };
+  range = range.within({0, std::max(fitting(room.for_asked), std::min(fitting(room.for_head), head_end()))});
+  taken.bytes_without_room = end - range.end;
+
+  const auto take = [&, memory_before = memory_](const Gap& gap) {
     if (gap.range.begin < wary_end_ && from != origin_ && gap.asked != from) return false;
     // Nobody answers for hearsay, so a liar could otherwise spoil every block and never be named.
     if (chunk.leg == Leg::kHearsay && gap.attempts == 0) return false;
-    if (!(gap.attempts > 0 ? room.for_asked : room.for_unasked)) {
+    const std::size_t bytes_max = std::max(gap.attempts > 0 ? room.for_asked : room.for_unasked,
+                                           gap.range.begin < head_end() ? room.for_head : 0);
+    if (memory_ - memory_before + gap.range.size() + kPieceBytes > bytes_max) {
       taken.bytes_without_room += gap.range.size();
       return false;
     }
-    const ByteView part = chunk.bytes.subspan(gap.range.begin - chunk.offset, gap.range.size());
-    pieces_.emplace_hint(pieces_.end(), gap.range.begin,
-                         Held{Slice::copy_of(part), from, chunk.leg != Leg::kHearsay});
-    memory_ += part.size() + kPieceBytes;
-    taken.bytes += part.size();
+    keep(gap.range.begin, chunk.bytes.subspan(gap.range.begin - chunk.offset, gap.range.size()), from,
+         chunk.leg != Leg::kHearsay);
+    taken.bytes += gap.range.size();
     return true;
   };
-  if (range.begin < gaps_.known_end()) {
+  if (range.begin >= gaps_.known_end() && !range.empty()) {
+    if (take(Gap{range})) gaps_.append(range, gap_due);
+    grown_ = now;
+  } else if (!range.empty()) {
     extend(range.end, gap_due, now);
     gaps_.fill(range, take);
-  } else {
-    take(Gap{range}) ? gaps_.append(range, gap_due) : gaps_.extend(range.end, gap_due);
-    grown_ = now;
   }
+  extend(end, gap_due, now);
   if (gaps_.first_missing() != missing_before) progressed_ = now;
   return taken;
+}
+
+// Crumbs join the piece before them. Their overhead could otherwise keep a block from ever fitting.
+void Inflow::keep(Offset offset, ByteView bytes, MemberId from, bool answerable) {
+  memory_ += bytes.size();
+  if (const auto next = bytes.size() < 4 * kPieceBytes ? pieces_.lower_bound(offset) : pieces_.begin();
+      next != pieces_.begin()) {
+    auto& [begin, held] = *std::prev(next);
+    if (begin + held.bytes.size() == offset && held.bytes.size() < 16 * kPieceBytes && held.from == from &&
+        held.answerable == answerable) {
+      Bytes joined(held.bytes.view().begin(), held.bytes.view().end());
+      joined.insert(joined.end(), bytes.begin(), bytes.end());
+      held.bytes = Slice::copy_of(joined);
+      return;
+    }
+  }
+  pieces_.emplace_hint(pieces_.end(), offset, Held{Slice::copy_of(bytes), from, answerable});
+  memory_ += kPieceBytes;
 }
 
 void Inflow::extend(Offset end, Instant gap_due, Instant now) {

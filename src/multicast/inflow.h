@@ -18,9 +18,11 @@ class Inflow {
   Inflow(MemberId origin, Offset from, Instant now, std::size_t gaps_crowded = Gaps::kCrowded)
       : origin_{origin}, accepted_{from}, cut_{from}, gaps_{from, gaps_crowded}, progressed_{now} {}
 
+  // In bytes of memory.
   struct Room {
-    bool for_unasked = true;
-    bool for_asked = true;
+    std::size_t for_unasked = SIZE_MAX / 2;
+    std::size_t for_asked = SIZE_MAX / 2;
+    std::size_t for_head = 0;  // for the block in progress, if that is more
   };
   struct Taken {
     std::size_t bytes = 0;
@@ -78,6 +80,7 @@ class Inflow {
     Instant cut_at;
   };
 
+  void keep(Offset offset, ByteView bytes, MemberId from, bool answerable);
   void copy_out(MutableByteView to) const;
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
   void drop_pieces_from(Offset offset);

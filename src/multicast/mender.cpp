@@ -42,7 +42,8 @@ bool Mender::poll(Instant now) {
     return stuck;
   });
   bool started = false;
-  while (!waiting_.empty() && running_.size() < kRunningMax && memory() <= context_.memory_for_repairs()) {
+  while (!waiting_.empty() && running_.size() < kRunningMax &&
+         waiting_.front().range.size() <= context_.allowance_left()) {
     running_.splice(running_.end(), waiting_, waiting_.begin());
     Job& job = running_.back();
     job.gaps = Gaps{job.range.begin};

@@ -60,6 +60,11 @@ Admission Multicast::admission(std::size_t waiting_bytes, Instant now) {
 
 void Multicast::on_admitted(std::size_t bytes, Instant now) { parts_->gate.on_admitted(bytes, now); }
 
+bool Multicast::has_room_to_publish(std::size_t bytes) const {
+  const std::size_t share = parts_->context.memory_for_sending();
+  return bytes <= share - std::min(share, parts_->dispatcher.memory()) + parts_->context.allowance_left();
+}
+
 void Multicast::publish(Slice block, Instant now) {
   const MemberId self = parts_->context.self();
   const Offset offset = parts_->receiver.stream(self).inflow.accepted();

@@ -59,6 +59,8 @@ class Multicast {
   // Forwards a block that is durable and acknowledged. It must begin where this node's own stream was
   // last sought to, accepted or published; from then on that stream is no longer gathered from peers.
   void publish(Slice block, Instant now);
+  // Whether publishing a block of this size now keeps within the memory limit. If not, it soon will.
+  bool has_room_to_publish(std::size_t bytes) const;
   // Before a planned stop: asks origins to use other relays. True once nothing is left to hand on.
   void retire(Instant now);
   bool retired(Instant now) const;

@@ -19,7 +19,14 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                  now},
       planner{context, now},
       started{now},
-      replan_due{now} {}
+      replan_due{now} {
+  context.allowance_left = [this] {
+    const auto beyond = [](std::size_t bytes, std::size_t limit) { return bytes - std::min(bytes, limit); };
+    return beyond(context.settings.block_bytes_max,
+                  beyond(receiver.memory(), context.memory_for_receiving()) +
+                      beyond(dispatcher.memory(), context.memory_for_sending()) + mender.memory());
+  };
+}
 
 void Multicast::Parts::set_group(Group group, Instant now) {
   context.group = std::move(group);

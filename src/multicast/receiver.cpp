@@ -36,13 +36,26 @@ bool Receiver::is_credible(MemberId from, const Chunk& chunk, Instant now) const
   return chunk.leg == Leg::kRepair && gap != nullptr && gap->asked == from;
 }
 
+// What the pieces of the largest block cost besides their bytes is kept free for the favoured stream.
+std::size_t Receiver::limit() const {
+  const std::size_t share = context_.memory_for_receiving();
+  return share - std::min(share / 2, context_.settings.block_bytes_max / 4);
+}
+
+Inflow::Room Receiver::room_for(const Chunk& chunk) const {
+  const auto below = [&](std::size_t bytes) { return bytes - std::min(bytes, memory_); };
+  // Live chunks leave a quarter of the room to the repairs that will turn them into blocks.
+  Inflow::Room room{below(limit() / 4 * 3), below(limit())};
+  if (favoured_ == chunk.origin && room.for_unasked < 2 * chunk.bytes.size()) {
+    room.for_head = below(context_.memory_for_receiving()) + context_.allowance_left();
+  }
+  return room;
+}
+
 void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   if (!is_gathered(chunk.origin) || !is_credible(from, chunk, now)) return;
 
-  const std::size_t limit = context_.memory_for_receiving();
-  const bool favoured = favoured_ == chunk.origin && chunk.offset < stream(chunk.origin).inflow.head_end() &&
-                        memory_ < limit + context_.settings.block_bytes_max / 4 * 5;
-  const Inflow::Room room{favoured || room_for_live() > 0, favoured || memory_ < limit};
+  const Inflow::Room room = room_for(chunk);
   change(chunk.origin, now, [&](Inflow& inflow) {
     const Inflow::Taken taken = inflow.add(chunk, from, room, now + patience_, now);
     if (Holders::Source& source = stream(chunk.origin).source; taken.bytes > 0 && source.member == from)
@@ -134,18 +147,17 @@ void Receiver::forget_hopeless(Instant now) {
 }
 
 void Receiver::shed(Instant now) {
-  const std::size_t limit = context_.memory_for_receiving();
-  if (memory_ < limit / 8 * 7) return;
+  if (memory_ < limit() / 8 * 7) return;
   for (const MemberId origin : unfinished_) {
     const std::size_t before = memory_;
     change(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
     context_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
-    if (memory_ < limit / 8 * 5) return;
+    if (memory_ < limit() / 8 * 5) return;
   }
 }
 
 Offset Receiver::room_end(MemberId origin, Instant now) {
-  if (memory_ < context_.memory_for_receiving() / 8 * 7) return kOffsetMax;
+  if (memory_ < limit() / 8 * 7) return kOffsetMax;
   const Inflow* favoured = favoured_ ? &stream(*favoured_).inflow : nullptr;
   const bool had_its_turn =
       favoured == nullptr || favoured->gaps().empty() || favoured->accepted() != favoured_accepted_ ||

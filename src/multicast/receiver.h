@@ -53,6 +53,8 @@ class Receiver {
   Inflow new_inflow(MemberId origin, Offset from, Instant now) const;
   template <typename Change>
   void change(MemberId origin, Instant now, Change apply);
+  std::size_t limit() const;
+  Inflow::Room room_for(const Chunk& chunk) const;
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
   bool is_credible(MemberId from, const Chunk& chunk, Instant now) const;
 

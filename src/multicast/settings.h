@@ -17,8 +17,7 @@ struct Settings {
   // The most plaintext in one datagram, and what IP, UDP and the seal add to each.
   std::size_t datagram_bytes = 1449;
   std::size_t datagram_overhead = 51;
-  // For all queues and partial blocks together. So that a block of any size gets through, one that is being
-  // sent, one and a quarter that are being gathered and one that is being mended may come on top.
+  // For all queues and partial blocks together. One block of `block_bytes_max` may come on top.
   std::size_t memory_bytes = 128 << 20;
   std::size_t block_bytes_max = 17 << 20;
   // Off, a node sends its whole stream to every peer itself: the baseline for comparisons.
