@@ -25,7 +25,7 @@ struct Record {
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
   bool dead = false;               // for good
   bool hostile = false;            // at any time
-  bool has_met_garbage = false;    // sent it, or was sent it
+  bool has_met_lies = false;       // sent or was sent garbage, or a replay of what was meant for another
   bool was_misled = false;         // then doubted a disk that had come to no harm
   bool has_complained = false;     // with a notice of severity error
   bool was_named = false;          // for misconduct, in an honest member's status

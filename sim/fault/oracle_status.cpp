@@ -5,8 +5,7 @@ namespace tallyrun::sim::fault {
 void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
   world_.trace.say(Detail::kFaults, "{} logs: {}", member, notice.text);
   world_.trace.count(fmt::format("notice: {}", notice.topic));
-  if (Record& past = record(member);
-      notice.topic == "recovery" && past.has_met_garbage && past.harmed_at < 0s) {
+  if (Record& past = record(member); notice.topic == "recovery" && past.has_met_lies && past.harmed_at < 0s) {
     past.was_misled = true;
     world_.trace.count("limit: a lie made a node doubt its disk");
   }

@@ -123,7 +123,7 @@ void Saboteur::harass(std::uint64_t spell) {
   if (victim != member_ && world_.machine(*member_).is_awake() && !recorded_.empty() && tempted()) {
     const Slice bytes = Slice::adopt(invent());
     for (const MemberId party : {*member_, victim})
-      world_.oracle.record(party).has_met_garbage |= vice_ == Vice::kBabbles;
+      world_.oracle.record(party).has_met_lies |= vice_ != Vice::kFloods;
     if (!bytes.empty()) world_.network.send(*member_, victim, bytes);
   }
   world_.timeline.after(dice_.up_to(scaled(40ms, 1 / std::max(1.0, zeal_))),

@@ -160,7 +160,7 @@ class Story {
   void remove_invented_consumers() {
     for (const MemberId member : running()) {
       Machine& machine = world_.machine(member);
-      if (!world_.oracle.record(member).has_met_garbage) continue;
+      if (!world_.oracle.record(member).has_met_lies) continue;
       machine.enter(0s, [&, this](Instant now) {
         machine.engine().remove_consumer(
             std::string{custody::kLostConsumers},

@@ -21,6 +21,7 @@ constexpr double kLossWithQueue = 0.02;
 constexpr double kLossAlone = 0.15;
 
 constexpr double kDatagramsLostMin = 5;
+constexpr double kDatagramsPolicedMin = 25;
 
 double loss_of(const LinkSample& sample) {
   return sample.datagrams_lost / std::max(1.0, sample.datagrams_received + sample.datagrams_lost);
@@ -66,7 +67,9 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
     return back_off(stretch, loss > kLossWithQueue ? loss_of(stretch) - loss_ambient_ : 0, tuning, now);
   }
   lossy_samples_ = loss_of(sample) > kLossAlone && !sample.lost_on_one_path ? lossy_samples_ + 1 : 0;
-  if (loss > kLossAlone && lossy_samples_ >= 3) return back_off(lately, loss, tuning, now);
+  // A handful of lost datagrams shows no policer, and would pin the estimate to the heartbeats' rate.
+  if (loss > kLossAlone && lossy_samples_ >= 3 && lately.datagrams_lost >= kDatagramsPolicedMin)
+    return back_off(lately, loss, tuning, now);
   if (busy && draining_) return;
 
   if (draining_) end_draining();

@@ -48,7 +48,13 @@ void Heartbeats::hurry_all() {
 // run that it has left stays left, unless it speaks to us itself and its successor never has.
 bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const {
   const Correspondent& known = correspondents_[index_of(author.id)];
-  if (known.run == heartbeat.run) return heartbeat.serial <= known.serial_heard;
+  if (known.run == heartbeat.run) {
+    // One false serial must not silence a member for the rest of its run. No datagram is this late.
+    constexpr std::uint64_t kSerialsLateMax = 64;
+    const bool was_false =
+        direct && !context_.is_live(author, now) && known.serial_heard - heartbeat.serial > kSerialsLateMax;
+    return heartbeat.serial <= known.serial_heard && !was_false;
+  }
   const bool left = std::count(known.runs_before.begin(), known.runs_before.end(), heartbeat.run) > 0;
   return left && context_.is_live(author, now) && (!direct || known.heard_directly);
 }
