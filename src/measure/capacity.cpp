@@ -93,7 +93,8 @@ void Capacity::end_draining() {
 }
 
 void Capacity::climb(const LinkSample& sample, const Tuning& tuning) {
-  const Rate used = Rate::of(sample.bytes, sample.span);
+  // What random loss took was asked of the link too, or a lossy one would never seem used enough to climb.
+  const Rate used = Rate::of(sample.bytes, sample.span) / (tuning.bytes_include_lost ? 1 : 1 - loss_ambient_);
   alone_ = std::max(steady(), alone_ * (1 - std::min(ratio(sample.span, 60s), 0.01)));
   if (used < rate_ * tuning.use_to_climb) return;
 

@@ -125,7 +125,7 @@ TEST_F(Reassembly, TakesHearsayOnlyWhenItWasAskedForAndBlamesNobodyForIt) {
 }
 
 TEST_F(Reassembly, KeepsTheLastRoomForWhatItAskedFor) {
-  room.for_unasked = false;
+  room.for_unasked = 0;
   ask(kBob, {0, 100});
   const Inflow::Taken taken = give(truth, {0, 450}, kBob, Leg::kRepair);
   EXPECT_EQ(taken.bytes, 100);
