@@ -1,5 +1,7 @@
 #include "measure/path.h"
 
+#include <utility>
+
 namespace tallyrun::measure {
 namespace {
 
@@ -24,7 +26,14 @@ Duration Path::OneWay::queue(Tick sent, Tick arrived, Instant now) {
   if (!first_) first_ = skewed;
   const Duration delay = between(*first_, skewed);
   least_.add(delay, now);
+  last_ = delay;
   return delay - least_.value();
+}
+
+void Path::OneWay::bound(Duration queue_max, Instant now) {
+  // Twice the most that NTP slews a clock by.
+  const Duration drift_max = std::min<Duration>(now - std::exchange(bounded_at_, now), 1s) / 1000;
+  least_.raise_to(std::min(last_ - queue_max, least_.value() + drift_max));
 }
 
 Stamp Path::stamp(bool wants_echo, Instant now) const { return {tick_of(now), wants_echo, to_echo_}; }
@@ -51,6 +60,10 @@ std::optional<Passage> Path::on_echo(const Stamp::Echo& echo, Tick replied, Inst
   confirmed_ = arrived - age;
   round_trip_.add(std::max<Duration>(age - held, 1us), arrived);
   Passage passage{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
+  // Drift cancels out of a round trip, and neither way has queued for longer than both together.
+  const Duration queues = std::max<Duration>(age - held - round_trip_.value(), 0s) + 500us;
+  inbound_.bound(queues, arrived);
+  outbound_.bound(queues, arrived);
   if (last_echo_) {
     passage.received = growth(last_echo_->received, echo.received);
     passage.lost = growth(last_echo_->lost, echo.lost);

@@ -55,10 +55,14 @@ class Path {
   class OneWay {
    public:
     Duration queue(Tick sent, Tick arrived, Instant now);
+    // The last queue was at most this long. If it seemed longer, the two clocks have drifted apart.
+    void bound(Duration queue_max, Instant now);
 
    private:
     std::optional<Tick> first_;
     RecentMinimum least_;
+    Duration last_{};
+    Instant bounded_at_ = kLongAgo;
   };
 
   std::optional<Passage> on_echo(const Stamp::Echo& echo, Tick replied, Instant arrived);

@@ -19,6 +19,9 @@ class RecentMinimum {
     }
     buckets_.front() = std::min(buckets_.front(), delay);
   }
+  void raise_to(Duration least) {
+    for (Duration& bucket : buckets_) bucket = std::max(bucket, least);
+  }
   bool known() const { return opened_ != kLongAgo; }
   Duration value() const { return *std::min_element(buckets_.begin(), buckets_.end()); }
 
