@@ -13,7 +13,7 @@ instant who holds what. "Was this loss allowed?" is then a question about copies
 test. Asking the stores would have been less code, and blind to the stores' own mistakes.
 
 Each seed has its own process, so an assertion or an endless loop costs one seed. The linker routes Ed25519 through a cache of the
-signatures that the process has made, so the product needs no hook. A seed takes about 0.08 s.
+signatures that the process has made, so the product needs no hook. A seed takes about 0.09 s.
 
 ## Bugs
 
@@ -27,7 +27,10 @@ On its first 2,000 seeds 99 failed. Most of those were the first bug here, or th
 | A flood of requests more than doubled a small node's memory. | A request of up to a megabyte was read whole, whatever the limit. | Only a part is served. |
 | An origin with a log that nobody could mend received no other stream. | Its own stream always went first; requests that were refused still counted against the holder; each attempt fetched again all but the missing end. | No priority once it is in vain, refusals are refunded, and mending begins with a small step. |
 | With one hub between all members and 13% loss, nothing was repaired. | The heartbeats that the hub carried took all that it believed its uplink to be, and a busy answer was followed at once by the same request. | Control takes at most half of the rate from data. A holder that keeps refusing is left alone for a while. |
-| Under 15% random loss, a member caught up at 14 kB/s on a link of 20 Mbit/s. | Five lost datagrams passed for a policer, and the estimate fell to its floor. | It takes 25. |
+| Under 15% random loss, a member caught up at 20 kB/s on a link of 20 Mbit/s. | Clocks that drift apart passed for a standing queue, which never drained, and five lost datagrams for a policer. | A one-way queue is bounded by the round trip's, and a policer takes 25 losses. |
+| The multicast passed its memory limit by more than a block. | Sending, gathering and mending each took a block on top. | They share one allowance, and a saved block waits for its room. |
+| One false serial number silenced a member until it restarted. | Every later heartbeat looked old. | A far lower serial counts again if it comes directly, after a silence. |
+| A member that had lost its replicas never got one stream back. | A late note from before the origin had settled closed the fence again. | A settled fence stays open. |
 | On narrow links with large datagrams, an origin sent one piece for ever and nothing else. | The piece timed out at each relay in turn, and rerouted pieces go first. | After four relays the origin sends it itself. |
 | After a member was dismissed, a node with little memory received nothing more. | The multicast went on gathering that stream, into blocks that nobody took. | The stream is suspended. |
 | After a waiver, a healthy disk was reported as failed. | A checkpoint that came late made the origin jump within a log that it was writing. | A settled log never jumps. |
@@ -42,13 +45,13 @@ loss could have brought a refused batch back. The simulated disk cannot show tha
 
 ## Wrong guesses
 
-- The multicast promised its memory limit plus one block. It can need three and a quarter: one being sent, one being
-  gathered with its overhead, and one being mended. Less would let large blocks deadlock, so the statement changed, and the
-  oracle's bound with it.
+- When the multicast passed its memory limit by more than one block, the first answer was to raise the oracle's bound, on the
+  guess that less would deadlock. That was wrong, and a review undid it. So did it the restart of a babbling member, which
+  had hidden a bug, and an excuse that held whenever any member had ever been hostile.
 - The oracle first excused any recovering origin whose last block had no copy. That let a run pass before the recovery was
   over. Now somebody must report the damage.
 - Two seeds that looked like endless loops were the simulated producer: it doubled some attempts, retries included, so that
-  they grew without bound while a node refused.
+  they grew without bound while a node refused. It still does, but at most 32 times a batch.
 - The first fix for the hub, and the first for the altering member, each cured only part of the trouble. It took 20,000
   more seeds to show the rest.
 - Failing seeds kept "passing" after unrelated changes, since every change moves every seed. Debug on a copy of the binary.

@@ -91,6 +91,14 @@ bool Oracle::was_harmed(const Entry& entry) {
 bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
   const MemberId origin = lost.origin();
   if (record(origin).waived_at >= lost.sealed_at) return true;
+  // A backup can bring back a block that its holder no longer had when it answered the origin.
+  const auto was_restored = [&](MemberId holder) {
+    return record(holder).rewound_at > world_.machine(origin).started_at();
+  };
+  if (!holders.empty() && std::all_of(holders.begin(), holders.end(), was_restored)) {
+    world_.trace.count("limit: a backup brought a lost block back");
+    return true;
+  }
   if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;
   const auto was_disturbed = [&](MemberId member) {
     return record(member).disturbed_until > record(origin).rewound_at;

@@ -40,7 +40,8 @@ bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, I
     memory.promised = claim.incarnation;
     memory.settled = false;
   }
-  memory.limit = claim.adopted;
+  // A note from before the origin settled may come after one from its previous run, and so pass for new.
+  if (claim.settled || !memory.settled) memory.limit = claim.adopted;
   const bool within = receiver_.taken(peer).offset <= claim.adopted ||
                       receiver_.incarnation(peer) == claim.incarnation ||
                       at(peer).confirmed == claim.incarnation;

@@ -44,8 +44,7 @@ std::size_t Receiver::limit() const {
 
 Inflow::Room Receiver::room_for(const Chunk& chunk) const {
   const auto below = [&](std::size_t bytes) { return bytes - std::min(bytes, memory_); };
-  // Live chunks leave a quarter of the room to the repairs that will turn them into blocks.
-  Inflow::Room room{below(limit() / 4 * 3), below(limit())};
+  Inflow::Room room{room_for_live(), below(limit())};
   if (favoured_ == chunk.origin && room.for_unasked < 2 * chunk.bytes.size()) {
     room.for_head = below(context_.memory_for_receiving()) + context_.allowance_left();
   }
@@ -67,8 +66,8 @@ void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
 
 std::size_t Receiver::room_for_live() const {
   // A quarter is left to the repairs that will turn live chunks into blocks.
-  const std::size_t limit = context_.memory_for_receiving() / 4 * 3;
-  return limit - std::min(limit, memory_);
+  const std::size_t bytes = limit() / 4 * 3;
+  return bytes - std::min(bytes, memory_);
 }
 
 void Receiver::on_sent(const Sent& sent, Instant now) {
