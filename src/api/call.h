@@ -32,6 +32,8 @@ class Call : public std::enable_shared_from_this<Call> {
   void read(std::function<void(std::optional<Message>)> on_message) {
     read_bytes([this, on_message = std::move(on_message)](bool ok) {
       if (!ok) return on_message(std::nullopt);
+      if (incoming_.Length() > request_bytes_max_)
+        return finish(absl::InvalidArgumentError("the request is too large"));
       Message message;
       if (grpc::SerializationTraits<Message>::Deserialize(&incoming_, &message).ok()) {
         return on_message(std::move(message));
@@ -57,6 +59,7 @@ class Call : public std::enable_shared_from_this<Call> {
   grpc::ServerContext context_;
   grpc::ServerAsyncReaderWriter<grpc::ByteBuffer, grpc::ByteBuffer> stream_{&context_};
   grpc::ByteBuffer incoming_;
+  std::size_t request_bytes_max_ = 0;
   bool open_ = true;
   bool writing_ = false;
   std::optional<absl::Status> finish_after_write_;

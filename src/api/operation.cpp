@@ -38,7 +38,7 @@ void add_operation(Router& router, Backend& backend) {
       {service, "WaiveMembers", Lane::kCalls, 4},
       [&](Call& call, const auto& request) { waive(backend, call, request); });
   router.add<v1::ApplyRosterRequest>(
-      {service, "ApplyRoster", Lane::kCalls, 4},
+      {service, "ApplyRoster", Lane::kCalls, 4, 4 << 20},
       [&](Call& call, const auto& request) { apply_roster(backend, call, request); });
 }
 

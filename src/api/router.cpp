@@ -4,8 +4,8 @@ namespace tallyrun::api {
 
 void Router::add(const Route& route, Handler handler) {
   services_.insert(route.service);
-  entries_.push_back(
-      {"/" + route.service + "/" + route.method, route.lane, Budget{route.calls_max}, std::move(handler)});
+  entries_.push_back({"/" + route.service + "/" + route.method, route.lane, Budget{route.calls_max},
+                      route.request_bytes_max, std::move(handler)});
   // As the generated code does it; no handler means that we ask for the calls ourselves.
   AddMethod(new grpc::internal::RpcServiceMethod{entries_.back().path.c_str(),
                                                  grpc::internal::RpcMethod::BIDI_STREAMING, nullptr});
@@ -32,6 +32,7 @@ void Router::accept(int index, const std::shared_ptr<rpc::Loop>& loop) {
     if (!call->open()) return;
     if (entry.calls.spent()) return call->finish(absl::UnavailableError("too many calls of " + entry.path));
     call->keep(entry.calls.charge(1));
+    call->request_bytes_max_ = entry.request_bytes_max;
     entry.handler(*call);
   });
   auto* const queue = static_cast<grpc::ServerCompletionQueue*>(loop->queue());

@@ -19,6 +19,8 @@ struct Route {
   std::string method;
   Lane lane = Lane::kCalls;
   std::size_t calls_max = 64;
+  // A message of many empty parts takes thirty times its size once it is unpacked.
+  std::size_t request_bytes_max = 256 << 10;
 };
 
 class Router : public grpc::Service {
@@ -48,6 +50,7 @@ class Router : public grpc::Service {
     std::string path;
     Lane lane;
     Budget calls;
+    std::size_t request_bytes_max;
     Handler handler;
   };
 

@@ -7,6 +7,8 @@ namespace tallyrun::api {
 namespace {
 
 constexpr Duration kAwaitMax = 10min;
+// The listener has a limit, and the engine a clear answer for what is just above its own.
+constexpr std::size_t kAnySize = SIZE_MAX;
 
 absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Options& options,
                                       const v1::DescribeRequest& request) {
@@ -72,7 +74,7 @@ void add_submission(Router& router, Backend& backend) {
   });
 
   router.add<v1::SubmitRequest>(
-      {service, "Submit", Lane::kCalls, 1024}, [&, inbox](Call& call, v1::SubmitRequest request) {
+      {service, "Submit", Lane::kCalls, 1024, kAnySize}, [&, inbox](Call& call, v1::SubmitRequest request) {
         // Only the engine can tell a retry from a new batch, so only it may refuse one.
         if (inbox->spent()) return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
         submit(backend, *inbox, std::move(request), [reply = Reply{call}](custody::Outcome outcome) {
@@ -81,7 +83,7 @@ void add_submission(Router& router, Backend& backend) {
         });
       });
 
-  router.add({service, "SubmitStream"}, [&, inbox](Call& call) {
+  router.add({service, "SubmitStream", Lane::kCalls, 64, kAnySize}, [&, inbox](Call& call) {
     const auto stream = std::make_shared<SubmitStream>(call, backend, *inbox);
     call.keep(stream);
     stream->read();

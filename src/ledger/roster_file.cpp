@@ -56,7 +56,22 @@ Member read_member(const toml::table& table, absl::Status& status) {
   return member;
 }
 
+// toml++ bounds how deeply values nest, but recurses once for each dot of a key, and any client may send it
+// text.
+absl::Status check_depth(std::string_view text, std::string_view file_name) {
+  constexpr int kDotsMax = 130;  // more than an address can have
+  int line = 1, dots = 0;
+  for (const char letter : text) {
+    if (letter == '\n') ++line, dots = 0;
+    if (letter != '.' || ++dots <= kDotsMax) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("{}:{}: a line may have at most {} dots", file_name, line, kDotsMax));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<toml::table> parse_toml(std::string_view text, std::string_view file_name) {
+  TALLYRUN_TRY(check_depth(text, file_name));
   try {
     return toml::parse(text, file_name);
   } catch (const toml::parse_error& error) {

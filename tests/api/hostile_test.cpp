@@ -6,6 +6,7 @@
 #include <deque>
 #include <thread>
 
+#include "tallyrun/v1/operation.grpc.pb.h"
 #include "tests/api/fixture.h"
 
 namespace tallyrun::tests {
@@ -62,6 +63,30 @@ TEST_F(Hostile, AHugeMessageIsNotGathered) {
   v1::SubmitRequest request;
   request.mutable_batch()->mutable_payload()->resize(600'000'000);
   EXPECT_FALSE(submit(0, request).ok());
+  expect_bounded_and_serving(0);
+}
+
+TEST_F(Hostile, ARosterThatNestsWithoutEndIsRefused) {
+  start_network(1);
+  v1::ApplyRosterRequest request;
+  for (int depth = 0; depth < 500'000; ++depth) *request.mutable_roster_toml() += "a.";
+  *request.mutable_roster_toml() += "a = 1";
+  grpc::ClientContext context;
+  v1::ApplyRosterResponse response;
+  EXPECT_EQ(v1::Operation::Stub{client(0).channel()}.ApplyRoster(&context, request, &response).error_code(),
+            grpc::INVALID_ARGUMENT);
+  expect_bounded_and_serving(0);
+}
+
+TEST_F(Hostile, ARequestOfMillionsOfEmptyPartsIsNotUnpacked) {
+  start_network(1);
+  v1::CommitRequest request;
+  request.set_consumer("ledger");
+  for (int count = 0; count < 8'000'000; ++count) request.mutable_cursor()->add_positions();
+  grpc::ClientContext context;
+  v1::CommitResponse response;
+  EXPECT_EQ(v1::Delivery::Stub{client(0).channel()}.Commit(&context, request, &response).error_code(),
+            grpc::INVALID_ARGUMENT);
   expect_bounded_and_serving(0);
 }
 
