@@ -6,7 +6,6 @@
 #include <asio/ip/v6_only.hpp>
 #include <asio/post.hpp>
 #include <csignal>
-#include <map>
 
 #include "net/udp_socket.h"
 
@@ -77,7 +76,10 @@ void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledg
   }
   for (const ledger::Member& member : roster->members) {
     if (member.id != self_) keyring_.admit(member.id);
+    const absl::StatusOr<Address> address = parse_address(member.address);
+    if (address.ok() && address->literal()) addresses_[member.id] = unmapped(address->literal()->address());
   }
+  std::erase_if(addresses_, [&](const auto& entry) { return roster->find(entry.first) == nullptr; });
   tls_ = std::make_shared<const TlsContext>(std::move(roster), key);
 }
 
@@ -122,11 +124,12 @@ void KeyExchange::accept_next() {
 void KeyExchange::answer(Tcp::socket socket) {
   asio::error_code error;
   const asio::ip::address source = unmapped(socket.remote_endpoint(error).address());
-  if (error || !make_room_for(source)) {
+  const Caller newcomer{source, is_a_members(source)};
+  if (error || !make_room_for(newcomer)) {
     ++counters_.handshakes_refused;
     return;
   }
-  const auto caller = callers_.insert(callers_.end(), {source});
+  const auto caller = callers_.insert(callers_.end(), newcomer);
   const auto on_ended = [this, caller, source](const absl::Status& outcome) {
     callers_.erase(caller);
     if (outcome.ok()) return;
@@ -138,19 +141,29 @@ void KeyExchange::answer(Tcp::socket socket) {
   handshake->answer(reaches_ipv6_);
 }
 
-// Strangers go first, then the address that holds the most places. Members are otherwise never thrown out for
-// a newcomer: when everyone calls at once, some must be allowed to finish.
-bool KeyExchange::make_room_for(const asio::ip::address& source) {
+bool KeyExchange::is_a_members(const asio::ip::address& address) const {
+  return std::any_of(addresses_.begin(), addresses_.end(),
+                     [&](const auto& entry) { return entry.second == address; });
+}
+
+// Strangers go first, then unknown addresses for a member's, then the address that holds the most places.
+// Members are otherwise never thrown out for a newcomer: when everyone calls at once, some must be allowed to
+// finish.
+bool KeyExchange::make_room_for(const Caller& newcomer) {
   if (callers_.size() < kCallersMax) return true;
   auto victim = std::find_if(callers_.begin(), callers_.end(),
                              [](const Caller& caller) { return !caller.handshake->named_network(); });
+  if (victim == callers_.end() && newcomer.from_a_members_address) {
+    victim = std::find_if(callers_.begin(), callers_.end(),
+                          [](const Caller& caller) { return !caller.from_a_members_address; });
+  }
   if (victim == callers_.end()) {
     std::map<asio::ip::address, std::size_t> places;
     for (const Caller& caller : callers_) ++places[caller.source];
     victim = std::max_element(callers_.begin(), callers_.end(), [&](const Caller& a, const Caller& b) {
       return places[a.source] < places[b.source];
     });
-    if (places[victim->source] <= places[source] + 1) return false;
+    if (places[victim->source] <= places[newcomer.source] + 1) return false;
   }
   victim->handshake->end(absl::ResourceExhaustedError("too many callers at once"));
   return true;
@@ -164,6 +177,7 @@ Handshake::Observer KeyExchange::observer(std::function<void(const absl::Status&
                 const ledger::Member* const present = tls_->roster().find(session->peer);
                 const ledger::Member& greeted = *began_under->roster().find(session->peer);
                 if (present == nullptr) return;
+                addresses_[session->peer] = unmapped(session->endpoint.address());
                 if (present->key() != greeted.key()) keyring_.identity_changed(session->peer, now());
                 if (present->address != greeted.address) keyring_.address_changed(session->peer);
               },

@@ -4,6 +4,7 @@
 #include <asio/io_context.hpp>
 #include <deque>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "net/counters.h"
@@ -31,6 +32,7 @@ class KeyExchange {
  private:
   struct Caller {
     asio::ip::address source;
+    bool from_a_members_address = false;
     std::shared_ptr<Handshake> handshake;
   };
 
@@ -39,7 +41,8 @@ class KeyExchange {
   void on_dial_ended(MemberId peer, const absl::Status& outcome);
   void accept_next();
   void answer(asio::ip::tcp::socket socket);
-  bool make_room_for(const asio::ip::address& source);
+  bool make_room_for(const Caller& newcomer);
+  bool is_a_members(const asio::ip::address& address) const;
   Handshake::Observer observer(std::function<void(const absl::Status&)> on_ended);
 
   const MemberId self_;
@@ -55,6 +58,8 @@ class KeyExchange {
   std::deque<MemberId> waiting_;
   std::size_t dials_ = 0;
   std::list<Caller> callers_;  // oldest first
+  // From the roster or, if that has a name, from the last exchange.
+  std::map<MemberId, asio::ip::address> addresses_;
   std::jthread thread_;
 };
 

@@ -225,6 +225,30 @@ TEST_P(TransportTest, LetsMembersInWhileStrangersHoldEveryPlace) {
   EXPECT_EQ(nodes_[1]->counters().dials_failed, 0U);
 }
 
+// Anybody who has seen a handshake knows the network's name, and IPv6 gives anybody many addresses.
+TEST_P(TransportTest, LetsMembersInWhileStrangersFromManyAddressesNameTheNetwork) {
+  start(0);
+  asio::io_context loop;
+  std::list<asio::ip::tcp::socket> strangers;
+  const auto tls = std::make_shared<const TlsContext>(roster(), ledger::SigningKey::generate());
+  for (std::uint32_t i = 0; i < KeyExchange::kCallersMax; ++i) {
+    asio::ip::tcp::socket& stranger =
+        strangers.emplace_back(loop, asio::ip::tcp::endpoint{asio::ip::address_v4{0x7f000100 + i}, 0});
+    stranger.connect({endpoint(0).address(), ports_[0]});
+    // It says hello, and reads the answer from a socket that stays empty.
+    std::array<int, 2> pair{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
+    ASSERT_EQ(TlsConnection(tls, pair[0], member_at(0)).negotiate(), TlsConnection::Step::kWantsRead);
+    std::array<char, 1024> hello;
+    stranger.send(asio::buffer(hello, read(pair[1], hello.data(), hello.size())));
+    close(pair[0]), close(pair[1]);
+    stranger.wait(asio::socket_base::wait_read);
+  }
+  start(1);
+  EXPECT_TRUE(reaches(1, 0));
+  EXPECT_EQ(nodes_[1]->counters().dials_failed, 0U);
+}
+
 TEST_P(TransportTest, EchoesAProbeWithoutDisturbingTraffic) {
   start(0), start(1);
   ASSERT_TRUE(reaches(0, 1) && reaches(1, 0));
