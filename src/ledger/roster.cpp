@@ -51,6 +51,21 @@ std::optional<std::string> flaw_of(const Member& member) {
   return std::nullopt;
 }
 
+// An id names a stream, so one that was forgotten could be given to another.
+absl::Status check_history(const Roster& present, const Roster& next) {
+  for (const auto* list : {&present.members, &present.former_members}) {
+    for (const Member& member : *list) {
+      const bool has_left = list == &present.former_members;
+      if (next.find_present_or_former(member.id) && !(has_left && next.find(member.id))) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("\"{}\" must stay listed under id {}, as a former member once it has left; to come "
+                      "back it needs a new id",
+                      member.name, index_of(member.id)));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 const Producer* Member::find(ProducerId producer) const { return find_by_id(producers, producer); }
@@ -149,7 +164,8 @@ absl::Status check_successor(const Roster& present, const Roster& next) {
     return absl::FailedPreconditionError(
         fmt::format("the roster has version {}; it needs one above {}", next.version, present.version));
   }
-  return check(next);
+  TALLYRUN_TRY(check(next));
+  return check_history(present, next);
 }
 
 }  // namespace tallyrun::ledger

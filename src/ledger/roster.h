@@ -70,7 +70,8 @@ std::optional<RosterFlaw> find_flaw(const Roster& roster);
 absl::Status check_contents(const Roster& roster);
 // The contents, and the signature by the roster's own operator key.
 absl::Status check(const Roster& roster);
-// Whether `next` may replace `present`: it passes check, has the same network and operator, and is newer.
+// Whether `next` may replace `present`: it passes check, has the same network and operator, is newer,
+// and neither forgets a member nor brings a former one back.
 absl::Status check_successor(const Roster& present, const Roster& next);
 
 // The canonical form, for the wire and the disk. Parsing includes check.

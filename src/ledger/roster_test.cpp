@@ -76,6 +76,31 @@ TEST(Roster, IsReplacedOnlyByANewerOneFromItsOperator) {
   EXPECT_TRUE(check_successor(present, next).ok());
 }
 
+TEST(Roster, KeepsEveryIdTakenAndNoMemberComesBack) {
+  const auto succeeds = [](const Roster& present, Roster next) {
+    next.version = present.version + 1;
+    next.sign(kOperator);
+    return check_successor(present, next).ok();
+  };
+  const Roster three = roster_of(3);
+  Roster two = roster_of(2);
+  EXPECT_FALSE(succeeds(three, two));
+  two.former_members.push_back(three.members.back());
+  EXPECT_TRUE(succeeds(three, two));
+  EXPECT_FALSE(succeeds(two, three));
+  EXPECT_FALSE(succeeds(two, roster_of(2)));
+}
+
+TEST(RosterFile, ThatNestsWithoutEndDoesNotExhaustTheStack) {
+  std::string keys;
+  for (int depth = 0; depth < 500'000; ++depth) keys += "a.";
+  EXPECT_FALSE(parse_roster_toml(keys + "a = 1", "").ok());
+  EXPECT_FALSE(parse_member_toml("[" + keys + "a]", "").ok());
+  std::string tables = "a = ";
+  for (int depth = 0; depth < 1000; ++depth) tables += "[\n{" + keys.substr(0, 120) + "a = ";
+  EXPECT_FALSE(parse_roster_toml(tables, "").ok());
+}
+
 TEST(RosterFile, ErrorsNameTheLineAndTheRemedy) {
   EXPECT_THAT(complaint_about("address", "adress"),
               HasSubstr("roster.toml:21: unknown key \"adress\"; the keys"));
