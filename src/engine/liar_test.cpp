@@ -140,6 +140,29 @@ TEST_F(Liar, CannotMakeANodeJumpToWhereItsPeersWouldNotUnderstandIt) {
   EXPECT_EQ(jumps_after_checkpoint({3000, UINT64_MAX, 8}), 1);
 }
 
+TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
+  ledger::Roster next = *network.roster;
+  const auto rotate = [&](std::size_t member, bool keep_the_old) {
+    network[member].add_key(test_key(member, kNextKey), network.now);
+    next.members[member].keys = {test_key(member, kNextKey).public_key()};
+    if (keep_the_old) next.members[member].keys.push_back(test_key(member).public_key());
+  };
+  rotate(0, true);
+  rotate(1, false);
+  ++next.version;
+  next.sign(test_key(0, kOperatorKey));
+  ASSERT_TRUE(network[2].set_roster(std::make_shared<ledger::Roster>(next), network.now).ok());
+  for (const std::size_t origin : {0, 1}) {
+    const auto seal = [&](ledger::Incarnation incarnation) {
+      return seal_block({next.network, member_at(origin), incarnation}, {}, {}, test_key(origin)).seal();
+    };
+    write(member_at(2), custody::Fork{seal(1), seal(2)});
+  }
+  network.run(5s);
+  EXPECT_TRUE(network.status(2).streams[0].forked);
+  EXPECT_FALSE(network.status(2).streams[1].forked);
+}
+
 TEST_F(Liar, IsNamedIfAStartWaitsForItsRoster) {
   answer_claims([](Note& note) { note.roster_version = 99; });
   restart(0);

@@ -41,6 +41,22 @@ TEST_F(RosterChange, NeedsTheOperatorsSignature) {
   EXPECT_FALSE(network[0].set_roster(signed_next(/*operator_number=*/1), network.now).ok());
 }
 
+TEST_F(RosterChange, ToAnotherOperatorTakesEachMembersOwnFileAndARestart) {
+  apply_at(0, {1, 2});
+  const ledger::Roster under_the_old = next;
+  network.roster = signed_next(/*operator_number=*/1);
+  for (std::size_t member = 0; member < 3; ++member) {
+    EXPECT_EQ(*network[member].roster(), under_the_old);
+    network.kill(member);
+    network.start(member);
+    ASSERT_TRUE(network.run_until_serving(member));
+    network.save(member, 1, "a");
+    EXPECT_TRUE(network.run_until_read({0, 1, 2}, member, {"a"}));
+  }
+  EXPECT_FALSE(network[0].set_roster(signed_next(/*operator_number=*/0), network.now).ok());
+  EXPECT_TRUE(network[0].set_roster(signed_next(/*operator_number=*/1), network.now).ok());
+}
+
 TEST_F(RosterChange, ANewMemberReadsAndIsRead) {
   network.save(0, 1, "a");
   next.members.push_back(test_member(3));
