@@ -1,14 +1,8 @@
 // Cuts this node's own stream into chunks and hands each to the relay that will get it to the last
 // peer soonest.
-//
-// The plan says what part of each relay is ours. The relay's queue then corrects that between plans: a
-// short queue raises our grant, a long one lowers it. The sum of the grants is what we may admit.
 #pragma once
 
-#include "multicast/lane.h"
-#include "multicast/pacer.h"
-#include "multicast/planner.h"
-#include "multicast/relay.h"
+#include "multicast/grants.h"
 #include "multicast/relay_audit.h"
 
 namespace tallyrun::multicast {
@@ -16,7 +10,11 @@ namespace tallyrun::multicast {
 class Dispatcher {
  public:
   Dispatcher(Context& context, const Plan& plan, Relay& own_relay)
-      : context_{context}, plan_{plan}, own_relay_{own_relay}, audit_{context} {}
+      : context_{context},
+        plan_{plan},
+        own_relay_{own_relay},
+        grants_{context, plan, own_relay},
+        audit_{context} {}
 
   void on_plan(Instant now);
   void publish(Offset offset, Slice block);
@@ -37,23 +35,15 @@ class Dispatcher {
   std::optional<Offset> dispatched_end() const { return dispatched_end_; }
 
  private:
-  struct Route {
-    double share = 0;
-    Rate capacity;
-    Duration distance{};  // to the last peer when its queue is empty, plus its price
-    Pacer backlog;        // paid off at our grant
-    bool usable = false;
-  };
-
   void update_grants(Instant now);
-  MemberId choose(Instant now) const;
+  double burst_allowed() const;
   Piece take(std::size_t bytes_max);
   Train first_hop(MemberId relay, Piece piece, Instant now);
-  Duration queue_of(MemberId relay, Instant now) const;
 
   Context& context_;
   const Plan& plan_;
   Relay& own_relay_;
+  Grants grants_;
   RelayAudit audit_;
 
   std::deque<Piece> fresh_;
@@ -61,12 +51,10 @@ class Dispatcher {
   Lane::Returned returned_;
   std::optional<Offset> dispatched_end_;
 
-  std::map<MemberId, Route> routes_;
-  std::map<MemberId, Lane> lanes_;
+  Grants::Lanes lanes_;
   Rate rate_;
   Pacer pacer_;
   double burst_bytes_ = 0;
-  Instant granted_ = kLongAgo;
 };
 
 }  // namespace tallyrun::multicast

@@ -45,6 +45,9 @@ struct RelayReceipt {
   Duration queue{};
 };
 
+// A larger request is refused.
+inline constexpr std::uint64_t kRequestBytesMax = 1 << 20;
+
 struct Request {
   MemberId origin{};
   Range range;

@@ -3,6 +3,7 @@
 namespace tallyrun::multicast {
 namespace {
 
+constexpr double kBlockBytesLeast = 512;
 // A block of this size spends under 1% on its header and signature.
 constexpr double kBlockBytesThrifty = 16'000;
 constexpr double kBlockBytesAmple = 1'000'000;
@@ -14,6 +15,17 @@ void Gate::on_admitted(std::size_t bytes, Instant now) {
   waiting_bytes_ -= std::min(waiting_bytes_, bytes);
 }
 
+// A block is as late as its last byte, so it holds only a moment's worth of the stream.
+double Gate::block_bytes_for(Rate rate) const {
+  const Duration horizon = context_.timing.horizon;
+  // Where a downlink is the limit, the relays have room to fan out a longer moment's worth.
+  const Duration moment = plan_.limit == Limit::kDownlink ? horizon / 4 : horizon / 6;
+  const double wanted =
+      std::max(rate.bytes_in(horizon / 12), std::min(kBlockBytesThrifty, rate.bytes_in(moment)));
+  const double most = std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / 4);
+  return std::max(std::min(wanted, most), kBlockBytesLeast);
+}
+
 Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   const Duration horizon = context_.timing.horizon;
   const Rate rate = dispatcher_.rate();
@@ -21,13 +33,7 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   asked_ = now;
   pacer_.set_rate(rate, horizon / 6, now);
 
-  // A block is as late as its last byte, so it holds only a moment's worth of the stream.
-  // Where a downlink is the limit, the relays have room to fan out a longer moment's worth.
-  const Duration moment = plan_.limit == Limit::kDownlink ? horizon / 4 : horizon / 6;
-  const double block_bytes = std::clamp(
-      std::max(rate.bytes_in(horizon / 12), std::min(kBlockBytesThrifty, rate.bytes_in(moment))), 512.0,
-      std::max(512.0,
-               std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / 4)));
+  const double block_bytes = block_bytes_for(rate);
   const bool backed_up =
       static_cast<double>(dispatcher_.bytes_waiting()) > block_bytes + rate.bytes_in(horizon / 30) ||
       dispatcher_.memory() > context_.memory_for_sending();

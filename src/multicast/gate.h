@@ -19,6 +19,8 @@ class Gate {
   Rate demand(Instant now) const;
 
  private:
+  double block_bytes_for(Rate rate) const;
+
   const Context& context_;
   const Plan& plan_;
   const Dispatcher& dispatcher_;

@@ -21,6 +21,24 @@ std::uint64_t Links::bytes_sent() const {
          sent.repair_bytes_sent;
 }
 
+// We pace the uplink ourselves, and our witnesses soon tell the effect.
+measure::Capacity::Tuning Links::uplink_tuning() const {
+  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
+          .reaction = witness_round_trip_ + 2 * probe_interval_,
+          .use_to_climb = 0.8,
+          .overshoot = 0.01,
+          .bytes_include_lost = true};
+}
+
+// The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
+measure::Capacity::Tuning Links::downlink_tuning() const {
+  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
+          .reaction = context_.timing.heartbeat + context_.timing.horizon,
+          .use_to_climb = 0.65,
+          .overshoot = 0.035,
+          .bytes_include_lost = false};
+}
+
 void Links::on_datagram(const Arrival& arrival) {
   const std::size_t bytes = arrival.datagram.size() + context_.settings.datagram_overhead;
   Peer& peer = context_.peer(arrival.from);
@@ -45,10 +63,7 @@ void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant no
                                                context_.neighbours.size());
   if (sample) context_.downlink_queue = sample->queue;
   if (now < blind_until_) return;
-  // Our report has to reach the origins, and their new rates have to reach us.
-  const Duration reaction = timing.heartbeat + timing.horizon;
-  if (sample)
-    downlink_.on_sample(*sample, {timing.link_queue_tolerated(), reaction, 0.65, 0.035, false}, now);
+  if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
 
   if (!news.outbound) return;
   uplink_gauge_.on_passage(*news.outbound);
@@ -64,10 +79,8 @@ void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
 void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.horizon; }
 
 void Links::poll(Instant now) {
-  const Duration tolerated = context_.timing.link_queue_tolerated();
-  const Duration reaction = witness_round_trip_ + 2 * probe_interval_;
   while (const auto sample = uplink_gauge_.poll(witness_round_trip_ + context_.timing.horizon / 2, now)) {
-    if (now >= blind_until_) uplink_.on_sample(*sample, {tolerated, reaction, 0.8, 0.01, true}, now);
+    if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
   }
   if (now >= probe_due_) probe(now);
 }
@@ -127,7 +140,7 @@ Rate Links::intake() const {
   return std::min(std::max(link - overhead_in_, link / 2), host_limit_);
 }
 
-void Links::describe(Report& report, Instant now) {
+void Links::meter_traffic(Instant now) {
   const Counters& counters = context_.counters;
   const auto since = [&](std::uint64_t Counters::*counter) {
     return static_cast<double>(counters.*counter - counted_.*counter);
@@ -140,13 +153,21 @@ void Links::describe(Report& report, Instant now) {
   overhead_received_.add_since_last(
       since(&Counters::bytes_received) * context_.efficiency() - since(&Counters::chunk_bytes_received), now);
   overhead_in_ = overhead_received_.rate(now);
+  counted_ = counters;
+}
+
+void Links::meter_loss(Instant now) {
   datagrams_.add_since_last(static_cast<double>(std::exchange(datagrams_received_, 0)), now);
   const std::int64_t lost = std::max<std::int64_t>(0, datagrams_lost_);
   datagrams_lost_ = 0;
   lost_.add_since_last(static_cast<double>(lost), now);
   context_.counters.datagrams_lost += lost;
-  counted_ = counters;
   loss_ambient_ = lost_.rate(now) / (datagrams_.rate(now) + lost_.rate(now) + Rate{1});
+}
+
+void Links::describe(Report& report, Instant now) {
+  meter_traffic(now);
+  meter_loss(now);
   judge_host(now);
   choose_witnesses();
 

@@ -23,14 +23,17 @@ class Links {
   Instant next_deadline() const { return probe_due_; }
 
   const measure::Capacity& uplink() const { return uplink_; }
-  const measure::Capacity& downlink() const { return downlink_; }
   // Stream bytes that this node can take in.
   Rate intake() const;
   // Fills in what the report says of the links.
   void describe(Report& report, Instant now);
 
  private:
+  measure::Capacity::Tuning uplink_tuning() const;
+  measure::Capacity::Tuning downlink_tuning() const;
   std::uint64_t bytes_sent() const;
+  void meter_traffic(Instant now);
+  void meter_loss(Instant now);
   void choose_witnesses();
   void probe(Instant now);
   void judge_host(Instant now);

@@ -1,4 +1,4 @@
-// The parts of the multicast, and what passes between them. Only multicast.cpp sees this.
+// The parts of the multicast, and what passes between them. Nothing outside this folder sees it.
 //
 //   Gate -> Dispatcher --first hop--> Relay --fan-out--> Receiver -> candidates
 //                                          RepairServer <-> Requester
@@ -36,6 +36,7 @@ struct Multicast::Parts {
   // In replan.cpp.
   void replan(Instant now);
   void describe_self(Instant now);
+  void judge_backlog(Instant now);
   void follow_downlink(Instant now);
 
   Context context;

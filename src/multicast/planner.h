@@ -38,11 +38,31 @@ class Planner {
   void solve_shares(bool retiring, Instant now);
 
  private:
-  std::vector<plan::Site> sites(std::vector<MemberId>& members, Instant now) const;
+  // Keeps every ratio of rates a number, and every stream moving.
+  static constexpr Rate kTrickle{100};
+
+  // The live members, with this node first.
+  struct Network {
+    std::vector<MemberId> members;
+    std::vector<plan::Site> sites;
+  };
+
+  // planner_rates.cpp
+  Network live_network(Instant now) const;
+  Rate stream_max(const plan::Site& site) const;
+  void find_bottlenecks(const Network& network);
+  void share_out(const Network& network);
+  void find_headroom(std::vector<plan::Site> sites);
+  void hold_back_if_isolated(std::size_t live, Instant now);
+  Rate relay_capacity() const;
   void name_limit();
-  std::vector<plan::RelayOffer> offers(Instant now) const;
-  void set_terms(Instant now);
+
+  // planner_shares.cpp
+  void follow_usual_figures();
   Duration fan_out_time(Rate capacity) const;
+  std::vector<plan::RelayOffer> offers(Instant now) const;
+  void choose_relays(const plan::OwnRelay& own, double load, Instant now);
+  void set_terms(Instant now);
 
   Context& context_;
   HubElection election_;

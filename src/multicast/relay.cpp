@@ -42,6 +42,7 @@ Duration Relay::queue_smoothed(Instant now) const {
 void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now) {
   const ByteView bytes = chunk.bytes;
   RelayClient& client = clients_[chunk.origin];
+  // After a stall of ours, the origin has long sent it another way.
   const bool stale = now - arrived > 2 * context_.timing.stall();
   const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
   if (stale || full) {
@@ -57,7 +58,6 @@ void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now) {
 }
 
 void Relay::add_own(Offset offset, Slice bytes, Instant now) {
-  own_bytes_ += bytes.size();
   change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
   queue_.push_back({context_.self(), offset, std::move(bytes), now});
 }
@@ -83,42 +83,47 @@ void Relay::begin_round(Instant now) {
   to_recall_.clear();
   recall_due_ = kNever;
   for (const Sent& sent : round_.recalled) train.add(sent);
-  while (!queue_.empty() && (round_.entries.empty() || train.datagrams_full() < datagrams)) {
-    Entry& head = queue_.front();
-    const std::size_t added = train.add_some({Leg::kFanOut, head.origin, head.offset, head.bytes.view()});
-    if (added == head.bytes.size()) {
-      round_.entries.push_back(std::move(head));
-      queue_.pop_front();
-    } else {
-      round_.entries.push_back({head.origin, head.offset, head.bytes.part(0, added), head.queued_at});
-      head.offset += added;
-      head.bytes = head.bytes.after(added);
-    }
-  }
+  while (!queue_.empty() && (round_.entries.empty() || train.datagrams_full() < datagrams)) board(train);
   round_.train = train.finish();
   round_.receivers = receivers_;
   turn_ = 0;
   if (round_.receivers.empty()) end_round(now);
 }
 
+// Moves as much of the queue's head into the round as fits the train's last datagram.
+void Relay::board(TrainBuilder& train) {
+  Entry& head = queue_.front();
+  const std::size_t added = train.add_some({Leg::kFanOut, head.origin, head.offset, head.bytes.view()});
+  if (added == head.bytes.size()) {
+    round_.entries.push_back(std::move(head));
+    queue_.pop_front();
+  } else {
+    round_.entries.push_back({head.origin, head.offset, head.bytes.part(0, added), head.queued_at});
+    head.offset += added;
+    head.bytes = head.bytes.after(added);
+  }
+}
+
 void Relay::end_round(Instant now) {
-  constexpr std::size_t kRecalledMax = 40;
   for (const Entry& entry : round_.entries) {
     change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
-    if (entry.origin == context_.self()) own_bytes_ -= entry.bytes.size();
     if (entry.ticket) clients_[entry.origin].on_done(*entry.ticket);
-    if (!recalling_) continue;
-    const Range range{entry.offset, entry.offset + entry.bytes.size()};
-    if (!to_recall_.empty() && to_recall_.back().origin == entry.origin &&
-        to_recall_.back().range.end == range.begin) {
-      to_recall_.back().range.end = range.end;
-    } else if (to_recall_.size() < kRecalledMax) {
-      to_recall_.push_back({entry.origin, range});
-    }
+    if (recalling_) recall({entry.origin, {entry.offset, entry.offset + entry.bytes.size()}});
   }
   round_.entries.clear();
   if (!to_recall_.empty() || !to_recall_again_.empty())
     recall_due_ = now + 2 * context_.timing.fan_out_round();
+}
+
+// The next round tells what this one sent, so that a receiver need not wait to learn that it lost some.
+void Relay::recall(const Sent& sent) {
+  constexpr std::size_t kRecalledMax = 40;
+  if (!to_recall_.empty() && to_recall_.back().origin == sent.origin &&
+      to_recall_.back().range.end == sent.range.begin) {
+    to_recall_.back().range.end = sent.range.end;
+  } else if (to_recall_.size() < kRecalledMax) {
+    to_recall_.push_back(sent);
+  }
 }
 
 // Most receivers get the round's own train. An origin is spared its own bytes, and behind a congested

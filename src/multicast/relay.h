@@ -32,7 +32,6 @@ class Relay {
   // Averaged over a few rounds, for origins to steer by.
   Duration queue_smoothed(Instant now) const;
   std::size_t memory() const { return queued_bytes_ + queue_.size() * kEntryBytes; }
-  std::size_t own_bytes() const { return own_bytes_; }
 
  private:
   static constexpr std::size_t kEntryBytes = 128;
@@ -53,7 +52,9 @@ class Relay {
 
   void change_queue(std::ptrdiff_t bytes, Instant now);
   void begin_round(Instant now);
+  void board(TrainBuilder& train);
   void end_round(Instant now);
+  void recall(const Sent& sent);
   Slice train_for(const Peer& receiver);
 
   Context& context_;
@@ -62,7 +63,7 @@ class Relay {
   bool recalling_ = false, recalling_twice_ = false;
 
   std::deque<Entry> queue_;
-  std::size_t queued_bytes_ = 0, own_bytes_ = 0;
+  std::size_t queued_bytes_ = 0;
   Duration queue_smoothed_{};
   Instant queue_changed_ = kLongAgo;
 

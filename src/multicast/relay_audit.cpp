@@ -1,6 +1,23 @@
 #include "multicast/relay_audit.h"
 
 namespace tallyrun::multicast {
+namespace {
+
+// A relay withholds if most of its recent chunks failed, and few of the other relays' did.
+constexpr double kFailuresMin = 3;
+constexpr double kFailedOfGuilty = 0.6;
+constexpr double kFailedOfOthersMax = 0.25;
+constexpr double kHandedBackMany = 0.4;
+
+// In horizons.
+constexpr int kWaitForComplaints = 5;
+constexpr int kPauseThatEndsASpell = 10;
+constexpr int kSpellTolerated = 30;
+constexpr int kShunned = 30;
+
+bool claims_room(const Peer& relay) { return relay.report.terms && relay.report.terms->pressure < 0.5; }
+
+}  // namespace
 
 void RelayAudit::Record::add(bool has_failed) {
   assigned = 0.9 * assigned + 1;
@@ -34,7 +51,8 @@ void RelayAudit::on_request(MemberId from, Range range) {
 }
 
 void RelayAudit::poll(Instant now) {
-  for (; !recent_.empty() && now - recent_.front().at > 5 * context_.timing.horizon; recent_.pop_front()) {
+  for (; !recent_.empty() && now - recent_.front().at > kWaitForComplaints * context_.timing.horizon;
+       recent_.pop_front()) {
     judge(recent_.front(), now);
     judge_capacity(recent_.front());
   }
@@ -45,16 +63,19 @@ void RelayAudit::judge_capacity(const Assignment& assignment) {
   Shortfall& shortfall = shortfalls_[assignment.relay];
   shortfall.handed_back += ((assignment.handed_back ? 1 : 0) - shortfall.handed_back) / 20;
   Peer& relay = context_.peer(assignment.relay);
-  if (shortfall.handed_back < 0.4 || !relay.report.terms || relay.report.terms->pressure >= 0.5) return;
-  if (assignment.at - shortfall.until > 10 * context_.timing.horizon) shortfall.since = assignment.at;
+  if (shortfall.handed_back < kHandedBackMany || !claims_room(relay)) return;
+  if (assignment.at - shortfall.until > kPauseThatEndsASpell * context_.timing.horizon)
+    shortfall.since = assignment.at;
   shortfall.until = assignment.at;
-  relay.misconduct.overstates_capacity |= shortfall.until - shortfall.since > 30 * context_.timing.horizon;
+  relay.misconduct.overstates_capacity |=
+      shortfall.until - shortfall.since > kSpellTolerated * context_.timing.horizon;
 }
 
 void RelayAudit::judge(const Assignment& assignment, Instant now) {
   Record& record = records_[assignment.relay];
   record.add(assignment.failed);
-  if (assignment.relay == context_.self() || record.failed < 3 || record.failed < 0.6 * record.assigned)
+  if (assignment.relay == context_.self() || record.failed < kFailuresMin ||
+      record.failed < kFailedOfGuilty * record.assigned)
     return;
 
   // If the other ways fail too, the trouble is not this relay's.
@@ -64,12 +85,12 @@ void RelayAudit::judge(const Assignment& assignment, Instant now) {
     others.assigned += other.assigned;
     others.failed += other.failed;
   }
-  if (others.failed >= 0.25 * others.assigned) return;
+  if (others.failed >= kFailedOfOthersMax * others.assigned) return;
 
   Peer& relay = context_.peer(assignment.relay);
   relay.misconduct.withheld_chunks += static_cast<std::uint64_t>(record.failed);
-  relay.misconduct.overstates_capacity |= relay.report.terms && relay.report.terms->pressure < 0.5;
-  relay.misconduct.unused_until = now + 30 * context_.timing.horizon;
+  relay.misconduct.overstates_capacity |= claims_room(relay);
+  relay.misconduct.unused_until = now + kShunned * context_.timing.horizon;
   record = {};
 }
 

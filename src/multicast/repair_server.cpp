@@ -5,7 +5,6 @@
 namespace tallyrun::multicast {
 namespace {
 
-constexpr std::uint64_t kRequestBytesMax = 1 << 20;
 // An honest member turns to others after a few refusals.
 constexpr int kRefusalsTolerated = 50;
 
@@ -42,28 +41,34 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
     return;
   }
   if (!receiver_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
-  if (!has_room(from, request.range.size())) {
-    if (++clients_[from].refusals_in_a_row > kRefusalsTolerated)
-      ++context_.peer(from).misconduct.excess_requests;
-    return context_.send(from, Lack{origin, request.range, true});
-  }
   int& refusals = clients_[from].refusals_in_a_row;
-  refusals = std::max(0, refusals - 2);
+  if (has_room(from, request.range.size())) {
+    refusals = std::max(0, refusals - 2);
+    return serve(from, request);
+  }
+  if (++refusals > kRefusalsTolerated) ++context_.peer(from).misconduct.excess_requests;
+  context_.send(from, Lack{origin, request.range, /*busy=*/true});
+}
 
+// Every byte of the range is answered: from the store, by hearsay, or with a Lack.
+void RepairServer::serve(MemberId client, const Request& request) {
+  const MemberId origin = request.origin;
   const std::size_t bytes_max = std::max(context_.memory_for_repairs() / 4, context_.settings.datagram_bytes);
   const Range range = request.range.within({0, request.range.begin + bytes_max});
-  if (range != request.range) context_.send(from, Lack{origin, {range.end, request.range.end}, true});
+  if (range != request.range)
+    context_.send(client, Lack{origin, {range.end, request.range.end}, /*busy=*/true});
+
   const Inflow& inflow = receiver_.stream(origin).inflow;
-  read(from, origin, range.within({0, inflow.accepted()}));
+  read(client, origin, range.within({0, inflow.accepted()}));
   Range rest = range.within({inflow.accepted(), range.end});
   if (!request.verified_only) {
     inflow.for_each_held(rest, [&](Offset offset, Slice bytes) {
-      if (offset > rest.begin) context_.send(from, Lack{origin, {rest.begin, offset}});
+      if (offset > rest.begin) context_.send(client, Lack{origin, {rest.begin, offset}});
       rest.begin = offset + bytes.size();
-      answer(from, {Leg::kHearsay, origin, {offset, std::move(bytes)}});
+      answer(client, {Leg::kHearsay, origin, {offset, std::move(bytes)}});
     });
   }
-  if (!rest.empty()) context_.send(from, Lack{origin, rest});
+  if (!rest.empty()) context_.send(client, Lack{origin, rest});
 }
 
 void RepairServer::read(MemberId client, MemberId origin, Range range) {

@@ -42,6 +42,7 @@ class RepairServer {
 
   bool is_flooding(MemberId from, Instant now);
   bool has_room(MemberId from, std::uint64_t bytes);
+  void serve(MemberId client, const Request& request);
   void read(MemberId client, MemberId origin, Range range);
   void answer(MemberId to, Answer answer);
   void account(MemberId client, std::ptrdiff_t bytes);

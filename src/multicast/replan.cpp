@@ -29,25 +29,31 @@ void Multicast::Parts::replan(Instant now) {
 }
 
 void Multicast::Parts::describe_self(Instant now) {
-  Report& report = context.report;
-  links.describe(report, now);
-  report.demand = gate.demand(now);
+  links.describe(context.report, now);
+  context.report.demand = gate.demand(now);
+  judge_backlog(now);
+  follow_downlink(now);
+}
 
+void Multicast::Parts::judge_backlog(Instant now) {
+  Report& report = context.report;
   const Rate intake = links.intake();
-  const auto backlog = static_cast<double>(requester.backlog_bytes());
-  const auto memory = static_cast<double>(context.memory_for_receiving());
-  const std::uint64_t dropped = context.counters.bytes_dropped_for_memory;
-  const bool overflowing = dropped != std::exchange(bytes_dropped_before, dropped);
-  const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
   const Counters& counters = context.counters;
   const std::size_t reached = context.neighbours.size();
-  catch_up.update(
-      {requester.backlog_bytes(), counters.chunk_bytes_received - counters.duplicate_bytes,
-       receiver.room_for_live(), report.muted, reached > 0 && 2 * reached < context.group.members.size()},
-      intake, context.timing.horizon, now);
+  catch_up.update({.backlog_bytes = requester.backlog_bytes(),
+                   .received_bytes = counters.chunk_bytes_received - counters.duplicate_bytes,
+                   .room_bytes = receiver.room_for_live(),
+                   .muted = report.muted,
+                   .reaches_few = reached > 0 && 2 * reached < context.group.members.size()},
+                  intake, context.timing.horizon, now);
   report.catching_up = catch_up.is_behind();
-  report.muted = below_floor || (backlog > memory / 4 && (report.muted || overflowing));
-  follow_downlink(now);
+
+  // Live chunks that we could not keep would only take the downlink from the repairs.
+  const std::uint64_t dropped = counters.bytes_dropped_for_memory;
+  const bool overflowing = dropped != std::exchange(bytes_dropped_before, dropped);
+  const bool far_behind = requester.backlog_bytes() > context.memory_for_receiving() / 4;
+  const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
+  report.muted = below_floor || (far_behind && (report.muted || overflowing));
 }
 
 void Multicast::Parts::follow_downlink(Instant now) {
@@ -56,11 +62,13 @@ void Multicast::Parts::follow_downlink(Instant now) {
   live_inflow.add_since_last(static_cast<double>(std::exchange(live_bytes, 0)), now);
   repair_inflow.add_since_last(static_cast<double>(std::exchange(repair_bytes, 0)), now);
   const Rate before = std::exchange(report.intake, catch_up.for_live(intake, repair_inflow.rate(now)));
+  // When our downlink binds and shrinks, its buffer cannot wait for the next heartbeats.
   if (report.intake < before * 0.97 && report.intake < planner.plan().total &&
       now - alarmed > context.timing.heartbeat / 2) {
     alarmed = now;
     heartbeats.hurry_all();
   }
+  // Repairs get what the live streams leave, and always a little.
   requester.set_rate(std::max(intake * 0.95 - live_inflow.rate(now), intake * 0.1), now);
 }
 

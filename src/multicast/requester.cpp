@@ -5,29 +5,33 @@
 namespace tallyrun::multicast {
 namespace {
 
+// A scan visits every gap.
 constexpr Duration kScanSpacing = 2ms;
-constexpr double kRequestBytesMax = 1 << 20;
 // Behind a gap that this many could not fill, asking for more would only be refused too.
 constexpr int kAttemptsInVain = 4;
+constexpr std::size_t kDatagramsBeyondVain = 64;
 
 }  // namespace
+
+void Requester::put_off(Gap& gap, bool holder_busy, Instant now) {
+  gap.asked.reset();
+  // Being busy says nothing of who has the bytes, so the turn of the likely holders is not used up.
+  if (holder_busy && gap.attempts % 5 <= 2) gap.attempts = std::max(1, gap.attempts - 1);
+  // If two neighbours lack it as well, it is probably still on its way to all of us.
+  gap.due = now + (gap.attempts < 2 ? 0s : context_.timing.horizon * std::min(gap.attempts, 12) / 12);
+  due_ = std::min(due_, gap.due);
+}
 
 void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   const Timing& timing = context_.timing;
   double bytes = 0;
-  const auto give_up = [&](Gap& gap) {
-    if (gap.asked != from) return;
-    bytes += static_cast<double>(gap.range.size());
-    gap.asked.reset();
-    if (lack.busy && gap.attempts % 5 <= 2) gap.attempts = std::max(1, gap.attempts - 1);
-    // If two neighbours lack it as well, it is probably still on its way to all of us.
-    gap.due = now + (gap.attempts < 2 ? 0s : timing.horizon * std::min(gap.attempts, 12) / 12);
-    due_ = std::min(due_, gap.due);
-  };
   const auto give_up_in = [&](Gaps& gaps, Holders::Source& source) {
-    const double before = bytes;
-    gaps.change(lack.range, give_up);
-    if (bytes > before && !lack.busy && source.member == from) source = {};
+    gaps.change(lack.range, [&](Gap& gap) {
+      if (gap.asked != from) return;
+      bytes += static_cast<double>(gap.range.size());
+      put_off(gap, lack.busy, now);
+      if (!lack.busy && source.member == from) source = {};
+    });
   };
   if (receiver_.has_stream(lack.origin)) {
     Receiver::Stream& stream = receiver_.stream(lack.origin);
@@ -71,17 +75,21 @@ void Requester::poll(Instant now) {
 
   std::vector<Want> large = wants(now);
   std::erase_if(large, [&](Want& want) { return !survey(want, now); });
-  // A node cannot save until it has its own stream back, so that goes first, unless nobody has it.
-  for (Want& want : large) {
-    const bool first = want.need.origin == context_.self() && !want.in_vain;
-    while (first && pacer_.debt(now) <= 0 && ask_next_large(want, now)) continue;
-  }
-  while (!large.empty() && pacer_.debt(now) <= 0) {
-    std::erase_if(large, [&](Want& want) { return pacer_.debt(now) <= 0 && !ask_next_large(want, now); });
-  }
+  ask_large(large, now);
   turn_ = context_.random.below(UINT16_MAX);
   if (!large.empty()) due_ = std::min(due_, pacer_.clear_at());
   due_ = std::max(due_, now + kScanSpacing);
+}
+
+void Requester::ask_large(std::vector<Want>& wants, Instant now) {
+  const auto has_credit = [&] { return pacer_.debt(now) <= 0; };
+  // A node cannot save until it has its own stream back, so that goes first, unless nobody has it.
+  for (Want& want : wants) {
+    const bool first = want.need.origin == context_.self() && !want.in_vain;
+    while (first && has_credit() && ask_next_large(want, now)) continue;
+  }
+  while (!wants.empty() && has_credit())
+    std::erase_if(wants, [&](Want& want) { return has_credit() && !ask_next_large(want, now); });
 }
 
 bool Requester::survey(Want& want, Instant now) {
@@ -103,7 +111,8 @@ bool Requester::survey(Want& want, Instant now) {
     }
     if (gap.attempts >= kAttemptsInVain && !want.in_vain) {
       want.in_vain = true;
-      want.room_end = std::min(want.room_end, gap.range.end + 64 * context_.settings.datagram_bytes);
+      want.room_end =
+          std::min(want.room_end, gap.range.end + kDatagramsBeyondVain * context_.settings.datagram_bytes);
     }
     next = want.gaps->after(gap.range.end);
   }
@@ -133,27 +142,35 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
     return false;
   }
 
-  // A request is served in one burst, which neither link's buffer should notice.
-  const Rate rate = holders_.rate_of(*holder);
-  const auto datagram = static_cast<double>(context_.settings.datagram_bytes);
-  const double bytes_min = std::clamp(pacer_.rate().bytes_in(timing.horizon), 2 * datagram, 8 * datagram);
-  const double bytes_max =
-      std::clamp(std::min(rate.bytes_in(timing.horizon / 10), pacer_.rate().bytes_in(timing.horizon / 60)),
-                 bytes_min, kRequestBytesMax);
-  const Range range = gap.range.within({gap.range.begin, gap.range.begin + static_cast<Offset>(bytes_max)});
+  const Range range = gap.range.within({gap.range.begin, gap.range.begin + request_bytes(*holder)});
   const auto bytes = static_cast<double>(range.size());
-  holders_.burden(*holder, rate.time_for(bytes), now);
+  holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
   pacer_.charge(bytes, now);
   context_.send(*holder, Request{need.origin, range, need.verified_only});
   ++context_.counters.repair_requests;
 
-  const Duration slack = is_small(gap) ? timing.horizon / 6 : timing.horizon * 2 / 3;
-  const Instant due = now + context_.peer(*holder).path.round_trip() + holders_.backlog(*holder, now) +
-                      std::min(context_.downlink_queue, timing.horizon) +
-                      slack * (1 + std::min(gap.attempts, 8) / 2);
+  const Instant due = now + patience_with(*holder, gap, now);
   want.gaps->change(range, [&](Gap& asked) { asked = {asked.range, due, gap.attempts + 1, holder}; });
   due_ = std::min(due_, due);
   return true;
+}
+
+// A request is served in one burst, which neither link's buffer should notice.
+std::uint64_t Requester::request_bytes(MemberId holder) const {
+  const Duration horizon = context_.timing.horizon;
+  const auto datagram = static_cast<double>(context_.settings.datagram_bytes);
+  const double least = std::clamp(pacer_.rate().bytes_in(horizon), 2 * datagram, 8 * datagram);
+  const double unnoticed =
+      std::min(holders_.rate_of(holder).bytes_in(horizon / 10), pacer_.rate().bytes_in(horizon / 60));
+  return static_cast<std::uint64_t>(std::clamp<double>(unnoticed, least, kRequestBytesMax));
+}
+
+// The time that an answer should take, and some slack, which grows with every second failure.
+Duration Requester::patience_with(MemberId holder, const Gap& gap, Instant now) const {
+  const Duration horizon = context_.timing.horizon;
+  const Duration slack = is_small(gap) ? horizon / 6 : horizon * 2 / 3;
+  return context_.peer(holder).path.round_trip() + holders_.backlog(holder, now) +
+         std::min(context_.downlink_queue, horizon) + slack * (1 + std::min(gap.attempts, 8) / 2);
 }
 
 }  // namespace tallyrun::multicast

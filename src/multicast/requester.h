@@ -36,8 +36,13 @@ class Requester {
   std::vector<Want> wants(Instant now);
   // Asks for the small gaps that are due. True if large ones are due too.
   bool survey(Want& want, Instant now);
+  // The streams take turns. Leaves those that are still waiting when the pacer's credit ends.
+  void ask_large(std::vector<Want>& wants, Instant now);
   bool ask_next_large(Want& want, Instant now);
   bool ask(const Want& want, Gap gap, Instant now);
+  std::uint64_t request_bytes(MemberId holder) const;
+  Duration patience_with(MemberId holder, const Gap& gap, Instant now) const;
+  void put_off(Gap& gap, bool holder_busy, Instant now);
   bool is_small(const Gap& gap) const { return gap.range.size() <= 8 * context_.settings.datagram_bytes; }
 
   Context& context_;

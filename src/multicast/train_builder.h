@@ -19,8 +19,6 @@ class TrainBuilder {
   std::size_t add_some(Chunk chunk);
   void add_all(Chunk chunk);
 
-  bool empty() const { return bytes_.empty(); }
-  std::size_t size() const { return bytes_.size(); }
   // Datagrams that have no room for another chunk.
   std::size_t datagrams_full() const;
   Slice finish();

@@ -1,0 +1,98 @@
+#include "multicast/grants.h"
+
+#include <cmath>
+
+namespace tallyrun::multicast {
+namespace {
+
+// Until a relay has heard that we want more, we take only some of what it has left: others do too.
+constexpr double kUnclaimedOfOwn = 0.7;
+constexpr double kUnclaimedOfOthers = 0.3;
+// Even of a full relay, or a stream that starts would have nothing until the next plans.
+constexpr double kUnclaimedMin = 0.05;
+// Keeps an idle relay's pressure a divisor.
+constexpr double kPressureMin = 0.01;
+// However long the queue, e^-6 of a grant is left, so that the stream keeps moving.
+constexpr double kCorrectionMax = 6;
+
+}  // namespace
+
+void Grants::on_plan() {
+  std::erase_if(routes_, [&](auto& route) {
+    return route.first != context_.self() && plan_.share_of(route.first) == 0;
+  });
+  routes_[context_.self()].share = 0;
+  for (const plan::RelayShare& share : plan_.shares) routes_[share.relay].share = share.fraction;
+}
+
+void Grants::update(const Lanes& lanes, Instant now) {
+  granted_ = capacity_ = Rate{};
+  for (auto& [id, route] : routes_) {
+    route.usable = id != context_.self() && is_usable(context_.peer(id), lanes, now);
+    if (route.usable) grant(id, route, route.share, now);
+  }
+  Route& direct = routes_[context_.self()];
+  direct.usable = true;
+  grant(context_.self(), direct, capacity_ > Rate{} ? direct.share : 1, now);
+  updated_ = now;
+}
+
+bool Grants::is_usable(const Peer& relay, const Lanes& lanes, Instant now) const {
+  const auto lane = lanes.find(relay.id);
+  return context_.is_direct(relay, now) && relay.report.terms && relay.report.terms->spare > Rate{} &&
+         (lane == lanes.end() || !lane->second.suspected(relay));
+}
+
+void Grants::grant(MemberId id, Route& route, double share, Instant now) {
+  const bool is_own = id == context_.self();
+  const Peer& relay = context_.peer(id);
+  const RelayTerms& terms = is_own ? plan_.terms : *relay.report.terms;
+  const Duration queue = is_own ? own_relay_.queue_smoothed(now) : relay.relay_queue;
+  const Duration round_trip = relay.path.round_trip();
+  const Duration round_trip_onward = (is_own ? context_.report : relay.report).round_trip_max;
+
+  route.capacity = terms.capacity;
+  route.distance = (round_trip + round_trip_onward) / 2 +
+                   terms.capacity.time_for(context_.datagram_payload()) + terms.price;
+  route.backlog.set_rate(planned_part(is_own, terms, share) * correction(queue, round_trip), 0s, now);
+  granted_ += route.backlog.rate();
+  capacity_ += terms.capacity;
+}
+
+// Dividing by the pressure shares out the whole relay, in proportion to what each origin plans for it.
+Rate Grants::planned_part(bool is_own, const RelayTerms& terms, double share) const {
+  const double part = share / std::max(terms.pressure, kPressureMin);
+  const double left = (1 - terms.pressure) * (is_own ? kUnclaimedOfOwn : kUnclaimedOfOthers);
+  const Rate unclaimed = terms.capacity * std::max(left, kUnclaimedMin);
+  return std::min({plan_.allowance * part, plan_.rate_announced * part + unclaimed, terms.capacity});
+}
+
+// How a relay's queue scales our grant. In the exponent, the loop's gain does not depend on how far the
+// plan is off; over two round trips, it does not oscillate. A swing that one of our own blocks explains
+// is answered more gently, or the relay would stand idle between large blocks.
+double Grants::correction(Duration queue, Duration round_trip) const {
+  const Timing& timing = context_.timing;
+  const Duration block_time =
+      std::min(plan_.allowance.time_for(context_.block_bytes_usual), 2 * timing.horizon);
+  const Duration response = std::max(timing.horizon * 2 / 3, 2 * round_trip);
+  const Duration excess = queue - timing.relay_queue_target();
+  const Duration explained = std::min(excess, block_time);
+  const double exponent = ratio(explained, response + 2 * block_time) + ratio(excess - explained, response);
+  return std::exp(-std::min(kCorrectionMax, exponent));
+}
+
+MemberId Grants::quickest(Instant now) const {
+  MemberId best = context_.self();
+  Duration soonest = Duration::max();
+  for (const auto& [id, route] : routes_) {
+    if (!route.usable) continue;
+    const Duration queue = id == context_.self() ? own_relay_.queue() : context_.peer(id).relay_queue;
+    const Duration arrival = route.backlog.rate().time_for(route.backlog.debt(now)) + queue + route.distance;
+    if (arrival >= soonest) continue;
+    soonest = arrival;
+    best = id;
+  }
+  return best;
+}
+
+}  // namespace tallyrun::multicast
