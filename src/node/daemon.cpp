@@ -29,6 +29,10 @@ std::uint64_t draw_seed() {
 absl::StatusOr<std::unique_ptr<Daemon>> Daemon::start(const Config& config, Log& log) {
   absl::StatusOr<Identity> identity = load_identity(config);
   TALLYRUN_TRY(identity);
+  for (const std::filesystem::path& file : exposed_secrets(config)) {
+    log.write(LogLevel::kWarning, "key_exposed",
+              fmt::format("anybody can get at it; run chmod 600 {}", file.string()));
+  }
   std::unique_ptr<Daemon> daemon{new Daemon{config, *std::move(identity), log}};
   TALLYRUN_TRY(daemon->open_engine());
   TALLYRUN_TRY(daemon->open_transport());

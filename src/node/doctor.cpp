@@ -29,11 +29,9 @@ Finding examine_key(const Config& config, const Identity& identity) {
   if (key_in_force(identity.keys, *identity.roster, identity.self) == nullptr) {
     return {Verdict::kFailure, "key", "the roster names a newer key; set member.key to it"};
   }
-  using std::filesystem::perms;
-  if (std::error_code ignored;
-      (std::filesystem::status(config.key, ignored).permissions() & perms::others_read) != perms::none) {
+  if (const std::vector<std::filesystem::path> exposed = exposed_secrets(config); !exposed.empty()) {
     return {Verdict::kWarning, "key",
-            fmt::format("anybody can read it; run chmod 600 {}", config.key.string())};
+            fmt::format("anybody can read it; run chmod 600 {}", exposed.front().string())};
   }
   return {Verdict::kFine, "key",
           fmt::format("{}, one of {} members in roster {}", identity.roster->find(identity.self)->name,

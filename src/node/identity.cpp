@@ -28,6 +28,18 @@ absl::StatusOr<Identity> load_identity(const Config& config) {
   return identity;
 }
 
+std::vector<std::filesystem::path> exposed_secrets(const Config& config) {
+  using std::filesystem::perms;
+  std::vector<std::filesystem::path> exposed;
+  for (const std::filesystem::path& file : {config.key, config.next_key, config.tls_key}) {
+    std::error_code error;
+    const perms granted = std::filesystem::status(file, error).permissions();
+    if (!error && (granted & (perms::others_read | perms::others_write)) != perms::none)
+      exposed.push_back(file);
+  }
+  return exposed;
+}
+
 const ledger::SigningKey* key_in_force(std::span<const ledger::SigningKey> keys, const ledger::Roster& roster,
                                        MemberId self) {
   const ledger::Member* const member = roster.find(self);

@@ -14,6 +14,9 @@ struct Identity {
 
 absl::StatusOr<Identity> load_identity(const Config& config);
 
+// The configuration's secret files that every user of the machine may read or write.
+std::vector<std::filesystem::path> exposed_secrets(const Config& config);
+
 // The one of `keys` that the roster names as the member's present key; null if there is none.
 const ledger::SigningKey* key_in_force(std::span<const ledger::SigningKey> keys, const ledger::Roster& roster,
                                        MemberId self);
