@@ -7,6 +7,9 @@ namespace {
 
 // An incarnation is a count of starts, above random bits that tell apart two starts from copies of one disk.
 constexpr int kRandomBits = 24;
+// A waived member may be the only one to know of earlier starts. A recovery leaps over 65,536 of them, so
+// that its first block proves a fork at once, whatever the heights.
+constexpr ledger::Incarnation kLeap = ledger::Incarnation{1} << (kRandomBits + 16);
 // An honest member knows of one higher incarnation, and is content once that is outbid.
 constexpr int kOutbidsHonestMax = 3;
 
@@ -99,6 +102,8 @@ void Startup::waive(MemberId peer, Instant now) {
   survey_.waive(peer);
   if (context_.multicast.is_live(peer, now)) overruled_.insert(peer);
   survey_at_ = now;
+  if (phase_ == Phase::kSurveying && keeper_.latest().recovering && !std::exchange(leapt_, true))
+    bid_above(incarnation() + kLeap, now);
 }
 
 void Startup::poll(Instant now) {

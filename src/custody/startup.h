@@ -66,7 +66,7 @@ class Startup {
   Instant began_at_, survey_at_, inquire_at_;
   std::optional<Instant> majority_since_;
   std::optional<Landmark> confirmed_checkpoint_;
-  bool confirming_ = false, yielded_ = false;
+  bool confirming_ = false, yielded_ = false, leapt_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -172,14 +172,21 @@ TEST(Recovery, TheStreamOfAnOriginThatDiesWhileStartingEvensOut) {
   EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
 }
 
-// Only m2 remembers m0's stream, all of it trimmed, and the operator tells m0 to do without m2.
-class WaivedHolder : public testing::Test {
+// Only m2 remembers m0's stream, and the operator tells m0 to do without m2. The parameters are whether that
+// stream is trimmed, and how often m0 had started before.
+class WaivedHolder : public testing::TestWithParam<std::tuple<bool, int>> {
  protected:
   void SetUp() override {
-    network.settings.custody.retention = 1s;
+    if (trimmed()) network.settings.custody.retention = 1s;
     network.start_all();
+    for (int start = 1; start < std::get<int>(GetParam()); ++start) {
+      network.kill(0);
+      network.start(0);
+      ASSERT_TRUE(network.run_until_serving(0));
+    }
     for (std::uint64_t number = 1; number <= 3; ++number) network.save(0, number, "a");
-    ASSERT_TRUE(network.run_until_trimmed(2, 0, 4));
+    ASSERT_TRUE(trimmed() ? network.run_until_trimmed(2, 0, 4)
+                          : network.run_until_read({2}, 0, {"a", "a", "a"}));
     network.isolate({2});
     for (const std::size_t index : {0, 1}) network.wipe(index);
     for (const std::size_t index : {0, 1}) {
@@ -188,26 +195,40 @@ class WaivedHolder : public testing::Test {
     }
     ASSERT_TRUE(network.run_until_serving(0));
   }
+  static bool trimmed() { return std::get<bool>(GetParam()); }
 
   TestNetwork network{3};
 };
 
-TEST_F(WaivedHolder, CountsAgainIfItIsBackBeforeTheNextBatch) {
+INSTANTIATE_TEST_SUITE_P(Histories, WaivedHolder, testing::Combine(testing::Bool(), testing::Values(1, 3)));
+
+TEST_P(WaivedHolder, CountsAgainIfItIsBackBeforeTheNextBatch) {
   network.heal();
-  ASSERT_TRUE(network.run_until_trimmed(0, 0, 4));
+  ASSERT_TRUE(trimmed() ? network.run_until_trimmed(0, 0, 4)
+                        : network.run_until_read({0}, 0, {"a", "a", "a"}));
   EXPECT_EQ(network.save(0, 4, "b").sequence, 4);
+  if (trimmed()) {
+    EXPECT_EQ(network.refusal(0, network.batch(0, 2, "a")), Reason::kAlreadySaved);
+  } else {
+    EXPECT_EQ(network.save(0, 2, "a").sequence, 2);
+  }
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"b"}, {4}));
+  network.run(20s);
+  for (std::size_t index = 0; index < 3; ++index) EXPECT_FALSE(network.status(index).streams[0].forked);
 }
 
-TEST_F(WaivedHolder, OtherwiseRaisesAnAlarmAndThenProvesTheFork) {
+TEST_P(WaivedHolder, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
   EXPECT_EQ(network.save(0, 4, "b").sequence, 1);
   network.heal();
-  network.run(20s);
-  EXPECT_THAT(network.node(0).log, HasSubstr("m2 says that it holds more"));
-  for (std::uint64_t number = 5; number <= 6; ++number) network.submit(0, network.batch(0, number, "c"));
   for (std::size_t index = 0; index < 3; ++index) {
     EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; }));
+    EXPECT_THAT(network.node(index).log, HasSubstr("m0 has signed two histories"));
   }
+  EXPECT_THAT(network.node(0).log, HasSubstr("m2 says that it holds more"));
+  network.run(1s);
+  network.kill(0);
+  network.start(0);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 5, "c")), Reason::kHalted);
 }
 
 // The one way to a fork without malice: m0 is cut off together with m4, saves what only m4 gets, and is
