@@ -7,6 +7,7 @@ namespace {
 
 // A period's heartbeats leave in this many batches: no burst, and few wake-ups.
 constexpr std::size_t kBatchesPerPeriod = 20;
+constexpr std::uint64_t kSerialMax = UINT64_MAX - UINT32_MAX;
 constexpr std::size_t kRunsRemembered = 4;
 
 }  // namespace
@@ -48,13 +49,7 @@ void Heartbeats::hurry_all() {
 // run that it has left stays left, unless it speaks to us itself and its successor never has.
 bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const {
   const Correspondent& known = correspondents_[index_of(author.id)];
-  if (known.run == heartbeat.run) {
-    // One false serial must not silence a member for the rest of its run. No datagram is this late.
-    constexpr std::uint64_t kSerialsLateMax = 64;
-    const bool was_false =
-        direct && !context_.is_live(author, now) && known.serial_heard - heartbeat.serial > kSerialsLateMax;
-    return heartbeat.serial <= known.serial_heard && !was_false;
-  }
+  if (known.run == heartbeat.run) return heartbeat.serial <= known.serial_heard;
   const bool left = std::count(known.runs_before.begin(), known.runs_before.end(), heartbeat.run) > 0;
   return left && context_.is_live(author, now) && (!direct || known.heard_directly);
 }
@@ -76,7 +71,12 @@ void Heartbeats::on_new_run(Peer& author, const Heartbeat& heartbeat) {
 bool Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now) {
   Correspondent& known = correspondents_[index_of(author)];
   Peer& peer = context_.peer(author);
-  if (is_stale(peer, heartbeat, direct, now)) return false;
+  // One false serial must not silence a member for the rest of its run. Since an old heartbeat may never
+  // count, it is the author that skips ahead.
+  if (heartbeat.serial_awaited < kSerialMax)
+    known.serial_sent = std::max(known.serial_sent, heartbeat.serial_awaited);
+  known.is_behind = is_stale(peer, heartbeat, direct, now);
+  if (known.is_behind) return false;
   if (known.run != heartbeat.run) on_new_run(peer, heartbeat);
   known.heard_directly |= direct;
   known.serial_heard = heartbeat.serial;
@@ -110,6 +110,7 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   const Peer& peer = context_.peer(to);
   Heartbeat heartbeat{
       .run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = known.note};
+  if (known.is_behind && !context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_heard;
   compose_(peer, heartbeat, now);
   post_.send(to, Post::Kind::kHeartbeat, encode(heartbeat), urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.

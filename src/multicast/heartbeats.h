@@ -34,7 +34,8 @@ class Heartbeats {
     std::uint64_t serial_sent = 0;
     std::optional<std::uint32_t> run;
     std::uint64_t serial_heard = 0;
-    bool heard_directly = false;  // in this run
+    bool heard_directly = false;
+    bool is_behind = false;  // its last heartbeat was stale  // in this run
     std::vector<std::uint32_t> runs_before;
   };
 

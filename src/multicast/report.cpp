@@ -11,6 +11,7 @@ constexpr std::array kRates{&Report::uplink, &Report::uplink_used, &Report::down
 constexpr std::array kFlags{&Report::catching_up,        &Report::muted,
                             &Report::gathering,          &Report::sees_loss,
                             &Report::downlink_congested, &Report::sees_heavy_loss};
+constexpr std::uint64_t kAwaitsSerial = 1 << 13;
 constexpr double kPressureScale = 1e4;
 
 void write(Writer& out, const RelayTerms& terms) {
@@ -37,7 +38,8 @@ Bytes encode(const Heartbeat& heartbeat) {
   out.varint(heartbeat.serial);
   std::uint64_t flags = report.terms ? 1 : 0;
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
-  out.varint(flags);
+  out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
+  if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
   for (const auto rate : kRates) write(out, report.*rate);
   out.varint(report.stream_end);
   write(out, report.round_trip_max);
@@ -53,6 +55,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   Heartbeat heartbeat{in.fixed<std::uint32_t>(), in.varint()};
   Report& report = heartbeat.report;
   const std::uint64_t flags = in.varint();
+  if ((flags & kAwaitsSerial) != 0) heartbeat.serial_awaited = in.varint();
   for (std::size_t i = 0; i < kFlags.size(); ++i) report.*kFlags[i] = (flags & 2U << i) != 0;
   for (const auto rate : kRates) report.*rate = std::min(read_rate(in), kUnlimited);
   report.stream_end = in.varint(kOffsetMax);

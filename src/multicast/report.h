@@ -38,6 +38,7 @@ struct Heartbeat {
   Rate planned;         // how much of its stream the author plans to relay through the addressee
   Offset held_end = 0;  // how much it holds of the addressee's stream, if that one is gathering
   ByteView note;
+  std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
 };
 
 Bytes encode(const Heartbeat& heartbeat);
