@@ -47,8 +47,7 @@ void Faults::kill_for_good(MemberId member) {
 void Faults::wipe(MemberId member, Disks disks, Duration length) {
   note(member, fmt::format("loses {}", name_of(disks)), length);
   hold(member, length);
-  harm(member, disks);
-  ++replacements_[member];
+  replace(member, disks);
   for (Disk* disk : disks_of(member, disks)) disk->wipe();
 }
 
@@ -60,8 +59,7 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
     if (replacements != replacements_[member]) return;
     note(member, fmt::format("has {} rewound", name_of(disks)), length);
     hold(member, length);
-    harm(member, disks);
-    ++replacements_[member];
+    replace(member, disks);
     for (const auto& [disk, backup] : backups) disk->restore(backup);
     if (disks == Disks::kReplicas) return;
     world_.oracle.record(member).rewound_at = world_.timeline.now();
@@ -75,7 +73,12 @@ void Faults::damage(MemberId member, Disks disks) {
   if (const Machine& machine = world_.machine(member); machine.is_up() && disks != Disks::kReplicas) {
     world_.oracle.record(member).damaged_in_run = machine.run();
   }
-  for (Disk* disk : disks_of(member, disks)) world_.trace.say(Detail::kFaults, "    {}", disk->damage(dice_));
+  for (Disk* disk : disks_of(member, disks)) {
+    const std::string what = disk->damage(dice_);
+    world_.trace.say(Detail::kFaults, "    {}", what);
+    if (what.find("origin/record") != std::string::npos)
+      world_.oracle.record(member).forgot_at = world_.timeline.now();
+  }
 }
 
 void Faults::fill(MemberId member, Disks disks, Duration length) {
@@ -192,6 +195,12 @@ void Faults::hold(MemberId member, Duration length) {
 void Faults::harm(MemberId member, Disks disks) {
   if (disks != Disks::kReplicas) world_.oracle.record(member).harmed_at = world_.timeline.now();
   if (disks != Disks::kOriginLog) world_.oracle.record(member).replicas_harmed_at = world_.timeline.now();
+}
+
+void Faults::replace(MemberId member, Disks disks) {
+  harm(member, disks);
+  ++replacements_[member];
+  if (disks != Disks::kReplicas) world_.oracle.record(member).forgot_at = world_.timeline.now();
 }
 
 std::vector<Disk*> Faults::disks_of(MemberId member, Disks disks) {

@@ -45,6 +45,7 @@ class Faults {
   void disturb(MemberId member, Duration length);
   void hold(MemberId member, Duration length);
   void harm(MemberId member, Disks disks);
+  void replace(MemberId member, Disks disks);
   std::vector<Disk*> disks_of(MemberId member, Disks disks);
 
   World& world_;

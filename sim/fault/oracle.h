@@ -18,6 +18,7 @@ struct Record {
   static constexpr Moment kNone = -1s;
 
   Moment harmed_at = kNone;  // its origin log was wiped, rewound or damaged
+  Moment forgot_at = kNone;  // the last of those that touched its records
   Moment replicas_harmed_at = kNone;
   std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of it

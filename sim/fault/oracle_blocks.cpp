@@ -120,7 +120,7 @@ bool Oracle::may_have_missed_rewind(MemberId member, Moment deed) {
 bool Oracle::most_were_harmed_since(Moment moment) {
   const std::vector<MemberId> members = world_.members();
   const auto forgot = [&](MemberId member) {
-    return record(member).dead || record(member).harmed_at >= moment;
+    return record(member).dead || record(member).forgot_at >= moment;
   };
   return 2 * std::count_if(members.begin(), members.end(), forgot) > std::ssize(members);
 }

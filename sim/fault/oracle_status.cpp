@@ -34,9 +34,10 @@ void Oracle::inspect(Machine& machine) {
       "bounded memory", "{} bytes of batches wait at {}", status.custody.waiting_bytes, member);
 
   // A member that has left may hold a history that the others have since lost and replaced.
-  if (!world_.registry.is_member(member)) return;
+  const bool has_left = !world_.registry.is_member(member);
   for (const custody::StreamStatus& told : status.custody.streams) {
     Stream& stream = world_.chronicle.stream(told.origin);
+    if (has_left && stream.has_branches()) continue;
     trace.expect(!told.forked || stream.may_fork, "no false alarm", "{} says that {} has forked", member,
                  told.origin);
 

@@ -88,6 +88,14 @@ std::string lack_in_whole_stream(World& world, const Statuses& statuses, MemberI
   return lack_of_delivery(world, statuses, origin, chain.empty() ? 0 : chain.back()->tip.next_sequence);
 }
 
+const Entry* first_not_held_by_all(World& world, const Statuses& members, const Entry& hole) {
+  for (const Entry* entry : world.chronicle.stream(hole.origin()).chain) {
+    const auto holds = [&](const auto& told) { return world.machine(told.first).holds(*entry); };
+    if (entry == &hole || !std::all_of(members.begin(), members.end(), holds)) return entry;
+  }
+  return &hole;
+}
+
 std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
   if (world.chronicle.stream(origin).may_fork &&
@@ -106,14 +114,17 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   const Entry* hole = world.oracle.first_hole(origin);
   if (!hole) return lack;
 
-  // Those that report damage may be stuck, and an origin that cannot start holds up its whole stream.
+  // Those that report damage may be stuck, and an origin that cannot start keeps its stream from spreading.
   Statuses unhurt = statuses;
   std::erase_if(unhurt, [&](const auto& told) { return stream_in(told.second, origin).damaged_bytes > 0; });
   if (statuses.contains(origin)) {
     const custody::State state = statuses.at(origin).state;
     // A block that nobody remembers is simply replaced.
     if (unhurt.size() == statuses.size() && !hole->trimmed) return lack;
-    if (state == custody::State::kRecovering || state == custody::State::kStarting) unhurt.clear();
+    if (state == custody::State::kRecovering || state == custody::State::kStarting) {
+      unhurt.erase(origin);
+      hole = first_not_held_by_all(world, unhurt, *hole);
+    }
   }
   world.trace.count("limit: no copy of a block is left");
   return lack_of_delivery(world, unhurt, origin, hole->block.header.first_sequence);

@@ -65,7 +65,8 @@ class Story {
       const custody::Status status = world_.machine(member).status().custody;
       std::vector<MemberId> dead = status.waiting_for;
       std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
-      if (!dead.empty() && a_start_may_need_everyone()) faults_.waive(member, dead);
+      if (!dead.empty() && (status.state == custody::State::kRecovering || lacks_witnesses(member)))
+        faults_.waive(member, dead);
     }
   }
 
@@ -143,12 +144,14 @@ class Story {
     }
   }
 
-  // A member that has lost its memory is no witness, and a liar can make a node doubt its disk.
-  bool a_start_may_need_everyone() {
+  // A member that has lost its memory, or doubted it, is no witness of another's start.
+  bool lacks_witnesses(MemberId starter) {
+    const auto witnesses = std::ranges::count_if(running(), [&](MemberId member) {
+      const Record& record = world_.oracle.record(member);
+      return member != starter && record.harmed_at < 0s && !record.was_misled;
+    });
     return world_.setup.settings[0].custody.restart_needs_everyone ||
-           std::ranges::any_of(world_.members(), [&](MemberId member) {
-             return world_.oracle.record(member).harmed_at >= 0s || world_.oracle.record(member).was_misled;
-           });
+           2 * witnesses < std::ssize(world_.members()) - 1;
   }
 
   bool is_behind_its_chain(MemberId origin) {

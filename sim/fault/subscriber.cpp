@@ -34,7 +34,7 @@ bool Subscriber::pins(const Entry& entry) const {
 // A commit is confirmed once a majority would notice its loss.
 bool Subscriber::may_be_forgotten(Moment committed_at) const {
   const Record& record = world_.oracle.record(home());
-  return record.harmed_at >= committed_at &&
+  return record.forgot_at >= committed_at &&
          (record.waived_at >= committed_at || world_.oracle.most_were_harmed_since(committed_at));
 }
 
