@@ -16,11 +16,32 @@ class HeartbeatsOfBob : public testing::Test {
     return heartbeats.on_heartbeat(kBob, {run, serial}, false, now);
   }
 
+  const Heartbeat& next_to_bob() {
+    for (int turn = 0; turn < 2; ++turn) heartbeats.poll(now += 1s);
+    return last_sent;
+  }
+
   Instant now = kStart;
   TestContext context{2, kAnn};
   PostOffice post{context};
-  Heartbeats heartbeats{context, post, {}, now};
+  Heartbeat last_sent;
+  Heartbeats heartbeats{context, post,
+                        [this](const Peer&, Heartbeat& heartbeat, Instant) { last_sent = heartbeat; }, now};
 };
+
+TEST_F(HeartbeatsOfBob, StayOldAfterAFalseSerialButBobIsToldWhatToSkip) {
+  EXPECT_TRUE(direct(1, 5000));
+  now += 1min;
+  EXPECT_FALSE(direct(1, 6));
+  EXPECT_EQ(decode_heartbeat(encode(next_to_bob()))->serial_awaited, 5000);
+  EXPECT_TRUE(direct(1, 5001));
+  EXPECT_EQ(next_to_bob().serial_awaited, 0);
+}
+
+TEST_F(HeartbeatsOfBob, MakeOursSkipPastWhatHeAwaits) {
+  EXPECT_TRUE(heartbeats.on_heartbeat(kBob, {.run = 1, .serial = 1, .serial_awaited = 5000}, true, now));
+  EXPECT_GT(next_to_bob().serial, 5000);
+}
 
 TEST_F(HeartbeatsOfBob, NeverGoBackWithinARun) {
   EXPECT_TRUE(direct(1, 5));
