@@ -27,6 +27,12 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
     source = {likely && context_.random.chance(0.6) ? likely : anyone(), now};
     return source.member;
   }
+  // Now and then somebody else, who may have it by now.
+  const bool scarce = now - need.scarcity.lacked_at < context_.timing.liveness();
+  const std::optional<MemberId> supplier = if_direct(need.scarcity.supplier);
+  if (scarce && supplier && gap.attempts < 2 && supplier != gap.asked &&
+      (gap.attempts > 0 || context_.random.chance(0.85)))
+    return supplier;
   // Two neighbours, then those who must have it. Chance again, in case they are wrong.
   switch (gap.attempts % 5) {
     case 2:

@@ -18,11 +18,18 @@ class Holders {
     std::optional<MemberId> member;
     Instant useful_at;  // when it was chosen, or the block last grew
   };
+  // A stream that few members have, such as the backlog of an origin that was cut off. Asking the
+  // neighbours first for every part of it would get hardly any.
+  struct Scarcity {
+    Instant lacked_at = kLongAgo;      // when a holder last lacked a large range
+    std::optional<MemberId> supplier;  // who last sent a useful repair
+  };
   struct Need {
     MemberId origin{};
     std::optional<MemberId> claimant;
     bool verified_only = false;
     Source* source = nullptr;
+    Scarcity scarcity;
   };
 
   explicit Holders(Context& context) : context_{context} {}

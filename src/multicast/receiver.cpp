@@ -59,6 +59,8 @@ void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
     const Inflow::Taken taken = inflow.add(chunk, from, room, now + patience_, now);
     if (Holders::Source& source = stream(chunk.origin).source; taken.bytes > 0 && source.member == from)
       source.useful_at = now;
+    if (taken.bytes > 0 && (chunk.leg == Leg::kRepair || chunk.leg == Leg::kHearsay))
+      stream(chunk.origin).scarcity.supplier = from;
     context_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
     context_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   });
@@ -91,7 +93,8 @@ void Receiver::on_claim(MemberId from, MemberId origin, Offset end, Instant now)
   if (!is_gathered(origin)) return;
   const Timing& timing = context_.timing;
   const bool from_origin = from == origin && !context_.peer(from).report.gathering;
-  if (end > stream(origin).inflow.gaps().first_missing()) stream(origin).claimant = from;
+  const bool can_be_asked = context_.is_direct(context_.peer(from), now);
+  if (can_be_asked && end > stream(origin).inflow.gaps().first_missing()) stream(origin).claimant = from;
   change(origin, now, [&](Inflow& inflow) {
     // The origin's word comes straight, while its chunks make a detour and wait in a queue.
     inflow.extend(end, now + patience_ + (from == origin ? timing.horizon / 2 : 0s), now);

@@ -17,6 +17,7 @@ class Receiver {
     std::optional<MemberId> claimant;  // who last said that it has more than we do
     Instant sought = kLongAgo;
     Holders::Source source;
+    Holders::Scarcity scarcity;
   };
 
   explicit Receiver(Context& context) : context_{context} {}

@@ -36,6 +36,10 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   if (receiver_.has_stream(lack.origin)) {
     Receiver::Stream& stream = receiver_.stream(lack.origin);
     give_up_in(stream.inflow.gaps(), stream.source);
+    if (bytes > 0 && !lack.busy && lack.range.size() >= 4 * context_.settings.datagram_bytes) {
+      stream.scarcity.lacked_at = now;
+      if (stream.scarcity.supplier == from) stream.scarcity.supplier.reset();
+    }
   }
   for (Mender::Job& job : mender_.running()) {
     if (job.origin == lack.origin) give_up_in(job.gaps, job.source);
@@ -52,7 +56,7 @@ std::vector<Requester::Want> Requester::wants(Instant now) {
   for (const MemberId origin : receiver_.unfinished()) {
     Receiver::Stream& stream = receiver_.stream(origin);
     if (stream.inflow.gaps().empty()) continue;
-    wants.push_back({{origin, stream.claimant, false, &stream.source},
+    wants.push_back({{origin, stream.claimant, false, &stream.source, stream.scarcity},
                      &stream.inflow.gaps(),
                      stream.inflow.wary_end(),
                      receiver_.room_end(origin, now)});
