@@ -51,6 +51,9 @@ class Oracle {
 
   // Whether most members have had their origin logs, and so their memories, harmed since then.
   bool most_were_harmed_since(Moment moment);
+  // Whether it was rewound past this moment, and may then have been answered only by the half that knew
+  // nothing.
+  bool may_have_met_the_other_half(MemberId member, Moment deed);
 
   // oracle_answers.cpp: what clients are told.
 

@@ -95,7 +95,8 @@ bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
   const auto was_restored = [&](MemberId holder) {
     return record(holder).rewound_at > world_.machine(origin).started_at();
   };
-  if (!holders.empty() && std::all_of(holders.begin(), holders.end(), was_restored)) {
+  if (lost.was_gone_at_start && !holders.empty() &&
+      std::all_of(holders.begin(), holders.end(), was_restored)) {
     world_.trace.count("limit: a backup brought a lost block back");
     return true;
   }
@@ -115,6 +116,20 @@ bool Oracle::may_have_missed_rewind(MemberId member, Moment deed) {
     return other.first != member && other.second.rewound_at >= own.rewound_to;
   });
   return deed - own.rewound_to < kShortRewind || witness_rewound;
+}
+
+bool Oracle::may_have_met_the_other_half(MemberId member, Moment deed) {
+  const Record& own = record(member);
+  std::vector<MemberId> peers = world_.members();
+  std::erase(peers, member);
+  const auto disturbed_after = [&](Moment moment) {
+    return std::count_if(peers.begin(), peers.end(),
+                         [&](MemberId peer) { return record(peer).disturbed_until > moment; });
+  };
+  const std::ptrdiff_t count = std::ssize(peers);
+  return own.rewound_at >= deed && count % 2 == 0 && disturbed_after(own.rewound_to) == count &&
+         2 * disturbed_after(own.rewound_at) >= count &&
+         !world_.machine(member).settings().custody.restart_needs_everyone;
 }
 
 bool Oracle::most_were_harmed_since(Moment moment) {

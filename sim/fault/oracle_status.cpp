@@ -9,6 +9,10 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
     past.was_misled = true;
     world_.trace.count("limit: a lie made a node doubt its disk");
   }
+  if (notice.topic == "start") {
+    for (Entry* entry : world_.chronicle.stream(member).chain)
+      entry->was_gone_at_start = !entry->trimmed && holders_of(*entry).empty();
+  }
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }
 

@@ -35,7 +35,9 @@ bool Subscriber::pins(const Entry& entry) const {
 bool Subscriber::may_be_forgotten(Moment committed_at) const {
   const Record& record = world_.oracle.record(home());
   return record.forgot_at >= committed_at &&
-         (record.waived_at >= committed_at || world_.oracle.most_were_harmed_since(committed_at));
+         (record.waived_at >= committed_at ||
+          world_.oracle.may_have_met_the_other_half(home(), committed_at) ||
+          world_.oracle.most_were_harmed_since(committed_at));
 }
 
 ledger::Position Subscriber::position(MemberId origin) const {
