@@ -37,3 +37,7 @@ allow for at least one turn.
 **The allocator.** On `full-rate`, glibc's `malloc` led the engine's profile after copying. Six short runs each on an idle
 32-core machine, before the fix above, gave 0.23-0.35 of the optimum with glibc and 0.28-0.42 with jemalloc; three
 earlier ones gave 0.17-0.30 and 0.08-0.31. That decides nothing. We chose jemalloc for the 9% in the first table.
+
+It first kept freed pages for 3 s, which broke the memory bound of the test with 24 clients of 16 MiB each. Three runs
+for each setting peaked at 241-259 MB (3 s), 198-225 (1 s), 197-199 (0.3 s, chosen) and 176-180 (not at all). The
+tables above are from 3 s.

@@ -3,7 +3,7 @@
 #include "cli/commands.h"
 
 // jemalloc's settings. Each arena keeps what was freed in it for a while, and that counts as resident.
-const char* malloc_conf = "narenas:4,dirty_decay_ms:3000";
+const char* malloc_conf = "narenas:4,dirty_decay_ms:300";
 
 namespace tallyrun::cli {
 namespace {
