@@ -1,0 +1,44 @@
+# A security read
+
+Read by somebody who had not written it: the key exchange, sealing and replay window (`src/net`); keys, signatures, rosters and
+their decoders (`src/ledger`); notes, letters, parcels and what a start does with them (`src/custody`, `src/engine`); the API and
+HTTP; key files and logs; the stores' envelopes, manifests and records. Of `src/multicast`, only the couriers. OpenSSL, gRPC and
+CivetWeb were taken on trust. No format changed.
+
+**Sound.** Each session and direction has its own key, and counters cannot wrap. Every signed digest begins with the network and
+a tag that is no prefix of another. TLS signs longer messages than any digest, so it can share the identity key. The binary
+decoders check lengths before they allocate. Key files are made with mode 600, and no secret reaches a log.
+
+## Fixed
+
+The decoders were well fuzzed. The trouble was in messages that are well formed and untrue, so `src/engine/liar_test.cpp` now
+has a member that says whatever a test likes. The first eight were shown by a test that failed before the fix.
+
+| who | could | now | test |
+| --- | --- | --- | --- |
+| a member | stop a restarting node **for good** with one note: it named the highest credible incarnation or counter, the node went above it, and from then on disbelieved every honest answer | numbers just above the node's own, or a majority's, are credible too | `LiarAboutNumbers.…` |
+| a member | hold off the roster that removes it, by dripping a false one for hours; and keep any checkpoint from a wiped node | after a lease, a second holder is drawn by lot | `Liar.CannotHoldOff…`, `Liar.CannotKeep…` |
+| a client | crash the node with an unsigned roster of one key, `a.a.a.…`, which overflowed the stack in toml++ | dots on a line are bounded | `Hostile.ARosterThatNests…` |
+| an outsider | take all places in the key exchange from 128 addresses | callers from members' addresses displace others | `…StrangersFromManyAddresses…` |
+| a member | hold up a start without being named, so that nobody knew whom to waive | status names it | `Liar.IsNamedIf…` |
+| a member | use up the reads with which forks are found, and have any number of proofs checked | a ration for each peer | `Liar.CannotUseUpTheAnswers…` |
+| a client | make the node take 488 MB with a cursor of empty positions | a size limit for each call | `Hostile.ARequestOfMillions…` |
+| the operator | by a slip, free a member's id or bring a former member back | such a roster is refused | `Roster.KeepsEveryIdTaken…` |
+| a member | sign a checkpoint at an offset that no frame can carry, so that others' reports of what they hold became malformed | refused | `Liar.CannotMakeANodeJump…` |
+| a member | cost 9,000 signature checks with 1 MiB of unsigned blocks | the run is searched by halves | `VerifyRun.FindsWhere…` |
+| a local user | read a key file that was opened up by mistake, with only `doctor` to say so | a warning at each start, for the TLS key too | `Secrets.…` |
+
+**A fork behind a waiver** was not always proven. If the holder had trimmed, the proof is a later incarnation at a lower height. But
+a node that has lost its disk and hears only forgetful peers counts its starts from one again, so its incarnation could be the lower. The
+test passed because it saved until the heights met. A recovery with a waiver now leaps ahead, and the test saves nothing more.
+
+## Left, and stated in [the threat model](../docs/guarantees.md#threat-model)
+
+- **A retired key is good at any height.** To bound it, the roster must say at which height each key ended, which changes its format and
+  which the operator does not know. A rule in the receiver alone would not stop a false proof of a fork. Taking the key off the roster
+  after trimming closes it (`Liar.CanHaltAStreamWithItsRetiredKeyOnly…`).
+- **The API has no roles and no fair shares.** Both need a client's identity, and on loopback there is none.
+- **The operator's key cannot be changed in service.** Each member can change it in its file (`RosterChange.ToAnotherOperator…`). After
+  a theft that is the only sound way, since the thief could sign a handover too.
+- **A courier can repeat a post**: its tag covers nothing that the addressee chose. That needs a change on the wire. Found by reading, not tried.
+- **HTTP does not check the host name.** Probes and scrapers come under names that the node does not know.
