@@ -29,7 +29,7 @@ On its first 2,000 seeds 99 failed. Most of those were the first bug here, or th
 | With one hub between all members and 13% loss, nothing was repaired. | The heartbeats that the hub carried took all that it believed its uplink to be, and a busy answer was followed at once by the same request. | Control takes at most half of the rate from data. A holder that keeps refusing is left alone for a while. |
 | Under 15% random loss, a member caught up at 20 kB/s on a link of 20 Mbit/s. | Clocks that drift apart passed for a standing queue, which never drained, and five lost datagrams for a policer. | A one-way queue is bounded by the round trip's, and a policer takes 25 losses. |
 | The multicast passed its memory limit by more than a block. | Sending, gathering and mending each took a block on top. | They share one allowance, and a saved block waits for its room. |
-| One false serial number silenced a member until it restarted. | Every later heartbeat looked old. | A far lower serial counts again if it comes directly, after a silence. |
+| One false serial number silenced a member until it restarted. | Every later heartbeat looked old. | The receiver says which serial it awaits, and the author skips past it. (Accepting a lower one, the first fix, let a delayed note count as new.) |
 | A member that had lost its replicas never got one stream back. | A late note from before the origin had settled closed the fence again. | A settled fence stays open. |
 | On narrow links with large datagrams, an origin sent one piece for ever and nothing else. | The piece timed out at each relay in turn, and rerouted pieces go first. | After four relays the origin sends it itself. |
 | After a member was dismissed, a node with little memory received nothing more. | The multicast went on gathering that stream, into blocks that nobody took. | The stream is suspended. |
