@@ -156,7 +156,9 @@ class Story {
 
   bool is_behind_its_chain(MemberId origin) {
     const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
-    return !chain.empty() && !chain.back()->trimmed && world_.oracle.holders_of(*chain.back()).empty();
+    return !chain.empty() && !chain.back()->trimmed &&
+           chain.back()->sealed_in_run != world_.machine(origin).run() &&
+           world_.oracle.holders_of(*chain.back()).empty();
   }
 
   // A liar can invent consumers that a recovering node then waits for.
