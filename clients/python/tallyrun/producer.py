@@ -79,8 +79,7 @@ class Producer:
     def _run(self):
         try:
             while not self._closed:
-                if self._node_answers():
-                    self._converse()
+                self._converse()
                 self._give_up("unreachable", "the node is out of reach", _is_overdue)
                 time.sleep(RECONNECT_SECONDS)
         finally:
@@ -88,7 +87,6 @@ class Producer:
             self._give_up("closed", "the producer is closed", lambda entry: True)
 
     def _node_answers(self) -> bool:
-        """Asked first, because a batch handed to a call that cannot connect would be in doubt for nothing."""
         try:
             identity = self._node.submission.Describe(DescribeRequest(), timeout=2)
         except grpc.RpcError:
@@ -96,12 +94,17 @@ class Producer:
         return (identity.network, identity.member) == (self._identity.network, self._identity.member)
 
     def _converse(self):
-        over = threading.Event()
+        connected, over = threading.Event(), threading.Event()
         with self._sendable:
             if self._closed:
                 return
-            self._call = self._node.submission.SubmitStream(self._requests(over))
+            self._call = self._node.submission.SubmitStream(self._requests(connected, over))
         try:
+            # A batch handed to a call that cannot connect would be in doubt for nothing. Only an answer
+            # that comes after the call's start shows that the node was there for it.
+            if not self._node_answers():
+                return
+            connected.set()
             for response in self._call:
                 with self._sendable:
                     now = time.monotonic()
@@ -113,20 +116,26 @@ class Producer:
         finally:
             with self._sendable:
                 over.set()
+                connected.set()
                 self._call.cancel()
                 self._outbox.on_broken()
                 self._sendable.notify_all()
 
-    def _requests(self, over: threading.Event):
+    def _requests(self, connected: threading.Event, over: threading.Event):
         """gRPC draws from this on a thread of its own, which may outlive the call."""
-        while True:
-            with self._sendable:
-                while not over.is_set() and (request := self._outbox.next_request(now := time.monotonic())) is None:
-                    rest = self._outbox.resting_until - now
-                    self._sendable.wait(rest if rest > 0 else None)
-                if over.is_set():
-                    return
+        connected.wait()
+        while request := self._next_request(over):
             yield request
+
+    def _next_request(self, over: threading.Event):
+        with self._sendable:
+            # gRPC knows of a break before the thread that reads the answers does.
+            while not over.is_set() and not self._call.done():
+                if request := self._outbox.next_request(now := time.monotonic()):
+                    return request
+                rest = self._outbox.resting_until - now
+                self._sendable.wait(rest if rest > 0 else None)
+        return None
 
     def _give_up(self, reason: str, message: str, hopeless):
         with self._answered:
