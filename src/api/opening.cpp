@@ -87,7 +87,7 @@ absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant 
     for (const custody::StreamStatus& stream : status.streams) {
       if (!origins.empty() && !std::binary_search(origins.begin(), origins.end(), stream.origin)) continue;
       interest_.cursor.positions.insert(
-          {stream.origin, {oldest ? stream.first_sequence : stream.next_sequence}});
+          {stream.origin, {oldest ? stream.first_sequence : stream.next_offered}});
     }
   }
   // A consumer of some streams holds back those that its cursor names.

@@ -24,7 +24,8 @@ std::string_view name_of(State state);
 struct StreamStatus {
   MemberId origin{};
   ledger::Sequence first_sequence = 0;  // the oldest that is retained
-  ledger::Sequence next_sequence = 0;   // the first that subscribers cannot have yet
+  ledger::Sequence next_sequence = 0;   // the first that is not here
+  ledger::Sequence next_offered = 0;    // the first that subscribers cannot have yet
   Range retained;
   Offset synced = 0;
   bool fenced = false;  // its origin has restarted, and not yet said where it goes on

@@ -68,9 +68,13 @@ custody::StreamStatus Parts::stream_status(MemberId origin) const {
   const store::Extent extent = archive->extent(origin);
   const bool own = origin == context.self;
   const custody::PeerMemory memory = keeper.latest().peer(origin);
+  const ledger::Sequence offered = std::max(feed.offered(origin), extent.begin.next_sequence);
+  // Its own batches are here from their receipt on, but offered only once a peer has them too.
+  const ledger::Sequence next = own && service ? std::max(offered, saver.saved().next_sequence) : offered;
   custody::StreamStatus status{.origin = origin,
                                .first_sequence = extent.begin.next_sequence,
-                               .next_sequence = std::max(feed.offered(origin), extent.begin.next_sequence),
+                               .next_sequence = next,
+                               .next_offered = offered,
                                .retained = {extent.begin.offset, extent.end.offset},
                                .synced = extent.durable.offset,
                                .fenced = !own && memory.promised != 0 && !memory.settled,
