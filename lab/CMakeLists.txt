@@ -4,7 +4,7 @@ foreach(folder scenario wan powerloss history judge html load client nats run re
 endforeach()
 
 find_package(CLI11 REQUIRED)
-tallyrun_library(lab USES lab_remote html nats CLI11::CLI11)
+tallyrun_library(lab USES lab_remote html nats CLI11::CLI11 TEST_USES net)
 tallyrun_program(tallyrun-lab lab)
 add_dependencies(tallyrun-lab tallyrun)
 add_dependencies(lab_test tallyrun-lab)

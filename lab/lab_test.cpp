@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "lab/wan/process.h"
+#include "net/free_ports.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -130,14 +131,20 @@ TEST_F(Lab, RefusesAScenarioThatWouldFillTheDisk) {
   EXPECT_THAT(output(), HasSubstr("GB free"));
 }
 
+int first_of_free_ports(int count) {
+  while (true) {
+    const std::vector<std::uint16_t> ports = net::find_free_ports(count).value();
+    if (ports.back() - ports.front() == count - 1) return ports.front();
+  }
+}
+
 TEST_F(Lab, DrivesNodesThatItDidNotStartAndJoinsTheirHistories) {
   const std::string scenario = folder / "three.toml", network = folder / "network";
   std::ofstream{scenario}
       << "name = 'three'\nseed = 1\nwarmup_s = 1\nmeasure_s = 6\n"
          "network = {regions = ['here'], rtt_ms = [[20]]}\nload = {batch_bytes = [512, 4096]}\n"
          "sites = [{count = 3, region = 'here', uplink_mbit = 50, downlink_mbit = 50, offered_mb_s = 0.1}]\n";
-  // Below the ports that the system hands out, and apart from another run of this test.
-  const int first_port = 20'000 + ::getpid() % 1000 * 10;
+  const int first_port = first_of_free_ports(10);
   const std::string port = std::to_string(first_port), clock = fmt::format("127.0.0.1:{}", first_port + 9);
   const Words layout{"layout", scenario, "--network", network, "--hosts", "127.0.0.1", "--port", port};
   ASSERT_EQ(start("tallyrun-lab", layout).wait(), 0) << output();
