@@ -23,8 +23,8 @@ void CatchUp::update(const Standing& standing, Rate intake, Duration horizon, In
   const bool was_behind = std::exchange(behind_, static_cast<double>(backlog_bytes) > tolerated);
   // At this share the live chunks just fit the room. Slowing them costs no goodput, since nothing counts
   // as delivered before we have it; dropping them would waste the downlink.
-  const double fitting =
-      static_cast<double>(room_bytes) / static_cast<double>(room_bytes + backlog_bytes + 1);
+  const auto room = static_cast<double>(room_bytes);
+  const double fitting = room / (room + static_cast<double>(backlog_bytes) + 1);
   live_share_ = muted ? kLiveShareMuted : std::clamp(fitting, kLiveShareMin, 1 - kCatchUpShare);
   if (!behind_) limit_ = limit_ < intake ? limit_ * 1.05 : kUnlimited;
   // The backlog shows in full only once every origin has been heard, so the first moments do not count.

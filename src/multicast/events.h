@@ -42,7 +42,8 @@ struct Read {
 };
 
 // What a peer gave to set_note or send_letter. It is authentic, even if another member carried it,
-// but it may be lost, repeated or late. Within one run of the sender, notes never go back in time.
+// but it may be lost, repeated or late. Within one run of the sender, notes never go back in time,
+// unless a hostile courier replays other runs in between.
 struct Letter {
   MemberId from{};
   Bytes text;

@@ -110,8 +110,9 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
 }
 
 TEST(Heartbeat, KeepsItsFlagsApart) {
-  constexpr std::array kFlags{&Report::catching_up, &Report::muted, &Report::gathering, &Report::sees_loss,
-                              &Report::downlink_congested};
+  constexpr std::array kFlags{&Report::catching_up,        &Report::muted,
+                              &Report::gathering,          &Report::sees_loss,
+                              &Report::downlink_congested, &Report::sees_heavy_loss};
   for (const auto raised : kFlags) {
     Heartbeat sent;
     sent.report.*raised = true;

@@ -50,14 +50,17 @@ void Heartbeats::hurry_all() {
 bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const {
   const Correspondent& known = correspondents_[index_of(author.id)];
   if (known.run == heartbeat.run) return heartbeat.serial <= known.serial_heard;
-  const bool left = std::count(known.runs_before.begin(), known.runs_before.end(), heartbeat.run) > 0;
-  return left && context_.is_live(author, now) && (!direct || known.heard_directly);
+  const auto left = std::find_if(known.runs_before.begin(), known.runs_before.end(),
+                                 [&](const RunLeft& past) { return past.run == heartbeat.run; });
+  if (left == known.runs_before.end()) return false;
+  if (!direct && heartbeat.serial <= left->serial_heard) return true;
+  return context_.is_live(author, now) && (!direct || known.heard_directly);
 }
 
 void Heartbeats::on_new_run(Peer& author, const Heartbeat& heartbeat) {
   Correspondent& known = correspondents_[index_of(author.id)];
   if (known.run) {
-    known.runs_before.insert(known.runs_before.begin(), *known.run);
+    known.runs_before.insert(known.runs_before.begin(), {*known.run, known.serial_heard});
     known.runs_before.resize(std::min(known.runs_before.size(), kRunsRemembered));
     // Its clock and its counts start afresh.
     author.path = {};

@@ -28,15 +28,19 @@ class Heartbeats {
   Instant next_deadline() const { return std::min(round_due_, hurried_.empty() ? kNever : hurry_due_); }
 
  private:
+  struct RunLeft {
+    std::uint32_t run = 0;
+    std::uint64_t serial_heard = 0;
+  };
   struct Correspondent {
     Bytes note;
     bool hurried = false;
     std::uint64_t serial_sent = 0;
     std::optional<std::uint32_t> run;
     std::uint64_t serial_heard = 0;
-    bool heard_directly = false;
-    bool is_behind = false;  // its last heartbeat was stale  // in this run
-    std::vector<std::uint32_t> runs_before;
+    bool heard_directly = false;  // in this run
+    bool is_behind = false;       // its last heartbeat was stale
+    std::vector<RunLeft> runs_before;
   };
 
   bool is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const;

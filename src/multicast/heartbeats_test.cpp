@@ -66,6 +66,14 @@ TEST_F(HeartbeatsOfBob, AreNotShutOutByACourierThatReplaysAnOldRun) {
   EXPECT_FALSE(carried(1, 101));
 }
 
+TEST_F(HeartbeatsOfBob, DoNotGoBackWithinARunByWayOfAnother) {
+  EXPECT_TRUE(carried(2, 50));
+  EXPECT_TRUE(carried(1, 100));
+  now += context.timing.liveness();
+  EXPECT_FALSE(carried(2, 40));
+  EXPECT_TRUE(carried(2, 51));
+}
+
 TEST(Heartbeats, ReachEveryPeerOnceAPeriod) {
   TestNode ann{30};
   ann.trains.clear();
