@@ -19,9 +19,17 @@ constexpr double kClimbedMax = 6;
 // Loss beyond the ambient: beside a queue it shows a shallow buffer, and without one, a policer.
 constexpr double kLossWithQueue = 0.02;
 constexpr double kLossAlone = 0.15;
-
+// Fewer lost datagrams than these are chance. A handful taken for a policer would pin the estimate to the
+// heartbeats' rate.
 constexpr double kDatagramsLostMin = 5;
 constexpr double kDatagramsPolicedMin = 25;
+// The first busy sample began before the queue did, and a single one more may be a hiccup.
+constexpr std::size_t kSamplesToConvince = 3;
+constexpr std::size_t kSamplesForLoss = 4;
+// Up to this far above the last measurement, a rate is only a probe.
+constexpr double kRipple = 1.08;
+// The most that we yield to drain a queue.
+constexpr double kDrainMax = 0.15;
 
 double loss_of(const LinkSample& sample) {
   return sample.datagrams_lost / std::max(1.0, sample.datagrams_received + sample.datagrams_lost);
@@ -45,7 +53,7 @@ Capacity::Capacity(Rate hint)
       measured_{hint > Rate{} ? hint : kFirstGuess},
       climbed_{hint > Rate{} ? 0 : kClimbedMax} {}
 
-Rate Capacity::steady() const { return rate_ > measured_ * 1.08 ? rate_ : measured_; }
+Rate Capacity::steady() const { return rate_ > measured_ * kRipple ? rate_ : measured_; }
 
 void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant now) {
   watch_for_stall(sample.queue, tuning, now);
@@ -55,26 +63,29 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
   const bool busy = sample.queue > tuning.queue_tolerated / 3;
   busy_samples_ = busy ? std::min(busy_samples_ + 1, samples_.size()) : 0;
 
-  const LinkSample lately = sum(samples_, std::min<std::size_t>(samples_.size(), 4));
+  const LinkSample lately = sum(samples_, std::min<std::size_t>(samples_.size(), kSamplesForLoss));
   const double loss = lately.datagrams_lost < kDatagramsLostMin ? 0 : loss_of(lately) - loss_ambient_;
-  // The first busy sample began before the queue did, and a single one more may be a hiccup.
-  const bool standing = busy_samples_ >= 3;
-  if (standing && (draining_ || sample.queue > tuning.queue_tolerated || loss > kLossWithQueue)) {
-    const LinkSample stretch = sum(samples_, busy_samples_ - 1);
-    // On a nearly idle link a short delay is somebody's hiccup. Had the link shrunk that far, it would grow.
-    const bool idle = Rate::of(stretch.bytes, stretch.span) < rate_ * 0.25;
-    if (idle && loss <= kLossWithQueue && sample.queue < 15 * tuning.queue_tolerated) return;
-    return back_off(stretch, loss > kLossWithQueue ? loss_of(stretch) - loss_ambient_ : 0, tuning, now);
-  }
+  const bool standing = busy_samples_ >= kSamplesToConvince;
+  if (standing && (draining_ || sample.queue > tuning.queue_tolerated || loss > kLossWithQueue))
+    return on_standing_queue(loss > kLossWithQueue, tuning, now);
+
   lossy_samples_ = loss_of(sample) > kLossAlone && !sample.lost_on_one_path ? lossy_samples_ + 1 : 0;
-  // A handful of lost datagrams shows no policer, and would pin the estimate to the heartbeats' rate.
-  if (loss > kLossAlone && lossy_samples_ >= 3 && lately.datagrams_lost >= kDatagramsPolicedMin)
-    return back_off(lately, loss, tuning, now);
+  const bool policed = loss > kLossAlone && lossy_samples_ >= kSamplesToConvince &&
+                       lately.datagrams_lost >= kDatagramsPolicedMin;
+  if (policed) return back_off(lately, loss, tuning, now);
   if (busy && draining_) return;
 
   if (draining_) end_draining();
   if (!busy) loss_ambient_ += 0.02 * (std::min(loss_of(sample), kLossAlone) - loss_ambient_);
   climb(sample, tuning);
+}
+
+void Capacity::on_standing_queue(bool overflowing, const Tuning& tuning, Instant now) {
+  const LinkSample stretch = sum(samples_, busy_samples_ - 1);
+  // On a nearly idle link a short delay is somebody's hiccup. Had the link shrunk that far, it would grow.
+  const bool idle = Rate::of(stretch.bytes, stretch.span) < rate_ * 0.25;
+  if (idle && !overflowing && stretch.queue < 15 * tuning.queue_tolerated) return;
+  back_off(stretch, overflowing ? loss_of(stretch) - loss_ambient_ : 0, tuning, now);
 }
 
 // A link drains its queue only as fast as we yield. A queue that vanishes at once was a stall, of this
@@ -127,11 +138,7 @@ void Capacity::take_aim(Duration queue, double loss, const Tuning& tuning, Insta
 // is not ours, and we hold on to half of the link.
 bool Capacity::queue_is_foreign() const { return yielded_ > 2 * queue_peak_ + 20ms; }
 
-void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now) {
-  if (!draining_) {
-    draining_since_ = now;
-    measured_before_ = steady() * 0.97;
-  }
+void Capacity::read_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now) {
   Rate carried = Rate::of(busy.bytes, busy.span);
   if (tuning.bytes_include_lost) carried = carried * (1 - std::clamp(loss, 0.0, 0.95));
 
@@ -146,6 +153,14 @@ void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tunin
     halved_from_ = rate_;
   }
   measured_ = std::max({carried, halved_from_ / (loss > kLossAlone ? 8 : 2), kRateMin});
+}
+
+void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now) {
+  if (!draining_) {
+    draining_since_ = now;
+    measured_before_ = steady() * 0.97;
+  }
+  read_off(busy, loss, tuning, now);
 
   // Loss on this scale is our own doing: the link is smaller than we remember.
   if (loss > 0 && queue_is_foreign()) alone_ = alone_ * 0.7;
@@ -156,7 +171,7 @@ void Capacity::back_off(const LinkSample& busy, double loss, const Tuning& tunin
     rate_ = std::max(measured_ * kRestart, std::min(rate_ * 1.01, alone_ / 2));
   } else {
     const double drain = ratio(busy.queue, std::max<Duration>(3 * tuning.reaction, 300ms));
-    rate_ = measured_ * (aim_ - std::min(drain, 0.15));
+    rate_ = measured_ * (aim_ - std::min(drain, kDrainMax));
     if (draining_ && loss == 0) yielded_ += scaled(now - congested_at_, 1 - rate_ / measured_);
   }
   climbed_ = 0;

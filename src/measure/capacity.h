@@ -48,6 +48,8 @@ class Capacity {
   void climb(const LinkSample& sample, const Tuning& tuning);
   void take_aim(Duration queue, double loss, const Tuning& tuning, Instant now);
   bool queue_is_foreign() const;
+  void on_standing_queue(bool overflowing, const Tuning& tuning, Instant now);
+  void read_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now);
   void back_off(const LinkSample& busy, double loss, const Tuning& tuning, Instant now);
 
   Rate rate_;

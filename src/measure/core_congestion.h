@@ -15,14 +15,9 @@ class CoreCongestion {
     lost_ += passage.lost;
     if (passage.sent - judged_ < kVerdictSpan) return;
 
-    const bool losing = lost_ >= 3 && lost_ > (received_ + lost_) * (0.04 + 2 * loss_ambient);
-    const bool suffering = edges_fine && (losing || queue_ > queue_tolerated);
-    bad_verdicts_ = suffering ? bad_verdicts_ + 1 : 0;
-    const double arrived = (received_ + 1) / (received_ + lost_ + 1);
-    if (bad_verdicts_ >= (congested() ? 1 : 4)) part_to_send_ = std::max(0.02, part_to_send_ * arrived * 0.8);
-    // Slowly at first, since each probe that fails makes some blocks late.
-    good_verdicts_ = suffering ? 0 : good_verdicts_ + 1;
-    part_to_send_ = std::min(1.0, part_to_send_ * (1 + 0.001 * std::min(good_verdicts_, 100)));
+    const bool losing =
+        lost_ >= kLostMin && lost_ > (received_ + lost_) * (kLossTolerated + 2 * loss_ambient);
+    edges_fine && (losing || queue_ > queue_tolerated) ? yield() : recover();
     judged_ = passage.sent;
     queue_ = Duration::max();
     received_ = lost_ = 0;
@@ -32,7 +27,26 @@ class CoreCongestion {
   double part_to_send() const { return part_to_send_; }
 
  private:
-  static constexpr Duration kVerdictSpan = 240ms;
+  static constexpr Duration kVerdictSpan = 240ms;  // just under a heartbeat, which may be all that is stamped
+  static constexpr int kVerdictsToTrip = 4;
+  static constexpr double kLostMin = 3;
+  static constexpr double kLossTolerated = 0.04;
+  // Some is always sent, or nothing would show that the path has recovered.
+  static constexpr double kPartMin = 0.02;
+
+  // To a little less than what arrived.
+  void yield() {
+    good_verdicts_ = 0;
+    if (++bad_verdicts_ < (congested() ? 1 : kVerdictsToTrip)) return;
+    const double arrived = (received_ + 1) / (received_ + lost_ + 1);
+    part_to_send_ = std::max(kPartMin, part_to_send_ * arrived * 0.8);
+  }
+  // Slowly at first, since each probe that fails makes some blocks late.
+  void recover() {
+    bad_verdicts_ = 0;
+    good_verdicts_ = std::min(good_verdicts_ + 1, 100);
+    part_to_send_ = std::min(1.0, part_to_send_ * (1 + 0.001 * good_verdicts_));
+  }
 
   double part_to_send_ = 1;
   int bad_verdicts_ = 0, good_verdicts_ = 0;

@@ -71,7 +71,8 @@ struct Context {
   }
 
   // Stream bytes in a full datagram, and their part of what it costs on a link.
-  double datagram_payload() const { return static_cast<double>(settings.datagram_bytes) - 11; }
+  static constexpr double kChunkHeaderBytes = 11;
+  double datagram_payload() const { return static_cast<double>(settings.datagram_bytes) - kChunkHeaderBytes; }
   double efficiency() const {
     return datagram_payload() / static_cast<double>(settings.datagram_bytes + settings.datagram_overhead);
   }
@@ -81,10 +82,10 @@ struct Context {
     return static_cast<std::size_t>(std::clamp(bytes / datagram_payload(), 1.0, most));
   }
 
-  // The memory limit, shared out.
-  // One block may come on top, so that one of any size gets through. This is what is left of that allowance
-  // beside what sending and receiving have beyond their shares, and all that mending has.
+  // One block may come on top of the memory limit, so that one of any size gets through. This is what is left
+  // of that allowance beside what sending and receiving have beyond their shares, and all that mending has.
   std::function<std::size_t()> allowance_left;
+  // The memory limit, shared out.
   std::size_t memory_for_receiving() const { return settings.memory_bytes / 16 * 11; }
   std::size_t memory_for_relaying() const { return settings.memory_bytes / 8; }
   std::size_t memory_for_repairs() const { return settings.memory_bytes / 16; }

@@ -30,27 +30,32 @@ void PostOffice::send(MemberId to, Post::Kind kind, ByteView body, bool urgent, 
   }
 }
 
+bool PostOffice::can_carry(MemberId courier, MemberId to, Instant now) const {
+  const Peer& peer = context_.peer(courier);
+  const bool talking = now - peer.heard < context_.timing.heartbeat + context_.timing.horizon;
+  return courier != to && talking && peer.report.terms && context_.is_direct(peer, now);
+}
+
+// A member's nearest hub; for a hub, whoever last brought it a post from there; or else anyone who can.
 std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty()) return std::nullopt;
-  const auto usable = [&](MemberId courier) {
-    const Peer& peer = context_.peer(courier);
-    const bool talking = now - peer.heard < context_.timing.heartbeat + context_.timing.horizon;
-    return courier != to && talking && peer.report.terms && context_.is_direct(peer, now);
+  const auto first_from = [&](std::size_t start) -> std::optional<MemberId> {
+    for (std::size_t i = 0; i < neighbours.size(); ++i) {
+      if (const MemberId courier = neighbours[(start + i) % neighbours.size()]; can_carry(courier, to, now))
+        return courier;
+    }
+    return std::nullopt;
   };
+  const bool is_hub = context_.report.terms.has_value();
   // Now and then another way, so that no single courier can keep two members apart for ever.
-  const bool usual = !context_.random.chance(context_.report.terms ? 0.2 : 0.05);
-  if (!context_.report.terms && (usual || context_.random.chance(0.5))) {
-    if (const auto nearest = std::find_if(neighbours.begin(), neighbours.end(), usable);
-        nearest != neighbours.end())
-      return *nearest;
+  const bool usual = !context_.random.chance(is_hub ? 0.2 : 0.05);
+  if (!is_hub && (usual || context_.random.chance(0.5))) {
+    if (const std::optional<MemberId> nearest = first_from(0)) return nearest;
   }
-  if (const auto known = addresses_[index_of(to)].courier; known && usual && usable(*known)) return known;
-  const std::size_t start = context_.random.below(neighbours.size());
-  for (std::size_t i = 0; i < neighbours.size(); ++i) {
-    if (const MemberId courier = neighbours[(start + i) % neighbours.size()]; usable(courier)) return courier;
-  }
-  return std::nullopt;
+  const std::optional<MemberId> known = addresses_[index_of(to)].courier;
+  if (known && usual && can_carry(*known, to, now)) return known;
+  return first_from(context_.random.below(neighbours.size()));
 }
 
 std::uint64_t PostOffice::tag(MemberId author, MemberId addressee, Post::Kind kind, ByteView body) {

@@ -40,6 +40,7 @@ class PostOffice {
     std::size_t parcel_bytes = 0;
   };
 
+  bool can_carry(MemberId courier, MemberId to, Instant now) const;
   std::optional<MemberId> courier_to(MemberId to, Instant now);
   std::uint64_t tag(MemberId author, MemberId addressee, Post::Kind kind, ByteView body);
   void carry(MemberId author, const Post& post, Instant now);

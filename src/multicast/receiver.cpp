@@ -3,6 +3,14 @@
 #include "multicast/fields.h"
 
 namespace tallyrun::multicast {
+namespace {
+
+// How long a member that has altered a chunk is neither used as a relay nor believed.
+constexpr Duration kDistrust = 30s;
+// By then neighbours, the origin, a claimant and a stranger have all been asked.
+constexpr int kAttemptsOfEveryKind = 6;
+
+}  // namespace
 
 // A member that has left keeps its stream: whatever one node holds of it, all still get.
 void Receiver::on_group(Instant now) {
@@ -118,7 +126,7 @@ Inflow::Verdict Receiver::accept(MemberId origin, Offset end, Instant now) {
     for (const MemberId liar : verdict.liars) {
       Misconduct& misconduct = context_.peer(liar).misconduct;
       ++misconduct.altered_chunks;
-      misconduct.unused_until = misconduct.distrusted_until = now + 30s;
+      misconduct.unused_until = misconduct.distrusted_until = now + kDistrust;
     }
   }
   // What else has come of the stream is probably spoiled too.
@@ -140,7 +148,7 @@ void Receiver::forget_hopeless(Instant now) {
   const Duration hope = 3 * context_.timing.liveness();
   std::erase_if(unfinished_, [&](MemberId origin) {
     const Inflow& inflow = stream(origin).inflow;
-    const bool tried = inflow.gaps().empty() || inflow.gaps().first().attempts >= 6;
+    const bool tried = inflow.gaps().empty() || inflow.gaps().first().attempts >= kAttemptsOfEveryKind;
     if (!inflow.is_whole() && tried && now - inflow.progressed() > hope) {
       change(origin, now, [&](Inflow& stuck) { stuck.forget_pieces(now); });
     }

@@ -7,9 +7,11 @@ namespace {
 
 // More relays fan a burst out sooner, but a block is as late as the worst of them.
 constexpr std::size_t kRelaysMax = 20;
-
+// A relay that would get less of a stream is not worth its receipts.
 constexpr double kFractionMin = 0.012;
+// How much of a stream may lie elsewhere than it ideally would: the least, and what room adds at most.
 constexpr double kSlackMin = 0.012;
+constexpr double kSlackOfRoomMax = 0.06;
 
 // Prices act through reports that are two or three rounds old; a full step would overshoot.
 constexpr double kPriceStep = 0.15;
@@ -28,6 +30,19 @@ void normalise(std::vector<RelayShare>& shares) {
   double total = 0;
   for (const RelayShare& share : shares) total += share.fraction;
   for (RelayShare& share : shares) share.fraction /= total;
+}
+
+// Of pressure and price, weighted by what is spare.
+std::pair<double, Duration> means_of(std::span<const Seller> market) {
+  Rate spare{1};
+  Rate pressed;
+  Rate priced;
+  for (const Seller& seller : market) {
+    spare += seller.spare;
+    pressed += seller.spare * seller.pressure;
+    priced += seller.spare * to_seconds(seller.price);
+  }
+  return {pressed / spare, from_seconds(priced / spare)};
 }
 
 }  // namespace
@@ -55,10 +70,10 @@ double share_of(std::span<const RelayShare> shares, MemberId relay) {
 
 std::vector<RelayShare> follow(std::span<const RelayShare> present, std::vector<RelayShare> ideal,
                                double load) {
+  if (present.empty()) return ideal;
   double distance = 1;
   for (const RelayShare& share : present) distance -= std::min(share.fraction, share_of(ideal, share.relay));
-  const double slack = kSlackMin + std::clamp((1 - load) / 2, 0.0, 0.06);
-  if (present.empty()) return ideal;
+  const double slack = kSlackMin + std::clamp((1 - load) / 2, 0.0, kSlackOfRoomMax);
   const double kept = slack / std::max(distance, slack);
 
   for (RelayShare& share : ideal) share.fraction *= 1 - kept;
@@ -95,16 +110,7 @@ std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duratio
 }
 
 Duration next_price(const Seller& seller, std::span<const Seller> market, Duration softness) {
-  Rate spare{1};
-  Rate pressed;
-  Rate priced;
-  for (const Seller& other : market) {
-    spare += other.spare;
-    pressed += other.spare * other.pressure;
-    priced += other.spare * to_seconds(other.price);
-  }
-  const double pressure_mean = pressed / spare;
-  const Duration price_mean = from_seconds(priced / spare);
+  const auto [pressure_mean, price_mean] = means_of(market);
   if (seller.spare <= Rate{}) return price_mean;  // which is where a newcomer starts, too
 
   // With room in the network, a well-placed relay may be somewhat busier than the rest.
