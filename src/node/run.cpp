@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "base/try.h"
+#include "node/allocator.h"
 #include "node/daemon.h"
 #include "node/signals.h"
 
@@ -36,6 +37,7 @@ absl::Status run(const std::filesystem::path& config_file) {
   std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then an error, like a full disk
   allow_many_open_files();
 
+  tune_allocator(budget_for(*config));
   Log log{config->log_level};
   const absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::start(*config, log);
   TALLYRUN_TRY(daemon);
