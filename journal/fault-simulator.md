@@ -56,3 +56,9 @@ loss could have brought a refused batch back. The simulated disk cannot show tha
   more seeds to show the rest.
 - Failing seeds kept "passing" after unrelated changes, since every change moves every seed. Debug on a copy of the binary.
   The first regression test for the flood passed without the fix, too; run each against the old code.
+
+## Still open
+
+The ordeal demands progress of the hostile member too, and about one seed in 10,000 fails there: a member that never stops
+sending garbage can stall its own stream, and one that floods can starve itself of repairs. In the traces that were read, no
+honest member's stream was held up at an honest member. The check stays as it is.
