@@ -59,8 +59,7 @@ absl::Status run_submit(const Options& options) {
   const Duration timeout = from_seconds(options.timeout_seconds);
   const absl::StatusOr<client::Node> node = options.target.connect(timeout);
   TALLYRUN_TRY(node);
-  if (const auto identity = node->describe(); !identity.ok())
-    return options.target.explain(identity.status());
+  TALLYRUN_TRY(options.target.await_status(*node, Instant::clock::now() + timeout));
   const auto producer = client::Producer::open(*node, *key, {.patience = timeout});
   TALLYRUN_TRY(producer);
 

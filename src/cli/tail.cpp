@@ -60,8 +60,8 @@ absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v
 absl::Status run_tail(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
-  const absl::StatusOr<v1::NodeStatus> status = node->status();
-  if (!status.ok()) return options.target.explain(status.status());
+  const absl::StatusOr<v1::NodeStatus> status = options.target.await_status(*node, kNever);
+  TALLYRUN_TRY(status);
   const absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
   TALLYRUN_TRY(request);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "absl/strings/match.h"
 #include "base/try.h"
 #include "node/config.h"
@@ -32,6 +34,17 @@ absl::Status Target::explain(const absl::Status& status) const {
   return absl::UnavailableError(fmt::format(
       "no node answers at {}; start it, name another with --node or --config, or check the --tls options",
       config.empty() ? endpoint.address : "the API address in " + config.string()));
+}
+
+absl::StatusOr<v1::NodeStatus> Target::await_status(const client::Node& node, Instant deadline) const {
+  for (bool told = false;; told = true) {
+    absl::StatusOr<v1::NodeStatus> status = node.status();
+    if (!absl::IsUnavailable(status.status()) && !absl::IsDeadlineExceeded(status.status())) return status;
+    absl::Status why = explain(status.status());
+    if (Instant::clock::now() >= deadline) return why;
+    if (!told) fmt::print(stderr, "tallyrun: waiting: {}\n", std::string{why.message()});
+    std::this_thread::sleep_for(100ms);
+  }
 }
 
 absl::StatusOr<std::vector<MemberId>> find_members(const v1::NodeStatus& status,

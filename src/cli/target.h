@@ -14,6 +14,8 @@ struct Target {
   absl::StatusOr<client::Node> connect(Duration timeout = 10s) const;
   // Where gRPC says only that it failed to connect, says to what, and what to do.
   absl::Status explain(const absl::Status& status) const;
+  // A node that is away at a command's start is waited for, like one that goes away later. Says so once.
+  absl::StatusOr<v1::NodeStatus> await_status(const client::Node& node, Instant deadline) const;
 };
 
 // By names or numbers.

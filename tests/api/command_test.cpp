@@ -26,6 +26,20 @@ TEST_F(Command, TailsWhatWasSubmitted) {
   EXPECT_EQ(command(2, "consumer list").output, "");
 }
 
+TEST_F(Command, TailWaitsForANodeThatIsAwayWhenItStarts) {
+  start_network(1);
+  ASSERT_EQ(command(0, "submit kept").exit_code, 0);
+  kill(0);
+  node::Process tail{{TALLYRUN_PROGRAM, "tail", "--raw", "--count", "1", "--config", member(0).config_file},
+                     directory() / "tail"};
+  const auto output = [&] { return node::read_text_file(directory() / "tail").value_or(""); };
+  ASSERT_TRUE(eventually([&] { return output().find("no node answers") != std::string::npos; }));
+  start(0);
+  ASSERT_TRUE(eventually([&] { return tail.exit_code().has_value(); }));
+  EXPECT_EQ(tail.exit_code(), 0);
+  EXPECT_THAT(output(), testing::EndsWith("\nkept\n"));
+}
+
 TEST_F(Command, StatusNamesASilentMemberAndARefusal) {
   start_network(3);
   EXPECT_TRUE(
