@@ -103,8 +103,8 @@ void Faults::fail_syncs(MemberId member, Disks disks, Duration length) {
 void Faults::cut(MemberId from, MemberId to, Duration length) {
   note(from, "is cut off one way", length);
   world_.trace.say(Detail::kFaults, "    from {}", to);
-  disturb(from, length);
-  disturb(to, length);
+  cut_off(from, length);
+  cut_off(to, length);
   world_.network.cut(from, to);
   later(length, [=, this] { world_.network.mend(from, to); });
 }
@@ -112,7 +112,7 @@ void Faults::cut(MemberId from, MemberId to, Duration length) {
 void Faults::partition(const std::vector<MemberId>& side, Duration length) {
   for (const MemberId inside : side) {
     note(inside, "is partitioned off", length);
-    disturb(inside, length);
+    cut_off(inside, length);
     for (const Machine& machine : world_.machines) {
       const MemberId outside = machine.id();
       if (std::find(side.begin(), side.end(), outside) != side.end()) continue;
@@ -162,8 +162,9 @@ void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
     note(member, "may go on without the absent", 0s);
     // The dead cannot contradict it, so they are no excuse for a fork.
     const auto is_dead = [&](MemberId other) { return world_.oracle.record(other).dead; };
-    if (!std::all_of(absent.begin(), absent.end(), is_dead))
-      world_.oracle.record(member).waived_at = world_.timeline.now();
+    if (std::all_of(absent.begin(), absent.end(), is_dead)) return;
+    world_.oracle.record(member).waived_at = world_.timeline.now();
+    world_.oracle.record(member).waived.insert(absent.begin(), absent.end());
   });
 }
 
@@ -184,6 +185,12 @@ void Faults::disturb(MemberId member, Duration length) {
   Moment& until = world_.oracle.record(member).disturbed_until;
   until = std::max(until, world_.timeline.now() + length);
   later(length, [] {});
+}
+
+void Faults::cut_off(MemberId member, Duration length) {
+  disturb(member, length);
+  Moment& until = world_.oracle.record(member).cut_off_until;
+  until = std::max(until, world_.timeline.now() + length);
 }
 
 void Faults::hold(MemberId member, Duration length) {

@@ -43,6 +43,7 @@ class Faults {
  private:
   void note(MemberId member, std::string_view what, Duration length);
   void disturb(MemberId member, Duration length);
+  void cut_off(MemberId member, Duration length);
   void hold(MemberId member, Duration length);
   void harm(MemberId member, Disks disks);
   void replace(MemberId member, Disks disks);

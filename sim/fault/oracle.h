@@ -23,13 +23,15 @@ struct Record {
   std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of it
   Moment waived_at = kNone;
+  std::set<MemberId> waived;       // alive, at any time
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
-  bool dead = false;               // for good
-  bool hostile = false;            // at any time
-  bool has_met_lies = false;       // sent or was sent garbage, or a replay of what was meant for another
-  bool was_misled = false;         // then doubted a disk that had come to no harm
-  bool has_complained = false;     // with a notice of severity error
-  bool was_named = false;          // for misconduct, in an honest member's status
+  Moment cut_off_until = kNone;
+  bool dead = false;            // for good
+  bool hostile = false;         // at any time
+  bool has_met_lies = false;    // sent or was sent garbage, or a replay of what was meant for another
+  bool was_misled = false;      // then doubted a disk that had come to no harm
+  bool has_complained = false;  // with a notice of severity error
+  bool was_named = false;       // for misconduct, in an honest member's status
   custody::State state{};
 };
 

@@ -90,7 +90,9 @@ bool Oracle::was_harmed(const Entry& entry) {
 
 bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
   const MemberId origin = lost.origin();
-  if (record(origin).waived_at >= lost.sealed_at) return true;
+  const Record& own = record(origin);
+  const auto was_waived = [&](MemberId holder) { return own.waived.contains(holder); };
+  if (own.waived_at >= lost.sealed_at && std::all_of(holders.begin(), holders.end(), was_waived)) return true;
   // A backup can bring back a block that its holder no longer had when it answered the origin.
   const auto was_restored = [&](MemberId holder) {
     return record(holder).rewound_at > world_.machine(origin).started_at();
@@ -101,10 +103,8 @@ bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
     return true;
   }
   if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;
-  const auto was_disturbed = [&](MemberId member) {
-    return record(member).disturbed_until > record(origin).rewound_at;
-  };
-  return was_disturbed(origin) || world_.setup.weather.loss > 0 ||
+  const auto was_disturbed = [&](MemberId member) { return record(member).disturbed_until > own.rewound_at; };
+  return own.cut_off_until > own.rewound_at || world_.setup.weather.loss > 0 ||
          std::all_of(holders.begin(), holders.end(), was_disturbed);
 }
 
@@ -115,7 +115,9 @@ bool Oracle::may_have_missed_rewind(MemberId member, Moment deed) {
   const bool witness_rewound = std::any_of(records_.begin(), records_.end(), [&](const auto& other) {
     return other.first != member && other.second.rewound_at >= own.rewound_to;
   });
-  return deed - own.rewound_to < kShortRewind || witness_rewound;
+  // A node saves only under a lease, so its last block tells how long it went on after the copy was made.
+  const Moment last_saved_at = world_.chronicle.stream(member).chain.back()->sealed_at;
+  return last_saved_at - own.rewound_to < kShortRewind || witness_rewound;
 }
 
 bool Oracle::may_have_met_the_other_half(MemberId member, Moment deed) {
