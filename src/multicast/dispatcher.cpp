@@ -49,6 +49,12 @@ void Dispatcher::publish(Offset offset, Slice block) {
   fresh_.push_back({offset, std::move(block)});
 }
 
+void Dispatcher::send_again(Piece piece) {
+  context_.counters.rerouted_bytes += piece.bytes.size();
+  bytes_fresh_ += piece.bytes.size();
+  fresh_.push_back(std::move(piece));
+}
+
 void Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant now) {
   const auto lane = lanes_.find(from);
   if (lane == lanes_.end()) return;
@@ -97,7 +103,7 @@ Piece Dispatcher::take(std::size_t bytes_max) {
   head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size()), head.relays_tried};
   if (is_fresh) {
     bytes_fresh_ -= piece.bytes.size();
-    if (head.bytes.empty()) dispatched_end_ = head.offset;
+    if (head.bytes.empty() && dispatched_end_) dispatched_end_ = std::max(*dispatched_end_, head.offset);
   } else {
     context_.counters.rerouted_bytes += piece.bytes.size();
   }

@@ -18,6 +18,8 @@ class Dispatcher {
 
   void on_plan(Instant now);
   void publish(Offset offset, Slice block);
+  // Bytes below dispatched_end, paced like fresh ones.
+  void send_again(Piece piece);
   void on_receipt(MemberId from, const RelayReceipt& receipt, Instant now);
   void on_request(MemberId from, Range range) { audit_.on_request(from, range); }
 

@@ -24,10 +24,7 @@ void Multicast::Parts::on_datagram(const Arrival& arrival, Instant now) {
       [&](const Chunk& chunk) { on_chunk(arrival, chunk, now); },
       [&](const Sent& sent) { receiver.on_sent(sent, now); },
       [&](const RelayReceipt& receipt) { dispatcher.on_receipt(from, receipt, now); },
-      [&](const Request& request) {
-        if (request.origin == context.self()) dispatcher.on_request(from, request.range);
-        repair_server.on_request(from, request, now);
-      },
+      [&](const Request& request) { on_request(from, request, now); },
       [&](const Lack& lack) { requester.on_lack(from, lack, now); },
       [&](const Stamp& stamp) { links.on_stamp(context.peer(from), stamp, arrival.at, now); },
       [&](const Post& post) { on_post(from, post, now); },
@@ -66,6 +63,16 @@ void Multicast::Parts::hand_on_spliced(Instant now) {
   splicer.flush([&](MemberId from, const Chunk& chunk) { receiver.on_chunk(from, chunk, now); });
 }
 
+void Multicast::Parts::on_request(MemberId from, const Request& request, Instant now) {
+  if (request.origin == context.self()) {
+    dispatcher.on_request(from, request.range);
+    if (!request.verified_only && respread.on_request(from, request.range, own_end(), now)) {
+      return repair_server.put_off(from, request, now);
+    }
+  }
+  repair_server.on_request(from, request, now);
+}
+
 void Multicast::Parts::on_post(MemberId from, const Post& post, Instant now) {
   const std::optional<PostOffice::Delivery> delivery = post_office.on_post(from, post, now);
   if (!delivery) return;
@@ -90,6 +97,7 @@ void Multicast::Parts::on_heartbeat(MemberId author, const Heartbeat& heartbeat,
     context.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});
   receiver.on_claim(author, author, report.stream_end, now);
   receiver.on_claim(author, context.self(), heartbeat.held_end, now);
+  respread.on_held(std::min(heartbeat.held_end, own_end()), now);
 
   // A narrow downlink cannot wait for the next plan, nor a member that has just come for its chunks.
   const bool binds = report.intake < planner.plan().total * 1.1;

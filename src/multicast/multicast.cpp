@@ -23,6 +23,7 @@ Actions Multicast::poll(Instant now) {
 Instant Multicast::next_deadline() const { return parts_->next_deadline(); }
 
 void Multicast::seek(MemberId origin, Offset offset, Instant now) {
+  if (origin == parts_->context.self()) parts_->respread.cancel();
   if (parts_->receiver.has_stream(origin)) parts_->receiver.seek(origin, offset, true, now);
 }
 
@@ -49,13 +50,17 @@ void Multicast::refetch(MemberId origin, Range range, Instant) {
 void Multicast::cancel_refetch(MemberId origin, Range range) { parts_->mender.cancel(origin, range); }
 
 void Multicast::on_read(std::uint64_t id, Slice bytes, Instant) {
+  if (id == Respread::kReadId) return parts_->respread.on_read(std::move(bytes));
   parts_->repair_server.on_read(id, std::move(bytes));
 }
 
 void Multicast::on_offered(std::size_t bytes, Instant now) { parts_->gate.on_offered(bytes, now); }
 
 Admission Multicast::admission(std::size_t waiting_bytes, Instant now) {
-  return parts_->gate.admission(waiting_bytes, now);
+  Admission admission = parts_->gate.admission(waiting_bytes, now);
+  // A new block could not be delivered before the old ones anyway.
+  if (parts_->respread.running()) admission.opens_at = kNever;
+  return admission;
 }
 
 void Multicast::on_admitted(std::size_t bytes, Instant now) { parts_->gate.on_admitted(bytes, now); }

@@ -13,8 +13,7 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                    report.gathering = !dispatcher.dispatched_end();
                    if (report.terms) report.terms->queue = relay.queue_smoothed(at);
                    heartbeat.planned = plan.rate * plan.share_of(addressee.id);
-                   if (addressee.report.gathering)
-                     heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
+                   heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
                  },
                  now},
       planner{context, now},
@@ -75,6 +74,7 @@ void Multicast::Parts::poll(Instant now) {
   dispatcher.poll(now);
   requester.poll(now);
   uplink.poll(links.uplink().rate(), now);
+  respread.poll();
   awake_by = std::max(now, next_deadline());
 }
 

@@ -12,6 +12,7 @@
 #include "multicast/links.h"
 #include "multicast/multicast.h"
 #include "multicast/requester.h"
+#include "multicast/respread.h"
 #include "multicast/splicer.h"
 #include "multicast/uplink.h"
 
@@ -30,6 +31,7 @@ struct Multicast::Parts {
   void on_datagram(const Arrival& arrival, Instant now);
   void on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now);
   void hand_on_spliced(Instant now);
+  void on_request(MemberId from, const Request& request, Instant now);
   void on_post(MemberId from, const Post& post, Instant now);
   void on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
 
@@ -47,6 +49,7 @@ struct Multicast::Parts {
   Relay relay{context};
   Dispatcher dispatcher{context, planner.plan(), relay};
   Gate gate{context, planner.plan(), dispatcher};
+  Respread respread{context, dispatcher};
   Splicer splicer;
   Receiver receiver{context};
   Mender mender{context};

@@ -50,6 +50,10 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   context_.send(from, Lack{origin, request.range, /*busy=*/true});
 }
 
+void RepairServer::put_off(MemberId from, const Request& request, Instant now) {
+  if (!is_flooding(from, now)) context_.send(from, Lack{request.origin, request.range, /*busy=*/true});
+}
+
 // Every byte of the range is answered: from the store, by hearsay, or with a Lack.
 void RepairServer::serve(MemberId client, const Request& request) {
   const MemberId origin = request.origin;

@@ -13,6 +13,8 @@ class RepairServer {
   RepairServer(Context& context, const Receiver& receiver) : context_{context}, receiver_{receiver} {}
 
   void on_request(MemberId from, const Request& request, Instant now);
+  // Answers "busy": the bytes are coming another way.
+  void put_off(MemberId from, const Request& request, Instant now);
   void on_read(std::uint64_t id, Slice bytes);
 
   bool has_train() const { return !turns_.empty(); }

@@ -36,7 +36,7 @@ struct Heartbeat {
   std::uint64_t serial = 0;
   Report report;
   Rate planned;         // how much of its stream the author plans to relay through the addressee
-  Offset held_end = 0;  // how much it holds of the addressee's stream, if that one is gathering
+  Offset held_end = 0;  // how much it holds of the addressee's stream
   ByteView note;
   std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
 };
