@@ -23,6 +23,7 @@ Figures are from the flow simulator, one run each, except where the audit is nam
 | So any member that is not gaining should do that. | A member that had been cut off came back with an intake of almost nothing, and `crashes` took 26 s to recover. | The rule is only for those who reach some members, but under half. |
 | Two neighbours, then the origin, is a fine order for every request. | The audit gave a cut-off origin a 16 MiB batch. Only one member had it, each piece was refused twice before that member was asked, and three others got nothing for two minutes. | After a large request is lacked, whoever last supplied the stream is asked first (ca52ffb). |
 | 30% is also enough to keep the live chunks in memory. | With three members at 1 Gbit/s, a backlog of a fifth of a second overflowed it, and the network stayed at half its rate. | The live share shrinks, down to 35%, until they fit (ede0394). |
+| After a cut, each member can fetch the origin's backlog itself. | The audit lost a 16 MiB block in a storm of cuts. Seven copies had to pass one uplink, and the stream stood for 146 s. | A tail that nobody holds goes through the relays again (606ace1). |
 | A busy holder's refusals should not count against it twice. | Without that brake the same network did worse: a share of 0.53 against 0.67. | They count. |
 
 ## Where it is weak

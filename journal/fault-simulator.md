@@ -62,3 +62,17 @@ loss could have brought a refused batch back. The simulated disk cannot show tha
 The ordeal demands progress of the hostile member too, and about one seed in 10,000 fails there: a member that never stops
 sending garbage can stall its own stream, and one that floods can starve itself of repairs. In the traces that were read, no
 honest member's stream was held up at an honest member. The check stays as it is.
+
+## 100,000 seeds
+
+At ab5c403, 99,992 passed and 8 failed, at 0.07 s of processor time each. Any change to the protocol draws other runs from the same
+seeds, so these replay only at that commit.
+
+| seeds | what broke | what we know |
+| --- | --- | --- |
+| 83128 | a refusal is true | A waiver had forked the stream, and the halted origin said "already saved" of a batch that is in only one of its histories. Fixed: it now says that it is halted, and the seed passes at ab5c403 with that fix. |
+| 24446 | progress despite a hostile member | Not examined; probably the case above. |
+| 58864, 94361 | progress after the storm | The only copy of a recovering origin's stream was damaged. It waits for an operator, as documented. |
+| 43396 | the same | A rewound origin went on without the holder of its tail, and then died. The tail stays with that holder: the documented hole. |
+| 42774, 62839 | the same | Memory for less than two blocks. The second was still creeping forward, at 11% loss. Not fixed. |
+| 75140 | the same | Of two members, one lost both disks and the other its origin log, and the first never finished recovering. Not understood. |

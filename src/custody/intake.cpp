@@ -106,6 +106,8 @@ void Intake::answer_retry(Submission submission) {
     ++context_.counters.retries_answered;
     return first->join(std::move(submission));
   }
+  // A receipt names its history. A bare "already saved" would be true of only one side of a fork.
+  if (door_.closed == Reason::kHalted) return refuse(std::move(submission), Reason::kHalted);
   const Known known = retries_.find(number);
   refuse(std::move(submission), known == Known::kSaved       ? Reason::kAlreadySaved
                                 : known == Known::kForgotten ? Reason::kTooOld
