@@ -75,4 +75,4 @@ seeds, so these replay only at that commit.
 | 58864, 94361 | progress after the storm | The only copy of a recovering origin's stream was damaged. It waits for an operator, as documented. |
 | 43396 | the same | A rewound origin went on without the holder of its tail, and then died. The tail stays with that holder: the documented hole. |
 | 42774, 62839 | the same | Memory for less than two blocks. The second was still creeping forward, at 11% loss. Not fixed. |
-| 75140 | the same | Of two members, one lost both disks and the other its origin log, and the first never finished recovering. Not understood. |
+| 75140 | the same | Of two members, one had a full disk and trimmed without room to store the checkpoint. It restarted, the origin lost both disks, and so no copy of the checkpoint was left. Not fixed: it needs room that is set aside for the record. |
