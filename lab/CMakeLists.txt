@@ -1,5 +1,5 @@
-# From the inside out: a folder may use only those before it.
-foreach(folder scenario wan powerloss history judge html load client nats run remote)
+# From the inside out: a folder may use only those before it, and `scenario`, which the top file adds.
+foreach(folder wan powerloss history judge html load client nats run remote)
   add_subdirectory(${folder})
 endforeach()
 

@@ -5,3 +5,10 @@ add_dependencies(processes tallyrun)
 
 add_subdirectory(api)
 add_subdirectory(audit)
+add_subdirectory(shipping)
+
+# The check that keeps folders apart can fail: here, the node is allowed no folder but its own.
+set(node ${PROJECT_SOURCE_DIR}/src/node)
+add_test(NAME includes COMMAND ${CMAKE_COMMAND} -DFOLDERS=${node} -DFILES=${node}/daemon.h
+  -P ${PROJECT_SOURCE_DIR}/cmake/CheckIncludes.cmake)
+set_tests_properties(includes PROPERTIES PASS_REGULAR_EXPRESSION "may[ \n]+not[ \n]+include[ \n]+api/server.h")

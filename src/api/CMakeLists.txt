@@ -1,6 +1,3 @@
-if(NOT TARGET engine)
-  return()
-endif()
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 find_library(CIVETWEB civetweb REQUIRED)
