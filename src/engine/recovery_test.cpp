@@ -285,6 +285,20 @@ TEST_F(ShortRewind, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
   EXPECT_TRUE(network.run_until_read({0, 4}, 1, {"other streams go on"}));
 }
 
+// "Already saved" names no history, so it would be false on the other side of the fork.
+TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesWhoseReceiptsItHas) {
+  network.settings.custody.memory_bytes = 512;  // one receipt
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, "b");
+  const ledger::Receipt last = network.save(0, 3, "c");
+  ASSERT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kAlreadySaved);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].forked; }));
+  EXPECT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kHalted);
+  EXPECT_EQ(network.save(0, 3, "c"), last);
+}
+
 TEST(Damage, InEitherStoreIsMendedFromPeers) {
   TestNetwork network{3};
   network.start_all();
