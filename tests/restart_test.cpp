@@ -1,25 +1,11 @@
-#include <gmock/gmock.h>
-
 #include <csignal>
 
-#include "tests/load.h"
+#include "tests/under_load.h"
 
 namespace tallyrun::tests {
 namespace {
 
-class Restart : public testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(network_.start_all());
-    ASSERT_TRUE(load_.emplace(network_).flows());
-  }
-  void TearDown() override {
-    if (!HasFatalFailure()) load_->finish_and_check();
-  }
-
-  Network network_{4};
-  std::optional<Load> load_;
-};
+using Restart = UnderLoad;
 
 TEST_F(Restart, AKilledNodeCatchesUpAndLosesNothing) {
   for (const std::size_t victim : {1, 2, 1}) {

@@ -1,10 +1,9 @@
 #include <fmt/core.h>
-#include <gmock/gmock.h>
 
 #include <csignal>
 
 #include "net/free_ports.h"
-#include "tests/load.h"
+#include "tests/under_load.h"
 
 namespace tallyrun::tests {
 namespace {
@@ -16,17 +15,8 @@ std::string make_key(const std::filesystem::path& file) {
   return tallyrun({"keygen", file}).output.substr(0, 64);
 }
 
-// Every change happens under load, and every answer is checked afterwards.
-class RosterChange : public testing::Test {
+class RosterChange : public UnderLoad {
  protected:
-  void SetUp() override {
-    ASSERT_TRUE(network_.start_all());
-    ASSERT_TRUE(load_.emplace(network_).flows());
-  }
-  void TearDown() override {
-    if (!HasFatalFailure()) load_->finish_and_check();
-  }
-
   bool change(const std::vector<std::string>& arguments) {
     const Ran ran = network_.edit_roster(arguments);
     EXPECT_EQ(ran.exit_code, 0) << ran.output;
@@ -36,9 +26,6 @@ class RosterChange : public testing::Test {
     return eventually(
         [&] { return network_.api(member).status().value().members(static_cast<int>(peer)).direct(); });
   }
-
-  Network network_{4};
-  std::optional<Load> load_;
 };
 
 TEST_F(RosterChange, ANewMemberJoinsWithKeysOfItsOwn) {

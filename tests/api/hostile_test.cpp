@@ -62,7 +62,8 @@ TEST_F(Hostile, AHugeMessageIsNotGathered) {
   start_network(1);
   v1::SubmitRequest request;
   request.mutable_batch()->mutable_payload()->resize(600'000'000);
-  EXPECT_FALSE(submit(0, request).ok());
+  const absl::Status status = submit(0, request).status();
+  EXPECT_EQ(status.code(), absl::StatusCode::kResourceExhausted) << status;
   expect_bounded_and_serving(0);
 }
 
