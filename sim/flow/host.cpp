@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/memory_limit.h"
+
 namespace tallyrun::sim::flow {
 namespace {
 
@@ -46,7 +48,7 @@ multicast::Group group_of(const scenario::Scenario& scenario, std::size_t self) 
 // What the daemon gives the multicast by default.
 std::size_t memory_for(const scenario::Site& site) {
   const Rate link = std::max(site.declared_uplink, site.declared_downlink);
-  return static_cast<std::size_t>(0.42 * std::max(192e6, link.bytes_in(3s)));
+  return engine::default_memory_limit(link) / 100 * engine::kMulticastMemoryPercent;
 }
 
 }  // namespace

@@ -2,12 +2,11 @@
 
 #include <cmath>
 
+#include "engine/memory_limit.h"
+
 namespace tallyrun::node {
 namespace {
 
-constexpr double kMemoryBytesDefaultMin = 192e6;
-// Ten of the world's longest round trips: for bytes in flight, their repair, and waiting clients.
-constexpr Duration kMemoryTime = 3s;
 // How long the node may fail to read its socket without losing datagrams.
 constexpr Duration kSocketTime = 50ms;
 
@@ -15,13 +14,12 @@ constexpr Duration kSocketTime = 50ms;
 
 Budget budget_for(const Config& config) {
   const Rate link = std::max(config.uplink, config.downlink);
-  const std::size_t total =
-      config.memory_bytes.value_or(std::max(kMemoryBytesDefaultMin, link.bytes_in(kMemoryTime)));
+  const std::size_t total = config.memory_bytes.value_or(engine::default_memory_limit(link));
   const auto percent = [&](std::size_t share) { return total / 100 * share; };
   const double threads = link < Rate::megabits(1000) ? 0 : std::ceil(link / Rate::megabits(2500));
   return {
       .total_bytes = total,
-      .multicast_bytes = percent(42),
+      .multicast_bytes = percent(engine::kMulticastMemoryPercent),
       .custody_bytes = percent(22),
       .store_cache_bytes = percent(8),
       .api_bytes = percent(12),

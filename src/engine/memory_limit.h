@@ -1,0 +1,21 @@
+// How much memory a node takes, for the daemon and for the simulator that stands in for it.
+#pragma once
+
+#include <algorithm>
+
+#include "base/rate.h"
+
+namespace tallyrun::engine {
+
+// Unless the operator sets one. `link` is the faster of the two that are declared.
+constexpr std::size_t default_memory_limit(Rate link) {
+  constexpr double kBytesMin = 192e6;
+  // Ten of the world's longest round trips: for bytes in flight, their repair, and waiting clients.
+  constexpr Duration kTime = 3s;
+  return static_cast<std::size_t>(std::max(kBytesMin, link.bytes_in(kTime)));
+}
+
+// The multicast's part of the limit.
+inline constexpr std::size_t kMulticastMemoryPercent = 42;
+
+}  // namespace tallyrun::engine
