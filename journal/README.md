@@ -1,0 +1,53 @@
+# The journal
+
+Why Tallyrun is as it is. Each entry has a problem, the options with their figures, and the wrong guesses. An entry is true
+of the commits that it names; [the documents](../docs) say what holds now. "The starting design" is the sketch that came
+before any code. To begin, read the first three.
+
+## Moving bytes
+
+| entry | the question |
+| --- | --- |
+| [Trees of depth two are enough](shallow-trees.md) | How can a small uplink get its fair rate? |
+| [Paced UDP, not TCP](transport.md) | Why write a transport? |
+| [A stream is bytes](streams-of-bytes.md) | What must the multicast know of blocks? |
+| [Reading a link's capacity off its queue](measuring-capacity.md) | How fast may a node send, when nobody says? |
+| [Prices instead of a global plan](relay-prices.md) | How are relays shared out without agreement? |
+| [Near relays](relay-choice.md) | Which relay gets the next chunk? |
+| [A stalled relay](stalled-relays.md) | When is a chunk sent another way? |
+| [Repair from the nearest holder](loss-repair.md) | Resend or parity, and from whom? |
+| [Catching up without making it worse](catching-up.md) | How does a member come back to a full network? |
+| [All pairs talk, but few pairs meet](hubs-and-couriers.md) | How do a thousand members hear of each other? |
+
+## Keeping batches
+
+| entry | the question |
+| --- | --- |
+| [A save takes two syncs](torn-or-damaged.md) | Was a bad last record torn, or damaged? |
+| [Shared segments](segments-and-index.md) | How are a thousand streams stored and found? |
+| [Retries, when most numbers are never saved](retries-with-gaps.md) | How is a repeat known, in bounded space? |
+| [The short rewind cannot be closed](short-rewinds.md) | Can a node always tell that its disk is old? |
+
+## The process
+
+| entry | the question |
+| --- | --- |
+| [Sealing](sealing-datagrams.md) | How are datagrams encrypted, for one peer or a thousand? |
+| [When the engine's thread wakes](waking-up.md) | Where does an idle node's CPU go? |
+| [Which threads serve the API](api-threads.md) | Callbacks or completion queues? |
+| [What a client can cost a node](api-memory.md) | What bounds slow and hostile clients? |
+| [Ten gigabits a node](full-rate.md) | What holds a node back on fast links? |
+
+## Finding out
+
+| entry | the question |
+| --- | --- |
+| [The fault simulator](fault-simulator.md) | What did random faults break? |
+| [A security read](security-read.md) | What can a liar do? |
+| [What the operator's drills found](what-the-drills-found.md) | What broke when the guide was followed? |
+| [An emulator that nodes cannot tell from a network](emulator.md) | How does one machine span the world? |
+| [Power loss by undoing](power-loss.md) | How are unsynced writes really lost? |
+| [Seeing "durable" from outside](lab-durability.md) | How is a missing sync caught? |
+| [Intervals, not instants](lab-sightings.md) | How can late clients prove an order? |
+
+[trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls.
