@@ -8,7 +8,8 @@ AUDIT_SEEDS ?= 1 2 3 4
 CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
-.PHONY: all packages test-packages configure everything demo test package sim audit-tools audit planted-bugs bench calibrate clean
+.PHONY: all packages test-packages configure everything demo test package sim audit-tools audit planted-bugs bench nats plots
+.PHONY: soak calibrate clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -48,8 +49,19 @@ audit: audit-tools
 	  /usr/bin/python3 tests/audit --build $(BUILD) run --seed $$seed || status=1; done; exit $$status
 
 # Every scenario. For less: make bench BENCH="scenarios/eight.toml --seeds 1,2,3"
-bench: all
+bench: all $(if $(findstring nats,$(BENCH)),nats)
 	@tools/bench --lab $(BUILD)/bin/tallyrun-lab --reports $(BUILD)/bench $(BENCH)
+
+# The server for the lab's `--system nats`. Installing its package would start it as a service.
+nats: $(BUILD)/bin/nats-server
+
+$(BUILD)/bin/nats-server:
+	@tools/unpack-package nats-server usr/sbin/nats-server $(@D)
+
+# The pictures in docs/images, from docs/benchmarks.csv.
+plots:
+	@tools/install-packages tools/packages.txt
+	@tools/plot-benchmarks
 
 # Half an hour of sixty nodes under random faults.
 soak: all

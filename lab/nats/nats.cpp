@@ -9,7 +9,11 @@
 namespace tallyrun::lab {
 namespace {
 
-constexpr const char* kServer = "/usr/sbin/nats-server";
+// Where `make nats` has put it, or else Debian's package.
+std::filesystem::path server_program() {
+  const auto beside = std::filesystem::read_symlink("/proc/self/exe").replace_filename("nats-server");
+  return std::filesystem::exists(beside) ? beside : "/usr/sbin/nats-server";
+}
 
 // A publisher sends each batch to every peer itself, and a receiver takes everyone's.
 std::vector<Rate> direct_paces(std::vector<plan::Site> sites, double link_use) {
@@ -54,8 +58,8 @@ class Nats : public System {
 
   absl::StatusOr<std::vector<Installation>> install(const scenario::Scenario& scenario,
                                                     const Grounds& grounds) override {
-    if (!std::filesystem::exists(kServer))
-      return absl::NotFoundError("--system nats needs the package nats-server");
+    const std::filesystem::path server = server_program();
+    if (!std::filesystem::exists(server)) return absl::NotFoundError("--system nats needs `make nats` first");
     paces_ = direct_paces(scenario.plan_at(0s), link_use_);
     mesh_ = nats::Mesh(scenario.sites.size());
     std::vector<Installation> installations;
@@ -64,7 +68,7 @@ class Nats : public System {
       if (!(std::ofstream{file} << configuration(grounds.hosts, site) << std::flush)) {
         return absl::InternalError("cannot write " + file.string());
       }
-      installations.push_back({.command = {kServer, "--config", file},
+      installations.push_back({.command = {server, "--config", file},
                                .client_address = grounds.hosts[site] + ":4222",
                                .tcp_window = 256 << 20});
     }
