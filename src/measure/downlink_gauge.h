@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "measure/capacity.h"
+#include "measure/link_sample.h"
 
 namespace tallyrun::measure {
 

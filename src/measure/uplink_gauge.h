@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "measure/capacity.h"
+#include "measure/link_sample.h"
 #include "measure/path.h"
 
 namespace tallyrun::measure {

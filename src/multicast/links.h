@@ -1,6 +1,7 @@
 // Measures this node's own edge: its uplink, its downlink, and the disk and CPU behind the downlink.
 #pragma once
 
+#include "measure/capacity.h"
 #include "measure/downlink_gauge.h"
 #include "measure/meter.h"
 #include "measure/uplink_gauge.h"

@@ -1,0 +1,50 @@
+// The part of a link's capacity to restart from after a queue.
+//
+// Bursts overflow a shallow buffer well below the capacity. If the rate that we asked for was too much
+// although the link carries more, then we aim that much lower, and lower still while it does not help.
+#pragma once
+
+#include "measure/symptoms.h"
+
+namespace tallyrun::measure {
+
+class Aim {
+ public:
+  // With a buffer that is deep enough.
+  static constexpr double kHighest = 0.99;
+
+  // `asked`: our rate when the overload began, as a part of the capacity.
+  void on_first(const Overload& overload, double asked, const LinkTuning& tuning, Instant now) {
+    if (overload.loss > 0) overflowed_at_ = now;
+    const bool shallow = now - overflowed_at_ < kOverflowMemory;
+    take(std::min(kHighest, shallow ? asked - tuning.overshoot : part_ + 0.02), overload, now);
+  }
+
+  void on_further(const Overload& overload, const LinkTuning& tuning, Instant now) {
+    if (overload.loss > 0) overflowed_at_ = now;
+    if (now - taken_at_ < 2 * tuning.reaction) return;
+    const bool in_vain =
+        overload.loss > 0 || overload.stretch.queue >= std::max(queue_then_, 3 * tuning.queue_tolerated);
+    take(in_vain ? part_ - std::clamp(overload.loss / 2, 0.01, 0.05) : part_, overload, now);
+  }
+
+  double part() const { return part_; }
+  Instant overflowed_at() const { return overflowed_at_; }
+
+ private:
+  static constexpr double kLowest = 0.85;
+  static constexpr Duration kOverflowMemory = 5s;
+
+  void take(double part, const Overload& overload, Instant now) {
+    part_ = std::max(part, kLowest);
+    taken_at_ = now;
+    queue_then_ = overload.stretch.queue;
+  }
+
+  double part_ = 1;
+  Instant taken_at_ = kLongAgo;
+  Duration queue_then_{};
+  Instant overflowed_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::measure
