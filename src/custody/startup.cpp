@@ -10,8 +10,6 @@ constexpr int kRandomBits = 24;
 // A waived member may be the only one to know of earlier starts. A recovery leaps over 65,536 of them, so
 // that its first block proves a fork at once, whatever the heights.
 constexpr ledger::Incarnation kLeap = ledger::Incarnation{1} << (kRandomBits + 16);
-// An honest member knows of one higher incarnation, and is content once that is outbid.
-constexpr int kOutbidsHonestMax = 3;
 
 }  // namespace
 
@@ -117,36 +115,45 @@ void Startup::poll(Instant now) {
 Instant Startup::next_deadline() const { return phase_ == Phase::kSurveying ? survey_at_ : kNever; }
 
 void Startup::survey(Instant now) {
-  const MemberId self = context_.self;
   const Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
-  if (keeper_.stored().recovering) {
-    receiver_.set_gate(self, {UINT64_MAX, tally.end}, now);
-    receiver_.set_open(self, end().offset < tally.end, now);
-  }
+  if (keeper_.stored().recovering) fetch_own_stream(tally.end, now);
   const bool heard_enough = has_heard_enough(tally, now);
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
   if (overdue) adopted_ = std::max(adopted_, tally.end);
-  if (!receiver_.idle(self)) return;
+  if (!receiver_.idle(context_.self)) return;
   confirm(tally, now);
-
-  const ledger::Checkpoint& checkpoint = checkpoints_.of(self);
-  const std::uint64_t checkpoint_needed = std::max(
-      {tally.checkpoint, checkpoints_.height_known(self), context_.archive.extent(self).begin.height});
-  if (checkpoint.tip.height < checkpoint_needed || confirmed_checkpoint_ != Landmark::at(checkpoint.tip))
-    return;
+  if (!has_latest_checkpoint(tally)) return;
   if (!tally.unconfirmed.empty()) return;
-
   if (overdue && !keeper_.latest().recovering && tally.intact > 0) adopted_ = end().offset;
 
-  const ledger::Checkpoint& shortcut = keeper_.latest().replay_from;
-  const bool take_shortcut = !keeper_.latest().recovering && shortcut.tip.offset > checkpoint.tip.offset;
-  const bool replayed = replay_.advance(take_shortcut ? shortcut : checkpoint, end().offset, now);
+  if (!replay_.advance(replay_from(), end().offset, now)) return;
   // Peers that have lost their promises may still hold the blocks.
-  if (replayed && replay_.seal().incarnation >= incarnation())
-    return bid_above(replay_.seal().incarnation, now);
-  if (replayed && heard_enough && claim() && tally.roster_version <= context_.roster->version)
-    settle(tally, now);
+  if (replay_.seal().incarnation >= incarnation()) return bid_above(replay_.seal().incarnation, now);
+  if (heard_enough && claim() && tally.roster_version <= context_.roster->version) settle(tally, now);
+}
+
+// Of any incarnation, but no further than a peer has answered for.
+void Startup::fetch_own_stream(Offset until, Instant now) {
+  receiver_.set_gate(context_.self, {UINT64_MAX, until}, now);
+  receiver_.set_open(context_.self, end().offset < until, now);
+}
+
+// It must be stored, and lie on this node's log.
+bool Startup::has_latest_checkpoint(const Survey::Tally& tally) const {
+  const MemberId self = context_.self;
+  const ledger::Tip& held = checkpoints_.of(self).tip;
+  const std::uint64_t needed = std::max(
+      {tally.checkpoint, checkpoints_.height_known(self), context_.archive.extent(self).begin.height});
+  return held.height >= needed && confirmed_checkpoint_ == Landmark::at(held);
+}
+
+// A disk that is trusted may know of a later point than the checkpoint.
+const ledger::Checkpoint& Startup::replay_from() const {
+  const ledger::Checkpoint& checkpoint = checkpoints_.of(context_.self);
+  const Memory& memory = keeper_.latest();
+  const bool has_shortcut = !memory.recovering && memory.replay_from.tip.offset > checkpoint.tip.offset;
+  return has_shortcut ? memory.replay_from : checkpoint;
 }
 
 // Checks that the peers' ends and the checkpoint lie on this node's log. Where one does not, or not yet, an
@@ -213,49 +220,6 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
       "start",
       fmt::format("incarnation {} goes on from sequence {}{}{}", incarnation(), end().next_sequence,
                   tally.absent.empty() ? "" : ", without an answer from ", context_.names_of(tally.absent)));
-}
-
-// What a single member can hold a start up with. It is named, so that the operator can waive it if it lies.
-bool Startup::report_hindrance(const Survey::Tally& tally, Status& status) const {
-  const auto blame = [&](MemberId peer, std::string_view what) {
-    status.waiting_for = {peer};
-    status.detail = fmt::format("{} {}", what, context_.name_of(peer));
-    return true;
-  };
-  for (const auto& [peer, count] : outbids_) {
-    if (count > kOutbidsHonestMax && context_.is_peer(peer) && !survey_.is_waived(peer))
-      return blame(peer, "each new incarnation is outbid by");
-  }
-  if (!tally.absent.empty()) return false;
-  if (tally.roster_version > context_.roster->version)
-    return blame(tally.roster_holder, "fetching a newer roster from");
-  if (tally.checkpoint > checkpoints_.height_known(context_.self))
-    return blame(tally.checkpoint_holder, "fetching its own checkpoint from");
-  return false;
-}
-
-void Startup::report(Status& status, Instant now) const {
-  const Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
-  if (report_hindrance(tally, status)) return;
-  status.waiting_for = tally.absent;
-  if (!tally.absent.empty()) {
-    status.detail = fmt::format("waiting for an answer from {}", context_.names_of(tally.absent));
-    if (keeper_.latest().recovering)
-      status.detail += "; an operator may waive members that are gone for good";
-    return;
-  }
-  const std::vector<store::Damage> damage = context_.archive.damage();
-  if (std::any_of(damage.begin(), damage.end(),
-                  [&](const store::Damage& it) { return it.origin == context_.self; })) {
-    status.detail =
-        "fetching damaged parts of its log; if no member has them, move the origin log aside and restart, "
-        "which gives up those batches and all after them";
-    return;
-  }
-  for (const auto& [peer, landmark] : tally.unconfirmed) status.waiting_for.push_back(peer);
-  status.detail = status.waiting_for.empty()
-                      ? "reading its log"
-                      : fmt::format("fetching its own stream from {}", context_.names_of(status.waiting_for));
 }
 
 }  // namespace tallyrun::custody

@@ -39,11 +39,16 @@ class Startup {
 
  private:
   enum class Phase { kSurveying, kStoring, kSettled };
+  // An honest member knows of one higher incarnation, and is content once that is outbid.
+  static constexpr int kOutbidsHonestMax = 3;
 
   void bid_above(ledger::Incarnation known, Instant now);
   bool believes(MemberId peer, const Note& note);
   void distrust(MemberId peer, Instant now);
   void survey(Instant now);
+  void fetch_own_stream(Offset until, Instant now);
+  bool has_latest_checkpoint(const Survey::Tally& tally) const;
+  const ledger::Checkpoint& replay_from() const;
   void confirm(const Survey::Tally& tally, Instant now);
   bool has_heard_enough(const Survey::Tally& tally, Instant now);
   void settle(const Survey::Tally& tally, Instant now);
