@@ -5,7 +5,9 @@
 #include <future>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/try.h"
 #include "lab/run/director.h"
+#include "lab/run/disk_follower.h"
 #include "lab/run/observers.h"
 #include "lab/run/overhead.h"
 #include "lab/run/progress.h"
@@ -37,16 +39,14 @@ class Run {
   // Nodes that take too long get their load anyway, and are judged by what they do with it.
   absl::Status start_nodes() {
     const Instant begun = Instant::clock::now();
-    for (Host& host : hosts_) {
-      if (absl::Status status = host.start(); !status.ok()) return status;
-    }
+    for (Host& host : hosts_) TALLYRUN_TRY(host.start());
     while (observers_.count_ready() < hosts_.size()) {
       for (Host& host : hosts_) {
-        host.usage();
+        host.usage();  // which is when a host notices a death
         if (const auto death = host.death()) return absl::InternalError("a node " + *death);
       }
       if (Instant::clock::now() > begun + kStartTimeMax) break;
-      if (absl::Status status = sleep_until(Instant::clock::now() + 250ms); !status.ok()) return status;
+      TALLYRUN_TRY(sleep_until(Instant::clock::now() + 250ms));
     }
     fmt::print(stderr, "{} nodes are ready after {:.1f} s\n", observers_.count_ready(),
                to_seconds(Instant::clock::now() - begun));
@@ -54,11 +54,11 @@ class Run {
   }
 
   absl::Status play() {
-    watch_signatures();
+    lateness_before_ = emulator_.lateness();
+    disks_.emplace(hosts_, clients_);
     // The clients need a moment to connect.
     clock_.zero = Instant::clock::now() + 1500ms + 2ms * hosts_.size();
     clients_.start(clock_);
-    follower_ = std::jthread{[this](const std::stop_token& stop) { follow_disks(stop); }};
 
     Director director{scenario_, emulator_, hosts_};
     std::stop_source stop;
@@ -69,22 +69,13 @@ class Run {
     const absl::Cleanup stopper = [&] { stop.request_stop(); };
 
     wan::ask_to_be_punctual(wan::Urgency::kClients);
-    // Off the whole seconds, at which events tend to fall.
     Progress progress{scenario_, hosts_.size()};
+    // Off the whole seconds, at which events tend to fall.
     for (Instant tick = clock_.zero + 500ms;; tick += 1s) {
-      if (absl::Status status = sleep_until(tick); !status.ok()) return status;
-      if (absl::Status status = workspace_.check_room(); !status.ok()) return status;
-      observers_.poll(clock_, history_);
-      for (std::size_t site = 0; site < hosts_.size(); ++site) examine(site);
-      progress.note(clock_.now(), clients_.totals());
-      // Costs are read where the scored period is most likely to begin and end.
-      if (absl::Status status = sleep_until(tick + 500ms); !status.ok()) return status;
-      record_usage();
-      overhead_.note(scenario_, clock_.now());
-
+      TALLYRUN_TRY(watch_second(tick, progress));
       if (events.valid() && events.wait_for(0s) == std::future_status::ready) {
         auto occurrences = events.get();
-        if (!occurrences.ok()) return occurrences.status();
+        TALLYRUN_TRY(occurrences);
         history_.events = *std::move(occurrences);
       }
       if (!events.valid() && over(progress)) break;
@@ -100,16 +91,7 @@ class Run {
       examine(site);
       hosts_[site].kill();
     }
-    follower_ = {};
-    for (std::size_t site = 0; site < hosts_.size(); ++site) {
-      hosts_[site].follow_disk();
-      const DiskWatch* watch = hosts_[site].watch();
-      if (watch == nullptr) continue;
-      SiteHistory& record = history_.sites[site];
-      record.disk_watched = true;
-      for (const DiskWatch::Find& find : watch->finds())
-        record.durable.push_back({find.serial, clock_.at(find.at)});
-    }
+    disks_->conclude(clock_, history_);
     const wan::Lateness lateness = emulator_.lateness();
     history_.emulator = {lateness.packets - lateness_before_.packets,
                          lateness.over_10ms - lateness_before_.over_10ms};
@@ -120,20 +102,19 @@ class Run {
   }
 
  private:
-  void watch_signatures() {
-    lateness_before_ = emulator_.lateness();
-    for (std::size_t site = 0; site < hosts_.size(); ++site) {
-      DiskWatch* watch = hosts_[site].watch();
-      if (watch != nullptr)
-        clients_.producer(site).show_signatures(std::bind_front(&DiskWatch::expect, watch));
-    }
-  }
+  // Looks at the nodes at `tick`, and at their costs half a second later: on the whole second, where the
+  // scored period is most likely to begin and end.
+  absl::Status watch_second(Instant tick, Progress& progress) {
+    TALLYRUN_TRY(sleep_until(tick));
+    TALLYRUN_TRY(workspace_.check_room());
+    observers_.poll(clock_, history_);
+    for (std::size_t site = 0; site < hosts_.size(); ++site) examine(site);
+    progress.note(clock_.now(), clients_.totals());
 
-  void follow_disks(const std::stop_token& stop) {
-    ::pthread_setname_np(::pthread_self(), "disks");
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(500ms)) {
-      for (Host& host : hosts_) host.follow_disk();
-    }
+    TALLYRUN_TRY(sleep_until(tick + 500ms));
+    record_usage();
+    overhead_.note(scenario_, clock_.now());
+    return absl::OkStatus();
   }
 
   void examine(std::size_t site) {
@@ -194,34 +175,33 @@ class Run {
   std::vector<Instant> excused_until_;  // from answering
   wan::Lateness lateness_before_;
   Overhead overhead_;
-  std::jthread follower_;
+  std::optional<DiskFollower> disks_;
 };
 
 }  // namespace
 
 absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& options) {
   const auto scenario = scenario_of(setup);
-  if (!scenario.ok()) return scenario.status();
-  if (absl::Status status = wan::gain_network_privileges(); !status.ok()) return status;
+  TALLYRUN_TRY(scenario);
+  TALLYRUN_TRY(wan::gain_network_privileges());
   catch_interrupts();
   const auto workspace = Workspace::create(*scenario, options.directory);
-  if (!workspace.ok()) return workspace.status();
+  TALLYRUN_TRY(workspace);
 
   const std::filesystem::path logs = options.keep.empty() ? (*workspace)->disk() / "logs" : options.keep;
   std::error_code error;
   std::filesystem::create_directories(logs, error);
   Testbed testbed;
-  absl::Status status = build_testbed(*scenario, system, **workspace,
-                                      {logs, options.ignore_syncs, options.interference}, testbed);
-  if (!status.ok()) return status;
+  TALLYRUN_TRY(build_testbed(*scenario, system, **workspace,
+                             {logs, options.ignore_syncs, options.interference}, testbed));
   setup.storage = system.storage();
   fmt::print(stderr, "{}: {} sites; {}\n", scenario->name, scenario->sites.size(), setup.storage);
 
   History history{.setup = std::move(setup)};
   history.sites.resize(scenario->sites.size());
   Run run{*scenario, system, **workspace, testbed, options, history};
-  if (status = run.start_nodes(); !status.ok()) return status;
-  if (status = run.play(); !status.ok()) return status;
+  TALLYRUN_TRY(run.start_nodes());
+  TALLYRUN_TRY(run.play());
   run.conclude();
   return history;
 }
