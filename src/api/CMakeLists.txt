@@ -3,7 +3,8 @@ find_package(prometheus-cpp REQUIRED)
 find_library(CIVETWEB civetweb REQUIRED)
 
 tallyrun_library(api
-  USES engine rpc standard_proto absl::synchronization nlohmann_json::nlohmann_json prometheus-cpp::core ${CIVETWEB})
+  USES engine net rpc standard_proto absl::synchronization
+       nlohmann_json::nlohmann_json prometheus-cpp::core ${CIVETWEB})
 
 # The status page's files become string constants.
 set(type.html text/html)

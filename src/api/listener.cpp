@@ -1,11 +1,11 @@
 #include "api/listener.h"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <grpc/support/cpu.h>
 #include <grpcpp/resource_quota.h>
 #include <grpcpp/security/server_credentials.h>
 
+#include "net/address.h"
 #include "rpc/tls.h"
 
 // gRPC keeps an idle thread for each core of the machine, and has no setting for it. These take the place of
@@ -22,7 +22,7 @@ absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> credentials_for(const O
   const auto files = rpc::read_tls_files(options.tls_client_ca, options.tls_certificate, options.tls_key);
   TALLYRUN_TRY(files);
   if (!files->has_value()) {
-    if (is_local(options.listen)) return grpc::InsecureServerCredentials();
+    if (net::is_local(options.listen)) return grpc::InsecureServerCredentials();
     return absl::InvalidArgumentError(fmt::format(
         "the API may listen on {} only with tls_certificate, tls_key and tls_client_ca; or use 127.0.0.1",
         options.listen));
@@ -53,14 +53,6 @@ void bound_memory(grpc::ServerBuilder& builder, const Options& options) {
 }
 
 }  // namespace
-
-bool is_local(const std::string& address) {
-  if (address.starts_with("unix:")) return true;
-  const std::string host = address.substr(0, address.rfind(':'));
-  in_addr number{};
-  if (inet_pton(AF_INET, host.c_str(), &number) == 1) return ntohl(number.s_addr) >> 24 == 127;
-  return host == "localhost" || host == "[::1]";
-}
 
 absl::Status add_listener(grpc::ServerBuilder& builder, const Options& options) {
   const auto credentials = credentials_for(options);

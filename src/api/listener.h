@@ -7,9 +7,6 @@
 
 namespace tallyrun::api {
 
-// Whether only this machine can reach the address.
-bool is_local(const std::string& address);
-
 // Adds the port, its credentials, and the bounds on what clients can make gRPC hold.
 absl::Status add_listener(grpc::ServerBuilder& builder, const Options& options);
 

@@ -30,6 +30,14 @@ absl::StatusOr<Address> parse_address(std::string_view text) {
   return Address{std::string{host}, static_cast<std::uint16_t>(port)};
 }
 
+bool is_local(std::string_view text) {
+  if (text.starts_with("unix:")) return true;
+  const absl::StatusOr<Address> address = parse_address(text);
+  if (!address.ok()) return false;
+  const std::optional<Endpoint> literal = address->literal();
+  return literal ? literal->address().is_loopback() : address->host == "localhost";
+}
+
 absl::StatusOr<std::vector<Endpoint>> resolve(std::string_view text) {
   const absl::StatusOr<Address> address = parse_address(text);
   if (!address.ok()) return address.status();

@@ -23,6 +23,8 @@ struct Address {
 
 absl::StatusOr<Address> parse_address(std::string_view text);
 
+// Whether only this machine can reach it: loopback, or "unix:PATH".
+bool is_local(std::string_view address);
 // Blocks while DNS is asked.
 absl::StatusOr<std::vector<Endpoint>> resolve(std::string_view address);
 

@@ -57,12 +57,6 @@ absl::Status require(const toml::table& file, std::string_view table, std::strin
                               find_field(table, key)->expected));
 }
 
-bool is_local(const std::string& address) {
-  if (address.starts_with("unix:")) return true;
-  const net::Address parsed = *net::parse_address(address);
-  return parsed.host == "localhost" || (parsed.literal() && parsed.literal()->address().is_loopback());
-}
-
 absl::Status check_whole(const toml::table& file, const Config& config) {
   for (const char* key : {"key", "roster"}) TALLYRUN_TRY(require(file, "member", key));
   for (const char* key : {"origin_log", "replicas"}) TALLYRUN_TRY(require(file, "storage", key));
@@ -73,7 +67,7 @@ absl::Status check_whole(const toml::table& file, const Config& config) {
   if (!config.tls_certificate.empty() || !config.tls_key.empty() || !config.tls_client_ca.empty()) {
     for (const char* key : {"tls_certificate", "tls_key", "tls_client_ca"})
       TALLYRUN_TRY(require(file, "api", key));
-  } else if (!is_local(config.api_listen)) {
+  } else if (!net::is_local(config.api_listen)) {
     return error_at(file["api"]["listen"].node()->source(),
                     "api.listen is open to other hosts; use 127.0.0.1, or set tls_certificate, tls_key and "
                     "tls_client_ca");
