@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "engine/engine.h"
+#include "net/counters.h"
 
 namespace tallyrun::api {
 
@@ -19,6 +20,9 @@ struct Options {
   // Threads that read and send for subscribers. One more serves all other calls, and with 0 those too: that
   // takes a third less CPU at low rates, but a receipt may then wait for a subscriber's read from disk.
   std::size_t delivery_threads = 0;
+
+  // For the status, which reads them on the engine's thread.
+  const net::Counters* transport_counters = nullptr;
 };
 
 class Server {

@@ -157,4 +157,15 @@ v1::NodeStatus to_message(const engine::Status& status, const ledger::Roster& ro
   return message;
 }
 
+void add_counters(v1::NodeStatus& message, const net::Counters& counters) {
+  auto& named = *message.mutable_counters();
+  named["handshakes_completed"] = counters.handshakes_completed;
+  named["handshakes_refused"] = counters.handshakes_refused;
+  named["dials_failed"] = counters.dials_failed;
+  named["datagrams_unreadable"] = counters.datagrams_unreadable;
+  named["datagrams_replayed"] = counters.datagrams_replayed;
+  named["trains_without_keys"] = counters.trains_without_keys;
+  named["messages_unsent"] = counters.messages_unsent;
+}
+
 }  // namespace tallyrun::api

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/engine.h"
+#include "net/counters.h"
 #include "tallyrun/v1/monitoring.pb.h"
 
 namespace tallyrun::api {
@@ -8,5 +9,6 @@ namespace tallyrun::api {
 // The one form of the status: the command, the metrics and the page are all made from it.
 v1::NodeStatus to_message(const engine::Status& status, const ledger::Roster& roster, MemberId self,
                           bool brief);
+void add_counters(v1::NodeStatus& message, const net::Counters& counters);
 
 }  // namespace tallyrun::api

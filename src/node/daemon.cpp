@@ -117,7 +117,8 @@ absl::Status Daemon::open_api() {
                                  .tls_client_ca = config_.tls_client_ca,
                                  .http_listen = config_.http_listen,
                                  .memory_bytes = budget_.api_bytes,
-                                 .delivery_threads = (budget_.threads + 3) / 4},
+                                 .delivery_threads = (budget_.threads + 3) / 4,
+                                 .transport_counters = &transport_->counters()},
                                 *engine_, lanes_);
   TALLYRUN_TRY(api);
   api_ = *std::move(api);

@@ -105,6 +105,18 @@ TEST_F(Monitoring, ANodeWithoutAMajorityIsAliveButNotReady) {
   EXPECT_EQ(code_of(url(0, "/livez")), "200");
 }
 
+TEST_F(Monitoring, CountsKeyExchangesAndTheDatagramsOfStrangers) {
+  start_network(2);
+  const auto counter = [&](const std::string& name) { return must(client(0).status()).counters().at(name); };
+  EXPECT_GT(counter("handshakes_completed"), 0U);
+
+  const std::uint64_t before = counter("datagrams_unreadable");
+  const std::string& address = member(0).config.listen;
+  const std::string port = address.substr(address.rfind(':') + 1);
+  ASSERT_EQ(shell(fmt::format("bash -c 'echo noise >/dev/udp/127.0.0.1/{}'", port)).exit_code, 0);
+  EXPECT_TRUE(eventually([&] { return counter("datagrams_unreadable") > before; }));
+}
+
 TEST_F(Monitoring, ThePageShowsTheNetworkInChromium) {
   start_network(4);
   kill(3);
