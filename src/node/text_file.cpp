@@ -3,6 +3,9 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/try.h"
+#include "store/file_system.h"
+
 namespace tallyrun::node {
 
 absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path) {
@@ -20,8 +23,14 @@ absl::Status write_text_file(const std::filesystem::path& path, std::string_view
   std::ofstream out{draft};
   out << text;
   out.close();
-  if (out && std::rename(draft.c_str(), path.c_str()) == 0) return absl::OkStatus();
-  return absl::ErrnoToStatus(errno, "cannot write " + path.string());
+  if (!out) return absl::ErrnoToStatus(errno, "cannot write " + path.string());
+
+  store::FileSystem& files = store::posix_file_system();
+  const absl::StatusOr<std::unique_ptr<store::File>> written = files.open(draft, store::Access::kRead);
+  TALLYRUN_TRY(written);
+  TALLYRUN_TRY((*written)->sync());
+  TALLYRUN_TRY(files.rename(draft, path));
+  return files.sync_directory(std::filesystem::absolute(path).parent_path());
 }
 
 }  // namespace tallyrun::node

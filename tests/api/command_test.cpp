@@ -1,4 +1,6 @@
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "node/text_file.h"
@@ -68,6 +70,15 @@ TEST_F(Command, WaivingLetsAWipedNodeGoOnWithoutADeadMember) {
   EXPECT_THAT(command(0, "waive nobody").output, HasSubstr("no member nobody"));
   EXPECT_EQ(command(0, "waive node2").exit_code, 0);
   EXPECT_THAT(command(0, "submit after").output, HasSubstr("saved as batch 2 "));
+}
+
+TEST(RosterCommand, SyncsTheNewRosterBeforeItReplacesTheOld) {
+  const Network network{1};
+  const Ran ran = shell(
+      fmt::format("cd {} && ASAN_OPTIONS=detect_leaks=0 strace -qq -e trace=/sync,/rename {} roster sign",
+                  network.directory().string(), TALLYRUN_PROGRAM));
+  EXPECT_EQ(ran.exit_code, 0);
+  EXPECT_THAT(ran.output, testing::ContainsRegex("sync.*rename.*sync.*is now version 2"));
 }
 
 }  // namespace
