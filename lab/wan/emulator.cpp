@@ -113,10 +113,6 @@ void Emulator::set_cut(std::size_t from, std::size_t to, bool cut) {
   parts_->network.path(from, to).cut = cut;
 }
 
-void Emulator::set_delay(std::size_t from, std::size_t to, Duration delay) {
-  parts_->network.path(from, to).delay = delay;
-}
-
 void Emulator::limit_path(std::size_t from, std::size_t to, Rate rate) {
   parts_->network.limit_path(from, to, rate);
 }

@@ -68,7 +68,7 @@ void Network::cross_core(Flight flight, std::vector<Flight>& flights) {
     flight.due = *left;
   }
   Random& random = dice_[flight.from].random;
-  const Instant due = flight.due + way.delay.load() + random.up_to(jitter_);
+  const Instant due = flight.due + way.delay + random.up_to(jitter_);
   const double loss = loss_;
   for (Packet& rest = flight.packet; rest.segments() > 0;) {
     std::size_t survivors = 0;

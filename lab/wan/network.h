@@ -17,7 +17,7 @@ namespace tallyrun::lab::wan {
 class Network {
  public:
   struct Path {
-    std::atomic<Duration> delay;
+    Duration delay{};
     std::atomic<Link*> bottleneck = nullptr;
     std::atomic<bool> cut = false;
   };

@@ -59,7 +59,7 @@ v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {
 
 void add_delivery(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Delivery";
-  // Apart, so that a stalled Fetch cannot hold up the subscribers.
+  // Two budgets, so that a stalled Fetch cannot hold up the subscribers.
   const auto subscribers = std::make_shared<Budget>(backend.options().memory_bytes / 8 * 3);
   const auto fetches = std::make_shared<Budget>(backend.options().memory_bytes / 8);
 

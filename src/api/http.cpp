@@ -37,8 +37,8 @@ int on_request(mg_connection* connection) {
                                     request.local_uri != nullptr ? request.local_uri : "");
   const std::string head = fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Type: {}; charset=utf-8\r\nContent-Length: {}\r\nCache-Control: no-store\r\n"
-      "Content-Security-Policy: default-src 'self'\r\nX-Content-Type-Options: nosniff\r\nConnection: "
-      "close\r\n\r\n",
+      "Content-Security-Policy: default-src 'self'\r\nX-Content-Type-Options: nosniff\r\n"
+      "Connection: close\r\n\r\n",
       response.code, mg_get_response_code_text(connection, response.code), response.type,
       response.body.size());
   mg_write(connection, head.data(), head.size());
@@ -58,8 +58,7 @@ absl::StatusOr<HttpServer> serve_http(const std::string& address, Observer& obse
   if (server) return server;
   return absl::UnavailableError(
       fmt::format("HTTP cannot listen on {}: the port is in use, or the address is not this machine's; "
-                  "change [http] in the "
-                  "configuration",
+                  "change [http] in the configuration",
                   address));
 }
 

@@ -36,7 +36,8 @@ class Histogram {
 // What only the API can time. monitoring.proto says what each means.
 struct Latencies {
   Histogram save, confirm;
-  bool confirming = false;  // a batch is being timed, or none is wanted
+  // One batch at a time is followed until all hold it. Without HTTP nobody looks, and this stays true.
+  bool confirming = false;
 };
 
 }  // namespace tallyrun::api

@@ -60,8 +60,8 @@ void Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   engine.commit(consumer_, interest_.cursor, std::move(on_committed), now, scope);
 }
 
-// A starting node cannot vouch for its consumers yet, but a client whose own cursor says it all need not
-// wait.
+// A starting node cannot vouch for its consumers yet. But a client need not wait if its own cursor names
+// every stream that the stored one has read from.
 absl::StatusOr<ledger::Cursor> Opening::stored_cursor(const engine::Engine& engine) const {
   absl::StatusOr<ledger::Cursor> stored = engine.resume(consumer_);
   if (!absl::IsUnavailable(stored.status()) || interest_.cursor.positions.empty()) return stored;

@@ -53,8 +53,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   if (!parts->grpc) {
     return absl::UnavailableError(
         fmt::format("the API cannot listen on {}: the port is in use, the address is not this machine's, or "
-                    "a TLS file is "
-                    "unusable; change [api] in the configuration",
+                    "a TLS file is unusable; change [api] in the configuration",
                     options.listen));
   }
 

@@ -66,8 +66,8 @@ void add_member(Commands& commands) {
     command.add_option("--config", options.config, "Its configuration file")->required();
     command.footer(
         "Only for a member that has never run: its first start then needs a majority, not everyone.\n"
-        "NEVER use it after losing a disk. Start on the empty directory, and the node recovers from its "
-        "peers.");
+        "NEVER use it after losing a disk. Start on the empty directory, "
+        "and the node recovers from its peers.");
   }
 }
 

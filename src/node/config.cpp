@@ -69,8 +69,8 @@ absl::Status check_whole(const toml::table& file, const Config& config) {
       TALLYRUN_TRY(require(file, "api", key));
   } else if (!net::is_local(config.api_listen)) {
     return error_at(file["api"]["listen"].node()->source(),
-                    "api.listen is open to other hosts; use 127.0.0.1, or set tls_certificate, tls_key and "
-                    "tls_client_ca");
+                    "api.listen is open to other hosts; use 127.0.0.1, "
+                    "or set tls_certificate, tls_key and tls_client_ca");
   }
   return absl::OkStatus();
 }
