@@ -2,7 +2,7 @@
 
 ## The problem
 
-The kernel here has no netem, so delay has to be made in user space. Nodes take a few milliseconds of extra delay
+Not every kernel has netem, and ours did not, so delay has to be made in user space. Nodes take a few milliseconds of extra delay
 for a queue, so an emulator that is late teaches them that their links are full. And it has to carry 550,000 single
 packets a second, or 30 Gbit/s, on the cores that the nodes leave it.
 
