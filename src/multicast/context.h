@@ -29,6 +29,8 @@ struct Context {
   std::vector<Peer> peers;
   // The peers that datagrams reach both ways, nearest first, as of the last plan.
   std::vector<MemberId> neighbours;
+  // Some, but under half, of the live members with which this node should have a direct path.
+  bool reaches_few = false;
   // Control frames, which leave at the next poll, ahead of all data.
   std::map<MemberId, TrainBuilder> outbox;
 

@@ -62,7 +62,6 @@ class Planner {
   Duration fan_out_time(Rate capacity) const;
   std::vector<plan::RelayOffer> offers(Instant now) const;
   void choose_relays(const plan::OwnRelay& own, double load, Instant now);
-  bool is_shut_in() const;
   void set_terms(Instant now);
 
   Context& context_;

@@ -39,9 +39,6 @@ std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
   return offers;
 }
 
-// What it fanned out itself would reach few, and the rest would have to fetch it second-hand.
-bool Planner::is_shut_in() const { return context_.report.terms && 2 * context_.neighbours.size() < copies_; }
-
 void Planner::solve_shares(bool retiring, Instant now) {
   follow_usual_figures();
   const double load = usual_total_ / output_each_;
@@ -50,7 +47,7 @@ void Planner::solve_shares(bool retiring, Instant now) {
   const plan::OwnRelay own{plan_.terms.capacity, usual_block_length_};
   // Who comes back knows no prices yet. Its own would be so low that everyone piled onto it.
   const bool newcomer = now - isolated_ < 2 * context_.timing.heartbeat + context_.timing.horizon;
-  plan_.terms.spare = newcomer || is_shut_in() ? Rate{} : own.spare(usual_rate_);
+  plan_.terms.spare = newcomer || context_.reaches_few ? Rate{} : own.spare(usual_rate_);
   choose_relays(own, load, now);
 
   set_terms(now);
@@ -74,7 +71,8 @@ void Planner::choose_relays(const plan::OwnRelay& own, double load, Instant now)
   const Rate planned_for = std::max({usual_rate_, usual_total_ / static_cast<double>(copies_ + 1), kTrickle});
   const std::vector<plan::RelayOffer> offers = this->offers(now);
   std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness());
-  plan::add_direct(ideal, context_.self(), is_shut_in() ? 0 : own.direct_fraction(planned_for, load));
+  // What it fanned out itself would reach few, and the rest would have to fetch it second-hand.
+  plan::add_direct(ideal, context_.self(), context_.reaches_few ? 0 : own.direct_fraction(planned_for, load));
   std::erase_if(plan_.shares, [&](const plan::RelayShare& share) {
     return std::none_of(offers.begin(), offers.end(),
                         [&](auto& offer) { return offer.relay == share.relay; });

@@ -39,12 +39,11 @@ void Multicast::Parts::judge_backlog(Instant now) {
   Report& report = context.report;
   const Rate intake = links.intake();
   const Counters& counters = context.counters;
-  const std::size_t reached = context.neighbours.size();
   catch_up.update({.backlog_bytes = requester.backlog_bytes(),
                    .received_bytes = counters.chunk_bytes_received - counters.duplicate_bytes,
                    .room_bytes = receiver.room_for_live(),
                    .muted = report.muted,
-                   .reaches_few = reached > 0 && 2 * reached < context.group.members.size()},
+                   .reaches_few = context.reaches_few},
                   intake, context.timing.horizon, now);
   report.catching_up = catch_up.is_behind();
 

@@ -23,10 +23,19 @@ void find_neighbours(Context& context, Instant now) {
   }
 }
 
+// A hub should reach everyone, and any other member the hubs.
+bool reaches_few(const Context& context, Instant now) {
+  const auto expected = std::count_if(context.peers.begin(), context.peers.end(), [&](const Peer& peer) {
+    return (context.report.terms || peer.report.terms) && context.is_live(peer, now);
+  });
+  return !context.neighbours.empty() && 2 * std::ssize(context.neighbours) <= expected;
+}
+
 }  // namespace
 
 void survey_network(Context& context, Instant now) {
   find_neighbours(context, now);
+  context.reaches_few = reaches_few(context, now);
   Duration round_trip_max = context.report.round_trip_max;
   Rate link_smallest = std::min(context.report.uplink, context.report.downlink);
   for (const Peer& peer : context.peers) {
