@@ -12,6 +12,12 @@ grpc::ByteBuffer serialize(const google::protobuf::Message& message) {
   return {&slice, 1};
 }
 
+std::string Call::client() const {
+  const std::shared_ptr<const grpc::AuthContext> peer = context_.auth_context();
+  const auto names = peer ? peer->FindPropertyValues("x509_common_name") : std::vector<grpc::string_ref>{};
+  return names.size() == 1 ? std::string{names.front().begin(), names.front().end()} : "";
+}
+
 void Call::read_bytes(rpc::Loop::Completion on_read) {
   if (!open_) return;
   stream_.Read(&incoming_, loop_->then([self = shared_from_this(), on_read = std::move(on_read)](bool ok) {

@@ -22,6 +22,8 @@ class Call : public std::enable_shared_from_this<Call> {
 
   const std::shared_ptr<rpc::Loop>& loop() const { return loop_; }
   grpc::ServerContext& context() { return context_; }
+  // The common name in its certificate; empty unless that has exactly one.
+  std::string client() const;
   // Until it is finished or cancelled. After that, reading, writing and finishing do nothing.
   bool open() const { return open_; }
   // Keeps `state` alive until the call is over.

@@ -64,21 +64,24 @@ void add_delivery(Router& router, Backend& backend) {
   const auto fetches = std::make_shared<Budget>(backend.options().memory_bytes / 8);
 
   router.add<v1::SubscribeRequest>(
-      {service, "Subscribe", Lane::kDelivery, 256},
+      {service, "Subscribe", Role::kReader, Lane::kDelivery, 256},
       [&, subscribers](Call& call, const auto& request) { subscribe(backend, *subscribers, call, request); });
   router.add<v1::FetchRequest>(
-      {service, "Fetch", Lane::kDelivery},
+      {service, "Fetch", Role::kReader, Lane::kDelivery},
       [&, fetches](Call& call, const auto& request) { fetch(backend, *fetches, call, request); });
-  router.add<v1::CommitRequest>({service, "Commit"},
+  router.add<v1::CommitRequest>({service, "Commit", Role::kReader},
                                 [&](Call& call, const auto& request) { commit(backend, call, request); });
-  router.add<v1::ListConsumersRequest>({service, "ListConsumers"}, [&](Call& call, const auto&) {
+  router.add<v1::ListConsumersRequest>({service, "ListConsumers", Role::kReader}, [&](Call& call,
+                                                                                      const auto&) {
     backend.ask([reply = Reply{call}](engine::Engine& engine, Instant) { reply(list_consumers(engine)); });
   });
-  router.add<v1::RemoveConsumerRequest>({service, "RemoveConsumer"}, [&](Call& call, const auto& request) {
-    backend.ask([consumer = request.consumer(), reply = Reply{call}](engine::Engine& engine, Instant now) {
-      engine.remove_consumer(consumer, reply, now);
-    });
-  });
+  router.add<v1::RemoveConsumerRequest>(
+      {service, "RemoveConsumer", Role::kOperator}, [&](Call& call, const auto& request) {
+        backend.ask(
+            [consumer = request.consumer(), reply = Reply{call}](engine::Engine& engine, Instant now) {
+              engine.remove_consumer(consumer, reply, now);
+            });
+      });
 }
 
 }  // namespace tallyrun::api

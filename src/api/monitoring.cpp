@@ -30,24 +30,27 @@ void watch_health(Backend& backend, Call& watcher, HealthCheckResponse::ServingS
 
 void add_monitoring(Router& router, Backend& backend) {
   router.add<v1::GetStatusRequest>(
-      {"tallyrun.v1.Monitoring", "GetStatus"},
+      {"tallyrun.v1.Monitoring", "GetStatus", Role::kAnyone},
       [&](Call& call, const auto& request) { backend.status(request.brief(), Reply{call}); });
 
   const std::string health = "grpc.health.v1.Health";
   const auto known = [&router](const HealthCheckRequest& request) {
     return request.service().empty() || router.services().contains(request.service());
   };
-  router.add<HealthCheckRequest>({health, "Check"}, [&backend, known](Call& call, const auto& request) {
-    if (!known(request)) return call.finish(absl::NotFoundError("no such service"));
-    backend.ask(
-        [reply = Reply{call}](engine::Engine& engine, Instant now) { reply(health_of(engine, now)); });
-  });
-  router.add<HealthCheckRequest>({health, "Watch"}, [&backend, known](Call& call, const auto& request) {
-    if (known(request)) return watch_health(backend, call, HealthCheckResponse::UNKNOWN);
-    HealthCheckResponse response;
-    response.set_status(HealthCheckResponse::SERVICE_UNKNOWN);
-    call.write(serialize(response), [] {});
-  });
+  router.add<HealthCheckRequest>(
+      {health, "Check", Role::kAnyone}, [&backend, known](Call& call, const auto& request) {
+        if (!known(request)) return call.finish(absl::NotFoundError("no such service"));
+        backend.ask(
+            [reply = Reply{call}](engine::Engine& engine, Instant now) { reply(health_of(engine, now)); });
+      });
+  router.add<HealthCheckRequest>({health, "Watch", Role::kAnyone},
+                                 [&backend, known](Call& call, const auto& request) {
+                                   if (known(request))
+                                     return watch_health(backend, call, HealthCheckResponse::UNKNOWN);
+                                   HealthCheckResponse response;
+                                   response.set_status(HealthCheckResponse::SERVICE_UNKNOWN);
+                                   call.write(serialize(response), [] {});
+                                 });
 }
 
 }  // namespace tallyrun::api

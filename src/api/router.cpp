@@ -4,8 +4,8 @@ namespace tallyrun::api {
 
 void Router::add(const Route& route, Handler handler) {
   services_.insert(route.service);
-  entries_.push_back({"/" + route.service + "/" + route.method, route.lane, Budget{route.calls_max},
-                      route.request_bytes_max, std::move(handler)});
+  entries_.push_back({"/" + route.service + "/" + route.method, route.role, route.lane,
+                      Budget{route.calls_max}, route.request_bytes_max, std::move(handler)});
   // As the generated code does it; no handler means that we ask for the calls ourselves.
   AddMethod(new grpc::internal::RpcServiceMethod{entries_.back().path.c_str(),
                                                  grpc::internal::RpcMethod::BIDI_STREAMING, nullptr});
@@ -30,6 +30,10 @@ void Router::accept(int index, const std::shared_ptr<rpc::Loop>& loop) {
     accept(index, call->loop());
     Entry& entry = entries_[index];
     if (!call->open()) return;
+    if (!roles_.empty()) {
+      if (absl::Status allowed = roles_.check(call->client(), entry.role); !allowed.ok())
+        return call->finish(allowed);
+    }
     if (entry.calls.spent()) return call->finish(absl::UnavailableError("too many calls of " + entry.path));
     call->keep(entry.calls.charge(1));
     call->request_bytes_max_ = entry.request_bytes_max;

@@ -8,6 +8,7 @@
 
 #include "api/budget.h"
 #include "api/call.h"
+#include "api/roles.h"
 
 namespace tallyrun::api {
 
@@ -17,6 +18,7 @@ enum class Lane { kCalls, kDelivery };
 struct Route {
   std::string service;
   std::string method;
+  Role role = Role::kOperator;
   Lane lane = Lane::kCalls;
   std::size_t calls_max = 64;
   // A message of many empty parts takes thirty times its size once it is unpacked.
@@ -41,6 +43,7 @@ class Router : public grpc::Service {
     });
   }
 
+  void enforce(Roles roles) { roles_ = std::move(roles); }
   const std::set<std::string>& services() const { return services_; }
   // Once the server has started. The loop must run one of its queues.
   void serve(Lane lane, const std::shared_ptr<rpc::Loop>& loop);
@@ -48,6 +51,7 @@ class Router : public grpc::Service {
  private:
   struct Entry {
     std::string path;
+    Role role;
     Lane lane;
     Budget calls;
     std::size_t request_bytes_max;
@@ -58,6 +62,7 @@ class Router : public grpc::Service {
 
   std::deque<Entry> entries_;  // gRPC points at their paths
   std::set<std::string> services_;
+  Roles roles_;
 };
 
 }  // namespace tallyrun::api

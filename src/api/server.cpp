@@ -30,6 +30,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
 
   auto parts = std::make_unique<Parts>();
+  parts->router.enforce(options.roles);
   parts->backend = std::make_shared<Backend>(options, engine, workers);
   add_submission(parts->router, *parts->backend);
   add_delivery(parts->router, *parts->backend);

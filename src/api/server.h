@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "api/roles.h"
 #include "engine/engine.h"
 #include "net/counters.h"
 
@@ -13,6 +14,7 @@ struct Options {
   std::string listen;  // "host:port" or "unix:PATH"
   // All three or none. Without them, only loopback is allowed.
   std::filesystem::path tls_certificate, tls_key, tls_client_ca;
+  Roles roles;              // only with TLS, since a client has no name without
   std::string http_listen;  // empty: off
   // For requests on their way to the engine, and responses on their way to subscribers.
   std::size_t memory_bytes = 32 << 20;

@@ -66,15 +66,17 @@ void add_submission(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Submission";
   const auto inbox = std::make_shared<Budget>(backend.options().memory_bytes / 2);
 
-  router.add<v1::DescribeRequest>({service, "Describe"}, [&](Call& call, const v1::DescribeRequest& request) {
-    backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant) {
-      const absl::StatusOr<v1::Identity> identity = describe(engine, backend.options(), request);
-      identity.ok() ? reply(*identity) : reply(identity.status());
-    });
-  });
+  router.add<v1::DescribeRequest>(
+      {service, "Describe", Role::kSubmitter}, [&](Call& call, const v1::DescribeRequest& request) {
+        backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant) {
+          const absl::StatusOr<v1::Identity> identity = describe(engine, backend.options(), request);
+          identity.ok() ? reply(*identity) : reply(identity.status());
+        });
+      });
 
   router.add<v1::SubmitRequest>(
-      {service, "Submit", Lane::kCalls, 1024, kAnySize}, [&, inbox](Call& call, v1::SubmitRequest request) {
+      {service, "Submit", Role::kSubmitter, Lane::kCalls, 1024, kAnySize},
+      [&, inbox](Call& call, v1::SubmitRequest request) {
         // Only the engine can tell a retry from a new batch, so only it may refuse one.
         if (inbox->spent()) return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
         submit(backend, *inbox, std::move(request), [reply = Reply{call}](custody::Outcome outcome) {
@@ -83,14 +85,14 @@ void add_submission(Router& router, Backend& backend) {
         });
       });
 
-  router.add({service, "SubmitStream", Lane::kCalls, 64, kAnySize}, [&, inbox](Call& call) {
+  router.add({service, "SubmitStream", Role::kSubmitter, Lane::kCalls, 64, kAnySize}, [&, inbox](Call& call) {
     const auto stream = std::make_shared<SubmitStream>(call, backend, *inbox);
     call.keep(stream);
     stream->read();
   });
 
   router.add<v1::AwaitRequest>(
-      {service, "Await", Lane::kCalls, 1024},
+      {service, "Await", Role::kSubmitter, Lane::kCalls, 1024},
       [&](Call& call, const v1::AwaitRequest& request) { await(backend, call, request); });
 }
 

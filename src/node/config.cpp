@@ -64,7 +64,9 @@ absl::Status check_whole(const toml::table& file, const Config& config) {
     return error_at(file["storage"]["replicas"].node()->source(),
                     "storage.replicas is also the origin log's directory; give each its own");
   }
-  if (!config.tls_certificate.empty() || !config.tls_key.empty() || !config.tls_client_ca.empty()) {
+  const bool has_roles = !config.submitters.empty() || !config.readers.empty() || !config.operators.empty();
+  if (has_roles || !config.tls_certificate.empty() || !config.tls_key.empty() ||
+      !config.tls_client_ca.empty()) {
     for (const char* key : {"tls_certificate", "tls_key", "tls_client_ca"})
       TALLYRUN_TRY(require(file, "api", key));
   } else if (!net::is_local(config.api_listen)) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -14,6 +15,8 @@ enum class LogLevel { kDebug, kInfo, kWarning, kError };
 std::string_view name_of(LogLevel level);
 
 inline constexpr std::size_t kMemoryBytesMin = 64'000'000;
+
+using Names = std::set<std::string, std::less<>>;
 
 struct Config {
   std::filesystem::path key;
@@ -29,6 +32,7 @@ struct Config {
 
   std::string api_listen = "127.0.0.1:7401";
   std::filesystem::path tls_certificate, tls_key, tls_client_ca;
+  Names submitters, readers, operators;
   std::string http_listen;  // empty: off
 
   std::filesystem::path origin_log;

@@ -49,6 +49,21 @@ struct CountKind {
   static std::string format(std::optional<std::size_t> count) { return std::to_string(*count); }
 };
 
+struct NamesKind {
+  static std::optional<Names> parse(const toml::node& value, const Path&) {
+    if (!value.is_array()) return std::nullopt;
+    Names names;
+    for (const toml::node& name : *value.as_array()) names.insert(name.value_or(std::string{}));
+    // An empty list would read as "nobody", and could mean "everybody".
+    return names.empty() || names.contains("") ? std::nullopt : std::optional{names};
+  }
+  static std::string format(const Names& names) {
+    std::string text;
+    for (const std::string& name : names) text += (text.empty() ? "" : ", ") + quoted(name);
+    return "[" + text + "]";
+  }
+};
+
 struct FlagKind {
   static std::optional<bool> parse(const toml::node& value, const Path&) { return value.value_exact<bool>(); }
   static std::string format(bool flag) { return flag ? "true" : "false"; }
@@ -110,6 +125,8 @@ std::span<const ConfigField> config_fields() {
   constexpr std::string_view kDirectory = "a directory's path in quotes";
   constexpr std::string_view kAddress = R"(an address, such as "127.0.0.1:7400" or "[::]:7400")";
   constexpr std::string_view kRate = R"(a rate above zero with its unit, such as "10 Gbit/s" or "20 MB/s")";
+  constexpr std::string_view kNames =
+      R"(a list of one or more certificates' common names, such as ["ledger"])";
   static const ConfigField kFields[] = {
       field<PathKind>("member", "key", &Config::key, kFile),
       field<PathKind>("member", "next_key", &Config::next_key, kFile),
@@ -124,6 +141,9 @@ std::span<const ConfigField> config_fields() {
       field<PathKind>("api", "tls_certificate", &Config::tls_certificate, kFile),
       field<PathKind>("api", "tls_key", &Config::tls_key, kFile),
       field<PathKind>("api", "tls_client_ca", &Config::tls_client_ca, kFile),
+      field<NamesKind>("api", "submitters", &Config::submitters, kNames),
+      field<NamesKind>("api", "readers", &Config::readers, kNames),
+      field<NamesKind>("api", "operators", &Config::operators, kNames),
       field<AddressKind<false>>("http", "listen", &Config::http_listen, kAddress),
       field<PathKind>("storage", "origin_log", &Config::origin_log, kDirectory),
       field<PathKind>("storage", "replicas", &Config::replicas, kDirectory),

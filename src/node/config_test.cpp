@@ -49,6 +49,8 @@ TEST(Config, AnErrorNamesTheFileTheLineAndTheRemedy) {
       {"[resources]\nmemory = \"1 MB\"", R"(from "64 MB" up)"},
       {"[api]\nlisten = \"0.0.0.0:7401\"", "set tls_certificate"},
       {"\n[api]\ntls_key = \"api.key\"", R"("tls_certificate" is missing)"},
+      {"\n[api]\nreaders = [\"ledger\"]", R"("tls_certificate" is missing)"},
+      {"[api]\noperators = []", "one or more"},
       {"\n[netwrk]", "the tables are [member], [network]"},
   };
   for (const auto& [text, remedy] : mistakes) {

@@ -115,6 +115,7 @@ absl::Status Daemon::open_api() {
                                  .tls_certificate = config_.tls_certificate,
                                  .tls_key = config_.tls_key,
                                  .tls_client_ca = config_.tls_client_ca,
+                                 .roles = {config_.submitters, config_.readers, config_.operators},
                                  .http_listen = config_.http_listen,
                                  .memory_bytes = budget_.api_bytes,
                                  .delivery_threads = (budget_.threads + 3) / 4,

@@ -8,6 +8,17 @@
 namespace tallyrun::tests {
 namespace {
 
+// Opens a call of any kind, and sends nothing.
+bool is_denied(const client::Node& node, const std::string& path) {
+  using Empty = v1::CommitResponse;
+  grpc::ClientContext context;
+  const std::unique_ptr<grpc::ClientReaderWriter<Empty, Empty>> call{
+      grpc::internal::ClientReaderWriterFactory<Empty, Empty>::Create(
+          node.channel().get(), {path.c_str(), grpc::internal::RpcMethod::BIDI_STREAMING}, &context)};
+  call->WritesDone();
+  return call->Finish().error_code() == grpc::StatusCode::PERMISSION_DENIED;
+}
+
 class Access : public Nodes {
  protected:
   // NAME.crt and NAME.key, signed by `authority`, or by itself.
@@ -18,6 +29,10 @@ class Access : public Nodes {
         "-addext subjectAltName=IP:127.0.0.1 -keyout {1}.key -out {1}.crt {2}",
         directory().string(), name, issuer));
     ASSERT_EQ(made.exit_code, 0) << made.output;
+  }
+  client::Node client_named(const std::string& name) {
+    return must(client::Node::at({member(0).config.api_listen, directory() / "authority.crt",
+                                  directory() / (name + ".crt"), directory() / (name + ".key")}));
   }
 };
 
@@ -33,15 +48,44 @@ TEST_F(Access, WithTlsLetsInOnlyCertifiedClients) {
     config.tls_key = directory() / "node.key";
   });
   start(0);
-  const auto status_as = [&](const std::string& name) {
-    return must(client::Node::at({member(0).config.api_listen, directory() / "authority.crt",
-                                  directory() / (name + ".crt"), directory() / (name + ".key")}))
-        .status()
-        .status();
-  };
+  const auto status_as = [&](const std::string& name) { return client_named(name).status().status(); };
   EXPECT_TRUE(eventually([&] { return status_as("client").ok(); }));
   EXPECT_TRUE(absl::IsUnavailable(status_as("stranger")));
   EXPECT_TRUE(absl::IsUnavailable(client(0).status().status()));
+}
+
+TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
+  network_.emplace(1);
+  certify("authority");
+  for (const char* name : {"node", "submitter", "reader", "operator", "guest"}) certify(name, "authority");
+  network_->configure(0, [&](node::Config& config) {
+    config.tls_client_ca = directory() / "authority.crt";
+    config.tls_certificate = directory() / "node.crt";
+    config.tls_key = directory() / "node.key";
+    config.submitters = {"submitter"};
+    config.readers = {"reader"};
+    config.operators = {"operator"};
+  });
+  start(0);
+  ASSERT_TRUE(eventually([&] { return client_named("guest").status().ok(); }));
+
+  const std::map<std::string, std::string> role_of{{"Submission/Describe", "submitter"},
+                                                   {"Submission/Submit", "submitter"},
+                                                   {"Submission/SubmitStream", "submitter"},
+                                                   {"Submission/Await", "submitter"},
+                                                   {"Delivery/Subscribe", "reader"},
+                                                   {"Delivery/Fetch", "reader"},
+                                                   {"Delivery/Commit", "reader"},
+                                                   {"Delivery/ListConsumers", "reader"},
+                                                   {"Delivery/RemoveConsumer", "operator"},
+                                                   {"Operation/WaiveMembers", "operator"},
+                                                   {"Operation/ApplyRoster", "operator"}};
+  for (const std::string name : {"submitter", "reader", "operator", "guest"}) {
+    const client::Node node = client_named(name);
+    for (const auto& [method, role] : role_of) {
+      EXPECT_EQ(is_denied(node, "/tallyrun.v1." + method), name != role) << name << " calls " << method;
+    }
+  }
 }
 
 TEST_F(Access, HealthFollowsTheMajority) {

@@ -1,0 +1,25 @@
+#include "api/roles.h"
+
+#include <fmt/core.h>
+
+namespace tallyrun::api {
+
+absl::Status Roles::check(std::string_view client, Role role) const {
+  const auto require = [&](const auto& names, std::string_view list) {
+    if (empty() || names.contains(client)) return absl::OkStatus();
+    return absl::PermissionDeniedError(fmt::format(R"("{}" is not among this node's api.{})", client, list));
+  };
+  switch (role) {
+    case Role::kSubmitter:
+      return require(submitters, "submitters");
+    case Role::kReader:
+      return require(readers, "readers");
+    case Role::kOperator:
+      return require(operators, "operators");
+    case Role::kAnyone:
+      break;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::api
