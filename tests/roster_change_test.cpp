@@ -60,6 +60,29 @@ TEST_F(RosterChange, ARemovedMemberGetsNothingMoreAndItsStreamStaysReadable) {
   EXPECT_TRUE(network_.api(1).fetch(MemberId{3}, ledger::kFirstSequence).ok());
 }
 
+TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWhereItWasClosed) {
+  for (const std::size_t member : {2, 3}) load_->stop_producing_at(member);
+  ASSERT_TRUE(load_->flows());
+  load_->stop_subscribing_at(3);
+  const std::string node0 = network_.member(0).config.api_listen;
+  const std::uint64_t batches = network_.api(3).status()->members(3).next_sequence() - 1;
+  EXPECT_NE(network_.edit_roster({"close", "node3", "--node", node0}).exit_code, 0);
+  network_.stop(3, SIGKILL);
+  ASSERT_TRUE(change({"remove", "node3"}));
+  ASSERT_TRUE(change({"close", "node3", "--node", node0}));
+
+  network_.stop(2, SIGKILL);
+  std::filesystem::remove_all(network_.directory() / "node2" / "data");
+  network_.start(2);
+  load_->subscribe_at(2);
+  ASSERT_TRUE(network_.becomes_ready(2));
+  const Ran read =
+      tallyrun({"tail", "--node", network_.member(2).config.api_listen, "--origin", "node3", "--json"});
+  EXPECT_EQ(std::count(read.output.begin(), read.output.end(), '\n'), batches + 1);
+  EXPECT_THAT(read.output, testing::HasSubstr(fmt::format("ended before batch {}", batches + 1)));
+  ASSERT_TRUE(load_->flows());
+}
+
 TEST_F(RosterChange, AMemberMovesToAnotherAddress) {
   const std::string address = free_address();
   ASSERT_TRUE(change({"set", "node2", "--address", address}));
@@ -93,6 +116,8 @@ TEST_F(RosterChange, AMemberRotatesItsKeyAndItsOldBlocksStayVerifiable) {
   network_.process(1).signal(SIGHUP);
   ASSERT_TRUE(eventually([&] { return network_.log(1).find("event=reloaded") != std::string::npos; }));
   ASSERT_TRUE(change({"set", "node1", "--key", public_key}));
+  ASSERT_TRUE(load_->flows());
+  ASSERT_TRUE(change({"retire-keys", "node1", "--node", network_.member(0).config.api_listen}));
   ASSERT_TRUE(load_->flows());
 
   // A wiped member, with the first roster in its file, must verify blocks under both keys.

@@ -138,7 +138,9 @@ std::string lack_of_progress(World& world) {
     if (status.roster_version < world.registry.roster()->version)
       return fmt::format("{} has an old roster", member);
   }
-  for (const MemberId origin : world.members()) {
+  for (const Machine& machine : world.machines) {
+    const MemberId origin = machine.id();
+    if (!world.registry.roster()->find_present_or_former(origin)) continue;
     if (std::string lack = lack_in_stream(world, statuses, origin); !lack.empty()) return lack;
   }
   return "";

@@ -114,7 +114,7 @@ void Subscriber::take(const custody::Run& run) {
                    run.first_sequence + run.batches.size(), origin);
   if (kind_ == Kind::kAuditor && !cursor_.positions.contains(origin)) {
     world_.oracle.inspect(machine_);
-    const bool untracked = world_.chronicle.stream(origin).may_fork || !world_.registry.is_member(origin);
+    const bool untracked = world_.chronicle.stream(origin).may_fork;
     const ledger::Sequence oldest = untracked ? run.first_sequence : position(origin).next;
     cursor_.positions[origin] = {std::min(run.first_sequence, oldest)};
   }
@@ -136,11 +136,6 @@ void Subscriber::start_over(const absl::Status& error) {
   world_.trace.count("subscriber: " + absl::StatusCodeToString(error.code()));
   world_.oracle.inspect(machine_);
   bool explained = false;
-  for (const ledger::Member& former : machine_.roster()->former_members) {
-    if (!is_true_of(former.id, error)) continue;
-    explained = true;
-    cursor_.positions[former.id] = {UINT32_MAX};  // nobody needs to read on in it
-  }
   for (const custody::StreamStatus& told : machine_.status().custody.streams) {
     const Stream& stream = world_.chronicle.stream(told.origin);
     if (!is_true_of(told.origin, error)) continue;

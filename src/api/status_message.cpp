@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 
+#include "rpc/convert.h"
+
 namespace tallyrun::api {
 namespace {
 
 std::string name_of(const ledger::Roster& roster, MemberId id) {
-  const ledger::Member* member = roster.find(id);
+  const ledger::Member* member = roster.find_present_or_former(id);
   return member != nullptr ? member->name : fmt::format("member {}", index_of(id));
 }
 
@@ -139,8 +141,20 @@ void add_members(v1::NodeStatus& message, const engine::Status& status, const le
     added.set_name(name_of(roster, member.id));
     fill(added, member);
   }
+  for (const ledger::Member& former : roster.former_members) {
+    if (brief) break;
+    v1::MemberStatus& added = *(listed[former.id] = message.add_former_members());
+    added.set_id(index_of(former.id));
+    added.set_name(former.name);
+    if (former.end) added.set_end_sequence(former.end->tip.next_sequence);
+  }
   for (const custody::StreamStatus& stream : status.custody.streams) {
-    if (const auto found = listed.find(stream.origin); found != listed.end()) fill(*found->second, stream);
+    const auto found = listed.find(stream.origin);
+    if (found == listed.end()) continue;
+    fill(*found->second, stream);
+    const ledger::Member* member = roster.find(stream.origin);
+    if (member == nullptr || member->keys_at(0).size() > 1)
+      *found->second->mutable_tip() = rpc::to_message(stream.tip);
   }
 }
 

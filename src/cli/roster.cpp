@@ -7,6 +7,7 @@
 #include "ledger/roster_file.h"
 #include "node/roster_edits.h"
 #include "node/text_file.h"
+#include "rpc/convert.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -22,6 +23,7 @@ struct Options {
   std::optional<std::string> address;
   std::optional<double> weight;
   std::optional<std::string> key;
+  bool trim = false;
   Target target;
 };
 
@@ -67,6 +69,38 @@ std::optional<ledger::PublicKey> key_in(const Options& options) {
 
 absl::Status remove(Roster& roster, const Options& options) {
   return node::remove_member(roster, options.member);
+}
+
+// The member's stream, as a node has it. Under an older roster it might still grow unnoticed.
+absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Options& options) {
+  const absl::StatusOr<client::Node> node = options.target.connect();
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::NodeStatus> status = node->status();
+  if (!status.ok()) return options.target.explain(status.status());
+  if (status->roster_version() != roster.version || !status->ready()) {
+    return absl::FailedPreconditionError(
+        fmt::format("the node must be ready, and have roster {}; apply that first", roster.version));
+  }
+  const absl::StatusOr<const v1::MemberStatus*> member = find_member(*status, options.member);
+  TALLYRUN_TRY(member);
+  return **member;
+}
+
+absl::Status close(Roster& roster, const Options& options) {
+  const absl::StatusOr<v1::MemberStatus> stream = ask_about_stream(roster, options);
+  TALLYRUN_TRY(stream);
+  const absl::StatusOr<ledger::Tip> tip =
+      stream->has_tip() ? rpc::from_message(stream->tip()) : ledger::Tip{};
+  TALLYRUN_TRY(tip);
+  TALLYRUN_TRY(node::close_stream(roster, member_at(stream->id()), {*tip, options.trim}));
+  fmt::print("The stream of {} ends after {} batches.\n", stream->name(), tip->next_sequence - 1);
+  return absl::OkStatus();
+}
+
+absl::Status retire_keys(Roster& roster, const Options& options) {
+  const absl::StatusOr<v1::MemberStatus> stream = ask_about_stream(roster, options);
+  TALLYRUN_TRY(stream);
+  return node::retire_keys(roster, stream->name(), stream->tip().height());
 }
 
 absl::Status set(Roster& roster, const Options& options) {
@@ -136,6 +170,18 @@ void add_roster(Commands& commands) {
     command.add_option("entries", options.entries, "Files that `member create` made")->required();
   }
   offer_for_member("remove", "Remove a member for good", edit<remove>);
+  {
+    auto [command, options] =
+        offer_for_member("close", "End a removed member's stream where a node's copy ends", edit<close>);
+    command.add_flag("--trim", options.trim,
+                     "Let every node delete it, once its named consumers have read it");
+    options.target.add_flags(command);
+  }
+  {
+    auto [command, options] = offer_for_member(
+        "retire-keys", "Let a member's older keys sign nothing beyond a node's copy", edit<retire_keys>);
+    options.target.add_flags(command);
+  }
   {
     auto [command, options] = offer_for_member("set", "Change a member's address, weight or key", edit<set>);
     command.add_option("--address", options.address, "HOST:PORT");

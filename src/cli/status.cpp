@@ -58,6 +58,18 @@ std::string members_text(const v1::NodeStatus& status, std::size_t rows_max) {
   return text;
 }
 
+std::string former_members_text(const v1::NodeStatus& status) {
+  std::string text;
+  for (const v1::MemberStatus& former : status.former_members()) {
+    if (former.has_end_sequence() && former.first_sequence() >= former.end_sequence()) continue;
+    text += fmt::format("{} has left: {} batches are here, {}\n", former.name(),
+                        std::max<std::uint64_t>(former.next_sequence(), 1) - 1,
+                        former.has_end_sequence() ? fmt::format("of {} in all", former.end_sequence() - 1)
+                                                  : "and its stream is not closed yet");
+  }
+  return text;
+}
+
 std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& status, std::size_t rows_max) {
   std::string text = fmt::format(
       "{}: {}, up {}, roster {}\ngoodput {} of an optimum of {}\n\n", status.member_name(),
@@ -67,7 +79,7 @@ std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& stat
   for (const api::Answer& answer : api::diagnose(status)) {
     text += fmt::format("{:<26} {}\n", answer.question, tinted(answer.text, answer.concern));
   }
-  return text + "\n" + members_text(status, rows_max);
+  return text + former_members_text(status) + "\n" + members_text(status, rows_max);
 }
 
 // Goes on while the node is away, since that is when one watches.

@@ -47,15 +47,24 @@ absl::StatusOr<v1::NodeStatus> Target::await_status(const client::Node& node, In
   }
 }
 
+absl::StatusOr<const v1::MemberStatus*> find_member(const v1::NodeStatus& status, const std::string& name) {
+  const auto matches = [&](const auto& member) {
+    return member.name() == name || std::to_string(member.id()) == name;
+  };
+  for (const auto* members : {&status.members(), &status.former_members()}) {
+    const auto found = std::find_if(members->rbegin(), members->rend(), matches);
+    if (found != members->rend()) return &*found;
+  }
+  return absl::NotFoundError("the roster has no member " + name);
+}
+
 absl::StatusOr<std::vector<MemberId>> find_members(const v1::NodeStatus& status,
                                                    const std::vector<std::string>& names) {
   std::vector<MemberId> ids;
   for (const std::string& name : names) {
-    const auto found = std::find_if(
-        status.members().begin(), status.members().end(),
-        [&](const auto& member) { return member.name() == name || std::to_string(member.id()) == name; });
-    if (found == status.members().end()) return absl::NotFoundError("the roster has no member " + name);
-    ids.push_back(member_at(found->id()));
+    const absl::StatusOr<const v1::MemberStatus*> member = find_member(status, name);
+    TALLYRUN_TRY(member);
+    ids.push_back(member_at((*member)->id()));
   }
   return ids;
 }

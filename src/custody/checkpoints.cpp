@@ -22,6 +22,15 @@ bool trim_if_held(store::Archive& archive, MemberId origin, const ledger::Tip& t
   return true;
 }
 
+// Nothing is trimmed before its checkpoint is stored, since that may be the last copy. So a disk that fills
+// must have room for the record already. The room grows with the store, to spare a large and idle network.
+void set_room_aside(store::Archive& archive, std::size_t record_bytes_max) {
+  if (record_bytes_max == 0) return;
+  const std::size_t affordable =
+      std::max<std::size_t>(32'000, archive.usage(Store::kReplicas).used_bytes / 4);
+  archive.reserve(kRecord, std::min(record_bytes_max, affordable), Store::kReplicas).IgnoreError();
+}
+
 }  // namespace
 
 Checkpoints::Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers,
@@ -54,7 +63,9 @@ std::uint64_t Checkpoints::height_known(MemberId origin) const {
 // Somebody waits for it if it is this node's own, or if the stream cannot go on from the one before.
 void Checkpoints::add(ledger::Checkpoint checkpoint, Instant now) {
   const MemberId origin = checkpoint.origin;
-  if (checkpoint.tip.height <= height_known(origin)) return;
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  if (checkpoint.tip.height <= height_known(origin) || (end && checkpoint.tip.offset > end->tip.offset))
+    return;
   const store::Extent extent = context_.archive.extent(origin);
   if (origin == context_.self || checkpoint.tip.height > extent.end.height ||
       of(origin).tip.height < extent.begin.height) {
@@ -66,8 +77,17 @@ void Checkpoints::add(ledger::Checkpoint checkpoint, Instant now) {
 void Checkpoints::on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now) {
   if (height <= height_known(origin) || (origin == context_.self && !recovering_own_)) return;
   // With room for producers that only a newer roster lists.
-  const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size() + 8;
-  parcels_.fetch(origin, holder, producers * SavedNumbers::kProducerBytesMax, now);
+  parcels_.fetch(origin, holder, size_max(origin) + 8 * SavedNumbers::kProducerBytesMax, now);
+}
+
+std::size_t Checkpoints::size_max(MemberId origin) const {
+  const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
+  return ledger::kCheckpointOverheadMax + producers * SavedNumbers::kProducerBytesMax;
+}
+
+bool Checkpoints::is_signed(const ledger::Checkpoint& checkpoint) const {
+  const ledger::Member* origin = context_.roster->find_present_or_former(checkpoint.origin);
+  return origin != nullptr && checkpoint.signed_by(context_.network, origin->keys_at(checkpoint.tip.height));
 }
 
 void Checkpoints::on_want(MemberId peer, const Want& want) {
@@ -79,9 +99,7 @@ void Checkpoints::on_want(MemberId peer, const Want& want) {
 // A letter from the origin is as good as its signature, and a thousand members would check a million.
 void Checkpoints::on_fetched(MemberId holder, ByteView document, Instant now) {
   const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(document);
-  if (!checkpoint.ok() ||
-      (checkpoint->origin != holder &&
-       !checkpoint->signed_by(context_.network, context_.roster->keys_of(checkpoint->origin)))) {
+  if (!checkpoint.ok() || (checkpoint->origin != holder && !is_signed(*checkpoint))) {
     ++context_.counters.malformed_messages;
     return;
   }
@@ -93,7 +111,7 @@ void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
   const ledger::Tip end = context_.archive.extent(origin).end;
   const bool ahead =
       tip.offset > end.offset && tip.height > end.height && tip.next_sequence >= end.next_sequence;
-  if (ahead && receiver_.idle(origin) && context_.roster->find(origin) != nullptr)
+  if (ahead && receiver_.idle(origin) && context_.roster->find_present_or_former(origin) != nullptr)
     receiver_.jump(origin, tip, now);
 }
 
@@ -117,6 +135,9 @@ Checkpoints::Round Checkpoints::plan(store::Store store) const {
   const auto is_here = [&](MemberId origin) { return context_.archive.store_of(origin) == store; };
   for (const auto& [origin, checkpoint] : unstored_) {
     if (is_here(origin)) round.fresh.push_back(checkpoint);
+  }
+  if (store == Store::kReplicas) {
+    for (const MemberId origin : context_.origins) round.record_bytes_max += size_max(origin);
   }
   // A consumer may have come or been rewound since the origin heard of it. It is given time to read, unless
   // it would wait at damage that nobody can mend any more.
@@ -142,11 +163,9 @@ Checkpoints::Round Checkpoints::plan(store::Store store) const {
 }
 
 void Checkpoints::carry_out(Round& round, store::Archive& archive, const ledger::Roster& roster) {
-  if (!round.fresh.empty() && !archive.put(kRecord, round.record, round.store).ok()) {
-    round.fresh.clear();
-    // A full disk may have no room for the record. Replicas make room anyway: their origins have it.
-    if (round.store == Store::kOrigin) return;
-  }
+  set_room_aside(archive, round.record_bytes_max);
+  if (!round.fresh.empty() && !archive.put(kRecord, round.record, round.store).ok())
+    return round.fresh.clear();
   for (const ledger::Checkpoint& checkpoint : round.trims) {
     if (trim_if_held(archive, checkpoint.origin, checkpoint.tip)) continue;
     if (const std::optional<Fork> fork = find_fork(archive, roster, checkpoint.seal))

@@ -36,9 +36,12 @@ class Checkpoints {
     store::Store store{};
     std::vector<ledger::Checkpoint> fresh, trims;
     Bytes record;
+    std::size_t record_bytes_max = 0;
     std::vector<Fork> forks;
   };
 
+  std::size_t size_max(MemberId origin) const;
+  bool is_signed(const ledger::Checkpoint& checkpoint) const;
   void jump_if_behind(MemberId origin, Instant now);
   Round plan(store::Store store) const;
   static void carry_out(Round& round, store::Archive& archive, const ledger::Roster& roster);

@@ -8,6 +8,15 @@ void Context::use(std::shared_ptr<const ledger::Roster> next) {
   for (const ledger::Member& member : roster->members) {
     if (member.id != self) peers.push_back(member.id);
   }
+  origins = peers;
+  for (const ledger::Member& member : roster->former_members) {
+    if (member.id != self) origins.push_back(member.id);
+  }
+}
+
+const ledger::StreamEnd* Context::end_of(MemberId origin) const {
+  const ledger::Member* member = roster->find_present_or_former(origin);
+  return member != nullptr && member->end ? &*member->end : nullptr;
 }
 
 const ledger::SigningKey* Context::signing_key() const {

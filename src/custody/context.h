@@ -25,7 +25,8 @@ struct Context {
   Random random;
   std::vector<ledger::SigningKey> keys;
   std::shared_ptr<const ledger::Roster> roster;
-  std::vector<MemberId> peers;  // the roster's members, but for this one
+  std::vector<MemberId> peers;    // the roster's members, but for this one
+  std::vector<MemberId> origins;  // whose streams it keeps copies of: the peers, and former members
   Periods periods;
   Counters counters;
   std::vector<Notice> notices;
@@ -34,6 +35,8 @@ struct Context {
   // Members' ids are below this, so it is the size of a table by member.
   std::size_t id_limit() const { return index_of(roster->next_member_id()); }
   bool is_peer(MemberId member) const { return member != self && roster->find(member) != nullptr; }
+  // Null unless the operator has closed that stream.
+  const ledger::StreamEnd* end_of(MemberId origin) const;
   // How many peers make a majority together with this node.
   std::size_t majority_peers() const { return (peers.size() + 1) / 2; }
   // The newest of this member's keys that it has the secret of. Null once it has left the roster.

@@ -41,6 +41,7 @@ class Subscription {
   //   OUT_OF_RANGE          a position lies before what is retained
   //   FAILED_PRECONDITION   a position comes from another history
   //   DATA_LOSS             an origin that was asked for by name has forked
+  //   NOT_FOUND             all origins that were asked for by name have left, and are read to their ends
   // A position ahead of the node waits, and so does a stream whose next block is being mended.
   virtual absl::StatusOr<std::vector<Run>> read(std::size_t bytes) = 0;
 };

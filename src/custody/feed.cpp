@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <set>
 
 #include "custody/stream_reader.h"
 
@@ -24,6 +25,7 @@ class Feed::Subscriber final : public Subscription {
         readers_.try_emplace(origin, origin, ledger::Position::at(feed_.archive_.extent(origin).end));
       }
       flags_of(origin).named = !follows_all_;
+      if (!follows_all_) unended_.insert(origin);
       enqueue(origin);
     }
     feed_.subscribers_.push_back(this);
@@ -83,18 +85,28 @@ class Feed::Subscriber final : public Subscription {
 
   std::size_t read_stream(MemberId origin, Stream stream, std::size_t bytes, std::vector<Run>& runs) {
     StreamReader& reader = reader_of(origin);
-    const absl::StatusOr<std::size_t> bytes_read = reader.read(feed_.archive_, stream.next, bytes, runs);
+    const absl::StatusOr<std::size_t> bytes_read = reader.read(feed_.archive_, stream.offered(), bytes, runs);
     if (!bytes_read.ok()) {
       if (!absl::IsDataLoss(bytes_read.status())) failure_ = bytes_read.status();
       return 0;
     }
-    if (*bytes_read > 0 && reader.next() < stream.next) {
+    if (*bytes_read > 0 && reader.next() < stream.offered()) {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
     } else if (stream.forked && !follows_all_) {
       failure_ = absl::DataLossError(fmt::format("member {} has signed two histories", index_of(origin)));
+    } else if (stream.end && reader.next() >= stream.end->next) {
+      failure_ = reach_end(origin, reader.position(), *stream.end);
     }
     return *bytes_read;
+  }
+
+  absl::Status reach_end(MemberId origin, ledger::Position position, ledger::Position end) {
+    const std::string fact =
+        fmt::format("the stream of member {} ended before batch {}", index_of(origin), end.next);
+    if (position.next > end.next || (position.mark != 0 && position.mark != end.mark))
+      return absl::FailedPreconditionError(fact + "; the position comes from another history");
+    return unended_.erase(origin) > 0 && unended_.empty() ? absl::NotFoundError(fact) : absl::OkStatus();
   }
 
   Feed& feed_;
@@ -102,6 +114,7 @@ class Feed::Subscriber final : public Subscription {
   const Start start_;
   const std::function<void()> wake_;
   std::map<MemberId, StreamReader> readers_;
+  std::set<MemberId> unended_;  // of those that were asked for by name
   absl::Status failure_;
   // Under the feed's lock.
   std::vector<Flags> flags_;
@@ -116,6 +129,7 @@ std::unique_ptr<Subscription> Feed::subscribe(Interest interest, std::function<v
 absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
   const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
   if (sequence < ledger::kFirstSequence || sequence >= offered(origin)) {
+    if (is_past_end(origin, sequence)) return absl::NotFoundError(batch + " lies past the end of its stream");
     if (sequence >= ledger::kFirstSequence && sequence < archive_.extent(origin).end.next_sequence) {
       return absl::UnavailableError(batch + " is here, but not offered yet");
     }
@@ -145,6 +159,11 @@ void Feed::mark_forked(MemberId origin) {
   tell_subscribers(origin);
 }
 
+void Feed::set_end(MemberId origin, std::optional<ledger::Position> end) {
+  const std::lock_guard lock{mutex_};
+  if (std::exchange(stream_of(origin).end, end) != end) tell_subscribers(origin);
+}
+
 void Feed::set_recovered(bool recovered) {
   const std::lock_guard lock{mutex_};
   recovered_ = recovered;
@@ -152,7 +171,13 @@ void Feed::set_recovered(bool recovered) {
 
 ledger::Sequence Feed::offered(MemberId origin) const {
   const std::lock_guard lock{mutex_};
-  return index_of(origin) < streams_.size() ? streams_[index_of(origin)].next : 0;
+  return index_of(origin) < streams_.size() ? streams_[index_of(origin)].offered() : 0;
+}
+
+bool Feed::is_past_end(MemberId origin, ledger::Sequence sequence) const {
+  const std::lock_guard lock{mutex_};
+  const auto end = index_of(origin) < streams_.size() ? streams_[index_of(origin)].end : std::nullopt;
+  return end && sequence >= end->next;
 }
 
 Feed::Stream& Feed::stream_of(MemberId origin) {

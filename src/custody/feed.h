@@ -20,6 +20,8 @@ class Feed final : public Delivery {
   // Something has changed that a waiting subscriber should look at, such as mended damage.
   void touch(MemberId origin);
   void mark_forked(MemberId origin);
+  // No batch is offered from `end` on, and a subscriber that gets there is told so.
+  void set_end(MemberId origin, std::optional<ledger::Position> end);
   void set_recovered(bool recovered);
   ledger::Sequence offered(MemberId origin) const;
 
@@ -28,8 +30,12 @@ class Feed final : public Delivery {
   struct Stream {
     ledger::Sequence next = 0;
     bool forked = false;
+    std::optional<ledger::Position> end;
+
+    ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
   };
 
+  bool is_past_end(MemberId origin, ledger::Sequence sequence) const;
   // These need the lock.
   Stream& stream_of(MemberId origin);
   void tell_subscribers(MemberId origin);

@@ -4,7 +4,7 @@ namespace tallyrun::custody {
 
 void Fences::follow_roster(Instant now) {
   peers_.resize(std::max(peers_.size(), context_.id_limit()), {now, now});
-  for (const MemberId peer : context_.peers) {
+  for (const MemberId peer : context_.origins) {
     const PeerMemory memory = keeper_.latest().peer(peer);
     receiver_.set_gate(peer, {memory.promised, memory.limit}, now);
   }

@@ -12,7 +12,8 @@ constexpr std::uint64_t kStepBytes = 1 << 20;
 
 void Mender::tick(Instant now) {
   std::vector<store::Damage> damage = context_.archive.damage();
-  std::erase_if(damage, [&](const store::Damage& it) { return context_.roster->find(it.origin) == nullptr; });
+  std::erase_if(damage,
+                [&](const store::Damage& it) { return !context_.roster->find_present_or_former(it.origin); });
 
   // One that nobody can serve is given up after a while, so that the others get their turn.
   for (auto next = repairs_.begin(); next != repairs_.end();) {

@@ -15,14 +15,15 @@ constexpr int kRejectsInARow = 4;
 
 void Receiver::follow_roster(Instant now) {
   streams_.resize(std::max(streams_.size(), context_.id_limit()));
-  for (const ledger::Member& member : context_.roster->members) {
-    if (std::exchange(at(member.id).known, true)) continue;
-    at(member.id).open = member.id != context_.self;
-    restart(member.id, now);
-  }
-  for (const ledger::Member& member : context_.roster->former_members) {
-    at(member.id).open = false;
-    restart(member.id, now);
+  if (!std::exchange(at(context_.self).known, true)) restart(context_.self, now);
+  for (const MemberId origin : context_.origins) {
+    Stream& stream = at(origin);
+    const ledger::StreamEnd* closed = context_.end_of(origin);
+    const Offset end = closed != nullptr ? closed->tip.offset : UINT64_MAX;
+    if (stream.known && stream.end == end) continue;
+    stream.open |= !std::exchange(stream.known, true);
+    stream.end = end;
+    restart(origin, now);
   }
 }
 
@@ -51,7 +52,7 @@ void Receiver::check(MemberId origin, std::vector<Slice> run) {
   context_.run(
       Lane::kCompute,
       [roster = context_.roster, origin, run = std::move(run)] {
-        return verify_run(roster->network, origin, roster->keys_of(origin), run);
+        return verify_run(roster->network, *roster->find_present_or_former(origin), run);
       },
       [this, origin, id](std::vector<ledger::HashedBlock> verified, Instant now) {
         std::list<Check>& checks = at(origin).checks;
@@ -83,7 +84,7 @@ Receiver::Verdict Receiver::take(Stream& stream, Check& check, std::vector<ledge
   std::size_t count = 0;
   for (; count < blocks.size() && blocks[count].header.follows(stream.taken); ++count) {
     const ledger::Tip tip = blocks[count].tip_after(stream.taken);
-    if (!adopted && tip.offset > stream.gate.limit) {
+    if ((!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end) {
       ++context_.counters.blocks_fenced;
       return Verdict::kPause;
     }
@@ -134,10 +135,10 @@ void Receiver::on_written(MemberId origin, const absl::Status& status, Instant n
 }
 
 void Receiver::tick(Instant now) {
-  for (const ledger::Member& member : context_.roster->members) {
-    const bool storable = context_.archive.failure(context_.archive.store_of(member.id)).ok();
-    const Stream& stream = at(member.id);
-    if (stream.paused && stream.open && storable && now >= stream.resume_at) restart(member.id, now);
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    const MemberId origin = member_at(index);
+    if (!at(origin).paused || !at(origin).open || now < at(origin).resume_at) continue;
+    if (context_.archive.failure(context_.archive.store_of(origin)).ok()) restart(origin, now);
   }
 }
 
@@ -179,7 +180,7 @@ void Receiver::conclude(MemberId origin, Instant now) {
   if (stream.paused)
     stream.resume_at = now + context_.periods.heartbeat * ((1 << std::min(stream.pauses++, 4)) - 1);
   context_.multicast.seek(origin, stream.taken.offset, now);
-  if (stream.paused || !stream.open) context_.multicast.suspend(origin);
+  if (stream.paused || !stream.open || is_complete(origin)) context_.multicast.suspend(origin);
   on_growth_(origin, stream.taken);
 }
 

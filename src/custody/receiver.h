@@ -21,7 +21,7 @@ class Receiver {
 
   Receiver(Context& context, OnGrowth on_growth) : context_{context}, on_growth_{std::move(on_growth)} {}
 
-  // Begins to gather the streams of peers that it has not known before. The node's own begins closed.
+  // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
   void on_candidates(std::vector<multicast::Extract> candidates);
   void tick(Instant now);
@@ -40,6 +40,8 @@ class Receiver {
   bool idle(MemberId origin) const { return at(origin).writes == 0; }
   // Whether what comes next in the stream has been rejected or fenced off.
   bool stuck(MemberId origin) const { return at(origin).failures > 0; }
+  // Whether it has all of a closed stream.
+  bool is_complete(MemberId origin) const { return at(origin).taken.offset >= at(origin).end; }
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
 
  private:
@@ -55,6 +57,7 @@ class Receiver {
     int pauses = 0;  // since a block was last stored
     Instant resume_at;
     Gate gate;
+    Offset end = UINT64_MAX;  // by the roster
     ledger::Tip taken;
     ledger::Incarnation incarnation = 0;
     Offset expected = 0;  // where the next candidate begins

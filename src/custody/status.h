@@ -27,6 +27,7 @@ struct StreamStatus {
   ledger::Sequence next_sequence = 0;   // the first that is not here
   ledger::Sequence next_offered = 0;    // the first that subscribers cannot have yet
   Range retained;
+  ledger::Tip tip;  // after what is retained
   Offset synced = 0;
   bool fenced = false;  // its origin has restarted, and not yet said where it goes on
   bool forked = false;
@@ -68,7 +69,7 @@ struct Status {
   bool replicas_unwritable = false;
   std::optional<Duration> full_in;  // at the present growth; nothing if the stores do not grow
 
-  std::vector<StreamStatus> streams;  // of every member, including this node
+  std::vector<StreamStatus> streams;  // by rising id: of this node, its peers, and former members
   Counters counters;
 };
 

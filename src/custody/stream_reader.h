@@ -18,6 +18,7 @@ class StreamReader {
   // Adds runs of batches before `until`, and returns their bytes. DATA_LOSS: try again after a mending.
   absl::StatusOr<std::size_t> read(store::Archive& archive, ledger::Sequence until, std::size_t bytes,
                                    std::vector<Run>& runs);
+  ledger::Position position() const { return position_; }
   ledger::Sequence next() const { return position_.next; }
 
  private:

@@ -7,7 +7,7 @@ namespace {
 
 std::size_t count_verified(const std::vector<Slice>& run, MemberId origin = store::kPeer) {
   const ledger::PublicKey key = store::key_of(store::kPeer).public_key();
-  return verify_run(store::kNetwork, origin, {&key, 1}, run).size();
+  return verify_run(store::kNetwork, {.id = origin, .keys = {key}}, run).size();
 }
 
 TEST(VerifyRun, StopsBeforeTheBlockInWhichAnyByteWasChanged) {

@@ -27,10 +27,10 @@ void Witness::tick(Instant now) {
   letters_.clear();
   damaged_.clear();
   for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
-  const std::vector<MemberId>& peers = context_.peers;
+  const std::vector<MemberId>& origins = context_.origins;
   int inquiries = 0;
-  for (std::size_t seen = 0; seen < peers.size() && inquiries < kInquiriesPerTick; ++seen) {
-    const MemberId origin = peers[turn_++ % peers.size()];
+  for (std::size_t seen = 0; seen < origins.size() && inquiries < kInquiriesPerTick; ++seen) {
+    const MemberId origin = origins[turn_++ % origins.size()];
     if (const std::optional<MemberId> peer = whom_to_ask(origin, now)) {
       inquire(origin, *peer);
       ++inquiries;
@@ -41,14 +41,15 @@ void Witness::tick(Instant now) {
   audit_at_ = now + context_.periods.background();
   const std::optional<MemberId> peer = context_.random_live_peer(now);
   if (!peer) return;
-  inquire(peers[context_.random.below(peers.size())], *peer);
+  inquire(origins[context_.random.below(origins.size())], *peer);
   for (const auto& [origin, fork] : keeper_.latest().forks)
     context_.multicast.send_letter(*peer, encode(fork));
 }
 
 std::optional<MemberId> Witness::whom_to_ask(MemberId origin, Instant now) {
   if (keeper_.latest().forks.contains(origin)) return std::nullopt;
-  if (fences_.is_silent(origin, now)) return context_.random_live_peer(now);
+  if (receiver_.is_complete(origin) && !damaged_.contains(origin)) return std::nullopt;
+  if (fences_.is_silent(origin, now) || !context_.is_peer(origin)) return context_.random_live_peer(now);
   if (fences_.in_doubt(origin)) return origin;
   if (receiver_.stuck(origin) || damaged_.contains(origin)) return context_.random_live_peer(now);
   return std::nullopt;
@@ -67,7 +68,7 @@ bool Witness::may_read() { return reads_left_ > 0 && reads_left_-- > 0; }
 
 void Witness::on_inquiry(MemberId peer, const Inquiry& inquiry) {
   const MemberId origin = inquiry.origin;
-  if (context_.roster->find(origin) == nullptr || !may_read()) return;
+  if (!context_.roster->find_present_or_former(origin) || !may_read()) return;
   Testimony testimony{.inquiry = inquiry,
                       .synced = context_.archive.extent(origin).durable.offset,
                       .checkpoint = checkpoints_.of(origin).tip.height,
@@ -90,7 +91,7 @@ void Witness::on_inquiry(MemberId peer, const Inquiry& inquiry) {
 
 void Witness::on_testimony(MemberId peer, const Testimony& testimony, Instant now) {
   const MemberId origin = testimony.inquiry.origin;
-  if (context_.roster->find(origin) == nullptr) return;
+  if (!context_.roster->find_present_or_former(origin)) return;
   fences_.on_testimony(peer, testimony, now);
   checkpoints_.on_heard_of(origin, testimony.checkpoint, peer, now);
   if (testimony.instead && testimony.instead->origin == origin && may_read()) examine(*testimony.instead);

@@ -34,7 +34,7 @@ class Witness {
   Fences& fences_;
   Checkpoints& checkpoints_;
   OnFork on_fork_;
-  std::size_t turn_ = 0;             // among the peers
+  std::size_t turn_ = 0;             // among the origins
   std::set<MemberId> damaged_;       // streams, as of the last tick
   int reads_left_ = 0;               // until the next tick
   std::map<MemberId, int> letters_;  // since the last tick

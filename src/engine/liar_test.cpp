@@ -4,6 +4,7 @@
 #include "custody/letter.h"
 #include "engine/test_network.h"
 #include "ledger/checkpoint.h"
+#include "multicast/frames.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -161,6 +162,57 @@ TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
   network.run(5s);
   EXPECT_TRUE(network.status(2).streams[0].forked);
   EXPECT_FALSE(network.status(2).streams[1].forked);
+}
+
+// m0 saves a batch, and gets a new key. The liar has stolen the old one, which the operator has retired.
+class Thief : public Liar {
+ protected:
+  void SetUp() override {
+    Liar::SetUp();
+    network.save(0, 1, "a");
+    ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
+    tip = network.status(1).streams[0].tip;
+    ledger::Roster next = *network.roster;
+    next.members[0].keys = {test_key(0, kNextKey).public_key()};
+    next.members[0].retired_keys = {{test_key(0).public_key(), tip.height}};
+    ++next.version;
+    next.sign(test_key(0, kOperatorKey));
+    network[0].add_key(test_key(0, kNextKey), network.now);
+    ASSERT_TRUE(network[1].set_roster(std::make_shared<ledger::Roster>(next), network.now).ok());
+    network.run(2s);
+  }
+  ledger::HashedBlock forge(const ledger::Tip& after, ledger::Incarnation incarnation) {
+    return seal_block({network.roster->network, member_at(0), incarnation}, after, {}, test_key(0));
+  }
+
+  ledger::Tip tip;
+};
+
+TEST_F(Thief, CannotExtendTheStream) {
+  const ledger::HashedBlock block = forge(tip, UINT64_MAX / 2);
+  Bytes datagram;
+  Writer writer{datagram};
+  write_frame(writer,
+              multicast::Chunk{multicast::Leg::kFanOut, member_at(0), tip.offset, block.bytes.view()});
+  network[1].on_datagram({kLiar, datagram, network.now}, network.now);
+  network.run(1s);
+  EXPECT_EQ(network.status(1).counters.blocks_rejected, 1);
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a", "b"}));
+}
+
+TEST_F(Thief, CannotHaltTheStream) {
+  write(member_at(1), custody::Fork{forge({}, 1).seal(), forge({}, 2).seal()});
+  write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .instead = forge({}, 1).seal()});
+  network.run(5s);
+  EXPECT_FALSE(network.status(1).streams[0].forked);
+}
+
+TEST_F(Thief, TheOldBlocksStillReachAWipedMember) {
+  network.wipe(2);
+  network.start(2);
+  ASSERT_TRUE(network[2].set_roster(network[1].roster(), network.now).ok());
+  EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
 }
 
 TEST_F(Liar, IsNamedIfAStartWaitsForItsRoster) {

@@ -6,6 +6,7 @@ namespace {
 multicast::Group group_of(const ledger::Roster& roster, const custody::Context* context) {
   multicast::Group group{.receiver_floor = roster.receiver_floor};
   for (const ledger::Member& member : roster.members) group.members.push_back({member.id, member.weight});
+  for (const ledger::Member& member : roster.former_members) group.former.push_back(member.id);
   group.pair_key = [context](MemberId peer) {
     const ledger::SigningKey* key = context->signing_key();
     const ledger::Member* member = context->roster->find(peer);
@@ -50,6 +51,18 @@ void Parts::follow_roster(Instant now) {
   correspondents.resize(std::max(correspondents.size(), context.id_limit()));
   receiver.follow_roster(now);
   fences.follow_roster(now);
+  for (const ledger::Member& former : context.roster->former_members) follow_end(former, now);
+}
+
+// What lies past the end stays on the disk, so that the operator can still move the end.
+void Parts::follow_end(const ledger::Member& former, Instant now) {
+  feed.set_end(former.id, former.end ? std::optional{ledger::Position::at(former.end->tip)} : std::nullopt);
+  if (!former.end) return;
+  if (former.end->trimmed) checkpoints.add({former.id, former.end->tip}, now);
+  if (archive->extent(former.id).end.offset <= former.end->tip.offset) return;
+  context.alarm("roster", fmt::format("the roster ends the stream of {} before batches that this node holds; "
+                                      "the operator should close it again, at this node",
+                                      former.name));
 }
 
 void Parts::advance(Instant now) {
@@ -180,7 +193,7 @@ void Parts::halt(MemberId origin, Instant now) {
                   context.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.height,
                   fork.other.incarnation));
   feed.mark_forked(origin);
-  if (context.roster->find(origin) != nullptr) receiver.set_open(origin, false, now);
+  if (context.roster->find_present_or_former(origin) != nullptr) receiver.set_open(origin, false, now);
 }
 
 }  // namespace tallyrun::engine

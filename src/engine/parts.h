@@ -17,6 +17,7 @@ struct Parts {
 
   // parts.cpp
   void follow_roster(Instant now);
+  void follow_end(const ledger::Member& former, Instant now);
   void advance(Instant now);
   void tick(Instant now);
   void keep_lease(Instant now);

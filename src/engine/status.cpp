@@ -56,10 +56,12 @@ custody::Status Parts::status(Instant now) const {
 
   std::map<MemberId, std::uint64_t> damaged_bytes;
   for (const store::Damage& damage : archive->damage()) damaged_bytes[damage.origin] += damage.range.size();
-  for (const ledger::Member& member : context.roster->members) {
-    status.streams.push_back(stream_status(member.id));
-    status.replicas_unwritable |= member.id != context.self && receiver.cannot_store(member.id);
-    if (damaged_bytes.contains(member.id)) status.streams.back().damaged_bytes = damaged_bytes[member.id];
+  for (std::size_t index = 0, limit = context.id_limit(); index < limit; ++index) {
+    const MemberId origin = member_at(index);
+    if (!context.roster->find_present_or_former(origin)) continue;
+    status.streams.push_back(stream_status(origin));
+    status.replicas_unwritable |= origin != context.self && receiver.cannot_store(origin);
+    if (damaged_bytes.contains(origin)) status.streams.back().damaged_bytes = damaged_bytes[origin];
   }
   return status;
 }
@@ -76,10 +78,11 @@ custody::StreamStatus Parts::stream_status(MemberId origin) const {
                                .next_sequence = next,
                                .next_offered = offered,
                                .retained = {extent.begin.offset, extent.end.offset},
+                               .tip = extent.end,
                                .synced = extent.durable.offset,
                                .fenced = !own && memory.promised != 0 && !memory.settled,
                                .forked = keeper.latest().forks.contains(origin)};
-  if (own || !service) return status;
+  if (!context.is_peer(origin) || !service) return status;
 
   // Notes count batches, so these go by the mean size of a retained one.
   const store::Extent log = archive->extent(context.self);

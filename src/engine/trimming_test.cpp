@@ -96,6 +96,29 @@ TEST_F(Trimming, AWipedMemberGetsTheCheckpointOfADeadOrigin) {
   EXPECT_TRUE(network.run_until_read({2}, 0, {"b"}, {2}));
 }
 
+// The producer leaves gaps, which makes the checkpoint large, and a last batch keeps the segment alive.
+TEST(FullDisk, IsTrimmedOnlyWithACheckpointThatTheOriginCanRecoverFrom) {
+  TestNetwork network{2};
+  network.settings.custody.retention = 10s;
+  network.settings.store.segment_bytes = 1 << 20;
+  network.start_all();
+  for (std::uint64_t count = 1; count <= 32; ++count) network.save(0, count << 58, "a");
+  network.run(8s);
+  network.save(0, 33ULL << 58, "b");
+  network.run(2s);
+  store::MemoryFileSystem& disk = network.node(1).disk;
+  disk.set_capacity(disk.used_bytes());
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 33));
+  network.isolate({1});
+  network.run(1100ms);
+  network.kill(1);
+  disk.set_capacity(UINT64_MAX);
+  network.wipe(0);
+  network.heal();
+  ASSERT_NO_FATAL_FAILURE(network.start_all());
+  EXPECT_EQ(network.refusal(0, network.batch(0, 32ULL << 58, "a")), custody::Reason::kAlreadySaved);
+}
+
 TEST_F(Trimming, ACursorFromAnotherHistoryFailsOnceTheNodeHasCaughtUp) {
   const ledger::Position strange{.next = 2, .mark = 12345};
   EXPECT_EQ(*network.read(1, 0, strange), Payloads{});

@@ -22,6 +22,7 @@ struct Checkpoint {
 };
 
 // About 230 bytes, besides `producers`.
+inline constexpr std::size_t kCheckpointOverheadMax = 272;
 Bytes encode(const Checkpoint& checkpoint);
 absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes);
 

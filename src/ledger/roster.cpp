@@ -70,6 +70,14 @@ absl::Status check_history(const Roster& present, const Roster& next) {
 
 const Producer* Member::find(ProducerId producer) const { return find_by_id(producers, producer); }
 
+std::vector<PublicKey> Member::keys_at(std::uint64_t height) const {
+  std::vector<PublicKey> good = keys;
+  for (const RetiredKey& retired : retired_keys) {
+    if (height <= retired.last_height) good.push_back(retired.key);
+  }
+  return good;
+}
+
 const Member* Roster::find(MemberId id) const { return find_by_id(members, id); }
 
 const Member* Roster::find(std::string_view name) const {
@@ -131,7 +139,8 @@ std::optional<RosterFlaw> find_flaw(const Roster& roster) {
       std::optional<std::string> flaw = flaw_of(member);
       if (!ids.insert(member.id).second) flaw = "has another member's id; give it one that was never used";
       if (list == &roster.members && !names.insert(member.name).second) flaw = "needs a name of its own";
-      for (const PublicKey& key : member.keys) {
+      if (list == &roster.members && member.end) flaw = "cannot have an end before it is removed";
+      for (const PublicKey& key : member.keys_at(0)) {
         if (!keys.insert(key).second) flaw = "has a key that is listed already; each member makes its own";
       }
       if (flaw) return RosterFlaw{&member, fmt::format("member \"{}\" {}", member.name, *flaw)};

@@ -7,6 +7,7 @@
 #include "base/rate.h"
 #include "base/try.h"
 #include "ledger/batch.h"
+#include "ledger/tip.h"
 
 namespace tallyrun::ledger {
 
@@ -19,6 +20,22 @@ struct Producer {
   bool operator==(const Producer&) const = default;
 };
 
+// It signs no block above `last_height`, and proves no fork.
+struct RetiredKey {
+  PublicKey key{};
+  std::uint64_t last_height = 0;
+
+  bool operator==(const RetiredKey&) const = default;
+};
+
+// The operator's word on where a former member's stream ends.
+struct StreamEnd {
+  Tip tip;
+  bool trimmed = false;  // it also serves as the last checkpoint, which the member can no longer sign
+
+  bool operator==(const StreamEnd&) const = default;
+};
+
 struct Member {
   MemberId id{};
   std::string name;
@@ -27,8 +44,12 @@ struct Member {
   // The present identity first, then those before it, so that old blocks stay verifiable.
   std::vector<PublicKey> keys;
   std::vector<Producer> producers;  // by rising id
+  std::vector<RetiredKey> retired_keys;
+  std::optional<StreamEnd> end;  // only of a former member
 
   const PublicKey& key() const { return keys.front(); }
+  // Those that may have signed the block of this height, or a checkpoint after it.
+  std::vector<PublicKey> keys_at(std::uint64_t height) const;
   const Producer* find(ProducerId producer) const;
   bool operator==(const Member&) const = default;
 };
@@ -49,7 +70,7 @@ struct Roster {
   const Member* find(std::string_view name) const;
   const Member* find(const PublicKey& key) const;  // by any of its keys
   const Member* find_present_or_former(MemberId id) const;
-  // Of a present or former member; empty for a stranger.
+  // Of a present or former member, without the retired ones; empty for a stranger.
   std::span<const PublicKey> keys_of(MemberId id) const;
   MemberId next_member_id() const;
 

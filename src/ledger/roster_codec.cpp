@@ -1,6 +1,8 @@
-// roster   = "TRR1" network:16 version operator_key:32 floor_bytes_per_second members former_members
-// signature:64 members  = count (id name address weight:f64 count key:32* count producer*)* producer = id
-// name key:32 revoked Fields without a size are varints, and texts begin with their length.
+// The canonical form of a roster. Fields without a size are varints, and texts begin with their length.
+//   roster   = "TRR1" network:16 version operator_key:32 floor_bytes_per_second members former bounds* sig:64
+//   members  = count (id name address weight:f64 count key:32* count producer*)*
+//   producer = id name key:32 revoked
+//   bounds   = member_id count (retired_key:32 last_height)* (0 | 1 tip trimmed)
 #include <cmath>
 
 #include "base/codec.h"
@@ -53,6 +55,31 @@ std::vector<Member> read_members(Reader& reader) {
   return members;
 }
 
+// Few members have any.
+void write_bounds(Writer& writer, const std::vector<Member>& members) {
+  for (const Member& member : members) {
+    if (member.retired_keys.empty() && !member.end) continue;
+    writer.varint(index_of(member.id));
+    writer.varint(member.retired_keys.size());
+    for (const RetiredKey& retired : member.retired_keys) {
+      writer.bytes(retired.key);
+      writer.varint(retired.last_height);
+    }
+    writer.varint(member.end.has_value());
+    if (!member.end) continue;
+    write_tip(writer, member.end->tip);
+    writer.varint(member.end->trimmed);
+  }
+}
+
+void read_bounds(Reader& reader, Roster& roster) {
+  auto* member = const_cast<Member*>(roster.find_present_or_former(member_at(reader.varint(UINT16_MAX))));
+  if (member == nullptr) return reader.fail();
+  member->retired_keys.resize(read_count(reader));
+  for (RetiredKey& retired : member->retired_keys) retired = {read_key(reader), reader.varint(INT64_MAX)};
+  if (reader.varint(1) == 1) member->end = StreamEnd{read_tip(reader), reader.varint(1) == 1};
+}
+
 Bytes encode_contents(const Roster& roster) {
   Bytes bytes;
   Writer writer{bytes};
@@ -63,6 +90,8 @@ Bytes encode_contents(const Roster& roster) {
   writer.varint(std::llround(roster.receiver_floor.bytes_per_second));
   write_members(writer, roster.members);
   write_members(writer, roster.former_members);
+  write_bounds(writer, roster.members);
+  write_bounds(writer, roster.former_members);
   return bytes;
 }
 
@@ -86,8 +115,9 @@ absl::StatusOr<Roster> parse_roster(ByteView bytes) {
                 .operator_key = read_key(reader),
                 .receiver_floor = {static_cast<double>(reader.varint())},
                 .members = read_members(reader),
-                .former_members = read_members(reader),
-                .signature = reader.array<sizeof(Signature)>()};
+                .former_members = read_members(reader)};
+  while (reader.ok() && reader.left() > sizeof(Signature)) read_bounds(reader, roster);
+  roster.signature = reader.array<sizeof(Signature)>();
   if (!reader.done()) return absl::InvalidArgumentError("malformed roster");
   TALLYRUN_TRY(check(roster));
   return roster;

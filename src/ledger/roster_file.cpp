@@ -14,6 +14,16 @@ std::string in_quotes(std::string_view text) {
   return out.str();
 }
 
+using MarkBytes = std::array<std::uint8_t, sizeof(Mark)>;
+
+std::string to_toml(const StreamEnd& end, std::string_view heading) {
+  const Tip& tip = end.tip;
+  return fmt::format(
+      "\n[{}.end]\nbytes = {}\nheight = {}\nnext_sequence = {}\nhash = \"{}\"\nmark = \"{}\"\ntrimmed = {}\n",
+      heading, tip.offset, tip.height, tip.next_sequence, to_hex(tip.hash),
+      to_hex(std::bit_cast<MarkBytes>(tip.mark)), end.trimmed);
+}
+
 std::string to_toml(const Member& member, std::string_view heading) {
   std::string text = fmt::format("[[{}]]\nid = {}\nname = {}\naddress = {}\n", heading, index_of(member.id),
                                  in_quotes(member.name), in_quotes(member.address));
@@ -29,7 +39,26 @@ std::string to_toml(const Member& member, std::string_view heading) {
     text += fmt::format("key = \"{}\"\n", to_hex(producer.key));
     if (producer.revoked) text += "revoked = true\n";
   }
-  return text;
+  for (const RetiredKey& retired : member.retired_keys) {
+    text += fmt::format("\n[[{}.retired_key]]\nkey = \"{}\"\nlast_height = {}\n", heading,
+                        to_hex(retired.key), retired.last_height);
+  }
+  return member.end ? text + to_toml(*member.end, heading) : text;
+}
+
+RetiredKey read_retired_key(const toml::table& table, absl::Status& status) {
+  TomlFields fields{table, {"key", "last_height"}, status};
+  return {fields.hex<PublicKey>("key"), fields.integer("last_height", INT64_MAX)};
+}
+
+StreamEnd read_end(const toml::table& table, absl::Status& status) {
+  TomlFields fields{table, {"bytes", "height", "next_sequence", "hash", "mark", "trimmed"}, status};
+  return {{.offset = fields.integer("bytes", INT64_MAX),
+           .height = fields.integer("height", INT64_MAX),
+           .next_sequence = fields.integer("next_sequence", INT64_MAX),
+           .hash = fields.hex<Digest>("hash"),
+           .mark = std::bit_cast<Mark>(fields.hex<MarkBytes>("mark"))},
+          fields.flag("trimmed")};
 }
 
 Producer read_producer(const toml::table& table, absl::Status& status) {
@@ -41,7 +70,10 @@ Producer read_producer(const toml::table& table, absl::Status& status) {
 }
 
 Member read_member(const toml::table& table, absl::Status& status) {
-  TomlFields fields{table, {"id", "name", "address", "weight", "key", "older_keys", "producer"}, status};
+  TomlFields fields{
+      table,
+      {"id", "name", "address", "weight", "key", "older_keys", "producer", "retired_key", "end"},
+      status};
   Member member{.id = member_at(fields.integer("id", UINT16_MAX)),
                 .name = fields.text("name"),
                 .address = fields.text("address"),
@@ -53,6 +85,10 @@ Member read_member(const toml::table& table, absl::Status& status) {
   for (const toml::table* producer : fields.tables("producer")) {
     member.producers.push_back(read_producer(*producer, status));
   }
+  for (const toml::table* retired : fields.tables("retired_key")) {
+    member.retired_keys.push_back(read_retired_key(*retired, status));
+  }
+  if (const toml::table* end = fields.table("end")) member.end = read_end(*end, status);
   return member;
 }
 

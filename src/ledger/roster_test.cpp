@@ -50,6 +50,23 @@ TEST(Roster, SurvivesBothFormsWithEveryField) {
   EXPECT_EQ(roster.next_member_id(), MemberId{3});
 }
 
+TEST(Roster, SignsAndKeepsWhereKeysAndStreamsEnd) {
+  Roster roster = roster_of(3);
+  roster.members[0].retired_keys = {{key_for("older"), 70}, {key_for("oldest"), 7}};
+  roster.members[2].end = {{1000, 5, 9, sha256(as_bytes("block")), UINT64_MAX - 1}, true};
+  EXPECT_FALSE(check_contents(roster).ok());
+  roster.former_members.push_back(roster.members.back());
+  roster.members.pop_back();
+  roster.sign(kOperator);
+
+  EXPECT_EQ(parse_roster(encode(roster)).value(), roster);
+  EXPECT_EQ(parse_roster_toml(to_toml(roster), "").value(), roster);
+  EXPECT_EQ(roster.members[0].keys_at(7).size(), 3);
+  EXPECT_THAT(roster.members[0].keys_at(8), testing::ElementsAre(key_for("site-0"), key_for("older")));
+  ++roster.former_members[0].end->tip.height;
+  EXPECT_FALSE(check(roster).ok());
+}
+
 TEST(Roster, OfAThousandIsSmall) {
   const Roster roster = roster_of(1000);
   EXPECT_LT(encode(roster).size(), 130'000);

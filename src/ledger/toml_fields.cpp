@@ -41,6 +41,11 @@ std::string TomlFields::text(std::string_view key) {
   return table_[key].value_or(std::string{});
 }
 
+const toml::table* TomlFields::table(std::string_view key) {
+  if (has(key) && !table_[key].is_table()) expected(key, "a table, under a heading in brackets");
+  return table_[key].as_table();
+}
+
 std::vector<const toml::node*> TomlFields::list(std::string_view key) {
   std::vector<const toml::node*> nodes;
   if (const toml::array* array = table_[key].as_array()) {

@@ -22,7 +22,8 @@ class TomlFields {
   double number(std::string_view key);
   bool flag(std::string_view key);
   std::string text(std::string_view key);
-  // These two may be left out.
+  // These three may be left out.
+  const toml::table* table(std::string_view key);
   std::vector<const toml::table*> tables(std::string_view key);
   std::vector<const toml::node*> list(std::string_view key);
 

@@ -35,6 +35,7 @@ void Multicast::Parts::set_group(Group group, Instant now) {
       context.peers.push_back({member_at(context.peers.size())});
   };
   make_room(context.self());
+  for (const MemberId member : context.group.former) make_room(member);
   for (const Group::Member& member : context.group.members) {
     make_room(member.id);
     context.peer(member.id).in_group = true;

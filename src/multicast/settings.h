@@ -35,7 +35,8 @@ struct Group {
     MemberId id{};
     double weight = 1;
   };
-  std::vector<Member> members;  // including this node
+  std::vector<Member> members;   // including this node
+  std::vector<MemberId> former;  // those who left: what any member holds of their streams, all still get
   // No receiver slows the network below this; a slower one lags and catches up from the stores.
   Rate receiver_floor;
   // Called at most once for each peer and group, and only when needed.

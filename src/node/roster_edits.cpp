@@ -33,6 +33,28 @@ absl::Status remove_member(ledger::Roster& roster, std::string_view name) {
   return absl::OkStatus();
 }
 
+absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end) {
+  for (ledger::Member& member : roster.former_members) {
+    if (member.id != former) continue;
+    if (member.end && end.tip.offset < member.end->tip.offset)
+      return absl::FailedPreconditionError("the stream is closed at a later point already; ask another node");
+    member.end = end;
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError("only a former member's stream can be closed; remove it first");
+}
+
+absl::Status retire_keys(ledger::Roster& roster, std::string_view name, std::uint64_t last_height) {
+  const auto found = find_named(roster.members, "member", name);
+  TALLYRUN_TRY(found);
+  std::vector<ledger::PublicKey>& keys = (*found)->keys;
+  std::vector<ledger::RetiredKey>& retired = (*found)->retired_keys;
+  for (; keys.size() > 1; keys.pop_back()) retired.push_back({keys.back(), last_height});
+  if (retired.empty()) return absl::FailedPreconditionError(fmt::format("{} has had no other key", name));
+  retired.back().last_height = std::max(retired.back().last_height, last_height);
+  return absl::OkStatus();
+}
+
 absl::Status change_member(ledger::Roster& roster, std::string_view name, const MemberChange& change) {
   const auto found = find_named(roster.members, "member", name);
   TALLYRUN_TRY(found);

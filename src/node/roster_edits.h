@@ -8,6 +8,10 @@ namespace tallyrun::node {
 // Gives the entry an id that nobody has had.
 absl::Status add_member(ledger::Roster& roster, ledger::Member entry);
 absl::Status remove_member(ledger::Roster& roster, std::string_view name);
+// Again, to move the end or to trim.
+absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end);
+// All but its present key sign nothing above this height. Again, to raise that for the latest of them.
+absl::Status retire_keys(ledger::Roster& roster, std::string_view name, std::uint64_t last_height);
 
 struct MemberChange {
   std::optional<std::string> address;

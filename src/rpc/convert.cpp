@@ -35,6 +35,16 @@ v1::Cursor to_message(const ledger::Cursor& cursor) {
   return message;
 }
 
+v1::Tip to_message(const ledger::Tip& tip) {
+  v1::Tip message;
+  message.set_bytes(tip.offset);
+  message.set_height(tip.height);
+  message.set_hash(tip.hash.data(), tip.hash.size());
+  message.set_next_sequence(tip.next_sequence);
+  message.set_mark(tip.mark);
+  return message;
+}
+
 absl::StatusOr<MemberId> to_member(std::uint32_t number) {
   if (index_of(member_at(number)) == number) return member_at(number);
   return absl::InvalidArgumentError(fmt::format("{} is no member's number", number));
@@ -61,6 +71,12 @@ absl::StatusOr<ledger::Cursor> from_message(const v1::Cursor& message) {
     }
   }
   return cursor;
+}
+
+absl::StatusOr<ledger::Tip> from_message(const v1::Tip& message) {
+  ledger::Tip tip{message.bytes(), message.height(), message.next_sequence(), {}, message.mark()};
+  if (!copy_exactly(message.hash(), tip.hash)) return absl::InvalidArgumentError("a tip's hash has 32 bytes");
+  return tip;
 }
 
 }  // namespace tallyrun::rpc

@@ -20,10 +20,12 @@ inline grpc::Status to_grpc(const absl::Status& status) {
 v1::Batch to_message(const ledger::Batch& batch);
 v1::Receipt to_message(const ledger::Receipt& receipt);
 v1::Cursor to_message(const ledger::Cursor& cursor);
+v1::Tip to_message(const ledger::Tip& tip);
 
 absl::StatusOr<MemberId> to_member(std::uint32_t number);
 absl::StatusOr<ledger::Receipt> from_message(const v1::Receipt& message);
 absl::StatusOr<ledger::Cursor> from_message(const v1::Cursor& message);
+absl::StatusOr<ledger::Tip> from_message(const v1::Tip& message);
 
 // False unless `text` has exactly the array's size.
 template <std::size_t Size>

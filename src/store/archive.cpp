@@ -141,6 +141,13 @@ absl::Status Archive::put(std::string_view name, ByteView value, Store store) {
   return parts_->log(store).latch().note(parts_->records(store).put(name, value));
 }
 
+absl::Status Archive::reserve(std::string_view name, std::size_t value_bytes, Store store) {
+  TALLYRUN_TRY(check_record(name, {}));
+  TALLYRUN_TRY(failure(store));
+  return parts_->log(store).latch().note(
+      parts_->records(store).reserve(name, std::min(value_bytes, kValueBytesMax)));
+}
+
 absl::Status Archive::erase(std::string_view name) {
   TALLYRUN_TRY(check_record(name, {}));
   TALLYRUN_TRY(failure(Store::kOrigin));

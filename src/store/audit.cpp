@@ -86,7 +86,8 @@ class StreamAuditor {
 
   // The last signature of an unbroken chain vouches for all of it.
   void end_chain() {
-    if (member_ && last_seal_ && !last_seal_->signed_by(audit_.owner.network, member_->keys)) {
+    if (member_ && last_seal_ &&
+        !last_seal_->signed_by(audit_.owner.network, member_->keys_at(last_seal_->height))) {
       complain(fmt::format("block {} is not signed by its origin", last_seal_->height));
     }
     last_seal_.reset();

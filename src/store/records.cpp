@@ -77,6 +77,11 @@ absl::Status Records::put(std::string_view name, ByteView value) {
   return absl::OkStatus();
 }
 
+absl::Status Records::reserve(std::string_view name, std::size_t value_bytes) {
+  const std::lock_guard writing{write_mutex_};
+  return mirror(name).reserve(value_bytes);
+}
+
 absl::Status Records::erase(std::string_view name) {
   const std::lock_guard writing{write_mutex_};
   TALLYRUN_TRY(mirror(name).remove());

@@ -16,6 +16,7 @@ class Records {
   absl::Status load(Access access, std::vector<std::string>& warnings);
 
   absl::Status put(std::string_view name, ByteView value);
+  absl::Status reserve(std::string_view name, std::size_t value_bytes);
   absl::Status erase(std::string_view name);
   absl::StatusOr<Bytes> get(std::string_view name) const;
   std::vector<std::string> names(std::string_view prefix) const;

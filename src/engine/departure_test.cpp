@@ -1,0 +1,148 @@
+// m3 saves a batch or two, and is removed.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using testing::HasSubstr;
+using enum absl::StatusCode;
+
+class Departure : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.settings.custody.retention = 20s;
+    network.start_all();
+    save(1, "a", {0, 1, 2});
+  }
+
+  void save(std::uint64_t number, const std::string& payload, const Members& holders) {
+    const ledger::Sequence sequence = network.save(3, number, payload).sequence;
+    ASSERT_TRUE(network.run_until_read(holders, 3, {payload}, {sequence}));
+  }
+  void apply() {
+    ++next.version;
+    next.sign(test_key(0, kOperatorKey));
+    network.roster = std::make_shared<const ledger::Roster>(next);
+    ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+    network.run(2s);
+  }
+  void remove() {
+    network.kill(3);
+    next.former_members.push_back(next.members.back());
+    next.members.pop_back();
+    apply();
+  }
+  void close_at(std::size_t holder, bool trimmed = false) {
+    next.former_members[0].end = {network.status(holder).streams.at(3).tip, trimmed};
+    apply();
+  }
+  // What a subscriber of that stream alone gets, and how its subscription ends.
+  using Reading = std::pair<std::size_t, absl::StatusCode>;
+  Reading read(std::size_t reader, ledger::Position from = {},
+               std::vector<MemberId> origins = {member_at(3)}) {
+    const auto subscription =
+        network[reader].delivery().subscribe({origins, {{{member_at(3), from}}}}, [] {});
+    for (std::size_t batches = 0;;) {
+      const auto runs = subscription->read(1000);
+      if (!runs.ok() || runs->empty()) return {batches, runs.status().code()};
+      for (const custody::Run& run : *runs) batches += run.batches.size();
+    }
+  }
+  void wipe(std::size_t member) {
+    network.wipe(member);
+    network.start(member);
+  }
+
+  TestNetwork network{4};
+  ledger::Roster next = *network.roster;
+};
+
+TEST_F(Departure, LeavesAStreamThatWipedAndNewMembersGet) {
+  remove();
+  wipe(1);
+  EXPECT_TRUE(network.run_until_read({1}, 3, {"a"}));
+
+  next.members.push_back(test_member(4));
+  apply();
+  network.add_node();
+  network.start(4);
+  EXPECT_TRUE(network.run_until_read({4}, 3, {"a"}));
+}
+
+TEST_F(Departure, WhatOnlyOneMemberGotAllGet) {
+  network.isolate({2, 3});
+  save(2, "b", {2});
+  remove();
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a", "b"}));
+}
+
+TEST_F(Departure, AWipedMemberGoesOnFromTheLastCheckpoint) {
+  ASSERT_TRUE(network.run_until_trimmed(0, 3, 2));
+  save(2, "b", {0});
+  remove();
+  wipe(1);
+  EXPECT_TRUE(network.run_until_read({1}, 3, {"b"}, {2}));
+  EXPECT_TRUE(absl::IsOutOfRange(network.read(1, 3).status()));
+}
+
+TEST_F(Departure, DamageIsStillMended) {
+  remove();
+  network.kill(1);
+  for (const auto& [path, size] : network.node(1).disk.files()) {
+    if (path.starts_with("replicas") && path.ends_with(".segment")) network.node(1).disk.lose_file(path);
+  }
+  network.start(1);
+  EXPECT_TRUE(network.run_until_read({1}, 3, {"a"}));
+}
+
+TEST_F(Departure, ASubscriberIsToldWhenItHasReadAClosedStreamToItsEnd) {
+  remove();
+  EXPECT_EQ(read(1), Reading(1, kOk));
+  network.wipe(1);
+  close_at(0);
+  network.start(1);
+  EXPECT_EQ(read(1), Reading(0, kOk)) << "it has not got there yet";
+  EXPECT_TRUE(network.run_until([&] { return read(1) == Reading(1, kNotFound); }));
+  EXPECT_EQ(read(1, {}, {member_at(0), member_at(3)}), Reading(1, kOk));
+  EXPECT_EQ(read(1, {}, {}), Reading(1, kOk));
+  EXPECT_EQ(read(1, {3}), Reading(0, kFailedPrecondition));
+}
+
+TEST_F(Departure, AnEndThatWasSetTooEarlyIsReportedAndCanBeMoved) {
+  network.isolate({2, 3});
+  save(2, "b", {2});
+  remove();
+  close_at(0);
+  network.heal();
+  network.run(20s);
+  EXPECT_THAT(network.node(2).log, HasSubstr("before batches that this node holds"));
+  for (const std::size_t reader : {0, 2}) EXPECT_EQ(read(reader), Reading(1, kNotFound));
+  EXPECT_EQ(network.status(0).streams.at(3).tip.height, 1);
+
+  close_at(2);
+  for (const std::size_t reader : {0, 2})
+    EXPECT_TRUE(network.run_until([&] { return read(reader) == Reading(2, kNotFound); }));
+}
+
+TEST_F(Departure, TheOperatorCanTrimTheStreamButNotBeforeANamedConsumerHasPassedIt) {
+  ASSERT_TRUE(network[2].enrol("ledger", {}, custody::Scope::kAllStreams, network.now).ok());
+  remove();
+  close_at(0, /*trimmed=*/true);
+  wipe(1);
+  for (const std::size_t reader : {0, 1}) {
+    ASSERT_TRUE(network.run_until_trimmed(reader, 3, 2));
+    EXPECT_EQ(read(reader), Reading(0, kOutOfRange));
+    EXPECT_EQ(read(reader, {2}), Reading(0, kNotFound));
+  }
+  network.run(10s);
+  EXPECT_EQ(read(2), Reading(1, kNotFound));
+  ASSERT_TRUE(
+      network[2].enrol("ledger", {{{member_at(3), {2}}}}, custody::Scope::kAllStreams, network.now).ok());
+  EXPECT_TRUE(network.run_until_trimmed(2, 3, 2));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
