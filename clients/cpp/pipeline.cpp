@@ -97,8 +97,11 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
 
   const v1::Refusal& refusal = outcome.refusal();
   // The key's last user had batches under way when we asked for its last number. Ours can never be saved
-  // under this one, so it may safely take another.
-  if (refusal.reason() == "conflict") return enqueue(std::move(entry));
+  // under this one, so it may safely take another. "Already saved" can be of ours only if it was in doubt.
+  if (refusal.reason() == "conflict" || (refusal.reason() == "already_saved" && !entry.in_doubt)) {
+    entry.in_doubt = false;
+    return enqueue(std::move(entry));
+  }
 
   const absl::Status why{static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
   entry.in_doubt |= absl::IsUnavailable(why);

@@ -25,6 +25,7 @@ class Producer {
  public:
   // Called once for each batch, on the producer's thread; it must not block. RESOURCE_EXHAUSTED: patience
   // ran out, and the batch is not saved. CANCELLED: the producer was destroyed, and the outcome is unknown.
+  // ALREADY_EXISTS: an attempt was in doubt, and its number is saved, but too long ago for a receipt.
   using Done = std::function<void(absl::StatusOr<ledger::Receipt>)>;
 
   // Asks the node which producer the key belongs to, and which number comes next. Within the node's timeout,

@@ -108,6 +108,21 @@ TEST_F(Client, TakesAnotherNumberWhenItsOwnIsTaken) {
   EXPECT_EQ(must(sender->save("ours")).sequence, 2);
 }
 
+// The node then says only that the number is saved, which would be false of this payload.
+TEST_F(Client, TakesAnotherNumberAlsoWhenTheOtherBatchsReceiptIsForgotten) {
+  start_network(1, [](node::Config& config) { config.memory_bytes = node::kMemoryBytesMin; });
+  const auto sender = producer(0);
+  const v1::SubmitRequest last_users = signed_request(0, 1, "the last user's");
+  ASSERT_TRUE(submit(0, last_users).ok());
+  ASSERT_TRUE(submit(0, signed_request(0, 1000, "out of the way")).ok());
+  const auto filler = producer(0);
+  for (int count = 0; count < 30'000; ++count) filler->submit("x", [](const auto&) {});
+  filler->flush();
+  ASSERT_TRUE(absl::IsAlreadyExists(submit(0, last_users).status()));
+
+  EXPECT_EQ(must(sender->save("ours")).sequence, 30'003);
+}
+
 TEST_F(Client, SaysWhenAKeyIsNoProducers) {
   start_network(1);
   EXPECT_TRUE(
