@@ -20,7 +20,7 @@ struct Run {
 };
 
 // Where a stream that the cursor does not name begins.
-enum class Start { kBeginning, kOldest, kNew };
+enum class Start { kBeginning, kOldest };
 
 // Which streams a named consumer keeps from being trimmed: all, or those that its cursor names.
 enum class Scope { kAllStreams, kNamedStreams };

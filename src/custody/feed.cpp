@@ -21,9 +21,6 @@ class Feed::Subscriber final : public Subscription {
       origins.push_back(member_at(index));
     }
     for (const MemberId origin : origins) {
-      if (start_ == Start::kNew) {
-        readers_.try_emplace(origin, origin, ledger::Position::at(feed_.archive_.extent(origin).end));
-      }
       flags_of(origin).named = !follows_all_;
       if (!follows_all_) unended_.insert(origin);
       enqueue(origin);

@@ -12,9 +12,8 @@
 
 namespace tallyrun::ledger {
 
-// Bounds on what a block and a batch add to the payloads. Usual figures are 110 and 70.
+// The most that a block adds to its batches. Usually it is 110.
 inline constexpr std::size_t kBlockOverheadMax = 144;
-inline constexpr std::size_t kBatchOverheadMax = 84;
 
 // What this batch adds to a block, payload included.
 std::size_t encoded_size(const Batch& batch);

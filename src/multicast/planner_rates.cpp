@@ -6,8 +6,7 @@
 namespace tallyrun::multicast {
 namespace {
 
-// From these parts of them on, uplinks count as full, and a downlink, which has only its buffer, as nearly
-// so.
+// At these loads the uplinks count as full, and a downlink as tight: sooner, as it has only its buffer.
 constexpr double kUplinkFull = 0.97;
 constexpr double kDownlinkTight = 0.9;
 

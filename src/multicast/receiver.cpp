@@ -136,7 +136,6 @@ Inflow::Verdict Receiver::accept(MemberId origin, Offset end, Instant now) {
 }
 
 void Receiver::reject(MemberId origin, Instant now) {
-  ++context_.counters.blocks_rejected;
   stream(origin).source = {};
   std::erase_if(context_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });

@@ -35,7 +35,7 @@ struct Counters {
                 repair_bytes_sent = 0;
   std::uint64_t bytes_received = 0, chunk_bytes_received = 0, duplicate_bytes = 0, datagrams_lost = 0;
   std::uint64_t repair_requests = 0, rerouted_bytes = 0, stalled_relays = 0;
-  std::uint64_t bytes_dropped_for_memory = 0, stale_relay_bytes = 0, blocks_rejected = 0;
+  std::uint64_t bytes_dropped_for_memory = 0, stale_relay_bytes = 0;
 };
 
 struct Status {

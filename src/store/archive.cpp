@@ -148,19 +148,10 @@ absl::Status Archive::reserve(std::string_view name, std::size_t value_bytes, St
       parts_->records(store).reserve(name, std::min(value_bytes, kValueBytesMax)));
 }
 
-absl::Status Archive::erase(std::string_view name) {
-  TALLYRUN_TRY(check_record(name, {}));
-  TALLYRUN_TRY(failure(Store::kOrigin));
-  return parts_->origin.latch().note(parts_->origin_records.erase(name));
-}
-
 absl::StatusOr<Bytes> Archive::get(std::string_view name, Store store) const {
   return parts_->records(store).get(name);
 }
-std::vector<std::string> Archive::names(std::string_view prefix) const {
-  return parts_->origin_records.names(prefix);
-}
-Usage Archive::usage(Store store) const { return parts_->log(store).usage(); }
+sage Archive::usage(Store store) const { return parts_->log(store).usage(); }
 absl::Status Archive::failure(Store store) const { return parts_->log(store).latch().status(); }
 
 }  // namespace tallyrun::store

@@ -100,10 +100,8 @@ class Archive {
   absl::Status put(std::string_view name, ByteView value, Store store = Store::kOrigin);
   // Afterwards, putting a value of up to this size needs no more of the disk.
   absl::Status reserve(std::string_view name, std::size_t value_bytes, Store store);
-  absl::Status erase(std::string_view name);
   // From memory. NOT_FOUND if it was never put, and DATA_LOSS if both copies were damaged.
   absl::StatusOr<Bytes> get(std::string_view name, Store store = Store::kOrigin) const;
-  std::vector<std::string> names(std::string_view prefix = {}) const;
 
   // Health.
 

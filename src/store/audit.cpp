@@ -106,7 +106,7 @@ class StreamAuditor {
 absl::Status audit_records(FileSystem& files, const std::string& directory, Audit& audit) {
   Records records{files, directory};
   TALLYRUN_TRY(records.load(Access::kRead, audit.notes));
-  for (const std::string& name : records.names("")) {
+  for (const std::string& name : records.names()) {
     if (!records.get(name).ok()) audit.problems.push_back(fmt::format("the record \"{}\" is lost", name));
   }
   return absl::OkStatus();

@@ -123,11 +123,4 @@ absl::Status Mirror::write(ByteView value, unsigned copies) {
   return absl::OkStatus();
 }
 
-absl::Status Mirror::remove() {
-  for (unsigned index = 0; index < copies_; ++index) {
-    if (absl::Status removed = files_.remove(path(index)); !absl::IsNotFound(removed)) TALLYRUN_TRY(removed);
-  }
-  return fatal(files_.sync_directory(directory_));
-}
-
 }  // namespace tallyrun::store

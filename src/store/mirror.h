@@ -26,7 +26,6 @@ class Mirror {
   // Replaces the oldest copy. Should that be damaged later, the value before comes back.
   absl::Status write_one(ByteView value) { return write(value, 1); }
   absl::Status write_all(ByteView value) { return write(value, copies_); }
-  absl::Status remove();
 
  private:
   std::string path(unsigned copy) const { return directory_ + '/' + name_ + '.' + std::to_string(copy); }

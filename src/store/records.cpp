@@ -82,15 +82,6 @@ absl::Status Records::reserve(std::string_view name, std::size_t value_bytes) {
   return mirror(name).reserve(value_bytes);
 }
 
-absl::Status Records::erase(std::string_view name) {
-  const std::lock_guard writing{write_mutex_};
-  TALLYRUN_TRY(mirror(name).remove());
-  mirrors_.erase(std::string{name});
-  const std::lock_guard guard{values_mutex_};
-  values_.erase(std::string{name});
-  return absl::OkStatus();
-}
-
 absl::StatusOr<Bytes> Records::get(std::string_view name) const {
   const std::lock_guard guard{values_mutex_};
   const auto found = values_.find(name);
@@ -98,12 +89,10 @@ absl::StatusOr<Bytes> Records::get(std::string_view name) const {
   return found->second;
 }
 
-std::vector<std::string> Records::names(std::string_view prefix) const {
+std::vector<std::string> Records::names() const {
   const std::lock_guard guard{values_mutex_};
   std::vector<std::string> names;
-  for (auto at = values_.lower_bound(prefix); at != values_.end() && at->first.starts_with(prefix); ++at) {
-    names.push_back(at->first);
-  }
+  for (const auto& [name, value] : values_) names.push_back(name);
   return names;
 }
 

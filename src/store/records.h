@@ -17,9 +17,8 @@ class Records {
 
   absl::Status put(std::string_view name, ByteView value);
   absl::Status reserve(std::string_view name, std::size_t value_bytes);
-  absl::Status erase(std::string_view name);
   absl::StatusOr<Bytes> get(std::string_view name) const;
-  std::vector<std::string> names(std::string_view prefix) const;
+  std::vector<std::string> names() const;
 
  private:
   Mirror& mirror(std::string_view name);
