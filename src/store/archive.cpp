@@ -151,7 +151,7 @@ absl::Status Archive::reserve(std::string_view name, std::size_t value_bytes, St
 absl::StatusOr<Bytes> Archive::get(std::string_view name, Store store) const {
   return parts_->records(store).get(name);
 }
-sage Archive::usage(Store store) const { return parts_->log(store).usage(); }
+Usage Archive::usage(Store store) const { return parts_->log(store).usage(); }
 absl::Status Archive::failure(Store store) const { return parts_->log(store).latch().status(); }
 
 }  // namespace tallyrun::store
