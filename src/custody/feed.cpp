@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "base/member_map.h"
 #include "custody/stream_reader.h"
 
 namespace tallyrun::custody {
@@ -50,7 +51,11 @@ class Feed::Subscriber final : public Subscription {
     if (flags.queued || !(follows_all_ || flags.named)) return;
     flags.queued = true;
     changed_.push_back(origin);
-    if (std::exchange(asleep_, false)) wake_();
+  }
+
+  // Needs the feed's lock.
+  void wake_if_changed() {
+    if (!changed_.empty() && std::exchange(asleep_, false)) wake_();
   }
 
  private:
@@ -75,9 +80,8 @@ class Feed::Subscriber final : public Subscription {
   }
 
   StreamReader& reader_of(MemberId origin) {
-    if (start_ == Start::kBeginning)
-      return readers_.try_emplace(origin, origin, ledger::Position{}).first->second;
-    return readers_.try_emplace(origin, origin).first->second;
+    if (start_ == Start::kBeginning) return readers_.try_emplace(origin, origin, ledger::Position{});
+    return readers_.try_emplace(origin, origin);
   }
 
   std::size_t read_stream(MemberId origin, Stream stream, std::size_t bytes, std::vector<Run>& runs) {
@@ -110,8 +114,8 @@ class Feed::Subscriber final : public Subscription {
   const bool follows_all_;
   const Start start_;
   const std::function<void()> wake_;
-  std::map<MemberId, StreamReader> readers_;
   std::set<MemberId> unended_;  // of those that were asked for by name
+  MemberMap<StreamReader> readers_;
   absl::Status failure_;
   // Under the feed's lock.
   std::vector<Flags> flags_;
@@ -164,6 +168,11 @@ void Feed::set_end(MemberId origin, std::optional<ledger::Position> end) {
 void Feed::set_recovered(bool recovered) {
   const std::lock_guard lock{mutex_};
   recovered_ = recovered;
+}
+
+void Feed::wake_subscribers() {
+  const std::lock_guard lock{mutex_};
+  for (Subscriber* subscriber : subscribers_) subscriber->wake_if_changed();
 }
 
 ledger::Sequence Feed::offered(MemberId origin) const {

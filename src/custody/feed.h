@@ -23,6 +23,8 @@ class Feed final : public Delivery {
   // No batch is offered from `end` on, and a subscriber that gets there is told so.
   void set_end(MemberId origin, std::optional<ledger::Position> end);
   void set_recovered(bool recovered);
+  // Once for all the changes above, or a subscriber would get a response for each.
+  void wake_subscribers();
   ledger::Sequence offered(MemberId origin) const;
 
  private:

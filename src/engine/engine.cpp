@@ -49,6 +49,7 @@ Output Engine::poll(Instant now) {
     parts_->carry_out(actions, now);
     std::move(actions.trains.begin(), actions.trains.end(), std::back_inserter(output.trains));
   }
+  parts_->feed.wake_subscribers();
   output.notices = std::exchange(parts_->context.notices, {});
   if (parts_->announced_roster != parts_->context.roster) {
     output.roster = parts_->announced_roster = parts_->context.roster;
@@ -57,6 +58,8 @@ Output Engine::poll(Instant now) {
 }
 
 Instant Engine::next_deadline() const { return parts_->next_deadline(); }
+
+Duration Engine::gather_time() const { return parts_->multicast.gather_time(); }
 
 void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now) {
   custody::Submission submission{.batch = std::move(batch), .arrived = now, .deadline = deadline};

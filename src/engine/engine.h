@@ -59,6 +59,8 @@ class Engine {
   void on_datagram(const multicast::Arrival& arrival, Instant now);
   [[nodiscard]] Output poll(Instant now);
   Instant next_deadline() const;
+  // How long a trickle of datagrams may be left to gather before they are handed in.
+  Duration gather_time() const;
 
   // Saving.
 

@@ -11,6 +11,9 @@ namespace {
 
 template <typename Entry, typename Id>
 const Entry* find_by_id(const std::vector<Entry>& entries, Id id) {
+  // Until somebody leaves, an id is its entry's place.
+  if (const auto place = static_cast<std::size_t>(id); place < entries.size() && entries[place].id == id)
+    return &entries[place];
   const auto found =
       std::partition_point(entries.begin(), entries.end(), [&](const Entry& entry) { return entry.id < id; });
   return found != entries.end() && found->id == id ? &*found : nullptr;

@@ -17,6 +17,8 @@ void Multicast::Parts::on_datagram(const Arrival& arrival, Instant now) {
   const MemberId from = arrival.from;
   if (!context.knows(from) || from == context.self()) return;
   notice_stall(now);
+  lateness.add(now - arrival.at, now);
+  context.timing.lateness = lateness.value();
   links.on_datagram(arrival);
 
   const Cases handle{

@@ -1,34 +1,54 @@
 #include "multicast/hubs.h"
 
 namespace tallyrun::multicast {
+namespace {
+
+constexpr double kHubsOfEqualSize = 64;
+// The part of the hubs' uplinks beyond which they need help.
+constexpr double kBusy = 0.6;
+
+}  // namespace
 
 bool HubElection::is_hub(Rate load, Instant now) {
-  if (hub_ || is_small(context_.group)) return hub_ = true;
-  if (turn_ && now < *turn_) return false;
-  if (turn_ && is_needed(load, now)) return hub_ = true;
+  if (is_small(context_.group)) return hub_ = true;
+  if (turn_ && now < *turn_) return hub_;
+  if (turn_) {
+    const Census census = take_census(now);
+    hub_ = hub_ ? !is_surplus(census, load) : is_needed(census, load);
+  }
 
   // The slower our fan-out, the longer we leave it to others.
   const auto fan_out_bytes =
       static_cast<double>(context_.group.members.size() * context_.settings.datagram_bytes);
   const Duration wait = std::clamp<Duration>(100 * context_.report.uplink.time_for(fan_out_bytes), 4s, 40s);
-  turn_ = now + wait / 5 + context_.random.up_to(wait);
-  return false;
+  turn_ = hub_ ? now : now + wait / 5 + context_.random.up_to(wait);
+  return hub_;
 }
 
-bool HubElection::is_needed(Rate load, Instant now) const {
-  constexpr double kHubsOfEqualSize = 64;
-  Rate of_hubs;
-  Rate of_all;
-  double live = 1;
+HubElection::Census HubElection::take_census(Instant now) const {
+  Census census;
   for (const Peer& peer : context_.peers) {
     if (!context_.is_live(peer, now)) continue;
-    live += 1;
-    of_all += peer.report.uplink;
-    if (peer.report.terms) of_hubs += peer.report.uplink;
+    const Rate uplink = peer.report.uplink;
+    census.live += 1;
+    census.of_all += uplink;
+    if (peer.report.terms) census.of_hubs += uplink;
+    if (peer.report.terms && uplink > context_.report.uplink * 2) census.of_larger_hubs += uplink;
   }
+  return census;
+}
+
+bool HubElection::is_needed(const Census& census, Rate load) const {
   const Rate own = context_.report.uplink;
-  const bool hubs_are_busy = load * live > of_hubs * 0.6;
-  return of_hubs < own * kHubsOfEqualSize || (hubs_are_busy && own * live > of_all * 0.9);
+  const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;
+  return census.of_hubs < own * kHubsOfEqualSize ||
+         (hubs_are_busy && own * census.live > census.of_all * 0.9);
+}
+
+// By a wide margin, and counting only larger hubs: equals would each rely on the others, and all step down.
+bool HubElection::is_surplus(const Census& census, Rate load) const {
+  return census.of_larger_hubs > context_.report.uplink * (2 * kHubsOfEqualSize) &&
+         load * census.live < census.of_larger_hubs * (kBusy / 2);
 }
 
 }  // namespace tallyrun::multicast

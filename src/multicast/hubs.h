@@ -13,11 +13,19 @@ class HubElection {
  public:
   explicit HubElection(Context& context) : context_{context} {}
 
-  // `load`: the sum of all streams' planned rates. A hub stays one until it stops.
+  // `load`: the sum of all streams' planned rates. A hub steps down if larger ones do well without it.
   bool is_hub(Rate load, Instant now);
 
  private:
-  bool is_needed(Rate load, Instant now) const;
+  // The live members, this one included, and the sums of the others' uplinks.
+  struct Census {
+    double live = 1;
+    Rate of_all, of_hubs, of_larger_hubs;
+  };
+
+  Census take_census(Instant now) const;
+  bool is_needed(const Census& census, Rate load) const;
+  bool is_surplus(const Census& census, Rate load) const;
 
   Context& context_;
   bool hub_ = false;

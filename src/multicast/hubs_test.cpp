@@ -50,6 +50,28 @@ TEST(Hubs, GetHelpWhenTheyAreBusyButNotFromSmallUplinks) {
   EXPECT_FALSE(becomes_hub(70, kUplink / 10, load));
 }
 
+// Ann elects herself while she hears of no hub. Whether she still is one after hearing of 150.
+bool stays_hub(Rate own_uplink, Rate load) {
+  TestContext context{200, kAnn};
+  context.report.uplink = own_uplink;
+  HubElection election{context};
+  Instant now = kStart;
+  while (!election.is_hub(Rate{}, now)) now += 1s;
+  for (std::size_t index = 1; index <= 150; ++index) {
+    Peer& peer = context.peers[index];
+    peer.reported = now;
+    peer.report.uplink = kUplink;
+    peer.report.terms.emplace();
+  }
+  return election.is_hub(load, now + 1ms);
+}
+
+TEST(Hubs, StepDownOnlyForLargerOnesThatHaveRoom) {
+  EXPECT_FALSE(stays_hub(kUplink / 10, Rate{}));
+  EXPECT_TRUE(stays_hub(kUplink / 10, kUplink / 2));
+  EXPECT_TRUE(stays_hub(kUplink, Rate{}));
+}
+
 TEST(Hubs, ComeFromTheLargeUplinksFirst) {
   EXPECT_GT(hesitation(kUplink), 0s);
   EXPECT_LT(hesitation(kUplink), hesitation(kUplink / 50));

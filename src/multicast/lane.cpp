@@ -47,12 +47,14 @@ void Lane::on_receipt(const RelayReceipt& receipt, const Timing& timing, Returne
 Instant Lane::unseen_due(const Peer& relay, const Timing& timing) const {
   const Ticket unseen = std::max(seen_end_, first_open());
   if (unseen == next_) return kNever;
-  return open_[unseen - first_open()].at + answer_time(relay, timing) + timing.stall();
+  return open_[unseen - first_open()].at + answer_time(relay, timing) + timing.stall() +
+         timing.grace(relay.report.lateness);
 }
 
 Instant Lane::silence_due(const Peer& relay, const Timing& timing) const {
   if (open_.empty()) return kNever;
-  return std::max(relay.heard, open_.front().at + answer_time(relay, timing)) + timing.stall();
+  return std::max(relay.heard, open_.front().at + answer_time(relay, timing)) + timing.stall() +
+         timing.grace(relay.report.lateness);
 }
 
 Instant Lane::check_due(const Peer& relay, const Timing& timing) const {
@@ -64,7 +66,8 @@ Instant Lane::check_due(const Peer& relay, const Timing& timing) const {
 // From the bare round trip: the answer time stays long for a while after any hiccup.
 Instant Lane::hedge_due(const Peer& relay, const Timing& timing) const {
   if (open_.empty() || hedged_end_ == next_) return kNever;
-  return std::max(relay.heard, open_.front().at + relay.path.round_trip()) + timing.hedge();
+  return std::max(relay.heard, open_.front().at + relay.path.round_trip()) + timing.hedge() +
+         timing.grace(relay.report.lateness);
 }
 
 void Lane::hedge(Returned& copies, Instant now) {

@@ -30,6 +30,15 @@ TEST_F(ThreeChunksHanded, ThoseNotDoneAreCopiedOnceAndStillAwaited) {
   EXPECT_EQ(lane_.hedge_due(relay_, timing_), kNever);
 }
 
+TEST_F(ThreeChunksHanded, ARelayThatSaysItIsLateGetsMoreTimeButNotAnyAmount) {
+  const Instant hedge_due = lane_.hedge_due(relay_, timing_), check_due = lane_.check_due(relay_, timing_);
+  relay_.report.lateness = 50ms;
+  EXPECT_GT(lane_.hedge_due(relay_, timing_), hedge_due + 50ms);
+  EXPECT_GT(lane_.check_due(relay_, timing_), check_due + 50ms);
+  relay_.report.lateness = 60s;
+  EXPECT_LT(lane_.check_due(relay_, timing_), check_due + 2s);
+}
+
 TEST_F(ThreeChunksHanded, ACopyIsNotCopiedAgain) {
   lane_.on_handed({30, Slice::adopt(Bytes(10)), 2}, start_);
   lane_.hedge(returned_, start_ + 30ms);

@@ -22,6 +22,17 @@ Actions Multicast::poll(Instant now) {
 
 Instant Multicast::next_deadline() const { return parts_->next_deadline(); }
 
+// In a large network every node gets a steady trickle. Nobody waits for one that is no hub, and its wait is
+// the last of a batch's way.
+Duration Multicast::gather_time() const {
+  const Context& context = parts_->context;
+  if (is_small(context.group)) return {};
+
+  const auto members = static_cast<Duration::rep>(context.group.members.size());
+  return context.report.terms ? std::min<Duration>(members * 10us, context.timing.horizon / 15)
+                              : std::min<Duration>(members * 80us, context.timing.horizon / 4);
+}
+
 void Multicast::seek(MemberId origin, Offset offset, Instant now) {
   if (origin == parts_->context.self()) parts_->respread.cancel();
   if (parts_->receiver.has_stream(origin)) parts_->receiver.seek(origin, offset, true, now);

@@ -27,6 +27,8 @@ class Multicast {
   void on_datagram(const Arrival& arrival, Instant now);
   [[nodiscard]] Actions poll(Instant now);
   Instant next_deadline() const;
+  // How long a trickle of datagrams may be left to gather before they are handed in.
+  Duration gather_time() const;
 
   // Receiving.
 

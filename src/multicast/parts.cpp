@@ -10,6 +10,7 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                    const Plan& plan = planner.plan();
                    Report& report = heartbeat.report;
                    report.stream_end = own_end();
+                   report.lateness = lateness.value();
                    report.gathering = !dispatcher.dispatched_end();
                    if (report.terms) report.terms->queue = relay.queue_smoothed(at);
                    heartbeat.planned = plan.rate * plan.share_of(addressee.id);
@@ -54,7 +55,7 @@ Offset Multicast::Parts::own_end() const {
 }
 
 void Multicast::Parts::notice_stall(Instant now) {
-  if (awake_by == kNever || now - awake_by < 2 * context.timing.stall()) return;
+  if (awake_by == kNever || now - awake_by < context.timing.given_up()) return;
   context.stalled_for = now - awake_by;
   context.stalled_at = std::exchange(awake_by, kNever);
   links.on_woken(now);

@@ -5,6 +5,7 @@
 //   Links (measure) -> Heartbeats (tell everyone) -> Planner -> Gate, Dispatcher, Relay
 #pragma once
 
+#include "measure/lateness.h"
 #include "multicast/catch_up.h"
 #include "multicast/gate.h"
 #include "multicast/gossip.h"
@@ -67,6 +68,7 @@ struct Multicast::Parts {
   Instant awake_by = kNever;
   Instant alarmed = kLongAgo;
   std::optional<Instant> retiring_since;
+  measure::Lateness lateness;
   measure::Meter live_inflow{300ms}, repair_inflow{500ms};
   std::uint64_t live_bytes = 0, repair_bytes = 0;
   std::uint64_t bytes_dropped_before = 0;

@@ -4,7 +4,7 @@
 
 namespace tallyrun::multicast {
 
-void Relay::on_plan(Rate capacity, Instant now) {
+void Relay::on_plan(Rate capacity, bool meets_everyone, Instant now) {
   change_queue(0, now);
   capacity_ = capacity;
   receivers_.clear();
@@ -18,7 +18,7 @@ void Relay::on_plan(Rate capacity, Instant now) {
   std::vector<bool> is_neighbour(context_.peers.size());
   for (const MemberId id : context_.neighbours) is_neighbour[index_of(id)] = true;
   for (const Peer& peer : context_.peers) {
-    if (!is_neighbour[index_of(peer.id)]) add(peer);
+    if (meets_everyone && !is_neighbour[index_of(peer.id)]) add(peer);
   }
   std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
                 [&](MemberId id) { add(context_.peer(id)); });
@@ -43,7 +43,7 @@ void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now) {
   const ByteView bytes = chunk.bytes;
   RelayClient& client = clients_[chunk.origin];
   // After a stall of ours, the origin has long sent it another way.
-  const bool stale = now - arrived > 2 * context_.timing.stall();
+  const bool stale = now - arrived > context_.timing.given_up();
   const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
   if (stale || full) {
     client.on_refused(chunk.ticket, now);

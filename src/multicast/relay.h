@@ -15,8 +15,9 @@ class Relay {
  public:
   explicit Relay(Context& context) : context_{context} {}
 
-  // `capacity`: stream bytes a second that it can rebroadcast.
-  void on_plan(Rate capacity, Instant now);
+  // `capacity`: stream bytes a second that it can rebroadcast. Unless `meets_everyone`, it keeps to the
+  // neighbours, and the others fetch from them: a key exchange with each would cost far more.
+  void on_plan(Rate capacity, bool meets_everyone, Instant now);
   void on_first_hop(const Chunk& chunk, Instant arrived, Instant now);
   void add_own(Offset offset, Slice bytes, Instant now);
   // After a stall the origins have sent their chunks another way, and a second copy would be a storm.

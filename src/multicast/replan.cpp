@@ -24,7 +24,8 @@ void Multicast::Parts::replan(Instant now) {
   }
   rates_due = kNever;
   receiver.set_patience(chunk_patience(context, now));
-  relay.on_plan(planner.plan().terms.capacity, now);
+  const Plan& plan = planner.plan();
+  relay.on_plan(plan.terms.capacity, context.report.terms || plan.share_of(context.self()) > 0, now);
   dispatcher.on_plan(now);
 }
 

@@ -43,6 +43,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   for (const auto rate : kRates) write(out, report.*rate);
   out.varint(report.stream_end);
   write(out, report.round_trip_max);
+  write(out, report.lateness);
   if (report.terms) write(out, *report.terms);
   write(out, heartbeat.planned);
   out.varint(heartbeat.held_end);
@@ -60,6 +61,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   for (const auto rate : kRates) report.*rate = std::min(read_rate(in), kUnlimited);
   report.stream_end = in.varint(kOffsetMax);
   report.round_trip_max = read_duration(in);
+  report.lateness = read_duration(in);
   if ((flags & 1) != 0) report.terms = read_terms(in);
   heartbeat.planned = read_rate(in);
   heartbeat.held_end = in.varint(kOffsetMax);

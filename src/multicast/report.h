@@ -21,6 +21,7 @@ struct Report {
   Rate output, intake, demand;
   Offset stream_end = 0;  // the end of its last block that is wholly on its way
   Duration round_trip_max{};
+  Duration lateness{};              // how long a datagram may wait in its host
   std::optional<RelayTerms> terms;  // only from hubs
 
   bool catching_up = false;

@@ -173,8 +173,10 @@ std::uint64_t Requester::request_bytes(MemberId holder) const {
 Duration Requester::patience_with(MemberId holder, const Gap& gap, Instant now) const {
   const Duration horizon = context_.timing.horizon;
   const Duration slack = is_small(gap) ? horizon / 6 : horizon * 2 / 3;
-  return context_.peer(holder).path.round_trip() + holders_.backlog(holder, now) +
-         std::min(context_.downlink_queue, horizon) + slack * (1 + std::min(gap.attempts, 8) / 2);
+  const Peer& peer = context_.peer(holder);
+  return peer.path.round_trip() + context_.timing.grace(peer.report.lateness) +
+         holders_.backlog(holder, now) + std::min(context_.downlink_queue, horizon) +
+         slack * (1 + std::min(gap.attempts, 8) / 2);
 }
 
 }  // namespace tallyrun::multicast

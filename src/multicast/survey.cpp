@@ -53,7 +53,9 @@ void survey_network(Context& context, Instant now) {
 Duration chunk_patience(const Context& context, Instant now) {
   Duration queue_longest{};
   for (const Peer& peer : context.peers) {
-    if (context.is_live(peer, now)) queue_longest = std::max(queue_longest, peer.relay_queue);
+    if (!context.is_live(peer, now)) continue;
+    const Duration late = peer.report.terms ? context.timing.grace(peer.report.lateness) : 0s;
+    queue_longest = std::max(queue_longest, peer.relay_queue + late);
   }
   return context.timing.horizon + std::min(queue_longest, 8 * context.timing.horizon);
 }

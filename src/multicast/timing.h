@@ -15,6 +15,7 @@ struct Timing {
 
   Duration horizon = 300ms;
   Duration heartbeat = 250ms;
+  Duration lateness{};  // this host's own
 
   // Enough work in a relay's queue that its uplink seldom idles between bursts.
   Duration relay_queue_target() const { return horizon / 4; }
@@ -25,6 +26,13 @@ struct Timing {
   Duration stall() const { return 3 * receipt_interval() + 20ms; }
   // Silence after which a second copy is sent, if the network has room. Never less than a time slice.
   Duration hedge() const { return receipt_interval() + std::max<Duration>(receipt_interval() / 2, 10ms); }
+  // What an answer may take on top, from a host that is late by this much. Taking a busy host for a
+  // stalled one, and sending again, would make it busier.
+  Duration grace(Duration peers_lateness) const {
+    return std::min(lateness + 2 * peers_lateness, 4 * horizon);
+  }
+  // By then an origin has sent another way what it gave us to relay.
+  Duration given_up() const { return 2 * stall() + std::min(2 * lateness, 4 * horizon); }
   Duration reordering() const { return horizon / 50; }
   Duration probe_interval() const { return horizon / 10; }
   Duration link_queue_tolerated() const { return std::max<Duration>(horizon / 36, 5ms); }

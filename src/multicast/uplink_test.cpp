@@ -18,7 +18,7 @@ double share_of_data(Rate control) {
   const Receiver receiver{context};
   RepairServer repairs{context, receiver};
   Uplink uplink{context, dispatcher, relay, repairs};
-  relay.on_plan(kRate, kStart);
+  relay.on_plan(kRate, true, kStart);
   relay.add_own(0, Slice::adopt(Bytes(2'000'000)), kStart);
 
   constexpr Duration kStep = 5ms;

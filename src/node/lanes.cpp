@@ -3,15 +3,12 @@
 namespace tallyrun::node {
 namespace {
 
-// More than this in one turn would upset pacing, so the rest goes to threads after all.
-constexpr Duration kInPlacePerTurn = 500us;
+// More than this in a busy turn would upset pacing, so the rest goes to threads after all.
+constexpr Duration kInPlaceMin = 500us;
 
 }  // namespace
 
-Lanes::Lanes(std::size_t threads, Mailbox& mailbox)
-    : mailbox_{mailbox},
-      in_place_per_turn_{threads == 0 ? kInPlacePerTurn : 0s},
-      in_place_left_{in_place_per_turn_} {
+Lanes::Lanes(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox}, works_in_place_{threads == 0} {
   using Urgency = Mailbox::Urgency;
   pools_.emplace_back("origin log", 1, mailbox, Urgency::kUrgent);
   pools_.emplace_back("replicas", 1, mailbox, Urgency::kRoutine);
@@ -29,9 +26,12 @@ void Lanes::run(custody::Lane lane, custody::Job job) {
   in_place_left_ -= std::chrono::steady_clock::now() - began;
 }
 
+void Lanes::begin_turn(Duration length) {
+  in_place_left_ = works_in_place_ ? std::max(kInPlaceMin, length / 8) : 0s;
+}
+
 void Lanes::end_turn() {
   for (Pool& pool : pools_) pool.release();
-  in_place_left_ = in_place_per_turn_;
 }
 
 }  // namespace tallyrun::node

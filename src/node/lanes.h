@@ -13,6 +13,8 @@ class Lanes final : public custody::Workers {
   void run(custody::Lane lane, custody::Job job) override;
   void post(custody::Completion completion) override { mailbox_.post(std::move(completion)); }
 
+  // `length`: how far apart the engine's turns are just now.
+  void begin_turn(Duration length);
   // Starts the jobs that the engine has given since the last call.
   void end_turn();
   // Waits for the running jobs and drops the rest. Only `post` may be called afterwards.
@@ -20,8 +22,8 @@ class Lanes final : public custody::Workers {
 
  private:
   Mailbox& mailbox_;
-  const Duration in_place_per_turn_;
-  Duration in_place_left_;
+  const bool works_in_place_;
+  Duration in_place_left_{};
   std::deque<Pool> pools_;  // by Lane
 };
 

@@ -3,13 +3,6 @@
 namespace tallyrun::node {
 namespace {
 
-// Waking for each datagram costs more than handling it. While they keep coming or going, the thread takes one
-// turn in this time. The kernel stamps arrivals and the pacer makes up for lateness, so neither suffers.
-constexpr Duration kBusyTurn = 1ms;
-// In a large network even an idle node gets a steady trickle, and wakes for it with cold caches. Up to this
-// many datagrams a turn may wait longer, 20 ms among a thousand members. Deadlines and clients do not.
-constexpr std::size_t kTrickleMax = 32;
-constexpr Duration kTrickleTurnPerMember = 20us;
 // A backlog is read in parts, so that sending and timers go on meanwhile.
 constexpr Duration kReadTimeMax = 1ms;
 
@@ -35,9 +28,11 @@ void Loop::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "engine");
   while (true) {
     const Instant began = clock_now();
+    lanes_.begin_turn(gathering_.span());
     for (custody::Completion& completion : mailbox_.take()) completion(began);
     if (stop.stop_requested()) return;
-    const net::Transport::Received received = receive();
+    const bool reads = began >= gathering_.until();
+    const net::Transport::Received received = reads ? receive() : net::Transport::Received{};
 
     const Instant now = clock_now();
     const engine::Output output = engine_.poll(now);
@@ -45,24 +40,20 @@ void Loop::run(const std::stop_token& stop) {
     lanes_.end_turn();
     after_poll_(output, now);
 
-    if (!received.more_waiting) rest(began, received.datagrams + output.trains.size());
+    if (received.more_waiting) continue;
+    if (reads) gathering_.on_read(received.datagrams, output.trains.size(), engine_.gather_time(), began);
+    rest(began);
   }
 }
 
-void Loop::rest(Instant turn_began, std::size_t traffic) {
-  const Duration trickle_turn = kTrickleTurnPerMember * engine_.roster()->members.size();
-  const Duration turn = std::max(kBusyTurn, trickle_turn);
-  // A lone datagram is handled at once. Gathering begins with the second.
-  if (traffic > 0 && turn_began - std::exchange(last_traffic_, turn_began) < 2 * turn) {
-    gathers_until_ = turn_began + turn;
-  }
-
-  if (turn_began >= gathers_until_) {
+void Loop::rest(Instant turn_began) {
+  const Instant next_turn = turn_began + Gathering::kSpanMin;
+  if (turn_began >= gathering_.until()) {
     mailbox_.sleep(engine_.next_deadline(), transport_.descriptor());
-  } else if (traffic > kTrickleMax || trickle_turn < 2 * kBusyTurn) {
-    std::this_thread::sleep_until(turn_began + kBusyTurn);
+  } else if (gathering_.until() <= next_turn) {
+    std::this_thread::sleep_until(gathering_.until());
   } else {
-    mailbox_.doze(std::max(turn_began + kBusyTurn, std::min(engine_.next_deadline(), gathers_until_)));
+    mailbox_.doze(std::clamp(engine_.next_deadline(), next_turn, gathering_.until()));
   }
 }
 

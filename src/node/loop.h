@@ -3,6 +3,7 @@
 
 #include "engine/engine.h"
 #include "net/transport.h"
+#include "node/gathering.h"
 #include "node/lanes.h"
 
 namespace tallyrun::node {
@@ -19,15 +20,14 @@ class Loop {
  private:
   void run(const std::stop_token& stop);
   net::Transport::Received receive();
-  void rest(Instant turn_began, std::size_t traffic);
+  void rest(Instant turn_began);
 
   engine::Engine& engine_;
   net::Transport& transport_;
   Lanes& lanes_;
   Mailbox& mailbox_;
   const AfterPoll after_poll_;
-  Instant last_traffic_ = kLongAgo;
-  Instant gathers_until_ = kLongAgo;
+  Gathering gathering_;
   std::jthread thread_;
 };
 

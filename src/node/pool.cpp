@@ -29,8 +29,10 @@ void Pool::work() {
     custody::Job job = std::move(queue_.front());
     queue_.pop_front();
     ++busy_;
+    // Routine results wait for each other, so that the engine's thread wakes once for all.
+    const Mailbox::Urgency urgency = queue_.empty() ? Mailbox::Urgency::kUrgent : urgency_;
     lock.unlock();
-    if (custody::Completion completion = job()) mailbox_.post(std::move(completion), urgency_);
+    if (custody::Completion completion = job()) mailbox_.post(std::move(completion), urgency);
     job = nullptr;
     lock.lock();
     --busy_;

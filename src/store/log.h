@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "base/member_map.h"
 #include "store/block_cache.h"
 #include "store/failure.h"
 #include "store/manifest.h"
@@ -117,7 +118,7 @@ class Log {
   std::size_t active_records_ = 0;
 
   mutable std::mutex mutex_;  // for the rest; never held while the disk works
-  std::map<MemberId, StreamIndex> streams_;
+  MemberMap<StreamIndex> streams_;
   std::map<std::uint64_t, std::shared_ptr<Segment>> segments_;
   Segment* active_ = nullptr;  // changed only with append_mutex_ too
   std::uint64_t next_segment_ = 1;

@@ -25,15 +25,15 @@ struct Log::Lookup {
 
 absl::StatusOr<Log::Lookup> Log::look_up(MemberId origin, Scale scale, std::uint64_t value) const {
   const std::lock_guard guard{mutex_};
-  const auto found = streams_.find(origin);
-  const Extent extent = found == streams_.end() ? Extent{} : found->second.extent;
+  const StreamIndex* stream = streams_.find(origin);
+  const Extent extent = stream ? stream->extent : Extent{};
   if (value < Place::at(extent.begin).*scale) {
     return absl::OutOfRangeError(fmt::format("stream {} is trimmed; the first batch that is kept is {}",
                                              index_of(origin), extent.begin.next_sequence));
   }
   const ledger::Tip& end = options_.store == Store::kOrigin ? extent.durable : extent.end;
   if (value >= Place::at(end).*scale) return Lookup{};
-  const Run* run = found->second.find(scale, value);
+  const Run* run = stream->find(scale, value);
   if (!run) return damaged(origin);
   return Lookup{origin, *run, run->segment->file, end.offset, history_};
 }
@@ -145,8 +145,8 @@ void Log::scrub(std::size_t bytes) {
 
 Extent Log::extent(MemberId origin) const {
   const std::lock_guard guard{mutex_};
-  const auto found = streams_.find(origin);
-  return found == streams_.end() ? Extent{} : found->second.extent;
+  const StreamIndex* stream = streams_.find(origin);
+  return stream ? stream->extent : Extent{};
 }
 
 std::vector<MemberId> Log::origins() const {

@@ -1,0 +1,27 @@
+#include "multicast/relay.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// To whom Ann fans out a chunk of her own, when Bob is her neighbour and she only hears of a third member.
+std::vector<MemberId> receivers(bool meets_everyone) {
+  TestContext context{3, kAnn};
+  context.meet(kBob, kStart);
+  context.peers[2].reported = kStart;
+  Relay relay{context};
+  relay.on_plan(TestNode::kLink, meets_everyone, kStart);
+  relay.add_own(0, Slice::adopt(Bytes(100)), kStart);
+  std::vector<MemberId> receivers;
+  while (const std::optional<Train> train = relay.next_train(kStart)) receivers.push_back(train->to);
+  return receivers;
+}
+
+TEST(Relay, KeepsToItsNeighboursUnlessItMeetsEveryone) {
+  EXPECT_EQ(receivers(true), (std::vector{member_at(2), kBob}));
+  EXPECT_EQ(receivers(false), std::vector{kBob});
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

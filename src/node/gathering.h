@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/time.h"
+
+namespace tallyrun::node {
+
+// When the engine's thread next reads its socket. Waking costs more than handling a datagram, so while they
+// keep coming they are left to gather. The kernel stamps their arrival, so no measurement suffers.
+class Gathering {
+ public:
+  // Under heavy traffic. The pacer makes up for being this late.
+  static constexpr Duration kSpanMin = 1ms;
+
+  // After a turn that read the socket. `longest`: how long the engine lets a datagram wait.
+  void on_read(std::size_t received, std::size_t sent, Duration longest, Instant now) {
+    constexpr std::size_t kWorthATurn = 32;
+    span_ = span_ * kWorthATurn / std::max(received, kWorthATurn / 2);
+    span_ = std::max(kSpanMin, std::min(span_, longest));
+    // A lone datagram is handled at once. Gathering begins with the second.
+    if (received + sent > 0 && now - std::exchange(last_traffic_, now) < 2 * span_) until_ = now + span_;
+  }
+
+  Duration span() const { return span_; }
+  Instant until() const { return until_; }
+
+ private:
+  Duration span_ = kSpanMin;
+  Instant last_traffic_ = kLongAgo;
+  Instant until_ = kLongAgo;
+};
+
+}  // namespace tallyrun::node
