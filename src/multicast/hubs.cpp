@@ -14,6 +14,7 @@ bool HubElection::is_hub(Rate load, Instant now) {
   if (turn_ && now < *turn_) return hub_;
   if (turn_) {
     const Census census = take_census(now);
+    if (!hub_) elected_ = now;
     hub_ = hub_ ? !is_surplus(census, load) : is_needed(census, load);
   }
 

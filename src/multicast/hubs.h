@@ -15,6 +15,10 @@ class HubElection {
 
   // `load`: the sum of all streams' planned rates. A hub steps down if larger ones do well without it.
   bool is_hub(Rate load, Instant now);
+  // Just elected, and still exchanging keys. What it relayed now, the rest would miss for a whole heartbeat.
+  bool is_meeting(std::size_t live_peers, Instant now) const {
+    return hub_ && now - elected_ < context_.timing.liveness() && context_.neighbours.size() < live_peers;
+  }
 
  private:
   // The live members, this one included, and the sums of the others' uplinks.
@@ -29,6 +33,7 @@ class HubElection {
 
   Context& context_;
   bool hub_ = false;
+  Instant elected_ = kLongAgo;
   std::optional<Instant> turn_;
 };
 

@@ -47,12 +47,14 @@ void Planner::solve_shares(bool retiring, Instant now) {
   const plan::OwnRelay own{plan_.terms.capacity, usual_block_length_};
   // Who comes back knows no prices yet. Its own would be so low that everyone piled onto it.
   const bool newcomer = now - isolated_ < 2 * context_.timing.heartbeat + context_.timing.horizon;
-  plan_.terms.spare = newcomer || context_.reaches_few ? Rate{} : own.spare(usual_rate_);
+  const bool is_hub = election_.is_hub(plan_.total, now);
+  const bool unready = newcomer || context_.reaches_few || election_.is_meeting(copies_, now);
+  plan_.terms.spare = unready ? Rate{} : own.spare(usual_rate_);
   choose_relays(own, load, now);
 
   set_terms(now);
   if (retiring || !context_.settings.relaying) plan_.terms.spare = {};
-  context_.report.terms = election_.is_hub(plan_.total, now) ? std::optional{plan_.terms} : std::nullopt;
+  context_.report.terms = is_hub ? std::optional{plan_.terms} : std::nullopt;
 }
 
 void Planner::follow_usual_figures() {

@@ -45,10 +45,10 @@ void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now) {
   // After a stall of ours, the origin has long sent it another way.
   const bool stale = now - arrived > context_.timing.given_up();
   const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
-  if (stale || full) {
+  // The origin may not have heard yet that we have restarted, or stepped down.
+  if (stale || full || !context_.report.terms) {
     client.on_refused(chunk.ticket, now);
-    (stale ? context_.counters.stale_relay_bytes : context_.counters.bytes_dropped_for_memory) +=
-        bytes.size();
+    (full ? context_.counters.bytes_dropped_for_memory : context_.counters.stale_relay_bytes) += bytes.size();
   } else {
     client.on_taken(chunk.ticket, now);
     change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);

@@ -18,6 +18,20 @@ std::vector<MemberId> receivers(bool meets_everyone) {
   return receivers;
 }
 
+TEST(Relay, TakesNothingFromOthersUnlessItIsAHub) {
+  TestContext context{3, kAnn};
+  Relay relay{context};
+  const Bytes bytes(100);
+  relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 0}, kStart, kStart);
+  EXPECT_FALSE(relay.has_train());
+  relay.poll(kStart);
+  EXPECT_EQ(context.take<RelayReceipt>(kBob).at(0).missing.size(), 1);
+
+  context.report.terms.emplace();
+  relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 1}, kStart, kStart);
+  EXPECT_TRUE(relay.has_train());
+}
+
 TEST(Relay, KeepsToItsNeighboursUnlessItMeetsEveryone) {
   EXPECT_EQ(receivers(true), (std::vector{member_at(2), kBob}));
   EXPECT_EQ(receivers(false), std::vector{kBob});

@@ -17,10 +17,11 @@ class Gathering {
   // After a turn that read the socket. `longest`: how long the engine lets a datagram wait.
   void on_read(std::size_t received, std::size_t sent, Duration longest, Instant now) {
     constexpr std::size_t kWorthATurn = 32;
+    // A lone datagram is handled at once. Gathering begins with the second.
+    const bool keeps_coming = received + sent > 0 && now - std::exchange(last_traffic_, now) < 2 * span_;
     span_ = span_ * kWorthATurn / std::max(received, kWorthATurn / 2);
     span_ = std::max(kSpanMin, std::min(span_, longest));
-    // A lone datagram is handled at once. Gathering begins with the second.
-    if (received + sent > 0 && now - std::exchange(last_traffic_, now) < 2 * span_) until_ = now + span_;
+    if (keeps_coming) until_ = now + span_;
   }
 
   Duration span() const { return span_; }
