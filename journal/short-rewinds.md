@@ -39,7 +39,7 @@ kept availability, and wait a whole lease instead of one exchange when exactly h
 - A late answer that shows a longer stream reopens the start, if nothing has been saved since.
 - Otherwise the holder and the origin compare blocks, and the two seals go to every member, which halts the stream.
 
-`ShortRewind` in `src/engine/recovery_test.cpp` plays the hole with each of its three endings.
+`ShortRewind` in `src/engine/fork_test.cpp` plays the hole with each of its three endings.
 
 ## Wrong guesses
 
