@@ -11,7 +11,8 @@ namespace {
 // The node's own verdicts. Whatever else ends a call is an accident of the connection.
 bool is_final(const absl::Status& status) {
   return absl::IsOutOfRange(status) || absl::IsFailedPrecondition(status) || absl::IsDataLoss(status) ||
-         absl::IsInvalidArgument(status) || absl::IsNotFound(status) || absl::IsUnimplemented(status);
+         absl::IsInvalidArgument(status) || absl::IsNotFound(status) || absl::IsUnimplemented(status) ||
+         absl::IsPermissionDenied(status);
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ struct Record {
   bool has_complained = false;  // with a notice of severity error
   bool was_named = false;       // for misconduct, in an honest member's status
   custody::State state{};
+  std::map<MemberId, Offset> trimmed_until;  // by origin
 };
 
 class Oracle {

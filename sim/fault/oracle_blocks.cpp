@@ -201,10 +201,14 @@ const Entry* Oracle::first_hole(MemberId origin) {
       return !record(member).dead && !world_.saboteur.controls(member) &&
              world_.machine(member).holds(*entry);
     };
-    // A checkpoint stands for the trimmed blocks, as long as it is kept.
+    // A checkpoint stands for the trimmed blocks, as long as it is kept. Whoever joined later may never have
+    // got it.
     const auto remembers = [&](MemberId member) {
-      const Record& past = record(member);
-      return !past.dead && (member == origin ? past.harmed_at : past.replicas_harmed_at) < entry->sealed_at;
+      Record& past = record(member);
+      const bool had_it = std::count(entry->audience.begin(), entry->audience.end(), member) > 0 ||
+                          past.trimmed_until[origin] >= entry->tip.offset;
+      return had_it && !past.dead &&
+             (member == origin ? past.harmed_at : past.replicas_harmed_at) < entry->sealed_at;
     };
     if (entry->trimmed && std::any_of(members.begin(), members.end(), remembers)) continue;
     if (std::none_of(members.begin(), members.end(), holds)) return entry;

@@ -42,6 +42,7 @@ void Oracle::inspect(Machine& machine) {
   for (const custody::StreamStatus& told : status.custody.streams) {
     Stream& stream = world_.chronicle.stream(told.origin);
     if (has_left && stream.has_branches()) continue;
+    record(member).trimmed_until[told.origin] = told.retained.begin;
     trace.expect(!told.forked || stream.may_fork, "no false alarm", "{} says that {} has forked", member,
                  told.origin);
 

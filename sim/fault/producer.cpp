@@ -31,8 +31,9 @@ void Producer::repeat_all() {
   for (Submission* submission : saved_) offer(*submission);
 }
 
-Submission& Producer::make(std::uint64_t number) {
-  const Slice payload = Slice::adopt(dice_.bytes(dice_.size(1, world_.setup.load.payload_bytes_max)));
+Submission& Producer::make(std::uint64_t number, std::optional<std::size_t> payload_bytes) {
+  if (!payload_bytes) payload_bytes = dice_.size(1, world_.setup.load.payload_bytes_max);
+  const Slice payload = Slice::adopt(dice_.bytes(*payload_bytes));
   return world_.chronicle.add(ledger::sign_batch(
       world_.registry.network(), origin(), {.producer = id_, .producer_sequence = number, .payload = payload},
       world_.registry.producer_key(id_)));

@@ -17,6 +17,7 @@ class Producer {
 
   // Makes this many more batches, in bursts within `span`.
   void produce(std::size_t count, Duration span);
+  void produce_one(std::size_t payload_bytes) { offer(make(++number_, payload_bytes)); }
   // Submits all its saved batches again.
   void repeat_all();
 
@@ -24,7 +25,7 @@ class Producer {
   bool is_done() const { return unmade_ == 0 && waiting_.empty() && in_flight_.empty() && resting_ == 0; }
 
  private:
-  Submission& make(std::uint64_t number);
+  Submission& make(std::uint64_t number, std::optional<std::size_t> payload_bytes = {});
   Submission& make_next();
   void offer(Submission& submission);
   void pump();

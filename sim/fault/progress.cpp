@@ -132,7 +132,7 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
 
 }  // namespace
 
-std::string lack_of_progress(World& world) {
+std::string lack_of_progress(World& world, std::optional<MemberId> except_origin) {
   const Statuses statuses = statuses_of_running(world);
   for (const auto& [member, status] : statuses) {
     if (status.roster_version < world.registry.roster()->version)
@@ -140,7 +140,7 @@ std::string lack_of_progress(World& world) {
   }
   for (const Machine& machine : world.machines) {
     const MemberId origin = machine.id();
-    if (!world.registry.roster()->find_present_or_former(origin)) continue;
+    if (origin == except_origin || !world.registry.roster()->find_present_or_former(origin)) continue;
     if (std::string lack = lack_in_stream(world, statuses, origin); !lack.empty()) return lack;
   }
   return "";

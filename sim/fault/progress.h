@@ -7,7 +7,7 @@ namespace tallyrun::sim::fault {
 
 // Every running member serves, has answered its producers, and has delivered all that any of them holds.
 // A stream that has forked, or lost the last copy of a block, must be reported instead.
-std::string lack_of_progress(World& world);
+std::string lack_of_progress(World& world, std::optional<MemberId> except_origin = {});
 
 // Every running member has trimmed what all have read.
 std::string lack_of_trimming(World& world);

@@ -3,9 +3,8 @@
 namespace tallyrun::sim::fault {
 namespace {
 
-void lose_origin_segments(TestWorld& world) {
-  world.oracle.record(kOrigin).harmed_at = world.timeline.now();
-  store::MemoryFileSystem& files = world.machine(kOrigin).origin_log().files();
+void lose_segments(Disk& disk) {
+  store::MemoryFileSystem& files = disk.files();
   for (const store::MemoryFileSystem::Listing& file : files.files()) {
     if (file.path.ends_with(".segment")) files.lose_file(file.path);
   }
@@ -17,7 +16,8 @@ void lose_the_only_copy(TestWorld& world) {
   world.save(kOrigin, 40);
   world.run_for(1500ms);
   world.faults.kill(kOrigin, 1s);
-  lose_origin_segments(world);
+  world.oracle.record(kOrigin).harmed_at = world.timeline.now();
+  lose_segments(world.machine(kOrigin).origin_log());
 }
 
 TEST(Recovery, WhatOneMemberGotOfADeadOriginAllGet) {
@@ -75,6 +75,21 @@ TEST(Recovery, AnOriginThatCannotMendItsLogStillGetsOtherStreams) {
   EXPECT_GT(status.streams.at(index_of(kOrigin)).damaged_bytes, 0);
   EXPECT_EQ(status.streams.at(index_of(kPeer)).retained.end,
             world.chronicle.stream(kPeer).chain.back()->tip.offset);
+}
+
+// Once each attempt was given a lease, and then began again.
+TEST(Recovery, ABlockThatTakesLongToFetchIsMended) {
+  fault::Setup setup = plain_setup(2);
+  setup.settings[0].multicast.uplink_hint = setup.sites[0].uplink = Rate::megabits(0.3);
+  TestWorld world{setup};
+  world.producers.front().produce_one(400'000);
+  world.settle();
+  world.run_for(2s);
+  world.faults.kill(kPeer, 100ms);
+  lose_segments(world.machine(kPeer).replicas());
+  world.run_for(1s);
+  ASSERT_GT(world.status(kPeer).streams.at(index_of(kOrigin)).damaged_bytes, 400'000);
+  world.settle();
 }
 
 TEST(Recovery, AnOriginThatCannotMendItsLogSaysSoAndGoesOnFromAnEmptyOne) {

@@ -46,11 +46,14 @@ class Story {
   }
 
   // Adds a little load, and plays the operator until all is delivered.
-  void settle(std::string_view promise) {
+  // A member that sends garbage as its own stream can hold that up; it is let off only at the last moment.
+  void settle(std::string_view promise, std::optional<MemberId> babbler = {}) {
     for (Producer& producer : world_.producers) producer.produce(1, 300ms);
-    world_.expect_soon(promise, [this] {
+    world_.expect_soon(promise, [=, this, deadline = world_.timeline.now() + kPatience] {
       operate();
-      return lack_of_progress(world_);
+      if (!babbler || world_.timeline.now() < deadline) return lack_of_progress(world_);
+      world_.trace.count("limit: a babbler held up its own stream");
+      return lack_of_progress(world_, babbler);
     });
   }
 
@@ -120,7 +123,8 @@ class Story {
     world_.trace.count("ordeal: a hostile member");
     world_.saboteur.corrupt(culprit, vice, 1);
     for (Producer& producer : world_.producers) producer.produce(world_.setup.load.batches / 2, 1s);
-    settle("progress despite a hostile member");
+    settle("progress despite a hostile member",
+           vice == Vice::kBabbles ? std::optional{culprit} : std::nullopt);
     if (vice == Vice::kBabbles && members.size() > 1) {
       world_.expect_soon("a culprit is named", [&] {
         return world_.oracle.record(culprit).was_named ? "" : "nobody minds the garbage";

@@ -6,8 +6,6 @@ namespace tallyrun::sim::fault {
 namespace {
 
 constexpr Duration kInspectionInterval = 200ms;
-// Far more than any recovery should take. It tells "stuck" from "slow", and is no measure of speed.
-constexpr Duration kPatience = 120s;
 
 void tell_of_streams(World& world) {
   for (Machine& machine : world.machines) {

@@ -12,6 +12,9 @@
 
 namespace tallyrun::sim::fault {
 
+// Far more than any recovery should take. It tells "stuck" from "slow", and is no measure of speed.
+inline constexpr Duration kPatience = 120s;
+
 struct World {
   // The founders start at once, each with producers that have nothing to say yet, and with subscribers.
   World(Setup setup, Dice dice, Detail detail);

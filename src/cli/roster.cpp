@@ -81,6 +81,11 @@ absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Op
     return absl::FailedPreconditionError(
         fmt::format("the node must be ready, and have roster {}; apply that first", roster.version));
   }
+  for (const v1::MemberStatus& other : status->members()) {
+    if (other.id() == status->member() ? !other.catching_up() : other.live()) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("{} is silent or catching up, so the node may not have the whole stream", other.name()));
+  }
   const absl::StatusOr<const v1::MemberStatus*> member = find_member(*status, options.member);
   TALLYRUN_TRY(member);
   return **member;

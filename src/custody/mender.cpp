@@ -17,10 +17,10 @@ void Mender::tick(Instant now) {
 
   // One that nobody can serve is given up after a while, so that the others get their turn.
   for (auto next = repairs_.begin(); next != repairs_.end();) {
-    const auto& [origin, repair] = *next;
+    auto& [origin, repair] = *next;
     const bool wanted =
         std::find(damage.begin(), damage.end(), store::Damage{origin, repair.damage}) != damage.end();
-    if (repair.writing || (wanted && now < repair.complain_at)) {
+    if (repair.writing || (wanted && deserves_time(origin, repair, now))) {
       ++next;
       continue;
     }
@@ -45,9 +45,18 @@ void Mender::tick(Instant now) {
   }
 }
 
+// Only whole blocks can be kept, so on a slow path giving up would mean never to finish.
+bool Mender::deserves_time(MemberId origin, Repair& repair, Instant now) {
+  if (now < repair.complain_at) return true;
+  const std::uint64_t fetched = context_.multicast.bytes_refetched(origin, repair.wanted);
+  repair.complain_at = now + context_.periods.lease();
+  return fetched >= std::exchange(repair.bytes_fetched, fetched) + kFirstStepBytes;
+}
+
 void Mender::fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now) {
   bytes = std::min({bytes, repair.damage.size(), std::uint64_t{context_.settings.block_bytes_max()}});
   repair.wanted = {repair.damage.end - bytes, repair.damage.end};
+  repair.bytes_fetched = 0;
   repair.complain_at =
       now + context_.periods.lease() * static_cast<int>(1 + repair.wanted.size() / kStepBytes);
   context_.multicast.refetch(origin, repair.wanted, now);

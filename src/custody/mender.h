@@ -22,9 +22,11 @@ class Mender {
     Range wanted;
     bool writing = false;
     Instant complain_at;
+    std::uint64_t bytes_fetched = 0;  // when it was last given more time
   };
 
   void fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now);
+  bool deserves_time(MemberId origin, Repair& repair, Instant now);
   void on_mended(MemberId origin, const absl::Status& status, Instant now);
 
   Context& context_;

@@ -51,6 +51,10 @@ class TestNetwork {
                     .store = {.segment_bytes = 4096, .cache_bytes = 0}};
   std::shared_ptr<const ledger::Roster> roster;
   Instant now{1h};
+  // Sees each datagram that is about to arrive.
+  std::function<bool(std::size_t from, std::size_t to, ByteView datagram)> passes = [](auto...) {
+    return true;
+  };
 
   // Formats the disks, but starts nobody.
   explicit TestNetwork(std::size_t size) {
@@ -187,6 +191,7 @@ class TestNetwork {
     for (; !flights_.empty() && flights_.front().arrives <= now; flights_.pop_front()) {
       const auto& [arrives, from, to, datagram] = flights_.front();
       if (to >= nodes_.size() || side_.contains(from) != side_.contains(to)) continue;
+      if (!passes(from, to, datagram.view())) continue;
       const multicast::Arrival arrival{member_at(from), datagram.view(), arrives};
       if (node(to).engine) node(to).engine->on_datagram(arrival, now);
       if (node(to).liar) node(to).liar->on_datagram(arrival, now);

@@ -85,13 +85,15 @@ struct Context {
   }
 
   // One block may come on top of the memory limit, so that one of any size gets through. This is what is left
-  // of that allowance beside what sending and receiving have beyond their shares, and all that mending has.
+  // of that allowance beside what the parts have beyond their shares, and all that mending has.
   std::function<std::size_t()> allowance_left;
   // The memory limit, shared out.
   std::size_t memory_for_receiving() const { return settings.memory_bytes / 16 * 11; }
   std::size_t memory_for_relaying() const { return settings.memory_bytes / 8; }
   std::size_t memory_for_repairs() const { return settings.memory_bytes / 16; }
   std::size_t memory_for_sending() const { return settings.memory_bytes / 8; }
+  // Of one request. The rest of a larger one is refused.
+  std::size_t answer_bytes_max() const { return std::max(memory_for_repairs() / 4, settings.datagram_bytes); }
 };
 
 }  // namespace tallyrun::multicast

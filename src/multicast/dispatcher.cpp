@@ -147,7 +147,7 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
 std::size_t Dispatcher::memory() const {
   std::size_t bytes = bytes_fresh_;
   for (const Piece& piece : returned_) bytes += piece.bytes.size();
-  for (const auto& [id, lane] : lanes_) bytes += lane.bytes_open();
+  for (const auto& [id, lane] : lanes_) bytes += lane.memory();
   return bytes;
 }
 

@@ -93,9 +93,16 @@ void Multicast::Parts::on_heartbeat(MemberId author, const Heartbeat& heartbeat,
   const Peer& peer = context.peer(author);
   const bool was_live = context.is_live(peer, now);
   const Rate intake_before = peer.report.intake;
+  // A member's first word cannot echo ours yet. It counts as a sign of life, but its note does not.
+  const bool is_recent = direct || echoes.is_recent(author, heartbeat);
+  if (!is_recent && peer.reported != kLongAgo) {
+    echoes.on_doubted(author, heartbeat);
+    return heartbeats.hurry(author);
+  }
   if (!heartbeats.on_heartbeat(author, heartbeat, direct, now)) return;
+  echoes.on_counted(author, heartbeat);
 
-  if (!heartbeat.note.empty())
+  if (is_recent && !heartbeat.note.empty())
     context.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});
   receiver.on_claim(author, author, report.stream_end, now);
   receiver.on_claim(author, context.self(), heartbeat.held_end, now);

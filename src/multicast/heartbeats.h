@@ -20,6 +20,7 @@ class Heartbeats {
 
   void set_note(MemberId peer, Bytes note, bool urgent);
   // For news that should not wait for its turn.
+  void hurry(MemberId peer);
   void hurry_all();
   // Takes in the report. False if the heartbeat is older than one already heard.
   bool on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
@@ -45,7 +46,6 @@ class Heartbeats {
 
   bool is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const;
   void on_new_run(Peer& author, const Heartbeat& heartbeat);
-  void hurry(MemberId peer);
   void send(MemberId to, bool urgent, Instant now);
 
   Context& context_;

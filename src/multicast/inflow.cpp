@@ -91,9 +91,9 @@ void Inflow::drop_pieces_from(Offset offset) {
   gaps_.truncate(offset);
 }
 
-void Inflow::shed(Instant now) {
+void Inflow::shed_from(Offset offset, Instant now) {
   const Offset known_end = gaps_.known_end();
-  drop_pieces_from(head_end());
+  drop_pieces_from(offset);
   gaps_.extend(known_end, now);
 }
 

@@ -48,7 +48,9 @@ class Inflow {
   void forget_pieces(Instant now);
 
   // Drops the pieces behind the block in progress. They will be fetched again.
-  void shed(Instant now);
+  void shed(Instant now) { shed_from(head_end(), now); }
+  // And that block too.
+  void shed_all(Instant now) { shed_from(cut_, now); }
 
   // Visits what is held of the range beyond accepted(), in order.
   void for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const;
@@ -56,6 +58,7 @@ class Inflow {
   Offset accepted() const { return accepted_; }
   // The end of the block in progress, or of its length if that is not known yet.
   Offset head_end() const { return cut_ + head_bytes_.value_or(4); }
+  std::size_t head_bytes() const { return head_bytes_.value_or(0); }
   Gaps& gaps() { return gaps_; }
   const Gaps& gaps() const { return gaps_; }
   bool is_whole() const { return gaps_.empty() && pieces_.empty(); }
@@ -84,6 +87,7 @@ class Inflow {
   void copy_out(MutableByteView to) const;
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
   void drop_pieces_from(Offset offset);
+  void shed_from(Offset offset, Instant now);
 
   MemberId origin_;
   Offset accepted_;

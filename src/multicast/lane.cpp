@@ -21,6 +21,7 @@ void Lane::close(Range tickets, Returned* returned) {
     Handed& handed = open_[ticket - first_open()];
     Piece piece = std::exchange(handed.piece, {});
     bytes_open_ -= piece.bytes.size();
+    if (handed.copied) bytes_copied_ -= piece.bytes.size();
     if (returned != nullptr && !handed.copied && !piece.bytes.empty()) returned->push_back(std::move(piece));
   }
   while (!open_.empty() && open_.front().piece.bytes.empty()) open_.pop_front();
@@ -75,7 +76,9 @@ void Lane::hedge(Returned& copies, Instant now) {
     Handed& handed = open_[ticket - first_open()];
     // Copies of copies would multiply where every relay is late.
     handed.copied = !handed.piece.bytes.empty() && handed.piece.relays_tried == 1;
-    if (handed.copied) copies.push_back(handed.piece);
+    if (!handed.copied) continue;
+    copies.push_back(handed.piece);
+    bytes_copied_ += handed.piece.bytes.size();
   }
   hedged_end_ = next_;
   suspected_ = now;

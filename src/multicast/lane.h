@@ -34,6 +34,8 @@ class Lane {
   // From a missed receipt until the relay shows that it hears us again.
   bool suspected(const Peer& relay) const { return suspected_ > std::max(answered_, relay.path.confirmed()); }
   std::size_t bytes_open() const { return bytes_open_; }
+  // A copy shares its bytes with the original, and is counted where it is.
+  std::size_t memory() const { return bytes_open_ - bytes_copied_; }
 
  private:
   struct Handed {
@@ -52,7 +54,7 @@ class Lane {
   Ticket seen_end_;
   Ticket hedged_end_ = 0;
   std::deque<Handed> open_;
-  std::size_t bytes_open_ = 0;
+  std::size_t bytes_open_ = 0, bytes_copied_ = 0;
   // The longest recent wait for a receipt, queues included, and the chunk that is being timed for it.
   Duration answer_time_{};
   std::optional<std::pair<Ticket, Instant>> timed_;

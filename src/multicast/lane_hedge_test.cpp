@@ -39,6 +39,14 @@ TEST_F(ThreeChunksHanded, ARelayThatSaysItIsLateGetsMoreTimeButNotAnyAmount) {
   EXPECT_LT(lane_.check_due(relay_, timing_), check_due + 2s);
 }
 
+TEST_F(ThreeChunksHanded, BytesThatWereCopiedCountAsMemoryOnlyOnce) {
+  lane_.hedge(returned_, start_ + 30ms);
+  lane_.on_handed({30, Slice::adopt(Bytes(10)), 1}, start_);
+  EXPECT_EQ(lane_.memory(), 10);
+  lane_.on_receipt({.seen_end = 4, .done_end = 2}, timing_, returned_, start_);
+  EXPECT_EQ(lane_.memory(), 10);
+}
+
 TEST_F(ThreeChunksHanded, ACopyIsNotCopiedAgain) {
   lane_.on_handed({30, Slice::adopt(Bytes(10)), 2}, start_);
   lane_.hedge(returned_, start_ + 30ms);

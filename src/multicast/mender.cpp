@@ -25,6 +25,7 @@ void Mender::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
       if (gap.asked != from) return false;
       std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset],
                   gap.range.size());
+      job.bytes_fetched += gap.range.size();
       job.progressed = job.source.useful_at = now;
       return true;
     });
@@ -53,6 +54,12 @@ bool Mender::poll(Instant now) {
     started = true;
   }
   return started;
+}
+
+std::uint64_t Mender::bytes_fetched(MemberId origin, Range range) const {
+  const auto job = std::find_if(running_.begin(), running_.end(),
+                                [&](const Job& it) { return it.origin == origin && it.range == range; });
+  return job == running_.end() ? 0 : job->bytes_fetched;
 }
 
 std::size_t Mender::memory() const {

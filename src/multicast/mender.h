@@ -18,6 +18,7 @@ class Mender {
     Bytes bytes;
     Instant progressed;
     Holders::Source source;
+    std::uint64_t bytes_fetched = 0;
   };
 
   explicit Mender(Context& context) : context_{context} {}
@@ -29,6 +30,7 @@ class Mender {
   bool poll(Instant now);
 
   std::list<Job>& running() { return running_; }
+  std::uint64_t bytes_fetched(MemberId origin, Range range) const;
   std::size_t memory() const;
 
  private:

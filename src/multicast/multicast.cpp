@@ -60,6 +60,10 @@ void Multicast::refetch(MemberId origin, Range range, Instant) {
 
 void Multicast::cancel_refetch(MemberId origin, Range range) { parts_->mender.cancel(origin, range); }
 
+std::uint64_t Multicast::bytes_refetched(MemberId origin, Range range) const {
+  return parts_->mender.bytes_fetched(origin, range);
+}
+
 void Multicast::on_read(std::uint64_t id, Slice bytes, Instant) {
   if (id == Respread::kReadId) return parts_->respread.on_read(std::move(bytes));
   parts_->repair_server.on_read(id, std::move(bytes));

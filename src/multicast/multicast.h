@@ -47,6 +47,8 @@ class Multicast {
   // answers once in Actions::refetched. If they prove wrong, call again: another holder is asked.
   void refetch(MemberId origin, Range range, Instant now);
   void cancel_refetch(MemberId origin, Range range);
+  // How much of such a range has come so far.
+  std::uint64_t bytes_refetched(MemberId origin, Range range) const;
   // The range that a Read asked for, a prefix of it, or nothing if it is trimmed or damaged.
   void on_read(std::uint64_t id, Slice bytes, Instant now);
 

@@ -15,6 +15,7 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                    if (report.terms) report.terms->queue = relay.queue_smoothed(at);
                    heartbeat.planned = plan.rate * plan.share_of(addressee.id);
                    heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
+                   echoes.on_sending(addressee.id, heartbeat, at);
                  },
                  now},
       planner{context, now},
@@ -24,6 +25,8 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
     const auto beyond = [](std::size_t bytes, std::size_t limit) { return bytes - std::min(bytes, limit); };
     return beyond(context.settings.block_bytes_max,
                   beyond(receiver.memory(), context.memory_for_receiving()) +
+                      beyond(relay.memory(), context.memory_for_relaying()) +
+                      beyond(repair_server.memory(), context.memory_for_repairs()) +
                       beyond(dispatcher.memory(), context.memory_for_sending()) + mender.memory());
   };
 }
@@ -43,6 +46,7 @@ void Multicast::Parts::set_group(Group group, Instant now) {
     context.peer(member.id).weight = member.weight;
   }
   post_office.on_group();
+  echoes.on_group();
   heartbeats.on_group();
   receiver.on_group(now);
   requester.on_group();

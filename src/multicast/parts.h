@@ -7,6 +7,7 @@
 
 #include "measure/lateness.h"
 #include "multicast/catch_up.h"
+#include "multicast/echoes.h"
 #include "multicast/gate.h"
 #include "multicast/gossip.h"
 #include "multicast/heartbeats.h"
@@ -45,6 +46,7 @@ struct Multicast::Parts {
   Context context;
   Links links;
   PostOffice post_office{context};
+  Echoes echoes{context};
   Heartbeats heartbeats;
   Planner planner;
   Relay relay{context};

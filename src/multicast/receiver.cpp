@@ -50,11 +50,19 @@ std::size_t Receiver::limit() const {
   return share - std::min(share / 2, context_.settings.block_bytes_max / 4);
 }
 
+// Without what the favoured stream has of the allowance, or one huge block would hold up all other streams.
+std::size_t Receiver::shared_memory() const {
+  if (!favoured_) return memory_;
+  const std::size_t allowance =
+      context_.allowance_left() + memory_ - std::min(memory_, context_.memory_for_receiving());
+  return memory_ - std::min(stream(*favoured_).inflow.memory(), allowance);
+}
+
 Inflow::Room Receiver::room_for(const Chunk& chunk) const {
-  const auto below = [&](std::size_t bytes) { return bytes - std::min(bytes, memory_); };
-  Inflow::Room room{room_for_live(), below(limit())};
-  if (favoured_ == chunk.origin && room.for_unasked < 2 * chunk.bytes.size()) {
-    room.for_head = below(context_.memory_for_receiving()) + context_.allowance_left();
+  Inflow::Room room{room_for_live(), limit() - std::min(limit(), shared_memory())};
+  if (favoured_ == chunk.origin) {
+    const std::size_t share = context_.memory_for_receiving();
+    room.for_head = share - std::min(share, memory_) + context_.allowance_left();
   }
   return room;
 }
@@ -62,9 +70,13 @@ Inflow::Room Receiver::room_for(const Chunk& chunk) const {
 void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   if (!is_gathered(chunk.origin) || !is_credible(from, chunk, now)) return;
 
+  if (stream(chunk.origin).inflow.head_bytes() > limit() / 4) offer_favour(chunk.origin, now);
   const Inflow::Room room = room_for(chunk);
+  const bool is_favoured =
+      favoured_ == chunk.origin && chunk.range().end <= stream(chunk.origin).inflow.head_end();
+  Inflow::Taken taken;
   change(chunk.origin, now, [&](Inflow& inflow) {
-    const Inflow::Taken taken = inflow.add(chunk, from, room, now + patience_, now);
+    taken = inflow.add(chunk, from, room, now + patience_, now);
     if (Holders::Source& source = stream(chunk.origin).source; taken.bytes > 0 && source.member == from)
       source.useful_at = now;
     if (taken.bytes > 0 && (chunk.leg == Leg::kRepair || chunk.leg == Leg::kHearsay))
@@ -72,12 +84,28 @@ void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
     context_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
     context_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   });
+  if (is_favoured && taken.bytes > 0) favoured_since_ = now;
+  if (is_favoured && taken.bytes_without_room > 0) make_room_for_favoured(now);
+}
+
+// Streams that were favoured before may have left unfinished blocks behind, and then none could end.
+void Receiver::make_room_for_favoured(Instant now) {
+  const auto weight = [&](MemberId origin) {
+    return origin == favoured_ ? 0 : stream(origin).inflow.memory();
+  };
+  const auto largest =
+      std::max_element(unfinished_.begin(), unfinished_.end(),
+                       [&](MemberId one, MemberId other) { return weight(one) < weight(other); });
+  if (largest == unfinished_.end() || *largest == favoured_) return;
+  const std::size_t before = memory_;
+  change(*largest, now, [&](Inflow& inflow) { inflow.shed_all(now); });
+  context_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
 }
 
 std::size_t Receiver::room_for_live() const {
   // A quarter is left to the repairs that will turn live chunks into blocks.
   const std::size_t bytes = limit() / 4 * 3;
-  return bytes - std::min(bytes, memory_);
+  return bytes - std::min(bytes, shared_memory());
 }
 
 void Receiver::on_sent(const Sent& sent, Instant now) {
@@ -131,6 +159,7 @@ Inflow::Verdict Receiver::accept(MemberId origin, Offset end, Instant now) {
   }
   // What else has come of the stream is probably spoiled too.
   if (!verdict.liars.empty()) change(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
+  if (favoured_ == origin && stream(origin).inflow.memory() == 0) favoured_.reset();
   if (!known) seek(origin, end, stream(origin).gathering, now);
   return verdict;
 }
@@ -156,26 +185,29 @@ void Receiver::forget_hopeless(Instant now) {
 }
 
 void Receiver::shed(Instant now) {
-  if (memory_ < limit() / 8 * 7) return;
+  if (shared_memory() < limit() / 8 * 7) return;
   for (const MemberId origin : unfinished_) {
     const std::size_t before = memory_;
     change(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
     context_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
-    if (memory_ < limit() / 8 * 5) return;
+    if (shared_memory() < limit() / 8 * 5) return;
   }
 }
 
-Offset Receiver::room_end(MemberId origin, Instant now) {
-  if (memory_ < limit() / 8 * 7) return kOffsetMax;
+void Receiver::offer_favour(MemberId origin, Instant now) {
   const Inflow* favoured = favoured_ ? &stream(*favoured_).inflow : nullptr;
   const bool had_its_turn =
-      favoured == nullptr || favoured->gaps().empty() || favoured->accepted() != favoured_accepted_ ||
+      favoured == nullptr || favoured->is_whole() || favoured->accepted() != favoured_accepted_ ||
       now - std::max(favoured_since_, favoured->progressed()) > context_.timing.liveness();
-  if (had_its_turn && (favoured_ != origin || context_.random.chance(0.1))) {
-    favoured_ = origin;
-    favoured_accepted_ = stream(origin).inflow.accepted();
-    favoured_since_ = now;
-  }
+  if (!had_its_turn || (favoured_ == origin && !context_.random.chance(0.1))) return;
+  favoured_ = origin;
+  favoured_accepted_ = stream(origin).inflow.accepted();
+  favoured_since_ = now;
+}
+
+Offset Receiver::room_end(MemberId origin, Instant now) {
+  if (shared_memory() < limit() / 8 * 7) return kOffsetMax;
+  offer_favour(origin, now);
   return favoured_ == origin ? stream(origin).inflow.head_end() : 0;
 }
 

@@ -55,7 +55,10 @@ class Receiver {
   template <typename Change>
   void change(MemberId origin, Instant now, Change apply);
   std::size_t limit() const;
+  std::size_t shared_memory() const;
+  void offer_favour(MemberId origin, Instant now);
   Inflow::Room room_for(const Chunk& chunk) const;
+  void make_room_for_favoured(Instant now);
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
   bool is_credible(MemberId from, const Chunk& chunk, Instant now) const;
 
@@ -65,7 +68,7 @@ class Receiver {
   Duration patience_ = 300ms;
   Instant gap_due_ = kNever;
   std::size_t memory_ = 0;
-  // When memory is full of partial blocks, this stream may finish one, so that some block always ends.
+  // When memory is short, this stream may finish one block on the allowance, so that some block always ends.
   std::optional<MemberId> favoured_;
   Offset favoured_accepted_ = 0;
   Instant favoured_since_;

@@ -57,8 +57,7 @@ void RepairServer::put_off(MemberId from, const Request& request, Instant now) {
 // Every byte of the range is answered: from the store, by hearsay, or with a Lack.
 void RepairServer::serve(MemberId client, const Request& request) {
   const MemberId origin = request.origin;
-  const std::size_t bytes_max = std::max(context_.memory_for_repairs() / 4, context_.settings.datagram_bytes);
-  const Range range = request.range.within({0, request.range.begin + bytes_max});
+  const Range range = request.range.within({0, request.range.begin + context_.answer_bytes_max()});
   if (range != request.range)
     context_.send(client, Lack{origin, {range.end, request.range.end}, /*busy=*/true});
 

@@ -31,7 +31,10 @@ void Multicast::Parts::replan(Instant now) {
 
 void Multicast::Parts::describe_self(Instant now) {
   links.describe(context.report, now);
-  context.report.demand = gate.demand(now);
+  // A huge block is still leaving long after its client has stopped asking.
+  const Rate backlog = Rate::of(static_cast<double>(dispatcher.bytes_waiting() + respread.bytes_left()), 1s);
+  context.report.demand = std::max(gate.demand(now), std::min(backlog, context.settings.stream_rate_max));
+  context.report.respreading = respread.is_going_round();
   judge_backlog(now);
   follow_downlink(now);
 }

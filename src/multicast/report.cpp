@@ -8,9 +8,9 @@ namespace {
 constexpr std::array kRates{&Report::uplink, &Report::uplink_used, &Report::downlink, &Report::downlink_used,
                             &Report::output, &Report::intake,      &Report::demand};
 // From bit 1 up; bit 0 says that relay terms follow.
-constexpr std::array kFlags{&Report::catching_up,        &Report::muted,
-                            &Report::gathering,          &Report::sees_loss,
-                            &Report::downlink_congested, &Report::sees_heavy_loss};
+constexpr std::array kFlags{
+    &Report::catching_up,        &Report::muted,           &Report::gathering,  &Report::sees_loss,
+    &Report::downlink_congested, &Report::sees_heavy_loss, &Report::respreading};
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
 constexpr double kPressureScale = 1e4;
 
@@ -36,6 +36,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   Writer out{bytes};
   out.fixed(heartbeat.run);
   out.varint(heartbeat.serial);
+  out.fixed(heartbeat.echo);
   std::uint64_t flags = report.terms ? 1 : 0;
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
   out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
@@ -54,6 +55,7 @@ Bytes encode(const Heartbeat& heartbeat) {
 std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   Reader in{bytes};
   Heartbeat heartbeat{in.fixed<std::uint32_t>(), in.varint()};
+  heartbeat.echo = in.fixed<std::uint32_t>();
   Report& report = heartbeat.report;
   const std::uint64_t flags = in.varint();
   if ((flags & kAwaitsSerial) != 0) heartbeat.serial_awaited = in.varint();

@@ -25,8 +25,9 @@ struct Report {
   std::optional<RelayTerms> terms;  // only from hubs
 
   bool catching_up = false;
-  bool muted = false;      // too far behind to keep live chunks; it fetches all that it needs
-  bool gathering = false;  // has published nothing in this run, and may lack part of its own stream
+  bool muted = false;        // too far behind to keep live chunks; it fetches all that it needs
+  bool gathering = false;    // has published nothing in this run, and may lack part of its own stream
+  bool respreading = false;  // what members lack of its stream is coming through the relays again
   bool sees_loss = false;
   bool downlink_congested = false;
   bool sees_heavy_loss = false;  // so much that word of a lost datagram is too often lost as well
@@ -40,6 +41,7 @@ struct Heartbeat {
   Offset held_end = 0;  // how much it holds of the addressee's stream
   ByteView note;
   std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
+  std::uint32_t echo = 0;            // see Echoes
 };
 
 Bytes encode(const Heartbeat& heartbeat);

@@ -98,6 +98,9 @@ void Requester::ask_large(std::vector<Want>& wants, Instant now) {
 
 bool Requester::survey(Want& want, Instant now) {
   const double debt_for_small = pacer_.rate().bytes_in(context_.timing.horizon / 10);
+  // Were we to count as behind for what is on its way, we would slow the very stream that we wait for.
+  const Peer& origin = context_.peer(want.need.origin);
+  const bool is_coming = origin.report.respreading && context_.is_live(origin, now) && !context_.report.muted;
   bool large_due = false;
   for (const Gap* next = want.gaps->after(0); next != nullptr;) {
     const Gap gap = *next;
@@ -105,11 +108,11 @@ bool Requester::survey(Want& want, Instant now) {
       due_ = std::min(due_, gap.due);
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
-      if (!want.in_vain) backlog_bytes_ += gap.range.size();
+      if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
     } else if (!is_small(gap) || pacer_.debt(now) > debt_for_small) {
       if (!large_due) want.next = gap.range.begin;
       large_due = true;
-      if (!want.in_vain) backlog_bytes_ += gap.range.size();
+      if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
     } else {
       ask(want, gap, now);
     }
@@ -166,7 +169,9 @@ std::uint64_t Requester::request_bytes(MemberId holder) const {
   const double least = std::clamp(pacer_.rate().bytes_in(horizon), 2 * datagram, 8 * datagram);
   const double unnoticed =
       std::min(holders_.rate_of(holder).bytes_in(horizon / 10), pacer_.rate().bytes_in(horizon / 60));
-  return static_cast<std::uint64_t>(std::clamp<double>(unnoticed, least, kRequestBytesMax));
+  // A holder probably has as little memory as we do, and each refusal makes us leave it alone for a while.
+  return std::min(static_cast<std::uint64_t>(std::clamp<double>(unnoticed, least, kRequestBytesMax)),
+                  context_.answer_bytes_max());
 }
 
 // The time that an answer should take, and some slack, which grows with every second failure.

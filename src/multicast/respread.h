@@ -20,9 +20,12 @@ class Respread {
   void on_read(Slice bytes);
   void poll();
   // Our stream has been cut back or moved on.
-  void cancel() { left_ = {}; }
+  void cancel() { left_ = round_ = {}; }
 
   bool running() const { return !left_.empty(); }
+  // Until the last byte has left the dispatcher too.
+  bool is_going_round() const { return !round_.empty(); }
+  std::uint64_t bytes_left() const { return left_.size(); }
 
  private:
   Context& context_;
@@ -31,7 +34,7 @@ class Respread {
   Instant held_grew_ = kLongAgo;
   std::optional<MemberId> first_asker_;
   Offset respread_end_ = 0;  // no byte goes round a third time
-  Range left_;
+  Range round_, left_;       // all that goes round now, and what of it is not read yet
   std::optional<Offset> reading_;
 };
 

@@ -7,8 +7,9 @@
 namespace tallyrun::multicast {
 
 struct TestContext : Context {
-  TestContext(std::size_t members, MemberId self) : Context{{.self = self}, index_of(self) + 1} {
-    group = group_of(members, self);
+  TestContext(std::size_t members, MemberId self) : TestContext{members, Settings{.self = self}} {}
+  TestContext(std::size_t members, const Settings& chosen) : Context{chosen, index_of(chosen.self) + 1} {
+    group = group_of(members, self());
     for (const Group::Member& member : group.members) peers.push_back({member.id, true});
     report.uplink = TestNode::kLink;
   }

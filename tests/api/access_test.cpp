@@ -86,6 +86,7 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
       EXPECT_EQ(is_denied(node, "/tallyrun.v1." + method), name != role) << name << " calls " << method;
     }
   }
+  EXPECT_TRUE(absl::IsPermissionDenied(client::Subscriber(client_named("guest"), {}).next().status()));
 }
 
 TEST_F(Access, HealthFollowsTheMajority) {

@@ -8,7 +8,15 @@ from .node import RECONNECT_SECONDS, Cursor, Node, Position, cursor_from_message
 from .v1.delivery_pb2 import SubscribeRequest
 
 # The node's own verdicts. Whatever else ends a call is an accident of the connection.
-_FINAL = {"out_of_range", "failed_precondition", "data_loss", "invalid_argument", "not_found", "unimplemented"}
+_FINAL = {
+    "out_of_range",
+    "failed_precondition",
+    "data_loss",
+    "invalid_argument",
+    "not_found",
+    "unimplemented",
+    "permission_denied",
+}
 
 
 class Batch(NamedTuple):
