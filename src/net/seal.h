@@ -10,18 +10,17 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-
-struct evp_cipher_ctx_st;
+#include "net/gcm.h"
 
 namespace tallyrun::net {
 
 inline constexpr std::size_t kSealHeaderBytes = 7;
-inline constexpr std::size_t kSealTagBytes = 16;
+inline constexpr std::size_t kSealTagBytes = Gcm::kTagBytes;
 inline constexpr std::size_t kSealBytes = kSealHeaderBytes + kSealTagBytes;
 
 // For one direction between two members.
 struct DatagramKey {
-  std::array<std::uint8_t, 16> secret{};
+  Gcm::Key secret{};
   std::array<std::uint8_t, 5> salt{};
 
   bool operator==(const DatagramKey&) const = default;
@@ -40,18 +39,15 @@ std::optional<SealHeader> read_seal_header(ByteView sealed);
 // fraction of the system call that each datagram needs anyway.
 class Cipher {
  public:
-  Cipher();
-
   // Writes plaintext.size() + kSealBytes bytes.
   void seal(const DatagramKey& key, SealHeader header, ByteView plaintext, std::uint8_t* sealed);
   // Writes sealed.size() - kSealBytes bytes, which mean nothing unless it returns true.
   [[nodiscard]] bool open(const DatagramKey& key, ByteView sealed, std::uint8_t* plaintext);
 
  private:
-  enum class Direction { kOpen = 0, kSeal = 1 };
-  void begin(const DatagramKey& key, const std::uint8_t* header, Direction direction);
+  Gcm::Nonce begin(const DatagramKey& key, const std::uint8_t* header);
 
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  std::unique_ptr<Gcm> gcm_ = fastest_gcm();
   std::optional<DatagramKey> key_;
 };
 
