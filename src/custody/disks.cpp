@@ -30,6 +30,7 @@ void Disks::poll(Instant now) {
         archive.sync(Store::kReplicas).IgnoreError();  // a failure shows in the gauge
         if (full_round) {
           archive.sync(Store::kOrigin).IgnoreError();
+          archive.plan_spares().IgnoreError();
           archive.scrub(scrub_bytes);
           archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
         }

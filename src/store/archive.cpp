@@ -14,7 +14,7 @@ constexpr std::size_t kValueBytesMax = 16 << 20;
 
 Log::Options options_of(const Settings& settings, Store store) {
   const bool origin = store == Store::kOrigin;
-  const std::size_t origin_cache_bytes = settings.cache_bytes / 4;
+  const std::size_t origin_cache_bytes = settings.cache_bytes / 2;
   return {.directory = origin ? settings.origin_directory : settings.replica_directory,
           .owner = settings.owner,
           .store = store,
@@ -97,6 +97,11 @@ absl::Status Archive::reset(MemberId origin, const ledger::Tip& tip) {
 void Archive::trim(MemberId origin, const ledger::Tip& tip) { parts_->log(origin).trim(origin, tip); }
 
 absl::Status Archive::compact(std::size_t bytes) { return parts_->replicas.compact(bytes); }
+
+absl::Status Archive::plan_spares() {
+  TALLYRUN_TRY(parts_->origin.plan_spares());
+  return parts_->replicas.plan_spares();
+}
 
 absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {
   return store::read_bytes(parts_->log(origin), origin, range);

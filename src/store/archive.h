@@ -66,6 +66,9 @@ class Archive {
   // If the replicas' disk is getting full, copies about this much out of a segment that is mostly trimmed.
   // The sync after its last block has been copied removes it.
   absl::Status compact(std::size_t bytes);
+  // To be called about once a second. Until the next call, as many files of trimmed segments are kept for
+  // reuse as the pace since the last call will soon fill, if the disk has room to spare.
+  absl::Status plan_spares();
 
   // Reading. The node's own stream can be read only as far as it is durable, and others to their end.
   // Past that, the answer is empty; before damage, it is short.

@@ -123,8 +123,8 @@ absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, con
     return absl::FailedPreconditionError(directory + " belongs to another network than this roster");
   }
   if (findings->torn_bytes > 0) {
-    audit.notes.push_back(
-        fmt::format("{} bytes at the tail are torn, and were never synced", findings->torn_bytes));
+    audit.notes.push_back(fmt::format("{} bytes at the tail are torn or left over, and were never confirmed",
+                                      findings->torn_bytes));
   }
   for (const MemberId origin : log.origins()) {
     TALLYRUN_TRY(StreamAuditor(log, origin, roster, audit).run());

@@ -8,6 +8,7 @@
 #include "store/failure.h"
 #include "store/manifest.h"
 #include "store/mirror.h"
+#include "store/spares.h"
 #include "store/stream_index.h"
 
 namespace tallyrun::store {
@@ -47,6 +48,7 @@ class Log {
 
   // log_compact.cpp
   absl::Status compact(std::size_t bytes);
+  absl::Status plan_spares();
 
   // log_read.cpp
   enum class Cache { kUse, kFill, kBypass };
@@ -73,6 +75,7 @@ class Log {
 
   // With append_mutex_.
   absl::Status write(std::span<const Outgoing> blocks, const ledger::Tip* end);
+  bool active_is_full() const;
   absl::Status make_room();
   absl::Status seal(const std::shared_ptr<Segment>& segment);
   absl::Status seal_active();
@@ -106,6 +109,7 @@ class Log {
   std::uint32_t salt_ = 0;
   Latch latch_;
   BlockCache cache_;
+  Spares spares_;
 
   // The mutexes are taken in this order.
   std::mutex scrub_mutex_;
@@ -124,6 +128,7 @@ class Log {
   std::uint64_t next_segment_ = 1;
   std::vector<Cut> cuts_;
   std::uint64_t history_ = 0;
+  std::uint64_t written_since_plan_ = 0;
   bool changed_ = false;
   bool names_changed_ = false;
   // The change must outlive the newest copy of the manifest, because the segments do not tell of it.

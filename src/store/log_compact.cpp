@@ -43,6 +43,16 @@ absl::Status Log::compact(std::size_t bytes) {
   return absl::OkStatus();
 }
 
+absl::Status Log::plan_spares() {
+  constexpr std::uint64_t kPlansAhead = 8;
+  const std::lock_guard syncing{sync_mutex_};
+  const std::uint64_t free_bytes = files_.free_bytes(options_.directory).value_or(0);
+  std::unique_lock guard{mutex_};
+  const std::uint64_t written = std::exchange(written_since_plan_, 0);
+  guard.unlock();
+  return spares_.set_bytes_wanted(std::min(kPlansAhead * written, free_bytes / 4));
+}
+
 // Only one that is at least half waste, so that copying always frees more than it writes.
 std::optional<std::uint64_t> Log::sparsest_segment() const {
   std::map<std::uint64_t, std::uint64_t> needed;

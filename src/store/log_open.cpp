@@ -80,6 +80,7 @@ class Log::Opener {
     const absl::StatusOr<std::vector<std::string>> names = files_.list(options_.directory);
     TALLYRUN_TRY(names);
     for (const std::string& name : *names) {
+      if (writable() && Spares::is_spare(name)) TALLYRUN_TRY(files_.remove(options_.directory + '/' + name));
       const std::optional<std::uint64_t> number = segment_number(name);
       if (!number) continue;
       log_.segments_[*number] = std::make_shared<Segment>(Segment{.number = *number});
@@ -219,6 +220,7 @@ Log::Log(FileSystem& files, Options options)
     : files_{files},
       options_{std::move(options)},
       cache_{options_.cache_bytes},
+      spares_{files, options_.directory},
       manifest_file_{files, options_.directory, "manifest", kManifestCopies} {}
 
 absl::StatusOr<Findings> Log::open() { return Opener{*this}.run(); }

@@ -9,7 +9,7 @@ struct Log::Commit {
   bool names_changed = false;
   Manifest manifest;
   bool needs_all_copies = false;
-  std::vector<std::uint64_t> unused_segments;
+  std::vector<Spares::Unused> unused_segments;
 };
 
 absl::Status Log::sync() {
@@ -78,7 +78,8 @@ Log::Commit Log::prepare_commit() {
   for (const auto& [number, segment] : segments_) {
     if (std::exchange(segment->unsynced, false)) commit.unsynced.push_back(segment->file);
     if (segment.get() == active_) continue;
-    if (segment.use_count() == 1 && !(damaged && segment->suspect)) commit.unused_segments.push_back(number);
+    if (segment.use_count() == 1 && !(damaged && segment->suspect))
+      commit.unused_segments.push_back({number, segment->size});
     segment->file.reset();
   }
   commit.needs_all_copies = std::exchange(needs_all_copies_, false) || !commit.unused_segments.empty();
@@ -100,7 +101,7 @@ absl::Status Log::commit() {
     return status;
   }
   for (const auto& [origin, extent] : commit.manifest.streams) streams_[origin].extent.durable = extent.end;
-  for (const std::uint64_t number : commit.unused_segments) segments_.erase(number);
+  for (const auto& [number, size] : commit.unused_segments) segments_.erase(number);
   names_changed_ = names_changed_ || !commit.unused_segments.empty();
   return absl::OkStatus();
 }
@@ -113,11 +114,7 @@ absl::Status Log::carry_out(const Commit& commit) {
   const Bytes manifest = encode(commit.manifest);
   TALLYRUN_TRY(commit.needs_all_copies ? manifest_file_.write_all(manifest)
                                        : manifest_file_.write_one(manifest));
-  for (const std::uint64_t number : commit.unused_segments) {
-    if (absl::Status removed = files_.remove(path_of(number)); !absl::IsNotFound(removed))
-      TALLYRUN_TRY(removed);
-  }
-  return absl::OkStatus();
+  return spares_.retire(commit.unused_segments);
 }
 
 }  // namespace tallyrun::store

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <bit>
 
 #include "base/try.h"
 #include "store/checksum.h"
@@ -82,6 +83,7 @@ absl::Status Log::write(std::span<const Outgoing> blocks, const ledger::Tip* end
   for (const Outgoing& outgoing : blocks) {
     stream.insert(outgoing.entry(active_->size), segments_[active_->number]);
     active_->size += kRecordHeaderBytes + outgoing.block->bytes.size();
+    written_since_plan_ += outgoing.block->bytes.size();
   }
   // The stream may have jumped past these blocks meanwhile.
   if (end && end->offset > stream.extent.end.offset) stream.extent.end = *end;
@@ -89,19 +91,23 @@ absl::Status Log::write(std::span<const Outgoing> blocks, const ledger::Tip* end
   return absl::OkStatus();
 }
 
-// An eighth of the store keeps the files few, and what trimming leaves behind small.
+// About an eighth of the store keeps the files few, and what trimming leaves behind small. The sizes come in
+// steps, so that a spare is mostly just as large as the segment that takes it.
+bool Log::active_is_full() const {
+  if (active_records_ >= kSegmentRecordsMax) return true;
+  if (active_->size < options_.segment_bytes) return false;
+  std::uint64_t store_bytes = 0;
+  const std::lock_guard guard{mutex_};
+  for (const auto& [number, segment] : segments_) store_bytes += segment->size;
+  return active_->size >=
+         std::min({std::bit_floor(store_bytes / 8), 64 * options_.segment_bytes, kSegmentBytesMax});
+}
+
 absl::Status Log::make_room() {
-  if (active_ && (active_->size >= options_.segment_bytes || active_records_ >= kSegmentRecordsMax)) {
-    std::uint64_t store_bytes = 0;
-    {
-      const std::lock_guard guard{mutex_};
-      for (const auto& [number, segment] : segments_) store_bytes += segment->size;
-    }
-    const std::uint64_t full = std::min({store_bytes / 8, 64 * options_.segment_bytes, kSegmentBytesMax});
-    if (active_->size >= full || active_records_ >= kSegmentRecordsMax) TALLYRUN_TRY(seal_active());
-  }
+  if (active_ && active_is_full()) TALLYRUN_TRY(seal_active());
   if (active_) return absl::OkStatus();
 
+  TALLYRUN_TRY(spares_.take(next_segment_));
   absl::StatusOr<std::shared_ptr<const SegmentFile>> file = open_segment(next_segment_, Access::kWrite);
   TALLYRUN_TRY(file);
   const auto segment = std::make_shared<Segment>(Segment{.number = next_segment_, .file = *std::move(file)});
@@ -140,6 +146,7 @@ absl::Status Log::seal(const std::shared_ptr<Segment>& segment) {
   const absl::StatusOr<std::uint64_t> size = segment->file->write_table(table);
   if (absl::IsResourceExhausted(size.status())) return fatal(segment->file->file().truncate(table.position));
   TALLYRUN_TRY(size);
+  TALLYRUN_TRY(fatal(segment->file->file().truncate(*size)));  // it may have been a longer spare
   guard.lock();
   segment->size = *size;
   segment->unsynced = changed_ = true;

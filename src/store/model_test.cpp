@@ -5,9 +5,12 @@
 namespace tallyrun::store {
 namespace {
 
+// What is done after each step.
+enum class Chore { kNone, kCompact, kPlanSpares };
+
 class Trial {
  public:
-  Trial(std::uint64_t seed, bool compacting) : random_{seed}, disk_{seed}, compacting_{compacting} {
+  Trial(std::uint64_t seed, Chore chore) : random_{seed}, disk_{seed}, chore_{chore} {
     settings_ = {.owner = {kNetwork, kSelf},
                  .segment_bytes = 500 + random_.below(6000),
                  .cache_bytes = random_.below(2) * 5000,
@@ -22,7 +25,8 @@ class Trial {
       if (random_.chance(0.05)) disk_.set_capacity(random_.chance(0.3) ? disk_.used_bytes() + 300 : 1 << 30);
       disk_.fail_syncs(random_.chance(0.01));
       act(streams_[random_.below(streams_.size())]);
-      if (compacting_) compact();
+      if (chore_ == Chore::kCompact) compact();
+      if (chore_ == Chore::kPlanSpares && step % 16 == 0) archive_->plan_spares().IgnoreError();
       const bool failed =
           !archive_->failure(Store::kOrigin).ok() || !archive_->failure(Store::kReplicas).ok();
       if (failed || random_.chance(0.03)) restart();
@@ -171,7 +175,7 @@ class Trial {
 
   Random random_;
   MemoryFileSystem disk_;
-  bool compacting_;
+  Chore chore_;
   Settings settings_;
   std::unique_ptr<Archive> archive_;
   std::vector<Stream> streams_;
@@ -179,17 +183,18 @@ class Trial {
   bool spoiled_ = false;
 };
 
-void run_trials(bool compacting) {
+void run_trials(Chore chore) {
   const char* asked = std::getenv("TALLYRUN_STORE_SEEDS");
   const std::uint64_t seeds = asked ? std::stoull(asked) : 300;
   for (std::uint64_t seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    Trial{seed, compacting}.run();
+    Trial{seed, chore}.run();
   }
 }
 
-TEST(ArchiveModel, AgreesThroughCrashesFullDisksAndDamage) { run_trials(/*compacting=*/false); }
-TEST(ArchiveModel, AgreesWhileSegmentsAreCompacted) { run_trials(/*compacting=*/true); }
+TEST(ArchiveModel, AgreesThroughCrashesFullDisksAndDamage) { run_trials(Chore::kNone); }
+TEST(ArchiveModel, AgreesWhileSegmentsAreCompacted) { run_trials(Chore::kCompact); }
+TEST(ArchiveModel, AgreesWhileTrimmedSegmentsAreWrittenOver) { run_trials(Chore::kPlanSpares); }
 
 }  // namespace
 }  // namespace tallyrun::store
