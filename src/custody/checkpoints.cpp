@@ -68,7 +68,8 @@ void Checkpoints::add(ledger::Checkpoint checkpoint, Instant now) {
     return;
   const store::Extent extent = context_.archive.extent(origin);
   if (origin == context_.self || checkpoint.tip.height > extent.end.height ||
-      of(origin).tip.height < extent.begin.height) {
+      of(origin).tip.height < extent.begin.height ||
+      checkpoint.tip.offset >= extent.begin.offset + Periods::kAmpleBytes) {
     store_at_ = std::min(store_at_, now + context_.periods.hurried());
   }
   unstored_[origin] = std::move(checkpoint);

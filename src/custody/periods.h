@@ -9,6 +9,9 @@ namespace tallyrun::custody {
 // Every period of custody, from the two that the multicast measures. The figures in the comments are for
 // a small network that spans the world.
 struct Periods {
+  // So much of a stream that what a checkpoint costs is nothing beside it.
+  static constexpr std::uint64_t kAmpleBytes = 128 << 20;
+
   Duration heartbeat = 250ms;
   Duration round_trip{};
 
@@ -20,8 +23,11 @@ struct Periods {
   Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
   // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s.
   Duration lease() const { return 2 * (2 * background() + exchange()); }
-  // Between checkpoints, each of which costs a letter to every member: 4 s or more.
-  Duration checkpoint(Duration retention) const { return std::max(16 * heartbeat, retention / 16); }
+  // Between checkpoints, each of which costs a letter to every member: 4 s or more. With ample bytes between
+  // them, the letters need only the time to arrive.
+  Duration checkpoint(Duration retention, std::uint64_t stream_bytes = 0) const {
+    return std::max(stream_bytes < kAmpleBytes ? 16 * heartbeat : exchange(), retention / 16);
+  }
 };
 
 }  // namespace tallyrun::custody

@@ -27,11 +27,12 @@ void Trimmer::add_waypoint(Memory& memory) {
   const ledger::Checkpoint& last =
       waypoints.empty() ? checkpoints_.of(context_.self) : waypoints.back().unsigned_checkpoint;
   if (saver_.saved().height <= last.tip.height) return;
-  const Duration period = context_.periods.checkpoint(context_.settings.retention);
+  const Duration period =
+      context_.periods.checkpoint(context_.settings.retention, saver_.saved().offset - last.tip.offset);
   // Every member fetches each checkpoint, so origins that began together should not sign together.
-  if (!add_at_) add_at_ = memory.uptime + context_.random.up_to(period);
-  if (memory.uptime < *add_at_) return;
-  add_at_ = memory.uptime + period;
+  if (!added_at_) added_at_ = memory.uptime + context_.random.up_to(period) - period;
+  if (memory.uptime - *added_at_ < period) return;
+  added_at_ = memory.uptime;
   waypoints.push_back(waypoint_here());
   // While a member is away they pile up. Doing without one only makes a step of trimming larger.
   if (waypoints.size() > kWaypointsMax) {

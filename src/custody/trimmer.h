@@ -33,7 +33,7 @@ class Trimmer {
   const Consumers& consumers_;
   Checkpoints& checkpoints_;
   std::optional<Instant> ticked_at_;
-  std::optional<Duration> add_at_;  // in uptime
+  std::optional<Duration> added_at_;  // in uptime
   std::optional<Waypoint> next_replay_from_;
 };
 
