@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kLengthBytes = 4;
 constexpr std::size_t kBlockBytesMin = 32;
+// Smaller blocks are joined while their pieces are still in the cache.
+constexpr std::size_t kMouldBytesMin = 128 << 10;
 
 }  // namespace
 
@@ -62,7 +64,8 @@ void Inflow::keep(Offset offset, ByteView bytes, MemberId from, bool answerable)
       return;
     }
   }
-  pieces_.emplace_hint(pieces_.end(), offset, Held{Slice::copy_of(bytes), from, answerable});
+  Slice kept = mould_ && mould_->fits(offset, bytes) ? mould_->pour(offset, bytes) : Slice::copy_of(bytes);
+  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, answerable});
   memory_ += kPieceBytes;
 }
 
@@ -100,6 +103,7 @@ void Inflow::shed_from(Offset offset, Instant now) {
 void Inflow::forget_pieces(Instant now) {
   if (!pieces_.empty()) wary_end_ = std::max(wary_end_, cut_ + kLengthBytes);
   drop_pieces_from(cut_);
+  mould_.reset();
   head_bytes_.reset();
   head_is_false_ = false;
   progressed_ = now;
@@ -111,6 +115,20 @@ void Inflow::copy_out(MutableByteView to) const {
     std::memcpy(to.data(), piece->second.bytes.data(), size);
     to = to.subspan(size);
   }
+}
+
+void Inflow::make_mould(std::size_t bytes_max) {
+  const std::size_t size = head_bytes_.value_or(0);
+  if (!mould_ && size >= kMouldBytesMin && size <= bytes_max) mould_.emplace(Range{cut_, head_end()});
+}
+
+// Or each piece in it would keep all of it alive, uncounted.
+void Inflow::break_mould() {
+  if (!mould_) return;
+  const auto end = pieces_.lower_bound(mould_->range().end);
+  for (auto piece = pieces_.begin(); piece != end; ++piece)
+    piece->second.bytes = Slice::copy_of(piece->second.bytes.view());
+  mould_.reset();
 }
 
 void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now) {
@@ -126,17 +144,20 @@ void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candi
     // A false length goes to be verified by itself, and so is rejected in its turn like any false block.
     halted_ = head_is_false_;
     if (!halted_ && whole < *head_bytes_) return;
+    if (halted_) break_mould();
     cut(halted_ ? kLengthBytes : *head_bytes_, candidates, now);
   }
 }
 
 void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now) {
-  Candidate candidate{cut_, Slice::build(size, [&](MutableByteView to) { copy_out(to); }), {}, now};
   const Offset end = cut_ + size;
+  Mould mould = mould_ ? *std::exchange(mould_, std::nullopt) : Mould{{cut_, end}};
+  Candidate candidate{cut_, mould.block(), {}, now};
   while (!pieces_.empty() && pieces_.begin()->first < end) {
     auto piece = pieces_.extract(pieces_.begin());
     Held& held = piece.mapped();
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
+    mould.pour(used.begin, held.bytes.view().first(used.size()));
     std::vector<Source>& sources = candidate.sources;
     if (held.answerable && !sources.empty() && sources.back().from == held.from &&
         sources.back().range.end == used.begin) {
@@ -180,6 +201,7 @@ void Inflow::reject(Instant now) {
   wary_end_ = std::max(wary_end_, wrong.offset + wrong.bytes.size());
   for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + kPieceBytes;
   candidates_.clear();
+  break_mould();
   gaps_.reopen({accepted_, cut_}, now);
   cut_ = accepted_;
   head_bytes_.reset();

@@ -9,6 +9,7 @@
 #include "multicast/events.h"
 #include "multicast/frames.h"
 #include "multicast/gaps.h"
+#include "multicast/mould.h"
 #include "multicast/testimony.h"
 
 namespace tallyrun::multicast {
@@ -34,6 +35,9 @@ class Inflow {
   void extend(Offset end, Instant gap_due, Instant now);
   // The origin says that a block ends here, and that it had sent nothing further a moment ago.
   void on_origin_claim(Offset end, Duration moment, Instant now);
+  // Gives the block in progress all its memory now, if it is worth it and no larger than this. Until its
+  // bytes come, that does not count in memory().
+  void make_mould(std::size_t bytes_max);
   void cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now);
 
   struct Verdict {
@@ -85,6 +89,7 @@ class Inflow {
 
   void keep(Offset offset, ByteView bytes, MemberId from, bool answerable);
   void copy_out(MutableByteView to) const;
+  void break_mould();
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
   void drop_pieces_from(Offset offset);
   void shed_from(Offset offset, Instant now);
@@ -94,6 +99,7 @@ class Inflow {
   std::list<Candidate> candidates_;
   Offset cut_;
   std::optional<std::size_t> head_bytes_;
+  std::optional<Mould> mould_;  // of the block in progress
   bool head_is_false_ = false;
   bool halted_ = false;  // behind a false length nothing can be cut
   std::map<Offset, Held> pieces_;

@@ -32,6 +32,7 @@ void Receiver::change(MemberId origin, Instant now, Change apply) {
   memory_ -= inflow.memory();
   apply(inflow);
   inflow.cut_blocks(context_.settings.block_bytes_max, context_.actions.candidates, now);
+  inflow.make_mould(context_.memory_for_receiving() / 16 / streams_.size());
   memory_ += inflow.memory();
   if (was_whole && !inflow.is_whole()) unfinished_.insert(origin);
   if (!inflow.gaps().empty()) gap_due_ = std::min(gap_due_, now + patience_);

@@ -83,17 +83,22 @@ void Relay::begin_round(Instant now) {
   to_recall_.clear();
   recall_due_ = kNever;
   for (const Sent& sent : round_.recalled) train.add(sent);
-  while (!queue_.empty() && (round_.entries.empty() || train.datagrams_full() < datagrams)) board(train);
+  while (!queue_.empty() && (round_.entries.empty() || train.datagrams_full() < datagrams))
+    board(train, datagrams);
   round_.train = train.finish();
   round_.receivers = receivers_;
   turn_ = 0;
   if (round_.receivers.empty()) end_round(now);
 }
 
-// Moves as much of the queue's head into the round as fits the train's last datagram.
-void Relay::board(TrainBuilder& train) {
+// Moves as much of the queue's head into the round as fits a train of this many datagrams.
+void Relay::board(TrainBuilder& train, std::size_t datagrams) {
   Entry& head = queue_.front();
-  const std::size_t added = train.add_some({Leg::kFanOut, head.origin, head.offset, head.bytes.view()});
+  std::size_t added = 0;
+  do {
+    added +=
+        train.add_some({Leg::kFanOut, head.origin, head.offset + added, head.bytes.view().subspan(added)});
+  } while (added < head.bytes.size() && train.datagrams_full() < datagrams);
   if (added == head.bytes.size()) {
     round_.entries.push_back(std::move(head));
     queue_.pop_front();

@@ -53,7 +53,7 @@ class Relay {
 
   void change_queue(std::ptrdiff_t bytes, Instant now);
   void begin_round(Instant now);
-  void board(TrainBuilder& train);
+  void board(TrainBuilder& train, std::size_t datagrams);
   void end_round(Instant now);
   void recall(const Sent& sent);
   Slice train_for(const Peer& receiver);
