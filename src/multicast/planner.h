@@ -45,14 +45,16 @@ class Planner {
   struct Network {
     std::vector<MemberId> members;
     std::vector<plan::Site> sites;
+    std::vector<std::pair<std::size_t, Rate>> hampered;  // sites, with what their links could take in
   };
 
   // planner_rates.cpp
   Network live_network(Instant now) const;
   Rate stream_max(const plan::Site& site) const;
+  Rate restrain_hampered(Network& network) const;
   void find_bottlenecks(const Network& network);
   void share_out(const Network& network);
-  void find_headroom(std::vector<plan::Site> sites);
+  void find_headroom(std::vector<plan::Site> sites, Rate own_max);
   void hold_back_if_isolated(std::size_t live, Instant now);
   Rate relay_capacity() const;
   void name_limit();

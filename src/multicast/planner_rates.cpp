@@ -9,6 +9,8 @@ namespace {
 // At these loads the uplinks count as full, and a downlink as tight: sooner, as it has only its buffer.
 constexpr double kUplinkFull = 0.97;
 constexpr double kDownlinkTight = 0.9;
+// A member that takes in less than this part of its downlink is catching up, or its host is slow.
+constexpr double kIntakeHampered = 0.8;
 
 }  // namespace
 
@@ -18,6 +20,9 @@ Planner::Network Planner::live_network(Instant now) const {
     network.members.push_back(peer.id);
     network.sites.push_back(
         {report.output, std::max(report.intake, context_.group.receiver_floor), report.demand, peer.weight});
+    const Rate downlink = report.downlink * context_.efficiency();
+    if (report.intake < downlink * kIntakeHampered)
+      network.hampered.emplace_back(network.sites.size() - 1, downlink);
   };
   add(context_.peer(context_.self()), context_.report);
   for (const Peer& peer : context_.peers) {
@@ -32,9 +37,10 @@ void Planner::solve_rates(Instant now) {
   copies_ = std::max<std::size_t>(1, live - 1);
   for (plan::Site& site : network.sites) site.demand = std::min(site.demand, stream_max(site));
 
+  const Rate own_max = restrain_hampered(network);
   find_bottlenecks(network);
   share_out(network);
-  find_headroom(std::move(network.sites));
+  find_headroom(std::move(network.sites), own_max);
   hold_back_if_isolated(live, now);
   name_limit();
   plan_.terms.capacity = live == 1 ? kUnlimited : relay_capacity();
@@ -42,6 +48,21 @@ void Planner::solve_rates(Instant now) {
 
 Rate Planner::stream_max(const plan::Site& site) const {
   return context_.settings.relaying ? site.uplink : site.uplink / static_cast<double>(copies_);
+}
+
+// The others slow down for a hampered member. If its own stream grew into the uplinks that they leave, it
+// would take both its host's time and the room for its repairs. Returns the most that we ourselves may send.
+Rate Planner::restrain_hampered(Network& network) const {
+  const Rate own_max = std::min(stream_max(network.sites[0]), context_.settings.stream_rate_max);
+  if (network.hampered.empty()) return own_max;
+  std::vector<plan::Site> healed = network.sites;
+  for (const auto& [site, downlink] : network.hampered)
+    healed[site].downlink = std::max(healed[site].downlink, downlink);
+  const std::vector<Rate> fair = plan::guarded_rates(healed);
+  for (const auto& [site, downlink] : network.hampered) network.sites[site].demand = fair[site];
+  if (network.hampered.front().first != 0) return own_max;
+  healed[0].demand = own_max;
+  return plan::guarded_rates(healed)[0];
 }
 
 void Planner::find_bottlenecks(const Network& network) {
@@ -66,8 +87,8 @@ void Planner::share_out(const Network& network) {
 }
 
 // Solves twice more: as if we wanted all that we can send, and then as if the others' uplinks had no end.
-void Planner::find_headroom(std::vector<plan::Site> sites) {
-  sites[0].demand = std::min(stream_max(sites[0]), context_.settings.stream_rate_max);
+void Planner::find_headroom(std::vector<plan::Site> sites, Rate own_max) {
+  sites[0].demand = own_max;
   plan_.allowance = std::max(plan::guarded_rates(sites)[0], kTrickle);
   for (std::size_t i = 1; i < sites.size(); ++i) sites[i].uplink = kUnlimited;
   plan_.ceiling = std::max(plan::guarded_rates(sites)[0], plan_.allowance);
