@@ -1,6 +1,8 @@
 // The way from the API's threads to the engine's.
 #pragma once
 
+#include <asio/thread_pool.hpp>
+
 #include "api/latencies.h"
 #include "api/server.h"
 #include "tallyrun/v1/monitoring.pb.h"
@@ -14,6 +16,11 @@ class Backend : public std::enable_shared_from_this<Backend> {
 
   const Options& options() const { return options_; }
   custody::Delivery& delivery() const { return engine_.delivery(); }
+
+  // Threads that read ahead for subscribers. Null in a small node.
+  asio::thread_pool* readers() { return readers_ ? &*readers_ : nullptr; }
+  // Before the engine goes.
+  void stop_readers() { readers_.reset(); }
 
   // Runs `work(engine, now)` on the engine's thread.
   template <typename Work>
@@ -35,6 +42,7 @@ class Backend : public std::enable_shared_from_this<Backend> {
   const Instant started_ = Instant::clock::now();
   engine::Engine& engine_;
   custody::Workers& workers_;
+  std::optional<asio::thread_pool> readers_;
   Latencies latencies_;  // of the engine's thread
 };
 

@@ -17,7 +17,7 @@ void subscribe(Backend& backend, Budget& outbox, Call& call, const v1::Subscribe
                              reply = Reply{call}](absl::StatusOr<custody::Interest> interest) {
     reply.post([&backend, &outbox, linger, interest = std::move(interest)](Call& call) mutable {
       if (!interest.ok() || !call.open()) return call.finish(interest.status());
-      const auto feed = std::make_shared<Feed>(call, outbox, linger);
+      const auto feed = std::make_shared<Feed>(call, outbox, linger, backend.readers());
       call.keep(feed);
       feed->start(backend.delivery(), *std::move(interest));
     });

@@ -1,32 +1,55 @@
 #pragma once
 
+#include <asio/thread_pool.hpp>
+#include <deque>
+
 #include "api/budget.h"
 #include "api/call.h"
 #include "custody/delivery.h"
 
 namespace tallyrun::api {
 
-// Sends a subscriber its batches, one response at a time. It reads the next only when the socket has taken
-// the last, so what a slow subscriber has yet to get stays in the stores.
+// Sends a subscriber its batches, one response at a time. It reads at most a few ahead of the socket, so what
+// a slow subscriber has yet to get stays in the stores.
 class Feed : public std::enable_shared_from_this<Feed> {
  public:
-  Feed(Call& call, Budget& outbox, Duration linger)
-      : call_{call.shared_from_this()}, outbox_{outbox}, linger_{linger} {}
+  // `readers` may be null. Otherwise they read from the disk while this thread sends: one that did both would
+  // be too slow for a subscriber that has fallen behind the cache ever to catch up.
+  Feed(Call& call, Budget& outbox, Duration linger, asio::thread_pool* readers)
+      : call_{call.shared_from_this()}, outbox_{outbox}, linger_{linger}, readers_{readers} {}
 
   void start(custody::Delivery& delivery, custody::Interest interest);
 
  private:
+  // What becomes one response.
+  struct Reading {
+    absl::StatusOr<std::vector<custody::Run>> runs;
+    std::size_t bytes = 0;
+    bool laborious = false;  // full, and not from the cache
+    Budget::Charge charge;   // while it waits
+
+    static Reading of(custody::Subscription& subscription);
+  };
+
   Handle<Feed> handle() { return {call_->loop(), weak_from_this()}; }
+  void wake();
   void read();
+  void read_ahead();
+  void on_read_ahead(Reading reading);
+  void send(const Reading& reading);
   void write(const grpc::ByteBuffer& response);
   void watch_for_stall();
 
   std::shared_ptr<Call> call_;
   Budget& outbox_;
   Duration linger_;
-  std::unique_ptr<custody::Subscription> subscription_;
+  asio::thread_pool* readers_;
+  std::shared_ptr<custody::Subscription> subscription_;
 
-  bool idle_ = false;  // waits for the engine's call
+  bool idle_ = false;  // waits for the engine's call, or for a reader
+  bool reading_ahead_ = false;
+  bool laborious_ = false;  // the latest reading was
+  std::deque<Reading> ahead_;
   bool watching_ = false;
   std::optional<Instant> writing_since_;
   Budget::Charge charge_;  // for the response being written

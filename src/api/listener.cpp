@@ -4,6 +4,7 @@
 #include <grpc/support/cpu.h>
 #include <grpcpp/resource_quota.h>
 #include <grpcpp/security/server_credentials.h>
+#include <netinet/tcp.h>
 
 #include "net/address.h"
 #include "rpc/tls.h"
@@ -43,8 +44,7 @@ void bound_memory(grpc::ServerBuilder& builder, const Options& options) {
   // A small compressed message can be a huge one.
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
-  // Clients are near, so a fixed window does, and spares the pings that would tune it.
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 1);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 4 << 20);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, 1 << 20);
   // Frees what a client holds that has vanished without closing its connection.
@@ -54,10 +54,10 @@ void bound_memory(grpc::ServerBuilder& builder, const Options& options) {
 
 }  // namespace
 
-absl::Status add_listener(grpc::ServerBuilder& builder, const Options& options) {
+absl::Status add_listener(grpc::ServerBuilder& builder, const Options& options, int* port) {
   const auto credentials = credentials_for(options);
   TALLYRUN_TRY(credentials);
-  builder.AddListeningPort(options.listen, *credentials);
+  builder.AddListeningPort(options.listen, *credentials, port);
   // Otherwise two nodes could share a port without a word.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   // Clients ping to learn that this machine has vanished. By default gRPC hangs up on them for it.
@@ -65,6 +65,20 @@ absl::Status add_listener(grpc::ServerBuilder& builder, const Options& options) 
   builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
   bound_memory(builder, options);
   return absl::OkStatus();
+}
+
+// gRPC shows nobody its sockets, so we look for those that listen on its port. Connections inherit from them.
+void stop_pacing_loopback(int port) {
+  constexpr std::string_view kUnpaced = "reno";
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd", ignored}) {
+    const int descriptor = std::atoi(entry.path().filename().c_str());
+    sockaddr_in6 address{};  // has its port where IPv4's has
+    socklen_t size = sizeof address;
+    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+        ntohs(address.sin6_port) == port)
+      setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+  }
 }
 
 }  // namespace tallyrun::api

@@ -9,6 +9,7 @@
 #include "api/listener.h"
 #include "api/services.h"
 #include "base/try.h"
+#include "net/address.h"
 
 namespace tallyrun::api {
 
@@ -46,7 +47,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   }
 
   grpc::ServerBuilder builder;
-  TALLYRUN_TRY(add_listener(builder, options));
+  int port = 0;
+  TALLYRUN_TRY(add_listener(builder, options, &port));
   builder.RegisterService(&parts->router);
   std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues(1 + options.delivery_threads);
   for (auto& queue : queues) queue = builder.AddCompletionQueue();
@@ -57,6 +59,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
                     "a TLS file is unusable; change [api] in the configuration",
                     options.listen));
   }
+  if (net::is_local(options.listen)) stop_pacing_loopback(port);
 
   for (auto& queue : queues) {
     const auto& loop = parts->loops.emplace_back(std::make_shared<rpc::Loop>(std::move(queue)));
@@ -74,6 +77,7 @@ Server::~Server() {
   // Time for the last receipts to leave. Then every call is cancelled.
   parts_->grpc->Shutdown(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(100, GPR_TIMESPAN)));
   for (const auto& loop : parts_->loops) loop->stop();
+  parts_->backend->stop_readers();
 }
 
 }  // namespace tallyrun::api
