@@ -2,8 +2,8 @@
 
 #include "cli/commands.h"
 
-// jemalloc's settings. Each arena keeps what was freed in it for a while, and that counts as resident.
-const char* malloc_conf = "narenas:4,dirty_decay_ms:300";
+// jemalloc's settings. What is freed stays resident for a while, so any of it must serve any thread and size.
+const char* malloc_conf = "narenas:1,oversize_threshold:0,lg_extent_max_active_fit:64,dirty_decay_ms:300";
 
 namespace tallyrun::cli {
 namespace {

@@ -22,18 +22,20 @@ Receiver::~Receiver() {
   shutdown(socket_.descriptor(), SHUT_RD);  // ends the poll, though it reports that UDP is not connected
 }
 
-std::vector<Opened> Receiver::take() {
-  std::vector<Opened> taken;
+std::optional<Opened> Receiver::take() {
   if (threads_.empty()) {
     socket_.receive(own_bench_.inbox);
-    if (!own_bench_.inbox.messages().empty()) taken.push_back(open(own_bench_));
-    return taken;
+    if (own_bench_.inbox.messages().empty()) return std::nullopt;
+    return open(own_bench_);
   }
   const std::lock_guard lock{mutex_};
-  taken.swap(queue_);
-  queued_bytes_ = 0;
+  if (queue_.empty()) return std::nullopt;
+  Opened opened = std::move(queue_.front());
+  queue_.pop_front();
+  queued_bytes_ -= opened.storage.size();
+  opened.more_waiting = !queue_.empty();
   taken_.notify_all();
-  return taken;
+  return opened;
 }
 
 void Receiver::work() {
@@ -41,7 +43,6 @@ void Receiver::work() {
   Bench bench;
   while (const std::optional<std::uint64_t> ticket = read_in_turn(bench.inbox)) {
     Opened opened = open(bench);
-    opened.more_waiting = false;  // not the taker's concern
     turnstile_.pass(*ticket, [&] { hand_over(std::move(opened)); });
   }
 }

@@ -1,6 +1,7 @@
 // Reads datagrams and opens them: on the caller's thread, or on several of its own. Their order is kept.
 #pragma once
 
+#include <deque>
 #include <thread>
 
 #include "net/counters.h"
@@ -27,7 +28,7 @@ struct Opened {
   std::vector<Run> runs;
   std::vector<Datagram> datagrams;
   Slice storage;
-  bool more_waiting = false;  // in the socket, when it was read
+  bool more_waiting = false;  // behind these
 };
 
 class Receiver {
@@ -42,7 +43,7 @@ class Receiver {
   ~Receiver();
 
   // What has arrived, or its beginning. Never waits.
-  std::vector<Opened> take();
+  std::optional<Opened> take();
 
  private:
   // What one thread needs for opening.
@@ -70,7 +71,7 @@ class Receiver {
 
   std::mutex mutex_;
   std::condition_variable taken_;
-  std::vector<Opened> queue_;
+  std::deque<Opened> queue_;
   std::size_t queued_bytes_ = 0;
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;

@@ -116,14 +116,13 @@ void Transport::send(std::span<const multicast::Train> trains, Instant now) {
 }
 
 Transport::Received Transport::receive(absl::FunctionRef<void(const multicast::Arrival&)> deliver) {
-  Received received;
-  for (const Opened& opened : parts_->receiver.take()) {
-    std::span<const Opened::Datagram> rest = opened.datagrams;
-    for (const Opened::Run& run : opened.runs) {
-      received.datagrams += parts_->admit(run, rest.first(run.count), deliver);
-      rest = rest.subspan(run.count);
-    }
-    received.more_waiting = opened.more_waiting;
+  const std::optional<Opened> opened = parts_->receiver.take();
+  if (!opened) return {};
+  Received received{.more_waiting = opened->more_waiting};
+  std::span<const Opened::Datagram> rest = opened->datagrams;
+  for (const Opened::Run& run : opened->runs) {
+    received.datagrams += parts_->admit(run, rest.first(run.count), deliver);
+    rest = rest.subspan(run.count);
   }
   return received;
 }

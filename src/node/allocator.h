@@ -4,8 +4,9 @@
 
 namespace tallyrun::node {
 
-// A small node gives freed memory back at once, to stay within its limit. A fast one keeps it for a few
-// seconds: it would need it again within milliseconds, and faulting it in costs more than sealing it.
+// A small node gives freed memory back at once, to stay within its limit. A fast one takes what it will need
+// at the start, and keeps it: a page's first use can stop a thread for milliseconds, and it would come just
+// when a backlog grows.
 void tune_allocator(const Budget& budget);
 
 }  // namespace tallyrun::node

@@ -3,8 +3,10 @@
 namespace tallyrun::node {
 namespace {
 
-// A backlog is read in parts, so that sending and timers go on meanwhile.
-constexpr Duration kReadTimeMax = 1ms;
+// A backlog is read in parts, so that sending and timers go on meanwhile. The older it is, the longer the
+// parts: what is sent late only waits, but what is read late is lost.
+constexpr Duration kReadTimeMin = 1ms;
+constexpr Duration kReadTimeMax = 10ms;
 
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
@@ -59,15 +61,18 @@ void Loop::rest(Instant turn_began) {
 
 net::Transport::Received Loop::receive() {
   net::Transport::Received total;
-  Instant now = clock_now();
-  const Instant end = now + kReadTimeMax;
+  const Instant began = clock_now();
+  Instant now = began, arrived = began;
   do {
     const net::Transport::Received received = transport_.receive([&](const multicast::Arrival& arrival) {
-      now = std::max(now, arrival.at);
+      arrived = arrival.at;
+      now = std::max(now, arrived);
       engine_.on_datagram(arrival, now);
     });
     total = {total.datagrams + received.datagrams, received.more_waiting};
-  } while (total.more_waiting && (now = clock_now()) < end);
+    if (!total.more_waiting) break;
+    now = clock_now();
+  } while (now - began < std::clamp((now - arrived) / 4, kReadTimeMin, kReadTimeMax));
   return total;
 }
 
