@@ -7,18 +7,12 @@
 namespace tallyrun::lab {
 namespace {
 
-// A message has a prefix: a flag for compression, then its length, big-endian.
-constexpr std::size_t kPrefixBytes = 5;
+// From this size on, avoiding a copy is worth a system call.
+constexpr std::size_t kLargeBytes = 128 << 10;
 constexpr std::size_t kFrameHeaderBytes = 9;
 constexpr std::uint32_t kFrameBytesMax = (1 << 24) - 1;
 // So wide that only TCP ever holds the node back.
 constexpr std::int32_t kWindowBytes = 1 << 30;
-
-// With its prefix, as far as that can be told from its beginning.
-std::size_t framed_size(ByteView beginning) {
-  if (beginning.size() < kPrefixBytes) return kPrefixBytes;
-  return kPrefixBytes + ntohl(Reader{beginning.subspan(1)}.fixed<std::uint32_t>());
-}
 
 nghttp2_nv header(std::string_view name, std::string_view value) {
   const auto bytes = [](std::string_view text) { return const_cast<std::uint8_t*>(as_bytes(text).data()); };
@@ -42,7 +36,7 @@ struct Channel::Callbacks {
   static ssize_t offer_data(Session*, CallId id, std::uint8_t*, std::size_t room, std::uint32_t* flags,
                             nghttp2_data_source*, void* user) {
     const Call& call = of(user).calls_.at(id);
-    const std::size_t left = call.queued - call.sent;
+    const std::size_t left = call.outgoing.empty() ? call.large.size() : call.outgoing.size() - call.sent;
     if (left == 0 && !call.closed) return NGHTTP2_ERR_DEFERRED;
     *flags = NGHTTP2_DATA_FLAG_NO_COPY | (call.closed && left <= room ? NGHTTP2_DATA_FLAG_EOF : 0);
     return static_cast<ssize_t>(std::min(left, room));
@@ -52,9 +46,16 @@ struct Channel::Callbacks {
     Call& call = of(user).calls_.at(frame->hd.stream_id);
     Writer writer{*of(user).out_};
     writer.bytes({frame_header, kFrameHeaderBytes});
+    if (call.outgoing.empty()) {
+      of(user).lent_ = call.large.part(0, size);
+      call.large = call.large.after(size);
+      return NGHTTP2_ERR_PAUSE;
+    }
     writer.bytes(ByteView{call.outgoing}.subspan(call.sent, size));
     call.sent += size;
-    if (call.sent == call.queued) call.sent = call.queued = 0;
+    if (call.sent < call.outgoing.size()) return 0;
+    call.outgoing.clear();
+    call.sent = 0;
     return 0;
   }
   static int on_data(Session*, std::uint8_t, CallId id, const std::uint8_t* data, std::size_t size,
@@ -98,6 +99,17 @@ Channel::Channel() {
   nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kWindowBytes);
 }
 
+// Nearly all that comes next belongs to the large message in progress, so it is read to its place there. What
+// does not is handled before the message's own bytes close up over it.
+MutableByteView Channel::room(MutableByteView spare) {
+  for (auto& [id, call] : calls_) {
+    if (call.incoming.room().size() < kLargeBytes / 8) continue;
+    read_into_ = call.incoming.message();
+    return call.incoming.room();
+  }
+  return read_into_.size() < kLargeBytes ? spare : spare.first(kLargeBytes / 8);
+}
+
 absl::Status Channel::hear(ByteView bytes, Sighting sighting) {
   sighting_ = sighting;
   const ssize_t result = nghttp2_session_mem_recv(session_.get(), bytes.data(), bytes.size());
@@ -129,21 +141,23 @@ Channel::CallId Channel::open(std::string_view method, Handlers handlers) {
   return id;
 }
 
-void Channel::send(CallId id, const google::protobuf::MessageLite& message) {
+void Channel::send_framed(CallId id, Slice framed) {
   Call& call = calls_.at(id);
-  const std::size_t size = message.ByteSizeLong();
-  const std::size_t start = std::exchange(call.queued, call.queued + kPrefixBytes + size);
-  if (call.outgoing.size() < call.queued) call.outgoing.resize(call.queued);
-  const std::uint32_t length = htonl(static_cast<std::uint32_t>(size));
-  call.outgoing[start] = 0;
-  std::memcpy(&call.outgoing[start + 1], &length, sizeof length);
-  message.SerializeWithCachedSizesToArray(call.outgoing.data() + start + kPrefixBytes);
+  if (framed.size() >= kLargeBytes) {
+    call.large = std::move(framed);
+  } else {
+    Writer{call.outgoing}.bytes(framed.view());
+  }
   nghttp2_session_resume_data(session_.get(), id);
 }
 
 void Channel::call(std::string_view method, const google::protobuf::MessageLite& request, Handlers handlers) {
   const CallId id = open(method, std::move(handlers));
-  send(id, request);
+  const std::string message = request.SerializeAsString();
+  Writer writer{calls_.at(id).outgoing};
+  writer.fixed(std::uint8_t{0});
+  writer.fixed(htonl(static_cast<std::uint32_t>(message.size())));
+  writer.bytes(as_bytes(message));
   calls_.at(id).closed = true;
 }
 
@@ -151,35 +165,17 @@ bool Channel::has_room(CallId id) const {
   // Enough for one turn; more would keep the thread from its other connections.
   constexpr std::int32_t kTurnBytes = 256 << 10;
   const auto call = calls_.find(id);
-  if (call == calls_.end()) return false;
+  if (call == calls_.end() || !call->second.large.empty()) return false;
   const std::int32_t window = std::min({nghttp2_session_get_stream_remote_window_size(session_.get(), id),
                                         nghttp2_session_get_remote_window_size(session_.get()), kTurnBytes});
-  return static_cast<std::int64_t>(call->second.queued) < window;
-}
-
-Slice Channel::hold(ByteView message) {
-  if (assembled_ == nullptr) return Slice::copy_of(message);
-  return Slice::adopt(std::move(*assembled_)).after(kPrefixBytes);
+  return std::ssize(call->second.outgoing) < window;
 }
 
 void Channel::receive(Call& call, ByteView bytes) {
   while (!bytes.empty() && !hung_up_) {
-    ByteView framed;
-    if (call.incoming.empty() && bytes.size() >= framed_size(bytes)) {
-      assembled_ = nullptr;
-      framed = bytes.first(framed_size(bytes));
-      bytes = bytes.subspan(framed.size());
-    } else {
-      const std::size_t taken = std::min(bytes.size(), framed_size(call.incoming) - call.incoming.size());
-      call.incoming.reserve(framed_size(call.incoming));
-      Writer{call.incoming}.bytes(bytes.first(taken));
-      bytes = bytes.subspan(taken);
-      if (call.incoming.size() < framed_size(call.incoming)) continue;
-      assembled_ = &call.incoming;
-      framed = call.incoming;
-    }
-    if (!call.handlers.message(framed.subspan(kPrefixBytes))) hang_up();
-    call.incoming.clear();
+    bytes = bytes.subspan(call.incoming.add(bytes));
+    if (call.incoming.is_whole() && !call.handlers.message(std::exchange(call.incoming, {}).message()))
+      hang_up();
   }
 }
 

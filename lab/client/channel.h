@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "lab/client/assembly.h"
 #include "lab/load/conversation.h"
 
 namespace tallyrun::lab {
@@ -17,14 +18,16 @@ class Channel : public Conversation {
  public:
   Channel();
 
+  MutableByteView room(MutableByteView spare) final;
   absl::Status hear(ByteView bytes, Sighting sighting) final;
   void speak(Bytes& out, Moment now) final;
+  Slice lend() final { return std::exchange(lent_, {}); }
 
  protected:
   using CallId = std::int32_t;
   struct Handlers {
     // False if the message is malformed.
-    std::function<bool(ByteView message)> message;
+    std::function<bool(const Slice& message)> message;
     std::function<void(const absl::Status&)> end;
   };
 
@@ -32,7 +35,8 @@ class Channel : public Conversation {
   virtual void act(Moment now) = 0;
 
   CallId open(std::string_view method, Handlers handlers);
-  void send(CallId id, const google::protobuf::MessageLite& message);
+  // A message with its prefix. Only while there is room.
+  void send_framed(CallId id, Slice framed);
   // A call with one request.
   void call(std::string_view method, const google::protobuf::MessageLite& request, Handlers handlers);
   // Whether a new message would begin to leave at once.
@@ -40,17 +44,16 @@ class Channel : public Conversation {
 
   // Within handlers: when the bytes came, and a way to end the connection.
   Sighting sighting() const { return sighting_; }
-  // Keeps the message beyond the handler, mostly without a copy.
-  Slice hold(ByteView message);
   void hang_up() { hung_up_ = true; }
 
  private:
   struct Call {
     Handlers handlers;
-    Bytes outgoing;  // only ever grows
-    std::size_t sent = 0, queued = 0;
+    Bytes outgoing;
+    std::size_t sent = 0;
+    Slice large;  // follows `outgoing`, and is not copied
     bool closed = false;
-    Bytes incoming;  // the beginning of a message
+    Assembly incoming;
     int code = static_cast<int>(absl::StatusCode::kUnavailable);
     std::string reason;
   };
@@ -61,12 +64,13 @@ class Channel : public Conversation {
   std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> session_{nullptr, nghttp2_session_del};
   std::map<CallId, Call> calls_;
   Bytes* out_ = nullptr;
-  Bytes* assembled_ = nullptr;  // holds the message being handled, unless that came in one piece
+  Slice lent_;
+  Slice read_into_;  // kept alive while it is read to, even if its call ends
   Sighting sighting_;
   bool hung_up_ = false;
 };
 
-inline bool parse(ByteView bytes, google::protobuf::MessageLite& message) {
+inline bool parse(const Slice& bytes, google::protobuf::MessageLite& message) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
 }
 

@@ -1,6 +1,7 @@
 #include "lab/client/channel.h"
 #include "lab/client/conversations.h"
 #include "lab/client/helper.h"
+#include "lab/client/wire.h"
 #include "tallyrun/v1/delivery.pb.h"
 
 namespace tallyrun::lab {
@@ -19,6 +20,19 @@ struct Memory {
   absl::StatusCode complained_of = absl::StatusCode::kOk;
 };
 
+bool read_batch(ByteView message, Subscriber::Batch& batch) {
+  std::uint64_t producer = 0, number = 0;
+  const bool whole = for_each_field(message, [&](const Field& field) {
+    if (field.number == v1::Batch::kProducerFieldNumber) producer = field.value;
+    if (field.number == v1::Batch::kProducerSequenceFieldNumber) number = field.value;
+    if (field.number == v1::Batch::kSignatureFieldNumber) batch.signature = field.bytes;
+    if (field.number == v1::Batch::kPayloadFieldNumber) batch.payload = field.bytes;
+    return true;
+  });
+  batch.serial = producer == 0 ? number - 1 : UINT64_MAX;
+  return whole;
+}
+
 class Consuming final : public Channel {
  public:
   Consuming(Subscriber& subscriber, CommitSchedule schedule, Memory& memory)
@@ -30,7 +44,7 @@ class Consuming final : public Channel {
     take_moves(*request.mutable_cursor());
     forget_commits();
     call("Delivery/Subscribe", request,
-         {[this](ByteView bytes) { return take(bytes); },
+         {[this](const Slice& bytes) { return take(bytes); },
           [this](const absl::Status& status) { end(status); }});
   }
 
@@ -53,25 +67,37 @@ class Consuming final : public Channel {
     }
   }
 
-  bool take(ByteView bytes) {
-    const Slice message = helper_.takes(bytes.size()) ? hold(bytes) : Slice{nullptr, bytes};
-    helper_.run(bytes.size(), [this, message, seen = sighting()] { read(message.view(), seen); });
+  bool take(const Slice& message) {
+    helper_.run(message.size(), [this, message, seen = sighting()] { read(message.view(), seen); });
     return !malformed_;
   }
 
-  void read(ByteView bytes, Sighting seen) {
-    thread_local v1::SubscribeResponse response;
-    if (malformed_ || (malformed_ = !parse(bytes, response))) return;
-    for (const v1::Run& run : response.runs()) {
-      std::uint64_t sequence = run.first_sequence();
-      for (const v1::Batch& batch : run.batches()) {
-        const std::uint64_t serial = batch.producer() == 0 ? batch.producer_sequence() - 1 : UINT64_MAX;
-        subscriber_.delivered(
-            {run.origin(), sequence++, serial, as_bytes(batch.payload()), as_bytes(batch.signature())}, seen);
-      }
-      const std::lock_guard lock{memory_.mutex};
-      if (run.origin() < memory_.places.size()) memory_.places[run.origin()] = {sequence, run.mark(), true};
-    }
+  void read(ByteView response, Sighting seen) {
+    malformed_ =
+        malformed_ || !for_each_field(response, [&](const Field& field) {
+          return field.number != v1::SubscribeResponse::kRunsFieldNumber || read_run(field.bytes, seen);
+        });
+  }
+
+  bool read_run(ByteView run, Sighting seen) {
+    std::uint64_t origin = 0, sequence = 0, mark = 0;
+    const auto read_head = [&](const Field& field) {
+      if (field.number == v1::Run::kOriginFieldNumber) origin = field.value;
+      if (field.number == v1::Run::kFirstSequenceFieldNumber) sequence = field.value;
+      if (field.number == v1::Run::kMarkFieldNumber) mark = field.value;
+      return true;
+    };
+    const auto read_batches = [&](const Field& field) {
+      if (field.number != v1::Run::kBatchesFieldNumber) return true;
+      Subscriber::Batch batch{origin, sequence++};
+      if (!read_batch(field.bytes, batch)) return false;
+      subscriber_.delivered(batch, seen);
+      return true;
+    };
+    if (!for_each_field(run, read_head) || !for_each_field(run, read_batches)) return false;
+    const std::lock_guard lock{memory_.mutex};
+    if (origin < memory_.places.size()) memory_.places[origin] = {sequence, mark, true};
+    return true;
   }
 
   void act(Moment now) override {
@@ -83,7 +109,7 @@ class Consuming final : public Channel {
     if (request.cursor().positions().empty()) return;
     committing_ = true;
     call("Delivery/Commit", request,
-         {[](ByteView) { return true; },
+         {[](const Slice&) { return true; },
           [this](const absl::Status& status) {
             committing_ = false;
             if (status.ok()) return;

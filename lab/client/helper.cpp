@@ -26,7 +26,7 @@ void Helper::run(std::size_t bytes, std::function<void()> job) {
 
 void Helper::work() {
   ::pthread_setname_np(::pthread_self(), "client-helpers");
-  wan::ask_to_be_punctual(wan::Urgency::kClients);
+  wan::ask_to_be_punctual(wan::Urgency::kHelpers);
   for (;;) {
     std::unique_lock lock{mutex_};
     changed_.wait(lock, [this] { return ending_ || !jobs_.empty(); });

@@ -17,14 +17,13 @@ class Helper {
   // Finishes the jobs first.
   ~Helper();
 
-  bool takes(std::size_t bytes) const { return unfinished_ > 0 || bytes >= kLargeBytes; }
-  // Waits if it is far behind, which then shows as the caller's lateness. If takes() has just said no, the
-  // job is done before this returns.
+  // Waits if it is far behind, which then shows as the caller's lateness.
   void run(std::size_t bytes, std::function<void()> job);
 
  private:
   static constexpr std::size_t kLargeBytes = 256 << 10;
   static constexpr std::size_t kJobsMax = 32;
+  bool takes(std::size_t bytes) const { return unfinished_ > 0 || bytes >= kLargeBytes; }
   void work();
 
   std::mutex mutex_;

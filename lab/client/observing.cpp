@@ -37,10 +37,11 @@ class Observing final : public Channel {
     v1::GetStatusRequest request;
     request.set_brief(asked_ == Depth::kBrief);
     call("Monitoring/GetStatus", request,
-         {[this](ByteView bytes) { return take(bytes); }, [this](const absl::Status&) { asked_.reset(); }});
+         {[this](const Slice& bytes) { return take(bytes); },
+          [this](const absl::Status&) { asked_.reset(); }});
   }
 
-  bool take(ByteView bytes) {
+  bool take(const Slice& bytes) {
     v1::NodeStatus status;
     if (!parse(bytes, status)) return false;
     inquiry_.answer(claims_in(std::move(status), *asked_));

@@ -3,7 +3,7 @@
 #include "lab/client/channel.h"
 #include "lab/client/conversations.h"
 #include "lab/client/helper.h"
-#include "ledger/batch.h"
+#include "lab/client/request.h"
 #include "tallyrun/v1/submission.pb.h"
 
 namespace tallyrun::lab {
@@ -17,18 +17,18 @@ class Submitting final : public Channel {
     v1::DescribeRequest request;
     request.set_producer(0);
     call("Submission/Describe", request,
-         {[this](ByteView bytes) { return begin(bytes); },
+         {[this](const Slice& bytes) { return begin(bytes); },
           [this](const absl::Status& status) {
             if (!status.ok()) end(status);
           }});
   }
 
  private:
-  bool begin(ByteView bytes) {
+  bool begin(const Slice& bytes) {
     v1::Identity identity;
     if (!parse(bytes, identity) || identity.network().size() != network_.size()) return false;
     std::copy(identity.network().begin(), identity.network().end(), network_.begin());
-    stream_ = open("Submission/SubmitStream", {[this](ByteView response) { return take(response); },
+    stream_ = open("Submission/SubmitStream", {[this](const Slice& response) { return take(response); },
                                                [this](const absl::Status& status) { end(status); }});
     return true;
   }
@@ -42,50 +42,54 @@ class Submitting final : public Channel {
   // A batch on its way from the producer, through the helper, to the connection.
   struct Job {
     Producer::Attempt attempt;
-    v1::SubmitRequest request;
+    Slice request;
+    ledger::Signature signature{};
     ledger::Digest digest{};
     std::atomic<bool> ready = false;
   };
 
   void act(Moment now) override {
     while (has_room(stream_)) {
-      if (Job& oldest = jobs_[sent_ % jobs_.size()]; oldest.ready.exchange(false)) {
-        submit(oldest);
-        continue;
-      }
-      const auto attempt = taken_ - sent_ < jobs_.size() ? producer_.next(now) : std::nullopt;
+      take_jobs(now);
+      Job& oldest = jobs_[sent_ % jobs_.size()];
+      if (!oldest.ready.exchange(false)) return;
+      submit(oldest);
+    }
+  }
+
+  void take_jobs(Moment now) {
+    while (taken_ - sent_ < jobs_.size()) {
+      const std::optional<Producer::Attempt> attempt = producer_.next(now);
       if (!attempt) return;
       Job& job = jobs_[taken_++ % jobs_.size()];
       job.attempt = *attempt;
       helper_.run(attempt->payload_bytes, [this, &job] { prepare(job); });
+      // What was prepared on this thread leaves first: there is no helper to keep busy.
+      if (job.ready) return;
     }
   }
 
   void prepare(Job& job) {
-    v1::Batch& batch = *job.request.mutable_batch();
-    std::string& text = *batch.mutable_payload();
-    text.resize(job.attempt.payload_bytes);
-    const MutableByteView payload{reinterpret_cast<std::uint8_t*>(text.data()), text.size()};
-    producer_.fill(job.attempt.serial, payload);
-
     const std::uint64_t number = std::uint64_t{job.attempt.serial} + 1;
-    const ledger::HashedBatch hashed = ledger::sign_batch(
-        network_, member_at(site_), {.producer_sequence = number, .payload = {nullptr, payload}}, key_);
-    batch.set_producer_sequence(number);
-    batch.set_signature(hashed.batch.signature.data(), hashed.batch.signature.size());
-    job.request.set_admission_timeout_ms(std::clamp<std::int64_t>(job.attempt.patience / 1ms, 1, 60'000));
-    job.digest = hashed.digest;
+    const auto timeout_ms = std::clamp<std::int64_t>(job.attempt.patience / 1ms, 1, 60'000);
+    job.request = framed_request(number, job.attempt.payload_bytes, timeout_ms, [&](MutableByteView payload) {
+      producer_.fill(job.attempt.serial, payload);
+      const ledger::HashedBatch hashed = ledger::sign_batch(
+          network_, member_at(site_), {.producer_sequence = number, .payload = {nullptr, payload}}, key_);
+      job.digest = hashed.digest;
+      return job.signature = hashed.batch.signature;
+    });
     job.ready = true;
   }
 
-  void submit(const Job& job) {
-    producer_.signed_with(job.attempt.serial, as_bytes(job.request.batch().signature()));
+  void submit(Job& job) {
+    producer_.signed_with(job.attempt.serial, job.signature);
     digests_[job.attempt.serial] = job.digest;
-    send(stream_, job.request);
+    send_framed(stream_, std::exchange(job.request, {}));
     ++sent_;
   }
 
-  bool take(ByteView bytes) {
+  bool take(const Slice& bytes) {
     thread_local v1::SubmitResponse response;
     if (!parse(bytes, response)) return false;
     for (const v1::Outcome& outcome : response.outcomes()) {

@@ -1,1 +1,1 @@
-tallyrun_library(load USES history lab_wan OpenSSL::Crypto)
+tallyrun_library(load USES history lab_wan net)

@@ -23,6 +23,9 @@ wan::Descriptor open_tcp_socket() {
   wan::Descriptor socket{::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   const int on = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  // BBR would pace even loopback.
+  constexpr std::string_view kUnpaced = "reno";
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
   // A machine that loses power closes nothing, so a client that only listens must ask every second.
   const int second = 1;
   ::setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
@@ -46,34 +49,49 @@ void Connection::drop() {
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
   [[maybe_unused]] const int result = ::connect(socket(), &nowhere, sizeof nowhere);
   conversation_.reset();
+  lent_ = {};
   out_.clear();
   written_ = 0;
 }
 
-std::size_t Connection::read(const Clock& clock, MutableByteView buffer) {
-  if (!conversation_) return 0;
-  const Moment before = clock.now();
-  const ssize_t size = ::recv(socket(), buffer.data(), buffer.size(), 0);
-  if (size < 0 && errno == EAGAIN) return 0;
-  if (size <= 0 || !conversation_->hear(buffer.first(size), {empty_at_, clock.now()}).ok()) {
-    drop();
-    return 0;
+std::size_t Connection::read(const Clock& clock, MutableByteView spare) {
+  std::size_t total = 0;
+  while (conversation_ && total < spare.size()) {
+    const MutableByteView room = conversation_->room(spare);
+    const Moment before = clock.now();
+    const ssize_t size = ::recv(socket(), room.data(), room.size(), 0);
+    if (size < 0 && errno == EAGAIN) {
+      empty_at_ = before;
+      break;
+    }
+    if (size <= 0 || !conversation_->hear(room.first(size), {empty_at_, clock.now()}).ok()) {
+      drop();
+      return 0;
+    }
+    total += size;
+    if (size == std::ssize(room)) continue;
+    empty_at_ = before;
+    break;
   }
-  if (size < std::ssize(buffer)) empty_at_ = before;
-  return size;
+  return total;
 }
 
 std::size_t Connection::write(Moment now) {
   if (!conversation_ && now >= attempt_next_) connect(now);
   if (!conversation_) return 0;
-  if (written_ == out_.size()) {
+  if (written_ == out_.size() + lent_.size()) {
     out_.clear();
     written_ = 0;
     conversation_->speak(out_, now);
-    if (out_.empty()) return 0;
+    lent_ = conversation_->lend();
+    if (out_.empty() && lent_.empty()) return 0;
   }
+  const std::size_t of_out = std::min(written_, out_.size()), of_lent = written_ - of_out;
+  iovec parts[] = {{out_.data() + of_out, out_.size() - of_out},
+                   {const_cast<std::uint8_t*>(lent_.data()) + of_lent, lent_.size() - of_lent}};
+  const msghdr message{.msg_iov = parts, .msg_iovlen = std::size(parts)};
   // A failure shows in reading too, after whatever the node had still sent.
-  const ssize_t size = ::send(socket(), &out_[written_], out_.size() - written_, MSG_NOSIGNAL);
+  const ssize_t size = ::sendmsg(socket(), &message, MSG_NOSIGNAL);
   if (size < 0) return 0;
   written_ += size;
   return size;

@@ -22,7 +22,7 @@ class Connection {
   int socket() const { return socket_.get(); }
 
   // Both give the number of bytes moved.
-  std::size_t read(const Clock& clock, MutableByteView buffer);
+  std::size_t read(const Clock& clock, MutableByteView spare);
   std::size_t write(Moment now);
   // Nothing that has not been read had arrived by then.
   void found_empty(Moment moment) { empty_at_ = moment; }
@@ -38,6 +38,7 @@ class Connection {
   Moment attempt_next_ = Moment::min();
   Moment empty_at_{};
   Bytes out_;
+  Slice lent_;  // follows it
   std::size_t written_ = 0;
 };
 

@@ -4,45 +4,32 @@
 #include <bit>
 
 namespace tallyrun::lab {
-namespace {
 
-constexpr std::size_t kPiece = 8192;  // stays in the first-level cache
-constexpr std::array<std::uint8_t, kPiece> kZeros{};
-
-void encrypt(EVP_CIPHER_CTX* cipher, const std::uint8_t* from, std::uint8_t* to, std::size_t size) {
-  int written = 0;
-  TALLYRUN_CHECK(EVP_EncryptUpdate(cipher, to, &written, from, static_cast<int>(size)) == 1);
+Payloads::Payloads(std::uint64_t seed) {
+  cipher_->set_key(std::bit_cast<net::Gcm::Key>(std::array<std::uint64_t, 2>{seed, 0}));
 }
 
-}  // namespace
-
-Payloads::Payloads(std::uint64_t seed) : cipher_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free} {
-  const auto key = std::bit_cast<std::array<std::uint8_t, 16>>(std::array<std::uint64_t, 2>{seed, 0});
-  TALLYRUN_CHECK(EVP_EncryptInit_ex(cipher_.get(), EVP_aes_128_ctr(), nullptr, key.data(), nullptr) == 1);
-}
-
-void Payloads::seek(std::size_t origin, Serial serial, std::size_t size) {
-  // The last word is the cipher's block counter.
-  const std::array<std::uint32_t, 4> words{static_cast<std::uint32_t>(origin), serial,
-                                           static_cast<std::uint32_t>(size), 0};
-  const auto start = std::bit_cast<std::array<std::uint8_t, 16>>(words);
-  TALLYRUN_CHECK(EVP_EncryptInit_ex(cipher_.get(), nullptr, nullptr, nullptr, start.data()) == 1);
+ByteView Payloads::piece(std::size_t origin, Serial serial, std::size_t size, std::size_t at) {
+  alignas(64) static constexpr std::array<std::uint8_t, kPieceBytes> kZeros{};
+  alignas(64) thread_local std::array<std::uint8_t, kPieceBytes + net::Gcm::kTagBytes> stream;
+  const std::array<std::uint32_t, 3> words{static_cast<std::uint32_t>(origin << 16 | at / kPieceBytes),
+                                           serial, static_cast<std::uint32_t>(size)};
+  const std::size_t bytes = std::min(kPieceBytes, size - at);
+  cipher_->encrypt(std::bit_cast<net::Gcm::Nonce>(words), {kZeros.data(), bytes}, stream.data());
+  return {stream.data(), bytes};
 }
 
 void Payloads::fill(std::size_t origin, Serial serial, MutableByteView payload) {
-  seek(origin, serial, payload.size());
-  for (std::size_t at = 0; at < payload.size(); at += kPiece) {
-    encrypt(cipher_.get(), kZeros.data(), &payload[at], std::min(kPiece, payload.size() - at));
+  for (std::size_t at = 0; at < payload.size(); at += kPieceBytes) {
+    const ByteView right = piece(origin, serial, payload.size(), at);
+    std::memcpy(&payload[at], right.data(), right.size());
   }
 }
 
 bool Payloads::match(std::size_t origin, Serial serial, ByteView payload) {
-  seek(origin, serial, payload.size());
-  std::array<std::uint8_t, kPiece> plain;
-  for (std::size_t at = 0; at < payload.size(); at += kPiece) {
-    const std::size_t size = std::min(kPiece, payload.size() - at);
-    encrypt(cipher_.get(), &payload[at], plain.data(), size);
-    if (std::memcmp(plain.data(), kZeros.data(), size) != 0) return false;
+  for (std::size_t at = 0; at < payload.size(); at += kPieceBytes) {
+    const ByteView right = piece(origin, serial, payload.size(), at);
+    if (std::memcmp(&payload[at], right.data(), right.size()) != 0) return false;
   }
   return !payload.empty();
 }

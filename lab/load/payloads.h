@@ -1,10 +1,9 @@
-// Payloads are AES-CTR key streams: incompressible, never repeated, and checked without being kept.
+// Payloads are AES key streams: incompressible, never repeated, and checked without being kept.
 #pragma once
-
-#include <openssl/evp.h>
 
 #include "base/bytes.h"
 #include "lab/history/history.h"
+#include "net/gcm.h"
 
 namespace tallyrun::lab {
 
@@ -17,9 +16,12 @@ class Payloads {
   bool match(std::size_t origin, Serial serial, ByteView payload);
 
  private:
-  void seek(std::size_t origin, Serial serial, std::size_t size);
+  static constexpr std::size_t kPieceBytes = 8192;  // stays in the first-level cache
+  // Of a payload of `size` bytes, the piece that begins at `at`. Valid until the next call.
+  ByteView piece(std::size_t origin, Serial serial, std::size_t size, std::size_t at);
 
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> cipher_;
+  // Its key stream comes faster than that of OpenSSL's counter mode, even with the tag that we throw away.
+  std::unique_ptr<net::Gcm> cipher_ = net::fastest_gcm();
 };
 
 }  // namespace tallyrun::lab

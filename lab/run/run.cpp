@@ -185,6 +185,7 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   TALLYRUN_TRY(scenario);
   TALLYRUN_TRY(wan::gain_network_privileges());
   catch_interrupts();
+  wan::divide_cores(scenario->sites.size());
   const auto workspace = Workspace::create(*scenario, options.directory);
   TALLYRUN_TRY(workspace);
 
@@ -201,6 +202,7 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   history.sites.resize(scenario->sites.size());
   Run run{*scenario, system, **workspace, testbed, options, history};
   TALLYRUN_TRY(run.start_nodes());
+  (*workspace)->warm_memory();
   TALLYRUN_TRY(run.play());
   run.conclude();
   return history;

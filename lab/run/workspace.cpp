@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
 
@@ -93,6 +94,7 @@ absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const scenario::Sce
   const auto memory = new_folder_in(in_memory ? kMemory : *disk);
   workspace->disk_ = *disk;
   workspace->memory_ = memory.value_or(*disk);
+  workspace->memory_bytes_ = in_memory ? static_cast<std::size_t>(all) : 0;
   workspace->janitor_ = ::fork();
   if (workspace->janitor_ < 0) return absl::ErrnoToStatus(errno, "fork");
   if (workspace->janitor_ == 0) {
@@ -105,6 +107,23 @@ absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const scenario::Sce
 Workspace::~Workspace() {
   lifeline_ = {};
   while (janitor_ > 0 && ::waitpid(janitor_, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+void Workspace::warm_memory() const {
+  constexpr std::size_t kThreads = 16, kPage = 4096;
+  const std::size_t each =
+      std::min(memory_bytes_, static_cast<std::size_t>(memory_available() / 2)) / kThreads;
+  void* const memory = ::mmap(nullptr, each * kThreads, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return;
+  ::madvise(memory, each * kThreads, MADV_HUGEPAGE);
+  std::vector<std::jthread> threads;
+  for (char* part = static_cast<char*>(memory); threads.size() < kThreads; part += each) {
+    threads.emplace_back([=] {
+      for (std::size_t at = 0; at < each; at += kPage) static_cast<volatile char*>(part)[at] = 1;
+    });
+  }
+  threads.clear();
+  ::munmap(memory, each * kThreads);
 }
 
 absl::Status Workspace::check_room() const {

@@ -19,6 +19,9 @@ class Workspace {
   const std::filesystem::path& disk() const { return disk_; }
   // On the disk too, if there is not enough memory.
   const std::filesystem::path& memory() const { return memory_; }
+  // A virtual machine may give free memory back to its host, and then takes milliseconds to write a page. No
+  // disk is like that, so this uses and frees as much as the stores in memory will need. Call it last.
+  void warm_memory() const;
   // Fails when the machine is about to run out of disk or memory.
   absl::Status check_room() const;
 
@@ -26,6 +29,7 @@ class Workspace {
   Workspace() = default;
 
   std::filesystem::path disk_, memory_;
+  std::size_t memory_bytes_ = 0;
   pid_t janitor_ = 0;
   wan::Descriptor lifeline_;
 };

@@ -18,6 +18,8 @@
 #include "base/check.h"
 #include "lab/wan/descriptor.h"
 
+#include "lab/wan/cores.h"
+
 namespace tallyrun::lab::wan {
 namespace {
 
@@ -91,6 +93,8 @@ struct Launch {
       (launch.network_namespace < 0 || ::setns(launch.network_namespace, CLONE_NEWNET) == 0) &&
       ::dup2(launch.input, STDIN_FILENO) >= 0 && ::dup2(launch.output, STDOUT_FILENO) >= 0 &&
       ::dup2(launch.output, STDERR_FILENO) >= 0 && ::sigprocmask(SIG_SETMASK, &none, nullptr) == 0;
+  if (const auto& cores = divided_cores())
+    ::sched_setaffinity(0, sizeof cores->for_children, &cores->for_children);
   ::close_range(STDERR_FILENO + 1, ~0U, 0);
   if (ready) ::execvpe(launch.arguments[0], launch.arguments, launch.environment);
   launch.error = errno;
