@@ -15,7 +15,10 @@ Helper::~Helper() {
 }
 
 void Helper::run(std::size_t bytes, std::function<void()> job) {
-  if (!takes(bytes)) return job();
+  unfinished_ > 0 || bytes >= kLargeBytes ? run_apart(std::move(job)) : job();
+}
+
+void Helper::run_apart(std::function<void()> job) {
   if (!thread_.joinable()) thread_ = std::thread{&Helper::work, this};
   std::unique_lock lock{mutex_};
   changed_.wait(lock, [this] { return jobs_.size() < kJobsMax; });

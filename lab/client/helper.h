@@ -1,4 +1,4 @@
-// A second thread for one connection. At gigabytes a second, moving bytes and hashing them are a core each.
+// Another thread for one connection. At gigabytes a second, moving bytes and hashing them are a core each.
 #pragma once
 
 #include <atomic>
@@ -14,16 +14,18 @@ namespace tallyrun::lab {
 // turn.
 class Helper {
  public:
+  static constexpr std::size_t kLargeBytes = 256 << 10;
+
   // Finishes the jobs first.
   ~Helper();
 
   // Waits if it is far behind, which then shows as the caller's lateness.
   void run(std::size_t bytes, std::function<void()> job);
+  // On its thread, however small.
+  void run_apart(std::function<void()> job);
 
  private:
-  static constexpr std::size_t kLargeBytes = 256 << 10;
   static constexpr std::size_t kJobsMax = 32;
-  bool takes(std::size_t bytes) const { return unfinished_ > 0 || bytes >= kLargeBytes; }
   void work();
 
   std::mutex mutex_;

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "lab/client/channel.h"
 #include "lab/client/conversations.h"
 #include "lab/client/helper.h"
@@ -8,6 +10,12 @@
 
 namespace tallyrun::lab {
 namespace {
+
+// How far signing runs ahead of the connection.
+constexpr std::size_t kJobsMax = 96;
+constexpr std::size_t kJobBytesMax = 6 << 20;
+// Small batches in one turn. Signing more would keep the thread from its sockets.
+constexpr std::size_t kPreparedHereMax = 16;
 
 class Submitting final : public Channel {
  public:
@@ -39,7 +47,7 @@ class Submitting final : public Channel {
     hang_up();
   }
 
-  // A batch on its way from the producer, through the helper, to the connection.
+  // A batch on its way from the producer, perhaps through a helper, to the connection.
   struct Job {
     Producer::Attempt attempt;
     Slice request;
@@ -49,23 +57,30 @@ class Submitting final : public Channel {
   };
 
   void act(Moment now) override {
+    prepared_here_ = 0;
     while (has_room(stream_)) {
       take_jobs(now);
-      Job& oldest = jobs_[sent_ % jobs_.size()];
-      if (!oldest.ready.exchange(false)) return;
-      submit(oldest);
+      if (jobs_.empty() || !jobs_.front().ready) return;
+      submit(jobs_.front());
+      job_bytes_ -= jobs_.front().attempt.payload_bytes;
+      jobs_.pop_front();
     }
   }
 
   void take_jobs(Moment now) {
-    while (taken_ - sent_ < jobs_.size()) {
+    while (jobs_.size() < kJobsMax && job_bytes_ < kJobBytesMax) {
       const std::optional<Producer::Attempt> attempt = producer_.next(now);
       if (!attempt) return;
-      Job& job = jobs_[taken_++ % jobs_.size()];
+      Job& job = jobs_.emplace_back();
       job.attempt = *attempt;
-      helper_.run(attempt->payload_bytes, [this, &job] { prepare(job); });
-      // What was prepared on this thread leaves first: there is no helper to keep busy.
-      if (job.ready) return;
+      job_bytes_ += attempt->payload_bytes;
+      if (attempt->payload_bytes >= Helper::kLargeBytes || prepared_here_ == kPreparedHereMax) {
+        helpers_[helped_++ % helpers_.size()].run_apart([this, &job] { prepare(job); });
+        continue;
+      }
+      prepare(job);
+      ++prepared_here_;
+      if (jobs_.size() == 1) return;  // there is no helper to keep busy
     }
   }
 
@@ -82,11 +97,10 @@ class Submitting final : public Channel {
     job.ready = true;
   }
 
-  void submit(Job& job) {
+  void submit(const Job& job) {
     producer_.signed_with(job.attempt.serial, job.signature);
     digests_[job.attempt.serial] = job.digest;
-    send_framed(stream_, std::exchange(job.request, {}));
-    ++sent_;
+    send_framed(stream_, job.request);
   }
 
   bool take(const Slice& bytes) {
@@ -129,9 +143,9 @@ class Submitting final : public Channel {
   ledger::NetworkId network_{};
   CallId stream_ = 0;
   std::map<Serial, ledger::Digest> digests_;  // of the unanswered
-  std::array<Job, 8> jobs_;                   // a ring
-  std::size_t taken_ = 0, sent_ = 0;
-  Helper helper_;
+  std::deque<Job> jobs_;
+  std::size_t job_bytes_ = 0, prepared_here_ = 0, helped_ = 0;
+  std::array<Helper, 3> helpers_;
 };
 
 }  // namespace

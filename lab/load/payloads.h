@@ -3,25 +3,23 @@
 
 #include "base/bytes.h"
 #include "lab/history/history.h"
-#include "net/gcm.h"
 
 namespace tallyrun::lab {
 
+// Any number of threads may use it.
 class Payloads {
  public:
-  explicit Payloads(std::uint64_t seed);
+  explicit Payloads(std::uint64_t seed) : seed_{seed} {}
 
-  void fill(std::size_t origin, Serial serial, MutableByteView payload);
+  void fill(std::size_t origin, Serial serial, MutableByteView payload) const;
   // A payload of any other length does not match either.
-  bool match(std::size_t origin, Serial serial, ByteView payload);
+  bool match(std::size_t origin, Serial serial, ByteView payload) const;
 
  private:
-  static constexpr std::size_t kPieceBytes = 8192;  // stays in the first-level cache
-  // Of a payload of `size` bytes, the piece that begins at `at`. Valid until the next call.
-  ByteView piece(std::size_t origin, Serial serial, std::size_t size, std::size_t at);
+  // Of a payload of `size` bytes, the piece that begins at `at`. Valid until this thread's next call.
+  ByteView piece(std::size_t origin, Serial serial, std::size_t size, std::size_t at) const;
 
-  // Its key stream comes faster than that of OpenSSL's counter mode, even with the tag that we throw away.
-  std::unique_ptr<net::Gcm> cipher_ = net::fastest_gcm();
+  std::uint64_t seed_;
 };
 
 }  // namespace tallyrun::lab

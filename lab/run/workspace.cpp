@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 const fs::path kMemory = "/dev/shm";
 constexpr double kReserveBytes = 500e6;
+// All stores together may grow this fast without warm memory.
+constexpr Rate kColdMemoryRate = Rate::megabytes(1500);
 constexpr double kNodeBytes = 40e6;
 
 double room_in(const fs::path& folder) {
@@ -94,7 +96,8 @@ absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const scenario::Sce
   const auto memory = new_folder_in(in_memory ? kMemory : *disk);
   workspace->disk_ = *disk;
   workspace->memory_ = memory.value_or(*disk);
-  workspace->memory_bytes_ = in_memory ? static_cast<std::size_t>(all) : 0;
+  const bool fast = plan::optimum(scenario.plan_at({})) * sites > kColdMemoryRate;
+  workspace->memory_bytes_ = in_memory && fast ? static_cast<std::size_t>(all) : 0;
   workspace->janitor_ = ::fork();
   if (workspace->janitor_ < 0) return absl::ErrnoToStatus(errno, "fork");
   if (workspace->janitor_ == 0) {

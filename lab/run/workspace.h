@@ -20,7 +20,7 @@ class Workspace {
   // On the disk too, if there is not enough memory.
   const std::filesystem::path& memory() const { return memory_; }
   // A virtual machine may give free memory back to its host, and then takes milliseconds to write a page. No
-  // disk is like that, so this uses and frees as much as the stores in memory will need. Call it last.
+  // disk is like that, so this uses and frees as much as fast stores in memory will need. Call it last.
   void warm_memory() const;
   // Fails when the machine is about to run out of disk or memory.
   absl::Status check_room() const;

@@ -30,7 +30,7 @@ void tune_allocator(const Budget& budget) {
   if (mallctl == nullptr || budget.threads == 0) return;
   ssize_t never = -1;
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &never, sizeof never);
-  take_up(budget.total_bytes / 5 * 3);
+  take_up(budget.taken_at_start_bytes);
 }
 
 }  // namespace tallyrun::node

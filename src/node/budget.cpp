@@ -29,6 +29,7 @@ Budget budget_for(const Config& config) {
       .api_bytes = percent(fast ? 6 : 12),
       .transport_queue_bytes = percent(1),  // the rest is for the allocator and the program itself
       .socket_buffer_bytes = static_cast<std::size_t>(std::clamp(link.bytes_in(kSocketTime), 0x1p22, 0x1p28)),
+      .taken_at_start_bytes = std::min(total, engine::default_memory_limit(link)) / 5 * 3,
       .threads = config.threads.value_or(std::min(threads, 32.0))};
 }
 

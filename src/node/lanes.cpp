@@ -5,6 +5,8 @@ namespace {
 
 // More than this in a busy turn would upset pacing, so the rest goes to threads after all.
 constexpr Duration kInPlaceMin = 500us;
+// Any of several threads can hash, but each other step of a batch has only one. So those go first.
+constexpr int kComputeNiceness = 5;
 
 }  // namespace
 
@@ -14,7 +16,8 @@ Lanes::Lanes(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox}, works_i
   pools_.emplace_back("replicas", 1, mailbox, Urgency::kRoutine);
   pools_.emplace_back("sync", 1, mailbox, Urgency::kRoutine);
   pools_.emplace_back("reads", 1 + threads / 2, mailbox, Urgency::kUrgent);
-  pools_.emplace_back("compute", std::max<std::size_t>(threads, 2), mailbox, Urgency::kUrgent);
+  pools_.emplace_back("compute", std::max<std::size_t>(2 * threads, 2), mailbox, Urgency::kUrgent,
+                      threads == 0 ? 0 : kComputeNiceness);
 }
 
 void Lanes::run(custody::Lane lane, custody::Job job) {

@@ -1,5 +1,7 @@
 #include "node/pool.h"
 
+#include <unistd.h>
+
 namespace tallyrun::node {
 
 Pool::~Pool() {
@@ -22,6 +24,7 @@ void Pool::release() {
 
 void Pool::work() {
   pthread_setname_np(pthread_self(), name_);
+  [[maybe_unused]] const int now_at = ::nice(niceness_);  // on Linux, of this thread alone
   std::unique_lock lock{mutex_};
   while (true) {
     released_.wait(lock, [&] { return stopping_ || !queue_.empty(); });

@@ -12,8 +12,9 @@ namespace tallyrun::node {
 // Destroying it waits for the jobs that are running, and drops the others.
 class Pool {
  public:
-  Pool(const char* name, std::size_t threads_max, Mailbox& mailbox, Mailbox::Urgency urgency)
-      : name_{name}, threads_max_{threads_max}, mailbox_{mailbox}, urgency_{urgency} {}
+  Pool(const char* name, std::size_t threads_max, Mailbox& mailbox, Mailbox::Urgency urgency,
+       int niceness = 0)
+      : name_{name}, threads_max_{threads_max}, mailbox_{mailbox}, urgency_{urgency}, niceness_{niceness} {}
   ~Pool();
 
   // Jobs wait for `release`, so that a thread wakes once for all that a turn of the engine gave it.
@@ -27,6 +28,7 @@ class Pool {
   const std::size_t threads_max_;
   Mailbox& mailbox_;
   const Mailbox::Urgency urgency_;
+  const int niceness_;
   std::vector<custody::Job> held_;
 
   std::mutex mutex_;
