@@ -28,6 +28,11 @@ class Aim {
     take(in_vain ? part_ - std::clamp(overload.loss / 2, 0.01, 0.05) : part_, overload, now);
   }
 
+  void start_afresh() {
+    part_ = kHighest;
+    overflowed_at_ = kLongAgo;
+  }
+
   double part() const { return part_; }
   Instant overflowed_at() const { return overflowed_at_; }
 

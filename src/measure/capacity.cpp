@@ -1,6 +1,7 @@
 #include "measure/capacity.h"
 
 #include <cmath>
+#include <utility>
 
 namespace tallyrun::measure {
 namespace {
@@ -14,6 +15,8 @@ constexpr double kClimbedMax = 6;
 constexpr double kRipple = 1.08;
 // The most that we yield to drain a queue.
 constexpr double kDrainMax = 0.15;
+// A link that is used less than this is nearly idle.
+constexpr double kUseOfIdle = 0.25;
 
 }  // namespace
 
@@ -41,9 +44,11 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
   climb(sample, tuning);
 }
 
+bool Capacity::was_well_used() const { return symptoms_.use() > drain_->capacity_before * kUseOfIdle; }
+
 // On a nearly idle link a short delay is somebody's hiccup. Had the link shrunk that far, it would grow.
 bool Capacity::is_hiccup(const Overload& overload, const Tuning& tuning) const {
-  return overload.stretch.rate() < rate_ * 0.25 && overload.loss == 0 &&
+  return overload.stretch.rate() < rate_ * kUseOfIdle && overload.loss == 0 &&
          overload.stretch.queue < 15 * tuning.queue_tolerated;
 }
 
@@ -51,8 +56,9 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   const bool is_first = !drain_;
   if (is_first) drain_ = Drain{now, steady() * 0.97};
   measured_ = read_off(overload, tuning, now);
+  watch_for_collapse(overload, now);
   rival_.on_overload(overload, is_first);
-  is_first ? aim_.on_first(overload, rate_ / measured_, tuning, now) : aim_.on_further(overload, tuning, now);
+  take_aim(overload, is_first, tuning, now);
 
   if (rival_.holds_queue()) {
     rate_ = std::max(measured_ * Aim::kHighest, std::min(rate_ * 1.01, rival_.our_part()));
@@ -66,23 +72,45 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   congested_at_ = now;
 }
 
+void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
+  const bool overflows = overload.loss > Symptoms::kLossHeavy;
+  if (!was_well_used() || measured_ > drain_->capacity_before * 0.8 || !(overload.choked || overflows))
+    return;
+  if (!std::exchange(drain_->is_collapse, true)) collapse_.noticed = now;
+  if (overflows && collapse_.overflowed < collapse_.noticed) collapse_.overflowed = now;
+}
+
+void Capacity::take_aim(const Overload& overload, bool is_first, const Tuning& tuning, Instant now) {
+  if (drain_->is_collapse) {
+    aim_.start_afresh();  // a collapse overflows any buffer, and says nothing of its depth
+  } else if (is_first) {
+    aim_.on_first(overload, rate_ / measured_, tuning, now);
+  } else {
+    aim_.on_further(overload, tuning, now);
+  }
+}
+
 Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant now) {
-  const auto& [stretch, loss] = overload;
+  const auto& [stretch, loss, choked] = overload;
   Rate carried = stretch.rate();
   if (tuning.bytes_include_lost) carried = carried * (1 - std::clamp(loss, 0.0, 0.95));
 
   // Between samples with a short queue the link may have been idle, so they show only a lower bound.
-  if (loss == 0 && stretch.queue < 2 * tuning.queue_tolerated)
+  if (!choked && loss == 0 && stretch.queue < 2 * tuning.queue_tolerated)
     carried = std::max(carried, std::min(measured_, rate_ / aim_.part()) * 0.998);
 
+  // Loss is counted on few paths, and a sample that happens to show none would undo the news of a collapse.
+  if (now - collapse_.overflowed < 4 * tuning.reaction) carried = std::min(carried, measured_ * 1.03);
+
   // Without heavy loss it may be a stall, and the estimate at most halves.
-  const Rate before = stall_watch_.rate_a_reaction_ago(rate_, tuning, now);
+  const Rate from = choked && was_well_used() ? std::min(rate_, symptoms_.use()) : rate_;
+  const Rate before = stall_watch_.rate_a_reaction_ago(from, tuning, now);
   return std::max({carried, before / (loss > Symptoms::kLossHeavy ? 8 : 2), kRateMin});
 }
 
 void Capacity::end_drain() {
-  if (drain_->was_stall && aim_.overflowed_at() < drain_->since && !rival_.holds_queue())
-    measured_ = std::max(measured_, drain_->capacity_before);
+  const bool was_real = drain_->is_collapse || aim_.overflowed_at() >= drain_->since || rival_.holds_queue();
+  if (drain_->was_stall && !was_real) measured_ = std::max(measured_, drain_->capacity_before);
   rate_ = measured_ * aim_.part();
   drain_.reset();
 }

@@ -26,16 +26,27 @@ class Capacity {
   Rate steady() const;
   Instant congested_at() const { return congested_at_; }
 
+  // A well-used link has lost much of its capacity at once, too fast for the usual steering.
+  struct Collapse {
+    Instant noticed = kLongAgo;
+    Instant overflowed = kLongAgo;  // when its buffer was first seen to
+  };
+  const Collapse& last_collapse() const { return collapse_; }
+
  private:
   // From an overload until its queue is gone.
   struct Drain {
     Instant since;
     Rate capacity_before;
     bool was_stall = false;
+    bool is_collapse = false;
   };
 
+  bool was_well_used() const;
   bool is_hiccup(const Overload& overload, const Tuning& tuning) const;
   void back_off(const Overload& overload, const Tuning& tuning, Instant now);
+  void watch_for_collapse(const Overload& overload, Instant now);
+  void take_aim(const Overload& overload, bool is_first, const Tuning& tuning, Instant now);
   Rate read_off(const Overload& overload, const Tuning& tuning, Instant now);
   void end_drain();
   void climb(const LinkSample& sample, const Tuning& tuning);
@@ -49,6 +60,7 @@ class Capacity {
   Rate measured_;
   double climbed_;
   std::optional<Drain> drain_;
+  Collapse collapse_;
   Instant congested_at_ = kLongAgo;
 };
 

@@ -13,6 +13,9 @@ constexpr double kLossWithQueue = 0.02;
 // heartbeats' rate.
 constexpr double kDatagramsLostMin = 5;
 constexpr double kDatagramsPolicedMin = 25;
+constexpr Duration kUseMemory = 300ms;
+// Longer than a time slice, or than the queue that our own probing makes.
+constexpr Duration kQueueOfChoking = 16ms;
 
 }  // namespace
 
@@ -20,14 +23,23 @@ void Symptoms::add(const LinkSample& sample, const LinkTuning& tuning) {
   samples_.push_back(sample);
   if (samples_.size() > kSamplesKept) samples_.pop_front();
   const bool busy = sample.queue > tuning.queue_tolerated / 3;
+  if (!busy) use_ += (sample.rate() - use_) * std::min(1.0, ratio(sample.span, kUseMemory));
   busy_samples_ = busy ? std::min(busy_samples_ + 1, samples_.size()) : 0;
 }
 
 std::optional<Overload> Symptoms::standing_queue(Duration queue_least) const {
-  if (busy_samples_ < kSamplesToConvince) return std::nullopt;
+  const LinkSample& last = samples_.back();
+  const bool is_plain =
+      is_choked(last) || (last.loss() > 2 * kLossHeavy && last.datagrams_lost >= kDatagramsLostMin);
+  if (busy_samples_ < (is_plain ? kSamplesToConvince - 1 : kSamplesToConvince)) return std::nullopt;
   const LinkSample stretch = newest(busy_samples_ - 1);
-  if (lately().loss > kLossWithQueue) return Overload{stretch, stretch.loss() - loss_ambient_};
-  return stretch.queue > queue_least ? std::optional{Overload{stretch}} : std::nullopt;
+  const bool overflows = lately().loss > kLossWithQueue;
+  if (!overflows && stretch.queue <= queue_least) return std::nullopt;
+  return Overload{stretch, overflows ? stretch.loss() - loss_ambient_ : 0, is_choked(stretch)};
+}
+
+bool Symptoms::is_choked(const LinkSample& sample) const {
+  return sample.queue > kQueueOfChoking && sample.rate() < use_ * 0.8;
 }
 
 std::optional<Overload> Symptoms::judge_policer() {

@@ -11,7 +11,8 @@ namespace tallyrun::measure {
 // A stretch of time in which a link was given more than it carries.
 struct Overload {
   LinkSample stretch;
-  double loss = 0;  // beyond the ambient; zero if there was only a queue
+  double loss = 0;      // beyond the ambient; zero if there was only a queue
+  bool choked = false;  // the link carries much less than it did a moment ago
 };
 
 class Symptoms {
@@ -29,15 +30,19 @@ class Symptoms {
   // Takes the newest sample's loss for the link's nature, unless it had a queue.
   void learn_ambient_loss();
   double loss_ambient() const { return loss_ambient_; }
+  // What the link carried before its present queue formed.
+  Rate use() const { return use_; }
 
  private:
   LinkSample newest(std::size_t count) const;
   Overload lately() const;
+  bool is_choked(const LinkSample& sample) const;
 
   std::deque<LinkSample> samples_;
   // How many of the newest samples ended with a queue, and how many lost heavily.
   std::size_t busy_samples_ = 0, lossy_samples_ = 0;
   double loss_ambient_ = 0;
+  Rate use_;
 };
 
 }  // namespace tallyrun::measure

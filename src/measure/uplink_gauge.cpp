@@ -19,6 +19,14 @@ void UplinkGauge::on_passage(const Passage& passage) {
   }
 }
 
+void UplinkGauge::give_up_on_dropped(Duration round_trip, Instant now) {
+  bool overdue = false;
+  for (auto round = open_.rbegin(); round != open_.rend(); ++round) {
+    overdue |= round->has_shared_loss() && now - round->sent > round_trip + round->queue;
+    if (overdue) round->awaited = round->answered;
+  }
+}
+
 std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
   while (!open_.empty()) {
     const Round round = open_.front();
@@ -27,11 +35,9 @@ std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
     if (round.answered == 0) continue;
     const std::optional<Round> before = std::exchange(last_, round);
     if (!before) continue;
-    // Loss that only a minority of the witnesses sees is not the uplink's.
-    const bool shared_loss = 2 * round.lossy > round.answered;
     return LinkSample{(round.sent + round.queue) - (before->sent + before->queue), round.queue,
                       static_cast<double>(round.bytes_sent - before->bytes_sent), round.received,
-                      shared_loss ? round.lost : 0};
+                      round.has_shared_loss() ? round.lost : 0};
   }
   return std::nullopt;
 }

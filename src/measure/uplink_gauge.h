@@ -16,6 +16,10 @@ class UplinkGauge {
   void on_passage(const Passage& passage);
   // The next round that every witness has answered, or that has waited for `patience`.
   std::optional<LinkSample> poll(Duration patience, Instant now);
+  // Gives up on answers that an overflowing uplink has dropped, or they would hold up the news of it.
+  void give_up_on_dropped(Duration round_trip, Instant now);
+  // When the stamps of the last sample left.
+  Instant sampled_until() const { return last_ ? last_->sent : kLongAgo; }
 
  private:
   struct Round {
@@ -26,6 +30,9 @@ class UplinkGauge {
     std::size_t lossy = 0;
     Duration queue = Duration::max();
     double received = 0, lost = 0;
+
+    // Loss that only a minority of the witnesses sees is not the uplink's.
+    bool has_shared_loss() const { return 2 * lossy > answered; }
   };
 
   std::deque<Round> open_;

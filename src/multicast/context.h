@@ -94,6 +94,8 @@ struct Context {
   std::size_t memory_for_sending() const { return settings.memory_bytes / 8; }
   // Of one request. The rest of a larger one is refused.
   std::size_t answer_bytes_max() const { return std::max(memory_for_repairs() / 4, settings.datagram_bytes); }
+  // Sending and relaying keep what has left, in case it must go again, while they hold less than this.
+  std::size_t memory_to_spare() const { return std::min<std::size_t>(settings.memory_bytes / 16, 16 << 20); }
 };
 
 }  // namespace tallyrun::multicast

@@ -23,6 +23,8 @@ void Dispatcher::on_plan(Instant now) {
 }
 
 void Dispatcher::update_grants(Instant now) {
+  const Instant kept_from = memory() < context_.memory_to_spare() ? now - context_.timing.horizon : kNever;
+  for (auto& [id, lane] : lanes_) lane.forget_done(kept_from);
   grants_.update(lanes_, now);
   rate_ = std::min(grants_.granted(), plan_.ceiling);
   burst_bytes_ = burst_allowed();
@@ -53,6 +55,10 @@ void Dispatcher::send_again(Piece piece) {
   context_.counters.rerouted_bytes += piece.bytes.size();
   bytes_fresh_ += piece.bytes.size();
   fresh_.push_back(std::move(piece));
+}
+
+void Dispatcher::take_back(Relay::OwnChunks chunks) {
+  for (auto& [offset, bytes] : chunks) returned_.push_back({offset, std::move(bytes), /*relays_tried=*/1});
 }
 
 void Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant now) {
@@ -99,6 +105,8 @@ Piece Dispatcher::take(std::size_t bytes_max) {
   const bool is_fresh = returned_.empty();
   std::deque<Piece>& source = is_fresh ? fresh_ : returned_;
   Piece& head = source.front();
+  // What has been cut to fit a datagram before is not cut again.
+  if (!is_fresh) bytes_max = std::max(bytes_max, context_.settings.datagram_bytes);
   Piece piece{head.offset, head.bytes.part(0, std::min(bytes_max, head.bytes.size())), head.relays_tried};
   head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size()), head.relays_tried};
   if (is_fresh) {
@@ -124,7 +132,7 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
     pacer_.charge(size, now);
     audit_.on_assigned(relay, {piece.offset, piece.offset + piece.bytes.size()}, now);
     if (relay != context_.self()) return first_hop(relay, std::move(piece), now);
-    own_relay_.add_own(piece.offset, std::move(piece.bytes), now);
+    own_relay_.add_own(piece.offset, std::move(piece.bytes), now, /*late=*/piece.relays_tried > 0);
   }
   return std::nullopt;
 }

@@ -20,6 +20,8 @@ class Dispatcher {
   void publish(Offset offset, Slice block);
   // Bytes below dispatched_end, paced like fresh ones.
   void send_again(Piece piece);
+  // What our own relay has given back.
+  void take_back(Relay::OwnChunks chunks);
   void on_receipt(MemberId from, const RelayReceipt& receipt, Instant now);
   void on_request(MemberId from, Range range) { audit_.on_request(from, range); }
 

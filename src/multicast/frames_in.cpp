@@ -46,7 +46,13 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
     return;
   }
   context.counters.chunk_bytes_received += chunk.bytes.size();
-  if (chunk.leg == Leg::kFirstHop) relay.on_first_hop(chunk, arrival.at, now);
+  if (chunk.leg == Leg::kFirstHop) {
+    // A fresh first hop comes straight, so nothing later of its stream has been seen. A whole tail that
+    // goes round again must take its turn, though.
+    const bool late = chunk.offset < receiver.stream(chunk.origin).inflow.gaps().known_end() &&
+                      !context.peer(chunk.origin).report.respreading;
+    relay.on_first_hop(chunk, arrival.at, now, late);
+  }
   if (chunk.leg == Leg::kRepair) mender.on_chunk(arrival.from, chunk, now);
   (chunk.leg == Leg::kFirstHop || chunk.leg == Leg::kFanOut ? live_bytes : repair_bytes) +=
       chunk.bytes.size();

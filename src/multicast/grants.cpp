@@ -47,7 +47,7 @@ void Grants::grant(MemberId id, Route& route, double share, Instant now) {
   const bool is_own = id == context_.self();
   const Peer& relay = context_.peer(id);
   const RelayTerms& terms = is_own ? plan_.terms : *relay.report.terms;
-  const Duration queue = is_own ? own_relay_.queue_smoothed(now) : relay.relay_queue;
+  const Duration queue = is_own ? own_relay_.queue_told(now) : relay.relay_queue;
   const Duration round_trip = relay.path.round_trip();
   const Duration round_trip_onward = (is_own ? context_.report : relay.report).round_trip_max;
 
@@ -86,7 +86,8 @@ MemberId Grants::quickest(Instant now) const {
   Duration soonest = Duration::max();
   for (const auto& [id, route] : routes_) {
     if (!route.usable) continue;
-    const Duration queue = id == context_.self() ? own_relay_.queue() : context_.peer(id).relay_queue;
+    const Duration queue =
+        id == context_.self() ? own_relay_.queue() + own_relay_.doubt(now) : context_.peer(id).relay_queue;
     const Duration arrival = route.backlog.rate().time_for(route.backlog.debt(now)) + queue + route.distance;
     if (arrival >= soonest) continue;
     soonest = arrival;

@@ -41,8 +41,35 @@ void Lane::on_receipt(const RelayReceipt& receipt, const Timing& timing, Returne
   }
   answered_ = now;
   seen_end_ = std::max(seen_end_, receipt.seen_end);
-  for (const Range tickets : receipt.missing) close(tickets, &returned);
-  close({0, receipt.done_end}, nullptr);
+  for (const Range tickets : receipt.missing) {
+    return_done(tickets, returned);
+    close(tickets, &returned);
+  }
+  keep_done(receipt.done_end, now);
+}
+
+void Lane::keep_done(Ticket end, Instant now) {
+  for (Ticket ticket = first_open(); ticket < std::min(end, next_); ++ticket) {
+    const Handed& handed = open_[ticket - first_open()];
+    if (handed.copied || handed.piece.bytes.empty()) continue;
+    bytes_done_ += handed.piece.bytes.size();
+    done_.push_back({ticket, handed.piece, now});
+  }
+  close({0, end}, nullptr);
+}
+
+void Lane::return_done(Range tickets, Returned& returned) {
+  const auto is_before = [&](const Done& done) { return done.ticket < tickets.begin; };
+  for (auto done = std::partition_point(done_.begin(), done_.end(), is_before);
+       done != done_.end() && done->ticket < tickets.end; ++done) {
+    bytes_done_ -= done->piece.bytes.size();
+    if (!done->piece.bytes.empty()) returned.push_back(std::exchange(done->piece, {}));
+  }
+}
+
+void Lane::forget_done(Instant before) {
+  for (; !done_.empty() && done_.front().at < before; done_.pop_front())
+    bytes_done_ -= done_.front().piece.bytes.size();
 }
 
 Instant Lane::unseen_due(const Peer& relay, const Timing& timing) const {

@@ -35,7 +35,10 @@ class Lane {
   bool suspected(const Peer& relay) const { return suspected_ > std::max(answered_, relay.path.confirmed()); }
   std::size_t bytes_open() const { return bytes_open_; }
   // A copy shares its bytes with the original, and is counted where it is.
-  std::size_t memory() const { return bytes_open_ - bytes_copied_; }
+  std::size_t memory() const { return bytes_open_ - bytes_copied_ + bytes_done_; }
+
+  // What is done is kept for a moment: the relay may yet learn that its uplink dropped it.
+  void forget_done(Instant before);
 
  private:
   struct Handed {
@@ -43,10 +46,17 @@ class Lane {
     Instant at;
     bool copied = false;  // its copy is another lane's concern, so it is never returned
   };
+  struct Done {
+    Ticket ticket = 0;
+    Piece piece;  // empty once it is returned
+    Instant at;
+  };
 
   Ticket first_open() const { return next_ - open_.size(); }
   Duration answer_time(const Peer& relay, const Timing& timing) const;
   void close(Range tickets, Returned* returned);
+  void keep_done(Ticket end, Instant now);
+  void return_done(Range tickets, Returned& returned);
   Instant unseen_due(const Peer& relay, const Timing& timing) const;
   Instant silence_due(const Peer& relay, const Timing& timing) const;
 
@@ -55,6 +65,8 @@ class Lane {
   Ticket hedged_end_ = 0;
   std::deque<Handed> open_;
   std::size_t bytes_open_ = 0, bytes_copied_ = 0;
+  std::deque<Done> done_;
+  std::size_t bytes_done_ = 0;
   // The longest recent wait for a receipt, queues included, and the chunk that is being timed for it.
   Duration answer_time_{};
   std::optional<std::pair<Ticket, Instant>> timed_;

@@ -79,7 +79,10 @@ void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
 void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.horizon; }
 
 void Links::poll(Instant now) {
+  uplink_gauge_.give_up_on_dropped(witness_round_trip_ + context_.timing.reordering(), now);
   while (const auto sample = uplink_gauge_.poll(witness_round_trip_ + context_.timing.horizon / 2, now)) {
+    if (sample->queue <= context_.timing.link_queue_tolerated())
+      uplink_clear_until_ = uplink_gauge_.sampled_until();
     if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
   }
   if (now >= probe_due_) probe(now);
@@ -133,6 +136,12 @@ void Links::judge_host(Instant now) {
     const double growth = wait < context_.timing.horizon / 20 ? 1.2 : 1.04;
     host_limit_ = host_limit_ < downlink ? host_limit_ * growth : kUnlimited;
   }
+}
+
+// The first reading of a collapse is rough, and what we send next must get through: it is the news of it.
+Rate Links::sending_rate(Instant now) const {
+  const bool unsure = now - uplink_.last_collapse().overflowed < 2 * uplink_tuning().reaction;
+  return uplink_.rate() * (unsure ? 0.55 : 1);
 }
 
 Rate Links::intake() const {

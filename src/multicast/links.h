@@ -24,6 +24,10 @@ class Links {
   Instant next_deadline() const { return probe_due_; }
 
   const measure::Capacity& uplink() const { return uplink_; }
+  const measure::Capacity& downlink() const { return downlink_; }
+  Rate sending_rate(Instant now) const;
+  // What was sent until then is known to have met no queue.
+  Instant uplink_clear_until() const { return uplink_clear_until_; }
   // Stream bytes that this node can take in.
   Rate intake() const;
   // Fills in what the report says of the links.
@@ -47,6 +51,7 @@ class Links {
   Instant probe_due_;
   Duration probe_interval_{};
   Duration witness_round_trip_{};
+  Instant uplink_clear_until_ = kLongAgo;
   Instant blind_until_ = kLongAgo;
 
   Counters counted_;

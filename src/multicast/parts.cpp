@@ -12,7 +12,7 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                    report.stream_end = own_end();
                    report.lateness = lateness.value();
                    report.gathering = !dispatcher.dispatched_end();
-                   if (report.terms) report.terms->queue = relay.queue_smoothed(at);
+                   if (report.terms) report.terms->queue = relay.queue_told(at);
                    heartbeat.planned = plan.rate * plan.share_of(addressee.id);
                    heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
                    echoes.on_sending(addressee.id, heartbeat, at);
@@ -71,6 +71,7 @@ void Multicast::Parts::poll(Instant now) {
   hand_on_spliced(now);
   if (now >= std::min(replan_due, rates_due)) replan(now);
   links.poll(now);
+  follow_uplink(now);
   follow_downlink(now);
   heartbeats.poll(now);
   for (const auto& [to, text] : std::exchange(letters, {}))
@@ -79,7 +80,7 @@ void Multicast::Parts::poll(Instant now) {
   relay.poll(now);
   dispatcher.poll(now);
   requester.poll(now);
-  uplink.poll(links.uplink().rate(), now);
+  uplink.poll(links.sending_rate(now), now);
   respread.poll();
   awake_by = std::max(now, next_deadline());
 }

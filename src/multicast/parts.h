@@ -8,6 +8,7 @@
 #include "measure/lateness.h"
 #include "multicast/catch_up.h"
 #include "multicast/echoes.h"
+#include "multicast/flood.h"
 #include "multicast/gate.h"
 #include "multicast/gossip.h"
 #include "multicast/heartbeats.h"
@@ -41,6 +42,10 @@ struct Multicast::Parts {
   void replan(Instant now);
   void describe_self(Instant now);
   void judge_backlog(Instant now);
+
+  // In reflexes.cpp.
+  void follow_uplink(Instant now);
+  void follow_flood(Instant now);
   void follow_downlink(Instant now);
 
   Context context;
@@ -59,6 +64,7 @@ struct Multicast::Parts {
   Requester requester{context, receiver, mender};
   RepairServer repair_server{context, receiver};
   CatchUp catch_up;
+  Flood flood;
   Gossip gossip{context, receiver};
   Uplink uplink{context, dispatcher, relay, repair_server};
 
@@ -68,6 +74,7 @@ struct Multicast::Parts {
   Instant replan_due;
   Instant rates_due = kNever;
   Instant awake_by = kNever;
+  Instant uplink_collapsed = kLongAgo;
   Instant alarmed = kLongAgo;
   std::optional<Instant> retiring_since;
   measure::Lateness lateness;

@@ -126,6 +126,16 @@ void Receiver::on_lost(MemberId origin, Range range, Instant now) {
   });
 }
 
+void Receiver::lose_patience(Duration patience, Instant now) {
+  const Duration sooner = std::exchange(patience_, patience) - patience;
+  for (const MemberId origin : unfinished_) {
+    stream(origin).inflow.gaps().change({0, kOffsetMax}, [&](Gap& gap) {
+      if (gap.attempts == 0) gap.due -= sooner;
+    });
+  }
+  gap_due_ = now;
+}
+
 void Receiver::on_claim(MemberId from, MemberId origin, Offset end, Instant now) {
   if (!is_gathered(origin)) return;
   const Timing& timing = context_.timing;

@@ -24,6 +24,8 @@ class Receiver {
   void on_group(Instant now);
   // How long a chunk may be later than its successors before we ask for it.
   void set_patience(Duration patience) { patience_ = patience; }
+  // As set_patience, but also for the gaps that are waiting already.
+  void lose_patience(Duration patience, Instant now);
 
   void on_chunk(MemberId from, const Chunk& chunk, Instant now);
   void on_sent(const Sent& sent, Instant now);

@@ -8,12 +8,13 @@ void Relay::on_plan(Rate capacity, bool meets_everyone, Instant now) {
   change_queue(0, now);
   capacity_ = capacity;
   receivers_.clear();
-  std::size_t seeing_loss = 0, seeing_heavy_loss = 0;
+  std::size_t seeing_loss = 0, seeing_heavy_loss = 0, flooded = 0;
   const auto add = [&](const Peer& peer) {
     if (!context_.is_live(peer, now) || peer.report.muted) return;
     receivers_.push_back(peer.id);
     seeing_loss += peer.report.sees_loss ? 1 : 0;
     seeing_heavy_loss += peer.report.sees_heavy_loss ? 1 : 0;
+    flooded += peer.report.flooded ? 1 : 0;
   };
   std::vector<bool> is_neighbour(context_.peers.size());
   for (const MemberId id : context_.neighbours) is_neighbour[index_of(id)] = true;
@@ -22,8 +23,11 @@ void Relay::on_plan(Rate capacity, bool meets_everyone, Instant now) {
   }
   std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
                 [&](MemberId id) { add(context_.peer(id)); });
-  recalling_ = seeing_loss > 0;
+  recalling_ = seeing_loss > 0 || now - collapsed_ < 4 * context_.timing.horizon;
   recalling_twice_ = 4 * seeing_heavy_loss > receivers_.size();
+  // Only while there are enough others for them to fetch it from.
+  sparing_flooded_ = 4 * flooded <= receivers_.size();
+  forget_gone(now - context_.timing.horizon);
 }
 
 void Relay::change_queue(std::ptrdiff_t bytes, Instant now) {
@@ -39,39 +43,32 @@ Duration Relay::queue_smoothed(Instant now) const {
                           std::exp(-ratio(now - queue_changed_, context_.timing.horizon / 6)));
 }
 
-void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now) {
+void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool late) {
   const ByteView bytes = chunk.bytes;
   RelayClient& client = clients_[chunk.origin];
   // After a stall of ours, the origin has long sent it another way.
   const bool stale = now - arrived > context_.timing.given_up();
   const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
   // The origin may not have heard yet that we have restarted, or stepped down.
-  if (stale || full || !context_.report.terms) {
+  if (stale || full || !context_.report.terms || is_shedding(now)) {
     client.on_refused(chunk.ticket, now);
     (full ? context_.counters.bytes_dropped_for_memory : context_.counters.stale_relay_bytes) += bytes.size();
   } else {
     client.on_taken(chunk.ticket, now);
-    change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
-    queue_.push_back({chunk.origin, chunk.offset, Slice::copy_of(bytes), now, chunk.ticket});
+    enqueue({chunk.origin, chunk.offset, Slice::copy_of(bytes), now, chunk.ticket, late}, now);
   }
   receipts_due_ = std::min(receipts_due_, client.receipt_due());
 }
 
-void Relay::add_own(Offset offset, Slice bytes, Instant now) {
-  change_queue(static_cast<std::ptrdiff_t>(bytes.size()), now);
-  queue_.push_back({context_.self(), offset, std::move(bytes), now});
+void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late) {
+  enqueue({context_.self(), offset, std::move(bytes), now, std::nullopt, late}, now);
 }
 
-void Relay::on_woken(Instant now) {
-  std::erase_if(queue_, [&](const Entry& entry) {
-    if (entry.origin == context_.self()) return false;
-    change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
-    context_.counters.stale_relay_bytes += entry.bytes.size();
-    return true;
-  });
-  for (Entry& entry : round_.entries) entry.ticket.reset();
-  for (auto& [origin, client] : clients_) client.abandon();
-  receipts_due_ = now;
+void Relay::enqueue(Entry entry, Instant now) {
+  change_queue(static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+  const auto is_late = [](const Entry& other) { return other.late; };
+  const auto place = entry.late ? std::partition_point(queue_.begin(), queue_.end(), is_late) : queue_.end();
+  queue_.insert(place, std::move(entry));
 }
 
 void Relay::begin_round(Instant now) {
@@ -103,17 +100,20 @@ void Relay::board(TrainBuilder& train, std::size_t datagrams) {
     round_.entries.push_back(std::move(head));
     queue_.pop_front();
   } else {
-    round_.entries.push_back({head.origin, head.offset, head.bytes.part(0, added), head.queued_at});
+    round_.entries.push_back({head.origin, head.offset, head.bytes.part(0, added), head.at});
     head.offset += added;
     head.bytes = head.bytes.after(added);
   }
 }
 
 void Relay::end_round(Instant now) {
-  for (const Entry& entry : round_.entries) {
+  forget_gone(now - context_.timing.horizon);
+  for (Entry& entry : round_.entries) {
     change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
-    if (entry.ticket) clients_[entry.origin].on_done(*entry.ticket);
+    if (entry.ticket)
+      entry.late ? clients_[entry.origin].on_left() : clients_[entry.origin].on_done(*entry.ticket);
     if (recalling_) recall({entry.origin, {entry.offset, entry.offset + entry.bytes.size()}});
+    remember(std::move(entry), now);
   }
   round_.entries.clear();
   if (!to_recall_.empty() || !to_recall_again_.empty())
@@ -131,10 +131,15 @@ void Relay::recall(const Sent& sent) {
   }
 }
 
-// Most receivers get the round's own train. An origin is spared its own bytes, and behind a congested
-// path a receiver is only told of some rounds, and fetches them from its neighbours.
+// Behind a flooded downlink or a congested path, a receiver is only told of a round, and fetches it nearby.
+bool Relay::is_told_only(const Peer& receiver) {
+  return (receiver.report.flooded && sparing_flooded_) ||
+         (receiver.core.congested() && !context_.random.chance(receiver.core.part_to_send()));
+}
+
+// Most receivers get the round's own train. An origin is spared its own bytes.
 Slice Relay::train_for(const Peer& receiver) {
-  const bool told_only = receiver.core.congested() && !context_.random.chance(receiver.core.part_to_send());
+  const bool told_only = is_told_only(receiver);
   const auto is_its_own = [&](const Entry& entry) { return entry.origin == receiver.id; };
   if (!told_only && std::none_of(round_.entries.begin(), round_.entries.end(), is_its_own))
     return round_.train;
@@ -152,7 +157,7 @@ Slice Relay::train_for(const Peer& receiver) {
 }
 
 bool Relay::is_overdue(Instant now) const {
-  return !round_.entries.empty() && now - round_.entries.front().queued_at > context_.timing.horizon / 2;
+  return !round_.entries.empty() && now - round_.entries.front().at > context_.timing.horizon / 2;
 }
 
 std::optional<Train> Relay::next_train(Instant now) {
@@ -176,7 +181,7 @@ void Relay::poll(Instant now) {
   receipts_due_ = kNever;
   for (auto& [origin, client] : clients_) {
     if (client.receipt_due() <= now)
-      context_.send(origin, client.receipt(queue_smoothed(now), context_.timing, now));
+      context_.send(origin, client.receipt(queue_told(now), context_.timing, now));
     receipts_due_ = std::min(receipts_due_, client.receipt_due());
   }
 }

@@ -50,9 +50,19 @@ void RelayClient::on_refused(Ticket ticket, Instant now) {
 }
 
 void RelayClient::on_done(Ticket ticket) {
-  --held_;
+  on_left();
   if (ticket < seen_end_) done_end_ = std::max(done_end_, ticket + 1);
+}
+
+void RelayClient::on_left() {
+  --held_;
   receipts_owed_ = kMentions;
+}
+
+void RelayClient::give_back(Ticket ticket) {
+  miss({ticket, ticket + 1}, kLongAgo);
+  receipts_owed_ = kMentions;
+  receipt_due_ = kLongAgo;
 }
 
 void RelayClient::abandon() {

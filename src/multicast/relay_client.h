@@ -11,6 +11,10 @@ class RelayClient {
   void on_taken(Ticket ticket, Instant now);
   void on_refused(Ticket ticket, Instant now);
   void on_done(Ticket ticket);
+  // One that was taken has left the queue out of turn, so those before it may still be waiting.
+  void on_left();
+  // Even if it was reported as done.
+  void give_back(Ticket ticket);
   // Gives back all that was taken and is not done.
   void abandon();
 

@@ -23,7 +23,7 @@ void Multicast::Parts::replan(Instant now) {
     replan_due = now + context.timing.heartbeat;
   }
   rates_due = kNever;
-  receiver.set_patience(chunk_patience(context, now));
+  if (!flood.is_losing()) receiver.set_patience(chunk_patience(context, now));
   const Plan& plan = planner.plan();
   relay.on_plan(plan.terms.capacity, context.report.terms || plan.share_of(context.self()) > 0, now);
   dispatcher.on_plan(now);
@@ -57,22 +57,6 @@ void Multicast::Parts::judge_backlog(Instant now) {
   const bool far_behind = requester.backlog_bytes() > context.memory_for_receiving() / 4;
   const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
   report.muted = below_floor || (far_behind && (report.muted || overflowing));
-}
-
-void Multicast::Parts::follow_downlink(Instant now) {
-  Report& report = context.report;
-  const Rate intake = links.intake();
-  live_inflow.add_since_last(static_cast<double>(std::exchange(live_bytes, 0)), now);
-  repair_inflow.add_since_last(static_cast<double>(std::exchange(repair_bytes, 0)), now);
-  const Rate before = std::exchange(report.intake, catch_up.for_live(intake, repair_inflow.rate(now)));
-  // When our downlink binds and shrinks, its buffer cannot wait for the next heartbeats.
-  if (report.intake < before * 0.97 && report.intake < planner.plan().total &&
-      now - alarmed > context.timing.heartbeat / 2) {
-    alarmed = now;
-    heartbeats.hurry_all();
-  }
-  // Repairs get what the live streams leave, and always a little.
-  requester.set_rate(std::max(intake * 0.95 - live_inflow.rate(now), intake * 0.1), now);
 }
 
 }  // namespace tallyrun::multicast

@@ -11,7 +11,7 @@ Status Multicast::status(Instant now) const {
                 .limit = plan.limit,
                 .limiting_member = plan.limiting_member,
                 .round_trip_max = context.timing.horizon,
-                .relay_queue = parts.relay.queue_smoothed(now),
+                .relay_queue = parts.relay.queue_told(now),
                 .memory_bytes = parts.receiver.memory() + parts.relay.memory() + parts.dispatcher.memory() +
                                 parts.repair_server.memory() + parts.mender.memory(),
                 .counters = context.counters};
