@@ -28,7 +28,22 @@ void Dispatcher::update_grants(Instant now) {
   grants_.update(lanes_, now);
   rate_ = std::min(grants_.granted(), plan_.ceiling);
   burst_bytes_ = burst_allowed();
-  pacer_.set_rate(rate_ * (plan_.downlink_overflows ? kPaceWithoutBursts : kPaceWithBursts), 0s, now);
+  pacer_.set_rate(pace(), 0s, now);
+}
+
+// A block that is long for its stream leaves faster than the stream, as far as relays and downlinks can bear.
+Rate Dispatcher::pace() const {
+  const Rate for_block = Rate::of(context_.block_bytes_usual, context_.timing.horizon / 4);
+  return std::max(rate_ * (plan_.downlink_overflows ? kPaceWithoutBursts : kPaceWithBursts),
+                  std::min({for_block, grants_.capacity() / 2, plan_.intake_least / 10}));
+}
+
+// Half of the relay's round. On a small uplink less, or the train would pass for a standing queue.
+std::size_t Dispatcher::train_bytes(MemberId relay) const {
+  const Timing& timing = context_.timing;
+  const double bytes = std::min(grants_.capacity_of(relay).bytes_in(timing.fan_out_round() / 2),
+                                context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2));
+  return context_.datagrams_for(bytes) * static_cast<std::size_t>(context_.datagram_payload() - kTicketBytes);
 }
 
 double Dispatcher::burst_allowed() const {
@@ -124,9 +139,7 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
     // Where every relay seems too slow, one piece could go round them for ever, and ahead of all others.
     const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
     const MemberId relay = is_shunned ? context_.self() : grants_.quickest(now);
-    const std::size_t datagrams =
-        context_.datagrams_for(grants_.capacity_of(relay).bytes_in(context_.timing.fan_out_round() / 2));
-    Piece piece = take(datagrams * static_cast<std::size_t>(context_.datagram_payload() - kTicketBytes));
+    Piece piece = take(train_bytes(relay));
     const auto size = static_cast<double>(piece.bytes.size());
     grants_.charge(relay, size, now);
     pacer_.charge(size, now);

@@ -41,6 +41,8 @@ class Dispatcher {
  private:
   void update_grants(Instant now);
   double burst_allowed() const;
+  Rate pace() const;
+  std::size_t train_bytes(MemberId relay) const;
   Piece take(std::size_t bytes_max);
   Train first_hop(MemberId relay, Piece piece, Instant now);
 

@@ -7,11 +7,14 @@ namespace {
 
 // Until a relay has heard that we want more, we take only some of what it has left: others do too.
 constexpr double kUnclaimedOfOwn = 0.7;
-constexpr double kUnclaimedOfOthers = 0.3;
+constexpr double kUnclaimedOfOthers = 0.2;
 // Even of a full relay, or a stream that starts would have nothing until the next plans.
 constexpr double kUnclaimedMin = 0.05;
 // Keeps an idle relay's pressure a divisor.
 constexpr double kPressureMin = 0.01;
+// A relay with room may have heard of only some of the streams that are just swelling, so what was announced
+// does not buy all of it.
+constexpr double kPressureAssumed = 0.8;
 // However long the queue, e^-6 of a grant is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
 
@@ -64,12 +67,14 @@ Rate Grants::planned_part(bool is_own, const RelayTerms& terms, double share) co
   const double part = share / std::max(terms.pressure, kPressureMin);
   const double left = (1 - terms.pressure) * (is_own ? kUnclaimedOfOwn : kUnclaimedOfOthers);
   const Rate unclaimed = terms.capacity * std::max(left, kUnclaimedMin);
-  return std::min({plan_.allowance * part, plan_.rate_announced * part + unclaimed, terms.capacity});
+  const Rate announced = plan_.rate_announced * share / std::max(terms.pressure, kPressureAssumed);
+  return std::min({plan_.allowance * part, announced + unclaimed, terms.capacity});
 }
 
 // How a relay's queue scales our grant. In the exponent, the loop's gain does not depend on how far the
 // plan is off; over two round trips, it does not oscillate. A swing that one of our own blocks explains
-// is answered more gently, or the relay would stand idle between large blocks.
+// is answered more gently, or the relay would stand idle between large blocks. Twice the target is
+// answered more sharply.
 double Grants::correction(Duration queue, Duration round_trip) const {
   const Timing& timing = context_.timing;
   const Duration block_time =
@@ -77,7 +82,10 @@ double Grants::correction(Duration queue, Duration round_trip) const {
   const Duration response = std::max(timing.horizon * 2 / 3, 2 * round_trip);
   const Duration excess = queue - timing.relay_queue_target();
   const Duration explained = std::min(excess, block_time);
-  const double exponent = ratio(explained, response + 2 * block_time) + ratio(excess - explained, response);
+  const Duration unexplained = excess - explained;
+  const Duration alarming = std::max<Duration>(unexplained - timing.relay_queue_target(), 0s);
+  const double exponent = ratio(explained, response + 2 * block_time) + ratio(unexplained, response) +
+                          ratio(alarming, timing.horizon);
   return std::exp(-std::min(kCorrectionMax, exponent));
 }
 

@@ -15,6 +15,8 @@ struct Plan {
   Rate allowance;       // its fair rate if it wanted more
   Rate ceiling;         // what its own uplink and the downlinks allow, even if relays have room
   Rate intake_least = kUnlimited;
+  // Set while this origin should bear its part of the overhead, down to the rate that the others get.
+  std::optional<Rate> squeezed_to;
   bool contended = false;
   bool has_room = false;            // for second copies, with slack left on every link
   bool downlink_overflows = false;  // the narrowest one is nearly full, and losing datagrams
@@ -55,6 +57,7 @@ class Planner {
   void find_bottlenecks(const Network& network);
   void share_out(const Network& network);
   void find_headroom(std::vector<plan::Site> sites, Rate own_max);
+  void find_squeeze(const Network& network);
   void hold_back_if_isolated(std::size_t live, Instant now);
   Rate relay_capacity() const;
   void name_limit();

@@ -40,7 +40,9 @@ void Planner::solve_rates(Instant now) {
   const Rate own_max = restrain_hampered(network);
   find_bottlenecks(network);
   share_out(network);
+  find_squeeze(network);
   find_headroom(std::move(network.sites), own_max);
+  if (plan_.squeezed_to) plan_.ceiling = std::min(plan_.ceiling, std::max(*plan_.squeezed_to, plan_.rate));
   hold_back_if_isolated(live, now);
   name_limit();
   plan_.terms.capacity = live == 1 ? kUnlimited : relay_capacity();
@@ -84,6 +86,27 @@ void Planner::share_out(const Network& network) {
   for (std::size_t i = 0; i < fair.size(); ++i) plan_.fair_rates[index_of(network.members[i])] = fair[i];
   plan_.total = std::accumulate(fair.begin(), fair.end(), Rate{});
   plan_.rate = fair[0];
+}
+
+// Where several downlinks are full, their own members' streams come first, and the rest share a small
+// difference of large numbers. If those members got all they ask for, the rest would bear all the overhead.
+void Planner::find_squeeze(const Network& network) {
+  const auto rate_of = [&](std::size_t i) { return plan_.fair_rates[index_of(network.members[i])]; };
+  const auto load_of = [&](std::size_t i) { return (plan_.total - rate_of(i)) / network.sites[i].downlink; };
+  plan_.squeezed_to.reset();
+  if (load_of(0) < kDownlinkTight) return;
+
+  bool another_is_full = false;
+  std::optional<Rate> level;
+  for (std::size_t i = 1; i < network.sites.size(); ++i) {
+    const plan::Site& site = network.sites[i];
+    if (load_of(i) > 0.99) {
+      another_is_full = true;
+    } else if (rate_of(i) < site.demand * 0.99 && site.weight > 0) {
+      level = std::max(level.value_or(kTrickle), rate_of(i) * (network.sites[0].weight / site.weight));
+    }
+  }
+  if (another_is_full) plan_.squeezed_to = level;
 }
 
 // Solves twice more: as if we wanted all that we can send, and then as if the others' uplinks had no end.

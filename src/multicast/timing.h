@@ -36,7 +36,7 @@ struct Timing {
   Duration reordering() const { return horizon / 50; }
   Duration probe_interval() const { return horizon / 10; }
   Duration link_queue_tolerated() const { return std::max<Duration>(horizon / 36, 5ms); }
-  Duration relay_softness() const { return horizon / 16; }
+  Duration relay_softness() const { return horizon / 12; }
   Duration liveness() const { return 4 * heartbeat + horizon; }
 };
 

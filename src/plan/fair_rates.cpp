@@ -5,8 +5,9 @@
 namespace tallyrun::plan {
 namespace {
 
-// The part of an equal, weighted split that guarded_rates reserves for each origin.
-constexpr double kGuardedPart = 0.25;
+// The part of an equal, weighted split that guarded_rates reserves for each origin. It costs the total at
+// most half as much.
+constexpr double kGuardedPart = 0.1;
 
 // What one origin's rate may be, and how fast it rises between the two.
 struct Bounds {

@@ -154,8 +154,8 @@ TEST(FairRates, GiveAWeightOfZeroOnlyWhatIsLeft) {
 TEST(GuardedRates, FeedTheOriginThatTwoNarrowDownlinksWouldStarve) {
   const std::vector<Site> sites{{{100}, {10}, {100}}, {{100}, {10}, {100}}, {{100}, {100}, {100}}};
   EXPECT_NEAR(fair_rates(sites)[2].bytes_per_second, 0, kTolerance);
-  EXPECT_GT(guarded_rates(sites)[2], Rate{0.8});
-  EXPECT_GT(total_of(guarded_rates(sites)), 0.95 * optimum(sites).bytes_per_second);
+  EXPECT_GT(guarded_rates(sites)[2], Rate{0.3});
+  EXPECT_GT(total_of(guarded_rates(sites)), 0.98 * optimum(sites).bytes_per_second);
 }
 
 TEST(GuardedRates, FitTheTreesStarveNobodyAndCostLittle) {
@@ -164,7 +164,7 @@ TEST(GuardedRates, FitTheTreesStarveNobodyAndCostLittle) {
     const std::vector<Site> sites = draw_sites(seed);
     const std::vector<Rate> rates = guarded_rates(sites);
     ASSERT_TRUE(trees_can_carry(sites, rates));
-    ASSERT_GE(total_of(rates), 0.875 * optimum(sites).bytes_per_second - kTolerance);
+    ASSERT_GE(total_of(rates), 0.95 * optimum(sites).bytes_per_second - kTolerance);
     if (std::ranges::any_of(sites, [](const Site& site) { return site.downlink == Rate{}; })) continue;
     for (std::size_t site = 0; site < sites.size(); ++site) {
       ASSERT_EQ(rates[site] > Rate{}, std::min(sites[site].uplink, sites[site].demand) > Rate{});

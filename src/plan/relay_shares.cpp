@@ -18,7 +18,7 @@ constexpr double kPriceStep = 0.15;
 constexpr int kPriceMaxInSoftness = 30;
 
 // Some of every stream goes elsewhere, so that a burst has somewhere to spread.
-double direct_max(double block_length) { return std::clamp(0.95 - 0.5 * block_length, 0.2, 0.7); }
+double direct_max(double block_length) { return std::clamp(0.95 - 0.8 * block_length, 0.1, 0.6); }
 
 void add_to(std::vector<RelayShare>& shares, MemberId relay, double fraction) {
   const auto found =
