@@ -2,6 +2,7 @@
 //
 // Bursts overflow a shallow buffer well below the capacity. If the rate that we asked for was too much
 // although the link carries more, then we aim that much lower, and lower still while it does not help.
+// Each queue that loses nothing lets us aim a little higher again.
 #pragma once
 
 #include "measure/symptoms.h"
@@ -16,8 +17,7 @@ class Aim {
   // `asked`: our rate when the overload began, as a part of the capacity.
   void on_first(const Overload& overload, double asked, const LinkTuning& tuning, Instant now) {
     if (overload.loss > 0) overflowed_at_ = now;
-    const bool shallow = now - overflowed_at_ < kOverflowMemory;
-    take(std::min(kHighest, shallow ? asked - tuning.overshoot : part_ + 0.02), overload, now);
+    take(std::min(kHighest, overload.loss > 0 ? asked - tuning.overshoot : part_ + 0.01), overload, now);
   }
 
   void on_further(const Overload& overload, const LinkTuning& tuning, Instant now) {
@@ -28,17 +28,13 @@ class Aim {
     take(in_vain ? part_ - std::clamp(overload.loss / 2, 0.01, 0.05) : part_, overload, now);
   }
 
-  void start_afresh() {
-    part_ = kHighest;
-    overflowed_at_ = kLongAgo;
-  }
+  void start_afresh() { part_ = kHighest; }
 
   double part() const { return part_; }
   Instant overflowed_at() const { return overflowed_at_; }
 
  private:
   static constexpr double kLowest = 0.85;
-  static constexpr Duration kOverflowMemory = 5s;
 
   void take(double part, const Overload& overload, Instant now) {
     part_ = std::max(part, kLowest);
