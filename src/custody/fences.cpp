@@ -19,7 +19,8 @@ void Fences::on_note(MemberId peer, const Note& note, Instant now) {
 
   // A counter goes back only by the word of an incarnation that has heard everyone, or waived this node.
   memory.counter = note.claim && note.claim->settled ? note.counter : std::max(memory.counter, note.counter);
-  if (!note.claim || note.claim->settled) {
+  const bool is_late = note.counter < memory.counter;
+  if ((!note.claim || note.claim->settled) && !is_late) {
     memory.consumers = note.consumers;
     memory.forgotten = false;
   }
@@ -56,13 +57,17 @@ bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, I
 void Fences::on_testimony(MemberId witness, const Testimony& testimony, Instant now) {
   const MemberId origin = testimony.inquiry.origin;
   if (origin == context_.self) return;
-  const PeerMemory memory = keeper_.latest().peer(origin);
+  PeerMemory memory = keeper_.latest().peer(origin);
   if (witness == origin && testimony.agrees && at(origin).in_doubt) at(origin).confirmed = memory.promised;
-  const bool superseded = !memory.settled || testimony.promised > memory.promised;
-  if (is_silent(origin, now) && superseded &&
-      testimony.synced > std::max(memory.limit, receiver_.taken(origin).offset)) {
-    receiver_.set_gate(origin, {memory.promised, testimony.synced}, now);
+  if (!is_silent(origin, now) || testimony.synced <= std::max(memory.limit, receiver_.taken(origin).offset))
+    return;
+  if (memory.settled && testimony.promised <= memory.promised) {
+    // It may have settled without that member. This node then answers it anew, in case it comes back.
+    if (!receiver_.stuck(origin)) return;
+    memory.settled = false;
+    keeper_.change(now).set_peer(origin, memory);
   }
+  receiver_.set_gate(origin, {memory.promised, testimony.synced}, now);
 }
 
 void Fences::describe(MemberId peer, Note& note) const {

@@ -93,6 +93,26 @@ TEST_F(ShortRewind, DoesNoHarmIfTheHolderIsBackBeforeTheNextBatch) {
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 
+TEST_F(ShortRewind, LosesNothingIfTheOriginDiesBeforeTheNextBatch) {
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.kill(0);
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({1, 2, 3}, 0, {"a"}));
+}
+
+TEST_F(ShortRewind, DoesNoHarmIfTheTailSpreadsWhileTheOriginIsCutOff) {
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.isolate({0});
+  ASSERT_TRUE(network.run_until_read({1, 2, 3}, 0, {"a"}));
+  network.isolate({4});
+  ASSERT_TRUE(network.run_until([&] { return network.state(0) == custody::State::kRecovering; }));
+  network.heal();
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
 TEST_F(ShortRewind, DoesNoHarmIfARestartNeedsEveryone) {
   network.settings.custody.restart_needs_everyone = true;
   network.start(0);

@@ -215,6 +215,22 @@ TEST_F(Thief, TheOldBlocksStillReachAWipedMember) {
   EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
 }
 
+// No lie is needed for that: a datagram may be late.
+TEST_F(Liar, DoesNotMakeItsConsumersForgottenWithAnOldNote) {
+  std::optional<custody::Answer> answer;
+  network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.notes) {
+      if (peer == member_at(0)) answer = custody::parse_note(text).value().answer;
+    }
+  };
+  for (const Note& note : {Note{.counter = 100, .consumers = 1}, Note{.counter = 99},
+                           Note{.claim = custody::Claim{.incarnation = 1ULL << 40}}}) {
+    tell(0, note);
+    network.run(2s);
+  }
+  EXPECT_EQ(answer.value().consumers, 1);
+}
+
 TEST_F(Liar, IsNamedIfAStartWaitsForItsRoster) {
   answer_claims([](Note& note) { note.roster_version = 99; });
   restart(0);

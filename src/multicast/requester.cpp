@@ -179,7 +179,8 @@ Duration Requester::patience_with(MemberId holder, const Gap& gap, Instant now) 
   const Duration horizon = context_.timing.horizon;
   const Duration slack = is_small(gap) ? horizon / 6 : horizon * 2 / 3;
   const Peer& peer = context_.peer(holder);
-  return peer.path.round_trip() + context_.timing.grace(peer.report.lateness) +
+  // One false stamp can make a round trip of any length.
+  return std::min(peer.path.round_trip(), 2 * horizon) + context_.timing.grace(peer.report.lateness) +
          holders_.backlog(holder, now) + std::min(context_.downlink_queue, horizon) +
          slack * (1 + std::min(gap.attempts, 8) / 2);
 }

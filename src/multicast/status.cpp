@@ -11,6 +11,7 @@ Status Multicast::status(Instant now) const {
                 .limit = plan.limit,
                 .limiting_member = plan.limiting_member,
                 .round_trip_max = context.timing.horizon,
+                .heartbeat_period = context.timing.heartbeat,
                 .relay_queue = parts.relay.queue_told(now),
                 .memory_bytes = parts.receiver.memory() + parts.relay.memory() + parts.dispatcher.memory() +
                                 parts.repair_server.memory() + parts.mender.memory(),

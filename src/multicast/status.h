@@ -45,6 +45,7 @@ struct Status {
   Limit limit = Limit::kDemand;       // what holds this origin back
   MemberId limiting_member{};         // for kDownlink
   Duration round_trip_max{};
+  Duration heartbeat_period{};
   Duration relay_queue{};
   std::size_t memory_bytes = 0;
   Counters counters;
