@@ -38,6 +38,14 @@ bool Stream::has_branches() const {
   return std::any_of(entries.begin(), entries.end(), [&](const Entry& entry) { return !has(entry); });
 }
 
+ledger::Sequence Stream::first_in_doubt() const {
+  ledger::Sequence first = UINT64_MAX;
+  for (const Entry& entry : entries) {
+    if (may_fork && !has(entry)) first = std::min(first, entry.block.header.first_sequence);
+  }
+  return first;
+}
+
 Submission& Chronicle::add(ledger::HashedBatch hashed) {
   const ledger::Digest digest = hashed.digest;
   return submissions_.try_emplace(digest, Submission{std::move(hashed)}).first->second;

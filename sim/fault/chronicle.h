@@ -58,6 +58,8 @@ struct Stream {
   // Whether blocks that the origin has synced, of any branch, have these bytes there.
   bool had_synced(Offset offset, ByteView bytes) const;
   bool has_branches() const;
+  // The first sequence on which members may differ, if the stream may have forked.
+  ledger::Sequence first_in_doubt() const;
 };
 
 class Chronicle {

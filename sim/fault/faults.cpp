@@ -55,7 +55,8 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
   std::vector<std::pair<Disk*, Disk::Backup>> backups;
   for (Disk* disk : disks_of(member, disks)) backups.emplace_back(disk, disk->backup());
   world_.trace.say(Detail::kFaults, "{} is backed up", member);
-  later(age, [=, this, taken_at = world_.timeline.now(), replacements = replacements_[member]] {
+  later(age, [=, this, taken_at = world_.timeline.now(), roster = world_.machine(member).roster(),
+              replacements = replacements_[member]] {
     if (replacements != replacements_[member]) return;
     note(member, fmt::format("has {} rewound", name_of(disks)), length);
     hold(member, length);
@@ -64,6 +65,7 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
     if (disks == Disks::kReplicas) return;
     world_.oracle.record(member).rewound_at = world_.timeline.now();
     world_.oracle.record(member).rewound_to = taken_at;
+    world_.oracle.record(member).rewound_roster = roster;
   });
 }
 

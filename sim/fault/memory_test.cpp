@@ -4,7 +4,6 @@
 namespace tallyrun::sim::fault {
 namespace {
 
-// Once a block that waited in the origin's own relay queue counted against nothing.
 TEST(SmallMemory, IsKeptToWhileAHugeBlockLeavesAndOthersArrive) {
   constexpr std::size_t kPayloadBytes = 200'000;
   fault::Setup setup = plain_setup(3);

@@ -22,6 +22,7 @@ struct Record {
   Moment replicas_harmed_at = kNone;
   std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of it
+  std::shared_ptr<const ledger::Roster> rewound_roster;  // which it had when that copy was made
   Moment waived_at = kNone;
   std::set<MemberId> waived;       // alive, at any time
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
@@ -32,6 +33,9 @@ struct Record {
   bool was_misled = false;      // then doubted a disk that had come to no harm
   bool has_complained = false;  // with a notice of severity error
   bool was_named = false;       // for misconduct, in an honest member's status
+  std::set<MemberId> unheard;   // by its own word, when it last settled
+  std::map<MemberId, Moment> unheard_at;  // the last time that it settled without each
+  Duration lease_max{};
   custody::State state{};
   std::map<MemberId, Offset> trimmed_until;  // by origin
 };
@@ -84,6 +88,7 @@ class Oracle {
   // Those who had to hold the block, and are still members.
   std::vector<MemberId> audience_of(const Entry& entry);
   bool has_held(MemberId member, const Entry& entry);
+  void on_settled(MemberId member, std::string_view text);
   void check_trim(MemberId trimmer, Entry& entry);
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
 

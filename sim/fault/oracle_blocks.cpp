@@ -4,8 +4,9 @@
 namespace tallyrun::sim::fault {
 namespace {
 
-// The design's limit: a rewind of less than this may go unnoticed while every holder of the tail is silent.
-constexpr Duration kShortRewind = 10s;
+// The design's limit: a rewind of less than a lease may go unnoticed while every holder of the tail is
+// silent. A batch that was admitted at the lease's end is sealed a little later.
+Duration short_rewind_of(const Record& record) { return std::min<Duration>(record.lease_max + 1s, 10s); }
 
 }  // namespace
 
@@ -103,6 +104,11 @@ bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
     return true;
   }
   if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;
+  // One that has lost its promise may have taken the block from another since.
+  const auto was_unheard = [&](MemberId holder) {
+    return own.unheard.contains(holder) || was_waived(holder) || record(holder).forgot_at >= own.rewound_at;
+  };
+  if (!std::all_of(holders.begin(), holders.end(), was_unheard)) return false;
   const auto was_disturbed = [&](MemberId member) { return record(member).disturbed_until > own.rewound_at; };
   return own.cut_off_until > own.rewound_at || world_.setup.weather.loss > 0 ||
          std::all_of(holders.begin(), holders.end(), was_disturbed);
@@ -117,29 +123,41 @@ bool Oracle::may_have_missed_rewind(MemberId member, Moment deed) {
   });
   // A node saves only under a lease, so its last block tells how long it went on after the copy was made.
   const Moment last_saved_at = world_.chronicle.stream(member).chain.back()->sealed_at;
-  return last_saved_at - own.rewound_to < kShortRewind || witness_rewound;
+  return last_saved_at - own.rewound_to < short_rewind_of(own) || witness_rewound;
 }
 
 bool Oracle::may_have_met_the_other_half(MemberId member, Moment deed) {
   const Record& own = record(member);
-  std::vector<MemberId> peers = world_.members();
-  std::erase(peers, member);
-  const auto disturbed_after = [&](Moment moment) {
-    return std::count_if(peers.begin(), peers.end(),
-                         [&](MemberId peer) { return record(peer).disturbed_until > moment; });
+  if (own.rewound_at < deed || world_.machine(member).settings().custody.restart_needs_everyone) return false;
+  const auto was_split = [&](const ledger::Roster& roster) {
+    std::size_t peers = 0, disturbed = 0, unheard = 0;
+    for (const ledger::Member& peer : roster.members) {
+      if (peer.id == member) continue;
+      const Moment until = record(peer.id).disturbed_until;
+      const auto missed = own.unheard_at.find(peer.id);
+      const bool has_left = !world_.registry.is_member(peer.id);
+      ++peers;
+      disturbed += has_left || until > own.rewound_to;
+      unheard +=
+          has_left || (until > own.rewound_at && missed != own.unheard_at.end() && missed->second >= deed);
+    }
+    return peers % 2 == 0 && disturbed == peers && 2 * unheard >= peers;
   };
-  const std::ptrdiff_t count = std::ssize(peers);
-  return own.rewound_at >= deed && count % 2 == 0 && disturbed_after(own.rewound_to) == count &&
-         2 * disturbed_after(own.rewound_at) >= count &&
-         !world_.machine(member).settings().custody.restart_needs_everyone;
+  return was_split(*world_.registry.roster()) || (own.rewound_roster && was_split(*own.rewound_roster));
 }
 
 bool Oracle::most_were_harmed_since(Moment moment) {
-  const std::vector<MemberId> members = world_.members();
+  std::vector<MemberId> members = world_.members();
   const auto forgot = [&](MemberId member) {
-    return record(member).dead || record(member).forgot_at >= moment;
+    return record(member).dead || record(member).forgot_at >= moment || !world_.registry.is_member(member);
   };
-  return 2 * std::count_if(members.begin(), members.end(), forgot) > std::ssize(members);
+  const auto most_forgot = [&] {
+    return 2 * std::count_if(members.begin(), members.end(), forgot) > std::ssize(members);
+  };
+  if (most_forgot()) return true;
+  // What a member knew leaves with it.
+  for (const ledger::Member& former : world_.registry.roster()->former_members) members.push_back(former.id);
+  return most_forgot();
 }
 
 void Oracle::check_contents(const Entry& entry) {

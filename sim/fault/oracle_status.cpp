@@ -1,3 +1,4 @@
+#include "custody/periods.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -9,11 +10,21 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
     past.was_misled = true;
     world_.trace.count("limit: a lie made a node doubt its disk");
   }
-  if (notice.topic == "start") {
-    for (Entry* entry : world_.chronicle.stream(member).chain)
-      entry->was_gone_at_start = !entry->trimmed && holders_of(*entry).empty();
-  }
+  if (notice.topic == "start") on_settled(member, notice.text);
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
+}
+
+// The text ends with the names of those who did not answer, or with the first few of them.
+void Oracle::on_settled(MemberId member, std::string_view text) {
+  for (Entry* entry : world_.chronicle.stream(member).chain)
+    entry->was_gone_at_start = !entry->trimmed && holders_of(*entry).empty();
+  Record& own = record(member);
+  own.unheard.clear();
+  for (const ledger::Member& peer : world_.machine(member).roster()->members) {
+    const bool named = text.ends_with(" " + peer.name) || text.find(" " + peer.name + ",") != text.npos;
+    if (named || text.ends_with(" more")) own.unheard.insert(peer.id);
+  }
+  for (const MemberId peer : own.unheard) own.unheard_at[peer] = world_.timeline.now();
 }
 
 void Oracle::inspect(Machine& machine) {
@@ -28,6 +39,9 @@ void Oracle::inspect(Machine& machine) {
   if (status.custody.counters.blocks_mended > 0) trace.count("repair: a block mended");
   if (status.custody.counters.blocks_rejected > 0) trace.count("repair: a block rejected");
   if (status.multicast.counters.bytes_dropped_for_memory > 0) trace.count("repair: bytes dropped for memory");
+
+  const custody::Periods periods{status.multicast.heartbeat_period, status.multicast.round_trip_max};
+  record(member).lease_max = std::max(record(member).lease_max, periods.lease());
 
   const engine::Settings& settings = machine.settings();
   trace.expect(
@@ -57,7 +71,7 @@ void Oracle::check_trim(MemberId trimmer, Entry& entry) {
   Trace& trace = world_.trace;
   const MemberId origin = entry.origin();
   entry.trimmed = true;
-  if (world_.chronicle.stream(origin).may_fork) return;
+  if (entry.tip.next_sequence > world_.chronicle.stream(origin).first_in_doubt()) return;
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
   const Duration retention = world_.machine(origin).settings().custody.retention;

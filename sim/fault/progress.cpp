@@ -13,13 +13,6 @@ Statuses statuses_of_running(World& world) {
   return statuses;
 }
 
-custody::StreamStatus stream_in(const custody::Status& status, MemberId origin) {
-  const auto found =
-      std::find_if(status.streams.begin(), status.streams.end(),
-                   [&](const custody::StreamStatus& stream) { return stream.origin == origin; });
-  return found == status.streams.end() ? custody::StreamStatus{} : *found;
-}
-
 // Whether members hold different blocks of one height.
 bool is_split(World& world, MemberId origin) {
   std::set<std::uint64_t> heights;
@@ -131,6 +124,13 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
 }
 
 }  // namespace
+
+custody::StreamStatus stream_in(const custody::Status& status, MemberId origin) {
+  const auto found =
+      std::find_if(status.streams.begin(), status.streams.end(),
+                   [&](const custody::StreamStatus& stream) { return stream.origin == origin; });
+  return found == status.streams.end() ? custody::StreamStatus{} : *found;
+}
 
 std::string lack_of_progress(World& world, std::optional<MemberId> except_origin) {
   const Statuses statuses = statuses_of_running(world);

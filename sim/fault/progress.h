@@ -5,6 +5,9 @@
 
 namespace tallyrun::sim::fault {
 
+// Empty if the member does not know of that origin.
+custody::StreamStatus stream_in(const custody::Status& status, MemberId origin);
+
 // Every running member serves, has answered its producers, and has delivered all that any of them holds.
 // A stream that has forked, or lost the last copy of a block, must be reported instead.
 std::string lack_of_progress(World& world, std::optional<MemberId> except_origin = {});

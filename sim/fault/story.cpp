@@ -50,14 +50,14 @@ class Story {
   void settle(std::string_view promise, std::optional<MemberId> babbler = {}) {
     for (Producer& producer : world_.producers) producer.produce(1, 300ms);
     world_.expect_soon(promise, [=, this, deadline = world_.timeline.now() + kPatience] {
-      operate();
+      operate(world_.timeline.now() > deadline - kPatience / 2);
       if (!babbler || world_.timeline.now() < deadline) return lack_of_progress(world_);
       world_.trace.count("limit: a babbler held up its own stream");
       return lack_of_progress(world_, babbler);
     });
   }
 
-  void operate() {
+  void operate(bool is_overdue) {
     faults_.spread_roster();
     // The chronicle learns that a lost block is given up only from the block that replaces it.
     for (Producer& producer : world_.producers) {
@@ -68,6 +68,7 @@ class Story {
       const custody::Status status = world_.machine(member).status().custody;
       std::vector<MemberId> dead = status.waiting_for;
       std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
+      if (is_overdue) waive_holders_of_ruins(member, status);
       if (!dead.empty() && (status.state == custody::State::kRecovering || lacks_witnesses(member)))
         faults_.waive(member, dead);
     }
@@ -146,6 +147,23 @@ class Story {
         if (high_water.ok()) world_.oracle.on_high_water(member, producer, *high_water);
       }
     }
+  }
+
+  // A recovering origin waits for the operator if the only copy of its tail is damaged.
+  void waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
+    if (status.state != custody::State::kRecovering) return;
+    const Offset end = stream_in(status, origin).retained.end;
+    for (const Entry& entry : world_.chronicle.stream(origin).entries) {
+      if (entry.range().begin == end && !world_.oracle.holders_of(entry).empty()) return;
+    }
+    std::vector<MemberId> holders = status.waiting_for;
+    std::erase_if(holders, [&](MemberId holder) {
+      Machine& machine = world_.machine(holder);
+      return !machine.is_up() || stream_in(machine.status().custody, origin).damaged_bytes == 0;
+    });
+    if (holders.empty()) return;
+    world_.trace.count("limit: the only copy of a tail was damaged");
+    faults_.waive(origin, holders);
   }
 
   // A member that has lost its memory, or doubted it, is no witness of another's start.

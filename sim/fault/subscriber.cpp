@@ -127,7 +127,9 @@ bool Subscriber::is_true_of(MemberId origin, const absl::Status& error) const {
   const ledger::Position at = cursor_.of(origin);
   const bool trimmed = absl::IsOutOfRange(error) && at.next < stream.first_untrimmed();
   const bool astray = absl::IsFailedPrecondition(error) && world_.oracle.is_astray(origin, at);
-  return trimmed || astray || stream.may_fork;
+  const bool forked =
+      (absl::IsOutOfRange(error) || absl::IsFailedPrecondition(error)) && at.next >= stream.first_in_doubt();
+  return trimmed || astray || forked;
 }
 
 // An error must be true of some stream. The ledger then takes that stream up again where it can.
