@@ -17,6 +17,7 @@ before any code. To begin, read the first three.
 | [A stalled relay](stalled-relays.md) | When is a chunk sent another way? |
 | [Repair from the nearest holder](loss-repair.md) | Resend or parity, and from whom? |
 | [Catching up without making it worse](catching-up.md) | How does a member come back to a full network? |
+| [Why a huge batch stood still](huge-batches.md) | What starves one large batch in a full network? |
 | [All pairs talk, but few pairs meet](hubs-and-couriers.md) | How do a thousand members hear of each other? |
 
 ## Keeping batches
@@ -26,6 +27,7 @@ before any code. To begin, read the first three.
 | [A save takes two syncs](torn-or-damaged.md) | Was a bad last record torn, or damaged? |
 | [Shared segments](segments-and-index.md) | How are a thousand streams stored and found? |
 | [Retries, when most numbers are never saved](retries-with-gaps.md) | How is a repeat known, in bounded space? |
+| [Where a removed member's stream ends](removed-members.md) | Who may say that a stream, or a key, is over? |
 | [The short rewind cannot be closed](short-rewinds.md) | Can a node always tell that its disk is old? |
 
 ## The process

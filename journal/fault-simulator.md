@@ -58,22 +58,43 @@ loss could have brought a refused batch back. The simulated disk cannot show tha
 - Failing seeds kept "passing" after unrelated changes, since every change moves every seed. Debug on a copy of the binary.
   The first regression test for the flood passed without the fix, too; run each against the old code.
 
-## Still open
-
-The ordeal demands progress of the hostile member too, and about one seed in 10,000 fails there: a member that never stops
-sending garbage can stall its own stream, and one that floods can starve itself of repairs. In the traces that were read, no
-honest member's stream was held up at an honest member. The check stays as it is.
-
 ## 100,000 seeds
 
 At ab5c403, 99,992 passed and 8 failed, at 0.07 s of processor time each. Any change to the protocol draws other runs from the same
-seeds, so these replay only at that commit.
+seeds, so these replay only at that commit. The next section has what became of them.
 
 | seeds | what broke | what we know |
 | --- | --- | --- |
 | 83128 | a refusal is true | A waiver had forked the stream, and the halted origin said "already saved" of a batch that is in only one of its histories. Fixed: it now says that it is halted, and the seed passes at ab5c403 with that fix. |
-| 24446 | progress despite a hostile member | Not examined; probably the case above. |
+| 24446 | progress despite a hostile member | Not examined. |
 | 58864, 94361 | progress after the storm | The only copy of a recovering origin's stream was damaged. It waits for an operator, as documented. |
 | 43396 | the same | A rewound origin went on without the holder of its tail, and then died. The tail stays with that holder: the documented hole. |
 | 42774, 62839 | the same | Memory for less than two blocks. The second was still creeping forward, at 11% loss. Not fixed. |
 | 75140 | the same | Of two members, one had a full disk and trimmed without room to store the checkpoint. It restarted, the origin lost both disks, and so no copy of the checkpoint was left. Not fixed: it needs room that is set aside for the record. |
+
+## The second hunt
+
+At one failure in 12,000, plain seeds are a slow way to find more: 24,000 at d0a2709 found nothing. So we forced one corner at a time, with a
+private change to the draws: memory for one or two blocks with lasting loss, a hostile member, rewinds out of sight, roster changes with wipes.
+Between one in 170 and one in 2,000 of those seeds failed.
+
+| what went wrong | cause | fix | test |
+| --- | --- | --- | --- |
+| A checkpoint was lost with a full disk. | The node trimmed although it could not store it. | It does not, and sets room aside beforehand. | `FullDisk.…` |
+| Damage was never mended on a slow path. | Each attempt was given a lease, and only whole blocks are kept. | An attempt goes on while bytes come. | `Recovery.ABlockThatTakesLong…` |
+| With little memory, two streams stood for good. | Each had been favoured in turn, and left most of a block behind. | The favoured stream evicts the other. | `SmallReceiver.…` |
+| The multicast seemed to pass its memory limit. | A hedged chunk was counted twice. | Once. | `ThreeChunksHanded.BytesThatWereCopied…` |
+| One member never asked for a gap again. | A stamp from before a reboot made a round trip of half an hour, and the request waited that long. | The wait is bounded. | `Requester.SoonAsksAgain…` |
+| The tail of a rewound origin that then died stayed with its one holder. | A settled fence never gave way. | It does after a lease of silence, and the origin is answered anew if it returns. | `ShortRewind.LosesNothingIf…` |
+| A named consumer was forgotten without a word. | A late note set the count of consumers back. | A note with an older counter does not. | `Liar.DoesNotMakeItsConsumers…` |
+
+Four failures were the simulator's own, and it now expects what [the guarantees](../docs/guarantees.md) say.
+
+- A member that sends garbage as its own stream can hold that stream up, and no receiver could tell. That was every hostile-member failure that we traced,
+  but for two with tiny memory. The stream is let off only after the whole 120 s, and must arrive once the garbage ends.
+- An origin whose tail has only a damaged copy waits for the operator. The simulated one now waives that holder, after 60 s.
+- A member that joined later was taken to hold checkpoints that it never got.
+- The even split, and the loss of most members' memory, were judged by the newest roster alone.
+
+**Still slow.** With about 100 kB of memory, a holder serves one datagram for each request, and under 10% loss a block of that size can take more
+than the 120 s. A node has at least 27 MB, so we left it.

@@ -32,13 +32,23 @@ has a member that says whatever a test likes. The first eight were shown by a te
 a node that has lost its disk and hears only forgetful peers counts its starts from one again, so its incarnation could be the lower. The
 test passed because it saved until the heights met. A recovery with a waiver now leaps ahead, and the test saves nothing more.
 
+## Fixed later
+
+| who | could | now | test |
+| --- | --- | --- | --- |
+| a thief of an older key | extend or halt that member's stream | [the roster retires the key](removed-members.md) at a height | `Thief.…` |
+| a client | make any call | roles, by the name in its certificate | `Access.EachRoleOpensItsOwnCallsAndNoOthers` |
+| a courier | keep a dead member alive, or bring back its old notes | a carried heartbeat must echo a recent one of the addressee's | `Hoarder.…` |
+| a member | put off a repair for half an hour, with one false stamp | the wait is bounded | `Requester.SoonAsksAgain…` |
+
+The echo costs four bytes a heartbeat, and no hashing. A clock in the tag would have cost none, but nodes trust no clock. Were the echo required of
+a member's very first heartbeat too, a thousand members would need another five seconds to find each other; so that one counts, without its note.
+
 ## Left, and stated in [the threat model](../docs/guarantees.md#threat-model)
 
-- **A retired key is good at any height.** To bound it, the roster must say at which height each key ended, which changes its format and
-  which the operator does not know. A rule in the receiver alone would not stop a false proof of a fork. Taking the key off the roster
-  after trimming closes it (`Liar.CanHaltAStreamWithItsRetiredKeyOnly…`).
-- **The API has no roles and no fair shares.** Both need a client's identity, and on loopback there is none.
+- **Relays do not police an origin's share.** A member that ignores its share can as well flood the others' downlinks itself, so a rule in the
+  relay would close nothing, and would refuse honest bursts.
+- **Roles need TLS, and clients of one role have no fair shares.** On plain loopback a client has no identity.
 - **The operator's key cannot be changed in service.** Each member can change it in its file (`RosterChange.ToAnotherOperator…`). After
   a theft that is the only sound way, since the thief could sign a handover too.
-- **A courier can repeat a post**: its tag covers nothing that the addressee chose. That needs a change on the wire. Found by reading, not tried.
 - **HTTP does not check the host name.** Probes and scrapers come under names that the node does not know.

@@ -1,0 +1,34 @@
+# Where a removed member's stream ends
+
+## The problem
+
+Removing a member closed its stream on every node at once. What one member held of it, the others never got; a new or wiped
+node got nothing; damage was not mended; and a subscriber waited in silence. Those were saved batches. The fault simulator did not
+notice, because it asked for progress only of present members' streams. The first four `Departure` tests failed.
+
+Nobody could trim that stream either, since only its origin signs checkpoints.
+
+## Options
+
+Only the last was built.
+
+- **The roster that removes also pins the end.** One step, but the operator signs before the member has stopped. Every batch that is
+  saved in between would be cut off, and so would a tail that only one member has yet.
+- **Nodes agree on the end.** It takes a fence and an answer from every member, as in a start. It still leaves a node that joins after
+  the trimming with no signature that it could check.
+- **First treat it as a dead origin, and close it afterwards.** Fences, witnesses, checkpoints and mending already even out a dead
+  origin's stream, so removal needs only that they go on. Once the stream has come to rest, `roster close` copies its end from a node into the roster.
+  That end, signed by the operator, tells subscribers, and can serve as the last checkpoint.
+
+The operator can be wrong. So blocks past the end are hidden, not deleted, their holder raises an alarm, and the end can be moved.
+
+## Retired keys are the same question
+
+A key that was replaced had to stay good at any height, because the roster did not say where it ended. `roster retire-keys` takes a
+height from a node in the same way. A height alone was not enough: a thief could still sign two old blocks, and halt the stream with
+that proof. So a retired key proves no fork (`Thief.CannotHaltTheStream`).
+
+We did not let receivers decide by themselves that keys never go back. An origin that crashes before it has stored the new roster does
+go back, and would then stop its own stream.
+
+Both bounds are appended to the roster's canonical form only where they exist, so every earlier roster keeps its signature.
