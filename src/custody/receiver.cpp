@@ -34,25 +34,27 @@ void Receiver::on_candidates(std::vector<multicast::Extract> candidates) {
     const MemberId origin = next->origin;
     Stream& stream = at(origin);
     const bool wanted = stream.open && !stream.paused && stream.verdict == Verdict::kNone;
-    std::vector<Slice> run;
+    std::vector<multicast::Extract> run;
     for (std::size_t bytes = 0; next != candidates.end() && next->origin == origin && bytes < kRunBytesMax;
          ++next) {
       if (!wanted || next->offset != stream.expected) continue;
       stream.expected += next->bytes.size();
       bytes += next->bytes.size();
-      run.push_back(std::move(next->bytes));
+      run.push_back(std::move(*next));
     }
     if (!run.empty()) check(origin, std::move(run));
   }
 }
 
-void Receiver::check(MemberId origin, std::vector<Slice> run) {
+void Receiver::check(MemberId origin, std::vector<multicast::Extract> run) {
   const std::uint64_t id = next_check_++;
   at(origin).checks.push_back({id, run.size()});
   context_.run(
       Lane::kCompute,
       [roster = context_.roster, origin, run = std::move(run)] {
-        return verify_run(roster->network, *roster->find_present_or_former(origin), run);
+        std::vector<Slice> blocks;
+        for (const multicast::Extract& candidate : run) blocks.push_back(candidate.settled());
+        return verify_run(roster->network, *roster->find_present_or_former(origin), blocks);
       },
       [this, origin, id](std::vector<ledger::HashedBlock> verified, Instant now) {
         std::list<Check>& checks = at(origin).checks;

@@ -73,7 +73,7 @@ class Receiver {
   Stream& at(MemberId origin) { return streams_.at(index_of(origin)); }
   Lane lane_of(MemberId origin) const { return origin == context_.self ? Lane::kOriginLog : Lane::kReplicas; }
 
-  void check(MemberId origin, std::vector<Slice> run);
+  void check(MemberId origin, std::vector<multicast::Extract> run);
   void take_checked(MemberId origin, Instant now);
   Verdict take(Stream& stream, Check& check, std::vector<ledger::HashedBlock>& taken);
   void append(MemberId origin, std::vector<ledger::HashedBlock> blocks);

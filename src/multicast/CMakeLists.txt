@@ -1,1 +1,1 @@
-tallyrun_library(multicast USES base plan measure PkgConfig::sodium)
+tallyrun_library(multicast USES absl::inlined_vector base plan measure PkgConfig::sodium)

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/rate.h"
+#include "multicast/mould.h"
 
 namespace tallyrun::multicast {
 
@@ -18,6 +19,8 @@ struct Arrival {
   // The change in how many of the sender's datagrams are missing, by the seal's counter:
   // k after a gap of k, and -1 for a late one that fills a gap.
   int missed = 0;
+  // If not null, it holds the datagram, and may be kept in place of a copy. The caller bounds that memory.
+  const Slice* storage = nullptr;
 };
 
 // Datagrams to seal and send to one peer now, in order. They lie back to back, and all but the last
@@ -32,6 +35,13 @@ struct Extract {
   MemberId origin{};
   Offset offset = 0;
   Slice bytes;
+  std::shared_ptr<Mould> mould;  // may be null
+
+  // From any thread. If Arrivals had a storage, only the size of `bytes` may be used until then.
+  const Slice& settled() const {
+    if (mould) mould->settle();
+    return bytes;
+  }
 };
 
 // Asks for stored bytes of a stream, for a peer. To be answered with Multicast::on_read, always.

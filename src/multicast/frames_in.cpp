@@ -56,8 +56,8 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
   if (chunk.leg == Leg::kRepair) mender.on_chunk(arrival.from, chunk, now);
   (chunk.leg == Leg::kFirstHop || chunk.leg == Leg::kFanOut ? live_bytes : repair_bytes) +=
       chunk.bytes.size();
-  if (!splicer.is_continued_by(arrival.from, chunk)) hand_on_spliced(now);
-  splicer.add(arrival.from, chunk);
+  if (!splicer.is_continued_by(arrival.from, chunk, arrival.storage)) hand_on_spliced(now);
+  splicer.add(arrival.from, chunk, arrival.storage);
 
   // When a burst is lost, so are the hints about it. If the origin sent it, it lay just before this chunk.
   constexpr int kBurst = 8;
@@ -68,7 +68,7 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
 }
 
 void Multicast::Parts::hand_on_spliced(Instant now) {
-  splicer.flush([&](MemberId from, const Chunk& chunk) { receiver.on_chunk(from, chunk, now); });
+  splicer.flush([&](MemberId from, const Spliced& chunk) { receiver.on_chunk(from, chunk, now); });
 }
 
 void Multicast::Parts::on_request(MemberId from, const Request& request, Instant now) {

@@ -8,9 +8,15 @@ constexpr std::size_t kBlockBytesMin = 32;
 // Smaller blocks are joined while their pieces are still in the cache.
 constexpr std::size_t kMouldBytesMin = 128 << 10;
 
+Slice joined(ByteView first, const Scattered& rest) {
+  return Slice::build(first.size() + rest.size(), [&](MutableByteView to) {
+    rest.copy_to(std::copy(first.begin(), first.end(), to.data()));
+  });
+}
+
 }  // namespace
 
-Inflow::Taken Inflow::add(const Chunk& chunk, MemberId from, Room room, Instant gap_due, Instant now) {
+Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instant gap_due, Instant now) {
   Range range = chunk.range();
   if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_end_, range.end});
   Taken taken;
@@ -33,7 +39,7 @@ Inflow::Taken Inflow::add(const Chunk& chunk, MemberId from, Room room, Instant 
       taken.bytes_without_room += gap.range.size();
       return false;
     }
-    keep(gap.range.begin, chunk.bytes.subspan(gap.range.begin - chunk.offset, gap.range.size()), from,
+    keep(gap.range.begin, chunk.bytes.part(gap.range.begin - chunk.offset, gap.range.size()), from,
          chunk.leg != Leg::kHearsay);
     taken.bytes += gap.range.size();
     return true;
@@ -51,20 +57,20 @@ Inflow::Taken Inflow::add(const Chunk& chunk, MemberId from, Room room, Instant 
 }
 
 // Crumbs join the piece before them. Their overhead could otherwise keep a block from ever fitting.
-void Inflow::keep(Offset offset, ByteView bytes, MemberId from, bool answerable) {
+void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool answerable) {
   memory_ += bytes.size();
   if (const auto next = bytes.size() < 4 * kPieceBytes ? pieces_.lower_bound(offset) : pieces_.begin();
       next != pieces_.begin()) {
     auto& [begin, held] = *std::prev(next);
     if (begin + held.bytes.size() == offset && held.bytes.size() < 16 * kPieceBytes && held.from == from &&
         held.answerable == answerable) {
-      Bytes joined(held.bytes.view().begin(), held.bytes.view().end());
-      joined.insert(joined.end(), bytes.begin(), bytes.end());
-      held.bytes = Slice::copy_of(joined);
+      if (mould_) mould_->settle();
+      held.bytes = joined(held.bytes.view(), bytes);
       return;
     }
   }
-  Slice kept = mould_ && mould_->fits(offset, bytes) ? mould_->pour(offset, bytes) : Slice::copy_of(bytes);
+  const bool fits = mould_ && mould_->fits({offset, offset + bytes.size()});
+  Slice kept = fits ? mould_->pour(offset, std::move(bytes)) : joined({}, bytes);
   pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, answerable});
   memory_ += kPieceBytes;
 }
@@ -85,6 +91,7 @@ void Inflow::on_origin_claim(Offset end, Duration moment, Instant now) {
 }
 
 void Inflow::drop_pieces_from(Offset offset) {
+  if (mould_ && offset < mould_->range().end) break_mould();
   const auto first = pieces_.lower_bound(offset);
   for (auto piece = first; piece != pieces_.end(); ++piece)
     memory_ -= piece->second.bytes.size() + kPieceBytes;
@@ -103,7 +110,6 @@ void Inflow::shed_from(Offset offset, Instant now) {
 void Inflow::forget_pieces(Instant now) {
   if (!pieces_.empty()) wary_end_ = std::max(wary_end_, cut_ + kLengthBytes);
   drop_pieces_from(cut_);
-  mould_.reset();
   head_bytes_.reset();
   head_is_false_ = false;
   progressed_ = now;
@@ -119,12 +125,14 @@ void Inflow::copy_out(MutableByteView to) const {
 
 void Inflow::make_mould(std::size_t bytes_max) {
   const std::size_t size = head_bytes_.value_or(0);
-  if (!mould_ && size >= kMouldBytesMin && size <= bytes_max) mould_.emplace(Range{cut_, head_end()});
+  if (!mould_ && size >= kMouldBytesMin && size <= bytes_max)
+    mould_ = std::make_shared<Mould>(Range{cut_, head_end()});
 }
 
 // Or each piece in it would keep all of it alive, uncounted.
 void Inflow::break_mould() {
   if (!mould_) return;
+  mould_->settle();
   const auto end = pieces_.lower_bound(mould_->range().end);
   for (auto piece = pieces_.begin(); piece != end; ++piece)
     piece->second.bytes = Slice::copy_of(piece->second.bytes.view());
@@ -151,13 +159,14 @@ void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candi
 
 void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now) {
   const Offset end = cut_ + size;
-  Mould mould = mould_ ? *std::exchange(mould_, std::nullopt) : Mould{{cut_, end}};
-  Candidate candidate{cut_, mould.block(), {}, now};
+  std::optional<Mould> made_now;
+  Mould& mould = mould_ ? *mould_ : made_now.emplace(Range{cut_, end});
+  Candidate candidate{{origin_, cut_, mould.block(), std::move(mould_)}, {}, now};
   while (!pieces_.empty() && pieces_.begin()->first < end) {
     auto piece = pieces_.extract(pieces_.begin());
     Held& held = piece.mapped();
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
-    mould.pour(used.begin, held.bytes.view().first(used.size()));
+    mould.make_sure_of(used.begin, held.bytes.view().first(used.size()));
     std::vector<Source>& sources = candidate.sources;
     if (held.answerable && !sources.empty() && sources.back().from == held.from &&
         sources.back().range.end == used.begin) {
@@ -174,7 +183,7 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
     }
   }
   memory_ += kPieceBytes;
-  candidates.push_back({origin_, cut_, candidate.bytes});
+  candidates.push_back(candidate);
   candidates_.push_back(std::move(candidate));
   cut_ = end;
   head_bytes_.reset();
@@ -184,7 +193,7 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
 bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
   while (!candidates_.empty() && accepted_ + candidates_.front().bytes.size() <= end) {
     const Candidate& candidate = candidates_.front();
-    testimony_.compare(candidate.offset, candidate.bytes.view(), verdict.liars);
+    testimony_.compare(candidate.offset, candidate.settled().view(), verdict.liars);
     verdict.bytes += candidate.bytes.size();
     verdict.waited = now - candidate.cut_at;
     accepted_ += candidate.bytes.size();
@@ -197,7 +206,7 @@ bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
 void Inflow::reject(Instant now) {
   if (candidates_.empty()) return;
   const Candidate& wrong = candidates_.front();
-  testimony_.record(wrong.offset, wrong.bytes.view(), wrong.sources);
+  testimony_.record(wrong.offset, wrong.settled().view(), wrong.sources);
   wary_end_ = std::max(wary_end_, wrong.offset + wrong.bytes.size());
   for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + kPieceBytes;
   candidates_.clear();
@@ -214,9 +223,14 @@ void Inflow::for_each_held(Range range, const std::function<void(Offset, Slice)>
     const Range part = range.within({offset, offset + bytes.size()});
     if (!part.empty()) visit(part.begin, bytes.part(part.begin - offset, part.size()));
   };
+  const auto overlaps = [&](Range other) { return !range.within(other).empty(); };
   if (range.begin < cut_) {
-    for (const Candidate& candidate : candidates_) offer(candidate.offset, candidate.bytes);
+    for (const Candidate& candidate : candidates_) {
+      if (overlaps({candidate.offset, candidate.offset + candidate.bytes.size()}))
+        offer(candidate.offset, candidate.settled());
+    }
   }
+  if (mould_ && overlaps(mould_->range())) mould_->settle();
   auto piece = pieces_.upper_bound(range.begin);
   if (piece != pieces_.begin()) --piece;
   for (; piece != pieces_.end() && piece->first < range.end; ++piece)

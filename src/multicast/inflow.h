@@ -9,7 +9,7 @@
 #include "multicast/events.h"
 #include "multicast/frames.h"
 #include "multicast/gaps.h"
-#include "multicast/mould.h"
+#include "multicast/splicer.h"
 #include "multicast/testimony.h"
 
 namespace tallyrun::multicast {
@@ -30,7 +30,7 @@ class Inflow {
     std::size_t bytes_without_room = 0;
   };
   // `gap_due`: when to ask for any gap that this chunk reveals.
-  Taken add(const Chunk& chunk, MemberId from, Room room, Instant gap_due, Instant now);
+  Taken add(const Spliced& chunk, MemberId from, Room room, Instant gap_due, Instant now);
   // Somebody says that the stream reaches this far.
   void extend(Offset end, Instant gap_due, Instant now);
   // The origin says that a block ends here, and that it had sent nothing further a moment ago.
@@ -80,14 +80,12 @@ class Inflow {
     MemberId from{};
     bool answerable = false;  // the sender had it straight from the origin, or vouches for it
   };
-  struct Candidate {
-    Offset offset = 0;
-    Slice bytes;
+  struct Candidate : Extract {
     std::vector<Source> sources;
     Instant cut_at;
   };
 
-  void keep(Offset offset, ByteView bytes, MemberId from, bool answerable);
+  void keep(Offset offset, Scattered bytes, MemberId from, bool answerable);
   void copy_out(MutableByteView to) const;
   void break_mould();
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
@@ -99,7 +97,7 @@ class Inflow {
   std::list<Candidate> candidates_;
   Offset cut_;
   std::optional<std::size_t> head_bytes_;
-  std::optional<Mould> mould_;  // of the block in progress
+  std::shared_ptr<Mould> mould_;  // of the block in progress
   bool head_is_false_ = false;
   bool halted_ = false;  // behind a false length nothing can be cut
   std::map<Offset, Held> pieces_;

@@ -39,7 +39,7 @@ void Receiver::change(MemberId origin, Instant now, Change apply) {
 }
 
 // A member that has been caught altering chunks is heard only when we have asked it to vouch for them.
-bool Receiver::is_credible(MemberId from, const Chunk& chunk, Instant now) const {
+bool Receiver::is_credible(MemberId from, const Spliced& chunk, Instant now) const {
   if (from == chunk.origin || now >= context_.peer(from).misconduct.distrusted_until) return true;
   const Gap* gap = stream(chunk.origin).inflow.gaps().after(chunk.offset);
   return chunk.leg == Leg::kRepair && gap != nullptr && gap->asked == from;
@@ -59,7 +59,7 @@ std::size_t Receiver::shared_memory() const {
   return memory_ - std::min(stream(*favoured_).inflow.memory(), allowance);
 }
 
-Inflow::Room Receiver::room_for(const Chunk& chunk) const {
+Inflow::Room Receiver::room_for(const Spliced& chunk) const {
   Inflow::Room room{room_for_live(), limit() - std::min(limit(), shared_memory())};
   if (favoured_ == chunk.origin) {
     const std::size_t share = context_.memory_for_receiving();
@@ -68,7 +68,7 @@ Inflow::Room Receiver::room_for(const Chunk& chunk) const {
   return room;
 }
 
-void Receiver::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
+void Receiver::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
   if (!is_gathered(chunk.origin) || !is_credible(from, chunk, now)) return;
 
   if (stream(chunk.origin).inflow.head_bytes() > limit() / 4) offer_favour(chunk.origin, now);

@@ -27,7 +27,7 @@ class Receiver {
   // As set_patience, but also for the gaps that are waiting already.
   void lose_patience(Duration patience, Instant now);
 
-  void on_chunk(MemberId from, const Chunk& chunk, Instant now);
+  void on_chunk(MemberId from, const Spliced& chunk, Instant now);
   void on_sent(const Sent& sent, Instant now);
   // What is missing of this range was lost, and need not be waited for.
   void on_lost(MemberId origin, Range range, Instant now);
@@ -59,10 +59,10 @@ class Receiver {
   std::size_t limit() const;
   std::size_t shared_memory() const;
   void offer_favour(MemberId origin, Instant now);
-  Inflow::Room room_for(const Chunk& chunk) const;
+  Inflow::Room room_for(const Spliced& chunk) const;
   void make_room_for_favoured(Instant now);
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
-  bool is_credible(MemberId from, const Chunk& chunk, Instant now) const;
+  bool is_credible(MemberId from, const Spliced& chunk, Instant now) const;
 
   Context& context_;
   std::vector<Stream> streams_;

@@ -80,7 +80,11 @@ TEST(Splicer, JoinsOnlyWhatContinuesTheSameStreamFromTheSameSender) {
 
   splicer.add(kCarol, chunk_of({200, 300}));
   Bytes joined;
-  splicer.flush([&](MemberId, const Chunk& chunk) { joined = datagram_of({chunk}); });
+  splicer.flush([&](MemberId, const Spliced& spliced) {
+    Bytes bytes(spliced.bytes.size());
+    spliced.bytes.copy_to(bytes.data());
+    joined = datagram_of({Chunk{spliced.leg, spliced.origin, spliced.offset, bytes}});
+  });
   EXPECT_EQ(joined, datagram_of({chunk_of({100, 300})}));
   EXPECT_TRUE(splicer.empty());
 }

@@ -7,6 +7,7 @@ namespace {
 
 // After emptying the socket, threads let datagrams gather this long rather than wake for each.
 constexpr Duration kGatherTime = 300us;
+constexpr std::size_t kQueuesLent = 3;
 
 }  // namespace
 
@@ -43,6 +44,7 @@ void Receiver::work() {
   Bench bench;
   while (const std::optional<std::uint64_t> ticket = read_in_turn(bench.inbox)) {
     Opened opened = open(bench);
+    lend(opened);
     turnstile_.pass(*ticket, [&] { hand_over(std::move(opened)); });
   }
 }
@@ -60,6 +62,16 @@ std::optional<std::uint64_t> Receiver::read_in_turn(Inbox& inbox) {
     poll(&readable, 1, -1);
   }
   return std::nullopt;
+}
+
+// Whoever keeps a datagram keeps all its storage, so only so much may be out at once.
+void Receiver::lend(Opened& opened) {
+  opened.may_be_kept = *lent_bytes_ < kQueuesLent * settings_.queue_bytes;
+  if (!opened.may_be_kept) return;
+  const Slice storage = opened.storage;
+  *lent_bytes_ += storage.size();
+  const auto give_back = [storage, lent_bytes = lent_bytes_](const void*) { *lent_bytes -= storage.size(); };
+  opened.storage = {std::shared_ptr<const void>{nullptr, give_back}, storage.view()};
 }
 
 void Receiver::hand_over(Opened opened) {

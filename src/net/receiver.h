@@ -28,6 +28,7 @@ struct Opened {
   std::vector<Run> runs;
   std::vector<Datagram> datagrams;
   Slice storage;
+  bool may_be_kept = false;   // the storage
   bool more_waiting = false;  // behind these
 };
 
@@ -55,6 +56,7 @@ class Receiver {
   void work();
   std::optional<std::uint64_t> read_in_turn(Inbox& inbox);
   void hand_over(Opened opened);
+  void lend(Opened& opened);
   Opened open(Bench& bench);
   std::uint8_t* open(const Message& message, Cipher& cipher, std::uint8_t* plaintext, Opened& opened);
 
@@ -73,6 +75,7 @@ class Receiver {
   std::condition_variable taken_;
   std::deque<Opened> queue_;
   std::size_t queued_bytes_ = 0;
+  const std::shared_ptr<std::atomic<std::size_t>> lent_bytes_ = std::make_shared<std::atomic<std::size_t>>(0);
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;
 };

@@ -45,7 +45,7 @@ struct Transport::Parts {
                settings.complain},
         receiver{{settings.threads, settings.queue_bytes, settings.wake}, *socket, keyring, counters} {}
 
-  std::size_t admit(const Opened::Run& run, std::span<const Opened::Datagram> datagrams,
+  std::size_t admit(const Opened::Run& run, std::span<const Opened::Datagram> datagrams, const Slice* storage,
                     absl::FunctionRef<void(const multicast::Arrival&)> deliver) {
     std::size_t delivered = 0;
     for (const Opened::Datagram& datagram : datagrams) {
@@ -55,7 +55,7 @@ struct Transport::Parts {
       } else if (run.session->key_number == kProbeKeyNumber) {
         echo(run, datagram.plaintext);
       } else {
-        deliver({run.session->peer, datagram.plaintext, run.arrived_at, *missed});
+        deliver({run.session->peer, datagram.plaintext, run.arrived_at, *missed, storage});
         ++delivered;
       }
     }
@@ -121,7 +121,8 @@ Transport::Received Transport::receive(absl::FunctionRef<void(const multicast::A
   Received received{.more_waiting = opened->more_waiting};
   std::span<const Opened::Datagram> rest = opened->datagrams;
   for (const Opened::Run& run : opened->runs) {
-    received.datagrams += parts_->admit(run, rest.first(run.count), deliver);
+    received.datagrams +=
+        parts_->admit(run, rest.first(run.count), opened->may_be_kept ? &opened->storage : nullptr, deliver);
     rest = rest.subspan(run.count);
   }
   return received;
