@@ -66,8 +66,11 @@ void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late) {
 
 void Relay::enqueue(Entry entry, Instant now) {
   change_queue(static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
-  const auto is_late = [](const Entry& other) { return other.late; };
-  const auto place = entry.late ? std::partition_point(queue_.begin(), queue_.end(), is_late) : queue_.end();
+  if (!entry.late) return queue_.push_back(std::move(entry));
+  // A head start, and no more, so that a stream of late chunks cannot starve the rest.
+  entry.at -= context_.timing.horizon * 2 / 3;
+  const auto is_older = [&](const Entry& other) { return other.at <= entry.at; };
+  const auto place = std::partition_point(queue_.begin(), queue_.end(), is_older);
   queue_.insert(place, std::move(entry));
 }
 
