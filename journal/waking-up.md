@@ -28,6 +28,7 @@ It keeps 4 ms of credit, so being a millisecond late costs nothing; 2 ms would u
 
 A node now gathers a trickle for 20 µs times the number of members, so not at all below 100, and for 20 ms among a
 thousand. Deadlines and clients still wake it. The price in that run was a p99 of 231 ms, against 193 ms before.
+[Later](short-of-cpu.md) this became 10 ms for hubs and 75 for the others.
 
 **What the fixed turn broke.** On `full-rate`, origins sometimes stuck at 52 MB/s with idle links and idle cores. The
 API, the waiting room and the receipts were suspected in turn. The number gave it away: it is one train a millisecond. When
