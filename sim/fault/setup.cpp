@@ -58,6 +58,7 @@ Setup draw_setup(Dice& dice) {
                    .jitter = from_seconds(dice.sometimes(0.4, 1e-4, 0.03))};
 
   engine::Settings settings = draw_settings(dice, setup.load);
+  if (dice.chance(0.15)) settings.multicast.all_hubs_up_to = 2;
   const Rate slowest = Rate::megabits(dice.spread(0.2, 20) * static_cast<double>(setup.founders));
   const Duration farthest = dice.spread(1ms, 100ms);
   for (std::size_t index = 0; index <= setup.founders; ++index) {
@@ -93,13 +94,14 @@ std::string describe(const Setup& setup) {
   std::string text = fmt::format(
       "{} members, {} batches a producer of up to {} bytes, a storm of {:.1f} s\n"
       "  loss {:.3f}, duplication {:.3f}, straggling {:.3f}, jitter {:.4f} s\n"
-      "  memory {} + {}, segments {}, blocks up to {}, retention {:.3f} s{}{}",
+      "  memory {} + {}, segments {}, blocks up to {}, retention {:.3f} s{}{}{}",
       setup.founders, setup.load.batches, setup.load.payload_bytes_max, to_seconds(setup.storm),
       setup.weather.loss, setup.weather.duplication, setup.weather.straggling,
       to_seconds(setup.weather.jitter), settings.multicast.memory_bytes, settings.custody.memory_bytes,
       settings.store.segment_bytes, settings.multicast.block_bytes_max,
       to_seconds(settings.custody.retention), settings.multicast.relaying ? "" : ", no relaying",
-      settings.custody.restart_needs_everyone ? ", a restart needs everyone" : "");
+      settings.custody.restart_needs_everyone ? ", a restart needs everyone" : "",
+      setup.founders > settings.multicast.all_hubs_up_to ? ", hubs are elected" : "");
   for (std::size_t index = 0; index < setup.sites.size(); ++index) {
     const Site& site = setup.sites[index];
     text += fmt::format("\n  m{}: up {:.1f} and down {:.1f} Mbit/s, {:.3f} s out, disk {:.4f} s", index,

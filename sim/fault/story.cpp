@@ -75,10 +75,12 @@ class Story {
   }
 
   // Only a tree of paths is sure to be open. Saving needs a majority within two hops, so it is a star unless
-  // the network is so small that any tree will do.
+  // the network is so small that any tree will do, and all try all paths.
   void endure_cuts() {
     std::vector<MemberId> members = running();
-    const bool is_star = members.size() > 5 || members != world_.members() || dice_.chance(0.5);
+    const bool is_star =
+        members.size() > std::min<std::size_t>(5, world_.setup.settings[0].multicast.all_hubs_up_to) ||
+        members != world_.members() || dice_.chance(0.5);
     std::swap(members.front(), dice_.pick(members));
     const double severity = dice_.spread(0.3, 1.5);
     std::vector<std::pair<MemberId, MemberId>> cuts;

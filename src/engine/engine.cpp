@@ -79,6 +79,9 @@ void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant
 
 absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) const {
   if (!parts_->service) return absl::UnavailableError("the node has not recovered yet");
+  if (parts_->keeper.latest().forks.contains(parts_->context.self))
+    return absl::FailedPreconditionError(
+        "this member's stream has forked, and each history has its own numbers");
   return parts_->retries.numbers().highest(producer).value_or(0);
 }
 

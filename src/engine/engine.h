@@ -70,6 +70,7 @@ class Engine {
   void await(const ledger::Receipt& receipt, custody::Level level, Instant deadline, custody::OnDone on_done,
              Instant now);
   // The producer's highest saved sequence, or 0. UNAVAILABLE until the node has recovered.
+  // FAILED_PRECONDITION: its stream has forked.
   absl::StatusOr<std::uint64_t> high_water(ledger::ProducerId producer) const;
 
   // Reading.

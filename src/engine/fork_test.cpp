@@ -154,6 +154,7 @@ TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesWhoseReceiptsItHas) {
   ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].forked; }));
   EXPECT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kHalted);
   EXPECT_EQ(network.save(0, 3, "c"), last);
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.node(0).engine->high_water({}).status()));
 }
 
 }  // namespace

@@ -107,6 +107,7 @@ void Multicast::Parts::on_heartbeat(MemberId author, const Heartbeat& heartbeat,
   }
   if (!heartbeats.on_heartbeat(author, heartbeat, direct, now)) return;
   echoes.on_counted(author, heartbeat);
+  context.peer(author).hears_us = echoes.is_recent(author, heartbeat);
 
   if (is_recent && !heartbeat.note.empty())
     context.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});

@@ -66,7 +66,7 @@ void Heartbeats::on_new_run(Peer& author, const Heartbeat& heartbeat) {
     author.path = {};
     author.core = {};
   }
-  if (known.run || is_small(context_.group) || heartbeat.report.terms) hurry(author.id);
+  if (known.run || is_small(context_) || heartbeat.report.terms) hurry(author.id);
   known.run = heartbeat.run;
   known.heard_directly = false;
 }

@@ -3,19 +3,20 @@
 namespace tallyrun::multicast {
 namespace {
 
-constexpr double kHubsOfEqualSize = 64;
 // The part of the hubs' uplinks beyond which they need help.
 constexpr double kBusy = 0.6;
 
 }  // namespace
 
 bool HubElection::is_hub(Rate load, Instant now) {
-  if (is_small(context_.group)) return hub_ = true;
+  if (is_small(context_)) return hub_ = true;
+  bridge_.update(context_, now);
+  context_.report.stranded = bridge_.stranded();
   if (turn_ && now < *turn_) return hub_;
   if (turn_) {
     const Census census = take_census(now);
     if (!hub_) elected_ = now;
-    hub_ = hub_ ? !is_surplus(census, load) : is_needed(census, load);
+    hub_ = bridge_.needed() || (hub_ ? !is_surplus(census, load) : is_needed(census, load));
   }
 
   // The slower our fan-out, the longer we leave it to others.
@@ -33,22 +34,27 @@ HubElection::Census HubElection::take_census(Instant now) const {
     const Rate uplink = peer.report.uplink;
     census.live += 1;
     census.of_all += uplink;
-    if (peer.report.terms) census.of_hubs += uplink;
-    if (peer.report.terms && uplink > context_.report.uplink * 2) census.of_larger_hubs += uplink;
+    if (!peer.report.terms) continue;
+    ++census.hubs;
+    census.of_hubs += uplink;
+    if (uplink <= context_.report.uplink * 2) continue;
+    ++census.larger_hubs;
+    census.of_larger_hubs += uplink;
   }
   return census;
 }
 
 bool HubElection::is_needed(const Census& census, Rate load) const {
+  // It may hear hubs that do not hear it.
+  if (census.hubs < fewest() || context_.neighbours.empty()) return true;
   const Rate own = context_.report.uplink;
   const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;
-  return census.of_hubs < own * kHubsOfEqualSize ||
-         (hubs_are_busy && own * census.live > census.of_all * 0.9);
+  return census.of_hubs < enough() || (hubs_are_busy && own * census.live > census.of_all * 0.9);
 }
 
 // By a wide margin, and counting only larger hubs: equals would each rely on the others, and all step down.
 bool HubElection::is_surplus(const Census& census, Rate load) const {
-  return census.of_larger_hubs > context_.report.uplink * (2 * kHubsOfEqualSize) &&
+  return census.larger_hubs >= 2 * fewest() && census.of_larger_hubs > enough() * 2 &&
          load * census.live < census.of_larger_hubs * (kBusy / 2);
 }
 

@@ -3,11 +3,13 @@
 // themselves, large uplinks first, until there are enough.
 #pragma once
 
-#include "multicast/context.h"
+#include "multicast/bridge.h"
 
 namespace tallyrun::multicast {
 
-inline bool is_small(const Group& group) { return group.members.size() <= 96; }
+inline bool is_small(const Context& context) {
+  return context.group.members.size() <= context.settings.all_hubs_up_to;
+}
 
 class HubElection {
  public:
@@ -24,14 +26,22 @@ class HubElection {
   // The live members, this one included, and the sums of the others' uplinks.
   struct Census {
     double live = 1;
+    std::size_t hubs = 0, larger_hubs = 0;
     Rate of_all, of_hubs, of_larger_hubs;
   };
 
+  // What the hubs should have together: 64 times our own uplink.
+  Rate enough() const {
+    return context_.report.uplink * (static_cast<double>(context_.settings.all_hubs_up_to) * 2 / 3);
+  }
+  // However large they are, one may die or lie: six.
+  std::size_t fewest() const { return std::max<std::size_t>(2, context_.settings.all_hubs_up_to / 16); }
   Census take_census(Instant now) const;
   bool is_needed(const Census& census, Rate load) const;
   bool is_surplus(const Census& census, Rate load) const;
 
   Context& context_;
+  Bridge bridge_;
   bool hub_ = false;
   Instant elected_ = kLongAgo;
   std::optional<Instant> turn_;

@@ -8,8 +8,9 @@ namespace {
 constexpr Rate kUplink = Rate::megabits(100);
 
 // Whether Ann elects herself within five minutes, among 200 of whom `hubs` are hubs already.
-bool becomes_hub(std::size_t hubs, Rate own_uplink, Rate load) {
+bool becomes_hub(std::size_t hubs, Rate own_uplink, Rate load, std::vector<MemberId> neighbours = {kBob}) {
   TestContext context{200, kAnn};
+  context.neighbours = std::move(neighbours);
   context.report.uplink = own_uplink;
   HubElection election{context};
   for (Instant now = kStart; now < kStart + 5min; now += 1s) {
@@ -17,6 +18,7 @@ bool becomes_hub(std::size_t hubs, Rate own_uplink, Rate load) {
       Peer& peer = context.peers[index];
       peer.reported = now;
       peer.report.uplink = kUplink;
+      peer.hears_us = true;
       if (index <= hubs) peer.report.terms.emplace();
     }
     if (election.is_hub(load, now)) return true;
@@ -43,6 +45,13 @@ TEST(Hubs, AreElectedUntilThereAreEnough) {
   EXPECT_TRUE(becomes_hub(30, kUplink, Rate{}));
   EXPECT_FALSE(becomes_hub(70, kUplink, Rate{}));
 }
+
+TEST(Hubs, AreSeveralHoweverLargeEachIs) {
+  EXPECT_TRUE(becomes_hub(1, kUplink / 100, Rate{}));
+  EXPECT_FALSE(becomes_hub(6, kUplink / 100, Rate{}));
+}
+
+TEST(Hubs, CountOnlyIfOneOfThemHearsUs) { EXPECT_TRUE(becomes_hub(70, kUplink, Rate{}, {})); }
 
 TEST(Hubs, GetHelpWhenTheyAreBusyButNotFromSmallUplinks) {
   const Rate load = kUplink * 70 / 200;

@@ -26,7 +26,7 @@ Instant Multicast::next_deadline() const { return parts_->next_deadline(); }
 // the last of a batch's way.
 Duration Multicast::gather_time() const {
   const Context& context = parts_->context;
-  if (is_small(context.group)) return {};
+  if (is_small(context)) return {};
 
   const auto members = static_cast<Duration::rep>(context.group.members.size());
   return context.report.terms ? std::min<Duration>(members * 10us, context.timing.horizon / 15)

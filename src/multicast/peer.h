@@ -23,6 +23,7 @@ struct Peer {
   Report report;
   Rate planned;  // of its stream, through this node
   Instant reported = kLongAgo;
+  bool hears_us = false;     // as of that report
   Instant heard = kLongAgo;  // any datagram straight from it
   // How long its relay queue was at its last receipt or heartbeat.
   Duration relay_queue{};

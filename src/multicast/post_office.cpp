@@ -99,7 +99,7 @@ void PostOffice::carry(MemberId author, const Post& post, Instant now) {
   address.parcels.push_back({Post{post.kind, Post::Route::kFromCourier, false, author, post.tag},
                              Bytes(post.body.begin(), post.body.end())});
   address.parcel_bytes += size;
-  if (is_small(context_.group)) return hand_over(to);
+  if (is_small(context_)) return hand_over(to);
   if (!post.urgent || std::find(hurried_.begin(), hurried_.end(), to) != hurried_.end()) return;
   if (hurried_.empty()) hurry_due_ = now + context_.timing.heartbeat / 10;
   hurried_.push_back(to);

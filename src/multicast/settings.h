@@ -24,6 +24,8 @@ struct Settings {
   bool relaying = true;
   // The operator's cap on this origin's stream.
   Rate stream_rate_max = kUnlimited;
+  // In a larger network only some members are hubs. The fault simulator lowers it, to have them among five.
+  std::size_t all_hubs_up_to = 96;
 };
 
 // A secret that only this node and one peer know. It protects what a third member carries between them.

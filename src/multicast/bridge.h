@@ -1,0 +1,37 @@
+// Members that are no hubs never try the paths between them, though after some cuts only those are left. It
+// shows as two neighbours of which one talks with the majority and the other does not; then both become hubs.
+// When the network is simply cut in two, neighbours agree, and nothing changes.
+#pragma once
+
+#include "multicast/context.h"
+
+namespace tallyrun::multicast {
+
+class Bridge {
+ public:
+  void update(const Context& context, Instant now) {
+    const auto talks = [&](const Peer& peer) { return peer.hears_us && context.is_live(peer, now); };
+    const auto talking = std::count_if(context.peers.begin(), context.peers.end(), talks);
+    stranded_ = 2 * (talking + 1) <= std::ssize(context.group.members);
+
+    const auto disagrees = [&](MemberId id) { return context.peer(id).report.stranded != stranded_; };
+    if (std::none_of(context.neighbours.begin(), context.neighbours.end(), disagrees)) {
+      disagreed_since_ = kNever;
+    } else if (disagreed_since_ == kNever) {
+      disagreed_since_ = now;
+    } else {
+      // Starts, cuts and their healing reach members at different times.
+      needed_ |= now - disagreed_since_ > 3 * context.timing.liveness();
+    }
+  }
+
+  bool stranded() const { return stranded_; }
+  // Until the node stops: nothing would tell that the cut has healed.
+  bool needed() const { return needed_; }
+
+ private:
+  bool stranded_ = false, needed_ = false;
+  Instant disagreed_since_ = kNever;
+};
+
+}  // namespace tallyrun::multicast
