@@ -30,3 +30,17 @@ slower there: "delivered to all", noticing a dead member, and a downlink's news.
 - In the first simulation of `thousand`, origins were allowed 1.5 kB/s on a network that was 4% used. We suspected the couriers, then the
   downlink estimates. It was demand: each origin went on reporting the last batch that had waited, and a thousand of those filled a downlink.
 - A courier counted as reachable for 25 s after its death, longer than its members count as alive. Now one missed heartbeat is enough.
+
+## What the fault simulator found
+
+For a long time its networks were too small to elect hubs. With the threshold lowered to two members, 29 of the first 600 seeds stalled.
+
+| the fault | the cure | stalls left |
+| --- | --- | --- |
+| The one member that reached everybody was no hub, so it carried nothing. | Neighbours that disagree for long on having a majority both become hubs (`bridge.h`). | 15 of 1,500 |
+| A member heard hubs that could not hear it, and relied on them. | Without a path both ways it elects itself, and a majority must hear it too. | 7 of 3,000 |
+| One very large member was hub enough, and it was hostile. Its death would have stopped all for a minute. | Never fewer than six. | |
+| A chain of three hops, with two members that are no hubs. | None. These seeds now leave one member that reaches all, and the guarantees say so. | 0 of 8,000 |
+
+Comparing how many members each neighbour hears would find the chains too. But one flapping member would then make a thousand hubs, so we did not build it.
+One of the last 8,000 seeds found something else: a halted origin told a producer's highest number from one of its two histories. It now refuses.

@@ -118,7 +118,7 @@ void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
 
 void Checkpoints::poll(Instant now) {
   if (now < next_deadline()) return;
-  store_at_ = now + context_.periods.checkpoint(0s) / 2;
+  store_at_ = now + 8 * context_.periods.heartbeat;
   for (const Store store : {Store::kOrigin, Store::kReplicas}) {
     ++rounds_;
     context_.run(
