@@ -31,6 +31,8 @@ struct Context {
   std::vector<MemberId> neighbours;
   // Some, but under half, of the live members with which this node should have a direct path.
   bool reaches_few = false;
+  // It is a hub, and has had time to meet everyone.
+  bool relays_for_others = false;
   // Control frames, which leave at the next poll, ahead of all data.
   std::map<MemberId, TrainBuilder> outbox;
 

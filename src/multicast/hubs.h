@@ -18,8 +18,9 @@ class HubElection {
   // `load`: the sum of all streams' planned rates. A hub steps down if larger ones do well without it.
   bool is_hub(Rate load, Instant now);
   // Just elected, and still exchanging keys. What it relayed now, the rest would miss for a whole heartbeat.
-  bool is_meeting(std::size_t live_peers, Instant now) const {
-    return hub_ && now - elected_ < context_.timing.liveness() && context_.neighbours.size() < live_peers;
+  bool is_meeting(Instant now) const {
+    return hub_ && now - elected_ < context_.timing.liveness() &&
+           context_.neighbours.size() + 1 < context_.group.members.size();
   }
 
  private:

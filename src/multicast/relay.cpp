@@ -50,7 +50,7 @@ void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool 
   const bool stale = now - arrived > context_.timing.given_up();
   const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
   // The origin may not have heard yet that we have restarted, or stepped down.
-  if (stale || full || !context_.report.terms || is_shedding(now)) {
+  if (stale || full || !context_.relays_for_others || is_shedding(now)) {
     client.on_refused(chunk.ticket, now);
     (full ? context_.counters.bytes_dropped_for_memory : context_.counters.stale_relay_bytes) += bytes.size();
   } else {

@@ -27,7 +27,7 @@ TEST(Relay, TakesNothingFromOthersUnlessItIsAHub) {
   relay.poll(kStart);
   EXPECT_EQ(context.take<RelayReceipt>(kBob).at(0).missing.size(), 1);
 
-  context.report.terms.emplace();
+  context.relays_for_others = true;
   relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 1}, kStart, kStart);
   EXPECT_TRUE(relay.has_train());
 }
