@@ -46,8 +46,14 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
 }
 
 void Oracle::on_sync(MemberId member, Entry& entry) {
+  // A backup may hold a block whose sync had failed. Opening the disk syncs it, but does not yet go on from
+  // it.
+  const bool is_exhumed =
+      entry.synced_by.empty() && entry.sealed_in_run != world_.machine(member).run() &&
+      world_.chronicle.stream(member).chain.size() >= entry.height() &&
+      world_.chronicle.stream(member).chain[entry.height() - 1]->sealed_at > entry.sealed_at;
   entry.synced_by.insert(member);
-  if (member == entry.origin()) adopt(entry);
+  if (member == entry.origin() && !is_exhumed) adopt(entry);
 }
 
 // Makes the chain lead to a block that its origin has synced.
@@ -137,7 +143,7 @@ bool Oracle::may_have_met_the_other_half(MemberId member, Moment deed) {
       const auto missed = own.unheard_at.find(peer.id);
       const bool has_left = !world_.registry.is_member(peer.id);
       ++peers;
-      disturbed += has_left || until > own.rewound_to;
+      disturbed += has_left || std::max(until, own.cut_off_until) > own.rewound_to;
       unheard +=
           has_left || (until > own.rewound_at && missed != own.unheard_at.end() && missed->second >= deed);
     }
