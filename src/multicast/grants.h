@@ -41,9 +41,11 @@ class Grants {
   };
 
   bool is_usable(const Peer& relay, const Lanes& lanes, Instant now) const;
-  Rate planned_part(bool is_own, const RelayTerms& terms, double share) const;
-  double correction(Duration queue, Duration round_trip) const;
-  void grant(MemberId id, Route& route, double share, Instant now);
+  Rate planned_part(bool is_own, const RelayTerms& terms, double share, double bytes_held,
+                    Duration round_trip) const;
+  double correction(Duration queue, Duration round_trip, Duration fan_out) const;
+  // `bytes_held`: of ours, by the relay or on their way to it.
+  void grant(MemberId id, Route& route, double share, double bytes_held, Instant now);
 
   const Context& context_;
   const Plan& plan_;

@@ -126,7 +126,13 @@ void Receiver::on_lost(MemberId origin, Range range, Instant now) {
   });
 }
 
-void Receiver::lose_patience(Duration patience, Instant now) {
+// When the relays' queues leap, what is missing is stuck in them, and asking for it would lengthen them.
+void Receiver::set_patience(Duration patience, Instant now) {
+  if (patience > patience_ + context_.timing.horizon / 4) revise_patience(patience, now);
+  patience_ = patience;
+}
+
+void Receiver::revise_patience(Duration patience, Instant now) {
   const Duration sooner = std::exchange(patience_, patience) - patience;
   for (const MemberId origin : unfinished_) {
     stream(origin).inflow.gaps().change({0, kOffsetMax}, [&](Gap& gap) {

@@ -23,9 +23,9 @@ class Receiver {
   explicit Receiver(Context& context) : context_{context} {}
   void on_group(Instant now);
   // How long a chunk may be later than its successors before we ask for it.
-  void set_patience(Duration patience) { patience_ = patience; }
-  // As set_patience, but also for the gaps that are waiting already.
-  void lose_patience(Duration patience, Instant now);
+  void set_patience(Duration patience, Instant now);
+  // As set_patience, and always for the gaps that are waiting already too.
+  void revise_patience(Duration patience, Instant now);
 
   void on_chunk(MemberId from, const Spliced& chunk, Instant now);
   void on_sent(const Sent& sent, Instant now);

@@ -21,7 +21,7 @@ void Multicast::Parts::follow_uplink(Instant now) {
 void Multicast::Parts::follow_flood(Instant now) {
   const Timing& timing = context.timing;
   if (flood.update(links.downlink().last_collapse().noticed, catch_up.is_behind(), timing.horizon, now))
-    receiver.lose_patience(timing.horizon / 5, now);
+    receiver.revise_patience(timing.horizon / 5, now);
   if (std::exchange(context.report.flooded, flood.wants_nothing_sent()) == context.report.flooded) return;
   alarmed = now;
   heartbeats.hurry_all();

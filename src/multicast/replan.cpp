@@ -23,7 +23,7 @@ void Multicast::Parts::replan(Instant now) {
     replan_due = now + context.timing.heartbeat;
   }
   rates_due = kNever;
-  if (!flood.is_losing()) receiver.set_patience(chunk_patience(context, now));
+  if (!flood.is_losing()) receiver.set_patience(chunk_patience(context, now), now);
   const Plan& plan = planner.plan();
   relay.on_plan(plan.terms.capacity, context.report.terms || plan.share_of(context.self()) > 0, now);
   dispatcher.on_plan(now);
