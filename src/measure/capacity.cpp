@@ -74,8 +74,10 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
 
 void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
   const bool overflows = overload.loss > Symptoms::kLossHeavy;
-  if (!was_well_used() || measured_ > drain_->capacity_before * 0.8 || !(overload.choked || overflows))
-    return;
+  const bool has_shrunk = measured_ <= drain_->capacity_before * 0.8;
+  const bool is_abrupt = has_shrunk ? was_well_used() && (overload.choked || overflows)
+                                    : overflows && symptoms_.use() < measured_ * 0.6;
+  if (!is_abrupt) return;
   if (!std::exchange(drain_->is_collapse, true)) collapse_.noticed = now;
   if (overflows && collapse_.overflowed < collapse_.noticed) collapse_.overflowed = now;
 }

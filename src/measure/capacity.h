@@ -26,7 +26,8 @@ class Capacity {
   Rate steady() const;
   Instant congested_at() const { return congested_at_; }
 
-  // A well-used link has lost much of its capacity at once, too fast for the usual steering.
+  // A well-used link has lost much of its capacity, or a quiet one has been swamped, too fast for the usual
+  // steering.
   struct Collapse {
     Instant noticed = kLongAgo;
     Instant overflowed = kLongAgo;  // when its buffer was first seen to

@@ -59,7 +59,7 @@ Rate Gate::demand(Instant now) const {
   const Rate offered = offered_.rate(now);
   const double backlog =
       static_cast<double>(waiting) - context_.block_bytes_usual - offered.bytes_in(linger());
-  Rate wanted = offered + Rate::of(std::max(backlog, 0.0), 1s);
+  Rate wanted = offered + Rate::of(std::max(backlog, 0.0), 2s);
   if (plan_.squeezed_to)
     wanted = std::min(wanted, std::max(*plan_.squeezed_to, offered_usually_.rate(now) * kSqueezed));
   return std::min(wanted, context_.settings.stream_rate_max);

@@ -15,7 +15,7 @@ class Gate {
   void on_admitted(std::size_t bytes, Instant now);
   Admission admission(std::size_t waiting_bytes, Instant now);
 
-  // What clients offer, plus enough to clear a backlog within a second.
+  // What clients offer, plus enough to clear a backlog within two seconds.
   Rate demand(Instant now) const;
 
  private:

@@ -54,57 +54,65 @@ bool Grants::is_usable(const Peer& relay, const Lanes& lanes, Instant now) const
 
 void Grants::grant(MemberId id, Route& route, double share, double bytes_held, Instant now) {
   const bool is_own = id == context_.self();
-  const Peer& relay = context_.peer(id);
-  const RelayTerms& terms = is_own ? plan_.terms : *relay.report.terms;
-  const Duration queue = is_own ? own_relay_.queue_told(now) : relay.relay_queue;
-  const Duration round_trip = relay.path.round_trip();
-  const Duration round_trip_onward = (is_own ? context_.report : relay.report).round_trip_max;
-  const Duration fan_out = terms.capacity.time_for(context_.datagram_payload());
+  const Peer& peer = context_.peer(id);
+  const Report& report = is_own ? context_.report : peer.report;
+  const RelayTerms& terms = is_own ? plan_.terms : *report.terms;
+  const double payload = context_.datagram_payload();
+  const Duration fan_out =
+      report.output.time_for(payload * static_cast<double>(context_.group.members.size()));
+  const Standing relay{.is_own = is_own,
+                       .terms = terms,
+                       .queue = is_own ? own_relay_.queue_told(now) : peer.relay_queue,
+                       .step = std::min(fan_out, 4 * context_.timing.horizon),
+                       .round_trip = peer.path.round_trip(),
+                       .bytes_held = bytes_held};
 
   route.capacity = terms.capacity;
-  route.distance = (round_trip + round_trip_onward) / 2 + fan_out + terms.price;
-  route.backlog.set_rate(
-      planned_part(is_own, terms, share, bytes_held, round_trip) * correction(queue, round_trip, fan_out), 0s,
-      now);
+  route.distance =
+      (relay.round_trip + report.round_trip_max) / 2 + terms.capacity.time_for(payload) + terms.price;
+  route.backlog.set_rate(planned_part(relay, share) * correction(relay), 0s, now);
   granted_ += route.backlog.rate();
   capacity_ += terms.capacity;
 }
 
-// Dividing by the pressure shares out the whole relay, in proportion to what each origin plans for it.
-Rate Grants::planned_part(bool is_own, const RelayTerms& terms, double share, double bytes_held,
-                          Duration round_trip) const {
-  const double part = share / std::max(terms.pressure, kPressureMin);
-  const double left = (1 - terms.pressure) * (is_own ? kUnclaimedOfOwn : kUnclaimedOfOthers);
-  Rate unclaimed = terms.capacity * std::max(left, kUnclaimedMin);
-  const Rate announced = plan_.rate_announced * share / std::max(terms.pressure, kPressureAssumed);
+// A small relay idles unless the next datagram is waiting.
+Duration Grants::queue_target(const Standing& relay) const {
+  return std::max(context_.timing.relay_queue_target(), 2 * relay.step);
+}
 
-  // When all origins surge at once, word of the queue comes too late. Bytes that do not come back are sooner.
-  const Duration target = context_.timing.relay_queue_target();
-  const Duration turnaround = round_trip + 2 * context_.timing.receipt_interval();
+// Dividing by the pressure shares out the whole relay, in proportion to what each origin plans for it.
+Rate Grants::planned_part(const Standing& relay, double share) const {
+  const RelayTerms& terms = relay.terms;
+  const Rate allowed = plan_.allowance * share / std::max(terms.pressure, kPressureMin);
+  const Rate announced = plan_.rate_announced * share / std::max(terms.pressure, kPressureAssumed);
+  return std::min({allowed, announced + unclaimed_part(relay, announced), terms.capacity});
+}
+
+// When all origins surge at once, word of the queue comes too late. That our bytes stay out tells us sooner.
+Rate Grants::unclaimed_part(const Standing& relay, Rate announced) const {
+  const double left = (1 - relay.terms.pressure) * (relay.is_own ? kUnclaimedOfOwn : kUnclaimedOfOthers);
+  const Rate unclaimed = relay.terms.capacity * std::max(left, kUnclaimedMin);
+  const Duration target = queue_target(relay);
+  const Duration turnaround = relay.round_trip + 2 * context_.timing.receipt_interval();
   const double window =
-      announced.bytes_in(turnaround + target) + unclaimed.bytes_in(is_own ? target : turnaround);
-  if (bytes_held >= window) unclaimed = terms.capacity * kUnclaimedWhileFull;
-  return std::min({plan_.allowance * part, announced + unclaimed, terms.capacity});
+      announced.bytes_in(turnaround + target) + unclaimed.bytes_in(relay.is_own ? target : turnaround);
+  return relay.bytes_held < window ? unclaimed : relay.terms.capacity * kUnclaimedWhileFull;
 }
 
 // How a relay's queue scales our grant. In the exponent, the loop's gain does not depend on how far the
 // plan is off; over two round trips, it does not oscillate. A swing that one of our own blocks explains
 // is answered more gently, or the relay would stand idle between large blocks. Twice the target is
 // answered more sharply.
-double Grants::correction(Duration queue, Duration round_trip, Duration fan_out) const {
-  const Timing& timing = context_.timing;
-  const Duration block_time =
-      std::min(plan_.allowance.time_for(context_.block_bytes_usual), 2 * timing.horizon);
-  // A small relay's queue moves in steps of one datagram's fan-out, and it idles unless the next one waits.
-  const Duration step = std::min(fan_out, 4 * timing.horizon);
-  const Duration target = std::max(timing.relay_queue_target(), 2 * step);
-  const Duration response = std::max({timing.horizon * 2 / 3, 2 * round_trip, 3 * step});
-  const Duration excess = queue - target;
+double Grants::correction(const Standing& relay) const {
+  const Duration horizon = context_.timing.horizon;
+  const Duration block_time = std::min(plan_.allowance.time_for(context_.block_bytes_usual), 2 * horizon);
+  const Duration response = std::max({horizon * 2 / 3, 2 * relay.round_trip, 3 * relay.step});
+  const Duration excess = relay.queue - queue_target(relay);
   const Duration explained = std::min(excess, block_time);
   const Duration unexplained = excess - explained;
-  const Duration alarming = std::max<Duration>(unexplained - target, 0s);
-  const double exponent = ratio(explained, response + 2 * block_time) + ratio(unexplained, response) +
-                          ratio(alarming, timing.horizon);
+  const Duration alarming = std::max<Duration>(unexplained - queue_target(relay), 0s);
+  const double exponent =
+      ratio(explained, response + 2 * block_time) + ratio(unexplained, response) + ratio(alarming, horizon);
   return std::exp(-std::min(kCorrectionMax, exponent));
 }
 

@@ -39,12 +39,21 @@ class Grants {
     Pacer backlog;        // paid off at our grant
     bool usable = false;
   };
+  // What we know of a relay just now.
+  struct Standing {
+    bool is_own;
+    const RelayTerms& terms;
+    Duration queue;
+    Duration step;  // in which its queue moves: the fan-out of one datagram
+    Duration round_trip;
+    double bytes_held;  // of ours, by the relay or on their way to it
+  };
 
   bool is_usable(const Peer& relay, const Lanes& lanes, Instant now) const;
-  Rate planned_part(bool is_own, const RelayTerms& terms, double share, double bytes_held,
-                    Duration round_trip) const;
-  double correction(Duration queue, Duration round_trip, Duration fan_out) const;
-  // `bytes_held`: of ours, by the relay or on their way to it.
+  Duration queue_target(const Standing& relay) const;
+  Rate planned_part(const Standing& relay, double share) const;
+  Rate unclaimed_part(const Standing& relay, Rate announced) const;
+  double correction(const Standing& relay) const;
   void grant(MemberId id, Route& route, double share, double bytes_held, Instant now);
 
   const Context& context_;

@@ -128,7 +128,8 @@ void Receiver::on_lost(MemberId origin, Range range, Instant now) {
 
 // When the relays' queues leap, what is missing is stuck in them, and asking for it would lengthen them.
 void Receiver::set_patience(Duration patience, Instant now) {
-  if (patience > patience_ + context_.timing.horizon / 4) revise_patience(patience, now);
+  const Duration horizon = context_.timing.horizon;
+  if (patience > std::max(patience_ + horizon / 4, 3 * horizon)) revise_patience(patience, now);
   patience_ = patience;
 }
 
