@@ -88,11 +88,12 @@ Between one in 170 and one in 2,000 of those seeds failed.
 | The tail of a rewound origin that then died stayed with its one holder. | A settled fence never gave way. | It does after a lease of silence, and the origin is answered anew if it returns. | `ShortRewind.LosesNothingIf…` |
 | A named consumer was forgotten without a word. | A late note set the count of consumers back. | A note with an older counter does not. | `Liar.DoesNotMakeItsConsumers…` |
 
-Five failures were the simulator's own, and it now expects what [the guarantees](../docs/guarantees.md) say.
+Six failures were the simulator's own, and it now expects what [the guarantees](../docs/guarantees.md) say.
 
 - A member that sends garbage as its own stream can hold that stream up, and no receiver could tell. That was every hostile-member failure that we traced,
   but for two with tiny memory. The stream is let off only after the whole 120 s, and must arrive once the garbage ends.
 - An origin whose tail has only a damaged copy waits for the operator. The simulated one now waives that holder, after 60 s.
+- Two removed members passed each other a block that its origin had since done without.
 - A member that joined later was taken to hold checkpoints that it never got.
 - The even split, and the loss of most members' memory, were judged by the newest roster alone; and the far side of a partition did not count as cut off.
 - A block whose sync had failed, and that a backup brought back, was taken for the origin's choice before the origin had settled.

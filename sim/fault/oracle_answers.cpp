@@ -109,8 +109,9 @@ void Oracle::on_delivery(MemberId member, const ledger::Position& before, const 
     return;
   }
   const Stream& stream = world_.chronicle.stream(origin);
-  trace.expect(stream.has(*entry) || stream.may_fork, "no sequence reused",
-               "{} delivers a block {} that {} has replaced", member, entry->height(), origin);
+  trace.expect(stream.has(*entry) || stream.may_fork || !world_.registry.is_member(member),
+               "no sequence reused", "{} delivers a block {} that {} has replaced", member, entry->height(),
+               origin);
   trace.expect(run.first_sequence == before.next && !run.batches.empty(), "no gap and no duplicate",
                "{} delivers batch {} of {} in place of {}", member, run.first_sequence, origin, before.next);
 

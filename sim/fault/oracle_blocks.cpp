@@ -23,8 +23,9 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
     return nullptr;
   }
   const Stream& stream = world_.chronicle.stream(entry->origin());
+  const bool has_left = !world_.registry.is_member(member);  // and may have it from another who has
   world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
-  world_.trace.expect(member == entry->origin() || stream.has(*entry) || stream.may_fork,
+  world_.trace.expect(member == entry->origin() || stream.has(*entry) || stream.may_fork || has_left,
                       "no sequence reused", "{} accepts a block {} that {} has replaced", member,
                       entry->height(), entry->origin());
   return entry;

@@ -14,6 +14,7 @@ void Fences::on_note(MemberId peer, const Note& note, Instant now) {
   const PeerMemory before = keeper_.latest().peer(peer);
   PeerMemory memory = before;
   at(peer).heard_at = now;
+  at(peer).roster_version = note.roster_version;
   if (note.claim && !hear_claim(peer, *note.claim, memory, now)) return;
   at(peer).promise_heard_at = now;
 
@@ -63,7 +64,8 @@ void Fences::on_testimony(MemberId witness, const Testimony& testimony, Instant 
     return;
   if (memory.settled && testimony.promised <= memory.promised) {
     // It may have settled without that member. This node then answers it anew, in case it comes back.
-    if (!receiver_.stuck(origin)) return;
+    // But under a roster that this node lacks, that member may have left, and rightly have been left out.
+    if (!receiver_.stuck(origin) || at(origin).roster_version > context_.roster->version) return;
     memory.settled = false;
     keeper_.change(now).set_peer(origin, memory);
   }

@@ -27,6 +27,7 @@ class Fences {
   struct Peer {
     Instant heard_at;
     Instant promise_heard_at;  // when the promised incarnation last spoke
+    std::uint64_t roster_version = 0;
     bool in_doubt = false;
     ledger::Incarnation confirmed = 0;  // the incarnation that has agreed with what this node holds
   };

@@ -79,6 +79,31 @@ TEST_F(Departure, WhatOnlyOneMemberGotAllGet) {
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a", "b"}));
 }
 
+// m0 recovers without what only m3 holds of its stream. m1 hears of that start, but does not get the roster.
+TEST_F(Departure, WhatItAloneHeldOfAnothersStreamDoesNotComeBack) {
+  network.isolate({0, 3});
+  network.save(0, 1, "lost");
+  ASSERT_TRUE(network.run_until_read({3}, 0, {"lost"}));
+  network.wipe(0);
+  network.isolate({3});
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 1 || as_text(datagram).find(ledger::kRosterMagic) == std::string_view::npos;
+  };
+  const auto old_roster = network.roster;
+  network.start(0);
+  remove();
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.run(1s);
+
+  network.isolate({1, 3});
+  network.roster = old_roster;
+  network.start(3);
+  network.save(0, 2, "b");
+  network.run(20s);
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
+}
+
 TEST_F(Departure, AWipedMemberGoesOnFromTheLastCheckpoint) {
   ASSERT_TRUE(network.run_until_trimmed(0, 3, 2));
   save(2, "b", {0});
