@@ -58,6 +58,7 @@ std::optional<Passage> Path::on_echo(const Stamp::Echo& echo, Tick replied, Inst
   if (repeated || age < 0s || held < 0s || arrived - age < confirmed_) return std::nullopt;
 
   confirmed_ = arrived - age;
+  ++echoes_;
   round_trip_.add(std::max<Duration>(age - held, 1us), arrived);
   Passage passage{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
   // Drift cancels out of a round trip, and neither way has queued for longer than both together.

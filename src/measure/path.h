@@ -47,6 +47,8 @@ class Path {
   News on_stamp(const Stamp& stamp, Instant arrived);
 
   bool measured() const { return round_trip_.known(); }
+  // The first echoes come while a node is starting, and at its busiest.
+  bool settled() const { return echoes_ > 3; }
   Duration round_trip() const { return measured() ? round_trip_.value() : 0s; }
   // When we sent the newest stamp that the peer has echoed: both ways worked after that.
   Instant confirmed() const { return confirmed_; }
@@ -70,6 +72,7 @@ class Path {
   OneWay inbound_, outbound_;
   RecentMinimum round_trip_;
   Instant confirmed_ = kLongAgo;
+  std::uint64_t echoes_ = 0;
   std::uint32_t received_ = 0, lost_ = 0;
   std::optional<Stamp::Echo> to_echo_, last_echo_;
 };

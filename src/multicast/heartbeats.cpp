@@ -86,7 +86,7 @@ bool Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool 
   peer.report = heartbeat.report;
   peer.planned = heartbeat.planned;
   peer.reported = now;
-  if (peer.report.terms) peer.relay_queue = peer.report.terms->queue;
+  peer.relay_queue = peer.report.terms ? peer.report.terms->queue : 0s;
   return true;
 }
 

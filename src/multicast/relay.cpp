@@ -182,9 +182,10 @@ void Relay::poll(Instant now) {
   if (now >= recall_due_ && !has_train()) begin_round(now);
   if (now < receipts_due_) return;
   receipts_due_ = kNever;
+  // Or the origin would hand what we refuse straight back to us.
+  const Duration queue = context_.relays_for_others ? queue_told(now) : context_.timing.horizon;
   for (auto& [origin, client] : clients_) {
-    if (client.receipt_due() <= now)
-      context_.send(origin, client.receipt(queue_told(now), context_.timing, now));
+    if (client.receipt_due() <= now) context_.send(origin, client.receipt(queue, context_.timing, now));
     receipts_due_ = std::min(receipts_due_, client.receipt_due());
   }
 }

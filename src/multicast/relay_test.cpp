@@ -25,7 +25,9 @@ TEST(Relay, TakesNothingFromOthersUnlessItIsAHub) {
   relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 0}, kStart, kStart);
   EXPECT_FALSE(relay.has_train());
   relay.poll(kStart);
-  EXPECT_EQ(context.take<RelayReceipt>(kBob).at(0).missing.size(), 1);
+  const RelayReceipt receipt = context.take<RelayReceipt>(kBob).at(0);
+  EXPECT_EQ(receipt.missing.size(), 1);
+  EXPECT_GT(receipt.queue, context.timing.relay_queue_target());
 
   context.relays_for_others = true;
   relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 1}, kStart, kStart);

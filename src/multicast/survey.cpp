@@ -18,8 +18,11 @@ void find_neighbours(Context& context, Instant now) {
   context.report.round_trip_max = {};
   for (const auto& [rank, id] : ranked) {
     context.neighbours.push_back(id);
-    context.report.round_trip_max =
-        std::max(context.report.round_trip_max, context.peer(id).path.round_trip());
+    // One slow echo would stretch every member's timers for a minute.
+    const measure::Path& path = context.peer(id).path;
+    const Duration believed =
+        path.settled() ? path.round_trip() : std::min(path.round_trip(), context.timing.horizon);
+    context.report.round_trip_max = std::max(context.report.round_trip_max, believed);
   }
 }
 
