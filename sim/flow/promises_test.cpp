@@ -41,6 +41,22 @@ TEST_F(Promises, HoldWhenOneDownlinkIsTheLimit) {
   expect_kept();
 }
 
+TEST_F(Promises, HoldWhenThreeDownlinksAreTheLimit) {
+  for (const std::size_t site : {0, 1, 2}) {
+    network.sites[site].downlink = network.sites[site].declared_downlink = Rate::megabits(7);
+    network.sites[site].offered = Rate::megabytes(site == 0 ? 0.28 : 1);
+  }
+  expect_kept();
+}
+
+TEST_F(Promises, HoldWhenAllOriginsSurgeAtOnce) {
+  for (scenario::Site& site : network.sites) site.offered = Rate::megabytes(0.01);
+  network.events = {
+      {.action = Action::kSetLoad, .begin = 20s, .end = 25s, .sites = {0, 1, 2, 3, 4, 5, 6, 7}}};
+  network.events[0].offered = Rate::megabytes(2);
+  EXPECT_LT(play_it()["p99_ms"], two_round_trips_ms());
+}
+
 TEST_F(Promises, HoldForOriginsOfUnequalWeight) {
   network.sites[2].weight = 3;
   expect_kept();

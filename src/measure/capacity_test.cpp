@@ -105,6 +105,26 @@ TEST(Capacity, FollowsADropWithinASecond) {
   expect_settled(link);
 }
 
+TEST(Capacity, NoticesACollapseAtOnceButNotInItsOwnProbing) {
+  Bottleneck link{kLink};
+  link.run(30s);
+  EXPECT_EQ(link.estimate.last_collapse().noticed, kLongAgo);
+  link.capacity = kLink / 3;
+  link.run(5 * kStep);
+  EXPECT_NE(link.estimate.last_collapse().noticed, kLongAgo);
+  EXPECT_NE(link.estimate.last_collapse().overflowed, kLongAgo);
+}
+
+TEST(Capacity, NoticesACollapseThatADeepBufferHides) {
+  Bottleneck link{kLink};
+  link.buffer = 2s;
+  link.run(10s);
+  link.capacity = kLink / 2;
+  link.run(5 * kStep);
+  EXPECT_NE(link.estimate.last_collapse().noticed, kLongAgo);
+  EXPECT_EQ(link.estimate.last_collapse().overflowed, kLongAgo);
+}
+
 TEST(Capacity, FollowsARiseWithinSeconds) {
   Bottleneck link{kLink};
   link.run(10s);

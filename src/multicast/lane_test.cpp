@@ -43,6 +43,22 @@ class Receipts : public testing::Test {
   RelayClient client;
 };
 
+TEST_F(Receipts, ReturnAChunkThatWasDoneOnceAndOnlyWhileItIsKept) {
+  take({0, 1, 2, 3});
+  finish({0, 1, 2, 3});
+  report_after(kRoundTrip);
+  client.give_back(kFirst + 1);
+  report_after(20ms);
+  report_after(20ms);
+  EXPECT_EQ(offsets_returned(), std::vector<Offset>{10});
+
+  lane.forget_done(now);
+  EXPECT_EQ(lane.memory(), 0);
+  client.give_back(kFirst + 2);
+  report_after(20ms);
+  EXPECT_EQ(offsets_returned(), std::vector<Offset>{10});
+}
+
 TEST_F(Receipts, FreeChunksOnlyOnceTheyAreFannedOut) {
   take({0, 1, 2, 3});
   report_after(kRoundTrip);
