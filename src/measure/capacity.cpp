@@ -17,6 +17,8 @@ constexpr double kRipple = 1.08;
 constexpr double kDrainMax = 0.15;
 // A link that is used less than this is nearly idle.
 constexpr double kUseOfIdle = 0.25;
+// What passed for a stall may have hidden a real queue.
+constexpr double kAfterStall = 0.97;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ Rate Capacity::steady() const { return rate_ > measured_ * kRipple ? rate_ : mea
 
 void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant now) {
   if (stall_watch_.has_vanished(sample.queue, tuning, now) && drain_) drain_->was_stall = true;
+  if (drain_) drain_->follow(sample);
   if (sample.span <= 0s) return;
   symptoms_.add(sample, tuning);
   if (const auto overload = symptoms_.standing_queue(drain_ ? 0s : tuning.queue_tolerated)) {
@@ -54,7 +57,8 @@ bool Capacity::is_hiccup(const Overload& overload, const Tuning& tuning) const {
 
 void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant now) {
   const bool is_first = !drain_;
-  if (is_first) drain_ = Drain{now, steady() * 0.97};
+  if (is_first)
+    drain_ = Drain{.since = now, .capacity_before = steady(), .since_peak = {0s, overload.stretch.queue}};
   measured_ = read_off(overload, tuning, now);
   watch_for_collapse(overload, now);
   rival_.on_overload(overload, is_first);
@@ -74,7 +78,7 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
 
 void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
   const bool overflows = overload.loss > Symptoms::kLossHeavy;
-  const bool has_shrunk = measured_ <= drain_->capacity_before * 0.8;
+  const bool has_shrunk = measured_ <= drain_->capacity_before * 0.78;
   const bool is_abrupt = has_shrunk ? was_well_used() && (overload.choked || overflows)
                                     : overflows && symptoms_.use() < measured_ * 0.6;
   if (!is_abrupt) return;
@@ -110,9 +114,22 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
   return std::max({carried, before / (loss > Symptoms::kLossHeavy ? 8 : 2), kRateMin});
 }
 
+void Capacity::Drain::follow(const LinkSample& sample) {
+  if (sample.queue >= since_peak.queue) {
+    since_peak = {0s, sample.queue};
+  } else {
+    since_peak.span += sample.span;
+    since_peak.bytes += sample.bytes;
+  }
+}
+
 void Capacity::end_drain() {
   const bool was_real = drain_->is_collapse || aim_.overflowed_at() >= drain_->since || rival_.holds_queue();
-  if (drain_->was_stall && !was_real) measured_ = std::max(measured_, drain_->capacity_before);
+  if (drain_->was_stall && !was_real) measured_ = std::max(measured_, drain_->capacity_before * kAfterStall);
+  // A short stall makes the queue's rise look like a slower link. What came out while it fell did pass the
+  // link.
+  if (!was_real && drain_->since_peak.span > 0s)
+    measured_ = std::max(measured_, std::min(drain_->since_peak.rate(), drain_->capacity_before));
   rate_ = measured_ * aim_.part();
   drain_.reset();
 }

@@ -41,6 +41,9 @@ class Capacity {
     Rate capacity_before;
     bool was_stall = false;
     bool is_collapse = false;
+    LinkSample since_peak;  // its queue is the longest so far
+
+    void follow(const LinkSample& sample);
   };
 
   bool was_well_used() const;

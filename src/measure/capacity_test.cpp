@@ -174,5 +174,18 @@ TEST(Capacity, LearnsNothingFromAnIdleLinkOrItsHiccups) {
   EXPECT_EQ(link.estimate.steady(), kLink);
 }
 
+TEST(Capacity, IsNotLoweredByADelayThatComesAndGoesGently) {
+  Capacity estimate{kLink};
+  Instant now;
+  Duration before{};
+  // The link is always full. Only the way to the witness takes longer for a moment.
+  for (const Duration delay : {0ms, 0ms, 0ms, 4ms, 10ms, 15ms, 2ms, 0ms}) {
+    const Duration span = kStep + delay - std::exchange(before, delay);
+    estimate.on_sample({span, delay, kLink.bytes_in(kStep), 250}, kTuning, now += kStep);
+  }
+  EXPECT_GT(estimate.congested_at(), Instant{});
+  EXPECT_GT(estimate.steady(), kLink * 0.99);
+}
+
 }  // namespace
 }  // namespace tallyrun::measure
