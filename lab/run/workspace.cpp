@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <sched.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
 
@@ -47,6 +49,14 @@ absl::StatusOr<fs::path> new_folder_in(const fs::path& parent) {
   if (::mkdtemp(name.data()) == nullptr)
     return absl::ErrnoToStatus(errno, "cannot make a folder in " + parent.string());
   return name;
+}
+
+// /dev/shm handles every 4 KiB page by itself, which the file systems of real disks no longer do. Only we and
+// our children see this mount, and it ends with us. Where it is not allowed, the folder serves as it is.
+void use_large_pages_in(const fs::path& folder) {
+  if (::unshare(CLONE_NEWNS) != 0 || ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) return;
+  const std::string options = fmt::format("huge=within_size,size={:.0f}", room_in(folder));
+  ::mount("tmpfs", folder.c_str(), "tmpfs", 0, options.c_str());
 }
 
 // Waits until the lab is gone, even if it was killed. Its nodes die with it, but may write a little longer.
@@ -104,6 +114,7 @@ absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const scenario::Sce
     workspace->lifeline_ = {};
     be_janitor(janitors_end.get(), {workspace->memory_, workspace->disk_});
   }
+  if (workspace->memory_bytes_ > 0 && memory.ok()) use_large_pages_in(*memory);
   return workspace;
 }
 
