@@ -26,7 +26,7 @@ pieces into one buffer. Three runs of one node on memory-backed disks, on a mach
 | 1 MB, three subscribers | 312, 303, 1,130 MB/s | 935, 909, 1,694 MB/s | 0.55, 0.49, 1.28 |
 | 512 bytes, one subscriber | 42,658, 49,088, 56,323 a second | all | 0.47, 0.48, 0.51 |
 
-No thread of the node was busy in the two slow runs with large batches; we did not find what they waited for.
+No thread of the node was busy in the two slow runs with large batches; they probably waited for [gRPC's window](full-rate.md).
 
 **gRPC's own limit on a message is not enough**: the node grew to 92 MB while a client sent a message of 600 MB, though
 the limit is 17 MiB. What stops it is the resource quota. Our first test of this proved nothing, because its hand-made

@@ -16,7 +16,15 @@ these figures, from one run on a 32-core Xeon, made it unnecessary:
 | the same with two threads for sealing and two for opening | 1.75 cores |
 | a key exchange, both sides together (299 at once) | 2.0 ms of CPU |
 
-Threads cost more in all, so a node below 1 Gbit/s has none for this. We had expected to need a faster AES than OpenSSL's.
+Threads cost more in all, so a node below 1 Gbit/s has none for this. We concluded that OpenSSL's AES would do. On a full machine it did not:
+a call alone cost as much as its bytes, and sealing and opening took 0.95 cores of a node at about half rate. On x86-64 we now use Intel's
+library, which has vector AES; a test holds both to the same bytes. One run, on a busy machine:
+
+| to seal | OpenSSL 3.0 | ipsec-mb 1.3 |
+| --- | --- | --- |
+| 1,449 bytes, same key | 1,073 ns | 156 ns |
+| 1,449 bytes, a new key | 1,417 ns | 312 ns |
+| 100 bytes, a new key | 1,180 ns | 308 ns |
 
 **Keys.** When both sides dial at once, the usual answer is a tie-break, and a restart needs rules of its own. Instead a
 datagram names its key, a node keeps its last few, and it seals with the newest that the peer is known to have. Deriving
