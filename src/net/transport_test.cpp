@@ -97,6 +97,30 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
 
 INSTANTIATE_TEST_SUITE_P(Threads, TransportTest, testing::Values(0, 3));
 
+TEST_P(TransportTest, LendsOnlySoMuchStorageUntilItIsGivenBack) {
+  if (GetParam() == 0) return;  // it lends nothing then
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  std::vector<Slice> kept;
+  std::size_t kept_bytes = 0;
+  const auto lends = [&](bool wanted) {
+    bool seen = false;
+    for (int train = 0; train < 8; ++train) send(0, 1, std::string(40 * kDatagramBytes, 'x'));
+    const auto keep = [&](const multicast::Arrival& arrival) {
+      seen |= (arrival.storage != nullptr) == wanted;
+      if (arrival.storage == nullptr) return;
+      kept.push_back(*arrival.storage);
+      kept_bytes += arrival.datagram.size();
+    };
+    while (nodes_[1]->receive(keep).more_waiting) continue;
+    return seen;
+  };
+  ASSERT_TRUE(eventually([&] { return lends(false); }));
+  EXPECT_LT(kept_bytes, 4 * Transport::Settings{}.queue_bytes);
+  kept.clear();
+  EXPECT_TRUE(eventually([&] { return lends(true); }));
+}
+
 TEST_P(TransportTest, CarriesTrainsWholeAndInOrderAcrossRenewals) {
   start(0), start(1);
   ASSERT_TRUE(reaches(0, 1));

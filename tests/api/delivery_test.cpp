@@ -28,6 +28,23 @@ v1::SubscribeRequest from(const ledger::Cursor& cursor) {
   return request;
 }
 
+TEST_F(Delivery, WithThreadsGivesALongHistoryOfLargeBatchesInOrderAndThenGoesOn) {
+  start_network(2, [](node::Config& config) {
+    config.threads = 2;
+    config.uplink = config.downlink = Rate::megabits(500);
+  });
+  std::vector<std::string> payloads;
+  for (char mark = 0; mark < 60; ++mark) payloads.emplace_back(700'000 + 997 * mark, mark);
+  save(0, payloads);
+
+  v1::SubscribeRequest request;
+  request.set_start(v1::SubscribeRequest::START_OLDEST);
+  client::Subscriber subscriber{client(1), request};
+  EXPECT_TRUE(read_payloads(subscriber, payloads.size()) == payloads);
+  save(0, {"later"});
+  EXPECT_THAT(read_payloads(subscriber, 1), ElementsAre("later"));
+}
+
 TEST_F(Delivery, GivesOnlyTheStreamsAskedFor) {
   start_network(3);
   save(0, {"a1"});
