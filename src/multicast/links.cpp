@@ -73,7 +73,7 @@ void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant no
 
 void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
   accepted_.add(static_cast<double>(bytes), now);
-  wait_least_ = std::min(wait_least_, waited);
+  wait_least_ = std::min(wait_least_.value_or(waited), waited);
 }
 
 void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.horizon; }
@@ -124,18 +124,12 @@ void Links::probe(Instant now) {
   probe_due_ = now + probe_interval_;
 }
 
-// A slow disk or CPU is a smaller downlink. It shows as a wait that no block escapes.
 void Links::judge_host(Instant now) {
-  const Duration wait = std::exchange(wait_least_, Duration::max());
-  const Rate downlink = downlink_.rate() * context_.efficiency();
-  if (wait != Duration::max() && wait > context_.timing.horizon / 3 && now >= blind_until_) {
-    const double drain = std::min(0.3, ratio(wait, 10 * context_.timing.horizon));
-    host_limit_ = std::max(accepted_.rate(now) * (1 - drain), std::min(host_limit_, downlink) * 0.7);
-  } else {
-    // No wait at all means that it was only a stall.
-    const double growth = wait < context_.timing.horizon / 20 ? 1.2 : 1.04;
-    host_limit_ = host_limit_ < downlink ? host_limit_ * growth : kUnlimited;
-  }
+  host_limit_.on_period({.wait_least = std::exchange(wait_least_, std::nullopt),
+                         .accepted = accepted_.rate(now),
+                         .downlink = downlink_.rate() * context_.efficiency(),
+                         .blind = now < blind_until_},
+                        context_.timing.horizon, now);
 }
 
 // The first reading of a collapse is rough, and what we send next must get through: it is the news of it.
@@ -146,7 +140,7 @@ Rate Links::sending_rate(Instant now) const {
 
 Rate Links::intake() const {
   const Rate link = downlink_.rate() * context_.efficiency();
-  return std::min(std::max(link - overhead_in_, link / 2), host_limit_);
+  return std::min(std::max(link - overhead_in_, link / 2), host_limit_.rate());
 }
 
 void Links::meter_traffic(Instant now) {

@@ -3,6 +3,7 @@
 
 #include "measure/capacity.h"
 #include "measure/downlink_gauge.h"
+#include "measure/host_limit.h"
 #include "measure/meter.h"
 #include "measure/uplink_gauge.h"
 #include "multicast/context.h"
@@ -63,8 +64,8 @@ class Links {
   double loss_ambient_ = 0;
 
   measure::Meter accepted_{500ms};
-  Duration wait_least_ = Duration::max();
-  Rate host_limit_ = kUnlimited;
+  std::optional<Duration> wait_least_;
+  measure::HostLimit host_limit_;
 };
 
 }  // namespace tallyrun::multicast
