@@ -5,6 +5,8 @@
 
 #include <cstdlib>
 
+#include "node/in_parallel.h"
+
 // jemalloc's. Builds with a sanitizer, and the tests, go without it.
 extern "C" [[gnu::weak]] int mallctl(const char* name, void* old, std::size_t* old_size, void* next,
                                      std::size_t next_size);
@@ -15,12 +17,16 @@ namespace {
 
 // Memory that the allocator has had once is its own, and is used before any that is new.
 void take_up(std::size_t bytes) {
-  constexpr std::size_t kHugePage = 2 << 20, kPage = 4096;
+  constexpr std::size_t kHugePage = 2 << 20, kPage = 4096, kParts = 8;
   bytes = bytes / kHugePage * kHugePage;
   void* const memory = std::aligned_alloc(kHugePage, bytes);
   if (memory == nullptr) return;
   madvise(memory, bytes, MADV_HUGEPAGE);
-  for (std::size_t at = 0; at < bytes; at += kPage) static_cast<volatile char*>(memory)[at] = 1;
+  // A virtual machine's host may have to find each page first, and that is mostly waiting.
+  in_parallel(kParts, [&](std::size_t part) {
+    for (std::size_t at = bytes / kParts * part; at < bytes / kParts * (part + 1); at += kPage)
+      static_cast<volatile char*>(memory)[at] = 1;
+  });
   std::free(memory);
 }
 
