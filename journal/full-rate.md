@@ -1,27 +1,64 @@
-# Ten gigabits a node: not reached
+# Ten gigabits a node
 
 ## The problem
 
-`full-rate` asks three nodes to send and take in 10 Gbit/s each, at 0.90 of the optimum. The parts can do it alone: sealing, sending and
-opening take under two cores, and a store on memory takes 2 GB/s. Together they reach about a third, on four cores. So the limit is not the
-amount of work. [The benchmarks](../docs/benchmarks.md) have the runs.
+`full-rate` asks three nodes on one machine to send and take in 10 Gbit/s each, at 0.90 of the optimum with a p99 under 600 ms. Headers leave
+0.958, so the links must be busy 94% of the time. We began at 0.36, with idle cores. There was no one bottleneck, but a row of them.
 
-## What we found and fixed
+All figures are from single runs, most of them shortened, on a virtual machine with 32 cores that other work shared. The same build cost up
+to 40% more CPU a byte from one minute to the next, so the shares below show the order of events and little more.
+[The benchmarks](../docs/benchmarks.md#one-node-at-full-rate) have the final runs.
 
-| we saw | the cause | fixed in |
+## First, too much work
+
+A profile at about half the rate showed 23 cores in use, nodes and lab together. The whole rate would have needed some 40.
+
+| cost | change | effect, for one node |
 | --- | --- | --- |
-| Each origin stuck at 52 MB/s. | With a lossy downlink no burst was allowed, and the daemon polls once a millisecond: one train a poll. | 17b4796 |
-| In the simulator too, three nodes stayed at half their rate once one fell behind. | Live chunks overflowed memory, and holders were judged by the uplink that repairs had left them. | [catching up](catching-up.md) |
-| Uplinks measured at a quarter, for many seconds. | A stall of the machine looks like a queue. One that vanishes at once no longer counts. | 5f14dd3 |
+| OpenSSL spent as much on each call as on its bytes. | [Vector AES](sealing-datagrams.md) (942b176) | 0.95 cores at about half the rate; now 0.35 at the whole |
+| The kernel allocated, cleared, charged and freed every page of the stores. | Trimmed segments are written over (89f480a), and trimming follows a fast stream each second (b6804e9). | Removing files took 0.37 cores, and now under 0.1. |
+| The engine's one thread copied each received byte three times. | Bytes go straight to their place in the block (776daed). Then even that copy went to the thread that hashes the block (1ac2a0f). | The engine fell from 0.65-0.85 of a core to 0.45-0.6. |
+| The lab copied each payload twice on its way out and twice on its way in. | It builds and parses messages in place (185d8be). | It checks what it checked before. |
 
-Much of the time went into runs on a machine that was busy with other work, which showed only that.
+Writing over a segment needed no new format: every checksum already covered the segment's number. The order matters, though. A spare is
+renamed and the directory synced before the first new byte, or a power loss could leave new bytes under an old name.
+
+## Then, waiting
+
+| we saw | the cause | change | share |
+| --- | --- | --- | --- |
+| Each origin stuck at 400 MB/s, with no thread busy. | With its probing off, gRPC keeps the *connection's* window small, whatever the stream's is. | Probing is on (6bd886d). | from 0.63 **down** to 0.28: now the load arrived |
+| The engine stopped for 40 to 190 ms inside a copy. | The machine gives free memory back to its host. Touching it again ran at 500 MB/s, against 4,000 when warm. | A fast node takes 60% of its memory at the start and keeps it (ecb7b14). The lab touches its stores' memory first. | 0.62 |
+| Threads waited a fifth of the time for a core, with five cores idle. | The lab's real-time threads take the core that they last had, whoever is on it. | Lab and nodes get separate cores. | waits under 2% in the next run |
+| The links were full, but subscribers fell behind at about 1.1 GB/s. | This kernel's default is BBR, which paces even loopback. And once behind the cache, one thread had to read and send. | Reno on loopback; other threads read ahead (6bd886d). | 0.73 |
+| One stall of 280 ms, and the network never recovered. | The socket overflowed. The node that was behind asked the others to slow down, and was then *given* their uplinks: 1,050 MB/s of its own. | It keeps its usual share (ee45cad), and the socket holds 150 ms. | 0.93 |
+| Uplinks measured 8% low for seconds. | A stall of 10 to 20 ms looks like a slower link while the queue rises. | What passed while it fell is believed (262a61c). | not measured apart |
+| After a stall of the whole machine, a third of the rate for two seconds. | Each node took its disk for slow, and recovered by steps. | The first time, the limit is lifted at once (04a66b3). | not measured apart |
+
+Two of these are the lab's doing, and make its machine more like three real ones: separate cores, and stores whose memory is warm and
+has large pages (0d3cc73; the replicas' thread fell from about 0.6 of a core to 0.4). A node on `/dev/shm` in such a virtual machine, without the
+lab, would still stall while its stores grow.
+
+## Small batches
+
+gRPC's window held these back too. With it fixed, the lab's one signing thread was the limit, at 42,000 a second. With three, and
+eight threads that verify in the node, all 60,000 that `lab/one-origin-small.toml` offers are saved. That takes 5.3 cores, of which 4.7 check
+signatures. Checking many at once would about halve that, but libsodium cannot.
+
+## Wrong guesses
+
+- **Huge pages for the whole heap** made it worse, 0.23: each first touch then waits for 2 MB from the host. They help only when touched in advance.
+- **Prefetching** in the engine's and the openers' loops moved the time from one line to another. We took it out.
+- **Reading a backlog for only a millisecond at a time**, so that sending goes on, overflowed the socket. The parts now grow with its age.
+- **The socket's overflow was not the first cause**, as we had thought: the first runs lost no datagram at all.
 
 ## What is left
 
-From one traced run of 15 s on a nearly idle machine (e21e09c, share 0.36):
-
-- For its first ten seconds the traced node saved about 370 MB/s, although it was allowed 500 to 800. So the first limit is before the
-  multicast. Appends to memory-backed files have been seen to stall for 100 to 300 ms, probably on the first touch of fresh pages. Reusing
-  trimmed segments would test that.
-- Then one uplink's estimate fell from 1,182 to 187 MB/s at once, and stayed there. Heavy loss may cut an estimate to an eighth, and with witnesses
-  300 ms away it climbs back slowly. With only two peers, a receiver's full socket is hard to tell from our own uplink.
+- **The margin is the machine's.** The run needs about 26 of its 32 cores. While it is undisturbed the share is 0.95. In its slow minutes
+  it was 0.63 to 0.83, and the p99 between 0.5 and 5 s.
+- **One subscription is one thread**, which takes 0.55 to 0.85 of a core for 1.8 GB/s, nearly all in the kernel. When it falls behind, latency
+  goes first. A ledger that needs more should subscribe to groups of origins over several connections. The lab uses one.
+- **Four cores a node is missed.** SHA-256 alone takes 1.5. Hashing sixteen batches side by side would cut that, but Debian 12 has no library
+  that does it for our digests.
+- **Catching up at this rate is slow.** At 450 MB/s a node, a pause of 1.5 s and then a kill took up to 11 s to make good, with no violation.
+  Repairs ran at under 400 MB/s, and we did not find out why.
