@@ -47,7 +47,7 @@ signatures. Checking many at once would about halve that, but libsodium cannot.
 
 ## Wrong guesses
 
-- **Huge pages for the whole heap** made it worse, 0.23: each first touch then waits for 2 MB from the host. They help only when touched in advance.
+- **Huge pages for the whole heap** did not help (0.23): each first touch then waits for 2 MB from the host. They help only when touched in advance.
 - **Prefetching** in the engine's and the openers' loops moved the time from one line to another. We took it out.
 - **Reading a backlog for only a millisecond at a time**, so that sending goes on, overflowed the socket. The parts now grow with its age.
 - **The socket's overflow was not the first cause**, as we had thought: the first runs lost no datagram at all.
