@@ -27,6 +27,7 @@ struct Record {
   std::set<MemberId> waived;       // alive, at any time
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
   Moment cut_off_until = kNone;
+  Moment listed_at = kNone;     // the last time that a member's roster was seen to have it
   bool dead = false;            // for good
   bool hostile = false;         // at any time
   bool has_met_lies = false;    // sent or was sent garbage, or a replay of what was meant for another

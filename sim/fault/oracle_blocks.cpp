@@ -162,8 +162,10 @@ bool Oracle::most_were_harmed_since(Moment moment) {
     return 2 * std::count_if(members.begin(), members.end(), forgot) > std::ssize(members);
   };
   if (most_forgot()) return true;
-  // What a member knew leaves with it.
-  for (const ledger::Member& former : world_.registry.roster()->former_members) members.push_back(former.id);
+  // What a member knew leaves with it. One that had left before knew nothing.
+  for (const ledger::Member& former : world_.registry.roster()->former_members) {
+    if (record(former.id).listed_at + 1s >= moment) members.push_back(former.id);
+  }
   return most_forgot();
 }
 

@@ -43,6 +43,10 @@ void Oracle::inspect(Machine& machine) {
   const custody::Periods periods{status.multicast.heartbeat_period, status.multicast.round_trip_max};
   record(member).lease_max = std::max(record(member).lease_max, periods.lease());
 
+  for (const ledger::Member& listed : machine.roster()->members) {
+    if (world_.registry.is_member(member)) record(listed.id).listed_at = world_.timeline.now();
+  }
+
   const engine::Settings& settings = machine.settings();
   trace.expect(
       status.multicast.memory_bytes <= settings.multicast.memory_bytes + settings.multicast.block_bytes_max,

@@ -58,7 +58,8 @@ Setup draw_setup(Dice& dice) {
                    .jitter = from_seconds(dice.sometimes(0.4, 1e-4, 0.03))};
 
   engine::Settings settings = draw_settings(dice, setup.load);
-  if (dice.chance(0.15)) settings.multicast.all_hubs_up_to = 2;
+  // From a copy, so that each seed keeps the links and the storm that it had before hubs were drawn.
+  if (Dice{dice}.split().chance(0.15)) settings.multicast.all_hubs_up_to = 2;
   const Rate slowest = Rate::megabits(dice.spread(0.2, 20) * static_cast<double>(setup.founders));
   const Duration farthest = dice.spread(1ms, 100ms);
   for (std::size_t index = 0; index <= setup.founders; ++index) {
