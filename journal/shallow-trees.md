@@ -35,9 +35,9 @@ The theorem takes the rates as given. Our members offer six times what the links
 | The optimum in closed form, then max-min fairness among the rates that reach it | Chosen: `src/plan/fair_rates.cpp`. |
 
 The optimum can be unfair beyond use. With two downlinks of 10 and a third site, the best total is 20, and the third
-site gets nothing. So `guarded_rates` first reserves for each origin a quarter of its fair part of the narrowest
-downlink. In that example the third site gets 0.83 and the total is 19.2. With at most one narrow downlink it changes
-nothing. The quarter is a judgement, not a measurement.
+site gets nothing. So `guarded_rates` first reserves for each origin a tenth of its fair part of the narrowest
+downlink. In that example the third site gets 0.33 and the total is 19.7. With at most one narrow downlink it changes
+nothing. The tenth is a judgement; it was a quarter at first, which could cost an eighth of the total.
 
 ## How we know
 

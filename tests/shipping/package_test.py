@@ -104,12 +104,13 @@ class Packages(unittest.TestCase):
 
     def assert_allowed(self, trace: str, writable: Path):
         """No systemd runs here to enforce the unit, so we compare what the node did with what the unit allows."""
-        allowed, denied = (
-            set().union(*map(system_calls, value.lstrip("~").split())) for value in self.unit_values("SystemCallFilter")
-        )
+        allowed = set()
+        for value in self.unit_values("SystemCallFilter"):
+            named = set().union(*map(system_calls, value.lstrip("~").split()))
+            allowed = allowed - named if value.startswith("~") else allowed | named
         used = set(re.findall(r"^\d+ +(\w+)\(", trace, re.MULTILINE))
         self.assertIn("fdatasync", used)
-        self.assertEqual(used - (allowed - denied), set())
+        self.assertEqual(used - allowed, set())
         families = set(re.findall(r"socket\((AF_\w+)", trace))
         self.assertEqual(families - set(self.unit_values("RestrictAddressFamilies")[0].split()), set())
         self.assertNotIn("PROT_WRITE|PROT_EXEC", trace)
