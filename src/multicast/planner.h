@@ -36,8 +36,6 @@ class Planner {
   const Plan& plan() const { return plan_; }
   // Cheap, and for every change in a report that must act at once.
   void solve_rates(Instant now);
-  // A relay that idles in a full network overbooks itself, like an airline.
-  void on_idle(double part);
   // One step of the iteration that all nodes run together, so once a heartbeat.
   void solve_shares(bool retiring, Instant now);
 
@@ -81,7 +79,6 @@ class Planner {
   // Without the noise of arrivals, which relay shares should not follow.
   Rate usual_rate_, usual_total_;
   double usual_block_length_ = 0;
-  double turnout_ = 1;
   Instant isolated_ = kLongAgo;  // when it last heard no majority
 };
 

@@ -58,12 +58,6 @@ void Planner::solve_shares(bool retiring, Instant now) {
   context_.report.terms = is_hub ? std::optional{plan_.terms} : std::nullopt;
 }
 
-void Planner::on_idle(double part) {
-  const double step = 0.02 * std::clamp((0.02 - part) / 0.1, -4.0, 1.0);
-  const bool full = usual_total_ > output_each_ * 0.97;
-  turnout_ = full ? std::clamp(turnout_ * (1 + step), 0.7, 1.0) : turnout_ + (1 - turnout_) * 0.05;
-}
-
 void Planner::follow_usual_figures() {
   recent_rates_ = {plan_.rate, recent_rates_[0], recent_rates_[1]};
   plan_.rate_announced = *std::min_element(recent_rates_.begin(), recent_rates_.end());
@@ -98,7 +92,7 @@ void Planner::set_terms(Instant now) {
     planned += std::min(peer.planned, own.capacity * kPressureOfOneMax);
     if (peer.report.terms) sellers.push_back(*peer.report.terms);
   }
-  own.pressure = turnout_ * (planned / own.capacity);
+  own.pressure = planned / own.capacity;
   sellers.push_back(own);
   own.price = plan::next_price(own, sellers, context_.timing.relay_softness());
 }

@@ -30,13 +30,7 @@ void Relay::on_plan(Rate capacity, bool meets_everyone, Instant now) {
   forget_gone(now - context_.timing.horizon);
 }
 
-double Relay::take_idle_part(Instant now) {
-  change_queue(0, now);
-  return ratio(std::exchange(idle_, 0s), std::max<Duration>(now - std::exchange(idle_taken_, now), 1ms));
-}
-
 void Relay::change_queue(std::ptrdiff_t bytes, Instant now) {
-  if (queued_bytes_ == 0) idle_ += std::min<Duration>(now - queue_changed_, 1s);
   queue_smoothed_ = queue_smoothed(now);
   queue_changed_ = now;
   queued_bytes_ += bytes;

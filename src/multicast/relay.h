@@ -41,8 +41,6 @@ class Relay {
   Duration queue() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
   // Averaged over a few rounds, for origins to steer by.
   Duration queue_told(Instant now) const { return queue_smoothed(now) + doubt(now); }
-  // The part of the time since the last call for which it had nothing to send.
-  double take_idle_part(Instant now);
   std::size_t memory() const {
     return queued_bytes_ + gone_bytes_ + (queue_.size() + gone_.size()) * kEntryBytes;
   }
@@ -91,8 +89,6 @@ class Relay {
   std::deque<Entry> queue_;
   std::size_t queued_bytes_ = 0;
   Duration queue_smoothed_{};
-  Duration idle_{};
-  Instant idle_taken_ = kLongAgo;
   Instant queue_changed_ = kLongAgo;
 
   Round round_;

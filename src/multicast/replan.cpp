@@ -16,7 +16,6 @@ void Multicast::Parts::replan(Instant now) {
   if (whole) describe_self(now);
   planner.solve_rates(now);
   if (whole) {
-    planner.on_idle(relay.take_idle_part(now));
     planner.solve_shares(retiring_since.has_value(), now);
     receiver.forget_hopeless(now);
     receiver.shed(now);
