@@ -11,6 +11,7 @@ constexpr Rate kRateMin = Rate::megabits(0.2);
 // Growth per second right after a queue. It rises e-fold with each unit of `climbed_`.
 constexpr double kCreep = 0.004;
 constexpr double kClimbedMax = 6;
+constexpr double kClimbedAfterFlood = 3.5;
 // Up to this far above the last measurement, a rate is only a probe.
 constexpr double kRipple = 1.08;
 // The most that we yield to drain a queue.
@@ -19,6 +20,11 @@ constexpr double kDrainMax = 0.15;
 constexpr double kUseOfIdle = 0.25;
 // What passed for a stall may have hidden a real queue.
 constexpr double kAfterStall = 0.97;
+
+// Loss is counted in datagrams, and in a flood the small ones, which go first, fare better than the bytes.
+double part_arrived(double loss) {
+  return std::pow(1 - std::clamp(loss, 0.0, 0.95), loss > Symptoms::kLossHeavy ? 1.5 : 1);
+}
 
 }  // namespace
 
@@ -41,7 +47,7 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
   if (const auto overload = symptoms_.judge_policer()) return back_off(*overload, tuning, now);
   if (drain_ && symptoms_.is_busy()) return;
 
-  if (drain_) end_drain();
+  if (drain_) end_drain(tuning);
   symptoms_.learn_ambient_loss();
   rival_.on_clear(steady(), sample.span);
   climb(sample, tuning);
@@ -99,7 +105,7 @@ void Capacity::take_aim(const Overload& overload, bool is_first, const Tuning& t
 Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant now) {
   const auto& [stretch, loss, choked] = overload;
   Rate carried = stretch.rate();
-  if (tuning.bytes_include_lost) carried = carried * (1 - std::clamp(loss, 0.0, 0.95));
+  if (tuning.bytes_include_lost) carried = carried * part_arrived(loss);
 
   // Between samples with a short queue the link may have been idle, so they show only a lower bound.
   if (!choked && loss == 0 && stretch.queue < 2 * tuning.queue_tolerated)
@@ -123,13 +129,15 @@ void Capacity::Drain::follow(const LinkSample& sample) {
   }
 }
 
-void Capacity::end_drain() {
+void Capacity::end_drain(const Tuning& tuning) {
   const bool was_real = drain_->is_collapse || aim_.overflowed_at() >= drain_->since || rival_.holds_queue();
   if (drain_->was_stall && !was_real) measured_ = std::max(measured_, drain_->capacity_before * kAfterStall);
   // A short stall makes the queue's rise look like a slower link. What came out while it fell did pass the
   // link.
   if (!was_real && drain_->since_peak.span > 0s)
     measured_ = std::max(measured_, std::min(drain_->since_peak.rate(), drain_->capacity_before));
+  // What was inferred from loss errs on the low side.
+  if (tuning.bytes_include_lost && collapse_.overflowed >= drain_->since) climbed_ = kClimbedAfterFlood;
   rate_ = measured_ * aim_.part();
   drain_.reset();
 }

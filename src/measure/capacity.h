@@ -52,7 +52,7 @@ class Capacity {
   void watch_for_collapse(const Overload& overload, Instant now);
   void take_aim(const Overload& overload, bool is_first, const Tuning& tuning, Instant now);
   Rate read_off(const Overload& overload, const Tuning& tuning, Instant now);
-  void end_drain();
+  void end_drain(const Tuning& tuning);
   void climb(const LinkSample& sample, const Tuning& tuning);
 
   Symptoms symptoms_;

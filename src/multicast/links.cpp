@@ -135,7 +135,7 @@ void Links::judge_host(Instant now) {
 // The first reading of a collapse is rough, and what we send next must get through: it is the news of it.
 Rate Links::sending_rate(Instant now) const {
   const bool unsure = now - uplink_.last_collapse().overflowed < 2 * uplink_tuning().reaction;
-  return uplink_.rate() * (unsure ? 0.55 : 1);
+  return uplink_.rate() * (unsure ? 0.65 : 1);
 }
 
 Rate Links::intake() const {
