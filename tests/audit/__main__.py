@@ -9,8 +9,8 @@ import tempfile
 
 import local_run
 from checking.verdict import check_folder
-from faults import episodes, wires
-from founding import found
+from faults import changes, episodes, wires
+from founding import found, invite
 from journal import Journal
 
 SKIPPED = 77
@@ -24,14 +24,14 @@ def run(options):
     if reason := wires.why_not_isolated():
         print(f"Skipped: the audit needs user and network namespaces, tc and nft. ({reason})")
         return SKIPPED
-    chosen = episodes.SHORT if options.short else episodes.LONG
+    shuffled, last = (episodes.SHORT, ()) if options.short else (episodes.LONG, episodes.LAST + changes.ALL)
     if options.only:
-        chosen = [getattr(episodes, name) for name in options.only]
+        shuffled, last = [getattr(episodes, name, None) or getattr(changes, name) for name in options.only], ()
     scratch = path(tempfile.mkdtemp(prefix="tallyrun-audit-"))
     folder = options.keep or scratch / "run"
     members = options.members or 5 + options.seed % 4
     print(f"Seed {options.seed}, {members} members, recorded in {folder}", flush=True)
-    kept = local_run.run(options.build, folder, members, chosen, options.seed)
+    kept = local_run.run(options.build, folder, members, shuffled, last, options.seed)
     if kept or options.keep:
         shutil.rmtree(scratch, ignore_errors=True)
     return 0 if kept else 1
@@ -49,6 +49,10 @@ def client(options):
 
 def found_network(options):
     found(options.build / "bin/tallyrun", options.folder, options.hosts, options.data)
+
+
+def invite_guest(options):
+    invite(options.build / "bin/tallyrun", options.folder, options.member, options.host, options.data)
 
 
 def check(options):
@@ -71,12 +75,17 @@ def parse():
     add("--seed", type=int, default=1)
     add("--members", type=int, help="by default 5 to 8, by the seed")
     add("--short", action="store_true", help="play four episodes only")
-    add("--only", nargs="+", metavar="EPISODE", help="play these, of faults/episodes.py")
+    add("--only", nargs="+", metavar="EPISODE", help="play these, of faults/episodes.py or changes.py")
     add("--keep", type=path, metavar="FOLDER", help="record there; by default only failures stay")
 
     add = command("found", found_network, "make keys and configurations for separate machines")
     add("hosts", nargs="+")
     add("--data", required=True, help="the data directory on each host")
+
+    add = command("invite", invite_guest, "add a guest to the roster's file")
+    add("host")
+    add("--member", type=int, required=True, help="the next number that is free")
+    add("--data", required=True, help="the data directory on that host")
 
     for name, text in ("enrol", "create a node's consumers"), ("record", "load a node until SIGTERM"):
         add = command(name, client, text)

@@ -5,7 +5,9 @@ import subprocess
 
 PEER_PORT = 7400
 API_PORT = 7401
-API_NAME = "audit"  # The one certificate serves every node and every client.
+API_NAME = "audit"  # This certificate serves every node, and has every role.
+ROLES = ("submitter", "reader", "operator", "nobody")  # Each has a certificate of that name.
+GUESTS = 2  # Members that join and leave during a run.
 PRODUCERS = ("hasty", "careful")
 RETENTION_S = 15  # Short, so that trimming goes on during the faults.
 LINK_MBIT_S = 40
@@ -23,7 +25,10 @@ downlink = "{link} Mbit/s"
 listen = "0.0.0.0:{port}"
 tls_certificate = "../api.crt"
 tls_key = "../api.key"
-tls_client_ca = "../api.crt"
+tls_client_ca = "../clients.crt"
+submitters = ["audit", "submitter"]
+readers = ["audit", "reader"]
+operators = ["audit", "operator"]
 
 [storage]
 origin_log = "{data}/origin"
@@ -32,28 +37,56 @@ retention = "{retention} s"
 """
 
 
-def found(program, folder, hosts, data="disk/data"):
-    def run(*command):
-        done = subprocess.run(command, cwd=folder, check=True, text=True, capture_output=True)
-        return done.stdout
+def run_in(folder, *command):
+    done = subprocess.run(command, cwd=folder, text=True, capture_output=True)
+    if done.returncode:
+        raise RuntimeError(f"{command}: {done.stderr}")
+    return done.stdout.strip()
 
+
+def create_member(program, folder, name, host, data):
+    run_in(folder, program, "member", "create", name, "--name", name, "--address", f"{host}:{PEER_PORT}")
+    (folder / name / "node.toml").write_text(
+        CONFIGURATION.format(link=LINK_MBIT_S, port=API_PORT, data=data, retention=RETENTION_S)
+    )
+
+
+def add_producers(program, folder, name):
+    for producer in PRODUCERS:
+        public = run_in(folder, program, "keygen", f"{name}/{producer}.key")
+        run_in(folder, program, "roster", "add-producer", name, producer, "--key", public)
+
+
+def certify(folder, file, name, other_names):
+    run_in(
+        folder,
+        *"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 30".split(),
+        *f"-keyout {file}.key -out {file}.crt -subj /CN={name}".split(),
+        *f"-addext subjectAltName={other_names}".split(),
+    )
+    with open(folder / "clients.crt", "a") as trusted:
+        trusted.write((folder / f"{file}.crt").read_text())
+
+
+def found(program, folder, hosts, data="disk/data"):
     folder.mkdir(parents=True)
     names = [f"member{member}" for member in range(len(hosts))]
     for name, host in zip(names, hosts):
-        run(program, "member", "create", name, "--name", name, "--address", f"{host}:{PEER_PORT}")
-        (folder / name / "node.toml").write_text(
-            CONFIGURATION.format(link=LINK_MBIT_S, port=API_PORT, data=data, retention=RETENTION_S)
-        )
-    run(program, "keygen", "operator.key")
-    run(program, "roster", "create", *(f"{name}/entry.toml" for name in names))
+        create_member(program, folder, name, host, data)
+    run_in(folder, program, "keygen", "operator.key")
+    run_in(folder, program, "roster", "create", *(f"{name}/entry.toml" for name in names))
     for name in names:
-        for producer in PRODUCERS:
-            public = run(program, "keygen", f"{name}/{producer}.key").strip()
-            run(program, "roster", "add-producer", name, producer, "--key", public)
-    run(
-        *"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 30".split(),
-        *f"-keyout api.key -out api.crt -subj /CN={API_NAME}".split(),
-        *f"-addext subjectAltName=DNS:{API_NAME},IP:127.0.0.1".split(),
-    )
+        add_producers(program, folder, name)
+    certify(folder, "api", API_NAME, f"DNS:{API_NAME},IP:127.0.0.1")
+    for role in ROLES:  # Only the common name may count, so each also claims the name that has every role.
+        certify(folder, f"role-{role}", role, f"DNS:{API_NAME}")
     facts = {"members": len(hosts), "retention_s": RETENTION_S}
     (folder / "network.json").write_text(json.dumps(facts))
+
+
+def invite(program, folder, member, host, data="disk/data"):
+    """Adds a guest to the roster's file."""
+    name = f"member{member}"
+    create_member(program, folder, name, host, data)
+    run_in(folder, program, "roster", "add", f"{name}/entry.toml")
+    add_producers(program, folder, name)

@@ -7,29 +7,27 @@ import subprocess
 import sys
 import time
 
+from checking.changes import has_spread, is_recalled
 from checking.record import Events
 from checking.spreading import progress
 from checking.verdict import check_folder
 from faults.host import Host
+from faults.operator import Operator
 from faults.stage import Stage
 from faults.wires import Wires
-from founding import API_PORT, found
+from founding import API_PORT, GUESTS, found
 from journal import Journal
 
 
-def start_clients(command, build, folder, wires, *more):
-    return [
-        subprocess.Popen(
-            [sys.executable, sys.argv[0], "--build", build, command, folder, *more]
-            + ["--member", str(member), "--address", f"{host}:{API_PORT}"]
-        )
-        for member, host in enumerate(wires.hosts)
-    ]
-
-
-def progress_watcher(folder):
+def watcher(folder):
+    """Says whether the record so far meets a demand."""
     events = Events(**json.loads((folder / "network.json").read_text()))
-    return lambda demand: all(holds for _, holds, _ in progress(events.read(folder), demand))
+    judges = {
+        "demand": lambda events, demand: all(holds for _, holds, _ in progress(events, demand)),
+        "roster": has_spread,
+        "departure": is_recalled,
+    }
+    return lambda kind, demand: judges[kind](events.read(folder), demand)
 
 
 def play(stage, episodes, seed):
@@ -44,20 +42,28 @@ def play(stage, episodes, seed):
     stage.expect_progress()
 
 
-def run(build, folder, members, episodes, seed):
-    program, wires = build / "bin/tallyrun", Wires(members)
-    found(program, folder, wires.hosts)
+def run(build, folder, members, shuffled, last, seed):
+    program, wires = build / "bin/tallyrun", Wires(members + GUESTS)
+    found(program, folder, wires.hosts[:members])
     journal = Journal(folder / "faults.jsonl")
-    undo_library = build / "audit/libaudit_undo_log.so"
-    hosts = [Host(member, folder, program, undo_library, journal) for member in range(members)]
-    for host in hosts:
+
+    def start_host(member):
+        host = Host(member, folder, program, build / "audit/libaudit_undo_log.so", journal)
         host.start()
-    if any([client.wait() for client in start_clients("enrol", build, folder, wires)]):
+        return host
+
+    def start_client(member, command="record"):
+        target = ["--member", str(member), "--address", f"{wires.hosts[member]}:{API_PORT}", "--seed", str(seed)]
+        return subprocess.Popen([sys.executable, sys.argv[0], "--build", build, command, folder, *target])
+
+    hosts = [start_host(member) for member in range(members)]
+    if any([client.wait() for client in [start_client(member, "enrol") for member in range(members)]]):
         sys.exit(f"The nodes did not start. Their logs are in {folder}.")
 
-    recorders = start_clients("record", build, folder, wires, "--seed", str(seed))
-    stage = Stage(hosts, wires, random.Random(seed), journal, progress_watcher(folder))
-    play(stage, stage.random.sample(episodes, len(episodes)), seed)
+    recorders = [start_client(member) for member in range(members)]
+    stage = Stage(hosts, recorders, wires, random.Random(seed), journal, watcher(folder))
+    stage.operator = Operator(stage, program, folder, start_host, start_client)
+    play(stage, [*stage.random.sample(shuffled, len(shuffled)), *last], seed)
     for recorder in recorders:
         recorder.terminate()
     for recorder in recorders:

@@ -86,8 +86,8 @@ def commits_are_kept(record, expect):
         commits = [c for c in record.all("commit", start["member"]) if c["reader"] == start["reader"]]
         confirmed = [c["began"] for c in commits if c["code"] == "OK" and c["ended"] < start["began"]]
         possible = [c for c in commits if max(confirmed, default=0) <= c["began"] < start["ended"]]
-        for origin in record.members:
-            allowed = {commit["cursor"][origin] for commit in possible}
+        for origin in record.origins:
+            allowed = {commit["cursor"].get(origin, 1) for commit in possible}
             expect(start["start"].get(origin, 1) in allowed, f"{origin} was at {allowed}", start)
 
 
@@ -108,8 +108,8 @@ def nothing_is_trimmed_early(record, expect):
     for commit in record.all("commit"):
         commits[commit["member"], commit["reader"]].append(commit)
     passed = {
-        origin: [Highest((c["began"], c["cursor"][origin]) for c in own) for own in commits.values()]
-        for origin in record.members
+        origin: [Highest((c["began"], c["cursor"].get(origin, 1)) for c in own) for own in commits.values()]
+        for origin in record.origins
     }
     for event, origin, sequence in trims(record):
         time = event["ended"] + record.skew_s

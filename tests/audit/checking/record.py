@@ -88,6 +88,11 @@ class Record(Events):
     """The events of a finished run."""
 
     @functools.cached_property
+    def origins(self):
+        """The members, who stay from first to last, and the guests."""
+        return sorted({*self.members, *(attempt["member"] for attempt in self.all("submit"))})
+
+    @functools.cached_property
     def history(self):
         """For each origin and sequence, what was first seen there by any reader."""
         streams = collections.defaultdict(dict)
@@ -123,7 +128,7 @@ class Record(Events):
                 for attempt in self.ok("submit", origin)
                 if self.lasted(attempt["receipt"])
             )
-            for origin in self.members
+            for origin in self.origins
         }
 
     def lasted(self, receipt):

@@ -5,6 +5,12 @@ from .record import ABSENT, LOSES_OWN_STREAM
 from .saving import is_refusal
 
 PEAK_MB_MAX = 256
+CALLS_OF = {
+    "submitter": {"GetStatus", "Describe", "Submit", "SubmitStream", "Await"},
+    "reader": {"GetStatus", "Subscribe", "Fetch", "Commit", "ListConsumers"},
+    "operator": {"GetStatus", "WaiveMembers", "ApplyRoster", "RemoveConsumer"},
+    "nobody": {"GetStatus"},
+}
 
 
 def recoveries_with_an_absentee(record):
@@ -40,7 +46,7 @@ def damage_is_mended(record, expect):
         swept = {
             run["origin"]: run["first"] + len(run["batches"]) - 1
             for run in record.all("run", member)
-            if run["reader"] == "sweeper"
+            if run["reader"] == "sweeper" and run["origin"] in record.members
         }
         ends = {origin: max(record.history[origin], default=0) for origin in record.members}
         expect(swept == ends, f"the streams end at {ends}", (member, swept))
@@ -65,3 +71,11 @@ def processes_stay_sound(record, expect):
     for process in record.all("exit"):
         expect(process["clean"], "it ended by itself", process)
         expect(process["peak_mb"] <= PEAK_MB_MAX, "too much memory", process)
+
+
+@promise(31, "A client may make the calls of its role, and no others")
+def roles_are_kept(record, expect):
+    for call in record.all("role"):
+        if call["code"] not in ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED"):
+            allowed = call["method"] in CALLS_OF[call["role"]]
+            expect(allowed == (call["code"] != "PERMISSION_DENIED"), "not as its role has it", call)

@@ -47,7 +47,7 @@ def all_is_all(record, expect):
         expect(not out_of_reach(record, wait), "a member cannot have had it", wait)
     confirmed = {
         origin: Highest((w["ended"], w["receipt"][2]) for w in waits if w["member"] == origin)
-        for origin in record.members
+        for origin in record.origins
     }
     for member in record.members:
         for event, origin, lacked in denials(record, member):
@@ -58,15 +58,15 @@ def all_is_all(record, expect):
             expect(has_it, f"all were said to have {origin}/{sequence}", event)
 
 
-def ledger_ends(events, member, time):
+def ledger_ends(events, member, time, origins=None):
     """The last sequence of each stream that the member's ledger had read by then."""
-    ends = {}
+    ends, origins = {}, origins or events.members
     for run in reversed(events.all("run", member)):
-        if run["reader"] == "ledger" and run["ended"] <= time:
+        if run["reader"] == "ledger" and run["ended"] <= time and run["origin"] in origins:
             ends.setdefault(run["origin"], run["first"] + len(run["batches"]) - 1)
-            if len(ends) == len(events.members):
+            if len(ends) == len(origins):
                 break
-    return [ends.get(origin, 0) for origin in events.members]
+    return [ends.get(origin, 0) for origin in origins]
 
 
 def first_new_sequence(events, origin, demand):

@@ -3,7 +3,7 @@
 import collections
 import json
 
-from . import delivery, saving, soundness, spreading  # noqa: F401 (they register their checks)
+from . import changes, delivery, saving, soundness, spreading  # noqa: F401 (they register their checks)
 from .promise import CHECKS, Outcome
 from .record import Record
 
@@ -24,6 +24,8 @@ def summarise(record):
 
     receipts = {tuple(attempt["receipt"]) for attempt in record.ok("submit")}
     print("faults:", count(fault["kind"] for fault in record.all("fault")))
+    print("of the power losses,", sum("reusing" in fault for fault in record.all("fault")), "were aimed at a reused segment")
+    print("rosters:", count(roster["change"] for roster in record.all("roster")) or "unchanged")
     print("answers:", count(a.get("reason") or a["code"] for a in record.all("submit")))
     print(
         f"{sum(map(len, record.history.values()))} batches delivered;",

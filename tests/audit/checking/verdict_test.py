@@ -90,6 +90,25 @@ def broken(*planted, without=lambda event: False):
     return {outcome.number for outcome in judge(record) if outcome.violations}
 
 
+def roster(change, time):
+    return {**demand(time, time + 1, []), "event": "roster", "change": change, "origin": 3, "version": 9}
+
+
+def recall(time, code="DEADLINE_EXCEEDED", **read):
+    return event("recall", time, 0, origins=[3], code=code, **read)
+
+
+def departure(state):
+    return {**demand(60, 70, [0]), "event": "departure", "origin": 3, "state": state}
+
+
+# A guest saves two batches, which all read, and is removed.
+GUEST = (
+    *(saved(40 + number, 3, number) for number in (1, 2)),
+    *(run(45, member, 3, 1, [batch(3, 1), batch(3, 2)]) for member in MEMBERS),
+    roster("remove", 50),
+)
+CLOSED = (*GUEST, roster("close", 55))
 LOST = saved(40, 0, 4)
 PLANTED = {
     "a saved batch vanishes": (1, LOST),
@@ -145,6 +164,20 @@ PLANTED = {
     "a stranger is served": (20, event("stranger", 50, 0)),
     "a crash": (21, event("exit", 50, 0, clean=False, peak_mb=0)),
     "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
+    "a roster does not spread": (27, {**roster("key", 50), "present": [1]}, status(50.5, 1, roster=8)),
+    "a reader waives": (31, event("role", 50, 0, role="reader", method="WaiveMembers", code="INVALID_ARGUMENT")),
+    "a reader may not read": (31, event("role", 50, 0, role="reader", method="Fetch", code="PERMISSION_DENIED")),
+    "a former stream does not come": (32, *GUEST, departure("open"), recall(65)),
+    "it comes in part": (32, *GUEST, departure("open"), recall(65, lowest=1, highest=1)),
+    "it was there only before": (32, *GUEST, departure("open"), recall(55, lowest=1, highest=2)),
+    "a ledger lacks its end": (32, *GUEST, run(46, 0, 3, 3, [batch(3, 3)])),
+    "its end is not told": (33, *CLOSED, departure("closed"), recall(65, lowest=1, highest=2)),
+    "it ends unclosed": (33, *GUEST, recall(65, "NOT_FOUND", lowest=1, highest=2)),
+    "it ends too soon": (33, *CLOSED, recall(65, "NOT_FOUND", lowest=1, highest=1)),
+    "status has another end": (33, *CLOSED, event("former", 65, 0, ends=[[3, 2]])),
+    "it is trimmed unasked": (34, *CLOSED, recall(65, lowest=2, highest=2)),
+    "it is trimmed unread": (34, *CLOSED, roster("trim", 60), recall(65, "NOT_FOUND")),
+    "it is never trimmed": (34, *CLOSED, departure("trimmed"), recall(65, "NOT_FOUND", lowest=1, highest=2)),
 }
 
 
@@ -154,6 +187,9 @@ class VerdictTest(unittest.TestCase):
 
     def test_an_unforwarded_tail_may_go_with_its_disk(self):
         self.assertEqual(broken(LOST, fault("wipe", 0, 41, 42)), set())
+
+    def test_a_closed_stream_may_end(self):
+        self.assertEqual(broken(*CLOSED, departure("closed"), recall(65, "NOT_FOUND", lowest=1, highest=2)), set())
 
     def test_each_planted_violation_is_caught(self):
         for name, (number, *events) in PLANTED.items():

@@ -200,6 +200,40 @@ def fill_a_disk(stage):
         stage.linger(5, 10)
 
 
+def lose_power_in_a_reused_segment(stage):
+    """Old records lie behind the new ones there. Nothing happens unless the load is heavy for a while."""
+    for _ in range(4):
+        for _ in range(100):
+            if reusing := [host.member for host in stage.hosts if host.writes_over_old_bytes()]:
+                with stage.without_power(*stage.random.sample(reusing, min(2, len(reusing)))) as details:
+                    details["reusing"] = True
+                break
+            time.sleep(0.15)
+
+
+def wipe_after_trimming_on_full_disks(stage):
+    """The origin's checkpoint must have been stored by the others, who had no room and then restarted."""
+    (member,) = stage.pick(1)
+    others = stage.others(member)
+
+    def resize(full):
+        return lambda: [stage.hosts[other].resize_disk(full) for other in others]
+
+    with stage.fault("full", others, resize(True), resize(False)):
+        stage.linger(20, 24)
+        with stage.down("wipe", member):
+            stage.linger(1, 2)
+            with stage.down("kill", *others):
+                resize(False)()
+            stage.hosts[member].wipe()
+
+
+def storm_around_a_huge_batch(stage):
+    stage.random.choice(stage.recorders).send_signal(signal.SIGUSR1)
+    stage.linger(1, 3)
+    storm(stage)
+
+
 SHORT = (lose_power_everywhere, leave_one_link, kill_a_minority, wipe_what_nobody_has)
 LONG = SHORT + (
     *(restart_gently, lose_power_often, pause, storm),
@@ -208,3 +242,4 @@ LONG = SHORT + (
     *(rewind, rewind_while_another_is_away),
     *(rot_while_running, damage_both_stores, damage_both_stores, fill_a_disk),
 )
+LAST = (lose_power_in_a_reused_segment, wipe_after_trimming_on_full_disks, storm_around_a_huge_batch)

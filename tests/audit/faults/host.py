@@ -36,7 +36,7 @@ class Host:
 
     def _tallyrun(self, *arguments):
         command = [*Wires.inside(self.member), self._program, *arguments]
-        return subprocess.run(command, capture_output=True, text=True)
+        return subprocess.run(command, cwd=self._network, capture_output=True, text=True)
 
     def start(self):
         if self._process:
@@ -70,13 +70,16 @@ class Host:
     def has_crashed(self):
         return self._process and self._process.poll() is not None
 
-    def status(self):
+    def ask(self, *arguments):
+        """Runs a command that talks to this node."""
         certificate, key = self._network / "api.crt", self._network / "api.key"
-        answer = self._tallyrun(
-            *("status", "--json", "--node", f"127.0.0.1:{API_PORT}", "--tls-ca", certificate),
+        return self._tallyrun(
+            *(*arguments, "--node", f"127.0.0.1:{API_PORT}", "--tls-ca", certificate),
             *("--tls-certificate", certificate, "--tls-key", key),
         )
-        return json.loads(answer.stdout or "{}")
+
+    def status(self):
+        return json.loads(self.ask("status", "--json").stdout or "{}")
 
     def verify(self):
         answer = self._tallyrun("verify", self.data, "--roster", self._network / "roster.toml")
@@ -85,12 +88,15 @@ class Host:
 
     def sync(self):
         """As if the system had written everything out by itself."""
-        self._undo_log.write_text("")
+        power.forget(self._undo_log)
         shutil.rmtree(self._disk / "unlinked", ignore_errors=True)
         (self._disk / "unlinked").mkdir()
 
+    def writes_over_old_bytes(self):
+        return power.is_reusing_a_segment(self._undo_log)
+
     def drop_unsynced(self, random):
-        lost = power.lose_power(self._undo_log, random)
+        lost = power.lose_power(self._undo_log, self._disk, random)
         self.sync()
         return lost
 

@@ -8,11 +8,12 @@ PATIENCE_S = 120
 
 
 class Stage:
-    def __init__(self, hosts, wires, random, journal, shows_progress):
-        self.hosts, self.wires, self.random = hosts, wires, random
+    def __init__(self, hosts, recorders, wires, random, journal, shows):
+        self.hosts, self.recorders, self.wires, self.random = hosts, recorders, wires, random
         self.members = list(range(len(hosts)))
         self.copied_at = {}
-        self._journal, self._shows_progress = journal, shows_progress
+        self.operator = None
+        self._journal, self._shows = journal, shows
 
     def pick(self, count):
         return self.random.sample(self.members, count)
@@ -44,15 +45,18 @@ class Stage:
 
     def expect_progress(self, *absent):
         """Keeps things as they are until the others have saved and delivered, or patience ends."""
-        demand = {"began": time.time(), "present": self.others(*absent)}
+        return self.expect("demand", present=self.others(*absent))
+
+    def expect(self, kind, **fields):
+        demand = {"began": time.time(), **fields}
 
         def is_met():
             demand["ended"] = time.time()
             time.sleep(0.1)  # For the recorders to write down what happened until then.
-            return self._shows_progress(demand)
+            return self._shows(kind, demand)
 
         met = self.wait_until(is_met)
-        self._journal.note("demand", **demand)
+        self._journal.note(kind, **demand)
         return met
 
     def _each(self, members, act):
@@ -67,7 +71,7 @@ class Stage:
         self._each(members, lambda host: host.send(signal.SIGSTOP))()  # All in the same instant.
         with self.down("power_loss", *members) as details:
             details["undone"] = sum(self.hosts[m].drop_unsynced(self.random) for m in members)
-            yield
+            yield details
 
     def paused(self, *members):
         pause = self._each(members, lambda host: host.send(signal.SIGSTOP))

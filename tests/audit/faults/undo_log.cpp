@@ -1,5 +1,6 @@
 // Preloaded into a node. Before each change below AUDIT_DATA, it writes to AUDIT_UNDO_LOG how to take that
 // change back, and after each sync, which changes are now safe. power.py reads the log.
+// Bytes that are written over are kept beside it, in AUDIT_UNDO_LOG.bytes.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -7,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
@@ -34,6 +36,13 @@ int undo_log() {
   return log;
 }
 
+// Names a file whatever it is called.
+std::string inode_of(int file) {
+  struct stat status {};
+  fstat(file, &status);
+  return std::to_string(status.st_ino);
+}
+
 off_t size_of(int file) {
   struct stat status {};
   return fstat(file, &status) == 0 ? status.st_size : 0;
@@ -47,27 +56,41 @@ void note(const std::string& kind, const std::string& path, const std::string& t
   if (REAL(write)(undo_log(), line.data(), line.size()) != std::ssize(line)) std::abort();
 }
 
-std::string read_as_hex(const std::string& path, off_t offset, off_t length) {
-  std::string bytes(std::max<off_t>(length, 0), 0), hex;
-  const int file = REAL(open)(path.c_str(), O_RDONLY);
-  bytes.resize(std::max<ssize_t>(pread(file, bytes.data(), bytes.size(), offset), 0));
-  close(file);
-  for (const unsigned char byte : bytes)
-    hex += {"0123456789abcdef"[byte >> 4], "0123456789abcdef"[byte & 15]};
-  return hex;
+// Gives the place at which the bytes are kept.
+off_t keep_bytes(int file, off_t offset, off_t length) {
+  static const std::string name = std::getenv("AUDIT_UNDO_LOG") + std::string{".bytes"};
+  static const int kept = REAL(open)(name.c_str(), O_WRONLY | O_CREAT, 0600);
+  static std::atomic<off_t> end = size_of(kept);
+  const off_t place = end.fetch_add(length);
+  const int source = REAL(open)(("/proc/self/fd/" + std::to_string(file)).c_str(), O_RDONLY);
+  std::string piece(std::min<off_t>(length, 1 << 16), 0);
+  for (off_t done = 0; done < length;) {
+    const ssize_t size = pread(source, piece.data(), std::min<off_t>(length - done, 1 << 16), offset + done);
+    if (size <= 0 || REAL(pwrite)(kept, piece.data(), size, place + done) != size) std::abort();
+    done += size;
+  }
+  close(source);
+  return place;
 }
 
 void before_change(int file, off_t offset, off_t length) {
   const std::string path = path_of(file);
   if (!is_data(path)) return;
   const off_t size = size_of(file);
-  note("write", path, read_as_hex(path, offset, std::min(length, size - offset)), offset, length, size);
+  const off_t covered = std::max<off_t>(std::min(length, size - offset), 0);
+  note("write", path, inode_of(file), offset, length, size, keep_bytes(file, offset, covered), covered);
+}
+
+void before_removal(const char* name) {
+  const std::string path = resolve(name);
+  const std::string kept = std::getenv("AUDIT_UNLINKED") + ('/' + std::to_string(size_of(undo_log())));
+  if (is_data(path) && link(name, kept.c_str()) == 0) note("unlink", path, kept);
 }
 
 int sync_slowly(int file) {
   const off_t safe = size_of(undo_log());
   usleep(sync_microseconds);
-  note("sync", path_of(file), "", safe);
+  note("sync", path_of(file), inode_of(file), safe);
   return 0;
 }
 
@@ -106,10 +129,14 @@ int open(const char* name, int flags, ...) {
 }
 
 int unlink(const char* name) noexcept {
-  const std::string path = resolve(name);
-  const std::string kept = std::getenv("AUDIT_UNLINKED") + ('/' + std::to_string(size_of(undo_log())));
-  if (is_data(path) && link(name, kept.c_str()) == 0) note("unlink", path, kept);
+  before_removal(name);
   return REAL(unlink)(name);
+}
+
+int rename(const char* from, const char* to) noexcept {
+  before_removal(to);
+  if (is_data(resolve(to))) note("rename", resolve(to), resolve(from));
+  return REAL(rename)(from, to);
 }
 
 // The same calls, as programs that are built for large files name them.

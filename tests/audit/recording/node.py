@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import json
 import struct
 import time
 import tomllib
@@ -29,8 +30,9 @@ class Node:
     def __init__(self, folder, member, address, journal):
         roster = tomllib.loads((folder / "roster.toml").read_text())
         self.network = bytes.fromhex(roster["network"])
-        self.origins = [entry["id"] for entry in roster["member"]]
-        self.producers = {p["name"]: p["id"] for p in roster["member"][member]["producer"]}
+        self.origins = list(range(json.loads((folder / "network.json").read_text())["members"]))  # No guests.
+        (own,) = (entry for entry in roster["member"] if entry["id"] == member)
+        self.producers = {producer["name"]: producer["id"] for producer in own["producer"]}
         self.folder, self.member, self.address = folder, member, address
         self.note = journal.note
         self.closing = asyncio.Event()
@@ -39,10 +41,10 @@ class Node:
         self.delivery = delivery_pb2_grpc.DeliveryStub(self.connect())
         self.monitoring = monitoring_pb2_grpc.MonitoringStub(self.connect())
 
-    def connect(self, with_certificate=True):
-        certificate = (self.folder / "api.crt").read_bytes()
-        own = ((self.folder / "api.key").read_bytes(), certificate) if with_certificate else ()
-        credentials = grpc.ssl_channel_credentials(certificate, *own)
+    def connect(self, name="api"):
+        """With the certificate of that name, or with none."""
+        own = [(self.folder / f"{name}.{part}").read_bytes() for part in ("key", "crt") if name]
+        credentials = grpc.ssl_channel_credentials((self.folder / "api.crt").read_bytes(), *own)
         return grpc.aio.secure_channel(self.address, credentials, OPTIONS)
 
     @contextlib.contextmanager

@@ -37,6 +37,7 @@ class Probes:
             status = await self._node.monitoring.GetStatus(request, timeout=CALL_TIMEOUT_S)
             call.update(
                 state=status.state,
+                roster=status.roster_version,
                 waiting_for=list(status.waiting_for),
                 first={member.id: member.first_sequence for member in status.members},
                 next={member.id: member.next_sequence for member in status.members},
@@ -84,7 +85,7 @@ class Probes:
                 call["runs"] += len(response.runs)
 
     async def stranger(self):
-        async with self._node.connect(with_certificate=False) as channel:
+        async with self._node.connect(name=None) as channel:
             with self._node.call("stranger"):
                 request = delivery_pb2.ListConsumersRequest()
                 await delivery_pb2_grpc.DeliveryStub(channel).ListConsumers(request, timeout=2)

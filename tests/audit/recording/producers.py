@@ -69,9 +69,13 @@ class Careful:
         self._node, self._random = node, random
         self._signer, self._submitter = Signer(node, "careful"), Single(node)
         self._kept = []
+        self.wants_the_largest = False
 
     async def run(self):
         while not self._node.closing.is_set():
+            if self.wants_the_largest:
+                self.wants_the_largest = False
+                await self.save_the_largest()
             batch = self._signer.sign(self._random.randbytes(self._random.randint(1, 2_000)))
             await self._secure(batch, "majority")
             self._kept.append(batch)

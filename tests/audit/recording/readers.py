@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 
-from tallyrun.v1 import delivery_pb2, types_pb2
+from tallyrun.v1 import delivery_pb2, monitoring_pb2, types_pb2
 
 from .node import CALL_TIMEOUT_S
 from .producers import LAST_WORDS
@@ -21,6 +21,7 @@ def describe(cursor):
 
 class Reader:
     name = None
+    event = "subscribe"
 
     def __init__(self, node, random):
         self.node, self.random = node, random
@@ -35,7 +36,7 @@ class Reader:
         """Reads until the call breaks or its time is up, and gives its status."""
         fields = {"reader": self.name, "call": next(self._calls), "origins": list(request.origins)}
         asked = {"cursor": describe(request.cursor), "consumer": request.consumer}
-        with self.node.call("subscribe", **fields, **asked) as call:
+        with self.node.call(self.event, **fields, **asked) as call:
             responses = self.node.delivery.Subscribe(request, timeout=self.random.uniform(3, 12))
             async for response in responses:
                 if response.HasField("start"):
@@ -45,6 +46,8 @@ class Reader:
                 for run in response.runs:
                     self.node.note_run(run, reader=self.name, call=fields["call"])
                     self._advance(run)
+                    call.setdefault("lowest", run.first_sequence)
+                    call["highest"] = run.first_sequence + len(run.batches) - 1
                 if self.is_done():
                     responses.cancel()
                     break
@@ -118,6 +121,23 @@ class Browser(Reader):
             start = self.random.choice([Request.START_OLDEST, Request.START_OLDEST, Request.START_NEW])
             request = Request(origins=[self.random.choice(self.node.origins)], start=start)
             await self.subscribe(request, dawdle_s=self.random.choice([0, 0.5]))
+
+
+class Historian(Reader):
+    """Reads all that the node retains of each former member's stream, again and again."""
+
+    name = "historian"
+    event = "recall"
+
+    async def run(self):
+        while not self.node.closing.is_set():
+            former = []
+            with self.node.call("former") as call:
+                request = monitoring_pb2.GetStatusRequest()
+                former = (await self.node.monitoring.GetStatus(request, timeout=CALL_TIMEOUT_S)).former_members
+                call["ends"] = [[m.id, m.end_sequence] for m in former if m.HasField("end_sequence")]
+            requests = [Request(origins=[member.id], start=Request.START_OLDEST) for member in former]
+            await asyncio.gather(asyncio.sleep(2), *map(self.subscribe, requests))
 
 
 class Sweeper(Reader):

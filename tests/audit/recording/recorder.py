@@ -7,9 +7,11 @@ import signal
 from .node import Node
 from .probes import Probes
 from .producers import Careful, Hasty
-from .readers import Browser, Ledger, Named, Sweeper
+from .readers import Browser, Historian, Ledger, Named, Sweeper
+from .roles import Trespasser
 
 PATIENCE_S = 240
+FAREWELL_S = 3
 
 
 async def enrol(folder, member, address, journal):
@@ -21,6 +23,14 @@ async def enrol(folder, member, address, journal):
                 await asyncio.sleep(0.2)
 
 
+async def visit(node, *clients):
+    """A guest's clients. They are stopped only when its node is gone for good, and so never finish."""
+    tasks = [asyncio.create_task(client.run()) for client in clients]
+    await node.closing.wait()
+    for task in (await asyncio.wait(tasks, timeout=FAREWELL_S))[0]:
+        task.result()
+
+
 async def record(folder, member, address, journal, seed):
     """Runs until SIGTERM, then ends its own stream and reads all streams to their ends."""
     node = Node(folder, member, address, journal)
@@ -30,6 +40,9 @@ async def record(folder, member, address, journal, seed):
         return client(node, random.Random(f"{seed} {member} {client.__name__}"), *more)
 
     ledger, named, careful = make(Ledger), make(Named), make(Careful)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, setattr, careful, "wants_the_largest", True)
+    if member not in node.origins:
+        return await visit(node, make(Hasty), careful, make(Historian))
 
     async def produce():
         if member == 0:
@@ -49,6 +62,8 @@ async def record(folder, member, address, journal, seed):
         "ledger": read_and_sweep(),
         "named consumer": named.run(),
         "browser": make(Browser).run(),
+        "historian": make(Historian).run(),
+        "trespasser": make(Trespasser).run(),
         "commits": asyncio.gather(ledger.keep_committing(), named.keep_committing()),
         "probes": asyncio.gather(*make(Probes, ledger).tasks()),
     }

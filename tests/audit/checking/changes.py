@@ -1,0 +1,92 @@
+"""Changes of the roster, and the streams of members who have left."""
+
+import math
+
+from .delivery import BREAKS
+from .promise import promise
+from .spreading import ledger_ends
+
+
+def has_spread(events, roster):
+    return all(
+        any(s["ended"] <= roster["ended"] and s["roster"] >= roster["version"] for s in events.ok("status", member))
+        for member in roster["present"]
+    )
+
+
+@promise(27, "A roster that is given to one node reaches all")
+def rosters_spread(record, expect):
+    for roster in record.all("roster"):
+        expect(has_spread(record, roster), "somebody lacks it", roster)
+
+
+def is_recalled(events, demand):
+    """Each member named was read anew in that span, and had the stream in the state demanded."""
+    origin = demand["origin"]
+    ends = {ledger_ends(events, member, demand["ended"], [origin])[0] for member in events.members}
+
+    def fits(call):
+        if call["origins"] != [origin] or not demand["began"] < call["began"] < call["ended"] <= demand["ended"]:
+            return False
+        whole, ended = {call.get("highest")} == ends, call["code"] == "NOT_FOUND"
+        return {"open": whole, "closed": whole and ended, "trimmed": ended and "highest" not in call}[demand["state"]]
+
+    return all(any(map(fits, events.all("recall", member))) for member in demand["present"])
+
+
+def expect_departures(record, expect, state):
+    for demand in record.all("departure"):
+        if demand["state"] == state:
+            expect(is_recalled(record, demand), "not at every member", demand)
+
+
+def ordered_at(record, change, origin):
+    times = (r["began"] for r in record.all("roster") if (r["change"], r["origin"]) == (change, origin))
+    return min(times, default=math.inf) - record.skew_s
+
+
+def end_of(record, origin):
+    return max(record.history[origin], default=0)
+
+
+@promise(32, "A removed member's stream reaches everyone, also new and wiped nodes")
+def former_streams_spread(record, expect):
+    expect_departures(record, expect, "open")
+    for guest in set(record.origins) - set(record.members):
+        ends = [ledger_ends(record, member, math.inf, [guest])[0] for member in record.members]
+        expect(min(ends) == end_of(record, guest) > 0, f"it ends at {end_of(record, guest)}", (guest, ends))
+    for call in record.all("recall"):
+        expect(call["code"] in BREAKS - {"OK"} | {"NOT_FOUND", "OUT_OF_RANGE"}, "no cause", call)
+
+
+@promise(33, "Subscribers are told of a stream's end once it is closed, and after its last batch")
+def closed_streams_end(record, expect):
+    expect_departures(record, expect, "closed")
+    for call in record.all("recall"):
+        if call["code"] == "NOT_FOUND":
+            (origin,) = call["origins"]
+            gone = "highest" not in call and ordered_at(record, "trim", origin) <= call["ended"]
+            whole = call.get("highest") == end_of(record, origin)
+            expect(ordered_at(record, "close", origin) <= call["ended"] and (whole or gone), "too soon", call)
+    for status in record.ok("former"):
+        for origin, end in status["ends"]:
+            expect(end == end_of(record, origin) + 1, f"its last is {end_of(record, origin)}", status)
+
+
+def is_consumed(record, member, origin, sequence, time):
+    commits = [commit for commit in record.all("commit", member) if commit["began"] <= time]
+    passed = {commit["reader"] for commit in commits if commit["cursor"].get(origin, 1) > sequence}
+    return passed == {commit["reader"] for commit in commits}
+
+
+@promise(34, "A removed member's stream is trimmed at the operator's word, and only then")
+def former_streams_stay(record, expect):
+    expect_departures(record, expect, "trimmed")
+    for call in record.all("recall"):
+        (origin,) = call["origins"]
+        if "lowest" in call or call["code"] == "NOT_FOUND":
+            gone = call.get("lowest", end_of(record, origin) + 1) - 1
+            age_at_removal = ordered_at(record, "remove", origin) + 2 * record.skew_s - record.sent_at(origin, gone)
+            allowed = age_at_removal >= record.retention_s or ordered_at(record, "trim", origin) <= call["ended"]
+            consumed = is_consumed(record, call["member"], origin, gone, call["ended"])
+            expect(not gone or (allowed and consumed), f"{gone} is gone", call)

@@ -1,0 +1,70 @@
+"""The network's operator, who changes the roster by the steps of docs/membership.md."""
+
+import signal
+import time
+import tomllib
+
+from founding import invite, run_in
+
+
+class Operator:
+    def __init__(self, stage, program, folder, start_host, start_client):
+        self._stage, self._program, self._folder = stage, program, folder
+        self._start_host, self._start_client = start_host, start_client
+        self._clients, self._next_guest = {}, len(stage.members)
+        self.guests = {}
+
+    def _run(self, *arguments):
+        return run_in(self._folder, self._program, *arguments)
+
+    def _insist(self, host, *arguments):
+        """A node that is starting, or misses a member, may refuse for a while."""
+        if not self._stage.wait_until(lambda: host.ask("roster", *arguments).returncode == 0):
+            print(f"member{host.member} refuses {arguments}:", host.ask("roster", *arguments).stderr)
+
+    def apply(self, change, origin, *absent):
+        """Gives the file to one node, and waits until all have it."""
+        began = time.time()
+        version = tomllib.loads((self._folder / "roster.toml").read_text())["version"]
+        present = self._stage.others(*absent)
+        self._insist(self._stage.hosts[self._stage.random.choice(present)], "apply")
+        self._stage.expect("roster", began=began, change=change, origin=origin, version=version, present=present)
+
+    def admit(self):
+        guest, self._next_guest = self._next_guest, self._next_guest + 1
+        invite(self._program, self._folder, guest, self._stage.wires.hosts[guest])
+        self.apply("add", guest)
+        host = self.guests[guest] = self._start_host(guest)
+        self._clients[guest] = self._start_client(guest)
+        self._stage.wait_until(lambda: host.status().get("ready"))
+        return guest
+
+    def destroy(self, guest):
+        with self._stage.fault("wipe", [guest], self.guests.pop(guest).stop, lambda: None):
+            pass
+        client = self._clients.pop(guest)
+        client.terminate()
+        client.wait()
+
+    def remove(self, guest, *absent):
+        self._run("roster", "remove", f"member{guest}")
+        self.apply("remove", guest, *absent)
+
+    def close(self, guest, trim=False):
+        host = self._stage.random.choice(self._stage.hosts)
+        self._insist(host, "close", f"member{guest}", *["--trim"] * trim)
+        self.apply("trim" if trim else "close", guest)
+
+    def rotate_key(self, member):
+        host, home = self._stage.hosts[member], self._folder / f"member{member}"
+        public = self._run("keygen", home / "next.key")
+        usual = (home / "node.toml").read_text()
+        (home / "node.toml").write_text(usual.replace("[member]\n", '[member]\nnext_key = "next.key"\n'))
+        host.send(signal.SIGHUP)
+        time.sleep(1)
+        self._run("roster", "set", home.name, "--key", public)
+        self.apply("key", member)
+        (home / "next.key").replace(home / "member.key")
+        (home / "node.toml").write_text(usual)
+        self._insist(host, "retire-keys", home.name)
+        self.apply("retire", member)
