@@ -24,7 +24,7 @@ def summarise(record):
 
     receipts = {tuple(attempt["receipt"]) for attempt in record.ok("submit")}
     print("faults:", count(fault["kind"] for fault in record.all("fault")))
-    print("of the power losses,", sum("reusing" in fault for fault in record.all("fault")), "were aimed at a reused segment")
+    print("of the power losses,", sum(f.get("reusing", 0) for f in record.all("fault")), "hit a reused segment of an origin log")
     print("rosters:", count(roster["change"] for roster in record.all("roster")) or "unchanged")
     print("answers:", count(a.get("reason") or a["code"] for a in record.all("submit")))
     print(

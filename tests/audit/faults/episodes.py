@@ -200,15 +200,27 @@ def fill_a_disk(stage):
         stage.linger(5, 10)
 
 
-def lose_power_in_a_reused_segment(stage):
-    """Old records lie behind the new ones there. Nothing happens unless the load is heavy for a while."""
+def fail_in_reused_segments(stage):
+    """Old records lie behind the new ones there. Only a busy store reuses them, so one member floods."""
+    member, other = stage.pick(2)
+    host, recorder = stage.hosts[member], stage.recorders[member]
+
+    def is_reusing():
+        return any(host.writes_over_old_bytes() or time.sleep(0.1) for _ in range(300))
+
+    recorder.send_signal(signal.SIGUSR2)
     for _ in range(4):
-        for _ in range(100):
-            if reusing := [host.member for host in stage.hosts if host.writes_over_old_bytes()]:
-                with stage.without_power(*stage.random.sample(reusing, min(2, len(reusing)))) as details:
-                    details["reusing"] = True
-                break
-            time.sleep(0.15)
+        reusing = is_reusing()
+        with stage.without_power(member, other) as details:
+            details["reusing"] = reusing
+    is_reusing()
+    copied_at = time.time()
+    host.copy_disk()
+    stage.linger(LONGER_THAN_A_LEASE_S, 15)
+    recorder.send_signal(signal.SIGUSR2)
+    stage.expect_progress()
+    with stage.down("rewind", member, copied_at=copied_at):
+        host.rewind()
 
 
 def wipe_after_trimming_on_full_disks(stage):
@@ -242,4 +254,4 @@ LONG = SHORT + (
     *(rewind, rewind_while_another_is_away),
     *(rot_while_running, damage_both_stores, damage_both_stores, fill_a_disk),
 )
-LAST = (lose_power_in_a_reused_segment, wipe_after_trimming_on_full_disks, storm_around_a_huge_batch)
+LAST = (fail_in_reused_segments, wipe_after_trimming_on_full_disks, storm_around_a_huge_batch)

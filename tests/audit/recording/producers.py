@@ -35,10 +35,15 @@ class Hasty:
         self._node, self._random = node, random
         self._signer, self._submitter = Signer(node, "hasty"), Pipelined(node)
         self._open = set()
+        self._floods = False
+
+    def toggle_flood(self):
+        self._floods = not self._floods
 
     async def run(self):
         while not self._node.closing.is_set():
             (mood,) = self._random.choices(MOODS, [mood.weight for mood in MOODS])
+            mood = MOODS[-1] if self._floods else mood
             until = time.monotonic() + self._random.uniform(2, 6)
             while time.monotonic() < until and not self._node.closing.is_set():
                 await asyncio.sleep(self._random.expovariate(mood.batches_a_second))

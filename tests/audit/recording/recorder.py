@@ -32,17 +32,21 @@ async def visit(node, *clients):
 
 
 async def record(folder, member, address, journal, seed):
-    """Runs until SIGTERM, then ends its own stream and reads all streams to their ends."""
+    """Runs until SIGTERM, then ends its own stream and reads all streams to their ends.
+
+    SIGUSR1 asks for a batch of 16 MiB, and SIGUSR2 turns a flood on or off.
+    """
     node = Node(folder, member, address, journal)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, node.closing.set)
 
     def make(client, *more):
         return client(node, random.Random(f"{seed} {member} {client.__name__}"), *more)
 
-    ledger, named, careful = make(Ledger), make(Named), make(Careful)
+    ledger, named, careful, hasty = make(Ledger), make(Named), make(Careful), make(Hasty)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, hasty.toggle_flood)
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, setattr, careful, "wants_the_largest", True)
     if member not in node.origins:
-        return await visit(node, make(Hasty), careful, make(Historian))
+        return await visit(node, hasty, careful, make(Historian))
 
     async def produce():
         if member == 0:
@@ -50,7 +54,7 @@ async def record(folder, member, address, journal, seed):
         await careful.run()
 
     async def produce_and_close():
-        await asyncio.gather(make(Hasty).run(), produce())
+        await asyncio.gather(hasty.run(), produce())
         await careful.close()
 
     async def read_and_sweep():
