@@ -13,6 +13,8 @@ before any code. To begin, read the first three.
 | [A stream is bytes](streams-of-bytes.md) | What must the multicast know of blocks? |
 | [Reading a link's capacity off its queue](measuring-capacity.md) | How fast may a node send, when nobody says? |
 | [Prices instead of a global plan](relay-prices.md) | How are relays shared out without agreement? |
+| [When a link collapses](collapsing-links.md) | How are the batches in flight saved from being late? |
+| [Networks that nobody tuned for](unseen-workloads.md) | Where do the promises of speed fail? |
 | [Near relays](relay-choice.md) | Which relay gets the next chunk? |
 | [A stalled relay](stalled-relays.md) | When is a chunk sent another way? |
 | [Repair from the nearest holder](loss-repair.md) | Resend or parity, and from whom? |

@@ -38,5 +38,4 @@ The queue target is a quarter of the largest round trip. A sixth gave a share of
 
 ## Where it is weak
 
-Batches of 128 KiB at that scale still miss the promise, with a p99 of 628 ms. With several narrow downlinks, the optimum gives the other
-origins a small difference of large numbers, so a few percent of headroom on the narrow links costs them a third of their rate.
+Batches of up to 128 KiB at that scale only just keep the promise, with a p99 of 560 ms. [Other networks](unseen-workloads.md) showed more.
