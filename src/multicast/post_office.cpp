@@ -33,7 +33,7 @@ void PostOffice::send(MemberId to, Post::Kind kind, ByteView body, bool urgent, 
 bool PostOffice::can_carry(MemberId courier, MemberId to, Instant now) const {
   const Peer& peer = context_.peer(courier);
   const bool talking = now - peer.heard < context_.timing.heartbeat + context_.timing.horizon;
-  return courier != to && talking && peer.report.terms && context_.is_direct(peer, now);
+  return courier != to && talking && context_.is_direct(peer, now);
 }
 
 // A member's nearest hub; for a hub, whoever last brought it a post from there; or else anyone who can.
@@ -42,7 +42,8 @@ std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
   if (neighbours.empty()) return std::nullopt;
   const auto first_from = [&](std::size_t start) -> std::optional<MemberId> {
     for (std::size_t i = 0; i < neighbours.size(); ++i) {
-      if (const MemberId courier = neighbours[(start + i) % neighbours.size()]; can_carry(courier, to, now))
+      if (const MemberId courier = neighbours[(start + i) % neighbours.size()];
+          context_.peer(courier).report.terms && can_carry(courier, to, now))
         return courier;
     }
     return std::nullopt;
@@ -55,7 +56,10 @@ std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
   }
   const std::optional<MemberId> known = addresses_[index_of(to)].courier;
   if (known && usual && can_carry(*known, to, now)) return known;
-  return first_from(context_.random.below(neighbours.size()));
+  const std::size_t drawn = context_.random.below(neighbours.size());
+  if (const std::optional<MemberId> hub = first_from(drawn)) return hub;
+  // A hub that is cut off from the other hubs. Every member talks with those.
+  return is_hub && can_carry(neighbours[drawn], to, now) ? std::optional{neighbours[drawn]} : std::nullopt;
 }
 
 std::uint64_t PostOffice::tag(MemberId author, MemberId addressee, Post::Kind kind, ByteView body) {

@@ -50,6 +50,14 @@ TEST(Courier, DeliversInTheAuthorsName) {
   EXPECT_EQ(copy_of(delivery->body), kText);
 }
 
+TEST(Courier, NeedNotBeAHubIfTheAuthorIsOneAndReachesNoOther) {
+  Courier network{200};
+  network.ann.context.report.terms.emplace();
+  network.ann.context.peer(kBob).report.terms.reset();
+  network.ann.office.send(kCarol, Post::Kind::kLetter, kText, false, kStart);
+  EXPECT_EQ(network.ann.context.take<Post>(kBob).size(), 1);
+}
+
 TEST(Courier, CannotAlterTheText) {
   Courier network;
   Post post = network.carried();
