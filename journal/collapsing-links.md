@@ -18,7 +18,7 @@ batches: they are on their way already.
 ## What each step gave
 
 Simulated, on the sixty sites of `drift`, as the mean of six to eight seeds. The figure is the part of the batches, saved in the two seconds
-before the drop, that took over two round trips. The score allows 1%.
+before the drop, that took over two round trips. The score allows 1%. Smaller changes lie between the rows.
 
 | | late |
 | --- | --- |

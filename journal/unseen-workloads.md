@@ -3,7 +3,8 @@
 ## The problem
 
 The public scenarios kept the promises, but we had tuned on them. So we drew networks of 6 to 48 sites on the five continents, in families,
-and added `tallyrun-sim random`. We worked on some seeds, and judged on others. All figures are **simulated**. A miss is a share under 0.9,
+and added `tallyrun-sim random`. The families came from a throwaway script, so only the last row can be replayed.
+We worked on some seeds, and judged on others. All figures are **simulated**. A miss is a share under 0.9,
 an origin under 0.85 of its fair rate, a p99 of two round trips, a bystander's batch over 3.3, or a recovery over 8 s.
 
 | seeds not worked on | misses, d0a2709 | e7d239e | worst origin, mean | p99 in round trips, mean |
@@ -45,4 +46,5 @@ Control traffic grew from about 0.57% to 0.60% of the uplinks.
   10 Mbit/s uplinks, which need 1.2 s to fan out one full datagram. Chunks small enough to be in time would be a fifth headers.
 - Streams of 10 to 30 kB/s spend up to a tenth on their blocks' headers, and stay under 0.9.
 - A surge of all origins into one narrow downlink still takes six round trips.
-- Symmetric links that are all nearly full, and several `random` networks with wrong declarations, still miss.
+- Symmetric links that are all nearly full, and several `random` networks with wrong declarations, still miss. Seed 63, five sites with jitter
+  and a narrow downlink, got worse: 0.70 from 0.76. Its uplinks' estimates keep halving, and we have not found why.
