@@ -5,6 +5,8 @@ namespace {
 
 // The part of the hubs' uplinks beyond which they need help.
 constexpr double kBusy = 0.6;
+// Or one hub that says it is stranded would make hubs of all its neighbours.
+constexpr std::size_t kHubsBeyondBridging = 192;
 
 }  // namespace
 
@@ -16,7 +18,8 @@ bool HubElection::is_hub(Rate load, Instant now) {
   if (turn_) {
     const Census census = take_census(now);
     if (!hub_) elected_ = now;
-    hub_ = bridge_.needed() || (hub_ ? !is_surplus(census, load) : is_needed(census, load));
+    const bool bridges = bridge_.needed() && (hub_ || census.hubs_unstranded < kHubsBeyondBridging);
+    hub_ = bridges || (hub_ ? !is_surplus(census, load) : is_needed(census, load));
   }
 
   // The slower our fan-out, the longer we leave it to others.
@@ -36,6 +39,7 @@ HubElection::Census HubElection::take_census(Instant now) const {
     census.of_all += uplink;
     if (!peer.report.terms) continue;
     ++census.hubs;
+    census.hubs_unstranded += peer.report.stranded ? 0 : 1;
     census.of_hubs += uplink;
     if (uplink <= context_.report.uplink * 2) continue;
     ++census.larger_hubs;
