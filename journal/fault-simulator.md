@@ -98,5 +98,9 @@ Six failures were the simulator's own, and it now expects what [the guarantees](
 - The even split, and the loss of most members' memory, were judged by the newest roster alone; and the far side of a partition did not count as cut off.
 - A block whose sync had failed, and that a backup brought back, was taken for the origin's choice before the origin had settled.
 
+Plain seeds afterwards: 20,000 passed at 5bfbf38. With elected hubs among them, 6,000 at e3c89e5 found two hubs that were cut from each other and had no
+courier; now any member carries for such a hub. 10,000 at ecf689e found that this fix went too far (two seeds), and an origin that lost both copies of
+a checkpoint that no peer had yet. That one still waits for the operator, and now says so; the simulator counts it as a failure.
+
 **Still slow.** With about 100 kB of memory, a holder serves one datagram for each request, and under 10% loss a block of that size can take more
 than the 120 s. A node has at least 27 MB, so we left it.

@@ -40,6 +40,12 @@ void Startup::report(Status& status, Instant now) const {
         "which gives up those batches and all after them";
     return;
   }
+  if (checkpoints_.height_known(context_.self) < context_.archive.extent(context_.self).begin.height) {
+    status.detail =
+        "its checkpoint is lost, and no member has it; move the origin log aside and restart, which gives up "
+        "the batches that no other member holds";
+    return;
+  }
   for (const auto& [peer, landmark] : tally.unconfirmed) status.waiting_for.push_back(peer);
   status.detail = status.waiting_for.empty()
                       ? "reading its log"

@@ -119,6 +119,24 @@ TEST(FullDisk, IsTrimmedOnlyWithACheckpointThatTheOriginCanRecoverFrom) {
   EXPECT_EQ(network.refusal(0, network.batch(0, 32ULL << 58, "a")), custody::Reason::kAlreadySaved);
 }
 
+TEST_F(Trimming, AnOriginThatLosesTheOnlyCheckpointSaysWhatToDo) {
+  network.save(0, 1, "a");
+  network.run(5s);
+  network.isolate({0});
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
+  network.run(2s);
+  network.kill(0);
+  for (const char* path : {"origin/record-checkpoints.0", "origin/record-checkpoints.1"})
+    network.node(0).disk.lose_file(path);
+  network.heal();
+  network.start(0);
+  network.run(10s);
+  EXPECT_THAT(network.status(0).detail, testing::HasSubstr("move the origin log aside"));
+  network.wipe(0);
+  network.start(0);
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
 TEST_F(Trimming, ACursorFromAnotherHistoryFailsOnceTheNodeHasCaughtUp) {
   const ledger::Position strange{.next = 2, .mark = 12345};
   EXPECT_EQ(*network.read(1, 0, strange), Payloads{});

@@ -55,7 +55,8 @@ std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
     if (const std::optional<MemberId> nearest = first_from(0)) return nearest;
   }
   const std::optional<MemberId> known = addresses_[index_of(to)].courier;
-  if (known && usual && can_carry(*known, to, now)) return known;
+  if (known && usual && (is_hub || context_.peer(*known).report.terms) && can_carry(*known, to, now))
+    return known;
   const std::size_t drawn = context_.random.below(neighbours.size());
   if (const std::optional<MemberId> hub = first_from(drawn)) return hub;
   // A hub that is cut off from the other hubs. Every member talks with those.

@@ -58,6 +58,17 @@ TEST(Courier, NeedNotBeAHubIfTheAuthorIsOneAndReachesNoOther) {
   EXPECT_EQ(network.ann.context.take<Post>(kBob).size(), 1);
 }
 
+// Or it would not find that it is stranded, and never come to talk with that very courier.
+TEST(Courier, MustBeAHubIfTheAuthorIsNone) {
+  Courier network;
+  ASSERT_TRUE(network.carol.office.on_post(kBob, network.carried(), kStart));
+  network.carol.context.meet(kBob, kStart);
+  network.carol.context.peer(kBob).report.terms.reset();
+  for (int post = 0; post < 10; ++post)
+    network.carol.office.send(kAnn, Post::Kind::kLetter, kText, false, kStart);
+  EXPECT_TRUE(network.carol.context.outbox.empty());
+}
+
 TEST(Courier, CannotAlterTheText) {
   Courier network;
   Post post = network.carried();
