@@ -40,6 +40,7 @@ For a long time its networks were too small to elect hubs. With the threshold lo
 | The one member that reached everybody was no hub, so it carried nothing. | Neighbours that disagree for long on having a majority both become hubs (`bridge.h`). | 15 of 1,500 |
 | A member heard hubs that could not hear it, and relied on them. | Without a path both ways it elects itself, and a majority must hear it too. | 7 of 3,000 |
 | One very large member was hub enough, and it was hostile. Its death would have stopped all for a minute. | Never fewer than six. | |
+| A hub with a path to no other hub had its majority, but never heard one member that was no hub (seed 2825 at 5887b96). | It counts as having no majority, so its neighbours become hubs. | |
 | A chain of three hops, with two members that are no hubs. | None. These seeds now leave one member that reaches all, and the guarantees say so. | 0 of 8,000 |
 
 Comparing how many members each neighbour hears would find the chains too. But one flapping member would then make a thousand hubs, so we did not build it.

@@ -12,7 +12,7 @@ class Bridge {
   void update(const Context& context, Instant now) {
     const auto talks = [&](const Peer& peer) { return peer.hears_us && context.is_live(peer, now); };
     const auto talking = std::count_if(context.peers.begin(), context.peers.end(), talks);
-    stranded_ = 2 * (talking + 1) <= std::ssize(context.group.members);
+    stranded_ = 2 * (talking + 1) <= std::ssize(context.group.members) || is_lone_hub(context, now);
 
     const auto disagrees = [&](MemberId id) { return context.peer(id).report.stranded != stranded_; };
     if (std::none_of(context.neighbours.begin(), context.neighbours.end(), disagrees)) {
@@ -30,6 +30,15 @@ class Bridge {
   bool needed() const { return needed_; }
 
  private:
+  // It has heard of other hubs, but has a path to none. So nobody carries its posts to members that are no
+  // hubs.
+  static bool is_lone_hub(const Context& context, Instant now) {
+    const auto is_hub = [&](const Peer& peer) { return peer.report.terms && context.is_live(peer, now); };
+    const auto leads_to_hub = [&](MemberId id) { return is_hub(context.peer(id)); };
+    return context.report.terms && std::any_of(context.peers.begin(), context.peers.end(), is_hub) &&
+           std::none_of(context.neighbours.begin(), context.neighbours.end(), leads_to_hub);
+  }
+
   bool stranded_ = false, needed_ = false;
   Instant disagreed_since_ = kNever;
 };

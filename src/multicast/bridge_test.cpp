@@ -27,6 +27,25 @@ TEST(Bridge, IsNeededAtBothEndsWhenNeighboursDisagreeForLong) {
   EXPECT_FALSE(is_needed(150, true, 2s));
 }
 
+TEST(Bridge, AHubThatTalksWithAllIsStrandedWithoutAPathToAnotherHub) {
+  TestContext context{200, kAnn};
+  context.report.terms.emplace();
+  for (std::size_t index = 1; index < context.peers.size(); ++index) {
+    context.peers[index].reported = kStart;
+    context.peers[index].hears_us = true;
+  }
+  const auto is_stranded = [&](std::vector<MemberId> neighbours) {
+    context.neighbours = std::move(neighbours);
+    Bridge bridge;
+    bridge.update(context, kStart);
+    return bridge.stranded();
+  };
+  EXPECT_FALSE(is_stranded({kBob}));
+  context.peer(kCarol).report.terms.emplace();
+  EXPECT_TRUE(is_stranded({kBob}));
+  EXPECT_FALSE(is_stranded({kBob, kCarol}));
+}
+
 TEST(Bridge, IsNotNeededOnEitherSideOfACleanCut) {
   EXPECT_FALSE(is_needed(150, false, 1min));
   EXPECT_FALSE(is_needed(50, true, 1min));

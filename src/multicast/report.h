@@ -29,7 +29,7 @@ struct Report {
   bool gathering = false;    // has published nothing in this run, and may lack part of its own stream
   bool respreading = false;  // what members lack of its stream is coming through the relays again
   bool flooded = false;      // its downlink has just collapsed, and it would rather be told than sent
-  bool stranded = false;     // hears, and is heard by, no majority
+  bool stranded = false;     // talks with no majority, or is a hub with no path to the others
   bool sees_loss = false;
   bool downlink_congested = false;
   bool sees_heavy_loss = false;  // so much that word of a lost datagram is too often lost as well
