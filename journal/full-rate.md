@@ -54,8 +54,11 @@ signatures. Checking many at once would about halve that, but libsodium cannot.
 
 ## What is left
 
-- **The margin is the machine's.** The run needs about 26 of its 32 cores. While it is undisturbed the share is 0.95. In its slow minutes
-  it was 0.63 to 0.83, and the p99 between 0.5 and 5 s.
+- **0.90 is not reached reliably.** The last six runs gave 0.58 to 0.89. The run needs about 26 of the machine's 32 cores. Undisturbed seconds
+  reach 0.95, but in the machine's slow minutes the p99 is seconds.
+- **A dip about ten seconds in** came in several runs, with the stores' threads busy in the kernel. We suspect that trimming is once a second
+  late, and the stores then grow into cold memory.
+- **One build gave 0.62 in the flow simulator**, between builds that gave 0.92 and 0.96. We did not find out why.
 - **One subscription is one thread**, which takes 0.55 to 0.85 of a core for 1.8 GB/s, nearly all in the kernel. When it falls behind, latency
   goes first. A ledger that needs more should subscribe to groups of origins over several connections. The lab uses one.
 - **Four cores a node is missed.** SHA-256 alone takes 1.5. Hashing sixteen batches side by side would cut that, but Debian 12 has no library
