@@ -102,7 +102,7 @@ Plain seeds afterwards: 20,000 passed at 5bfbf38. With elected hubs among them, 
 courier; now any member carries for such a hub. 10,000 at ecf689e found that this fix went too far (two seeds), and an origin that lost both copies of
 a checkpoint that no peer had yet. That one still waits for the operator, and now says so; the simulator counts it as a failure.
 
-8,000 more passed at a0ddb68.
+8,000 more passed at a0ddb68. Seeds 1 to 10,000 pass at 104b6ff, which fixed [one more stall of a hub](hubs-and-couriers.md).
 
 **Still slow.** With about 100 kB of memory, a holder serves one datagram for each request, and under 10% loss a block of that size can take more
 than the 120 s. A node has at least 27 MB, so we left it.
