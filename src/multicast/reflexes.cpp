@@ -41,12 +41,9 @@ void Multicast::Parts::follow_downlink(Instant now) {
     alarmed = now;
     heartbeats.hurry_all();
   }
-  // Repairs get what the live streams leave, and always a little. When we let those rise, the meter shows it
-  // only a round trip after the two have overflowed the link together, and we are behind again.
-  const Plan& plan = planner.plan();
-  const Rate live_invited = report.muted ? Rate{} : std::min(plan.total - plan.rate, report.intake);
-  const Rate live = std::max(live_inflow.rate(now), live_invited);
-  requester.set_rate(std::max({intake * 0.95 - live, intake * 0.1, flood.for_repairs(intake)}), now);
+  // Repairs get what the live streams leave, and always a little.
+  requester.set_rate(
+      std::max({intake * 0.95 - live_inflow.rate(now), intake * 0.1, flood.for_repairs(intake)}), now);
 }
 
 }  // namespace tallyrun::multicast
