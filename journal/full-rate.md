@@ -52,13 +52,33 @@ signatures. Checking many at once would about halve that, but libsodium cannot.
 - **Reading a backlog for only a millisecond at a time**, so that sending goes on, overflowed the socket. The parts now grow with its age.
 - **The socket's overflow was not the first cause**, as we had thought: the first runs lost no datagram at all.
 
+## The machine was not all of it
+
+We blamed the runs near 0.6 on the machine's slow minutes. But the flow simulator, which has no machine, does the same: at `65e1863`, seeds 1 to 4
+give 0.955, 0.733, 0.592 and 0.957. With `--scale 0.05` a run takes seconds, and 12 of seeds 1 to 40 have a p99 over 600 ms. Seed 5 is a clear case.
+
+With three members, every uplink and every downlink is full at once, so one loss leaves nothing to catch up with. Two things then keep it going.
+
+- **A cycle of 3.5 s.** The member that is behind has asked for all that it lacks, and invites the live streams back. They meet the repairs
+  that are still coming, its downlink drops 15%, and it is behind again.
+- **The only two witnesses are both behind**, and their downlinks' queues pass for the sender's uplink, which is then believed to be half its size.
+
+| tried, at `--scale 0.05` | p99 over 600 ms | worst share |
+| --- | --- | --- |
+| as it is | 12 of 40 | 0.545 |
+| repairs leave room for the streams that were invited (5d5fc1f) | 7 of 40 | 0.781 |
+| and the uplink is not judged while either witness is in trouble | 9 of 52 | 0.840 |
+| the first, with repairs up to 80% of the downlink instead of 95% | 19 of 52 | 0.660 |
+
+At full scale the first left seeds 2 and 3 at 0.737 and 0.607, with a worse p99, so we took it out again. The other two were switches in an
+uncommitted build. Gentler repairs are plainly the wrong way. **This is open**, and it is where to begin.
+
 ## What is left
 
 - **0.90 is not reached reliably.** The last six runs gave 0.58 to 0.89. The run needs about 26 of the machine's 32 cores. Undisturbed seconds
-  reach 0.95, but in the machine's slow minutes the p99 is seconds.
+  reach 0.95, but after a loss the p99 can stay at seconds, as above.
 - **A dip about ten seconds in** came in several runs, with the stores' threads busy in the kernel. We suspect that trimming is once a second
   late, and the stores then grow into cold memory.
-- **One build gave 0.62 in the flow simulator**, between builds that gave 0.92 and 0.96. We did not find out why.
 - **One subscription is one thread**, which takes 0.55 to 0.85 of a core for 1.8 GB/s, nearly all in the kernel. When it falls behind, latency
   goes first. A ledger that needs more should subscribe to groups of origins over several connections. The lab uses one.
 - **Four cores a node is missed.** SHA-256 alone takes 1.5. Hashing sixteen batches side by side would cut that, but Debian 12 has no library
