@@ -77,7 +77,8 @@ def found(program, folder, hosts, data="disk/data"):
     run_in(folder, program, "roster", "create", *(f"{name}/entry.toml" for name in names))
     for name in names:
         add_producers(program, folder, name)
-    certify(folder, "api", API_NAME, f"DNS:{API_NAME},IP:127.0.0.1")
+    addresses = (("IP:" if host[0].isdigit() else "DNS:") + host for host in (API_NAME, "127.0.0.1", *hosts))
+    certify(folder, "api", API_NAME, ",".join(addresses))
     for role in ROLES:  # Only the common name may count, so each also claims the name that has every role.
         certify(folder, f"role-{role}", role, f"DNS:{API_NAME}")
     facts = {"members": len(hosts), "retention_s": RETENTION_S}
