@@ -90,7 +90,8 @@ class Record(Events):
     @functools.cached_property
     def origins(self):
         """The members, who stay from first to last, and the guests."""
-        return sorted({*self.members, *(attempt["member"] for attempt in self.all("submit"))})
+        listed = (origin for status in self.ok("status") for origin in status["next"])
+        return sorted({*self.members, *listed, *(attempt["member"] for attempt in self.all("submit"))})
 
     @functools.cached_property
     def history(self):
