@@ -1,10 +1,14 @@
 # One folder is one library. Its *_test.cpp files are one test program, and its main.cpp is left
-# for tallyrun_program.
+# for tallyrun_program. A large folder sorts its files into groups, which are all of that one library.
 
 # Folders depend one way. The target's files may include only from this folder, from the libraries in `uses`,
 # and from what those use. A library that is not defined yet allows nothing, so there can be no cycle.
 function(tallyrun_check_includes target uses files)
   set(folders ${CMAKE_CURRENT_SOURCE_DIR})
+  foreach(file ${files})
+    cmake_path(GET file PARENT_PATH group)
+    list(APPEND folders ${group})
+  endforeach()
   foreach(used ${uses})
     if(TARGET ${used})
       get_property(inherited TARGET ${used} PROPERTY TALLYRUN_FOLDERS)
@@ -25,11 +29,16 @@ function(tallyrun_check_includes target uses files)
   target_sources(${target} PRIVATE ${target}.checked)
 endfunction()
 
-# tallyrun_library(NAME [USES library...] [TEST_USES library...])
+# tallyrun_library(NAME [GROUPS sub-folder...] [USES library...] [TEST_USES library...])
 function(tallyrun_library name)
-  cmake_parse_arguments(arg "" "" "USES;TEST_USES" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
+  cmake_parse_arguments(arg "" "" "GROUPS;USES;TEST_USES" ${ARGN})
+  set(patterns *.cpp *.h)
+  foreach(group ${arg_GROUPS})
+    list(APPEND patterns ${group}/*.cpp ${group}/*.h)
+  endforeach()
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
+  set(tests ${sources})
+  list(FILTER tests INCLUDE REGEX "_test\\.cpp$")
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
 
   add_library(${name} STATIC ${sources})

@@ -2,8 +2,8 @@
 // input = (step:u8 length:varint datagram)*, where a step chooses the sender, a pause and a verdict.
 #include "multicast/multicast.h"
 #include "fuzz/target.h"
-#include "multicast/frames.h"
-#include "multicast/report.h"
+#include "multicast/members/report.h"
+#include "multicast/wire/frames.h"
 
 namespace tallyrun::fuzz {
 namespace {

@@ -39,7 +39,7 @@ On its first 2,000 seeds 99 failed. Most of those were the first bug here, or th
 No story reproduces the hub or the circling piece: two attempts passed on the old code too, and were removed. Those fixes
 were checked on the failing seeds instead (711, 12903 and 15999 at commit e9fc88c, with only the two fixes applied). Each run is
 the same as before for its first eight seconds or more, and then passes. Tests of the single parts came later, and fail
-without the fixes: `src/multicast/uplink_test.cpp` and `dispatcher_test.cpp`.
+without the fixes: `src/multicast/wire/uplink_test.cpp` and `dispatcher_test.cpp`.
 
 Reading the store to explain one seed showed another: a refused append on a full disk was cut off without a sync, so a power
 loss could have brought a refused batch back. The simulated disk cannot show that one.

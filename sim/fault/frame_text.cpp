@@ -1,8 +1,8 @@
 #include "sim/fault/frame_text.h"
 
 #include "ledger/hex.h"
-#include "multicast/frames.h"
-#include "multicast/report.h"
+#include "multicast/members/report.h"
+#include "multicast/wire/frames.h"
 #include "sim/fault/trace.h"
 
 namespace tallyrun::sim::fault {

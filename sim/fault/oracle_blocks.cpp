@@ -1,4 +1,4 @@
-#include "multicast/frames.h"
+#include "multicast/wire/frames.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {

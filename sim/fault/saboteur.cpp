@@ -1,6 +1,6 @@
 #include "sim/fault/saboteur.h"
 
-#include "multicast/report.h"
+#include "multicast/members/report.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {

@@ -1,7 +1,7 @@
 // Makes one member hostile. Its engine stays honest, and the saboteur rewrites what that engine sends.
 #pragma once
 
-#include "multicast/frames.h"
+#include "multicast/wire/frames.h"
 #include "sim/fault/chronicle.h"
 #include "sim/fault/network.h"
 

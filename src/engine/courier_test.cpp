@@ -1,6 +1,6 @@
 // m0 and m1 reach each other only through m2, which keeps all that it carries from m0 to m1.
 #include "engine/test_network.h"
-#include "multicast/frames.h"
+#include "multicast/wire/frames.h"
 
 namespace tallyrun::engine {
 namespace {

@@ -4,7 +4,7 @@
 #include "custody/letter.h"
 #include "engine/test_network.h"
 #include "ledger/checkpoint.h"
-#include "multicast/frames.h"
+#include "multicast/wire/frames.h"
 
 namespace tallyrun::engine {
 namespace {

@@ -1,1 +1,3 @@
-tallyrun_library(multicast USES absl::inlined_vector base plan measure PkgConfig::sodium)
+tallyrun_library(multicast
+  GROUPS origin relay assembly repair members planning wire
+  USES absl::inlined_vector base plan measure PkgConfig::sodium)

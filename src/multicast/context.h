@@ -9,7 +9,7 @@
 #include "multicast/settings.h"
 #include "multicast/status.h"
 #include "multicast/timing.h"
-#include "multicast/train_builder.h"
+#include "multicast/wire/train_builder.h"
 
 namespace tallyrun::multicast {
 

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/rate.h"
-#include "multicast/mould.h"
+#include "multicast/assembly/mould.h"
 
 namespace tallyrun::multicast {
 

@@ -1,7 +1,7 @@
 // What one member can and cannot do to another by the frames that it sends.
 #include "base/random.h"
-#include "multicast/fields.h"
 #include "multicast/test_node.h"
+#include "multicast/wire/fields.h"
 
 namespace tallyrun::multicast {
 namespace {

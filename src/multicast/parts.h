@@ -6,18 +6,18 @@
 #pragma once
 
 #include "measure/lateness.h"
-#include "multicast/catch_up.h"
-#include "multicast/echoes.h"
-#include "multicast/flood.h"
-#include "multicast/gate.h"
-#include "multicast/gossip.h"
-#include "multicast/heartbeats.h"
-#include "multicast/links.h"
+#include "multicast/assembly/splicer.h"
+#include "multicast/members/echoes.h"
+#include "multicast/members/heartbeats.h"
 #include "multicast/multicast.h"
-#include "multicast/requester.h"
-#include "multicast/respread.h"
-#include "multicast/splicer.h"
-#include "multicast/uplink.h"
+#include "multicast/origin/gate.h"
+#include "multicast/origin/respread.h"
+#include "multicast/planning/links.h"
+#include "multicast/repair/catch_up.h"
+#include "multicast/repair/flood.h"
+#include "multicast/repair/gossip.h"
+#include "multicast/repair/requester.h"
+#include "multicast/wire/uplink.h"
 
 namespace tallyrun::multicast {
 

@@ -2,8 +2,8 @@
 
 #include "measure/core_congestion.h"
 #include "measure/path.h"
-#include "multicast/quota.h"
-#include "multicast/report.h"
+#include "multicast/members/report.h"
+#include "multicast/wire/quota.h"
 
 namespace tallyrun::multicast {
 

@@ -3,9 +3,9 @@
 
 #include <gtest/gtest.h>
 
-#include "multicast/frames.h"
+#include "multicast/members/report.h"
 #include "multicast/multicast.h"
-#include "multicast/report.h"
+#include "multicast/wire/frames.h"
 
 namespace tallyrun::multicast {
 

@@ -1,0 +1,46 @@
+#include "multicast/assembly/gaps.h"
+
+namespace tallyrun::multicast {
+
+void Gaps::extend(Offset end, Instant due) {
+  if (end <= end_) return;
+  Gap gap{{end_, end}, due};
+  if (gaps_.size() >= crowded_ && gaps_.rbegin()->first == end_) {
+    // The last gap grows instead. It keeps its turn, or endless claims would put off the asking for ever.
+    gap = gaps_.extract(end_).mapped();
+    gap.range.end = end;
+  }
+  gaps_.emplace_hint(gaps_.end(), end, gap);
+  end_ = end;
+}
+
+void Gaps::truncate(Offset end) {
+  if (end >= end_) return;
+  fill({end, end_}, [](const Gap&) { return true; });
+  end_ = end;
+}
+
+const Gap* Gaps::after(Offset offset) const {
+  const auto at = gaps_.upper_bound(offset);
+  return at == gaps_.end() ? nullptr : &at->second;
+}
+
+void Gaps::split(Offset at) {
+  const auto gap = gaps_.upper_bound(at);
+  if (gap == gaps_.end() || gap->second.range.begin >= at || gaps_.size() >= crowded_) return;
+  Gap front = gap->second;
+  front.range.end = gap->second.range.begin = at;
+  gaps_.emplace_hint(gap, at, front);
+}
+
+Gaps::Map::iterator Gaps::remove(Map::iterator gap, Range part) {
+  if (part.begin > gap->second.range.begin) {
+    Gap front = gap->second;
+    front.range.end = part.begin;
+    gaps_.emplace_hint(gap, part.begin, front);
+  }
+  gap->second.range.begin = part.end;
+  return gap->second.range.empty() ? gaps_.erase(gap) : std::next(gap);
+}
+
+}  // namespace tallyrun::multicast

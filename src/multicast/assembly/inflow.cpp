@@ -1,0 +1,240 @@
+#include "multicast/assembly/inflow.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kLengthBytes = 4;
+constexpr std::size_t kBlockBytesMin = 32;
+// Smaller blocks are joined while their pieces are still in the cache.
+constexpr std::size_t kMouldBytesMin = 128 << 10;
+
+Slice joined(ByteView first, const Scattered& rest) {
+  return Slice::build(first.size() + rest.size(), [&](MutableByteView to) {
+    rest.copy_to(std::copy(first.begin(), first.end(), to.data()));
+  });
+}
+
+}  // namespace
+
+Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instant gap_due, Instant now) {
+  Range range = chunk.range();
+  if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_end_, range.end});
+  Taken taken;
+  if (range.empty()) return taken;
+  if (is_whole()) progressed_ = now;
+  const Offset missing_before = gaps_.first_missing();
+
+  const Offset end = range.end;
+  const auto fitting = [&](std::size_t bytes) { return range.begin + bytes - std::min(bytes, kPieceBytes); };
+  range = range.within({0, std::max(fitting(room.for_asked), std::min(fitting(room.for_head), head_end()))});
+  taken.bytes_without_room = end - range.end;
+
+  const auto take = [&, memory_before = memory_](const Gap& gap) {
+    if (gap.range.begin < wary_end_ && from != origin_ && gap.asked != from) return false;
+    // Nobody answers for hearsay, so a liar could otherwise spoil every block and never be named.
+    if (chunk.leg == Leg::kHearsay && gap.attempts == 0) return false;
+    const std::size_t bytes_max = std::max(gap.attempts > 0 ? room.for_asked : room.for_unasked,
+                                           gap.range.begin < head_end() ? room.for_head : 0);
+    if (memory_ - memory_before + gap.range.size() + kPieceBytes > bytes_max) {
+      taken.bytes_without_room += gap.range.size();
+      return false;
+    }
+    keep(gap.range.begin, chunk.bytes.part(gap.range.begin - chunk.offset, gap.range.size()), from,
+         chunk.leg != Leg::kHearsay);
+    taken.bytes += gap.range.size();
+    return true;
+  };
+  if (range.begin >= gaps_.known_end() && !range.empty()) {
+    if (take(Gap{range})) gaps_.append(range, gap_due);
+    grown_ = now;
+  } else if (!range.empty()) {
+    extend(range.end, gap_due, now);
+    gaps_.fill(range, take);
+  }
+  extend(end, gap_due, now);
+  if (gaps_.first_missing() != missing_before) progressed_ = now;
+  return taken;
+}
+
+// Crumbs join the piece before them. Their overhead could otherwise keep a block from ever fitting.
+void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool answerable) {
+  memory_ += bytes.size();
+  if (const auto next = bytes.size() < 4 * kPieceBytes ? pieces_.lower_bound(offset) : pieces_.begin();
+      next != pieces_.begin()) {
+    auto& [begin, held] = *std::prev(next);
+    if (begin + held.bytes.size() == offset && held.bytes.size() < 16 * kPieceBytes && held.from == from &&
+        held.answerable == answerable) {
+      if (mould_) mould_->settle();
+      held.bytes = joined(held.bytes.view(), bytes);
+      return;
+    }
+  }
+  const bool fits = mould_ && mould_->fits({offset, offset + bytes.size()});
+  Slice kept = fits ? mould_->pour(offset, std::move(bytes)) : joined({}, bytes);
+  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, answerable});
+  memory_ += kPieceBytes;
+}
+
+void Inflow::extend(Offset end, Instant gap_due, Instant now) {
+  if (end <= gaps_.known_end()) return;
+  if (is_whole()) progressed_ = now;
+  gaps_.extend(end, gap_due);
+  grown_ = now;
+}
+
+void Inflow::on_origin_claim(Offset end, Duration moment, Instant now) {
+  if (head_bytes_ && cut_ < end && end < head_end()) head_is_false_ = true;
+  if (now - grown_ < moment || end >= gaps_.known_end()) return;
+  // Whatever lies beyond the block in progress was made up, or belongs to a history that was cut off.
+  const Offset credible = std::max({end, head_end(), gaps_.first_missing()});
+  drop_pieces_from(credible);
+}
+
+void Inflow::drop_pieces_from(Offset offset) {
+  if (mould_ && offset < mould_->range().end) break_mould();
+  const auto first = pieces_.lower_bound(offset);
+  for (auto piece = first; piece != pieces_.end(); ++piece)
+    memory_ -= piece->second.bytes.size() + kPieceBytes;
+  pieces_.erase(first, pieces_.end());
+  if (!pieces_.empty())
+    offset = std::max(offset, pieces_.rbegin()->first + pieces_.rbegin()->second.bytes.size());
+  gaps_.truncate(offset);
+}
+
+void Inflow::shed_from(Offset offset, Instant now) {
+  const Offset known_end = gaps_.known_end();
+  drop_pieces_from(offset);
+  gaps_.extend(known_end, now);
+}
+
+void Inflow::forget_pieces(Instant now) {
+  if (!pieces_.empty()) wary_end_ = std::max(wary_end_, cut_ + kLengthBytes);
+  drop_pieces_from(cut_);
+  head_bytes_.reset();
+  head_is_false_ = false;
+  progressed_ = now;
+}
+
+void Inflow::copy_out(MutableByteView to) const {
+  for (auto piece = pieces_.begin(); !to.empty(); ++piece) {
+    const std::size_t size = std::min(to.size(), piece->second.bytes.size());
+    std::memcpy(to.data(), piece->second.bytes.data(), size);
+    to = to.subspan(size);
+  }
+}
+
+void Inflow::make_mould(std::size_t bytes_max) {
+  const std::size_t size = head_bytes_.value_or(0);
+  if (!mould_ && size >= kMouldBytesMin && size <= bytes_max)
+    mould_ = std::make_shared<Mould>(Range{cut_, head_end()});
+}
+
+// Or each piece in it would keep all of it alive, uncounted.
+void Inflow::break_mould() {
+  if (!mould_) return;
+  mould_->settle();
+  const auto end = pieces_.lower_bound(mould_->range().end);
+  for (auto piece = pieces_.begin(); piece != end; ++piece)
+    piece->second.bytes = Slice::copy_of(piece->second.bytes.view());
+  mould_.reset();
+}
+
+void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now) {
+  while (!halted_) {
+    const std::size_t whole = gaps_.first_missing() - cut_;
+    if (whole < kLengthBytes) return;
+    if (!head_bytes_) {
+      std::array<std::uint8_t, kLengthBytes> length{};
+      copy_out(length);
+      head_bytes_ = std::bit_cast<std::uint32_t>(length);
+      head_is_false_ = *head_bytes_ < kBlockBytesMin || *head_bytes_ > block_bytes_max;
+    }
+    // A false length goes to be verified by itself, and so is rejected in its turn like any false block.
+    halted_ = head_is_false_;
+    if (!halted_ && whole < *head_bytes_) return;
+    if (halted_) break_mould();
+    cut(halted_ ? kLengthBytes : *head_bytes_, candidates, now);
+  }
+}
+
+void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now) {
+  const Offset end = cut_ + size;
+  std::optional<Mould> made_now;
+  Mould& mould = mould_ ? *mould_ : made_now.emplace(Range{cut_, end});
+  Candidate candidate{{origin_, cut_, mould.block(), std::move(mould_)}, {}, now};
+  while (!pieces_.empty() && pieces_.begin()->first < end) {
+    auto piece = pieces_.extract(pieces_.begin());
+    Held& held = piece.mapped();
+    const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
+    mould.make_sure_of(used.begin, held.bytes.view().first(used.size()));
+    std::vector<Source>& sources = candidate.sources;
+    if (held.answerable && !sources.empty() && sources.back().from == held.from &&
+        sources.back().range.end == used.begin) {
+      sources.back().range.end = used.end;
+    } else if (held.answerable) {
+      sources.push_back({used, held.from});
+    }
+    if (used.size() == held.bytes.size()) {
+      memory_ -= kPieceBytes;
+    } else {
+      held.bytes = held.bytes.after(used.size());
+      piece.key() = end;
+      pieces_.insert(std::move(piece));
+    }
+  }
+  memory_ += kPieceBytes;
+  candidates.push_back(candidate);
+  candidates_.push_back(std::move(candidate));
+  cut_ = end;
+  head_bytes_.reset();
+  head_is_false_ = false;
+}
+
+bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
+  while (!candidates_.empty() && accepted_ + candidates_.front().bytes.size() <= end) {
+    const Candidate& candidate = candidates_.front();
+    testimony_.compare(candidate.offset, candidate.settled().view(), verdict.liars);
+    verdict.bytes += candidate.bytes.size();
+    verdict.waited = now - candidate.cut_at;
+    accepted_ += candidate.bytes.size();
+    memory_ -= candidate.bytes.size() + kPieceBytes;
+    candidates_.pop_front();
+  }
+  return accepted_ >= end;
+}
+
+void Inflow::reject(Instant now) {
+  if (candidates_.empty()) return;
+  const Candidate& wrong = candidates_.front();
+  testimony_.record(wrong.offset, wrong.settled().view(), wrong.sources);
+  wary_end_ = std::max(wary_end_, wrong.offset + wrong.bytes.size());
+  for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + kPieceBytes;
+  candidates_.clear();
+  break_mould();
+  gaps_.reopen({accepted_, cut_}, now);
+  cut_ = accepted_;
+  head_bytes_.reset();
+  head_is_false_ = halted_ = false;
+  progressed_ = now;
+}
+
+void Inflow::for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const {
+  const auto offer = [&](Offset offset, const Slice& bytes) {
+    const Range part = range.within({offset, offset + bytes.size()});
+    if (!part.empty()) visit(part.begin, bytes.part(part.begin - offset, part.size()));
+  };
+  const auto overlaps = [&](Range other) { return !range.within(other).empty(); };
+  if (range.begin < cut_) {
+    for (const Candidate& candidate : candidates_) {
+      if (overlaps({candidate.offset, candidate.offset + candidate.bytes.size()}))
+        offer(candidate.offset, candidate.settled());
+    }
+  }
+  if (mould_ && overlaps(mould_->range())) mould_->settle();
+  auto piece = pieces_.upper_bound(range.begin);
+  if (piece != pieces_.begin()) --piece;
+  for (; piece != pieces_.end() && piece->first < range.end; ++piece)
+    offer(piece->first, piece->second.bytes);
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,112 @@
+// One stream on its way in:
+//
+//   accepted | candidates, being verified | pieces, with gaps between them | unknown
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "multicast/assembly/gaps.h"
+#include "multicast/assembly/splicer.h"
+#include "multicast/assembly/testimony.h"
+#include "multicast/events.h"
+#include "multicast/wire/frames.h"
+
+namespace tallyrun::multicast {
+
+class Inflow {
+ public:
+  Inflow(MemberId origin, Offset from, Instant now, std::size_t gaps_crowded = Gaps::kCrowded)
+      : origin_{origin}, accepted_{from}, cut_{from}, gaps_{from, gaps_crowded}, progressed_{now} {}
+
+  // In bytes of memory.
+  struct Room {
+    std::size_t for_unasked = SIZE_MAX / 2;
+    std::size_t for_asked = SIZE_MAX / 2;
+    std::size_t for_head = 0;  // for the block in progress, if that is more
+  };
+  struct Taken {
+    std::size_t bytes = 0;
+    std::size_t bytes_without_room = 0;
+  };
+  // `gap_due`: when to ask for any gap that this chunk reveals.
+  Taken add(const Spliced& chunk, MemberId from, Room room, Instant gap_due, Instant now);
+  // Somebody says that the stream reaches this far.
+  void extend(Offset end, Instant gap_due, Instant now);
+  // The origin says that a block ends here, and that it had sent nothing further a moment ago.
+  void on_origin_claim(Offset end, Duration moment, Instant now);
+  // Gives the block in progress all its memory now, if it is worth it and no larger than this. Until its
+  // bytes come, that does not count in memory().
+  void make_mould(std::size_t bytes_max);
+  void cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now);
+
+  struct Verdict {
+    std::size_t bytes = 0;
+    Duration waited{};
+    std::vector<MemberId> liars;
+  };
+  // False if no candidate ends there.
+  bool accept(Offset end, Verdict& verdict, Instant now);
+  void reject(Instant now);
+  // Gives up on bytes that nobody can complete. They are gathered anew if anyone still claims them.
+  void forget_pieces(Instant now);
+
+  // Drops the pieces behind the block in progress. They will be fetched again.
+  void shed(Instant now) { shed_from(head_end(), now); }
+  // And that block too.
+  void shed_all(Instant now) { shed_from(cut_, now); }
+
+  // Visits what is held of the range beyond accepted(), in order.
+  void for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const;
+
+  Offset accepted() const { return accepted_; }
+  // The end of the block in progress, or of its length if that is not known yet.
+  Offset head_end() const { return cut_ + head_bytes_.value_or(4); }
+  std::size_t head_bytes() const { return head_bytes_.value_or(0); }
+  Gaps& gaps() { return gaps_; }
+  const Gaps& gaps() const { return gaps_; }
+  bool is_whole() const { return gaps_.empty() && pieces_.empty(); }
+  Instant progressed() const { return progressed_; }
+  // Below this, only bytes that their sender vouches for will do.
+  Offset wary_end() const { return wary_end_; }
+  std::size_t memory() const { return memory_; }
+
+ private:
+  // What a piece costs besides its bytes, with the gap that it may cause.
+  static constexpr std::size_t kPieceBytes = 256;
+
+  struct Held {
+    Slice bytes;
+    MemberId from{};
+    bool answerable = false;  // the sender had it straight from the origin, or vouches for it
+  };
+  struct Candidate : Extract {
+    std::vector<Source> sources;
+    Instant cut_at;
+  };
+
+  void keep(Offset offset, Scattered bytes, MemberId from, bool answerable);
+  void copy_out(MutableByteView to) const;
+  void break_mould();
+  void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
+  void drop_pieces_from(Offset offset);
+  void shed_from(Offset offset, Instant now);
+
+  MemberId origin_;
+  Offset accepted_;
+  std::list<Candidate> candidates_;
+  Offset cut_;
+  std::optional<std::size_t> head_bytes_;
+  std::shared_ptr<Mould> mould_;  // of the block in progress
+  bool head_is_false_ = false;
+  bool halted_ = false;  // behind a false length nothing can be cut
+  std::map<Offset, Held> pieces_;
+  Gaps gaps_;
+  std::size_t memory_ = 0;
+  Instant progressed_;
+  Instant grown_ = kLongAgo;
+  Offset wary_end_ = 0;
+  Testimony testimony_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,55 @@
+#include "multicast/assembly/receiver.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kBlockBytes = 1 << 20;
+constexpr std::size_t kChunkBytes = 1024;
+
+// Its memory, with the allowance, holds one block and most of another.
+class SmallReceiver : public testing::Test {
+ protected:
+  SmallReceiver() {
+    context.allowance_left = [this] {
+      const std::size_t share = context.memory_for_receiving();
+      return kBlockBytes - (std::max(receiver.memory(), share) - share);
+    };
+    receiver.on_group(now);
+    for (const MemberId origin : {kBob, kCarol}) receiver.on_claim(origin, origin, kBlockBytes, now);
+  }
+
+  // As the requester would: from the first gap on, as far as there is room.
+  void fetch(MemberId origin, Offset until) {
+    const Inflow& inflow = receiver.stream(origin).inflow;
+    for (int tries = 0; tries < 2000 && inflow.gaps().first_missing() < until; ++tries) {
+      const Offset offset = inflow.gaps().first_missing();
+      if (offset >= receiver.room_end(origin, now)) continue;
+      receiver.stream(origin).inflow.gaps().change({offset, offset + kChunkBytes},
+                                                   [](Gap& gap) { ++gap.attempts; });
+      const ByteView bytes = ByteView{block}.subspan(offset, std::min(kChunkBytes, kBlockBytes - offset));
+      receiver.on_chunk(origin, {Leg::kRepair, origin, offset, bytes}, now);
+    }
+  }
+
+  TestContext context{4, {.self = kAnn, .memory_bytes = 3 * kBlockBytes / 2, .block_bytes_max = kBlockBytes}};
+  Receiver receiver{context};
+  Instant now = kStart;
+  const Bytes block = block_of(kBlockBytes);
+};
+
+TEST_F(SmallReceiver, FinishesABlockAlthoughAnotherStalledJustBeforeItsEnd) {
+  fetch(kBob, kBlockBytes - kChunkBytes);
+  now += 2 * context.timing.liveness();
+  fetch(kCarol, kBlockBytes);
+  ASSERT_EQ(context.actions.candidates.size(), 1U);
+  EXPECT_EQ(context.actions.candidates[0].origin, kCarol);
+
+  receiver.accept(kCarol, kBlockBytes, now);
+  fetch(kBob, kBlockBytes);
+  EXPECT_EQ(context.actions.candidates.size(), 2U);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

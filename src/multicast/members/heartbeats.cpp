@@ -1,0 +1,124 @@
+#include "multicast/members/heartbeats.h"
+
+#include "multicast/members/hubs.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// A period's heartbeats leave in this many batches: no burst, and few wake-ups.
+constexpr std::size_t kBatchesPerPeriod = 20;
+constexpr std::uint64_t kSerialMax = UINT64_MAX - UINT32_MAX;
+constexpr std::size_t kRunsRemembered = 4;
+
+}  // namespace
+
+Duration heartbeat_period(std::size_t members, Rate link_smallest) {
+  constexpr double kBytesEach = 140;
+  const auto count = static_cast<Duration::rep>(members);
+  const Duration affordable = (link_smallest / 100).time_for(kBytesEach * static_cast<double>(members));
+  // The upper bound keeps one tiny link from slowing everyone's reactions. In a large network it is
+  // what decides, and the couriers' bundling makes up for it.
+  return std::clamp(affordable, std::max<Duration>(250ms, count * 4ms),
+                    std::max<Duration>(600ms, count * 5ms));
+}
+
+Heartbeats::Heartbeats(Context& context, PostOffice& post, Compose compose, Instant now)
+    : context_{context},
+      post_{post},
+      compose_{std::move(compose)},
+      run_{static_cast<std::uint32_t>(context.random.next())},
+      turn_{context.random.below(UINT16_MAX)},
+      round_due_{now} {}
+
+void Heartbeats::on_group() { correspondents_.resize(context_.peers.size()); }
+
+void Heartbeats::set_note(MemberId peer, Bytes note, bool urgent) {
+  correspondents_[index_of(peer)].note = std::move(note);
+  if (urgent) hurry(peer);
+}
+
+void Heartbeats::hurry(MemberId peer) {
+  if (!std::exchange(correspondents_[index_of(peer)].hurried, true)) hurried_.push_back(peer);
+}
+
+void Heartbeats::hurry_all() {
+  for (const Group::Member& member : context_.group.members) hurry(member.id);
+}
+
+// Runs have no order, and a courier may bring a heartbeat late, or again. So while a peer is heard from, a
+// run that it has left stays left, unless it speaks to us itself and its successor never has.
+bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const {
+  const Correspondent& known = correspondents_[index_of(author.id)];
+  if (known.run == heartbeat.run) return heartbeat.serial <= known.serial_heard;
+  const auto left = std::find_if(known.runs_before.begin(), known.runs_before.end(),
+                                 [&](const RunLeft& past) { return past.run == heartbeat.run; });
+  if (left == known.runs_before.end()) return false;
+  if (!direct && heartbeat.serial <= left->serial_heard) return true;
+  return context_.is_live(author, now) && (!direct || known.heard_directly);
+}
+
+void Heartbeats::on_new_run(Peer& author, const Heartbeat& heartbeat) {
+  Correspondent& known = correspondents_[index_of(author.id)];
+  if (known.run) {
+    known.runs_before.insert(known.runs_before.begin(), {*known.run, known.serial_heard});
+    known.runs_before.resize(std::min(known.runs_before.size(), kRunsRemembered));
+    // Its clock and its counts start afresh.
+    author.path = {};
+    author.core = {};
+  }
+  if (known.run || is_small(context_) || heartbeat.report.terms) hurry(author.id);
+  known.run = heartbeat.run;
+  known.heard_directly = false;
+}
+
+bool Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now) {
+  Correspondent& known = correspondents_[index_of(author)];
+  Peer& peer = context_.peer(author);
+  // One false serial must not silence a member for the rest of its run. Since an old heartbeat may never
+  // count, it is the author that skips ahead.
+  if (heartbeat.serial_awaited < kSerialMax)
+    known.serial_sent = std::max(known.serial_sent, heartbeat.serial_awaited);
+  known.is_behind = is_stale(peer, heartbeat, direct, now);
+  if (known.is_behind) return false;
+  if (known.run != heartbeat.run) on_new_run(peer, heartbeat);
+  known.heard_directly |= direct;
+  known.serial_heard = heartbeat.serial;
+  peer.report = heartbeat.report;
+  peer.planned = heartbeat.planned;
+  peer.reported = now;
+  peer.relay_queue = peer.report.terms ? peer.report.terms->queue : 0s;
+  return true;
+}
+
+void Heartbeats::poll(Instant now) {
+  const std::vector<Group::Member>& members = context_.group.members;
+  const Duration period = context_.timing.heartbeat;
+  const std::size_t batch = (members.size() + kBatchesPerPeriod - 1) / kBatchesPerPeriod;
+  if (now >= round_due_) {
+    for (std::size_t i = 0; i < batch; ++i) send(members[turn_++ % members.size()].id, false, now);
+    const Duration step = scaled(period, static_cast<double>(batch) / static_cast<double>(members.size()));
+    round_due_ = std::max(round_due_, now - step) + step;
+  }
+  if (hurried_.empty() || now < hurry_due_) return;
+  for (const MemberId peer : std::exchange(hurried_, {})) {
+    if (correspondents_[index_of(peer)].hurried) send(peer, true, now);
+  }
+  hurry_due_ = now + period / 10;
+}
+
+void Heartbeats::send(MemberId to, bool urgent, Instant now) {
+  Correspondent& known = correspondents_[index_of(to)];
+  urgent |= std::exchange(known.hurried, false);
+  if (to == context_.self() || !context_.knows(to)) return;
+  const Peer& peer = context_.peer(to);
+  Heartbeat heartbeat{
+      .run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = known.note};
+  if (known.is_behind && !context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_heard;
+  compose_(peer, heartbeat, now);
+  post_.send(to, Post::Kind::kHeartbeat, encode(heartbeat), urgent, now);
+  // After the heartbeat, so that a peer knows of our restart before it reads our clock.
+  if (post_.writes_directly(peer, now))
+    context_.send(to, peer.path.stamp(!context_.is_direct(peer, now), now));
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,62 @@
+// Tells every member, once a period, how this node stands, and hears how they do.
+#pragma once
+
+#include <functional>
+
+#include "multicast/members/post_office.h"
+
+namespace tallyrun::multicast {
+
+// As short as a hundredth of the smallest link allows.
+Duration heartbeat_period(std::size_t members, Rate link_smallest);
+
+class Heartbeats {
+ public:
+  // Fills in a heartbeat's fields about streams and plans.
+  using Compose = std::function<void(const Peer& addressee, Heartbeat& heartbeat, Instant now)>;
+
+  Heartbeats(Context& context, PostOffice& post, Compose compose, Instant now);
+  void on_group();
+
+  void set_note(MemberId peer, Bytes note, bool urgent);
+  // For news that should not wait for its turn.
+  void hurry(MemberId peer);
+  void hurry_all();
+  // Takes in the report. False if the heartbeat is older than one already heard.
+  bool on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
+
+  void poll(Instant now);
+  Instant next_deadline() const { return std::min(round_due_, hurried_.empty() ? kNever : hurry_due_); }
+
+ private:
+  struct RunLeft {
+    std::uint32_t run = 0;
+    std::uint64_t serial_heard = 0;
+  };
+  struct Correspondent {
+    Bytes note;
+    bool hurried = false;
+    std::uint64_t serial_sent = 0;
+    std::optional<std::uint32_t> run;
+    std::uint64_t serial_heard = 0;
+    bool heard_directly = false;  // in this run
+    bool is_behind = false;       // its last heartbeat was stale
+    std::vector<RunLeft> runs_before;
+  };
+
+  bool is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const;
+  void on_new_run(Peer& author, const Heartbeat& heartbeat);
+  void send(MemberId to, bool urgent, Instant now);
+
+  Context& context_;
+  PostOffice& post_;
+  Compose compose_;
+  std::uint32_t run_;
+  std::vector<Correspondent> correspondents_;
+  std::size_t turn_ = 0;
+  Instant round_due_;
+  std::vector<MemberId> hurried_;
+  Instant hurry_due_ = kLongAgo;
+};
+
+}  // namespace tallyrun::multicast

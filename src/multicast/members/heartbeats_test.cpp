@@ -1,0 +1,91 @@
+#include "multicast/members/heartbeats.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+class HeartbeatsOfBob : public testing::Test {
+ protected:
+  HeartbeatsOfBob() { heartbeats.on_group(); }
+
+  bool direct(std::uint32_t run, std::uint64_t serial) {
+    return heartbeats.on_heartbeat(kBob, {run, serial}, true, now);
+  }
+  bool carried(std::uint32_t run, std::uint64_t serial) {
+    return heartbeats.on_heartbeat(kBob, {run, serial}, false, now);
+  }
+
+  const Heartbeat& next_to_bob() {
+    for (int turn = 0; turn < 2; ++turn) heartbeats.poll(now += 1s);
+    return last_sent;
+  }
+
+  Instant now = kStart;
+  TestContext context{2, kAnn};
+  PostOffice post{context};
+  Heartbeat last_sent;
+  Heartbeats heartbeats{context, post,
+                        [this](const Peer&, Heartbeat& heartbeat, Instant) { last_sent = heartbeat; }, now};
+};
+
+TEST_F(HeartbeatsOfBob, StayOldAfterAFalseSerialButBobIsToldWhatToSkip) {
+  EXPECT_TRUE(direct(1, 5000));
+  now += 1min;
+  EXPECT_FALSE(direct(1, 6));
+  EXPECT_EQ(decode_heartbeat(encode(next_to_bob()))->serial_awaited, 5000);
+  EXPECT_TRUE(direct(1, 5001));
+  EXPECT_EQ(next_to_bob().serial_awaited, 0);
+}
+
+TEST_F(HeartbeatsOfBob, MakeOursSkipPastWhatHeAwaits) {
+  EXPECT_TRUE(heartbeats.on_heartbeat(kBob, {.run = 1, .serial = 1, .serial_awaited = 5000}, true, now));
+  EXPECT_GT(next_to_bob().serial, 5000);
+}
+
+TEST_F(HeartbeatsOfBob, NeverGoBackWithinARun) {
+  EXPECT_TRUE(direct(1, 5));
+  EXPECT_FALSE(carried(1, 5));
+  EXPECT_FALSE(direct(1, 4));
+  EXPECT_TRUE(carried(1, 6));
+}
+
+TEST_F(HeartbeatsOfBob, FromARunThatItHasLeftAreIgnoredWhileItIsHeardFrom) {
+  EXPECT_TRUE(direct(1, 5));
+  EXPECT_TRUE(direct(2, 1));
+  EXPECT_FALSE(carried(1, 6));
+  EXPECT_FALSE(direct(1, 7));
+  now += context.timing.liveness();
+  EXPECT_TRUE(direct(1, 8));
+}
+
+TEST_F(HeartbeatsOfBob, AreNotShutOutByACourierThatReplaysAnOldRun) {
+  EXPECT_TRUE(direct(2, 1));
+  EXPECT_TRUE(carried(1, 100));
+  EXPECT_TRUE(direct(2, 2));
+  EXPECT_FALSE(carried(1, 101));
+}
+
+TEST_F(HeartbeatsOfBob, DoNotGoBackWithinARunByWayOfAnother) {
+  EXPECT_TRUE(carried(2, 50));
+  EXPECT_TRUE(carried(1, 100));
+  now += context.timing.liveness();
+  EXPECT_FALSE(carried(2, 40));
+  EXPECT_TRUE(carried(2, 51));
+}
+
+TEST(Heartbeats, ReachEveryPeerOnceAPeriod) {
+  TestNode ann{30};
+  ann.trains.clear();
+  ann.run(10 * ann.node.heartbeat_period());
+  for (std::size_t peer = 1; peer < 30; ++peer) EXPECT_NEAR(ann.sent_to<Post>(member_at(peer)).size(), 10, 1);
+}
+
+TEST(HeartbeatPeriod, GrowsWithTheNetworkButNoTinyLinkDrawsItOutFar) {
+  EXPECT_EQ(heartbeat_period(60, Rate::megabits(100)), 250ms);
+  EXPECT_EQ(heartbeat_period(60, Rate{}), 600ms);
+  EXPECT_EQ(heartbeat_period(1000, Rate::megabits(1)), 5s);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

@@ -1,0 +1,51 @@
+// A hub keeps a direct path to every member, and so can relay and carry posts. In a small network all
+// members are hubs. In a large one, that would take a key exchange for every pair, so members elect
+// themselves, large uplinks first, until there are enough.
+#pragma once
+
+#include "multicast/members/bridge.h"
+
+namespace tallyrun::multicast {
+
+inline bool is_small(const Context& context) {
+  return context.group.members.size() <= context.settings.all_hubs_up_to;
+}
+
+class HubElection {
+ public:
+  explicit HubElection(Context& context) : context_{context} {}
+
+  // `load`: the sum of all streams' planned rates. A hub steps down if larger ones do well without it.
+  bool is_hub(Rate load, Instant now);
+  // Just elected, and still exchanging keys. What it relayed now, the rest would miss for a whole heartbeat.
+  bool is_meeting(Instant now) const {
+    return hub_ && now - elected_ < context_.timing.liveness() &&
+           context_.neighbours.size() + 1 < context_.group.members.size();
+  }
+
+ private:
+  // The live members, this one included, and the sums of the others' uplinks.
+  struct Census {
+    double live = 1;
+    std::size_t hubs = 0, larger_hubs = 0, hubs_unstranded = 0;
+    Rate of_all, of_hubs, of_larger_hubs;
+  };
+
+  // What the hubs should have together: 64 times our own uplink.
+  Rate enough() const {
+    return context_.report.uplink * (static_cast<double>(context_.settings.all_hubs_up_to) * 2 / 3);
+  }
+  // However large they are, one may die or lie: six.
+  std::size_t fewest() const { return std::max<std::size_t>(2, context_.settings.all_hubs_up_to / 16); }
+  Census take_census(Instant now) const;
+  bool is_needed(const Census& census, Rate load) const;
+  bool is_surplus(const Census& census, Rate load) const;
+
+  Context& context_;
+  Bridge bridge_;
+  bool hub_ = false;
+  Instant elected_ = kLongAgo;
+  std::optional<Instant> turn_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,91 @@
+#include "multicast/members/hubs.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Rate kUplink = Rate::megabits(100);
+
+// Whether Ann elects herself within five minutes, among 200 of whom `hubs` are hubs already.
+bool becomes_hub(std::size_t hubs, Rate own_uplink, Rate load, std::vector<MemberId> neighbours = {kBob}) {
+  TestContext context{200, kAnn};
+  context.neighbours = std::move(neighbours);
+  context.report.uplink = own_uplink;
+  HubElection election{context};
+  for (Instant now = kStart; now < kStart + 5min; now += 1s) {
+    for (std::size_t index = 1; index < context.peers.size(); ++index) {
+      Peer& peer = context.peers[index];
+      peer.reported = now;
+      peer.report.uplink = kUplink;
+      peer.hears_us = true;
+      if (index <= hubs) peer.report.terms.emplace();
+    }
+    if (election.is_hub(load, now)) return true;
+  }
+  return false;
+}
+
+// How long Ann leaves it to others, in a network that has no hub yet.
+Duration hesitation(Rate uplink) {
+  TestContext context{200, kAnn};
+  context.report.uplink = uplink;
+  HubElection election{context};
+  Instant now = kStart;
+  while (now < kStart + 5min && !election.is_hub(Rate{}, now)) now += 100ms;
+  return now - kStart;
+}
+
+TEST(Hubs, AreEverybodyInASmallNetwork) {
+  TestContext context{60, kAnn};
+  EXPECT_TRUE(HubElection{context}.is_hub(Rate{}, kStart));
+}
+
+TEST(Hubs, AreElectedUntilThereAreEnough) {
+  EXPECT_TRUE(becomes_hub(30, kUplink, Rate{}));
+  EXPECT_FALSE(becomes_hub(70, kUplink, Rate{}));
+}
+
+TEST(Hubs, AreSeveralHoweverLargeEachIs) {
+  EXPECT_TRUE(becomes_hub(1, kUplink / 100, Rate{}));
+  EXPECT_FALSE(becomes_hub(6, kUplink / 100, Rate{}));
+}
+
+TEST(Hubs, CountOnlyIfOneOfThemHearsUs) { EXPECT_TRUE(becomes_hub(70, kUplink, Rate{}, {})); }
+
+TEST(Hubs, GetHelpWhenTheyAreBusyButNotFromSmallUplinks) {
+  const Rate load = kUplink * 70 / 200;
+  EXPECT_TRUE(becomes_hub(70, kUplink, load));
+  EXPECT_FALSE(becomes_hub(70, kUplink / 10, load));
+}
+
+// Ann elects herself while she hears of no hub. Whether she still is one after hearing of 150.
+bool stays_hub(Rate own_uplink, Rate load) {
+  TestContext context{200, kAnn};
+  context.report.uplink = own_uplink;
+  HubElection election{context};
+  Instant now = kStart;
+  while (!election.is_hub(Rate{}, now)) now += 1s;
+  for (std::size_t index = 1; index <= 150; ++index) {
+    Peer& peer = context.peers[index];
+    peer.reported = now;
+    peer.report.uplink = kUplink;
+    peer.report.terms.emplace();
+  }
+  return election.is_hub(load, now + 1ms);
+}
+
+TEST(Hubs, StepDownOnlyForLargerOnesThatHaveRoom) {
+  EXPECT_FALSE(stays_hub(kUplink / 10, Rate{}));
+  EXPECT_TRUE(stays_hub(kUplink / 10, kUplink / 2));
+  EXPECT_TRUE(stays_hub(kUplink, Rate{}));
+}
+
+TEST(Hubs, ComeFromTheLargeUplinksFirst) {
+  EXPECT_GT(hesitation(kUplink), 0s);
+  EXPECT_LT(hesitation(kUplink), hesitation(kUplink / 50));
+  EXPECT_LT(hesitation(kUplink / 50), 1min);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

@@ -1,0 +1,175 @@
+#include "multicast/origin/dispatcher.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// A first hop's header is longer than a fan-out's by its ticket.
+constexpr double kTicketBytes = 8;
+// How far apart a busy caller's polls may be.
+constexpr Duration kPollInterval = 2ms;
+constexpr int kRelaysTriedMax = 4;
+// A little faster than we admit, so that what waits here drains. More so where no burst is allowed.
+constexpr double kPaceWithBursts = 1.1;
+constexpr double kPaceWithoutBursts = 1.6;
+// So many that a relay can tell one run's tickets from another's.
+constexpr Ticket kFirstTickets = Ticket{1} << 34;
+
+}  // namespace
+
+void Dispatcher::on_plan(Instant now) {
+  grants_.on_plan();
+  audit_.poll(now);
+  update_grants(now);
+}
+
+void Dispatcher::update_grants(Instant now) {
+  const Instant kept_from = memory() < context_.memory_to_spare() ? now - context_.timing.horizon : kNever;
+  for (auto& [id, lane] : lanes_) lane.forget_done(kept_from);
+  grants_.update(lanes_, now);
+  rate_ = std::min(grants_.granted(), plan_.ceiling);
+  burst_bytes_ = burst_allowed();
+  pacer_.set_rate(pace(), 0s, now);
+}
+
+// A block that is long for its stream leaves faster than the stream, as far as relays and downlinks can bear.
+Rate Dispatcher::pace() const {
+  const Rate for_block = Rate::of(context_.block_bytes_usual, context_.timing.horizon / 4);
+  return std::max(rate_ * (plan_.downlink_overflows ? kPaceWithoutBursts : kPaceWithBursts),
+                  std::min({for_block, grants_.capacity() / 2, plan_.intake_least / 10}));
+}
+
+// Half of the relay's round. On a small uplink less, or the train would pass for a standing queue.
+std::size_t Dispatcher::train_bytes(MemberId relay) const {
+  const Timing& timing = context_.timing;
+  const double bytes = std::min(grants_.capacity_of(relay).bytes_in(timing.fan_out_round() / 2),
+                                context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2));
+  return context_.datagrams_for(bytes) * static_cast<std::size_t>(context_.datagram_payload() - kTicketBytes);
+}
+
+double Dispatcher::burst_allowed() const {
+  // Never nothing: a caller that polls once a millisecond could then send only one train in that time.
+  if (plan_.downlink_overflows) return rate_.bytes_in(kPollInterval);
+  // A block leaves at once if the relays can soak it up, and the narrowest downlink's buffer can too.
+  const Duration horizon = context_.timing.horizon;
+  const double soaked_up =
+      std::min(grants_.capacity().bytes_in(horizon / 6), plan_.intake_least.bytes_in(horizon / 30));
+  return std::max(rate_.bytes_in(horizon / 4), soaked_up);
+}
+
+void Dispatcher::publish(Offset offset, Slice block) {
+  if (!dispatched_end_) dispatched_end_ = offset;
+  const auto size = static_cast<double>(block.size());
+  // A mean in which each block weighs as much as it is large.
+  double& usual = context_.block_bytes_usual;
+  usual += (size - usual) * std::min(0.2, 0.03 * size / std::max(usual, 1.0));
+  bytes_fresh_ += block.size();
+  fresh_.push_back({offset, std::move(block)});
+}
+
+void Dispatcher::send_again(Piece piece) {
+  context_.counters.rerouted_bytes += piece.bytes.size();
+  bytes_fresh_ += piece.bytes.size();
+  fresh_.push_back(std::move(piece));
+}
+
+void Dispatcher::take_back(Relay::OwnChunks chunks) {
+  for (auto& [offset, bytes] : chunks) returned_.push_back({offset, std::move(bytes), /*relays_tried=*/1});
+}
+
+void Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant now) {
+  const auto lane = lanes_.find(from);
+  if (lane == lanes_.end()) return;
+  lane->second.on_receipt(receipt, context_.timing, returned_, now);
+  context_.peer(from).relay_queue = receipt.queue;
+}
+
+void Dispatcher::poll(Instant now) {
+  bool grants_stale = now - grants_.updated() > context_.timing.receipt_interval() / 2;
+  for (auto& [id, lane] : lanes_) {
+    const Peer& relay = context_.peer(id);
+    if (plan_.has_room && now >= lane.hedge_due(relay, context_.timing)) {
+      lane.hedge(returned_, now);
+      grants_stale = true;
+    }
+    if (now < lane.check_due(relay, context_.timing)) continue;
+    if (lane.check(relay, context_.timing, returned_, now)) ++context_.counters.stalled_relays;
+    if (relay.in_group && lane.suspected(relay)) context_.send(id, relay.path.stamp(true, now + 1us));
+    grants_stale = true;
+  }
+  if (grants_stale) update_grants(now);
+}
+
+Instant Dispatcher::next_deadline() const {
+  // While work waits on the grants, they must follow our own relay's queue even if no datagram comes.
+  Instant due = fresh_.empty() && !own_relay_.has_train()
+                    ? kNever
+                    : grants_.updated() + context_.timing.receipt_interval();
+  for (const auto& [id, lane] : lanes_) {
+    due = std::min(due, lane.check_due(context_.peer(id), context_.timing));
+    if (plan_.has_room) due = std::min(due, lane.hedge_due(context_.peer(id), context_.timing));
+  }
+  return due;
+}
+
+Instant Dispatcher::train_due() const {
+  if (!returned_.empty()) return kLongAgo;
+  return fresh_.empty() ? kNever : pacer_.clear_at(burst_bytes_);
+}
+
+Piece Dispatcher::take(std::size_t bytes_max) {
+  const bool is_fresh = returned_.empty();
+  std::deque<Piece>& source = is_fresh ? fresh_ : returned_;
+  Piece& head = source.front();
+  // What has been cut to fit a datagram before is not cut again.
+  if (!is_fresh) bytes_max = std::max(bytes_max, context_.settings.datagram_bytes);
+  Piece piece{head.offset, head.bytes.part(0, std::min(bytes_max, head.bytes.size())), head.relays_tried};
+  head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size()), head.relays_tried};
+  if (is_fresh) {
+    bytes_fresh_ -= piece.bytes.size();
+    if (head.bytes.empty() && dispatched_end_) dispatched_end_ = std::max(*dispatched_end_, head.offset);
+  } else {
+    context_.counters.rerouted_bytes += piece.bytes.size();
+  }
+  if (head.bytes.empty()) source.pop_front();
+  return piece;
+}
+
+std::optional<Train> Dispatcher::next_train(Instant now) {
+  while (now >= train_due()) {
+    // Where every relay seems too slow, one piece could go round them for ever, and ahead of all others.
+    const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
+    const MemberId relay = is_shunned ? context_.self() : grants_.quickest(now);
+    Piece piece = take(train_bytes(relay));
+    const auto size = static_cast<double>(piece.bytes.size());
+    grants_.charge(relay, size, now);
+    pacer_.charge(size, now);
+    audit_.on_assigned(relay, {piece.offset, piece.offset + piece.bytes.size()}, now);
+    if (relay != context_.self()) return first_hop(relay, std::move(piece), now);
+    own_relay_.add_own(piece.offset, std::move(piece.bytes), now, /*late=*/piece.relays_tried > 0);
+  }
+  return std::nullopt;
+}
+
+Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
+  auto found = lanes_.find(relay);
+  if (found == lanes_.end()) found = lanes_.emplace(relay, Lane{context_.random.below(kFirstTickets)}).first;
+  Lane& lane = found->second;
+  TrainBuilder train{context_.settings.datagram_bytes,
+                     piece.bytes.size() / context_.settings.datagram_bytes + 2};
+  while (!piece.bytes.empty()) {
+    const std::size_t added = train.add_some(
+        {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes.view(), lane.next_ticket()});
+    lane.on_handed({piece.offset, piece.bytes.part(0, added), piece.relays_tried + 1}, now);
+    piece = {piece.offset + added, piece.bytes.after(added), piece.relays_tried};
+  }
+  return {relay, train.finish()};
+}
+
+std::size_t Dispatcher::memory() const {
+  std::size_t bytes = bytes_fresh_;
+  for (const Piece& piece : returned_) bytes += piece.bytes.size();
+  for (const auto& [id, lane] : lanes_) bytes += lane.memory();
+  return bytes;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,45 @@
+#include "multicast/origin/dispatcher.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// Ann's own uplink is so slow that Bob is always the quicker way.
+class OneRelay : public testing::Test {
+ protected:
+  OneRelay() {
+    context.meet(kBob, kStart);
+    context.peer(kBob).report.terms = RelayTerms{{TestNode::kLink, TestNode::kLink}};
+    plan.rate = plan.rate_announced = plan.allowance = plan.ceiling = TestNode::kLink;
+    plan.terms.capacity = Rate{1000};
+    plan.shares = {{kBob, 1}};
+    dispatcher.on_plan(kStart);
+  }
+
+  void hand_back(const Train& first_hop) {
+    const Ticket ticket = frames_in<Chunk>(first_hop.datagrams.view()).at(0).ticket;
+    dispatcher.on_receipt(kBob, {.seen_end = ticket + 1, .missing = {{ticket, ticket + 1}}}, kStart);
+  }
+
+  TestContext context{3, kAnn};
+  Plan plan;
+  Relay own_relay{context};
+  Dispatcher dispatcher{context, plan, own_relay};
+};
+
+// Returned pieces go first, so one that went round for ever would hold up the whole stream.
+TEST_F(OneRelay, APieceThatKeepsComingBackIsSentByItsOriginInTheEnd) {
+  dispatcher.publish(0, Slice::adopt(block_of(100)));
+  int tries = 0;
+  for (std::optional<Train> train; tries < 100 && (train = dispatcher.next_train(kStart)); ++tries) {
+    hand_back(*train);
+  }
+  EXPECT_GT(tries, 1);
+  EXPECT_LT(tries, 10);
+  EXPECT_TRUE(own_relay.has_train());
+  EXPECT_EQ(dispatcher.memory(), 0U);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

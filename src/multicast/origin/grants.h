@@ -1,0 +1,67 @@
+// How fast this origin may use each of its relays, and which of them is the quickest just now.
+//
+// The plan says what part of each relay is ours. The relay's queue then corrects that between plans: a
+// short queue raises our grant, a long one lowers it. The sum of the grants is what we may admit.
+#pragma once
+
+#include "multicast/origin/lane.h"
+#include "multicast/planning/planner.h"
+#include "multicast/relay/relay.h"
+
+namespace tallyrun::multicast {
+
+class Grants {
+ public:
+  using Lanes = std::map<MemberId, Lane>;
+
+  Grants(const Context& context, const Plan& plan, const Relay& own_relay)
+      : context_{context}, plan_{plan}, own_relay_{own_relay} {}
+
+  // Takes over the plan's relays and shares. They count from the next update.
+  void on_plan();
+  void update(const Lanes& lanes, Instant now);
+  Instant updated() const { return updated_; }
+
+  // Of the relays that can be used, together.
+  Rate granted() const { return granted_; }
+  Rate capacity() const { return capacity_; }
+
+  // The relay through which a chunk would reach the last peer soonest. It may be this node.
+  MemberId quickest(Instant now) const;
+  Rate capacity_of(MemberId relay) const { return routes_.at(relay).capacity; }
+  void charge(MemberId relay, double bytes, Instant now) { routes_.at(relay).backlog.charge(bytes, now); }
+
+ private:
+  struct Route {
+    double share = 0;
+    Rate capacity;
+    Duration distance{};  // to the last peer when its queue is empty, plus its price
+    Pacer backlog;        // paid off at our grant
+    bool usable = false;
+  };
+  // What we know of a relay just now.
+  struct Standing {
+    bool is_own;
+    const RelayTerms& terms;
+    Duration queue;
+    Duration step;  // in which its queue moves: the fan-out of one datagram
+    Duration round_trip;
+    double bytes_held;  // of ours, by the relay or on their way to it
+  };
+
+  bool is_usable(const Peer& relay, const Lanes& lanes, Instant now) const;
+  Duration queue_target(const Standing& relay) const;
+  Rate planned_part(const Standing& relay, double share) const;
+  Rate unclaimed_part(const Standing& relay, Rate announced) const;
+  double correction(const Standing& relay) const;
+  void grant(MemberId id, Route& route, double share, double bytes_held, Instant now);
+
+  const Context& context_;
+  const Plan& plan_;
+  const Relay& own_relay_;
+  std::map<MemberId, Route> routes_;
+  Rate granted_, capacity_;
+  Instant updated_ = kLongAgo;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,97 @@
+#include "multicast/origin/relay_audit.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// A relay withholds if most of its recent chunks failed, and few of the other relays' did.
+constexpr double kFailuresMin = 3;
+constexpr double kFailedOfGuilty = 0.6;
+constexpr double kFailedOfOthersMax = 0.25;
+constexpr double kHandedBackMany = 0.4;
+
+// In horizons.
+constexpr int kWaitForComplaints = 5;
+constexpr int kPauseThatEndsASpell = 10;
+constexpr int kSpellTolerated = 30;
+constexpr int kShunned = 30;
+
+bool claims_room(const Peer& relay) { return relay.report.terms && relay.report.terms->pressure < 0.5; }
+
+}  // namespace
+
+void RelayAudit::Record::add(bool has_failed) {
+  assigned = 0.9 * assigned + 1;
+  failed = 0.9 * failed + (has_failed ? 1 : 0);
+}
+
+std::deque<RelayAudit::Assignment>::iterator RelayAudit::first_within(Range range) {
+  return std::partition_point(recent_.begin(), recent_.end(),
+                              [&](auto& past) { return past.range.end <= range.begin; });
+}
+
+void RelayAudit::on_assigned(MemberId relay, Range range, Instant now) {
+  if (!recent_.empty() && range.begin < recent_.back().range.end) {
+    if (const auto past = first_within(range); past->range.begin < range.end) past->handed_back = true;
+    return;
+  }
+  recent_.push_back({relay, range, now});
+}
+
+void RelayAudit::on_request(MemberId from, Range range) {
+  constexpr int kAssignmentsPerRequest = 64;
+  if (context_.peer(from).report.catching_up) return;
+  // One complainer may just be lying, or losing packets, unless there is nobody else to complain.
+  const bool one_is_enough = context_.neighbours.size() <= 2;
+  auto at = first_within(range);
+  for (int i = 0; i < kAssignmentsPerRequest && at != recent_.end() && at->range.begin < range.end;
+       ++i, ++at) {
+    at->failed |= one_is_enough || (at->complainer && at->complainer != from);
+    at->complainer = from;
+  }
+}
+
+void RelayAudit::poll(Instant now) {
+  for (; !recent_.empty() && now - recent_.front().at > kWaitForComplaints * context_.timing.horizon;
+       recent_.pop_front()) {
+    judge(recent_.front(), now);
+    judge_capacity(recent_.front());
+  }
+}
+
+// A stall or a burst of loss hands chunks back too, but only for a moment.
+void RelayAudit::judge_capacity(const Assignment& assignment) {
+  Shortfall& shortfall = shortfalls_[assignment.relay];
+  shortfall.handed_back += ((assignment.handed_back ? 1 : 0) - shortfall.handed_back) / 20;
+  Peer& relay = context_.peer(assignment.relay);
+  if (shortfall.handed_back < kHandedBackMany || !claims_room(relay)) return;
+  if (assignment.at - shortfall.until > kPauseThatEndsASpell * context_.timing.horizon)
+    shortfall.since = assignment.at;
+  shortfall.until = assignment.at;
+  relay.misconduct.overstates_capacity |=
+      shortfall.until - shortfall.since > kSpellTolerated * context_.timing.horizon;
+}
+
+void RelayAudit::judge(const Assignment& assignment, Instant now) {
+  Record& record = records_[assignment.relay];
+  record.add(assignment.failed);
+  if (assignment.relay == context_.self() || record.failed < kFailuresMin ||
+      record.failed < kFailedOfGuilty * record.assigned)
+    return;
+
+  // If the other ways fail too, the trouble is not this relay's.
+  Record others;
+  for (const auto& [relay, other] : records_) {
+    if (relay == assignment.relay) continue;
+    others.assigned += other.assigned;
+    others.failed += other.failed;
+  }
+  if (others.failed >= kFailedOfOthersMax * others.assigned) return;
+
+  Peer& relay = context_.peer(assignment.relay);
+  relay.misconduct.withheld_chunks += static_cast<std::uint64_t>(record.failed);
+  relay.misconduct.overstates_capacity |= claims_room(relay);
+  relay.misconduct.unused_until = now + kShunned * context_.timing.horizon;
+  record = {};
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,56 @@
+#include "multicast/origin/relay_audit.h"
+
+#include <set>
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+class Audit : public testing::Test {
+ protected:
+  Audit() {
+    for (std::size_t peer = 1; peer < 6; ++peer) context.meet(member_at(peer), now);
+  }
+
+  // Bob, Carol and Dave relay in turn. So many receivers then ask for what the `failing` ones had.
+  void play(const std::set<MemberId>& failing, std::size_t complainers) {
+    for (Offset turn = 0; turn < 60; ++turn) {
+      const MemberId relay = member_at(1 + turn % 3);
+      const Range range{turn * 100, turn * 100 + 100};
+      audit.on_assigned(relay, range, now);
+      for (std::size_t i = 0; i < complainers && failing.contains(relay); ++i)
+        audit.on_request(member_at(4 + i), range);
+      audit.poll(now += 100ms);
+    }
+  }
+  std::set<MemberId> shunned() const {
+    std::set<MemberId> relays;
+    for (const Peer& peer : context.peers) {
+      if (peer.misconduct.unused_until > now) relays.insert(peer.id);
+    }
+    return relays;
+  }
+
+  Instant now = kStart;
+  TestContext context{6, kAnn};
+  RelayAudit audit{context};
+};
+
+TEST_F(Audit, ShunsTheRelayWhoseChunksSeveralReceiversAskFor) {
+  play({kCarol}, 2);
+  EXPECT_EQ(shunned(), std::set{kCarol});
+}
+
+TEST_F(Audit, DoesNotTakeOneReceiversWord) {
+  play({kCarol}, 1);
+  EXPECT_TRUE(shunned().empty());
+}
+
+TEST_F(Audit, BlamesNoRelayWhenEveryWayFails) {
+  play({kBob, kCarol, kDave}, 2);
+  EXPECT_TRUE(shunned().empty());
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

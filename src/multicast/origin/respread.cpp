@@ -1,0 +1,57 @@
+#include "multicast/origin/respread.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// Less than this is fetched quickly enough.
+constexpr std::uint64_t kTailBytesMin = 512 << 10;
+constexpr std::size_t kReadBytesMax = 256 << 10;
+
+}  // namespace
+
+void Respread::on_held(Offset end, Instant now) {
+  if (end <= held_end_) return;
+  held_end_ = end;
+  held_grew_ = now;
+  first_asker_.reset();
+}
+
+bool Respread::on_request(MemberId from, Range range, Offset own_end, Instant now) {
+  const bool is_bulk = range.size() >= 4 * context_.settings.datagram_bytes;
+  // Relays save nothing among three members, and send nothing to one that is muted.
+  const bool relays_help = context_.neighbours.size() >= 3 && !context_.peer(from).report.muted;
+  if (!relays_help || range.begin < held_end_) return false;
+  const Range tail{std::max(range.begin, respread_end_), own_end};
+  const bool stuck = now - held_grew_ > context_.timing.liveness();
+  if (is_bulk && !running() && stuck && !tail.empty() && tail.size() >= kTailBytesMin) {
+    if (!first_asker_) first_asker_ = from;
+    if (first_asker_ != from) {
+      left_ = round_ = tail;
+      respread_end_ = tail.end;
+      first_asker_.reset();
+    }
+  }
+  // What has been read may wait in the dispatcher for seconds, if the network is busy.
+  const Offset sent_end = left_.begin - std::min<Offset>(left_.begin, dispatcher_.bytes_waiting());
+  return !range.within(round_).within({sent_end, round_.end}).empty();
+}
+
+void Respread::poll() {
+  const std::size_t bytes = std::clamp<std::size_t>(context_.memory_for_sending() / 2, 1, kReadBytesMax);
+  if (!running() && dispatcher_.bytes_waiting() == 0) round_ = {};
+  if (!running() || reading_ || dispatcher_.bytes_waiting() > bytes / 2 ||
+      dispatcher_.memory() > context_.memory_for_sending() - bytes) {
+    return;
+  }
+  reading_ = left_.begin;
+  context_.actions.reads.push_back({kReadId, context_.self(), left_.within({0, left_.begin + bytes})});
+}
+
+void Respread::on_read(Slice bytes) {
+  if (std::exchange(reading_, std::nullopt) != left_.begin || !running()) return;
+  if (bytes.empty() || bytes.size() > left_.size()) return cancel();
+  const Offset offset = std::exchange(left_.begin, left_.begin + bytes.size());
+  dispatcher_.send_again({offset, std::move(bytes)});
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,41 @@
+// Sends a tail of our own stream through the relays once more, if a cut or a restart has left it with
+// nobody. Otherwise every member would fetch its own copy from our one uplink.
+#pragma once
+
+#include "multicast/origin/dispatcher.h"
+
+namespace tallyrun::multicast {
+
+class Respread {
+ public:
+  // No read of the repair server's has this id.
+  static constexpr std::uint64_t kReadId = UINT64_MAX;
+
+  Respread(Context& context, Dispatcher& dispatcher) : context_{context}, dispatcher_{dispatcher} {}
+
+  // A member has verified our stream up to `end`.
+  void on_held(Offset end, Instant now);
+  // For a range of our stream, which is on its way up to `own_end`. True if the asker had better wait.
+  bool on_request(MemberId from, Range range, Offset own_end, Instant now);
+  void on_read(Slice bytes);
+  void poll();
+  // Our stream has been cut back or moved on.
+  void cancel() { left_ = round_ = {}; }
+
+  bool running() const { return !left_.empty(); }
+  // Until the last byte has left the dispatcher too.
+  bool is_going_round() const { return !round_.empty(); }
+  std::uint64_t bytes_left() const { return left_.size(); }
+
+ private:
+  Context& context_;
+  Dispatcher& dispatcher_;
+  Offset held_end_ = 0;  // by whoever has the most
+  Instant held_grew_ = kLongAgo;
+  std::optional<MemberId> first_asker_;
+  Offset respread_end_ = 0;  // no byte goes round a third time
+  Range round_, left_;       // all that goes round now, and what of it is not read yet
+  std::optional<Offset> reading_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,57 @@
+#include "multicast/origin/respread.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Offset kOwnEnd = 600'000;
+constexpr Range kHead{0, 20'000};
+
+class Respreading : public testing::Test {
+ protected:
+  Respreading() {
+    for (const MemberId peer : {kBob, kCarol, kDave}) context.meet(peer, kStart);
+  }
+
+  bool ask(MemberId from, Instant now = kStart) { return respread.on_request(from, kHead, kOwnEnd, now); }
+
+  TestContext context{4, kAnn};
+  Plan plan;
+  Relay relay{context};
+  Dispatcher dispatcher{context, plan, relay};
+  Respread respread{context, dispatcher};
+};
+
+TEST_F(Respreading, BeginsWhenASecondMemberAsksForATailThatNobodyHolds) {
+  EXPECT_FALSE(ask(kBob));
+  EXPECT_FALSE(ask(kBob));
+  ASSERT_TRUE(ask(kCarol));
+
+  respread.poll();
+  ASSERT_EQ(context.actions.reads.size(), 1U);
+  const Range read = context.actions.reads[0].range;
+  respread.on_read(Slice::adopt(Bytes(read.size())));
+  EXPECT_EQ(read.begin, 0U);
+  EXPECT_EQ(dispatcher.bytes_waiting(), read.size());
+}
+
+TEST_F(Respreading, LeavesToRepairWhatAMemberHolds) {
+  respread.on_held(kOwnEnd, kStart);
+  EXPECT_FALSE(ask(kBob, kStart + 10s));
+  EXPECT_FALSE(ask(kCarol, kStart + 10s));
+}
+
+TEST_F(Respreading, EndsOnAFailedReadAndIsNotRepeated) {
+  ask(kBob);
+  ASSERT_TRUE(ask(kCarol));
+  respread.poll();
+  respread.on_read({});
+
+  EXPECT_FALSE(ask(kBob));
+  EXPECT_FALSE(ask(kCarol));
+  EXPECT_FALSE(respread.running());
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

@@ -1,0 +1,190 @@
+#include "multicast/planning/links.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kWitnesses = 3;
+constexpr std::size_t kStampPacketBytes = 72;
+constexpr double kProbeRoundBytes = 2 * kWitnesses * kStampPacketBytes;
+
+}  // namespace
+
+Links::Links(Context& context, Instant now)
+    : context_{context},
+      uplink_{context.settings.uplink_hint},
+      downlink_{context.settings.downlink_hint},
+      probe_due_{now} {}
+
+std::uint64_t Links::bytes_sent() const {
+  const Counters& sent = context_.counters;
+  return sent.control_bytes_sent + sent.first_hop_bytes_sent + sent.fan_out_bytes_sent +
+         sent.repair_bytes_sent;
+}
+
+// We pace the uplink ourselves, and our witnesses soon tell the effect.
+measure::Capacity::Tuning Links::uplink_tuning() const {
+  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
+          .reaction = witness_round_trip_ + 2 * probe_interval_,
+          .use_to_climb = 0.8,
+          .overshoot = 0.01,
+          .bytes_include_lost = true};
+}
+
+// The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
+measure::Capacity::Tuning Links::downlink_tuning() const {
+  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
+          .reaction = context_.timing.heartbeat + context_.timing.horizon,
+          .use_to_climb = 0.65,
+          .overshoot = 0.035,
+          .bytes_include_lost = false};
+}
+
+void Links::on_datagram(const Arrival& arrival) {
+  const std::size_t bytes = arrival.datagram.size() + context_.settings.datagram_overhead;
+  Peer& peer = context_.peer(arrival.from);
+  // What went missing during a silence was lost to a cut, not to a full link.
+  const bool after_cut = arrival.missed > 2 && arrival.at - peer.heard > context_.timing.horizon / 2;
+  const int missed = after_cut ? 0 : arrival.missed;
+  peer.heard = std::max(peer.heard, arrival.at);
+  peer.path.on_datagram(missed);
+  downlink_gauge_.on_datagram(arrival.from, bytes, missed);
+  context_.counters.bytes_received += bytes;
+  ++datagrams_received_;
+  datagrams_lost_ += missed;
+}
+
+void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant now) {
+  const Timing& timing = context_.timing;
+  const measure::Path::News news = from.path.on_stamp(stamp, arrived);
+  if (stamp.wants_echo && context_.grants_favour(from, kStampPacketBytes, now))
+    context_.send(from.id, from.path.stamp(false, now));
+
+  const auto sample = downlink_gauge_.on_stamp(from.id, news.queue_inbound, arrived, timing.probe_interval(),
+                                               context_.neighbours.size());
+  if (sample) context_.downlink_queue = sample->queue;
+  if (now < blind_until_) return;
+  if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
+
+  if (!news.outbound) return;
+  uplink_gauge_.on_passage(*news.outbound);
+  const bool edges_fine = now - uplink_.congested_at() > timing.horizon && !from.report.downlink_congested;
+  from.core.on_passage(*news.outbound, edges_fine, loss_ambient_, 3 * timing.link_queue_tolerated());
+}
+
+void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
+  accepted_.add(static_cast<double>(bytes), now);
+  wait_least_ = std::min(wait_least_.value_or(waited), waited);
+}
+
+void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.horizon; }
+
+void Links::poll(Instant now) {
+  uplink_gauge_.give_up_on_dropped(witness_round_trip_ + context_.timing.reordering(), now);
+  while (const auto sample = uplink_gauge_.poll(witness_round_trip_ + context_.timing.horizon / 2, now)) {
+    if (sample->queue <= context_.timing.link_queue_tolerated())
+      uplink_clear_until_ = uplink_gauge_.sampled_until();
+    if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
+  }
+  if (now >= probe_due_) probe(now);
+}
+
+// The nearest peers answer soonest. But if all their downlinks are full, their queues would pass for
+// ours, so then one is chosen for having room.
+void Links::choose_witnesses() {
+  // A peer on our own site may be reached without the uplink, and would never see its queue.
+  constexpr Duration kSameSite = 1500us;
+  std::vector<MemberId> neighbours = context_.neighbours;
+  std::erase_if(neighbours, [&](MemberId id) { return context_.peer(id).path.round_trip() < kSameSite; });
+  if (neighbours.empty()) neighbours = context_.neighbours;
+  const auto has_room = [&](MemberId id) {
+    const Report& report = context_.peer(id).report;
+    return !report.downlink_congested && !report.catching_up && report.downlink_used < report.downlink * 0.85;
+  };
+  const auto nearest_end =
+      neighbours.begin() + static_cast<std::ptrdiff_t>(std::min(kWitnesses, neighbours.size()));
+  witnesses_.assign(neighbours.begin(), nearest_end);
+  const auto roomy = std::find_if(neighbours.begin(), neighbours.end(), has_room);
+  if (roomy >= nearest_end && roomy != neighbours.end()) witnesses_.back() = *roomy;
+}
+
+void Links::probe(Instant now) {
+  witness_round_trip_ = {};
+  for (const MemberId id : witnesses_) {
+    const Peer& witness = context_.peer(id);
+    context_.send(id, witness.path.stamp(true, now));
+    witness_round_trip_ = std::max(witness_round_trip_, witness.path.round_trip());
+  }
+  uplink_gauge_.on_stamped(witnesses_.size(), bytes_sent(), now);
+
+  // Probes cost under a hundredth of the traffic that they watch over.
+  const Report& own = context_.report;
+  const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
+  probe_interval_ = std::clamp((watched / 150).time_for(kProbeRoundBytes), context_.timing.probe_interval(),
+                               context_.timing.heartbeat);
+  probe_due_ = now + probe_interval_;
+}
+
+void Links::judge_host(Instant now) {
+  host_limit_.on_period({.wait_least = std::exchange(wait_least_, std::nullopt),
+                         .accepted = accepted_.rate(now),
+                         .downlink = downlink_.rate() * context_.efficiency(),
+                         .blind = now < blind_until_},
+                        context_.timing.horizon, now);
+}
+
+// The first reading of a collapse is rough, and what we send next must get through: it is the news of it.
+Rate Links::sending_rate(Instant now) const {
+  const bool unsure = now - uplink_.last_collapse().overflowed < 2 * uplink_tuning().reaction;
+  return uplink_.rate() * (unsure ? 0.65 : 1);
+}
+
+Rate Links::intake() const {
+  const Rate link = downlink_.rate() * context_.efficiency();
+  return std::min(std::max(link - overhead_in_, link / 2), host_limit_.rate());
+}
+
+void Links::meter_traffic(Instant now) {
+  const Counters& counters = context_.counters;
+  const auto since = [&](std::uint64_t Counters::*counter) {
+    return static_cast<double>(counters.*counter - counted_.*counter);
+  };
+  const double reserved = since(&Counters::control_bytes_sent) + since(&Counters::repair_bytes_sent);
+  reserved_.add_since_last(reserved, now);
+  sent_.add_since_last(
+      reserved + since(&Counters::first_hop_bytes_sent) + since(&Counters::fan_out_bytes_sent), now);
+  received_.add_since_last(since(&Counters::bytes_received), now);
+  overhead_received_.add_since_last(
+      since(&Counters::bytes_received) * context_.efficiency() - since(&Counters::chunk_bytes_received), now);
+  overhead_in_ = overhead_received_.rate(now);
+  counted_ = counters;
+}
+
+void Links::meter_loss(Instant now) {
+  datagrams_.add_since_last(static_cast<double>(std::exchange(datagrams_received_, 0)), now);
+  const std::int64_t lost = std::max<std::int64_t>(0, datagrams_lost_);
+  datagrams_lost_ = 0;
+  lost_.add_since_last(static_cast<double>(lost), now);
+  context_.counters.datagrams_lost += lost;
+  loss_ambient_ = lost_.rate(now) / (datagrams_.rate(now) + lost_.rate(now) + Rate{1});
+}
+
+void Links::describe(Report& report, Instant now) {
+  meter_traffic(now);
+  meter_loss(now);
+  judge_host(now);
+  choose_witnesses();
+
+  report.uplink = uplink_.steady();
+  report.downlink = downlink_.steady();
+  report.uplink_used = sent_.rate(now);
+  report.downlink_used = received_.rate(now);
+  report.output = std::max(report.uplink - reserved_.rate(now), report.uplink / 4) * context_.efficiency();
+  report.intake = intake();
+  report.sees_loss = loss_ambient_ > 2e-5;
+  // From here on, a block of twenty datagrams loses one and the word of it, somewhere, once in a thousand.
+  report.sees_heavy_loss =
+      loss_ambient_ * loss_ambient_ * static_cast<double>(context_.group.members.size()) > 5e-5;
+  report.downlink_congested = now - downlink_.congested_at() < 2 * context_.timing.horizon;
+}
+
+}  // namespace tallyrun::multicast

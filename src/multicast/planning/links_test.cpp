@@ -1,0 +1,47 @@
+#include "multicast/planning/links.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// Ann's peers have these round trips, nearest first, and room on their downlinks.
+class Witnesses : public testing::Test {
+ protected:
+  void meet(std::initializer_list<Duration> round_trips) {
+    for (const Duration round_trip : round_trips) {
+      const MemberId id = member_at(context.neighbours.size() + 1);
+      context.meet(id, kStart, round_trip);
+      context.peer(id).report.downlink = TestNode::kLink;
+    }
+  }
+  std::vector<std::size_t> probed() {
+    links.describe(context.report, kStart);
+    links.poll(kStart);
+    std::vector<std::size_t> members;
+    for (const auto& [id, train] : context.outbox) members.push_back(index_of(id));
+    return members;
+  }
+
+  TestContext context{7, kAnn};
+  Links links{context, kStart};
+};
+
+TEST_F(Witnesses, AreTheNearestThatLieBeyondOurOwnSite) {
+  meet({200us, 300us, 10ms, 20ms, 30ms, 40ms});
+  EXPECT_EQ(probed(), (std::vector<std::size_t>{3, 4, 5}));
+}
+
+TEST_F(Witnesses, AreOnOurOwnSiteIfEverybodyIs) {
+  meet({200us, 300us});
+  EXPECT_EQ(probed(), (std::vector<std::size_t>{1, 2}));
+}
+
+TEST_F(Witnesses, IncludeOneWhoseDownlinkHasRoom) {
+  meet({10ms, 20ms, 30ms, 40ms, 50ms, 60ms});
+  for (std::size_t full = 1; full <= 4; ++full) context.peers[full].report.downlink_used = TestNode::kLink;
+  EXPECT_EQ(probed(), (std::vector<std::size_t>{1, 2, 5}));
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

@@ -1,0 +1,161 @@
+// How much this origin may send.
+#include <numeric>
+
+#include "multicast/planning/planner.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// At these loads the uplinks count as full, and a downlink as tight: sooner, as it has only its buffer.
+constexpr double kUplinkFull = 0.97;
+constexpr double kDownlinkTight = 0.9;
+// A member that takes in less than this part of its downlink is catching up, or its host is slow.
+constexpr double kIntakeHampered = 0.8;
+
+}  // namespace
+
+Planner::Network Planner::live_network(Instant now) const {
+  Network network;
+  const auto add = [&](const Peer& peer, const Report& report) {
+    network.members.push_back(peer.id);
+    network.sites.push_back(
+        {report.output, std::max(report.intake, context_.group.receiver_floor), report.demand, peer.weight});
+    const Rate downlink = report.downlink * context_.efficiency();
+    if (report.intake < downlink * kIntakeHampered)
+      network.hampered.emplace_back(network.sites.size() - 1, downlink);
+  };
+  add(context_.peer(context_.self()), context_.report);
+  for (const Peer& peer : context_.peers) {
+    if (context_.is_live(peer, now)) add(peer, peer.report);
+  }
+  return network;
+}
+
+void Planner::solve_rates(Instant now) {
+  Network network = live_network(now);
+  const std::size_t live = network.sites.size();
+  copies_ = std::max<std::size_t>(1, live - 1);
+  for (plan::Site& site : network.sites) site.demand = std::min(site.demand, stream_max(site));
+
+  const Rate own_max = restrain_hampered(network);
+  find_bottlenecks(network);
+  share_out(network);
+  find_squeeze(network);
+  find_headroom(std::move(network.sites), own_max);
+  if (plan_.squeezed_to) plan_.ceiling = std::min(plan_.ceiling, std::max(*plan_.squeezed_to, plan_.rate));
+  hold_back_if_isolated(live, now);
+  name_limit();
+  plan_.terms.capacity = live == 1 ? kUnlimited : relay_capacity();
+}
+
+Rate Planner::stream_max(const plan::Site& site) const {
+  return context_.settings.relaying ? site.uplink : site.uplink / static_cast<double>(copies_);
+}
+
+// The others slow down for a hampered member. If its own stream grew into the uplinks that they leave, it
+// would take both its host's time and the room for its repairs. Returns the most that we ourselves may send.
+Rate Planner::restrain_hampered(Network& network) const {
+  const Rate own_max = std::min(stream_max(network.sites[0]), context_.settings.stream_rate_max);
+  if (network.hampered.empty()) return own_max;
+  std::vector<plan::Site> healed = network.sites;
+  for (const auto& [site, downlink] : network.hampered)
+    healed[site].downlink = std::max(healed[site].downlink, downlink);
+  const std::vector<Rate> fair = plan::guarded_rates(healed);
+  for (const auto& [site, downlink] : network.hampered) network.sites[site].demand = fair[site];
+  if (network.hampered.front().first != 0) return own_max;
+  healed[0].demand = own_max;
+  return plan::guarded_rates(healed)[0];
+}
+
+void Planner::find_bottlenecks(const Network& network) {
+  Rate output_total;
+  for (const plan::Site& site : network.sites) output_total += site.uplink;
+  output_each_ = std::max(output_total / static_cast<double>(copies_), kTrickle);
+
+  plan_.intake_least = kUnlimited;
+  for (std::size_t i = 1; i < network.sites.size(); ++i) {
+    if (network.sites[i].downlink >= plan_.intake_least) continue;
+    plan_.intake_least = network.sites[i].downlink;
+    plan_.limiting_member = network.members[i];
+  }
+}
+
+void Planner::share_out(const Network& network) {
+  const std::vector<Rate> fair = plan::guarded_rates(network.sites);
+  plan_.fair_rates.assign(context_.peers.size(), Rate{});
+  for (std::size_t i = 0; i < fair.size(); ++i) plan_.fair_rates[index_of(network.members[i])] = fair[i];
+  plan_.total = std::accumulate(fair.begin(), fair.end(), Rate{});
+  plan_.rate = fair[0];
+}
+
+// Where several downlinks are full, their own members' streams come first, and the rest share a small
+// difference of large numbers. If those members got all they ask for, the rest would bear all the overhead.
+void Planner::find_squeeze(const Network& network) {
+  const auto rate_of = [&](std::size_t i) { return plan_.fair_rates[index_of(network.members[i])]; };
+  const auto load_of = [&](std::size_t i) { return (plan_.total - rate_of(i)) / network.sites[i].downlink; };
+  plan_.squeezed_to.reset();
+  if (load_of(0) < kDownlinkTight) return;
+
+  bool another_is_full = false;
+  std::optional<Rate> level;
+  for (std::size_t i = 1; i < network.sites.size(); ++i) {
+    const plan::Site& site = network.sites[i];
+    if (load_of(i) > 0.99) {
+      another_is_full = true;
+    } else if (rate_of(i) < site.demand * 0.99 && site.weight > 0) {
+      level = std::max(level.value_or(kTrickle), rate_of(i) * (network.sites[0].weight / site.weight));
+    }
+  }
+  if (another_is_full) plan_.squeezed_to = level;
+}
+
+// Solves twice more: as if we wanted all that we can send, and then as if the others' uplinks had no end.
+void Planner::find_headroom(std::vector<plan::Site> sites, Rate own_max) {
+  sites[0].demand = own_max;
+  plan_.allowance = std::max(plan::guarded_rates(sites)[0], kTrickle);
+  for (std::size_t i = 1; i < sites.size(); ++i) sites[i].uplink = kUnlimited;
+  plan_.ceiling = std::max(plan::guarded_rates(sites)[0], plan_.allowance);
+  if (context_.group.members.size() == 1) plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;
+}
+
+// Starting, or cut off. What we admit now, we may have to send to each of the others ourselves, on top of the
+// live stream.
+void Planner::hold_back_if_isolated(std::size_t live, Instant now) {
+  const std::size_t others = context_.group.members.size() - 1;
+  // The far members' keys come last, and in a small network each of them is much of the plan.
+  const bool starting = now - started_ < 6 * context_.timing.horizon &&
+                        context_.neighbours.size() < std::min<std::size_t>(others, 16);
+  if (2 * live > others + 1 && !starting) return;
+
+  isolated_ = now;
+  const Rate affordable = std::max(context_.report.output / static_cast<double>(4 * others), kTrickle);
+  plan_.ceiling = std::min(plan_.ceiling, affordable);
+  plan_.allowance = std::min(plan_.allowance, plan_.ceiling);
+}
+
+// Each byte of our own stream takes one copy of our uplink, whoever makes the other copies.
+Rate Planner::relay_capacity() const {
+  const Rate output = context_.report.output;
+  const auto copies = static_cast<double>(copies_);
+  const bool relays = context_.settings.relaying && copies_ > 1;
+  return std::max(relays ? (output - plan_.rate) / (copies - 1) : output / copies, kTrickle);
+}
+
+void Planner::name_limit() {
+  const Report& own = context_.report;
+  const bool uplinks_full = plan_.total > output_each_ * kUplinkFull;
+  const bool downlink_tight = plan_.total > plan_.intake_least * kDownlinkTight;
+  plan_.downlink_overflows = downlink_tight && context_.peer(plan_.limiting_member).report.sees_loss;
+  plan_.contended = uplinks_full || downlink_tight;
+  if (plan_.allowance >= own.demand) {
+    plan_.limit = Limit::kDemand;
+  } else if (plan_.allowance >= context_.settings.stream_rate_max * 0.99) {
+    plan_.limit = Limit::kOperator;
+  } else if (plan_.allowance >= own.output * kUplinkFull || !context_.settings.relaying) {
+    plan_.limit = Limit::kOwnUplink;
+  } else {
+    plan_.limit = uplinks_full ? Limit::kUplinks : Limit::kDownlink;
+  }
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,66 @@
+#include "multicast/planning/survey.h"
+
+#include "multicast/members/heartbeats.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// Among peers that are about as near, each node prefers different ones, so that none gets all the asking.
+void find_neighbours(Context& context, Instant now) {
+  std::vector<std::pair<Duration, MemberId>> ranked;
+  for (const Peer& peer : context.peers) {
+    if (!context.is_direct(peer, now)) continue;
+    Random taste{index_of(context.self()) << 16 | index_of(peer.id)};
+    ranked.emplace_back(peer.path.round_trip() + taste.up_to(context.timing.horizon / 50), peer.id);
+  }
+  std::sort(ranked.begin(), ranked.end());
+  context.neighbours.clear();
+  context.report.round_trip_max = {};
+  for (const auto& [rank, id] : ranked) {
+    context.neighbours.push_back(id);
+    // One slow echo would stretch every member's timers for a minute.
+    const measure::Path& path = context.peer(id).path;
+    const Duration believed =
+        path.settled() ? path.round_trip() : std::min(path.round_trip(), context.timing.horizon);
+    context.report.round_trip_max = std::max(context.report.round_trip_max, believed);
+  }
+}
+
+// A hub should reach everyone, and any other member the hubs.
+bool reaches_few(const Context& context, Instant now) {
+  const auto expected = std::count_if(context.peers.begin(), context.peers.end(), [&](const Peer& peer) {
+    return (context.report.terms || peer.report.terms) && context.is_live(peer, now);
+  });
+  return !context.neighbours.empty() && 2 * std::ssize(context.neighbours) <= expected;
+}
+
+}  // namespace
+
+void survey_network(Context& context, Instant now) {
+  find_neighbours(context, now);
+  context.reaches_few = reaches_few(context, now);
+  Duration round_trip_max = context.report.round_trip_max;
+  Rate link_smallest = std::min(context.report.uplink, context.report.downlink);
+  for (const Peer& peer : context.peers) {
+    if (!context.is_live(peer, now)) continue;
+    round_trip_max = std::max(round_trip_max, peer.report.round_trip_max);
+    link_smallest = std::min({link_smallest, peer.report.uplink, peer.report.downlink});
+  }
+  // Far members are the last to answer, so the horizon rises at once and sinks slowly.
+  Timing& timing = context.timing;
+  timing.horizon = std::clamp(std::max(round_trip_max, scaled(timing.horizon, 0.9)), Timing::kHorizonMin,
+                              Timing::kHorizonMax);
+  timing.heartbeat = heartbeat_period(context.group.members.size(), link_smallest);
+}
+
+Duration chunk_patience(const Context& context, Instant now) {
+  Duration queue_longest{};
+  for (const Peer& peer : context.peers) {
+    if (!context.is_live(peer, now)) continue;
+    const Duration late = peer.report.terms ? context.timing.grace(peer.report.lateness) : 0s;
+    queue_longest = std::max(queue_longest, peer.relay_queue + late);
+  }
+  return context.timing.horizon + std::min(queue_longest, 8 * context.timing.horizon);
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,95 @@
+#include "multicast/relay/relay.h"
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr MemberId kWatcher = member_at(2);
+constexpr std::size_t kChunkBytes = 1000;
+
+// Ann relays for Bob among six members, one datagram a round. Chunk n has ticket n.
+class Setbacks : public testing::Test {
+ protected:
+  Setbacks() {
+    for (std::size_t peer = 1; peer < 6; ++peer) context.meet(member_at(peer), now);
+    context.relays_for_others = true;
+    plan();
+  }
+
+  void plan() { relay.on_plan(Rate{50'000}, true, now); }
+  void hand(Ticket ticket, bool late = false) {
+    relay.on_first_hop({Leg::kFirstHop, kBob, ticket * kChunkBytes, bytes, ticket}, now, now, late);
+  }
+  // Fans out the whole queue, and returns the frames that one receiver gets.
+  template <typename Kind>
+  std::vector<Kind> fan_out() {
+    std::vector<Kind> frames;
+    while (std::optional<Train> train = relay.next_train(now)) {
+      if (train->to != kWatcher) continue;
+      for (const Kind& frame : frames_in<Kind>(trains.emplace_back(train->datagrams).view()))
+        frames.push_back(frame);
+    }
+    return frames;
+  }
+  RelayReceipt receipt() {
+    relay.poll(now);
+    return context.take<RelayReceipt>(kBob).at(0);
+  }
+
+  Instant now = kStart;
+  TestContext context{6, kAnn};
+  Relay relay{context};
+  const Bytes bytes = Bytes(kChunkBytes);
+  std::vector<Slice> trains;
+};
+
+TEST_F(Setbacks, ALateChunkOvertakesFreshOnesButNotThoseThatHaveWaitedLong) {
+  hand(0);
+  now += context.timing.horizon;
+  hand(1);
+  hand(2, /*late=*/true);
+  std::vector<Offset> order;
+  for (const Chunk& chunk : fan_out<Chunk>()) {
+    if (chunk.offset % kChunkBytes == 0) order.push_back(chunk.offset / kChunkBytes);
+  }
+  EXPECT_EQ(order, (std::vector<Offset>{0, 2, 1}));
+}
+
+TEST_F(Setbacks, AnOverflowGivesBackWhatWasSentSinceTheUplinkWasLastClear) {
+  hand(0);
+  fan_out<Chunk>();
+  const Instant clear_until = now += 50ms;
+  hand(1);
+  relay.add_own(7, Slice::copy_of(bytes), now);
+  fan_out<Chunk>();
+  hand(2);
+
+  std::size_t own_bytes = 0;
+  for (const auto& [offset, own] : relay.on_collapse(clear_until, now)) own_bytes += own.size();
+  EXPECT_EQ(own_bytes, kChunkBytes);
+  EXPECT_EQ(receipt().missing, (std::vector<Range>{{1, 3}}));
+  EXPECT_EQ(relay.memory(), 0);
+}
+
+TEST_F(Setbacks, ACollapseWithoutLossGivesBackOnlyWhatWouldWaitTooLong) {
+  for (Ticket ticket = 0; ticket < 10; ++ticket) hand(ticket);
+  relay.on_collapse(std::nullopt, now);
+  const RelayReceipt told = receipt();
+  EXPECT_EQ(told.missing, (std::vector<Range>{{4, 10}}));
+  EXPECT_GT(told.queue, context.timing.horizon);
+}
+
+TEST_F(Setbacks, AFloodedReceiverIsOnlyToldUnlessManyAre) {
+  context.peer(kWatcher).report.flooded = true;
+  plan();
+  hand(0);
+  EXPECT_EQ(fan_out<Sent>().size(), 1);
+
+  context.peers[3].report.flooded = true;
+  plan();
+  hand(1);
+  EXPECT_EQ(fan_out<Chunk>().size(), 1);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

@@ -1,0 +1,82 @@
+#include "multicast/repair/holders.h"
+
+namespace tallyrun::multicast {
+
+// A member that was caught altering is asked only when several draws find nobody else.
+std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instant now) {
+  std::optional<MemberId> holder = propose(need, gap, now);
+  for (int draws = 0; holder && draws < 4 && now < context_.peer(*holder).misconduct.distrusted_until;
+       ++draws) {
+    holder = anyone();
+    if (need.verified_only) *need.source = {holder, now};
+  }
+  return holder;
+}
+
+std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Instant now) {
+  const auto if_direct = [&](std::optional<MemberId> member) {
+    return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
+  };
+  const std::optional<MemberId> origin = if_direct(need.origin);
+  const std::optional<MemberId> claimant = if_direct(need.claimant);
+  // Where somebody has lied, chance must pick, or the same liar would be asked for ever.
+  if (need.verified_only) {
+    Source& source = *need.source;
+    if (if_direct(source.member) && now - source.useful_at < context_.timing.liveness()) return source.member;
+    const std::optional<MemberId> likely = origin ? origin : claimant;
+    source = {likely && context_.random.chance(0.6) ? likely : anyone(), now};
+    return source.member;
+  }
+  // Now and then somebody else, who may have it by now.
+  const bool scarce = now - need.scarcity.lacked_at < context_.timing.liveness();
+  const std::optional<MemberId> supplier = if_direct(need.scarcity.supplier);
+  if (scarce && supplier && gap.attempts < 2 && supplier != gap.asked &&
+      (gap.attempts > 0 || context_.random.chance(0.85)))
+    return supplier;
+  // Two neighbours, then those who must have it. Chance again, in case they are wrong.
+  switch (gap.attempts % 5) {
+    case 2:
+      return origin ? origin : claimant ? claimant : anyone();
+    case 3:
+      return claimant ? claimant : anyone();
+    case 4:
+      return anyone();
+    default:
+      return nearest(need, gap, now);
+  }
+}
+
+std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Instant now) const {
+  std::optional<MemberId> best;
+  Duration soonest = Duration::max();
+  for (const MemberId id : context_.neighbours) {
+    const Peer& peer = context_.peer(id);
+    if (peer.path.round_trip() >= soonest) break;
+    const bool doubtful = (peer.report.catching_up && id != need.origin) ||
+                          now < peer.misconduct.distrusted_until || peer.core.congested() || id == gap.asked;
+    const Duration answer =
+        peer.path.round_trip() + backlog(id, now) + (doubtful ? 2 * context_.timing.horizon : 0s);
+    if (answer >= soonest) continue;
+    soonest = answer;
+    best = id;
+  }
+  return best;
+}
+
+std::optional<MemberId> Holders::anyone() {
+  if (context_.neighbours.empty()) return std::nullopt;
+  return context_.neighbours[context_.random.below(context_.neighbours.size())];
+}
+
+// With few holders to choose from, each is asked for more than its share. It says so if it is busy.
+Rate Holders::rate_of(MemberId holder) const {
+  const auto holders = static_cast<double>(std::max<std::size_t>(1, context_.neighbours.size()));
+  return std::max(context_.peer(holder).report.uplink * std::clamp(1.2 / holders, kRepairShare / 2, 0.9),
+                  Rate{10'000});
+}
+
+void Holders::burden(MemberId holder, Duration span, Instant now) {
+  busy_until_[index_of(holder)] = now + std::min(backlog(holder, now) + span, 3 * context_.timing.horizon);
+}
+
+}  // namespace tallyrun::multicast

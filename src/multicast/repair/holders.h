@@ -1,0 +1,56 @@
+// Whom to ask for missing bytes. One resend from the far side of the world would break the latency
+// promise, but a neighbour has the same bytes; and a long catch-up spills over to ever farther members
+// as the near ones fill.
+#pragma once
+
+#include "multicast/assembly/gaps.h"
+#include "multicast/context.h"
+
+namespace tallyrun::multicast {
+
+// The part of its uplink that a member gives to repairs when live chunks are waiting too.
+inline constexpr double kRepairShare = 0.4;
+
+class Holders {
+ public:
+  // Whom a block's vouched-for bytes come from. Mixed with a liar's, none of them would be of use.
+  struct Source {
+    std::optional<MemberId> member;
+    Instant useful_at;  // when it was chosen, or the block last grew
+  };
+  // A stream that few members have, such as the backlog of an origin that was cut off. Asking the
+  // neighbours first for every part of it would get hardly any.
+  struct Scarcity {
+    Instant lacked_at = kLongAgo;      // when a holder last lacked a large range
+    std::optional<MemberId> supplier;  // who last sent a useful repair
+  };
+  struct Need {
+    MemberId origin{};
+    std::optional<MemberId> claimant;
+    bool verified_only = false;
+    Source* source = nullptr;
+    Scarcity scarcity;
+  };
+
+  explicit Holders(Context& context) : context_{context} {}
+  void on_group() { busy_until_.resize(context_.peers.size(), kLongAgo); }
+
+  std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
+  // What we may count on a holder to send us.
+  Rate rate_of(MemberId holder) const;
+  Duration backlog(MemberId holder, Instant now) const {
+    return std::max<Duration>(0s, busy_until_[index_of(holder)] - now);
+  }
+  // Makes it look this much farther away, fading with time.
+  void burden(MemberId holder, Duration span, Instant now);
+
+ private:
+  std::optional<MemberId> propose(const Need& need, const Gap& gap, Instant now);
+  std::optional<MemberId> nearest(const Need& need, const Gap& gap, Instant now) const;
+  std::optional<MemberId> anyone();
+
+  Context& context_;
+  std::vector<Instant> busy_until_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,119 @@
+#include "multicast/repair/repair_server.h"
+
+#include "multicast/repair/holders.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// An honest member turns to others after a few refusals.
+constexpr int kRefusalsTolerated = 50;
+
+}  // namespace
+
+void RepairServer::account(MemberId client, std::ptrdiff_t bytes) {
+  clients_[client].bytes += bytes;
+  bytes_ += bytes;
+}
+
+// We promise no more than we can send soon, and no member more than half of that. A member that has
+// nothing waiting is always served, so that others' floods cannot shut it out.
+bool RepairServer::has_room(MemberId from, std::uint64_t bytes) {
+  const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.horizon / 2);
+  const std::size_t limit = std::min(static_cast<std::size_t>(soon), context_.memory_for_repairs());
+  const std::size_t waiting = clients_[from].bytes;
+  if (bytes > kRequestBytesMax || bytes_ >= context_.memory_for_repairs()) return false;
+  if (waiting == 0) return bytes_ < limit || bytes <= 8 * context_.settings.datagram_bytes;
+  return bytes_ < limit && waiting < limit / 2;
+}
+
+// Even a refusal takes the uplink, and ahead of all data. No member gets more than a tenth of it that way.
+bool RepairServer::is_flooding(MemberId from, Instant now) {
+  constexpr double kRefusalBytes = 16;
+  const Rate allowed = std::max(context_.report.uplink / 10, Rate{1000});
+  return !clients_[from].requests.spend(kRefusalBytes, allowed, 1s, now);
+}
+
+void RepairServer::on_request(MemberId from, const Request& request, Instant now) {
+  const MemberId origin = request.origin;
+  if (request.range.empty()) return;
+  if (is_flooding(from, now)) {
+    ++context_.peer(from).misconduct.excess_requests;
+    return;
+  }
+  if (!receiver_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
+  int& refusals = clients_[from].refusals_in_a_row;
+  if (has_room(from, request.range.size())) {
+    refusals = std::max(0, refusals - 2);
+    return serve(from, request);
+  }
+  if (++refusals > kRefusalsTolerated) ++context_.peer(from).misconduct.excess_requests;
+  context_.send(from, Lack{origin, request.range, /*busy=*/true});
+}
+
+void RepairServer::put_off(MemberId from, const Request& request, Instant now) {
+  if (!is_flooding(from, now)) context_.send(from, Lack{request.origin, request.range, /*busy=*/true});
+}
+
+// Every byte of the range is answered: from the store, by hearsay, or with a Lack.
+void RepairServer::serve(MemberId client, const Request& request) {
+  const MemberId origin = request.origin;
+  const Range range = request.range.within({0, request.range.begin + context_.answer_bytes_max()});
+  if (range != request.range)
+    context_.send(client, Lack{origin, {range.end, request.range.end}, /*busy=*/true});
+
+  const Inflow& inflow = receiver_.stream(origin).inflow;
+  read(client, origin, range.within({0, inflow.accepted()}));
+  Range rest = range.within({inflow.accepted(), range.end});
+  if (!request.verified_only) {
+    inflow.for_each_held(rest, [&](Offset offset, Slice bytes) {
+      if (offset > rest.begin) context_.send(client, Lack{origin, {rest.begin, offset}});
+      rest.begin = offset + bytes.size();
+      answer(client, {Leg::kHearsay, origin, {offset, std::move(bytes)}});
+    });
+  }
+  if (!rest.empty()) context_.send(client, Lack{origin, rest});
+}
+
+void RepairServer::read(MemberId client, MemberId origin, Range range) {
+  if (range.empty()) return;
+  account(client, static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
+  readings_.emplace(next_read_, Reading{client, origin, range});
+  context_.actions.reads.push_back({next_read_++, origin, range});
+}
+
+void RepairServer::on_read(std::uint64_t id, Slice bytes) {
+  auto found = readings_.extract(id);
+  if (found.empty()) return;
+  const auto [client, origin, range] = found.mapped();
+  account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
+  if (bytes.empty()) return context_.send(client, Lack{origin, range});
+  TALLYRUN_CHECK(bytes.size() <= range.size());
+  read(client, origin, {range.begin + bytes.size(), range.end});
+  answer(client, {Leg::kRepair, origin, {range.begin, std::move(bytes)}});
+}
+
+void RepairServer::answer(MemberId to, Answer answer) {
+  account(to, static_cast<std::ptrdiff_t>(answer.piece.bytes.size() + kAnswerBytes));
+  std::deque<Answer>& answers = clients_[to].answers;
+  if (answers.empty()) turns_.push_back(to);
+  answers.push_back(std::move(answer));
+}
+
+Train RepairServer::next_train() {
+  const MemberId to = turns_.front();
+  turns_.pop_front();
+  std::deque<Answer>& answers = clients_[to].answers;
+  const std::size_t datagrams = context_.datagrams_for(context_.report.uplink.bytes_in(1ms));
+  TrainBuilder train{context_.settings.datagram_bytes, datagrams};
+  while (!answers.empty() && train.datagrams_full() < datagrams) {
+    auto& [leg, origin, piece] = answers.front();
+    const std::size_t added = train.add_some({leg, origin, piece.offset, piece.bytes.view()});
+    piece = {piece.offset + added, piece.bytes.after(added)};
+    account(to, -static_cast<std::ptrdiff_t>(added + (piece.bytes.empty() ? kAnswerBytes : 0)));
+    if (piece.bytes.empty()) answers.pop_front();
+  }
+  if (!answers.empty()) turns_.push_back(to);
+  return {to, train.finish()};
+}
+
+}  // namespace tallyrun::multicast

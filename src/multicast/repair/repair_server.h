@@ -1,0 +1,61 @@
+// Serves other members' requests, each member in turn, from the stores and from what is still arriving.
+#pragma once
+
+#include <deque>
+
+#include "multicast/assembly/receiver.h"
+#include "multicast/origin/lane.h"
+
+namespace tallyrun::multicast {
+
+class RepairServer {
+ public:
+  RepairServer(Context& context, const Receiver& receiver) : context_{context}, receiver_{receiver} {}
+
+  void on_request(MemberId from, const Request& request, Instant now);
+  // Answers "busy": the bytes are coming another way.
+  void put_off(MemberId from, const Request& request, Instant now);
+  void on_read(std::uint64_t id, Slice bytes);
+
+  bool has_train() const { return !turns_.empty(); }
+  Train next_train();
+  std::size_t memory() const { return bytes_; }
+
+ private:
+  // What an answer costs besides its bytes. It also bounds the number of tiny requests.
+  static constexpr std::size_t kAnswerBytes = 256;
+
+  struct Answer {
+    Leg leg = Leg::kRepair;
+    MemberId origin{};
+    Piece piece;
+  };
+  struct Client {
+    std::deque<Answer> answers;
+    std::size_t bytes = 0;  // being read, or waiting to be sent
+    int refusals_in_a_row = 0;
+    Quota requests;
+  };
+  struct Reading {
+    MemberId client{};
+    MemberId origin{};
+    Range range;
+  };
+
+  bool is_flooding(MemberId from, Instant now);
+  bool has_room(MemberId from, std::uint64_t bytes);
+  void serve(MemberId client, const Request& request);
+  void read(MemberId client, MemberId origin, Range range);
+  void answer(MemberId to, Answer answer);
+  void account(MemberId client, std::ptrdiff_t bytes);
+
+  Context& context_;
+  const Receiver& receiver_;
+  std::map<MemberId, Client> clients_;
+  std::deque<MemberId> turns_;  // the clients that have answers waiting
+  std::map<std::uint64_t, Reading> readings_;
+  std::uint64_t next_read_ = 0;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace tallyrun::multicast

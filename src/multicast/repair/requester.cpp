@@ -1,0 +1,188 @@
+#include "multicast/repair/requester.h"
+
+#include "multicast/wire/fields.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// A scan visits every gap.
+constexpr Duration kScanSpacing = 2ms;
+// Behind a gap that this many could not fill, asking for more would only be refused too.
+constexpr int kAttemptsInVain = 4;
+constexpr std::size_t kDatagramsBeyondVain = 64;
+
+}  // namespace
+
+void Requester::put_off(Gap& gap, bool holder_busy, Instant now) {
+  gap.asked.reset();
+  // Being busy says nothing of who has the bytes, so the turn of the likely holders is not used up.
+  if (holder_busy && gap.attempts % 5 <= 2) gap.attempts = std::max(1, gap.attempts - 1);
+  // If two neighbours lack it as well, it is probably still on its way to all of us.
+  gap.due = now + (gap.attempts < 2 ? 0s : context_.timing.horizon * std::min(gap.attempts, 12) / 12);
+  due_ = std::min(due_, gap.due);
+}
+
+void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
+  const Timing& timing = context_.timing;
+  double bytes = 0;
+  const auto give_up_in = [&](Gaps& gaps, Holders::Source& source) {
+    gaps.change(lack.range, [&](Gap& gap) {
+      if (gap.asked != from) return;
+      bytes += static_cast<double>(gap.range.size());
+      put_off(gap, lack.busy, now);
+      if (!lack.busy && source.member == from) source = {};
+    });
+  };
+  if (receiver_.has_stream(lack.origin)) {
+    Receiver::Stream& stream = receiver_.stream(lack.origin);
+    give_up_in(stream.inflow.gaps(), stream.source);
+    if (bytes > 0 && !lack.busy && lack.range.size() >= 4 * context_.settings.datagram_bytes) {
+      stream.scarcity.lacked_at = now;
+      if (stream.scarcity.supplier == from) stream.scarcity.supplier.reset();
+    }
+  }
+  for (Mender::Job& job : mender_.running()) {
+    if (job.origin == lack.origin) give_up_in(job.gaps, job.source);
+  }
+  if (bytes == 0) return;
+  pacer_.charge(-bytes, now);
+  // What it will not send keeps it from nothing else.
+  const Duration spared = holders_.rate_of(from).time_for(bytes);
+  holders_.burden(from, lack.busy ? timing.horizon / 3 : timing.horizon / 30 - spared, now);
+}
+
+std::vector<Requester::Want> Requester::wants(Instant now) {
+  std::vector<Want> wants;
+  for (const MemberId origin : receiver_.unfinished()) {
+    Receiver::Stream& stream = receiver_.stream(origin);
+    if (stream.inflow.gaps().empty()) continue;
+    wants.push_back({{origin, stream.claimant, false, &stream.source, stream.scarcity},
+                     &stream.inflow.gaps(),
+                     stream.inflow.wary_end(),
+                     receiver_.room_end(origin, now)});
+  }
+  for (Mender::Job& job : mender_.running())
+    wants.push_back({{.origin = job.origin, .source = &job.source}, &job.gaps, kOffsetMax, kOffsetMax});
+  if (!wants.empty())
+    std::rotate(wants.begin(), wants.begin() + static_cast<std::ptrdiff_t>(turn_ % wants.size()),
+                wants.end());
+  return wants;
+}
+
+void Requester::poll(Instant now) {
+  due_ = std::min({due_, receiver_.take_gap_due(), mender_.poll(now) ? now : kNever});
+  due_ = std::max(due_, scanned_ + kScanSpacing);
+  if (now < due_) return;
+  scanned_ = now;
+  due_ = kNever;
+  backlog_bytes_ = 0;
+
+  std::vector<Want> large = wants(now);
+  std::erase_if(large, [&](Want& want) { return !survey(want, now); });
+  ask_large(large, now);
+  turn_ = context_.random.below(UINT16_MAX);
+  if (!large.empty()) due_ = std::min(due_, pacer_.clear_at());
+  due_ = std::max(due_, now + kScanSpacing);
+}
+
+void Requester::ask_large(std::vector<Want>& wants, Instant now) {
+  const auto has_credit = [&] { return pacer_.debt(now) <= 0; };
+  // A node cannot save until it has its own stream back, so that goes first, unless nobody has it.
+  for (Want& want : wants) {
+    const bool first = want.need.origin == context_.self() && !want.in_vain;
+    while (first && has_credit() && ask_next_large(want, now)) continue;
+  }
+  while (!wants.empty() && has_credit())
+    std::erase_if(wants, [&](Want& want) { return has_credit() && !ask_next_large(want, now); });
+}
+
+bool Requester::survey(Want& want, Instant now) {
+  const double debt_for_small = pacer_.rate().bytes_in(context_.timing.horizon / 10);
+  // Were we to count as behind for what is on its way, we would slow the very stream that we wait for.
+  const Peer& origin = context_.peer(want.need.origin);
+  const bool is_coming = origin.report.respreading && context_.is_live(origin, now) && !context_.report.muted;
+  bool large_due = false;
+  for (const Gap* next = want.gaps->after(0); next != nullptr;) {
+    const Gap gap = *next;
+    if (gap.due > now) {
+      due_ = std::min(due_, gap.due);
+    } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
+      due_ = std::min(due_, now + context_.timing.receipt_interval());
+      if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
+    } else if (!is_small(gap) || pacer_.debt(now) > debt_for_small) {
+      if (!large_due) want.next = gap.range.begin;
+      large_due = true;
+      if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
+    } else {
+      ask(want, gap, now);
+    }
+    if (gap.attempts >= kAttemptsInVain && !want.in_vain) {
+      want.in_vain = true;
+      want.room_end =
+          std::min(want.room_end, gap.range.end + kDatagramsBeyondVain * context_.settings.datagram_bytes);
+    }
+    next = want.gaps->after(gap.range.end);
+  }
+  return large_due;
+}
+
+bool Requester::ask_next_large(Want& want, Instant now) {
+  for (const Gap* gap = want.gaps->after(want.next); gap != nullptr && gap->range.begin < want.room_end;
+       gap = want.gaps->after(gap->range.end)) {
+    if (gap->due > now) continue;
+    want.next = gap->range.begin;
+    return ask(want, *gap, now);
+  }
+  return false;
+}
+
+bool Requester::ask(const Want& want, Gap gap, Instant now) {
+  const Timing& timing = context_.timing;
+  if (gap.asked) holders_.burden(*gap.asked, timing.horizon / 6, now);
+  Holders::Need need = want.need;
+  need.verified_only = gap.range.begin < want.wary_end;
+  const std::optional<MemberId> holder = holders_.choose(need, gap, now);
+  // Asking a holder that keeps refusing would only fill its uplink with refusals.
+  const Duration backlog_max = timing.horizon * (!is_small(gap) && gap.attempts == 0 ? 1 : 2);
+  if (!holder || (!gap.asked && holders_.backlog(*holder, now) > backlog_max)) {
+    due_ = std::min(due_, now + (holder ? timing.receipt_interval() : timing.heartbeat));
+    return false;
+  }
+
+  const Range range = gap.range.within({gap.range.begin, gap.range.begin + request_bytes(*holder)});
+  const auto bytes = static_cast<double>(range.size());
+  holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
+  pacer_.charge(bytes, now);
+  context_.send(*holder, Request{need.origin, range, need.verified_only});
+  ++context_.counters.repair_requests;
+
+  const Instant due = now + patience_with(*holder, gap, now);
+  want.gaps->change(range, [&](Gap& asked) { asked = {asked.range, due, gap.attempts + 1, holder}; });
+  due_ = std::min(due_, due);
+  return true;
+}
+
+// A request is served in one burst, which neither link's buffer should notice.
+std::uint64_t Requester::request_bytes(MemberId holder) const {
+  const Duration horizon = context_.timing.horizon;
+  const auto datagram = static_cast<double>(context_.settings.datagram_bytes);
+  const double least = std::clamp(pacer_.rate().bytes_in(horizon), 2 * datagram, 8 * datagram);
+  const double unnoticed =
+      std::min(holders_.rate_of(holder).bytes_in(horizon / 10), pacer_.rate().bytes_in(horizon / 60));
+  // A holder probably has as little memory as we do, and each refusal makes us leave it alone for a while.
+  return std::min(static_cast<std::uint64_t>(std::clamp<double>(unnoticed, least, kRequestBytesMax)),
+                  context_.answer_bytes_max());
+}
+
+// The time that an answer should take, and some slack, which grows with every second failure.
+Duration Requester::patience_with(MemberId holder, const Gap& gap, Instant now) const {
+  const Duration horizon = context_.timing.horizon;
+  const Duration slack = is_small(gap) ? horizon / 6 : horizon * 2 / 3;
+  const Peer& peer = context_.peer(holder);
+  // One false stamp can make a round trip of any length.
+  return std::min(peer.path.round_trip(), 2 * horizon) + context_.timing.grace(peer.report.lateness) +
+         holders_.backlog(holder, now) + std::min(context_.downlink_queue, horizon) +
+         slack * (1 + std::min(gap.attempts, 8) / 2);
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,59 @@
+// Asks for what is missing, from one lost datagram to hours of absence, at the rate that the downlink
+// has to spare beside the live streams.
+#pragma once
+
+#include "multicast/assembly/receiver.h"
+#include "multicast/repair/holders.h"
+#include "multicast/repair/mender.h"
+#include "multicast/wire/pacer.h"
+
+namespace tallyrun::multicast {
+
+class Requester {
+ public:
+  Requester(Context& context, Receiver& receiver, Mender& mender)
+      : context_{context}, receiver_{receiver}, mender_{mender}, holders_{context} {}
+
+  void on_group() { holders_.on_group(); }
+  void set_rate(Rate spare, Instant now) { pacer_.set_rate(spare, context_.timing.horizon / 60, now); }
+  void on_lack(MemberId from, const Lack& lack, Instant now);
+
+  void poll(Instant now);
+  Instant next_deadline() const { return due_; }
+  // Missing bytes that wait their turn to be asked for.
+  std::uint64_t backlog_bytes() const { return backlog_bytes_; }
+
+ private:
+  struct Want {
+    Holders::Need need;
+    Gaps* gaps = nullptr;
+    Offset wary_end = 0;
+    Offset room_end = 0;
+    bool in_vain = false;
+    Offset next = 0;  // where the search for a large gap that is due goes on
+  };
+
+  std::vector<Want> wants(Instant now);
+  // Asks for the small gaps that are due. True if large ones are due too.
+  bool survey(Want& want, Instant now);
+  // The streams take turns. Leaves those that are still waiting when the pacer's credit ends.
+  void ask_large(std::vector<Want>& wants, Instant now);
+  bool ask_next_large(Want& want, Instant now);
+  bool ask(const Want& want, Gap gap, Instant now);
+  std::uint64_t request_bytes(MemberId holder) const;
+  Duration patience_with(MemberId holder, const Gap& gap, Instant now) const;
+  void put_off(Gap& gap, bool holder_busy, Instant now);
+  bool is_small(const Gap& gap) const { return gap.range.size() <= 8 * context_.settings.datagram_bytes; }
+
+  Context& context_;
+  Receiver& receiver_;
+  Mender& mender_;
+  Holders holders_;
+  Pacer pacer_;
+  Instant due_ = kNever;
+  Instant scanned_ = kLongAgo;
+  std::size_t turn_ = 0;
+  std::uint64_t backlog_bytes_ = 0;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,170 @@
+#include "multicast/wire/frames.h"
+
+#include "multicast/wire/fields.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// Types 1 to 4 are the chunks, by their Leg.
+enum Type : std::uint8_t {
+  kPadding = 0,
+  kSent = 5,
+  kRelayReceipt,
+  kRequest,
+  kLack,
+  kStamp,
+  kPost,
+  kHoldingsQuery,
+  kHoldings,
+};
+
+constexpr std::uint64_t kListMax = 256;
+
+struct FrameWriter {
+  Writer& out;
+
+  void byte(unsigned value) const { out.fixed(static_cast<std::uint8_t>(value)); }
+  void stream_range(Type type, MemberId origin, Range range) const {
+    byte(type);
+    write(out, origin);
+    write(out, range);
+  }
+
+  void operator()(Padding) const { byte(kPadding); }
+  void operator()(HoldingsQuery) const { byte(kHoldingsQuery); }
+  void operator()(const Sent& sent) const { stream_range(kSent, sent.origin, sent.range); }
+  void operator()(const Lack& lack) const {
+    stream_range(kLack, lack.origin, lack.range);
+    byte(lack.busy ? 1 : 0);
+  }
+  void operator()(const Request& request) const {
+    stream_range(kRequest, request.origin, request.range);
+    byte(request.verified_only ? 1 : 0);
+  }
+  void operator()(const Chunk& chunk) const {
+    byte(static_cast<unsigned>(chunk.leg));
+    if (chunk.leg == Leg::kFirstHop) out.varint(chunk.ticket);
+    write(out, chunk.origin);
+    out.varint(chunk.offset);
+    out.fixed(static_cast<std::uint16_t>(chunk.bytes.size()));
+    out.bytes(chunk.bytes);
+  }
+  void operator()(const RelayReceipt& receipt) const {
+    byte(kRelayReceipt);
+    write(out, Range{receipt.done_end, receipt.seen_end});
+    write(out, receipt.queue);
+    out.varint(receipt.missing.size());
+    for (const Range tickets : receipt.missing) write(out, tickets);
+  }
+  void operator()(const Stamp& stamp) const {
+    byte(kStamp);
+    byte((stamp.wants_echo ? 1 : 0) | (stamp.echo ? 2 : 0));
+    out.fixed(stamp.sent);
+    if (!stamp.echo) return;
+    out.fixed(stamp.echo->sent);
+    out.fixed(stamp.echo->arrived);
+    out.varint(stamp.echo->received);
+    out.varint(stamp.echo->lost);
+  }
+  void operator()(const Post& post) const {
+    byte(kPost);
+    byte(static_cast<unsigned>(post.kind) | (post.urgent ? 2 : 0) | static_cast<unsigned>(post.route) << 2);
+    if (post.route != Post::Route::kDirect) {
+      write(out, post.far_end);
+      out.fixed(post.tag);
+    }
+    out.sized_bytes(post.body);
+  }
+  void operator()(const Holdings& holdings) const {
+    byte(kHoldings);
+    write(out, holdings.first);
+    out.varint(holdings.ends.size());
+    for (const Offset end : holdings.ends) out.varint(end);
+  }
+};
+
+Chunk read_chunk(Reader& in, Leg leg) {
+  const Ticket ticket = leg == Leg::kFirstHop ? in.varint(kOffsetMax) : 0;
+  const Chunk chunk{leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()), ticket};
+  // Or a relay that cuts it in two would itself send a malformed frame.
+  if (chunk.range().end > kOffsetMax) in.fail();
+  return chunk;
+}
+
+RelayReceipt read_receipt(Reader& in) {
+  const Range open = read_range(in);
+  RelayReceipt receipt{.seen_end = open.end, .done_end = open.begin, .queue = read_duration(in)};
+  receipt.missing.resize(in.varint(kListMax));
+  for (Range& tickets : receipt.missing) tickets = read_range(in);
+  return receipt;
+}
+
+Stamp read_stamp(Reader& in) {
+  const std::uint64_t flags = in.varint(3);
+  Stamp stamp{in.fixed<measure::Tick>(), (flags & 1) != 0};
+  const auto count = [&] { return static_cast<std::uint32_t>(in.varint(UINT32_MAX)); };
+  if ((flags & 2) != 0) stamp.echo = {in.fixed<measure::Tick>(), in.fixed<measure::Tick>(), count(), count()};
+  return stamp;
+}
+
+Post read_post(Reader& in) {
+  const std::uint64_t flags = in.varint(11);
+  Post post{static_cast<Post::Kind>(flags & 1), static_cast<Post::Route>(flags >> 2), (flags & 2) != 0};
+  if (post.route != Post::Route::kDirect) {
+    post.far_end = read_member(in);
+    post.tag = in.fixed<std::uint64_t>();
+  }
+  post.body = in.sized_bytes();
+  return post;
+}
+
+Holdings read_holdings(Reader& in) {
+  Holdings holdings{read_member(in)};
+  holdings.ends.resize(in.varint(kListMax));
+  for (Offset& end : holdings.ends) end = in.varint(kOffsetMax);
+  return holdings;
+}
+
+Frame read_body(Reader& in, std::uint8_t type) {
+  if (type > kPadding && type < kSent) return read_chunk(in, static_cast<Leg>(type));
+  switch (type) {
+    case kPadding:
+      return Padding{};
+    case kSent:
+      return Sent{read_member(in), read_range(in)};
+    case kRelayReceipt:
+      return read_receipt(in);
+    case kRequest:
+      return Request{read_member(in), read_range(in), in.varint(1) == 1};
+    case kLack:
+      return Lack{read_member(in), read_range(in), in.varint(1) == 1};
+    case kStamp:
+      return read_stamp(in);
+    case kPost:
+      return read_post(in);
+    case kHoldingsQuery:
+      return HoldingsQuery{};
+    case kHoldings:
+      return read_holdings(in);
+    default:
+      in.fail();
+      return Padding{};
+  }
+}
+
+}  // namespace
+
+void write_frame(Writer& out, const Frame& frame) { std::visit(FrameWriter{out}, frame); }
+
+std::optional<Frame> read_frame(Reader& in) {
+  Frame frame = read_body(in, in.fixed<std::uint8_t>());
+  if (!in.ok()) return std::nullopt;
+  return frame;
+}
+
+std::size_t chunk_header_size(const Chunk& chunk) {
+  return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.ticket) : 0) +
+         varint_size(index_of(chunk.origin)) + varint_size(chunk.offset) + 2;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,93 @@
+#include "multicast/wire/train_builder.h"
+
+#include "base/random.h"
+#include "multicast/assembly/splicer.h"
+#include "multicast/test_node.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kDatagramBytes = 200;
+const Bytes kStream = block_of(100'000);
+
+Chunk chunk_of(Range range, Leg leg = Leg::kFanOut, MemberId origin = kBob) {
+  return {leg, origin, range.begin, ByteView{kStream}.subspan(range.begin, range.size())};
+}
+
+TEST(TrainBuilder, StartsTheNextDatagramWithAFrameThatDoesNotFit) {
+  TrainBuilder builder{kDatagramBytes};
+  const Post post{.body = ByteView{kStream}.first(120)};
+  builder.add(post);
+  builder.add(post);
+  const Slice train = builder.finish();
+  EXPECT_EQ(train.size(), kDatagramBytes + datagram_of({post}).size());
+  EXPECT_EQ(frames_in<Post>(train.view(), kDatagramBytes).size(), 2);
+}
+
+TEST(TrainBuilder, LetsAChunkThatContinuesAnotherShareItsHeader) {
+  TrainBuilder builder{kDatagramBytes};
+  builder.add_all(chunk_of({0, 50}));
+  builder.add_all(chunk_of({50, 90}));
+  EXPECT_EQ(copy_of(builder.finish().view()), datagram_of({chunk_of({0, 90})}));
+}
+
+TEST(TrainBuilder, KeepsFirstHopsApartForTheirTickets) {
+  TrainBuilder builder{kDatagramBytes};
+  builder.add_all(chunk_of({0, 50}, Leg::kFirstHop));
+  builder.add_all(chunk_of({50, 90}, Leg::kFirstHop));
+  EXPECT_EQ(frames_in<Chunk>(builder.finish().view(), kDatagramBytes).size(), 2);
+}
+
+TEST(TrainBuilder, WastesNothingOnALongChunkButOneHeaderADatagram) {
+  TrainBuilder builder{kDatagramBytes};
+  builder.add_all(chunk_of({1000, 1000 + 10 * (kDatagramBytes - 6)}));
+  EXPECT_EQ(builder.datagrams_full(), 10);
+  EXPECT_EQ(builder.finish().size(), 10 * kDatagramBytes);
+}
+
+TEST(TrainBuilder, GivesBackAnyMixOfFramesFromDatagramsThatAreReadAlone) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Random random{seed};
+    TrainBuilder builder{kDatagramBytes};
+    Offset end = 0;
+    std::size_t others = 0;
+    for (int turn = 0; turn < 50; ++turn) {
+      const Range range{end, end + 1 + random.below(500)};
+      builder.add_all(chunk_of(range, random.chance(0.7) ? Leg::kFanOut : Leg::kRepair));
+      end = range.end;
+      for (; random.chance(0.3); ++others) builder.add(Sent{kCarol, range});
+    }
+    const Slice train = builder.finish();
+    Bytes stream;
+    for (const Chunk& chunk : frames_in<Chunk>(train.view(), kDatagramBytes)) {
+      ASSERT_EQ(chunk.offset, stream.size());
+      Writer{stream}.bytes(chunk.bytes);
+    }
+    ASSERT_EQ(stream, copy_of(ByteView{kStream}.first(end)));
+    ASSERT_EQ(frames_in<Sent>(train.view(), kDatagramBytes).size(), others);
+  }
+}
+
+TEST(Splicer, JoinsOnlyWhatContinuesTheSameStreamFromTheSameSender) {
+  Splicer splicer;
+  splicer.add(kCarol, chunk_of({100, 200}));
+  EXPECT_FALSE(splicer.is_continued_by(kDave, chunk_of({200, 300})));
+  EXPECT_FALSE(splicer.is_continued_by(kCarol, chunk_of({201, 300})));
+  EXPECT_FALSE(splicer.is_continued_by(kCarol, chunk_of({200, 300}, Leg::kRepair)));
+  EXPECT_FALSE(splicer.is_continued_by(kCarol, chunk_of({200, 300}, Leg::kFanOut, kAnn)));
+  EXPECT_FALSE(splicer.is_continued_by(kCarol, chunk_of({200, 200 + kTrainBytesMax})));
+  ASSERT_TRUE(splicer.is_continued_by(kCarol, chunk_of({200, 300})));
+
+  splicer.add(kCarol, chunk_of({200, 300}));
+  Bytes joined;
+  splicer.flush([&](MemberId, const Spliced& spliced) {
+    Bytes bytes(spliced.bytes.size());
+    spliced.bytes.copy_to(bytes.data());
+    joined = datagram_of({Chunk{spliced.leg, spliced.origin, spliced.offset, bytes}});
+  });
+  EXPECT_EQ(joined, datagram_of({chunk_of({100, 300})}));
+  EXPECT_TRUE(splicer.empty());
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

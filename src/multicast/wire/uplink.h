@@ -1,0 +1,34 @@
+// The one pacer that all sending goes through. Control first; then repairs, up to their share; then
+// first hops, since a relay can only start with them; then fan-out.
+#pragma once
+
+#include "multicast/origin/dispatcher.h"
+#include "multicast/repair/repair_server.h"
+
+namespace tallyrun::multicast {
+
+class Uplink {
+ public:
+  Uplink(Context& context, Dispatcher& dispatcher, Relay& relay, RepairServer& repairs)
+      : context_{context}, dispatcher_{dispatcher}, relay_{relay}, repairs_{repairs} {}
+
+  void poll(Rate rate, Instant now);
+  Instant next_deadline() const;
+
+ private:
+  void send_control(Instant now);
+  bool send_data(Instant now);
+  // Returns what the train costs on the link.
+  double send(Train train, std::uint64_t& counter, Instant now);
+
+  Context& context_;
+  Dispatcher& dispatcher_;
+  Relay& relay_;
+  RepairServer& repairs_;
+  Pacer pacer_;
+  Pacer repair_share_;
+  Pacer control_share_;
+  bool sent_first_hop_ = false;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,44 @@
+#include "multicast/wire/uplink.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Rate kRate{100'000};
+constexpr Duration kSpan = 10s;
+
+// What Ann fans out of an endless queue, as a part of her uplink, beside posts of `control` in all.
+double share_of_data(Rate control) {
+  TestContext context{2, kAnn};
+  context.meet(kBob, kStart);
+  const Plan plan;
+  Relay relay{context};
+  Dispatcher dispatcher{context, plan, relay};
+  const Receiver receiver{context};
+  RepairServer repairs{context, receiver};
+  Uplink uplink{context, dispatcher, relay, repairs};
+  relay.on_plan(kRate, true, kStart);
+  relay.add_own(0, Slice::adopt(Bytes(2'000'000)), kStart);
+
+  constexpr Duration kStep = 5ms;
+  const Bytes body(static_cast<std::size_t>(control.bytes_in(kStep)));
+  for (Instant now = kStart; now < kStart + kSpan; now += kStep) {
+    if (!body.empty()) context.send(kBob, Post{.body = body});
+    uplink.poll(kRate, now);
+  }
+  return static_cast<double>(context.counters.fan_out_bytes_sent) / kRate.bytes_in(kSpan);
+}
+
+TEST(Uplink, GivesDataWhatControlLeaves) {
+  EXPECT_NEAR(share_of_data(Rate{}), 1, 0.02);
+  EXPECT_LT(share_of_data(kRate / 4), 0.75);
+}
+
+// A hub that carries everybody's heartbeats, and underrates its uplink, would otherwise never learn better.
+TEST(Uplink, KeepsAboutHalfForDataHoweverMuchControlThereIs) {
+  EXPECT_NEAR(share_of_data(kRate * 2), 0.5, 0.05);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast
