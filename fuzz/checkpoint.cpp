@@ -1,5 +1,5 @@
 #include "ledger/checkpoint.h"
-#include "custody/saved_numbers.h"
+#include "custody/saving/saved_numbers.h"
 #include "fuzz/samples.h"
 #include "fuzz/target.h"
 

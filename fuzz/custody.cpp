@@ -1,7 +1,7 @@
 // Notes and letters from peers, and the record that custody keeps on disk.
-#include "custody/letter.h"
-#include "custody/memory.h"
-#include "custody/note.h"
+#include "custody/keeping/memory.h"
+#include "custody/talking/letter.h"
+#include "custody/talking/note.h"
 #include "fuzz/samples.h"
 #include "fuzz/target.h"
 

@@ -3,7 +3,7 @@
 // excuses.
 #pragma once
 
-#include "custody/delivery.h"
+#include "custody/delivering/delivery.h"
 #include "engine/engine.h"
 #include "sim/fault/chronicle.h"
 #include "sim/fault/network.h"

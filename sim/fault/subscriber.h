@@ -1,7 +1,7 @@
 // A member's ledger: reads every stream, and resumes from its cursor after any interruption.
 #pragma once
 
-#include "custody/delivery.h"
+#include "custody/delivering/delivery.h"
 #include "sim/fault/chronicle.h"
 #include "sim/fault/dice.h"
 

@@ -5,7 +5,7 @@
 
 #include "api/budget.h"
 #include "api/call.h"
-#include "custody/delivery.h"
+#include "custody/delivering/delivery.h"
 
 namespace tallyrun::api {
 

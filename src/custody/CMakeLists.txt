@@ -1,1 +1,3 @@
-tallyrun_library(custody USES multicast store absl::any_invocable absl::btree absl::flat_hash_map absl::inlined_vector)
+tallyrun_library(custody
+  GROUPS saving delivering starting trimming checking talking keeping
+  USES multicast store absl::any_invocable absl::btree absl::flat_hash_map absl::inlined_vector)

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "custody/letter.h"
-#include "custody/memory.h"
+#include "custody/keeping/memory.h"
+#include "custody/talking/letter.h"
 
 namespace tallyrun::custody {
 namespace {

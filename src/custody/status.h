@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "custody/outcome.h"
+#include "custody/saving/outcome.h"
 #include "ledger/cursor.h"
 
 namespace tallyrun::custody {

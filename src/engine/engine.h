@@ -5,7 +5,7 @@
 // it again at next_deadline.
 #pragma once
 
-#include "custody/delivery.h"
+#include "custody/delivering/delivery.h"
 #include "custody/settings.h"
 #include "custody/status.h"
 #include "custody/workers.h"

@@ -1,7 +1,7 @@
 // m4 holds its own key, and says what does the others most harm.
 #include <gmock/gmock.h>
 
-#include "custody/letter.h"
+#include "custody/talking/letter.h"
 #include "engine/test_network.h"
 #include "ledger/checkpoint.h"
 #include "multicast/wire/frames.h"

@@ -1,13 +1,13 @@
 // The engine's wiring. Each part may use only those declared before it.
 #pragma once
 
-#include "custody/disks.h"
-#include "custody/intake.h"
-#include "custody/lease.h"
-#include "custody/mender.h"
-#include "custody/rosters.h"
-#include "custody/startup.h"
-#include "custody/trimmer.h"
+#include "custody/checking/mender.h"
+#include "custody/keeping/disks.h"
+#include "custody/saving/intake.h"
+#include "custody/starting/lease.h"
+#include "custody/starting/startup.h"
+#include "custody/talking/rosters.h"
+#include "custody/trimming/trimmer.h"
 #include "engine/engine.h"
 
 namespace tallyrun::engine {

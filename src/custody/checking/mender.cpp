@@ -1,0 +1,94 @@
+#include "custody/checking/mender.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::size_t kRepairsMax = 8;
+// Mending goes backwards from the end. If nobody has that, all that was fetched before it is wasted.
+constexpr std::uint64_t kFirstStepBytes = 4 << 10;
+constexpr std::uint64_t kStepBytes = 1 << 20;
+
+}  // namespace
+
+void Mender::tick(Instant now) {
+  std::vector<store::Damage> damage = context_.archive.damage();
+  std::erase_if(damage,
+                [&](const store::Damage& it) { return !context_.roster->find_present_or_former(it.origin); });
+
+  // One that nobody can serve is given up after a while, so that the others get their turn.
+  for (auto next = repairs_.begin(); next != repairs_.end();) {
+    auto& [origin, repair] = *next;
+    const bool wanted =
+        std::find(damage.begin(), damage.end(), store::Damage{origin, repair.damage}) != damage.end();
+    if (repair.writing || (wanted && deserves_time(origin, repair, now))) {
+      ++next;
+      continue;
+    }
+    if (wanted) {
+      context_.alarm("damage",
+                     fmt::format("no member has yet supplied the damaged bytes {} to {} of the stream of {}",
+                                 repair.wanted.begin, repair.wanted.end, context_.name_of(origin)));
+    }
+    context_.multicast.cancel_refetch(origin, repair.wanted);
+    feed_.touch(origin);
+    next = repairs_.erase(next);
+  }
+
+  const std::size_t first = damage.empty() ? 0 : context_.random.below(damage.size());
+  for (std::size_t seen = 0; seen < damage.size() && repairs_.size() < kRepairsMax; ++seen) {
+    const auto& [origin, range] = damage[(first + seen) % damage.size()];
+    if (repairs_.contains(origin)) continue;
+    context_.warn("damage", fmt::format("fetching the damaged bytes {} to {} of the stream of {} again",
+                                        range.begin, range.end, context_.name_of(origin)));
+    fetch(origin, repairs_[origin] = {.damage = range},
+          std::clamp(std::exchange(next_steps_[origin], 0), kFirstStepBytes, kStepBytes), now);
+  }
+}
+
+// Only whole blocks can be kept, so on a slow path giving up would mean never to finish.
+bool Mender::deserves_time(MemberId origin, Repair& repair, Instant now) {
+  if (now < repair.complain_at) return true;
+  const std::uint64_t fetched = context_.multicast.bytes_refetched(origin, repair.wanted);
+  repair.complain_at = now + context_.periods.lease();
+  return fetched >= std::exchange(repair.bytes_fetched, fetched) + kFirstStepBytes;
+}
+
+void Mender::fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now) {
+  bytes = std::min({bytes, repair.damage.size(), std::uint64_t{context_.settings.block_bytes_max()}});
+  repair.wanted = {repair.damage.end - bytes, repair.damage.end};
+  repair.bytes_fetched = 0;
+  repair.complain_at =
+      now + context_.periods.lease() * static_cast<int>(1 + repair.wanted.size() / kStepBytes);
+  context_.multicast.refetch(origin, repair.wanted, now);
+}
+
+void Mender::on_refetched(multicast::Extract extract) {
+  const MemberId origin = extract.origin;
+  const auto repair = repairs_.find(origin);
+  const Range range{extract.offset, extract.offset + extract.bytes.size()};
+  if (repair == repairs_.end() || repair->second.writing || repair->second.wanted != range) return;
+  repair->second.writing = true;
+  context_.run(
+      Lane::kSync,
+      [&archive = context_.archive, extract = std::move(extract)] {
+        return archive.mend(extract.origin, extract.offset, extract.bytes);
+      },
+      [this, origin](const absl::Status& status, Instant now) { on_mended(origin, status, now); });
+}
+
+void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now) {
+  Repair& repair = repairs_.at(origin);
+  repair.writing = false;
+  if (status.ok()) {
+    ++context_.counters.blocks_mended;
+    next_steps_[origin] = 8 * repair.wanted.size();
+    repairs_.erase(origin);
+    feed_.touch(origin);
+    tick(now);
+  } else if (absl::IsInvalidArgument(status)) {
+    // Either the holder lied, or the last block is longer than what was asked for.
+    fetch(origin, repair, 2 * repair.wanted.size(), now);
+  }
+}
+
+}  // namespace tallyrun::custody

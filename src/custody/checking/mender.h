@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "custody/context.h"
+#include "custody/delivering/feed.h"
+
+namespace tallyrun::custody {
+
+// Fetches damaged parts of either store from peers, from the end backwards, since each block's hash is in
+// the block after it.
+class Mender {
+ public:
+  Mender(Context& context, Feed& feed) : context_{context}, feed_{feed} {}
+
+  void tick(Instant now);
+  void on_refetched(multicast::Extract extract);
+
+ private:
+  struct Repair {
+    Range damage;
+    Range wanted;
+    bool writing = false;
+    Instant complain_at;
+    std::uint64_t bytes_fetched = 0;  // when it was last given more time
+  };
+
+  void fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now);
+  bool deserves_time(MemberId origin, Repair& repair, Instant now);
+  void on_mended(MemberId origin, const absl::Status& status, Instant now);
+
+  Context& context_;
+  Feed& feed_;
+  std::map<MemberId, Repair> repairs_;
+  std::map<MemberId, std::uint64_t> next_steps_;  // after one that succeeded
+};
+
+}  // namespace tallyrun::custody

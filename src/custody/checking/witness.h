@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "custody/starting/fences.h"
+#include "custody/trimming/checkpoints.h"
+
+namespace tallyrun::custody {
+
+// Compares streams with other members: those that are stuck or whose origin is silent, and now and then one
+// at random. That finds forks, and tells what a silent origin cannot. Only signed evidence halts a stream.
+class Witness {
+ public:
+  Witness(Context& context, const Keeper& keeper, Receiver& receiver, Fences& fences,
+          Checkpoints& checkpoints, OnFork on_fork);
+
+  // Asks about the end of the stream or, from a peer that holds less, about its block at `height`.
+  void inquire(MemberId origin, MemberId peer, std::uint64_t height = UINT64_MAX);
+  // Each inquiry, testimony or proof may cost a read or a signature check, so each peer has a ration.
+  [[nodiscard]] bool has_time_for(MemberId peer);
+  void on_inquiry(MemberId peer, const Inquiry& inquiry);
+  void on_testimony(MemberId peer, const Testimony& testimony, Instant now);
+  void tick(Instant now);
+
+ private:
+  bool may_read();
+  void examine(const ledger::Seal& other);
+  std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
+
+  Context& context_;
+  const Keeper& keeper_;
+  Receiver& receiver_;
+  Fences& fences_;
+  Checkpoints& checkpoints_;
+  OnFork on_fork_;
+  std::size_t turn_ = 0;             // among the origins
+  std::set<MemberId> damaged_;       // streams, as of the last tick
+  int reads_left_ = 0;               // until the next tick
+  std::map<MemberId, int> letters_;  // since the last tick
+  Instant audit_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,198 @@
+#include "custody/delivering/feed.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <set>
+
+#include "base/member_map.h"
+#include "custody/delivering/stream_reader.h"
+
+namespace tallyrun::custody {
+
+class Feed::Subscriber final : public Subscription {
+ public:
+  Subscriber(Feed& feed, const Interest& interest, std::function<void()> wake)
+      : feed_{feed}, follows_all_{interest.origins.empty()}, start_{interest.start}, wake_{std::move(wake)} {
+    for (const auto& [origin, position] : interest.cursor.positions)
+      readers_.try_emplace(origin, origin, position);
+    const std::lock_guard lock{feed_.mutex_};
+    std::vector<MemberId> origins = interest.origins;
+    for (std::size_t index = 0; follows_all_ && index < feed_.streams_.size(); ++index) {
+      origins.push_back(member_at(index));
+    }
+    for (const MemberId origin : origins) {
+      flags_of(origin).named = !follows_all_;
+      if (!follows_all_) unended_.insert(origin);
+      enqueue(origin);
+    }
+    feed_.subscribers_.push_back(this);
+  }
+
+  ~Subscriber() override {
+    const std::lock_guard lock{feed_.mutex_};
+    std::erase(feed_.subscribers_, this);
+  }
+
+  absl::StatusOr<std::vector<Run>> read(std::size_t bytes) override {
+    std::vector<Run> runs;
+    for (std::size_t total = 0; failure_.ok() && (total == 0 || total < bytes);) {
+      const std::optional<std::pair<MemberId, Stream>> changed = dequeue(/*or_sleep=*/runs.empty());
+      if (!changed) break;
+      total += read_stream(changed->first, changed->second, bytes - std::min(bytes, total), runs);
+    }
+    if (runs.empty() && !failure_.ok()) return failure_;
+    return runs;
+  }
+
+  // Needs the feed's lock.
+  void enqueue(MemberId origin) {
+    Flags& flags = flags_of(origin);
+    if (flags.queued || !(follows_all_ || flags.named)) return;
+    flags.queued = true;
+    changed_.push_back(origin);
+  }
+
+  // Needs the feed's lock.
+  void wake_if_changed() {
+    if (!changed_.empty() && std::exchange(asleep_, false)) wake_();
+  }
+
+ private:
+  struct Flags {
+    bool named = false;
+    bool queued = false;
+  };
+
+  Flags& flags_of(MemberId origin) {
+    flags_.resize(std::max(flags_.size(), index_of(origin) + 1));
+    return flags_[index_of(origin)];
+  }
+
+  std::optional<std::pair<MemberId, Stream>> dequeue(bool or_sleep) {
+    const std::lock_guard lock{feed_.mutex_};
+    asleep_ = changed_.empty() && or_sleep;
+    if (changed_.empty()) return std::nullopt;
+    const MemberId origin = changed_.front();
+    changed_.pop_front();
+    flags_of(origin).queued = false;
+    return std::pair{origin, index_of(origin) < feed_.streams_.size() ? feed_.stream_of(origin) : Stream{}};
+  }
+
+  StreamReader& reader_of(MemberId origin) {
+    if (start_ == Start::kBeginning) return readers_.try_emplace(origin, origin, ledger::Position{});
+    return readers_.try_emplace(origin, origin);
+  }
+
+  std::size_t read_stream(MemberId origin, Stream stream, std::size_t bytes, std::vector<Run>& runs) {
+    StreamReader& reader = reader_of(origin);
+    const absl::StatusOr<std::size_t> bytes_read = reader.read(feed_.archive_, stream.offered(), bytes, runs);
+    if (!bytes_read.ok()) {
+      if (!absl::IsDataLoss(bytes_read.status())) failure_ = bytes_read.status();
+      return 0;
+    }
+    if (*bytes_read > 0 && reader.next() < stream.offered()) {
+      const std::lock_guard lock{feed_.mutex_};
+      enqueue(origin);
+    } else if (stream.forked && !follows_all_) {
+      failure_ = absl::DataLossError(fmt::format("member {} has signed two histories", index_of(origin)));
+    } else if (stream.end && reader.next() >= stream.end->next) {
+      failure_ = reach_end(origin, reader.position(), *stream.end);
+    }
+    return *bytes_read;
+  }
+
+  absl::Status reach_end(MemberId origin, ledger::Position position, ledger::Position end) {
+    const std::string fact =
+        fmt::format("the stream of member {} ended before batch {}", index_of(origin), end.next);
+    if (position.next > end.next || (position.mark != 0 && position.mark != end.mark))
+      return absl::FailedPreconditionError(fact + "; the position comes from another history");
+    return unended_.erase(origin) > 0 && unended_.empty() ? absl::NotFoundError(fact) : absl::OkStatus();
+  }
+
+  Feed& feed_;
+  const bool follows_all_;
+  const Start start_;
+  const std::function<void()> wake_;
+  std::set<MemberId> unended_;  // of those that were asked for by name
+  MemberMap<StreamReader> readers_;
+  absl::Status failure_;
+  // Under the feed's lock.
+  std::vector<Flags> flags_;
+  std::deque<MemberId> changed_;
+  bool asleep_ = false;
+};
+
+std::unique_ptr<Subscription> Feed::subscribe(Interest interest, std::function<void()> wake) {
+  return std::make_unique<Subscriber>(*this, interest, std::move(wake));
+}
+
+absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
+  const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
+  if (sequence < ledger::kFirstSequence || sequence >= offered(origin)) {
+    if (is_past_end(origin, sequence)) return absl::NotFoundError(batch + " lies past the end of its stream");
+    if (sequence >= ledger::kFirstSequence && sequence < archive_.extent(origin).end.next_sequence) {
+      return absl::UnavailableError(batch + " is here, but not offered yet");
+    }
+    const std::lock_guard lock{mutex_};
+    return recovered_ ? absl::NotFoundError(batch + " is not here yet")
+                      : absl::UnavailableError("the node has not recovered yet");
+  }
+  absl::StatusOr<std::vector<store::StoredBlock>> blocks = archive_.read_batches(origin, sequence, 1);
+  if (absl::IsOutOfRange(blocks.status())) return absl::OutOfRangeError(batch + " is trimmed");
+  if (!blocks.ok() || blocks->empty()) return absl::UnavailableError(batch + " is being fetched again");
+  return run_of(std::move(blocks->front()), sequence, sequence + 1);
+}
+
+void Feed::offer(MemberId origin, ledger::Sequence next) {
+  const std::lock_guard lock{mutex_};
+  if (std::exchange(stream_of(origin).next, next) != next) tell_subscribers(origin);
+}
+
+void Feed::touch(MemberId origin) {
+  const std::lock_guard lock{mutex_};
+  tell_subscribers(origin);
+}
+
+void Feed::mark_forked(MemberId origin) {
+  const std::lock_guard lock{mutex_};
+  stream_of(origin).forked = true;
+  tell_subscribers(origin);
+}
+
+void Feed::set_end(MemberId origin, std::optional<ledger::Position> end) {
+  const std::lock_guard lock{mutex_};
+  if (std::exchange(stream_of(origin).end, end) != end) tell_subscribers(origin);
+}
+
+void Feed::set_recovered(bool recovered) {
+  const std::lock_guard lock{mutex_};
+  recovered_ = recovered;
+}
+
+void Feed::wake_subscribers() {
+  const std::lock_guard lock{mutex_};
+  for (Subscriber* subscriber : subscribers_) subscriber->wake_if_changed();
+}
+
+ledger::Sequence Feed::offered(MemberId origin) const {
+  const std::lock_guard lock{mutex_};
+  return index_of(origin) < streams_.size() ? streams_[index_of(origin)].offered() : 0;
+}
+
+bool Feed::is_past_end(MemberId origin, ledger::Sequence sequence) const {
+  const std::lock_guard lock{mutex_};
+  const auto end = index_of(origin) < streams_.size() ? streams_[index_of(origin)].end : std::nullopt;
+  return end && sequence >= end->next;
+}
+
+Feed::Stream& Feed::stream_of(MemberId origin) {
+  streams_.resize(std::max(streams_.size(), index_of(origin) + 1));
+  return streams_[index_of(origin)];
+}
+
+void Feed::tell_subscribers(MemberId origin) {
+  for (Subscriber* subscriber : subscribers_) subscriber->enqueue(origin);
+}
+
+}  // namespace tallyrun::custody

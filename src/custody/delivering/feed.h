@@ -1,0 +1,52 @@
+#pragma once
+
+#include <mutex>
+
+#include "custody/delivering/delivery.h"
+#include "store/archive.h"
+
+namespace tallyrun::custody {
+
+// Tells subscribers how far each stream may be read. They do the reading themselves, from the archive.
+class Feed final : public Delivery {
+ public:
+  explicit Feed(store::Archive& archive) : archive_{archive} {}
+
+  std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) override;
+  absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) override;
+
+  // Batches before `next` may be read.
+  void offer(MemberId origin, ledger::Sequence next);
+  // Something has changed that a waiting subscriber should look at, such as mended damage.
+  void touch(MemberId origin);
+  void mark_forked(MemberId origin);
+  // No batch is offered from `end` on, and a subscriber that gets there is told so.
+  void set_end(MemberId origin, std::optional<ledger::Position> end);
+  void set_recovered(bool recovered);
+  // Once for all the changes above, or a subscriber would get a response for each.
+  void wake_subscribers();
+  ledger::Sequence offered(MemberId origin) const;
+
+ private:
+  class Subscriber;
+  struct Stream {
+    ledger::Sequence next = 0;
+    bool forked = false;
+    std::optional<ledger::Position> end;
+
+    ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
+  };
+
+  bool is_past_end(MemberId origin, ledger::Sequence sequence) const;
+  // These need the lock.
+  Stream& stream_of(MemberId origin);
+  void tell_subscribers(MemberId origin);
+
+  store::Archive& archive_;
+  mutable std::mutex mutex_;
+  std::vector<Stream> streams_;
+  std::vector<Subscriber*> subscribers_;
+  bool recovered_ = false;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,203 @@
+#include "custody/delivering/receiver.h"
+
+#include "base/try.h"
+#include "custody/delivering/verify.h"
+
+namespace tallyrun::custody {
+namespace {
+
+// A run shares one signature check, but only separate runs are hashed in parallel.
+constexpr std::size_t kRunBytesMax = 1 << 20;
+// After this many, fetching again is unlikely to help soon: the roster may be old, or the stream forked.
+constexpr int kRejectsInARow = 4;
+
+}  // namespace
+
+void Receiver::follow_roster(Instant now) {
+  streams_.resize(std::max(streams_.size(), context_.id_limit()));
+  if (!std::exchange(at(context_.self).known, true)) restart(context_.self, now);
+  for (const MemberId origin : context_.origins) {
+    Stream& stream = at(origin);
+    const ledger::StreamEnd* closed = context_.end_of(origin);
+    const Offset end = closed != nullptr ? closed->tip.offset : UINT64_MAX;
+    if (stream.known && stream.end == end) continue;
+    stream.open |= !std::exchange(stream.known, true);
+    stream.end = end;
+    restart(origin, now);
+  }
+}
+
+void Receiver::on_candidates(std::vector<multicast::Extract> candidates) {
+  std::stable_sort(candidates.begin(), candidates.end(),
+                   [](const auto& left, const auto& right) { return left.origin < right.origin; });
+  for (auto next = candidates.begin(); next != candidates.end();) {
+    const MemberId origin = next->origin;
+    Stream& stream = at(origin);
+    const bool wanted = stream.open && !stream.paused && stream.verdict == Verdict::kNone;
+    std::vector<multicast::Extract> run;
+    for (std::size_t bytes = 0; next != candidates.end() && next->origin == origin && bytes < kRunBytesMax;
+         ++next) {
+      if (!wanted || next->offset != stream.expected) continue;
+      stream.expected += next->bytes.size();
+      bytes += next->bytes.size();
+      run.push_back(std::move(*next));
+    }
+    if (!run.empty()) check(origin, std::move(run));
+  }
+}
+
+void Receiver::check(MemberId origin, std::vector<multicast::Extract> run) {
+  const std::uint64_t id = next_check_++;
+  at(origin).checks.push_back({id, run.size()});
+  context_.run(
+      Lane::kCompute,
+      [roster = context_.roster, origin, run = std::move(run)] {
+        std::vector<Slice> blocks;
+        for (const multicast::Extract& candidate : run) blocks.push_back(candidate.settled());
+        return verify_run(roster->network, *roster->find_present_or_former(origin), blocks);
+      },
+      [this, origin, id](std::vector<ledger::HashedBlock> verified, Instant now) {
+        std::list<Check>& checks = at(origin).checks;
+        const auto check =
+            std::find_if(checks.begin(), checks.end(), [&](const Check& it) { return it.id == id; });
+        if (check == checks.end()) return;
+        check->verified = std::move(verified);
+        take_checked(origin, now);
+      });
+}
+
+void Receiver::take_checked(MemberId origin, Instant now) {
+  Stream& stream = at(origin);
+  std::vector<ledger::HashedBlock> blocks;
+  Verdict verdict = Verdict::kNone;
+  while (verdict == Verdict::kNone && !stream.checks.empty() && stream.checks.front().verified) {
+    verdict = take(stream, stream.checks.front(), blocks);
+    stream.checks.pop_front();
+  }
+  if (!blocks.empty()) append(origin, std::move(blocks));
+  if (verdict == Verdict::kNone) return;
+  interrupt(origin, ++stream.failures % kRejectsInARow == 0 ? Verdict::kPause : verdict, now);
+}
+
+Receiver::Verdict Receiver::take(Stream& stream, Check& check, std::vector<ledger::HashedBlock>& taken) {
+  std::vector<ledger::HashedBlock>& blocks = *check.verified;
+  // An incarnation adopts all that it builds on.
+  const bool adopted = !blocks.empty() && blocks.back().header.incarnation >= stream.gate.incarnation;
+  std::size_t count = 0;
+  for (; count < blocks.size() && blocks[count].header.follows(stream.taken); ++count) {
+    const ledger::Tip tip = blocks[count].tip_after(stream.taken);
+    if ((!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end) {
+      ++context_.counters.blocks_fenced;
+      return Verdict::kPause;
+    }
+    stream.taken = tip;
+    stream.incarnation = blocks[count].header.incarnation;
+    stream.failures = 0;
+    taken.push_back(std::move(blocks[count]));
+  }
+  if (count == check.candidates) return Verdict::kNone;
+  ++context_.counters.blocks_rejected;
+  return Verdict::kReject;
+}
+
+void Receiver::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) {
+  ++at(origin).writes;
+  const ledger::Tip end = at(origin).taken;
+  const std::uint64_t batches = end.next_sequence - blocks.front().header.first_sequence;
+  std::uint64_t bytes = 0;
+  for (const ledger::HashedBlock& block : blocks) bytes += block.bytes.size();
+  context_.run(
+      lane_of(origin),
+      [&archive = context_.archive, own = origin == context_.self, blocks = std::move(blocks)] {
+        TALLYRUN_TRY(archive.append(blocks));
+        return own ? archive.sync(store::Store::kOrigin) : absl::OkStatus();
+      },
+      [this, origin, end, batches, bytes](const absl::Status& status, Instant now) {
+        if (status.ok()) {
+          at(origin).pauses = 0;
+          context_.counters.batches_received += batches;
+          context_.counters.bytes_received += bytes;
+          context_.multicast.accept(origin, end.offset, now);
+          on_growth_(origin, end);
+        }
+        on_written(origin, status, now);
+      });
+}
+
+void Receiver::on_written(MemberId origin, const absl::Status& status, Instant now) {
+  --at(origin).writes;
+  at(origin).last_write_failed = !status.ok();
+  if (status.ok()) return conclude(origin, now);
+  if (now - complained_at_ > context_.periods.lease()) {
+    context_.alarm("disk", fmt::format("cannot store the stream of {}: {}", context_.name_of(origin),
+                                       status.ToString()));
+    complained_at_ = now;
+  }
+  interrupt(origin, Verdict::kPause, now);
+}
+
+void Receiver::tick(Instant now) {
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    const MemberId origin = member_at(index);
+    if (!at(origin).paused || !at(origin).open || now < at(origin).resume_at) continue;
+    if (context_.archive.failure(context_.archive.store_of(origin)).ok()) restart(origin, now);
+  }
+}
+
+void Receiver::set_gate(MemberId origin, Gate gate, Instant now) {
+  Stream& stream = at(origin);
+  if (std::exchange(stream.gate, gate) != gate && stream.paused && stream.open) restart(origin, now);
+}
+
+void Receiver::set_open(MemberId origin, bool open, Instant now) {
+  if (std::exchange(at(origin).open, open) != open) restart(origin, now);
+}
+
+void Receiver::restart(MemberId origin, Instant now) { interrupt(origin, Verdict::kSeek, now); }
+
+void Receiver::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
+  at(origin).jump = tip;
+  restart(origin, now);
+}
+
+void Receiver::interrupt(MemberId origin, Verdict verdict, Instant now) {
+  Stream& stream = at(origin);
+  stream.checks.clear();
+  stream.verdict = std::max(stream.verdict, verdict);
+  conclude(origin, now);
+}
+
+// The multicast's verdicts refer to what it has seen accepted, so they wait for the writes.
+void Receiver::conclude(MemberId origin, Instant now) {
+  Stream& stream = at(origin);
+  if (stream.writes > 0 || stream.verdict == Verdict::kNone) return;
+  if (stream.jump) return write_jump(origin, *std::exchange(stream.jump, std::nullopt));
+
+  const Verdict verdict = std::exchange(stream.verdict, Verdict::kNone);
+  stream.taken = context_.archive.extent(origin).end;
+  stream.expected = stream.taken.offset;
+  if (verdict == Verdict::kReject) return context_.multicast.reject(origin, now);
+  stream.paused = verdict == Verdict::kPause;
+  // Each try costs the network all that is gathered before the verdict.
+  if (stream.paused)
+    stream.resume_at = now + context_.periods.heartbeat * ((1 << std::min(stream.pauses++, 4)) - 1);
+  context_.multicast.seek(origin, stream.taken.offset, now);
+  if (stream.paused || !stream.open || is_complete(origin)) context_.multicast.suspend(origin);
+  on_growth_(origin, stream.taken);
+}
+
+void Receiver::write_jump(MemberId origin, const ledger::Tip& tip) {
+  ++at(origin).writes;
+  ++context_.counters.jumps;
+  context_.run(
+      lane_of(origin),
+      [&archive = context_.archive, origin, own = origin == context_.self, tip] {
+        if (own) return archive.reset(origin, tip);
+        if (tip.offset < archive.extent(origin).end.offset) return archive.cut(origin, tip);
+        archive.trim(origin, tip);
+        return absl::OkStatus();
+      },
+      [this, origin](const absl::Status& status, Instant now) { on_written(origin, status, now); });
+}
+
+}  // namespace tallyrun::custody

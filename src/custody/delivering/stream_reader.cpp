@@ -1,0 +1,76 @@
+#include "custody/delivering/stream_reader.h"
+
+#include <fmt/format.h>
+
+#include "base/try.h"
+
+namespace tallyrun::custody {
+namespace {
+
+bool is_plainly_next(const store::StoredBlock& block, ledger::Position position) {
+  const bool begins_block = position.next == block.header.first_sequence;
+  return position.mark == 0 ||
+         position.mark == ledger::mark_of(begins_block ? block.header.previous : block.hash);
+}
+
+}  // namespace
+
+Run run_of(store::StoredBlock block, ledger::Sequence from, ledger::Sequence until) {
+  const ledger::BlockHeader header = block.header;
+  TALLYRUN_CHECK(header.first_sequence <= from && from < header.next_sequence());
+  const ledger::Mark mark = ledger::mark_of(block.hash);
+  auto shared = std::make_shared<const ledger::Block>(std::move(block));
+  const auto batches = std::span{shared->batches}.subspan(from - header.first_sequence,
+                                                          std::min(until, header.next_sequence()) - from);
+  return {std::move(shared), batches, from, mark};
+}
+
+absl::StatusOr<std::size_t> StreamReader::read(store::Archive& archive, ledger::Sequence until,
+                                               std::size_t bytes, std::vector<Run>& runs) {
+  if (floating_) position_ = ledger::Position::at(archive.extent(origin_).begin);
+  if (position_.next > until) return 0;
+  if (!checked_) TALLYRUN_TRY(check_position(archive));
+  checked_ = true;
+  if (position_.next == until) return 0;
+
+  absl::StatusOr<std::vector<store::StoredBlock>> blocks =
+      archive.read_batches(origin_, position_.next, bytes);
+  if (absl::IsOutOfRange(blocks.status())) {
+    return floating_ ? read(archive, until, bytes, runs) : check_position(archive);
+  }
+  if (!blocks.ok()) return blocks.status();
+  std::size_t bytes_read = 0;
+  for (store::StoredBlock& block : *blocks) {
+    if (position_.next == until) break;
+    // The stream may have been cut and fetched anew since the last read.
+    if (!is_plainly_next(block, position_)) TALLYRUN_TRY(check_position(archive));
+    bytes_read += block.bytes.size();
+    const Run& run = runs.emplace_back(run_of(std::move(block), position_.next, until));
+    position_ = {run.first_sequence + run.batches.size(), run.mark};
+    floating_ = false;
+  }
+  return bytes_read;
+}
+
+absl::Status StreamReader::check_position(store::Archive& archive) {
+  const ledger::Tip begin = archive.extent(origin_).begin;
+  if (position_.next < begin.next_sequence) {
+    return absl::OutOfRangeError(fmt::format("batch {} of member {} is trimmed; the oldest retained is {}",
+                                             position_.next, index_of(origin_), begin.next_sequence));
+  }
+  if (position_.mark == 0) return absl::OkStatus();
+  ledger::Mark mark = begin.mark;
+  if (position_.next > begin.next_sequence) {
+    const auto blocks = archive.read_batches(origin_, position_.next - 1, 1);
+    if (absl::IsOutOfRange(blocks.status())) return check_position(archive);
+    if (!blocks.ok()) return blocks.status();
+    if (blocks->empty()) return absl::DataLossError("the stream is being fetched again");
+    mark = ledger::mark_of(blocks->front().hash);
+  }
+  if (mark == position_.mark) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the position before batch {} of member {} comes from another history", position_.next,
+                  index_of(origin_)));
+}
+
+}  // namespace tallyrun::custody

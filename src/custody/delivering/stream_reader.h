@@ -1,0 +1,33 @@
+#pragma once
+
+#include "custody/delivering/delivery.h"
+#include "store/archive.h"
+
+namespace tallyrun::custody {
+
+// The batches of a block from `from` up to, but without, `until`.
+Run run_of(store::StoredBlock block, ledger::Sequence from, ledger::Sequence until);
+
+// One subscriber's way through one stream. It never skips, and never goes on from another history.
+class StreamReader {
+ public:
+  StreamReader(MemberId origin, ledger::Position position) : origin_{origin}, position_{position} {}
+  // Begins with whatever is the oldest batch when there first is one.
+  explicit StreamReader(MemberId origin) : origin_{origin}, floating_{true} {}
+
+  // Adds runs of batches before `until`, and returns their bytes. DATA_LOSS: try again after a mending.
+  absl::StatusOr<std::size_t> read(store::Archive& archive, ledger::Sequence until, std::size_t bytes,
+                                   std::vector<Run>& runs);
+  ledger::Position position() const { return position_; }
+  ledger::Sequence next() const { return position_.next; }
+
+ private:
+  absl::Status check_position(store::Archive& archive);
+
+  MemberId origin_;
+  ledger::Position position_;
+  bool floating_ = false;
+  bool checked_ = false;
+};
+
+}  // namespace tallyrun::custody

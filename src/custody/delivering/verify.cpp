@@ -1,0 +1,24 @@
+#include "custody/delivering/verify.h"
+
+namespace tallyrun::custody {
+
+std::vector<ledger::HashedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
+                                            std::span<const Slice> candidates) {
+  std::vector<ledger::HashedBlock> blocks;
+  for (const Slice& candidate : candidates) {
+    absl::StatusOr<ledger::Block> block = ledger::parse_block(candidate);
+    if (!block.ok() || block->header.origin != origin.id) break;
+    if (!blocks.empty() && !block->header.follows(blocks.back().tip_after({}))) break;
+    blocks.push_back(ledger::hash_block(network, *std::move(block)));
+  }
+  // Anybody can make a chain of thousands of unsigned blocks, so a bad end is searched by halves.
+  std::size_t good = 0;
+  for (std::size_t count = blocks.size(), bad = count + 1; count > good; count = (good + bad) / 2) {
+    const ledger::HashedBlock& last = blocks[count - 1];
+    (last.signed_by(origin.keys_at(last.header.height)) ? good : bad) = count;
+  }
+  blocks.resize(good);
+  return blocks;
+}
+
+}  // namespace tallyrun::custody

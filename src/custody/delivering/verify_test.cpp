@@ -1,0 +1,50 @@
+#include "custody/delivering/verify.h"
+
+#include "store/test_streams.h"
+
+namespace tallyrun::custody {
+namespace {
+
+std::size_t count_verified(const std::vector<Slice>& run, MemberId origin = store::kPeer) {
+  const ledger::PublicKey key = store::key_of(store::kPeer).public_key();
+  return verify_run(store::kNetwork, {.id = origin, .keys = {key}}, run).size();
+}
+
+TEST(VerifyRun, StopsBeforeTheBlockInWhichAnyByteWasChanged) {
+  store::TestStream stream{store::kPeer};
+  std::vector<Slice> run;
+  while (run.size() < 3) run.push_back(stream.grow(1, 10).bytes);
+  EXPECT_EQ(count_verified(run), 3);
+  EXPECT_EQ(count_verified(run, store::kSelf), 0);
+
+  for (std::size_t block = 0; block < run.size(); ++block) {
+    for (std::size_t position = 0; position < run[block].size(); ++position) {
+      Bytes bytes{run[block].view().begin(), run[block].view().end()};
+      bytes[position] ^= 1;
+      std::vector<Slice> altered = run;
+      altered[block] = Slice::adopt(bytes);
+      ASSERT_EQ(count_verified(altered), block) << "byte " << position;
+    }
+  }
+}
+
+TEST(VerifyRun, FindsWhereAChainOfForgeriesBeginsWithoutCheckingEach) {
+  const ledger::SigningKey forger{ledger::Seed{99}}, owner = store::key_of(store::kPeer);
+  const auto chain = [&](auto is_genuine) {
+    std::vector<Slice> run;
+    for (ledger::Tip tip; run.size() < 33;) {
+      const ledger::HashedBlock block = ledger::seal_block({store::kNetwork, store::kPeer}, tip, {},
+                                                           is_genuine(run.size()) ? owner : forger);
+      run.push_back(block.bytes);
+      tip = block.tip_after(tip);
+    }
+    return run;
+  };
+  for (std::size_t genuine = 0; genuine <= 33; ++genuine) {
+    EXPECT_EQ(count_verified(chain([&](std::size_t index) { return index < genuine; })), genuine);
+  }
+  EXPECT_EQ(count_verified(chain([](std::size_t index) { return index == 31; })), 0) << "it looked there";
+}
+
+}  // namespace
+}  // namespace tallyrun::custody

@@ -1,0 +1,68 @@
+#include "custody/keeping/keeper.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::string_view kRecord = "custody";
+
+}  // namespace
+
+Keeper::Keeper(Context& context, std::function<void(Instant now)> on_stored)
+    : context_{context}, on_stored_{std::move(on_stored)} {
+  const absl::StatusOr<Bytes> record = context.archive.get(kRecord);
+  const std::optional<Memory> memory = record.ok() ? parse_memory(*record) : std::nullopt;
+  latest_ = memory.value_or(Memory{.recovering = true});
+  stored_ = memory.value_or(Memory{});
+  if (context.archive.extent(context.self).end.offset < latest_.log_end) latest_.recovering = true;
+}
+
+absl::Status Keeper::format(store::Archive& archive) {
+  if (!archive.opening().origin.empty)
+    return absl::FailedPreconditionError("the directory has been used before");
+  return archive.put(kRecord, encode(Memory{}));
+}
+
+Memory& Keeper::change(Instant due) {
+  due_ = std::min(due_, due);
+  return latest_;
+}
+
+void Keeper::hurry(Instant now) {
+  if (due_ != kNever) change(now);
+}
+
+void Keeper::distrust(Instant now) {
+  Memory& memory = change(now);
+  memory.recovering = true;
+  for (PeerMemory& peer : memory.peers) peer.forgotten = true;
+}
+
+Instant Keeper::next_deadline() const { return writing_ ? kNever : std::max(due_, not_before_); }
+
+void Keeper::poll(Instant now) {
+  if (now < next_deadline()) return;
+  writing_ = true;
+  due_ = kNever;
+  not_before_ = now + context_.periods.hurried();
+  latest_.log_end = context_.archive.extent(context_.self).durable.offset;
+  context_.run(
+      Lane::kSync,
+      [&archive = context_.archive, record = encode(latest_)] { return archive.put(kRecord, record); },
+      [this, memory = latest_](const absl::Status& status, Instant then) mutable {
+        on_written(std::move(memory), status, then);
+      });
+}
+
+void Keeper::on_written(Memory memory, const absl::Status& status, Instant now) {
+  writing_ = false;
+  const bool failed_before = std::exchange(failing_, !status.ok());
+  if (status.ok()) {
+    stored_ = std::move(memory);
+    return on_stored_(now);
+  }
+  if (!failed_before)
+    context_.alarm("disk", fmt::format("cannot store the node's state: {}", status.ToString()));
+  due_ = not_before_ = now + context_.periods.background();
+}
+
+}  // namespace tallyrun::custody

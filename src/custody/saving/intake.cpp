@@ -1,0 +1,139 @@
+// Sorting what arrives: retries, batches that wait, and refusals.
+#include "custody/saving/intake.h"
+
+namespace tallyrun::custody {
+namespace {
+
+bool is_lasting(std::optional<Reason> reason) {
+  return reason && reason != Reason::kRecovering && reason != Reason::kNoMajority;
+}
+
+}  // namespace
+
+std::optional<ledger::Digest> Intake::Unchecked::digest_if_signed(const Context& context) const {
+  const ledger::Digest digest = ledger::batch_digest(context.network, context.self, batch);
+  if (!ledger::verify(key, digest, batch.signature)) return std::nullopt;
+  return digest;
+}
+
+Intake::Intake(Context& context, const RetryState& retries, Saver& saver)
+    : context_{context}, retries_{retries}, saver_{saver} {}
+
+void Intake::set_door(Door door) {
+  const Door before = std::exchange(door_, door);
+  if (before.recovered == door.recovered && (before.closed == door.closed || !is_lasting(door.closed)))
+    return;
+  std::vector<Submission> waiting;
+  while (!room_.empty()) waiting.push_back(room_.leave(room_.first()));
+  for (Submission& submission : waiting) sort(std::move(submission));
+}
+
+void Intake::submit(Submission submission, Instant now) {
+  const std::size_t size = submission.batch.payload.size();
+  if (size == 0 || size > context_.settings.payload_bytes_max) {
+    return refuse(std::move(submission), Reason::kBadSize);
+  }
+  context_.multicast.on_offered(ledger::encoded_size(submission.batch), now);
+  sort(std::move(submission));
+}
+
+void Intake::sort(Submission submission) {
+  if (door_.recovered) {
+    if (producer_of(submission.batch) == nullptr)
+      return refuse(std::move(submission), Reason::kUnknownProducer);
+    if (is_taken(submission.number())) return check_retry(std::move(submission));
+    if (!may_submit(submission.batch)) return refuse(std::move(submission), Reason::kUnknownProducer);
+  }
+  if (is_lasting(door_.closed)) return turn_away(std::move(submission), *door_.closed);
+  if (has_room_for(submission)) return room_.enter(std::move(submission));
+  if (room_.has_twin(submission.batch)) return refuse(std::move(submission), Reason::kUnchecked);
+  turn_away(std::move(submission), Reason::kQueueFull);
+}
+
+bool Intake::is_taken(Number number) const {
+  return saver_.is_saving(number) || retries_.find(number) != Known::kNeverSaved;
+}
+
+const ledger::Producer* Intake::producer_of(const ledger::Batch& batch) const {
+  const ledger::Member* member = context_.roster->find_present_or_former(context_.self);
+  return member != nullptr ? member->find(batch.producer) : nullptr;
+}
+
+bool Intake::may_submit(const ledger::Batch& batch) const {
+  const ledger::Producer* producer = producer_of(batch);
+  return producer != nullptr && !producer->revoked;
+}
+
+// One batch of any size fits.
+bool Intake::has_room_for(const Submission& submission) const {
+  return room_.empty() ||
+         room_.memory_bytes() + retry_bytes_ + submission.memory_bytes() <= context_.settings.waiting_bytes();
+}
+
+// Retries wait for no admission: they take nothing from the network.
+void Intake::check_retry(Submission submission) {
+  const std::size_t bytes = submission.memory_bytes();
+  // A quarter of the queue's memory comes on top for them, however full it is.
+  const std::size_t budget = context_.settings.waiting_bytes();
+  if (retry_bytes_ > budget / 4 + budget - std::min(budget, room_.memory_bytes()))
+    return refuse(std::move(submission), Reason::kUnchecked);
+  retry_bytes_ += bytes;
+  Unchecked unchecked{submission.batch, producer_of(submission.batch)->key};
+  context_.run(
+      Lane::kCompute,
+      [&context = context_, unchecked = std::move(unchecked)] { return unchecked.digest_if_signed(context); },
+      [this, bytes, submission = std::move(submission)](std::optional<ledger::Digest> digest,
+                                                        Instant) mutable {
+        retry_bytes_ -= bytes;
+        submission.digest = digest;
+        if (!digest) return refuse(std::move(submission), Reason::kBadSignature);
+        answer_retry(std::move(submission));
+      });
+}
+
+void Intake::answer_retry(Submission submission) {
+  constexpr std::size_t kAttemptsMax = 16;
+  const Number number = submission.number();
+  if (const ledger::Receipt* receipt = retries_.receipt_of(number)) {
+    if (receipt->digest != submission.digest) return refuse(std::move(submission), Reason::kConflict);
+    ++context_.counters.retries_answered;
+    return submission.answer(Saved{*receipt});
+  }
+  if (Submission* first = saver_.find_saving(number);
+      first != nullptr && first->callbacks.size() < kAttemptsMax) {
+    // A rival is no conflict yet: its write may fail.
+    if (first->digest != submission.digest) return refuse(std::move(submission), Reason::kUnchecked);
+    ++context_.counters.retries_answered;
+    return first->join(std::move(submission));
+  }
+  // A receipt names its history. A bare "already saved" would be true of only one side of a fork.
+  if (door_.closed == Reason::kHalted) return refuse(std::move(submission), Reason::kHalted);
+  const Known known = retries_.find(number);
+  refuse(std::move(submission), known == Known::kSaved       ? Reason::kAlreadySaved
+                                : known == Known::kForgotten ? Reason::kTooOld
+                                                             : Reason::kUnchecked);
+}
+
+// For want of room or of safety, which says nothing against the batch: it may even be saved already.
+void Intake::turn_away(Submission submission, Reason reason) {
+  if (code_of(reason) != absl::StatusCode::kUnavailable && reason != Reason::kHalted) {
+    if (!door_.recovered) reason = Reason::kRecovering;
+    if (door_.recovered && is_taken(submission.number())) reason = Reason::kUnchecked;
+  }
+  refuse(std::move(submission), reason);
+}
+
+void Intake::refuse(Submission submission, Reason reason) {
+  const absl::StatusCode code = code_of(reason);
+  Refusal refusal{reason};
+  if (reason == Reason::kNetworkBusy || reason == Reason::kQueueFull) {
+    refusal.retry_after = std::clamp<Duration>(rate_.time_for(static_cast<double>(room_.bytes())), 10ms, 5s);
+  } else if (code == absl::StatusCode::kResourceExhausted || code == absl::StatusCode::kUnavailable) {
+    refusal.retry_after = context_.periods.heartbeat;
+  }
+  last_refusal_ = reason;
+  ++context_.counters.refusals.at(static_cast<std::size_t>(reason));
+  submission.answer(refusal);
+}
+
+}  // namespace tallyrun::custody

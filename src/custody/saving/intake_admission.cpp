@@ -1,0 +1,117 @@
+// From the waiting room into blocks, at the pace that the multicast sets.
+#include "custody/saving/intake.h"
+
+namespace tallyrun::custody {
+namespace {
+
+// How long a check may take on a busy machine. So much of the stream is kept checked in advance, and a
+// batch with less time to spare is passed over.
+constexpr Duration kCheckTime = 20ms;
+// A job is a few milliseconds of work.
+constexpr std::size_t kJobBytesMax = 1 << 20;
+constexpr std::size_t kJobBatchesMax = 32;
+
+}  // namespace
+
+void Intake::poll(Instant now) {
+  while (!room_.empty() && room_.first_deadline().first < now) {
+    turn_away(room_.leave(room_.first_deadline().second), door_.closed.value_or(Reason::kNetworkBusy));
+  }
+  draft_at_ = kNever;
+  while (!door_.closed) {
+    const multicast::Admission admission = context_.multicast.admission(room_.bytes(), now);
+    rate_ = admission.rate;
+    call_up(admission, now);
+    draft_at_ = draft_at(admission);
+    if (draft_at_ > now) break;
+    draft(admission.block_bytes, now);
+  }
+}
+
+Instant Intake::next_deadline() const {
+  return room_.empty() ? kNever : std::min(draft_at_, room_.first_deadline().first + 1ns);
+}
+
+// Keeps the next two blocks checked. Under overload the head of the queue is always about to expire, so
+// a batch that would not last until its turn is refused now, unchecked, provided that a later one would.
+void Intake::call_up(const multicast::Admission& admission, Instant now) {
+  const auto ahead = static_cast<double>(2 * admission.block_bytes) + admission.rate.bytes_in(kCheckTime);
+  const Instant opens_at = admission.opens_at == kNever ? now : std::max(admission.opens_at, now);
+  std::vector<Ticket> job;
+  std::size_t job_bytes = 0;
+  while (const std::optional<Ticket> ticket = room_.first_uncalled()) {
+    const auto called = static_cast<double>(room_.called_bytes());
+    if (called > ahead) break;
+    const Instant turn = opens_at + admission.rate.time_for(called) + kCheckTime;
+    const Submission& submission = *room_.find(*ticket);
+    if (!may_submit(submission.batch)) {
+      turn_away(room_.leave(*ticket), Reason::kUnknownProducer);
+    } else if (room_.bytes() > 2 * ahead && submission.deadline < turn &&
+               room_.find(room_.last())->deadline >= turn) {
+      turn_away(room_.leave(*ticket), Reason::kNetworkBusy);
+    } else {
+      room_.call(*ticket);
+      job.push_back(*ticket);
+      job_bytes += submission.batch.payload.size();
+    }
+    if (job.size() >= kJobBatchesMax || job_bytes >= kJobBytesMax) {
+      check(std::exchange(job, {}));
+      job_bytes = 0;
+    }
+  }
+  if (!job.empty()) check(std::move(job));
+}
+
+void Intake::check(std::vector<Ticket> tickets) {
+  using Digests = std::vector<std::optional<ledger::Digest>>;
+  std::vector<Unchecked> batches;
+  for (const Ticket ticket : tickets) {
+    const ledger::Batch& batch = room_.find(ticket)->batch;
+    batches.push_back({batch, producer_of(batch)->key});
+  }
+  context_.run(
+      Lane::kCompute,
+      [&context = context_, batches = std::move(batches)] {
+        Digests digests;
+        for (const Unchecked& unchecked : batches) digests.push_back(unchecked.digest_if_signed(context));
+        return digests;
+      },
+      [this, tickets = std::move(tickets)](const Digests& digests, Instant) {
+        for (std::size_t index = 0; index < tickets.size(); ++index) {
+          Submission* submission = room_.find(tickets[index]);
+          if (submission == nullptr) continue;
+          submission->digest = digests[index];
+          if (!submission->digest) refuse(room_.leave(tickets[index]), Reason::kBadSignature);
+        }
+      });
+}
+
+// A block that is not full waits for company, and for the sync in progress, which it could not share anyway.
+Instant Intake::draft_at(const multicast::Admission& admission) {
+  if (room_.empty() || saver_.backlog_bytes() > context_.settings.saving_bytes()) return kNever;
+  const Submission& first = *room_.find(room_.first());
+  if (!first.digest) return kNever;
+  if (room_.bytes() >= admission.block_bytes) return admission.opens_at;
+  const Instant last_call = room_.first_deadline().first - kCheckTime;
+  return std::max(admission.opens_at,
+                  saver_.syncing() ? last_call : std::min(first.arrived + admission.linger, last_call));
+}
+
+void Intake::draft(std::size_t block_bytes, Instant now) {
+  std::size_t bytes = 0;
+  while (!room_.empty() && (bytes == 0 || bytes < block_bytes)) {
+    const Submission& first = *room_.find(room_.first());
+    const std::size_t size = ledger::encoded_size(first.batch);
+    if (!first.digest || (bytes > 0 && bytes + size > context_.settings.payload_bytes_max)) break;
+    Submission submission = room_.leave(room_.first());
+    if (is_taken(submission.number())) {
+      answer_retry(std::move(submission));
+    } else {
+      saver_.add(std::move(submission));
+      bytes += size;
+    }
+  }
+  if (bytes > 0) context_.multicast.on_admitted(saver_.close_block(), now);
+}
+
+}  // namespace tallyrun::custody

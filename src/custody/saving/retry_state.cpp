@@ -1,0 +1,43 @@
+#include "custody/saving/retry_state.h"
+
+namespace tallyrun::custody {
+
+std::vector<RetryState::Entry> RetryState::entries_of(const ledger::HashedBlock& block) {
+  std::vector<Entry> entries;
+  entries.reserve(block.batches.size());
+  for (std::size_t index = 0; index < block.batches.size(); ++index) {
+    entries.push_back({number_of(block.batches[index]), block.receipt(index)});
+  }
+  return entries;
+}
+
+RetryState::RetryState(std::size_t receipts_max, SavedNumbers before)
+    : receipts_max_{receipts_max}, earlier_{before}, all_{std::move(before)} {}
+
+void RetryState::add(const Entry& entry) {
+  TALLYRUN_CHECK(latest_.empty() || entry.receipt.sequence == latest_.back().receipt.sequence + 1);
+  latest_.push_back(entry);
+  index_[entry.number] = entry.receipt.sequence;
+  all_.add(entry.number);
+  if (latest_.size() <= receipts_max_) return;
+  earlier_.add(latest_.front().number);
+  index_.erase(latest_.front().number);
+  latest_.pop_front();
+}
+
+Known RetryState::find(Number number) const {
+  return index_.contains(number) ? Known::kSaved : earlier_.find(number);
+}
+
+const ledger::Receipt* RetryState::receipt_of(Number number) const {
+  const auto found = index_.find(number);
+  return found == index_.end() ? nullptr : receipt_at(found->second);
+}
+
+const ledger::Receipt* RetryState::receipt_at(ledger::Sequence sequence) const {
+  if (latest_.empty()) return nullptr;
+  const std::uint64_t index = sequence - latest_.front().receipt.sequence;
+  return index < latest_.size() ? &latest_[index].receipt : nullptr;
+}
+
+}  // namespace tallyrun::custody

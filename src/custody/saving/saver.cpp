@@ -1,0 +1,157 @@
+#include "custody/saving/saver.h"
+
+namespace tallyrun::custody {
+namespace {
+
+// Only a client that does not read its receipts uses this up. It delays blocks, but not their rate.
+constexpr Duration kReceiptPatience = 500ms;
+
+constexpr Duration kRoomPatience = 5ms;
+constexpr std::size_t kBlockOverheadUsual = 112;
+
+}  // namespace
+
+void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal) {
+  TALLYRUN_CHECK(idle());
+  incarnation_ = incarnation;
+  saved_ = tip;
+  seal_ = seal;
+  published_ = tip.next_sequence;
+}
+
+void Saver::add(Submission submission) {
+  TALLYRUN_CHECK(submission.digest && retries_.find(submission.number()) == Known::kNeverSaved);
+  open_block_.push_back({submission.batch, *submission.digest});
+  const Number number = submission.number();
+  TALLYRUN_CHECK(saving_.try_emplace(number, std::move(submission)).second);
+}
+
+std::size_t Saver::close_block() {
+  if (open_block_.empty()) return 0;
+  std::size_t bytes = kBlockOverheadUsual;
+  for (const ledger::HashedBatch& hashed : open_block_) bytes += ledger::encoded_size(hashed.batch);
+  next_commit_.drafts.push_back(std::exchange(open_block_, {}));
+  next_commit_.bytes += bytes;
+  backlog_bytes_ += bytes;
+  return bytes;
+}
+
+Submission* Saver::find_saving(Number number) {
+  const auto found = saving_.find(number);
+  return found == saving_.end() || failed_ ? nullptr : &found->second;
+}
+
+void Saver::poll(Instant now) {
+  while (!acknowledged_.empty() && acknowledged_.front().publish_at <= now) {
+    Acknowledged& commit = acknowledged_.front();
+    for (; !commit.blocks.empty() && context_.multicast.has_room_to_publish(commit.blocks.front().size());
+         commit.blocks.pop_front()) {
+      context_.multicast.publish(std::move(commit.blocks.front()), now);
+    }
+    if (!commit.blocks.empty()) {
+      commit.publish_at = now + kRoomPatience;
+      break;
+    }
+    published_ = commit.next_sequence;
+    backlog_bytes_ -= commit.bytes;
+    acknowledged_.pop_front();
+  }
+  if (unsynced_ && !disk_full(now)) sync_again();
+  if (!syncing_ && !next_commit_.drafts.empty()) write();
+}
+
+Instant Saver::next_deadline() const {
+  return acknowledged_.empty() ? kNever : acknowledged_.front().publish_at;
+}
+
+void Saver::write() {
+  Commit commit = std::exchange(next_commit_, {});
+  // A node that has left the roster since the draft still owes its clients an answer.
+  const ledger::SigningKey* key = context_.signing_key();
+  syncing_ = true;
+  context_.run(
+      Lane::kOriginLog,
+      [&archive = context_.archive, author = ledger::Author{context_.network, context_.self, incarnation_},
+       key = key != nullptr ? *key : context_.keys.front(), tip = saved_,
+       commit = std::move(commit)]() mutable {
+        Written written{.bytes = commit.bytes};
+        for (const std::vector<ledger::HashedBatch>& draft : commit.drafts) {
+          tip = written.blocks.emplace_back(ledger::seal_block(author, tip, draft, key)).tip_after(tip);
+        }
+        written.appended = archive.append(written.blocks);
+        if (written.appended.ok()) written.synced = archive.sync(store::Store::kOrigin);
+        return written;
+      },
+      [this](Written written, Instant now) { on_written(std::move(written), now); });
+}
+
+void Saver::sync_again() {
+  context_.run(
+      Lane::kOriginLog,
+      [&archive = context_.archive, written = *std::exchange(unsynced_, std::nullopt)]() mutable {
+        written.synced = archive.sync(store::Store::kOrigin);
+        return std::move(written);
+      },
+      [this](Written written, Instant now) { on_written(std::move(written), now); });
+}
+
+void Saver::on_written(Written written, Instant now) {
+  if (absl::IsResourceExhausted(written.synced)) {
+    full_until_ = now + context_.periods.background();
+    unsynced_ = std::move(written);
+    return;
+  }
+  syncing_ = false;
+  if (written.appended.ok() && written.synced.ok()) return acknowledge(written.blocks, written.bytes, now);
+  backlog_bytes_ -= written.bytes + std::exchange(next_commit_, {}).bytes;
+  give_up(written, now);
+}
+
+void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes, Instant now) {
+  Acknowledged& commit =
+      acknowledged_.emplace_back(Acknowledged{.bytes = bytes,
+                                              .next_sequence = blocks.back().header.next_sequence(),
+                                              .publish_at = now + kReceiptPatience});
+  const ForwardingHold hold = hold_until_dropped(commit.next_sequence);
+  for (const ledger::HashedBlock& block : blocks) {
+    for (const RetryState::Entry& entry : RetryState::entries_of(block)) {
+      retries_.add(entry);
+      saving_.extract(entry.number).mapped().answer(Saved{entry.receipt, hold});
+    }
+    saved_ = block.tip_after(saved_);
+    seal_ = block.seal();
+    commit.blocks.push_back(block.bytes);
+    context_.counters.blocks_saved += 1;
+    context_.counters.batches_saved += block.batches.size();
+    context_.counters.bytes_saved += block.bytes.size();
+  }
+}
+
+// A full disk has taken nothing. After any other failure the blocks may yet turn up in the log, so their
+// numbers stay taken, and their outcome is unknown until a restart.
+void Saver::give_up(const Written& written, Instant now) {
+  failed_ = !absl::IsResourceExhausted(written.appended);
+  if (!failed_) full_until_ = now + context_.periods.background();
+  const Reason reason = failed_ ? Reason::kDiskFailed : Reason::kDiskFull;
+  const absl::Status& cause = written.appended.ok() ? written.synced : written.appended;
+  context_.alarm("disk", fmt::format("cannot save: {}", cause.ToString()));
+
+  // In the order of their numbers, since a hash table's differs from run to run.
+  std::map<Number, Submission*> ordered;
+  for (auto& [number, submission] : saving_) ordered[number] = &submission;
+  for (const auto& [number, submission] : ordered)
+    submission->answer(Refusal{reason, context_.periods.background()});
+  context_.counters.refusals.at(static_cast<std::size_t>(reason)) += saving_.size();
+  if (!failed_) saving_.clear();
+}
+
+ForwardingHold Saver::hold_until_dropped(ledger::Sequence next_sequence) {
+  const auto release = [this, next_sequence](Instant now) {
+    for (Acknowledged& commit : acknowledged_) {
+      if (commit.next_sequence == next_sequence) commit.publish_at = now;
+    }
+  };
+  return {this, [&workers = context_.workers, release](const void*) { workers.post(release); }};
+}
+
+}  // namespace tallyrun::custody

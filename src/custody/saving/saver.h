@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+
+#include "absl/container/node_hash_map.h"
+#include "custody/context.h"
+#include "custody/saving/retry_state.h"
+#include "custody/saving/submission.h"
+#include "ledger/checkpoint.h"
+
+namespace tallyrun::custody {
+
+// The way of an admitted batch: seal, append and sync, hand out the receipt, and only then forward.
+// Blocks that are drafted during one sync share the next.
+class Saver {
+ public:
+  Saver(Context& context, RetryState& retries) : context_{context}, retries_{retries} {}
+
+  // The log ends at `tip` with the block of `seal`, and the retry state has caught up with it.
+  void begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal);
+  // Takes a checked batch for the next block. Its number must be free.
+  void add(Submission submission);
+  // Ends that block, and returns about how large it will be.
+  std::size_t close_block();
+  void poll(Instant now);
+  Instant next_deadline() const;
+
+  // Whether a batch of this number is on its way to the disk, or was when the disk failed.
+  bool is_saving(Number number) const { return saving_.contains(number); }
+  // Null if there is none. A retry may join it.
+  Submission* find_saving(Number number);
+
+  const ledger::Tip& saved() const { return saved_; }
+  // Of all that is saved, and not signed.
+  ledger::Checkpoint checkpoint() const {
+    return {context_.self, saved_, retries_.numbers().encode(), seal_};
+  }
+  ledger::Sequence published() const { return published_; }
+  bool syncing() const { return syncing_; }
+  bool idle() const { return backlog_bytes_ == 0; }
+  // Admitted, and not forwarded yet.
+  std::size_t backlog_bytes() const { return backlog_bytes_; }
+  bool disk_full(Instant now) const { return now < full_until_; }
+  bool failed() const { return failed_; }
+
+ private:
+  struct Commit {
+    std::vector<std::vector<ledger::HashedBatch>> drafts;
+    std::size_t bytes = 0;
+  };
+  struct Written {
+    absl::Status appended, synced;
+    std::vector<ledger::HashedBlock> blocks;
+    std::size_t bytes = 0;
+  };
+  struct Acknowledged {
+    std::deque<Slice> blocks;
+    std::size_t bytes = 0;
+    ledger::Sequence next_sequence = 0;
+    Instant publish_at;
+  };
+
+  void write();
+  void sync_again();
+  void on_written(Written written, Instant now);
+  void acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes, Instant now);
+  void give_up(const Written& written, Instant now);
+  ForwardingHold hold_until_dropped(ledger::Sequence next_sequence);
+
+  Context& context_;
+  RetryState& retries_;
+  ledger::Incarnation incarnation_ = 0;
+  ledger::Tip saved_;
+  ledger::Seal seal_;
+  ledger::Sequence published_ = 0;  // the first that is not
+  absl::node_hash_map<Number, Submission> saving_;
+  std::vector<ledger::HashedBatch> open_block_;
+  Commit next_commit_;
+  std::optional<Written> unsynced_;  // appended, but the disk was too full for the sync
+  std::deque<Acknowledged> acknowledged_;
+  std::size_t backlog_bytes_ = 0;
+  bool syncing_ = false;
+  bool failed_ = false;
+  Instant full_until_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

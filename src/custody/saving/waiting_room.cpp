@@ -1,0 +1,68 @@
+#include "custody/saving/waiting_room.h"
+
+#include "ledger/block.h"
+
+namespace tallyrun::custody {
+
+WaitingRoom::Likeness WaitingRoom::likeness_of(const ledger::Batch& batch) {
+  return {number_of(batch), Reader{batch.signature}.fixed<std::uint64_t>()};
+}
+
+std::optional<WaitingRoom::Ticket> WaitingRoom::twin_of(const ledger::Batch& batch) const {
+  const auto found = by_likeness_.find(likeness_of(batch));
+  if (found == by_likeness_.end()) return std::nullopt;
+  const ledger::Batch& other = waiting_.at(found->second).batch;
+  if (other.signature != batch.signature || as_text(other.payload.view()) != as_text(batch.payload.view())) {
+    return std::nullopt;
+  }
+  return found->second;
+}
+
+void WaitingRoom::enter(Submission submission) {
+  if (const std::optional<Ticket> ticket = twin_of(submission.batch)) {
+    Submission& twin = waiting_.at(*ticket);
+    memory_bytes_ += submission.callbacks.size() * Submission::kBytesPerAttempt;
+    deadlines_.erase({twin.deadline, *ticket});
+    twin.join(std::move(submission));
+    deadlines_.insert({twin.deadline, *ticket});
+    return;
+  }
+  const Ticket ticket = next_ticket_++;
+  memory_bytes_ += submission.memory_bytes();
+  bytes_ += ledger::encoded_size(submission.batch);
+  deadlines_.insert({submission.deadline, ticket});
+  by_likeness_.try_emplace(likeness_of(submission.batch), ticket);
+  waiting_.emplace_hint(waiting_.end(), ticket, std::move(submission));
+}
+
+Submission WaitingRoom::leave(Ticket ticket) {
+  auto node = waiting_.extract(ticket);
+  TALLYRUN_CHECK(!node.empty());
+  Submission submission = std::move(node.mapped());
+  const std::size_t size = ledger::encoded_size(submission.batch);
+  memory_bytes_ -= submission.memory_bytes();
+  bytes_ -= size;
+  if (ticket < called_below_) called_bytes_ -= size;
+  deadlines_.erase({submission.deadline, ticket});
+  const auto indexed = by_likeness_.find(likeness_of(submission.batch));
+  if (indexed != by_likeness_.end() && indexed->second == ticket) by_likeness_.erase(indexed);
+  return submission;
+}
+
+Submission* WaitingRoom::find(Ticket ticket) {
+  const auto found = waiting_.find(ticket);
+  return found == waiting_.end() ? nullptr : &found->second;
+}
+
+std::optional<WaitingRoom::Ticket> WaitingRoom::first_uncalled() const {
+  const auto found = waiting_.lower_bound(called_below_);
+  if (found == waiting_.end()) return std::nullopt;
+  return found->first;
+}
+
+void WaitingRoom::call(Ticket ticket) {
+  called_bytes_ += ledger::encoded_size(waiting_.at(ticket).batch);
+  called_below_ = ticket + 1;
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "custody/delivering/receiver.h"
+#include "custody/keeping/keeper.h"
+#include "custody/talking/letter.h"
+
+namespace tallyrun::custody {
+
+// This node's part in the starts of others. It remembers their counters, and promises each new incarnation
+// to take no more of the old ones than the new one adopts. Only a synced promise is answered.
+class Fences {
+ public:
+  Fences(Context& context, Keeper& keeper, Receiver& receiver)
+      : context_{context}, keeper_{keeper}, receiver_{receiver} {}
+
+  void follow_roster(Instant now);
+  void on_note(MemberId peer, const Note& note, Instant now);
+  void on_testimony(MemberId witness, const Testimony& testimony, Instant now);
+
+  // Fills in `promised`, `counter_synced` and, but for its checkpoint, `answer`.
+  void describe(MemberId peer, Note& note) const;
+  bool is_silent(MemberId peer, Instant now) const;
+  // This node holds more than the peer adopted, and cannot tell yet whether the peer wrote it since.
+  bool in_doubt(MemberId peer) const { return at(peer).in_doubt; }
+
+ private:
+  struct Peer {
+    Instant heard_at;
+    Instant promise_heard_at;  // when the promised incarnation last spoke
+    std::uint64_t roster_version = 0;
+    bool in_doubt = false;
+    ledger::Incarnation confirmed = 0;  // the incarnation that has agreed with what this node holds
+  };
+
+  const Peer& at(MemberId peer) const { return peers_.at(index_of(peer)); }
+  Peer& at(MemberId peer) { return peers_.at(index_of(peer)); }
+  [[nodiscard]] bool hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, Instant now);
+
+  Context& context_;
+  Keeper& keeper_;
+  Receiver& receiver_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace tallyrun::custody

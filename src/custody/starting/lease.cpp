@@ -1,0 +1,27 @@
+#include "custody/starting/lease.h"
+
+namespace tallyrun::custody {
+
+void Lease::on_raised(std::uint64_t counter, Instant now) {
+  constexpr std::size_t kRisesMax = 16;  // more than fit in a lease
+  rises_.push_back({counter, now});
+  if (rises_.size() > kRisesMax) rises_.pop_front();
+}
+
+void Lease::on_synced(MemberId peer, std::uint64_t counter) {
+  if (rises_.empty() || counter > rises_.back().counter) return;
+  synced_.resize(std::max(synced_.size(), index_of(peer) + 1));
+  std::uint64_t& synced = synced_[index_of(peer)];
+  for (auto rise = rises_.rbegin(); rise != rises_.rend() && rise->counter > synced; ++rise) {
+    if (rise->counter <= counter) ++rise->peers;
+  }
+  synced = std::max(synced, counter);
+}
+
+Lease::Rise Lease::renewal(std::size_t peers) const {
+  const auto rise =
+      std::find_if(rises_.rbegin(), rises_.rend(), [&](const Rise& it) { return it.peers >= peers; });
+  return rise == rises_.rend() ? Rise{} : *rise;
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,49 @@
+#include "custody/starting/replay.h"
+
+namespace tallyrun::custody {
+
+bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant now) {
+  if (reading_ || now < retry_at_) return false;
+  if (!reached_ || *reached_ < checkpoint.tip.offset) {
+    std::optional<SavedNumbers> before = SavedNumbers::parse(checkpoint.producers);
+    TALLYRUN_CHECK(before.has_value());  // this node signed it
+    retries_ = RetryState{context_.settings.retry_bytes() / RetryState::kBytesPerReceipt, *std::move(before)};
+    reached_ = checkpoint.tip.offset;
+    seal_ = checkpoint.seal;
+  }
+  if (*reached_ >= end) return *reached_ == end;
+
+  reading_ = true;
+  context_.run(
+      Lane::kOriginLog, [&context = context_, from = *reached_] { return read(context, from); },
+      [this](const Stretch& stretch, Instant then) {
+        reading_ = false;
+        if (!reached_) return;
+        if (stretch.end == *reached_) {
+          retry_at_ = then + context_.periods.heartbeat;
+          return;
+        }
+        for (const RetryState::Entry& entry : stretch.entries) retries_.add(entry);
+        reached_ = stretch.end;
+        seal_ = stretch.seal;
+      });
+  return false;
+}
+
+void Replay::forget() { reached_.reset(); }
+
+Replay::Stretch Replay::read(const Context& context, Offset from) {
+  Stretch stretch{from};
+  auto blocks = context.archive.read_blocks(context.self, from, context.settings.saving_bytes());
+  if (!blocks.ok()) return stretch;
+  for (store::StoredBlock& block : *blocks) {
+    stretch.end = block.range().end;
+    const ledger::HashedBlock hashed = ledger::hash_block(context.network, std::move(block));
+    stretch.seal = hashed.seal();
+    const auto entries = RetryState::entries_of(hashed);
+    stretch.entries.insert(stretch.entries.end(), entries.begin(), entries.end());
+  }
+  return stretch;
+}
+
+}  // namespace tallyrun::custody

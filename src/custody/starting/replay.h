@@ -1,0 +1,38 @@
+#pragma once
+
+#include "custody/context.h"
+#include "custody/saving/retry_state.h"
+#include "ledger/checkpoint.h"
+
+namespace tallyrun::custody {
+
+// Rebuilds the retry state from the node's own checkpoint and the log after it.
+class Replay {
+ public:
+  Replay(Context& context, RetryState& retries) : context_{context}, retries_{retries} {}
+
+  // Takes the next step, and says whether the retry state has reached `end`. Damage holds it up until it
+  // is mended.
+  [[nodiscard]] bool advance(const ledger::Checkpoint& checkpoint, Offset end, Instant now);
+  // The log that it has read is gone.
+  void forget();
+  // Of the last block before the point that it has reached.
+  const ledger::Seal& seal() const { return seal_; }
+
+ private:
+  struct Stretch {
+    Offset end = 0;
+    std::vector<RetryState::Entry> entries;
+    ledger::Seal seal;
+  };
+  static Stretch read(const Context& context, Offset from);
+
+  Context& context_;
+  RetryState& retries_;
+  std::optional<Offset> reached_;
+  ledger::Seal seal_;
+  bool reading_ = false;
+  Instant retry_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

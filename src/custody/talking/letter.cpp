@@ -1,0 +1,101 @@
+// letter    = 0 inquiry | 1 testimony | 2 seal seal | 3 want | 4 piece
+// inquiry   = origin height mark:8
+// testimony = inquiry synced checkpoint promised (0 | 1 if it agrees | 2 seal)
+// want      = subject from
+// piece     = subject version size from length bytes
+// Fields without a size are varints. A subject is 0 for the roster, or 1 + a checkpoint's origin.
+#include "custody/talking/letter.h"
+
+namespace tallyrun::custody {
+namespace {
+
+void write(Writer& writer, const Inquiry& inquiry) {
+  writer.varint(index_of(inquiry.origin));
+  writer.varint(inquiry.landmark.height);
+  writer.fixed(inquiry.landmark.mark);
+}
+
+Inquiry read_inquiry(Reader& reader) {
+  return {member_at(reader.varint(UINT16_MAX)), {reader.varint(), reader.fixed<ledger::Mark>()}};
+}
+
+void write(Writer& writer, const Testimony& testimony) {
+  write(writer, testimony.inquiry);
+  writer.varint(testimony.synced);
+  writer.varint(testimony.checkpoint);
+  writer.varint(testimony.promised);
+  writer.varint(testimony.instead ? 2 : testimony.agrees ? 1 : 0);
+  if (testimony.instead) ledger::write_seal(writer, *testimony.instead);
+}
+
+Testimony read_testimony(Reader& reader) {
+  Testimony testimony{.inquiry = read_inquiry(reader),
+                      .synced = reader.varint(),
+                      .checkpoint = reader.varint(),
+                      .promised = reader.varint()};
+  const std::uint64_t finding = reader.varint(2);
+  testimony.agrees = finding == 1;
+  if (finding == 2) testimony.instead = ledger::read_seal(reader);
+  return testimony;
+}
+
+void write(Writer& writer, const Fork& fork) { write_fork(writer, fork); }
+
+void write_subject(Writer& writer, Subject subject) { writer.varint(subject ? index_of(*subject) + 1 : 0); }
+
+Subject read_subject(Reader& reader) {
+  const std::uint64_t code = reader.varint(UINT16_MAX + 1);
+  return code == 0 ? Subject{} : member_at(code - 1);
+}
+
+void write(Writer& writer, const Want& want) {
+  write_subject(writer, want.subject);
+  writer.varint(want.from);
+}
+
+void write(Writer& writer, const Piece& piece) {
+  write_subject(writer, piece.subject);
+  for (const std::uint64_t field : {piece.version, piece.size, piece.from}) writer.varint(field);
+  writer.sized_bytes(piece.bytes);
+}
+
+Piece read_piece(Reader& reader) {
+  Piece piece{read_subject(reader), reader.varint(), reader.varint(), reader.varint()};
+  const ByteView bytes = reader.sized_bytes();
+  piece.bytes.assign(bytes.begin(), bytes.end());
+  return piece;
+}
+
+Letter read_letter(Reader& reader) {
+  switch (reader.varint(std::variant_size_v<Letter> - 1)) {
+    case 0:
+      return read_inquiry(reader);
+    case 1:
+      return read_testimony(reader);
+    case 2:
+      return read_fork(reader);
+    case 3:
+      return Want{read_subject(reader), reader.varint()};
+    default:
+      return read_piece(reader);
+  }
+}
+
+}  // namespace
+
+Bytes encode(const Letter& letter) {
+  Bytes bytes;
+  Writer writer{bytes};
+  writer.varint(letter.index());
+  std::visit([&](const auto& contents) { write(writer, contents); }, letter);
+  return bytes;
+}
+
+std::optional<Letter> parse_letter(ByteView bytes) {
+  Reader reader{bytes};
+  Letter letter = read_letter(reader);
+  if (!reader.done()) return std::nullopt;
+  return letter;
+}
+
+}  // namespace tallyrun::custody

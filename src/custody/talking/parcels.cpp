@@ -1,0 +1,93 @@
+#include "custody/talking/parcels.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::size_t kPieceBytes = multicast::kLetterBytesMax - 40;
+constexpr std::size_t kWindowBytes = 8 * kPieceBytes;
+// A short question gets a long answer, so each peer has a ration.
+constexpr std::size_t kServedBytesMax = 32 * kWindowBytes;
+constexpr int kSilencesMax = 3;
+
+}  // namespace
+
+bool Parcels::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now) {
+  const auto running = transfers_.lower_bound({subject, MemberId{}});
+  const bool is_new = running == transfers_.end() || running->first.first != subject;
+  if (is_new) {
+    begin({subject, holder}, size_max, now);
+  } else if (!transfers_.contains({subject, holder})) {
+    bystanders_.try_emplace(subject, Bystanders{now}).first->second.size_max[holder] = size_max;
+  }
+  return is_new;
+}
+
+void Parcels::begin(Source source, std::size_t size_max, Instant now) {
+  const auto [transfer, is_new] = transfers_.try_emplace(source, Transfer{size_max});
+  if (is_new) ask(source, transfer->second, now);
+}
+
+void Parcels::ask(Source source, Transfer& transfer, Instant now) {
+  transfer.asked_until = transfer.bytes.size() + kWindowBytes;
+  transfer.asked_at = now;
+  context_.multicast.send_letter(source.second, encode(Want{source.first, transfer.bytes.size()}));
+}
+
+// A liar could send for ever, or always be the first to offer. So one of the others is drawn by lot.
+void Parcels::call_on_bystanders(Instant now) {
+  std::erase_if(bystanders_, [&](const auto& entry) {
+    const auto& [since, offers] = entry.second;
+    if (now - since < context_.periods.lease()) return false;
+    const auto drawn =
+        std::next(offers.begin(), static_cast<std::ptrdiff_t>(context_.random.below(offers.size())));
+    if (context_.is_peer(drawn->first)) begin({entry.first, drawn->first}, drawn->second, now);
+    return true;
+  });
+}
+
+void Parcels::serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document) {
+  std::size_t& served = served_bytes_[peer];
+  if (served > kServedBytesMax) return;
+  for (std::size_t from = want.from; from < document.size() && from < want.from + kWindowBytes;
+       from += kPieceBytes) {
+    const ByteView part = document.subspan(from, std::min(kPieceBytes, document.size() - from));
+    served += part.size();
+    context_.multicast.send_letter(
+        peer, encode(Piece{want.subject, version, document.size(), from, {part.begin(), part.end()}}));
+  }
+}
+
+std::optional<Bytes> Parcels::on_piece(MemberId peer, const Piece& piece, Instant now) {
+  const auto found = transfers_.find({piece.subject, peer});
+  if (found == transfers_.end()) return std::nullopt;
+  Transfer& transfer = found->second;
+  if (piece.from != transfer.bytes.size() || piece.size > transfer.size_max) return std::nullopt;
+  if (piece.from > 0 && piece.version != transfer.version) {
+    transfers_.erase(found);
+    return std::nullopt;
+  }
+  transfer.version = piece.version;
+  transfer.bytes.insert(transfer.bytes.end(), piece.bytes.begin(), piece.bytes.end());
+  if (transfer.bytes.size() >= piece.size) return std::move(transfers_.extract(found).mapped().bytes);
+  if (piece.bytes.size() == kPieceBytes) transfer.silences = 0;
+  if (transfer.bytes.size() >= transfer.asked_until) ask(found->first, transfer, now);
+  return std::nullopt;
+}
+
+void Parcels::tick(Instant now) {
+  served_bytes_.clear();
+  const Duration patience = context_.periods.heartbeat + context_.periods.round_trip;
+  std::erase_if(transfers_, [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    return !context_.is_peer(entry.first.second) ||
+           (now - transfer.asked_at > patience && transfer.silences >= kSilencesMax);
+  });
+  for (auto& [source, transfer] : transfers_) {
+    if (now - transfer.asked_at <= patience) continue;
+    ++transfer.silences;
+    ask(source, transfer, now);
+  }
+  call_on_bystanders(now);
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "custody/context.h"
+#include "custody/talking/letter.h"
+
+namespace tallyrun::custody {
+
+// Carries rosters and checkpoints in letters. The one who lacks a document pulls it, a few pieces at a time.
+class Parcels {
+ public:
+  explicit Parcels(Context& context) : context_{context} {}
+
+  // False while that subject is being fetched. If that takes long, this holder may be asked as well.
+  bool fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now);
+  void serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document);
+  // The whole document, with its last piece.
+  std::optional<Bytes> on_piece(MemberId peer, const Piece& piece, Instant now);
+  void tick(Instant now);
+
+ private:
+  struct Transfer {
+    std::size_t size_max = 0;
+    std::uint64_t version = 0;
+    Bytes bytes;
+    std::size_t asked_until = 0;
+    Instant asked_at;
+    int silences = 0;
+  };
+  // Those who offered a subject while another was sending it, and how large it may be.
+  struct Bystanders {
+    Instant since;
+    std::map<MemberId, std::size_t> size_max;
+  };
+  using Source = std::pair<Subject, MemberId>;
+
+  void begin(Source source, std::size_t size_max, Instant now);
+  void ask(Source source, Transfer& transfer, Instant now);
+  void call_on_bystanders(Instant now);
+
+  Context& context_;
+  std::map<Source, Transfer> transfers_;
+  std::map<Subject, Bystanders> bystanders_;
+  std::map<MemberId, std::size_t> served_bytes_;  // since the last tick
+};
+
+}  // namespace tallyrun::custody

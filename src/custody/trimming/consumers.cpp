@@ -1,0 +1,134 @@
+#include "custody/trimming/consumers.h"
+
+#include "base/try.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::size_t kConsumersMax = 64;
+constexpr std::size_t kNameBytesMax = 64;
+constexpr std::size_t kCommitsWaitingMax = 4096;
+
+ledger::Sequence passed_in(const Memory& memory, MemberId origin) {
+  if (memory.consumers_lost > 0) return 0;
+  ledger::Sequence passed = UINT64_MAX;
+  for (const auto& [name, consumer] : memory.consumers) {
+    if (consumer.scope == Scope::kNamedStreams && !consumer.cursor.positions.contains(origin)) continue;
+    passed = std::min(passed, consumer.cursor.of(origin).next);
+  }
+  return passed;
+}
+
+}  // namespace
+
+absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cursor) const {
+  if (name.empty() || name.size() > kNameBytesMax || name == kLostConsumers) {
+    return absl::InvalidArgumentError(fmt::format("a consumer's name has 1 to {} characters", kNameBytesMax));
+  }
+  if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit()) {
+    // A node that recovers may have lost a newer roster.
+    return {keeper_.latest().recovering ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument,
+            "the cursor names a member that is not in the roster"};
+  }
+  const auto& consumers = keeper_.latest().consumers;
+  if (consumers.size() >= kConsumersMax && !consumers.contains(name)) {
+    return absl::ResourceExhaustedError(fmt::format("a node keeps at most {} consumers", kConsumersMax));
+  }
+  if (unconfirmed_.size() >= kCommitsWaitingMax)
+    return absl::ResourceExhaustedError("too many commits are waiting");
+  return absl::OkStatus();
+}
+
+absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope,
+                              Instant now) {
+  TALLYRUN_TRY(check(name, cursor));
+  const bool is_new = !keeper_.latest().consumers.contains(name);
+  Memory& memory = keeper_.change(is_new ? now : now + context_.periods.background());
+  if (is_new && memory.consumers_lost > 0) --memory.consumers_lost;
+  NamedCursor& consumer = memory.consumers.try_emplace(name, NamedCursor{.scope = scope}).first->second;
+  for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
+  if (!cursor.positions.empty()) {
+    consumer.rewound = false;
+    committed_.insert(name);
+  }
+  return absl::OkStatus();
+}
+
+void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
+                       Instant now) {
+  const bool is_new = !keeper_.latest().consumers.contains(name);
+  if (const absl::Status status = enrol(name, cursor, scope, now); !status.ok()) return on_done(status);
+  hurry_ |= is_new;
+  await_confirmation(std::move(on_done), now);
+}
+
+void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
+  if (name == kLostConsumers && keeper_.latest().consumers_lost > 0) {
+    keeper_.change(now).consumers_lost = 0;
+  } else if (keeper_.latest().consumers.contains(name)) {
+    keeper_.change(now).consumers.erase(name);
+    committed_.erase(name);
+  } else {
+    return on_done(absl::NotFoundError(fmt::format("there is no consumer '{}'", name)));
+  }
+  hurry_ = true;
+  await_confirmation(std::move(on_done), now);
+}
+
+void Consumers::await_confirmation(OnDone on_done, Instant now) {
+  unconfirmed_.push_back({keeper_.latest().counter + 1, now + context_.periods.lease(), std::move(on_done)});
+}
+
+void Consumers::confirm(std::uint64_t counter, Instant now) {
+  for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
+    Change& change = unconfirmed_.front();
+    if (change.counter > counter && now < change.deadline) return;
+    change.on_done(
+        change.counter <= counter
+            ? absl::OkStatus()
+            : absl::UnavailableError("the change has not reached this node's disk and a majority yet"));
+  }
+}
+
+absl::StatusOr<ledger::Cursor> Consumers::resume(const std::string& name) const {
+  const Memory& memory = keeper_.latest();
+  const auto found = memory.consumers.find(name);
+  if (found == memory.consumers.end() ? memory.consumers_lost > 0 : found->second.rewound) {
+    return absl::FailedPreconditionError(fmt::format(
+        "this node's disk was lost or rewound, so it cannot tell how far '{}' has read; commit a cursor",
+        name));
+  }
+  if (found == memory.consumers.end())
+    return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
+  return found->second.cursor;
+}
+
+std::vector<Consumer> Consumers::list() const {
+  std::vector<Consumer> consumers;
+  if (keeper_.latest().consumers_lost > 0) consumers.push_back({std::string{kLostConsumers}, {}, true});
+  for (const auto& [name, consumer] : keeper_.latest().consumers) {
+    consumers.push_back({name, consumer.cursor, consumer.rewound});
+  }
+  return consumers;
+}
+
+void Consumers::on_recovered(std::uint32_t remembered, Instant now) {
+  Memory& memory = keeper_.change(now);
+  for (auto& [name, consumer] : memory.consumers) consumer.rewound = !committed_.contains(name);
+  const std::size_t expected = std::min<std::size_t>(remembered, kConsumersMax);
+  memory.consumers_lost = static_cast<std::uint32_t>(expected - std::min(expected, memory.consumers.size()));
+  if (memory.consumers_lost == 0) return;
+  context_.warn("consumers", fmt::format("{} named consumers were lost with the disk; no member trims until "
+                                         "they are back, or the consumer '{}' is removed",
+                                         memory.consumers_lost, kLostConsumers));
+}
+
+std::uint32_t Consumers::count() const {
+  return static_cast<std::uint32_t>(keeper_.stored().consumers.size()) + keeper_.stored().consumers_lost;
+}
+
+ledger::Sequence Consumers::passed(MemberId origin) const {
+  return std::min(passed_in(keeper_.stored(), origin), passed_in(keeper_.latest(), origin));
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,97 @@
+#include "custody/trimming/spread.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::size_t kWaitersMax = 16384;
+
+// A sequence alone will not do: a batch that was lost with a disk has left its sequence to another.
+absl::Status match(const ledger::Receipt& given, const ledger::Receipt& saved) {
+  return given == saved ? absl::OkStatus()
+                        : absl::NotFoundError("another batch is saved under this sequence");
+}
+
+absl::Status match_in_log(const Context& context, const ledger::Receipt& receipt) {
+  const auto blocks = context.archive.read_batches(context.self, receipt.sequence, 1);
+  if (absl::IsOutOfRange(blocks.status())) return absl::OutOfRangeError("the batch is trimmed");
+  if (!blocks.ok() || blocks->empty()) return absl::UnavailableError("the batch is being fetched again");
+  const ledger::Block& block = blocks->front();
+  const ledger::Batch& batch = block.batches.at(receipt.sequence - block.header.first_sequence);
+  return match(receipt, {context.self, block.header.incarnation, receipt.sequence,
+                         ledger::batch_digest(context.network, context.self, batch)});
+}
+
+}  // namespace
+
+void Spread::on_note(MemberId peer, const Note& note, bool settled) {
+  peers_.resize(std::max(peers_.size(), index_of(peer) + 1));
+  Progress& progress = peers_[index_of(peer)];
+  if (!settled) {
+    progress = {};
+    return;
+  }
+  changed_ |= note.held > progress.held;
+  progress = {note.consumed, note.held};
+  received_ = std::max(received_, note.received);
+}
+
+void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done) {
+  if (for_majority_.size() + for_all_.size() + lookups_ >= kWaitersMax) {
+    return on_done(absl::ResourceExhaustedError("too many calls are waiting"));
+  }
+  ++lookups_;
+  auto on_match = [this, sequence = receipt.sequence, level, waiter = Waiter{deadline, std::move(on_done)}](
+                      const absl::Status& status, Instant) mutable {
+    --lookups_;
+    if (!status.ok() || level == Level::kSaved) return waiter.on_done(status);
+    add_waiter(sequence, level, std::move(waiter));
+  };
+  if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))
+    return on_match(match(receipt, *saved), {});
+  context_.run(
+      Lane::kReads, [&context = context_, receipt] { return match_in_log(context, receipt); },
+      std::move(on_match));
+}
+
+void Spread::add_waiter(ledger::Sequence sequence, Level level, Waiter waiter) {
+  expiry_ = std::min(expiry_, waiter.deadline);
+  changed_ = true;
+  (level == Level::kHeldByMajority ? for_majority_ : for_all_).emplace(sequence, std::move(waiter));
+}
+
+void Spread::poll(Instant now) {
+  if (std::exchange(changed_, false) || now >= expiry_) {
+    release(for_majority_, context_.majority_peers());
+    release(for_all_, context_.peers.size());
+  }
+  if (now < expiry_) return;
+  expiry_ = kNever;
+  expire(for_majority_, now);
+  expire(for_all_, now);
+  // Each sweep visits every waiter, so deadlines are kept only roughly.
+  expiry_ = std::max(expiry_, now + 10ms);
+}
+
+void Spread::release(Waiters& waiters, std::size_t peers_needed) {
+  if (waiters.empty()) return;
+  std::vector<ledger::Sequence> held{UINT64_MAX};
+  for (const MemberId peer : context_.peers) held.push_back(of(peer).held);
+  const auto needed = held.begin() + static_cast<std::ptrdiff_t>(peers_needed);
+  std::nth_element(held.begin(), needed, held.end(), std::greater{});
+  while (!waiters.empty() && waiters.begin()->first < *needed) {
+    waiters.extract(waiters.begin()).mapped().on_done(absl::OkStatus());
+  }
+}
+
+void Spread::expire(Waiters& waiters, Instant now) {
+  for (auto waiter = waiters.begin(); waiter != waiters.end();) {
+    if (waiter->second.deadline > now) {
+      expiry_ = std::min(expiry_, waiter++->second.deadline);
+    } else {
+      waiters.extract(waiter++).mapped().on_done(
+          absl::DeadlineExceededError("the batch has not spread so far yet"));
+    }
+  }
+}
+
+}  // namespace tallyrun::custody

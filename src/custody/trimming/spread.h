@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "custody/context.h"
+#include "custody/saving/retry_state.h"
+#include "custody/talking/note.h"
+
+namespace tallyrun::custody {
+
+// How far this node's stream has spread, by its peers' notes, and who waits for it to spread further.
+class Spread {
+ public:
+  struct Progress {
+    ledger::Sequence consumed = 0, held = 0;
+  };
+
+  Spread(Context& context, const RetryState& retries) : context_{context}, retries_{retries} {}
+
+  // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
+  void on_note(MemberId peer, const Note& note, bool settled);
+  // For a batch that the log has reached.
+  void await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done);
+  void poll(Instant now);
+  Instant next_deadline() const { return expiry_; }
+
+  Progress of(MemberId peer) const {
+    return index_of(peer) < peers_.size() ? peers_[index_of(peer)] : Progress{};
+  }
+  // The first sequence that no other member has received.
+  ledger::Sequence received_by_any() const { return context_.peers.empty() ? UINT64_MAX : received_; }
+  bool is_awaited() const { return !for_majority_.empty() || !for_all_.empty(); }
+
+ private:
+  struct Waiter {
+    Instant deadline;
+    OnDone on_done;
+  };
+  using Waiters = std::multimap<ledger::Sequence, Waiter>;
+
+  void add_waiter(ledger::Sequence sequence, Level level, Waiter waiter);
+  void release(Waiters& waiters, std::size_t peers_needed);
+  void expire(Waiters& waiters, Instant now);
+
+  Context& context_;
+  const RetryState& retries_;
+  std::vector<Progress> peers_;
+  ledger::Sequence received_ = 0;
+  Waiters for_majority_, for_all_;
+  std::size_t lookups_ = 0;
+  bool changed_ = false;
+  Instant expiry_ = kNever;
+};
+
+}  // namespace tallyrun::custody
