@@ -10,7 +10,7 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                    const Plan& plan = planner.plan();
                    Report& report = heartbeat.report;
                    report.stream_end = own_end();
-                   report.lateness = lateness.value();
+                   report.lateness = context.timing.lateness.value();
                    report.gathering = !dispatcher.dispatched_end();
                    if (report.terms) report.terms->queue = relay.queue_told(at);
                    heartbeat.planned = plan.rate * plan.share_of(addressee.id);

@@ -5,7 +5,6 @@
 //   Links (measure) -> Heartbeats (tell everyone) -> Planner -> Gate, Dispatcher, Relay
 #pragma once
 
-#include "measure/lateness.h"
 #include "multicast/assembly/splicer.h"
 #include "multicast/members/echoes.h"
 #include "multicast/members/heartbeats.h"
@@ -77,7 +76,6 @@ struct Multicast::Parts {
   Instant uplink_collapsed = kLongAgo;
   Instant alarmed = kLongAgo;
   std::optional<Instant> retiring_since;
-  measure::Lateness lateness;
   measure::Meter live_inflow{300ms}, repair_inflow{500ms};
   std::uint64_t live_bytes = 0, repair_bytes = 0;
   std::uint64_t bytes_dropped_before = 0;

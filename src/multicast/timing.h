@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/time.h"
+#include "measure/lateness.h"
 
 namespace tallyrun::multicast {
 
@@ -15,7 +16,7 @@ struct Timing {
 
   Duration horizon = 300ms;
   Duration heartbeat = 250ms;
-  Duration lateness{};  // this host's own
+  measure::Lateness lateness;  // this host's own
 
   // Enough work in a relay's queue that its uplink seldom idles between bursts.
   Duration relay_queue_target() const { return horizon / 4; }
@@ -29,10 +30,10 @@ struct Timing {
   // What an answer may take on top, from a host that is late by this much. Taking a busy host for a
   // stalled one, and sending again, would make it busier.
   Duration grace(Duration peers_lateness) const {
-    return std::min(lateness + 2 * peers_lateness, 4 * horizon);
+    return std::min(lateness.value() + 2 * peers_lateness, 4 * horizon);
   }
   // By then an origin has sent another way what it gave us to relay.
-  Duration given_up() const { return 2 * stall() + std::min(2 * lateness, 4 * horizon); }
+  Duration given_up() const { return 2 * stall() + std::min(2 * lateness.value(), 4 * horizon); }
   Duration reordering() const { return horizon / 50; }
   Duration probe_interval() const { return horizon / 10; }
   Duration link_queue_tolerated() const { return std::max<Duration>(horizon / 36, 5ms); }

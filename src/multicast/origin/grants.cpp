@@ -33,11 +33,10 @@ void Grants::on_plan() {
 void Grants::update(const Lanes& lanes, Instant now) {
   granted_ = capacity_ = Rate{};
   for (auto& [id, route] : routes_) {
-    route.usable = id != context_.self() && is_usable(context_.peer(id), lanes, now);
-    if (!route.usable) continue;
-    const auto lane = lanes.find(id);
-    grant(id, route, route.share, lane == lanes.end() ? 0 : static_cast<double>(lane->second.bytes_open()),
-          now);
+    const auto found = lanes.find(id);
+    const Lane* const lane = found == lanes.end() ? nullptr : &found->second;
+    route.usable = id != context_.self() && is_usable(context_.peer(id), lane, now);
+    if (route.usable) grant(id, route, route.share, lane ? static_cast<double>(lane->bytes_open()) : 0, now);
   }
   Route& direct = routes_[context_.self()];
   direct.usable = true;
@@ -46,10 +45,9 @@ void Grants::update(const Lanes& lanes, Instant now) {
   updated_ = now;
 }
 
-bool Grants::is_usable(const Peer& relay, const Lanes& lanes, Instant now) const {
-  const auto lane = lanes.find(relay.id);
+bool Grants::is_usable(const Peer& relay, const Lane* lane, Instant now) const {
   return context_.is_direct(relay, now) && relay.report.terms && relay.report.terms->spare > Rate{} &&
-         (lane == lanes.end() || !lane->second.suspected(relay));
+         !(lane && lane->suspected(relay));
 }
 
 void Grants::grant(MemberId id, Route& route, double share, double bytes_held, Instant now) {

@@ -49,7 +49,8 @@ class Grants {
     double bytes_held;  // of ours, by the relay or on their way to it
   };
 
-  bool is_usable(const Peer& relay, const Lanes& lanes, Instant now) const;
+  // A relay has no lane until it is first used.
+  bool is_usable(const Peer& relay, const Lane* lane, Instant now) const;
   Duration queue_target(const Standing& relay) const;
   Rate planned_part(const Standing& relay, double share) const;
   Rate unclaimed_part(const Standing& relay, Rate announced) const;

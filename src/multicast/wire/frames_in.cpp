@@ -17,8 +17,7 @@ void Multicast::Parts::on_datagram(const Arrival& arrival, Instant now) {
   const MemberId from = arrival.from;
   if (!context.knows(from) || from == context.self()) return;
   notice_stall(now);
-  lateness.add(now - arrival.at, now);
-  context.timing.lateness = lateness.value();
+  context.timing.lateness.add(now - arrival.at, now);
   links.on_datagram(arrival);
 
   const Cases handle{
@@ -100,14 +99,15 @@ void Multicast::Parts::on_heartbeat(MemberId author, const Heartbeat& heartbeat,
   const bool was_live = context.is_live(peer, now);
   const Rate intake_before = peer.report.intake;
   // A member's first word cannot echo ours yet. It counts as a sign of life, but its note does not.
-  const bool is_recent = direct || echoes.is_recent(author, heartbeat);
+  const bool echoes_us = echoes.is_recent(author, heartbeat);
+  const bool is_recent = direct || echoes_us;
   if (!is_recent && peer.reported != kLongAgo) {
     echoes.on_doubted(author, heartbeat);
     return heartbeats.hurry(author);
   }
   if (!heartbeats.on_heartbeat(author, heartbeat, direct, now)) return;
   echoes.on_counted(author, heartbeat);
-  context.peer(author).hears_us = echoes.is_recent(author, heartbeat);
+  context.peer(author).hears_us = echoes_us;
 
   if (is_recent && !heartbeat.note.empty())
     context.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});
