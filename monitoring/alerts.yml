@@ -66,10 +66,17 @@ groups:
           summary: "The downlink, disk or CPU of {{ $labels.member }} sets the network's pace."
 
       - alert: TallyrunMisconduct
-        expr: increase(tallyrun_member_misconduct_total[10m]) > 0
+        expr: increase(tallyrun_member_misconduct_total{kind=~"altered_chunks|malformed_datagrams"}[10m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has seen {{ $labels.kind }} from {{ $labels.member }}."
+
+      - alert: TallyrunMemberStrained
+        expr: tallyrun_member_strained == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} keeps relaying poorly for {{ $labels.instance }}, or asking too much of it."
 
       - alert: TallyrunStoreDamaged
         expr: tallyrun_member_damaged_bytes > 0

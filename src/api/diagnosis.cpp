@@ -82,6 +82,7 @@ Answer who_is_slow(const v1::NodeStatus& status, const Groups& groups) {
   }
   if (!lacking.empty()) add(answer, Concern::kWarning, "Behind on our stream: " + list_text(lacking) + ".");
   name_group(answer, groups, Condition::kSuspect, "Seen to misbehave");
+  name_group(answer, groups, Condition::kStrained, "Relaying poorly or asking too much");
   name_group(answer, groups, Condition::kCongested, "On a congested path");
   if (status.members_size() <= kAllPairsMax)
     name_group(answer, groups, Condition::kRelayed, "Reached only through others");
@@ -121,9 +122,8 @@ Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& sta
   if (static_cast<double>(member.bytes_behind()) > bytes_excused(member.fair_rate(), status)) {
     return Condition::kBehind;
   }
-  const std::uint64_t offences = member.altered_chunks() + member.withheld_chunks() +
-                                 member.malformed_datagrams() + member.excess_requests();
-  if (offences > 0 || member.overstates_capacity()) return Condition::kSuspect;
+  if (member.altered_chunks() > 0 || member.malformed_datagrams() > 0) return Condition::kSuspect;
+  if (member.strained()) return Condition::kStrained;
   if (member.path_congested()) return Condition::kCongested;
   return self || member.direct() ? Condition::kCurrent : Condition::kRelayed;
 }
@@ -135,7 +135,7 @@ Concern concern_of(Condition condition) {
 }
 
 std::string_view name_of(Condition condition) {
-  constexpr std::array kNames{"current", "indirect",    "congested", "suspect",
+  constexpr std::array kNames{"current", "indirect",    "congested", "strained", "suspect",
                               "behind",  "catching up", "silent",    "forked"};
   return kNames[static_cast<std::size_t>(condition)];
 }

@@ -9,7 +9,17 @@
 namespace tallyrun::api {
 
 // From best to worst.
-enum class Condition { kCurrent, kRelayed, kCongested, kSuspect, kBehind, kCatchingUp, kSilent, kForked };
+enum class Condition {
+  kCurrent,
+  kRelayed,
+  kCongested,
+  kStrained,
+  kSuspect,
+  kBehind,
+  kCatchingUp,
+  kSilent,
+  kForked
+};
 enum class Concern { kNone, kWarning, kAlarm };
 
 Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& status);

@@ -60,6 +60,16 @@ TEST_F(Diagnosis, SaysWhoPinsTheLogAndHowLongTheDiskLasts) {
   EXPECT_EQ(answer(2), "Our log is kept for lagos, lima, osaka and 2 more; the disk is full in 2.5 h.");
 }
 
+TEST_F(Diagnosis, SuspectsOnlyOnProof) {
+  member(1).set_altered_chunks(1);
+  for (const int id : {2, 3}) {
+    member(id).set_withheld_chunks(40);
+    member(id).set_excess_requests(9);
+  }
+  member(2).set_strained(true);
+  EXPECT_EQ(answer(2), "Seen to misbehave: lagos. Relaying poorly or asking too much: lima.");
+}
+
 TEST(Wording, NeverRoundsIntoAnExponent) {
   EXPECT_EQ(bytes_text(0), "0 B");
   EXPECT_EQ(bytes_text(999.4), "999 B");

@@ -111,7 +111,9 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("forked", "Whether it has signed two histories.", member.forked());
   add("awaited", "Whether this node's start waits for it.", among(status.waiting_for()));
   add("pins_log", "Whether it keeps the origin log from being trimmed.", among(status.pinned_by()));
-  add("overstates_capacity", "Whether it claims more than it carries.", member.overstates_capacity());
+  add("overstates_capacity", "Whether it has lately carried less than it claims.",
+      member.overstates_capacity());
+  add("strained", "Whether it has lately relayed poorly or asked too much.", member.strained());
   add("round_trip_seconds", "The round trip to it.", member.round_trip_seconds());
   add("uplink_bytes_per_second", "Its measured uplink.", member.uplink_rate());
   add("uplink_used_bytes_per_second", "What it sends.", member.uplink_used_rate());
@@ -130,8 +132,8 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
                                     std::pair{"withheld_chunks", member.withheld_chunks()},
                                     std::pair{"malformed_datagrams", member.malformed_datagrams()},
                                     std::pair{"excess_requests", member.excess_requests()}}) {
-    metrics.add("member_misconduct_total", "What this node has seen it do wrong.", count,
-                {{"member", member.name()}, {"kind", kind}});
+    metrics.add("member_misconduct_total", "What this node has seen. Only altered and malformed are proof.",
+                count, {{"member", member.name()}, {"kind", kind}});
   }
 }
 

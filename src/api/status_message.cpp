@@ -116,6 +116,7 @@ void fill(v1::MemberStatus& message, const multicast::MemberStatus& member) {
   message.set_malformed_datagrams(member.malformed_datagrams);
   message.set_excess_requests(member.excess_requests);
   message.set_overstates_capacity(member.overstates_capacity);
+  message.set_strained(member.strained);
 }
 
 void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {

@@ -70,7 +70,7 @@ struct Context {
     const Rate for_posts = Rate::of(400 * static_cast<double>(group.members.size()), timing.heartbeat);
     const bool granted = to.favours.spend(static_cast<double>(bytes), std::max(report.uplink / 10, for_posts),
                                           timing.liveness(), now);
-    if (!granted) ++to.misconduct.excess_requests;
+    if (!granted) to.misconduct.on_excess_request(now);
     return granted;
   }
 

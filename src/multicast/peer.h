@@ -3,16 +3,10 @@
 #include "measure/core_congestion.h"
 #include "measure/path.h"
 #include "multicast/members/report.h"
+#include "multicast/misconduct.h"
 #include "multicast/wire/quota.h"
 
 namespace tallyrun::multicast {
-
-struct Misconduct {
-  std::uint64_t altered_chunks = 0, withheld_chunks = 0, malformed_datagrams = 0, excess_requests = 0;
-  bool overstates_capacity = false;
-  Instant unused_until = kLongAgo;      // we give it nothing to relay
-  Instant distrusted_until = kLongAgo;  // and we ignore what it relays for others
-};
 
 // What every part of the multicast may know about another member.
 struct Peer {

@@ -42,7 +42,8 @@ Status Multicast::status(Instant now) const {
         .withheld_chunks = peer.misconduct.withheld_chunks,
         .malformed_datagrams = peer.misconduct.malformed_datagrams,
         .excess_requests = peer.misconduct.excess_requests,
-        .overstates_capacity = peer.misconduct.overstates_capacity,
+        .overstates_capacity = peer.misconduct.overstates_capacity(now),
+        .strained = peer.misconduct.is_strained(now),
     });
   }
   return status;

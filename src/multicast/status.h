@@ -22,9 +22,9 @@ struct MemberStatus {
   Rate relayed_for;        // how much of its stream it plans to relay through this node
   bool path_congested = false;
   std::uint64_t bytes_behind = 0;  // how much of its stream is known to exist but is not here yet
-  // Misconduct that this node has seen itself.
+  // What this node has seen itself; misconduct.h says what it proves.
   std::uint64_t altered_chunks = 0, withheld_chunks = 0, malformed_datagrams = 0, excess_requests = 0;
-  bool overstates_capacity = false;
+  bool overstates_capacity = false, strained = false;
 };
 
 enum class Limit { kDemand, kUplinks, kOwnUplink, kDownlink, kOperator };

@@ -54,12 +54,12 @@ void RelayAudit::poll(Instant now) {
   for (; !recent_.empty() && now - recent_.front().at > kWaitForComplaints * context_.timing.horizon;
        recent_.pop_front()) {
     judge(recent_.front(), now);
-    judge_capacity(recent_.front());
+    judge_capacity(recent_.front(), now);
   }
 }
 
 // A stall or a burst of loss hands chunks back too, but only for a moment.
-void RelayAudit::judge_capacity(const Assignment& assignment) {
+void RelayAudit::judge_capacity(const Assignment& assignment, Instant now) {
   Shortfall& shortfall = shortfalls_[assignment.relay];
   shortfall.handed_back += ((assignment.handed_back ? 1 : 0) - shortfall.handed_back) / 20;
   Peer& relay = context_.peer(assignment.relay);
@@ -67,8 +67,8 @@ void RelayAudit::judge_capacity(const Assignment& assignment) {
   if (assignment.at - shortfall.until > kPauseThatEndsASpell * context_.timing.horizon)
     shortfall.since = assignment.at;
   shortfall.until = assignment.at;
-  relay.misconduct.overstates_capacity |=
-      shortfall.until - shortfall.since > kSpellTolerated * context_.timing.horizon;
+  if (shortfall.until - shortfall.since > kSpellTolerated * context_.timing.horizon)
+    relay.misconduct.on_overstated(now);
 }
 
 void RelayAudit::judge(const Assignment& assignment, Instant now) {
@@ -88,8 +88,8 @@ void RelayAudit::judge(const Assignment& assignment, Instant now) {
   if (others.failed >= kFailedOfOthersMax * others.assigned) return;
 
   Peer& relay = context_.peer(assignment.relay);
-  relay.misconduct.withheld_chunks += static_cast<std::uint64_t>(record.failed);
-  relay.misconduct.overstates_capacity |= claims_room(relay);
+  relay.misconduct.on_withheld(static_cast<std::uint64_t>(record.failed), now);
+  if (claims_room(relay)) relay.misconduct.on_overstated(now);
   relay.misconduct.unused_until = now + kShunned * context_.timing.horizon;
   record = {};
 }

@@ -41,7 +41,7 @@ class RelayAudit {
 
   std::deque<Assignment>::iterator first_within(Range range);
   void judge(const Assignment& assignment, Instant now);
-  void judge_capacity(const Assignment& assignment);
+  void judge_capacity(const Assignment& assignment, Instant now);
 
   Context& context_;
   std::deque<Assignment> recent_;

@@ -42,6 +42,14 @@ TEST_F(Audit, ShunsTheRelayWhoseChunksSeveralReceiversAskFor) {
   EXPECT_EQ(shunned(), std::set{kCarol});
 }
 
+// A narrow path from the relay to some receivers looks just like withholding.
+TEST_F(Audit, HoldsNothingAgainstARelayThatHasWorkedForAMinute) {
+  play({kCarol}, 2);
+  const Misconduct& carol = context.peer(kCarol).misconduct;
+  EXPECT_TRUE(carol.is_strained(now) && carol.overstates_capacity(now));
+  EXPECT_FALSE(carol.is_strained(now + 1min) || carol.overstates_capacity(now + 1min));
+}
+
 TEST_F(Audit, DoesNotTakeOneReceiversWord) {
   play({kCarol}, 1);
   EXPECT_TRUE(shunned().empty());

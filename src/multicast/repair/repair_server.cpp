@@ -36,17 +36,14 @@ bool RepairServer::is_flooding(MemberId from, Instant now) {
 void RepairServer::on_request(MemberId from, const Request& request, Instant now) {
   const MemberId origin = request.origin;
   if (request.range.empty()) return;
-  if (is_flooding(from, now)) {
-    ++context_.peer(from).misconduct.excess_requests;
-    return;
-  }
+  if (is_flooding(from, now)) return context_.peer(from).misconduct.on_excess_request(now);
   if (!receiver_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
   int& refusals = clients_[from].refusals_in_a_row;
   if (has_room(from, request.range.size())) {
     refusals = std::max(0, refusals - 2);
     return serve(from, request);
   }
-  if (++refusals > kRefusalsTolerated) ++context_.peer(from).misconduct.excess_requests;
+  if (++refusals > kRefusalsTolerated) context_.peer(from).misconduct.on_excess_request(now);
   context_.send(from, Lack{origin, request.range, /*busy=*/true});
 }
 

@@ -1,0 +1,37 @@
+// What this node holds against another member.
+//
+// Altered chunks and malformed datagrams are proof. The rest are only signs: an honest member on a narrow
+// path or a busy host shows them too. So those make it count as strained, and only for as long as they recur.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tallyrun::multicast {
+
+struct Misconduct {
+  // A shunned relay is tried again within half of this.
+  static constexpr Duration kSignsLast = 60s;
+
+  void on_withheld(std::uint64_t chunks, Instant now) {
+    withheld_chunks += chunks;
+    strained_at = now;
+  }
+  void on_excess_request(Instant now) {
+    ++excess_requests;
+    strained_at = now;
+  }
+  void on_overstated(Instant now) { overstated_at = strained_at = now; }
+
+  bool is_strained(Instant now) const { return now - strained_at < kSignsLast; }
+  bool overstates_capacity(Instant now) const { return now - overstated_at < kSignsLast; }
+
+  std::uint64_t altered_chunks = 0, malformed_datagrams = 0;
+  std::uint64_t withheld_chunks = 0, excess_requests = 0;
+  Instant strained_at = kLongAgo, overstated_at = kLongAgo;
+  Instant unused_until = kLongAgo;      // we give it nothing to relay
+  Instant distrusted_until = kLongAgo;  // and we ignore what it relays for others
+};
+
+}  // namespace tallyrun::multicast
