@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "net/free_ports.h"
+#include "tallyrun/v1/delivery.grpc.pb.h"
 #include "tests/under_load.h"
 
 namespace tallyrun::tests {
@@ -81,6 +82,36 @@ TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWhereItWasCl
   EXPECT_EQ(std::count(read.output.begin(), read.output.end(), '\n'), batches + 1);
   EXPECT_THAT(read.output, testing::HasSubstr(fmt::format("ended before batch {}", batches + 1)));
   ASSERT_TRUE(load_->flows());
+}
+
+TEST(LostRoster, IsNoReasonToDenyAMemberOrAProducer) {
+  Network network{2};
+  ASSERT_TRUE(network.start_all());
+  const std::filesystem::path guest = network.directory() / "guest", key = network.directory() / "second.key";
+  ASSERT_EQ(tallyrun({"member", "create", guest, "--name", "guest", "--address", free_address()}).exit_code,
+            0);
+  ASSERT_EQ(network.edit_roster({"add", guest / "entry.toml"}).exit_code, 0);
+  ASSERT_EQ(network.edit_roster({"remove", "guest"}).exit_code, 0);
+  ASSERT_EQ(network.edit_roster({"add-producer", "node0", "second", "--key", make_key(key)}).exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+
+  network.process(1).signal(SIGSTOP);
+  network.stop(0, SIGKILL);
+  std::filesystem::remove_all(network.directory() / "node0" / "data");
+  network.start(0);
+  const client::Node wiped = client::Node::at({network.member(0).config.api_listen}, 500ms).value();
+  ASSERT_TRUE(eventually([&] { return wiped.status().ok(); }));
+
+  v1::SubscribeRequest request;
+  request.add_origins(2);
+  grpc::ClientContext context;
+  EXPECT_EQ(v1::Delivery::Stub{wiped.channel()}.Subscribe(&context, request)->Finish().error_code(),
+            grpc::UNAVAILABLE);
+  EXPECT_FALSE(absl::IsPermissionDenied(client::Producer::open(wiped, *ledger::read_key_file(key)).status()));
+
+  network.process(1).signal(SIGCONT);
+  ASSERT_TRUE(network.becomes_ready(0));
+  EXPECT_EQ(client::Producer::open(network.api(0), *ledger::read_key_file(key)).status(), absl::OkStatus());
 }
 
 TEST_F(RosterChange, AMemberMovesToAnotherAddress) {

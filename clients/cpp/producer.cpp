@@ -11,8 +11,7 @@ namespace {
 // What a batch takes of the window besides its payload, so that tiny ones are bounded too.
 constexpr std::size_t kBatchOverhead = 1024;
 
-absl::StatusOr<v1::Identity> describe_patiently(const Node& node,
-                                                std::optional<ledger::ProducerId> producer) {
+absl::StatusOr<v1::Identity> describe_patiently(const Node& node, ledger::ProducerId producer) {
   const Instant deadline = Instant::clock::now() + node.timeout();
   while (true) {
     absl::StatusOr<v1::Identity> identity = node.describe(producer);
@@ -21,8 +20,9 @@ absl::StatusOr<v1::Identity> describe_patiently(const Node& node,
   }
 }
 
+// Asking about some producer waits for the node's recovery. Until then its roster may be an old one.
 absl::StatusOr<ledger::ProducerId> find_producer(const Node& node, const ledger::PublicKey& key) {
-  const absl::StatusOr<v1::Identity> identity = describe_patiently(node, std::nullopt);
+  const absl::StatusOr<v1::Identity> identity = describe_patiently(node, ledger::ProducerId{});
   TALLYRUN_TRY(identity);
   for (const v1::Identity::Producer& producer : identity->producers()) {
     if (producer.public_key() == as_text(key)) return static_cast<ledger::ProducerId>(producer.id());

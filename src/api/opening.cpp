@@ -7,6 +7,13 @@
 #include "rpc/convert.h"
 
 namespace tallyrun::api {
+namespace {
+
+bool is_starting(custody::State state) {
+  return state == custody::State::kStarting || state == custody::State::kRecovering;
+}
+
+}  // namespace
 
 absl::Status check_consumer_name(std::string_view name) {
   const auto allowed = [](char letter) {
@@ -39,8 +46,11 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request) {
 
 void Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   for (const MemberId origin : interest_.origins) {
-    if (!engine.roster()->keys_of(origin).empty()) continue;
-    return on_open(absl::NotFoundError("the roster has no member " + std::to_string(index_of(origin))));
+    if (engine.roster()->find_present_or_former(origin) != nullptr) continue;
+    // A node that starts may have lost a newer roster with its disk.
+    const auto code =
+        is_starting(engine.state(now)) ? absl::StatusCode::kUnavailable : absl::StatusCode::kNotFound;
+    return on_open(absl::Status{code, "the roster has no member " + std::to_string(index_of(origin))});
   }
   absl::StatusOr<ledger::Cursor> stored = consumer_.empty() ? ledger::Cursor{} : stored_cursor(engine);
   const bool must_commit =
@@ -80,9 +90,7 @@ absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant 
   const std::vector<MemberId>& origins = interest_.origins;
   if (start_ != v1::SubscribeRequest::START_BEGINNING) {
     const custody::Status status = engine.status(now).custody;
-    if (status.state == custody::State::kStarting || status.state == custody::State::kRecovering) {
-      return absl::UnavailableError("the node is starting: " + status.detail);
-    }
+    if (is_starting(status.state)) return absl::UnavailableError("the node is starting: " + status.detail);
     const bool oldest = start_ == v1::SubscribeRequest::START_OLDEST;
     for (const custody::StreamStatus& stream : status.streams) {
       if (!origins.empty() && !std::binary_search(origins.begin(), origins.end(), stream.origin)) continue;

@@ -162,7 +162,8 @@ def _introduce(node: Node, key):
     deadline = time.monotonic() + node.timeout
     while True:
         try:
-            for producer in node.describe().producers:
+            # Asking about some producer waits for the node's recovery. Until then its roster may be an old one.
+            for producer in node.describe(0).producers:
                 if producer.public_key == bytes(key.verify_key):
                     return producer.id, node.describe(producer.id)
             raise Refused("unknown_producer", "the roster has no such key among this member's producers")
