@@ -121,6 +121,17 @@ class Saving(ClientTest):
         eventually(lambda: not producer._call or producer._call.done(), "the call to break")
         self.assertIsInstance(producer.submit(b"nobody there").exception(PATIENCE), Refused)
 
+    def test_a_kept_number_is_not_called_refused_without_the_nodes_word(self):
+        (member,) = start(lay_out(self, 1))
+        self.producer(member).submit(b"pay", sequence=7).result(PATIENCE)
+        again = self.producer(member, patience=0.2)
+        member.stop()
+        eventually(lambda: not again._call or again._call.done(), "the call to break")
+        self.assertIsInstance(again.submit(b"pay", sequence=7).exception(PATIENCE), OutcomeUnknown)
+        again.close()
+        with self.assertRaises(OutcomeUnknown):
+            again.submit(b"pay", sequence=7)
+
     def test_bad_input_is_refused_and_harms_no_other_batch(self):
         (member,) = start(lay_out(self, 1))
         with self.assertRaisesRegex(Refused, "unknown_producer"):

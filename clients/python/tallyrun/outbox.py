@@ -14,6 +14,8 @@ from .v1.types_pb2 import Batch
 
 _UNAVAILABLE = grpc.StatusCode.UNAVAILABLE.value[0]
 _RESOURCE_EXHAUSTED = grpc.StatusCode.RESOURCE_EXHAUSTED.value[0]
+# These endings do not say whether a number is saved.
+_NO_VERDICT = {"unreachable", "closed", "halted", "too_old"}
 # What Python spends on an entry besides its payload, roughly.
 _ENTRY_BYTES = 2048
 
@@ -35,7 +37,9 @@ class Entry:
         return len(self.payload) + _ENTRY_BYTES
 
     def failure(self, reason: str, message: str) -> Error:
-        return OutcomeUnknown(reason, message, self.sequence) if self.in_doubt else Refused(reason, message)
+        # Under a kept number an earlier process may have saved it, and only the node can rule that out.
+        unknown = self.in_doubt or (self.pinned and reason in _NO_VERDICT)
+        return OutcomeUnknown(reason, message, self.sequence) if unknown else Refused(reason, message)
 
 
 class Outbox:
@@ -99,8 +103,6 @@ class Outbox:
         reason = refusal.reason
         if reason == "already_saved" and (entry.pinned or entry.in_doubt):
             return AlreadySaved(reason, refusal.message)
-        if reason == "too_old" and entry.pinned:
-            return OutcomeUnknown(reason, refusal.message, entry.sequence)
         if reason in ("conflict", "already_saved"):
             # The key's last user still had batches under way. This one can never be saved under that number.
             entry.in_doubt = False

@@ -37,6 +37,7 @@ class Producer:
         both again afterwards. The future's callbacks run on the producer's thread, and must not block or submit.
         """
         entry = Entry(bytes(memoryview(payload)), time.monotonic() + self._patience, pinned=sequence is not None)
+        entry.sequence = sequence or 0
         entry.future.set_running_or_notify_cancel()  # what has been sent cannot be called back
         # gRPC would end the whole call over a far too large one.
         limit = self._identity.payload_bytes_max
@@ -46,7 +47,7 @@ class Producer:
         with self._answered:
             self._answered.wait_for(lambda: self._closed or self._unanswered_bytes < self._window_bytes)
             if self._closed:
-                raise Refused("closed", "the producer is closed")
+                raise entry.failure("closed", "the producer is closed")
             self._outbox.add(entry, sequence)
             self._unanswered_bytes += entry.cost()
             self._sendable.notify_all()
@@ -58,7 +59,7 @@ class Producer:
             return self._answered.wait_for(lambda: self._unanswered_bytes == 0, timeout)
 
     def close(self):
-        """Stops at once. Unanswered batches end as Refused if they were never sent, else as OutcomeUnknown."""
+        """Stops at once. Unanswered batches end as OutcomeUnknown if they were sent or had a `sequence`, else as Refused."""
         with self._answered:
             self._closed = True
             if self._call:
