@@ -26,6 +26,15 @@ Array random_array() {
   return value;
 }
 
+// A key cannot be made again once its public half has been handed out.
+absl::Status sync_name_of(const std::filesystem::path& path, const std::string& failure) {
+  const int directory = ::open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC);
+  if (directory < 0) return absl::ErrnoToStatus(errno, failure);
+  absl::Status status = ::fsync(directory) == 0 ? absl::OkStatus() : absl::ErrnoToStatus(errno, failure);
+  ::close(directory);
+  return status;
+}
+
 }  // namespace
 
 SigningKey SigningKey::generate() { return SigningKey{random_array<Seed>()}; }
@@ -107,7 +116,7 @@ absl::Status write_key_file(const std::filesystem::path& path, const SigningKey&
   const bool written = ::write(file, text.data(), text.size()) == std::ssize(text) && ::fsync(file) == 0;
   absl::Status status = written ? absl::OkStatus() : absl::ErrnoToStatus(errno, failure);
   ::close(file);
-  return status;
+  return status.ok() ? sync_name_of(path, failure) : status;
 }
 
 }  // namespace tallyrun::ledger

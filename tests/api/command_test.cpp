@@ -72,6 +72,16 @@ TEST_F(Command, WaivingLetsAWipedNodeGoOnWithoutADeadMember) {
   EXPECT_THAT(command(0, "submit after").output, HasSubstr("saved as batch 2 "));
 }
 
+TEST(KeygenCommand, SyncsTheKeyAndItsNameBeforeItShowsThePublicHalf) {
+  const node::TemporaryDirectory scratch;
+  const Ran ran =
+      shell(fmt::format("cd {} && ASAN_OPTIONS=detect_leaks=0 strace -qq -y -e trace=/sync {} keygen a.key",
+                        scratch.path().string(), TALLYRUN_PROGRAM));
+  EXPECT_EQ(ran.exit_code, 0);
+  EXPECT_THAT(ran.output,
+              testing::ContainsRegex("a.key>.*" + scratch.path().filename().string() + ">.*[0-9a-f]{64}"));
+}
+
 TEST(RosterCommand, SyncsTheNewRosterBeforeItReplacesTheOld) {
   const Network network{1};
   const Ran ran = shell(
