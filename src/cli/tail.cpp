@@ -43,7 +43,7 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Run& 
 absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v1::NodeStatus& status) {
   v1::SubscribeRequest request;
   std::vector<std::string> names;
-  // A member that has left has only its number.
+  // A number is left to the node, which may yet have to fetch the roster that has it.
   for (const std::string& origin : options.origins) {
     std::uint32_t number = 0;
     absl::SimpleAtoi(origin, &number) ? request.add_origins(number) : names.push_back(origin);

@@ -48,12 +48,14 @@ absl::StatusOr<v1::NodeStatus> Target::await_status(const client::Node& node, In
 }
 
 absl::StatusOr<const v1::MemberStatus*> find_member(const v1::NodeStatus& status, const std::string& name) {
-  const auto matches = [&](const auto& member) {
-    return member.name() == name || std::to_string(member.id()) == name;
-  };
-  for (const auto* members : {&status.members(), &status.former_members()}) {
-    const auto found = std::find_if(members->rbegin(), members->rend(), matches);
-    if (found != members->rend()) return &*found;
+  for (const bool by_number : {false, true}) {
+    const auto matches = [&](const auto& member) {
+      return name == (by_number ? std::to_string(member.id()) : member.name());
+    };
+    for (const auto* members : {&status.members(), &status.former_members()}) {
+      const auto found = std::find_if(members->rbegin(), members->rend(), matches);
+      if (found != members->rend()) return &*found;
+    }
   }
   return absl::NotFoundError("the roster has no member " + name);
 }

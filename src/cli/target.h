@@ -18,7 +18,7 @@ struct Target {
   absl::StatusOr<v1::NodeStatus> await_status(const client::Node& node, Instant deadline) const;
 };
 
-// By name or number, among the present members and then the former, the latest first.
+// By name or else by number, among the present members and then the former, the latest first.
 absl::StatusOr<const v1::MemberStatus*> find_member(const v1::NodeStatus& status, const std::string& name);
 absl::StatusOr<std::vector<MemberId>> find_members(const v1::NodeStatus& status,
                                                    const std::vector<std::string>& names);

@@ -44,6 +44,7 @@ std::optional<std::string> flaw_of(const Member& member) {
   }
   if (!is_plain(member.address, "-_.:[]%", 260)) return "needs an address such as \"example.com:7400\"";
   if (!(member.weight >= 1e-6 && member.weight <= 1e6)) return "needs a weight from 0.000001 to 1000000";
+  if (index_of(member.id) == UINT16_MAX) return "needs an id below 65535";  // or there would be no next
   if (member.keys.empty()) return "needs a key";
   if (!ids_rise(member.producers)) return "needs a different id for each producer, in rising order";
   for (const Producer& producer : member.producers) {

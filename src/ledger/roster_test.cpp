@@ -108,6 +108,11 @@ TEST(Roster, KeepsEveryIdTakenAndNoMemberComesBack) {
   EXPECT_FALSE(succeeds(two, roster_of(2)));
 }
 
+TEST(RosterFile, RefusesAnIdAfterWhichThereIsNoNext) {
+  EXPECT_THAT(complaint_about("id = 1\nname = \"site-1\"", "id = 65535\nname = \"site-1\""),
+              HasSubstr("an id below"));
+}
+
 TEST(RosterFile, ThatNestsWithoutEndDoesNotExhaustTheStack) {
   std::string keys;
   for (int depth = 0; depth < 500'000; ++depth) keys += "a.";
