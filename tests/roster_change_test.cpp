@@ -3,7 +3,6 @@
 #include <csignal>
 
 #include "net/free_ports.h"
-#include "tallyrun/v1/delivery.grpc.pb.h"
 #include "tests/under_load.h"
 
 namespace tallyrun::tests {

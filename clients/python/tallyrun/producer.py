@@ -59,7 +59,7 @@ class Producer:
             return self._answered.wait_for(lambda: self._unanswered_bytes == 0, timeout)
 
     def close(self):
-        """Stops at once. Unanswered batches end as OutcomeUnknown if they were sent or had a `sequence`, else as Refused."""
+        """Stops at once. An unanswered batch is Refused if never sent and without a `sequence`, else OutcomeUnknown."""
         with self._answered:
             self._closed = True
             if self._call:
