@@ -164,6 +164,23 @@ TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
   EXPECT_FALSE(network.status(2).streams[1].forked);
 }
 
+// It needs a stolen key of m0. Once, m0 stored such a checkpoint, and then aborted at every start.
+TEST_F(Liar, CannotMakeANodeTakeAnUnreadableCheckpointOfItsOwn) {
+  network.save(0, 1, "a");
+  const ledger::Tip tip = network.status(0).streams[0].tip;
+  ledger::Checkpoint forged{.origin = member_at(0), .tip = tip, .producers = {0xff}};
+  forged.sign(network.roster->network, test_key(0));
+  const Bytes document = encode(forged);
+  network.node(4).on_liar_polled = [&](const multicast::Actions&) {
+    write(member_at(0), custody::Testimony{.inquiry = {member_at(0)}, .checkpoint = tip.height});
+    write(member_at(0), custody::Piece{member_at(0), tip.height, document.size(), 0, document});
+  };
+  restart(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_GT(network.status(0).counters.malformed_messages, 0);
+  EXPECT_EQ(network.save(0, 1, "a").sequence, 1);
+}
+
 // m0 saves a batch, and gets a new key. The liar has stolen the old one, which the operator has retired.
 class Thief : public Liar {
  protected:

@@ -6,7 +6,7 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
   if (reading_ || now < retry_at_) return false;
   if (!reached_ || *reached_ < checkpoint.tip.offset) {
     std::optional<SavedNumbers> before = SavedNumbers::parse(checkpoint.producers);
-    TALLYRUN_CHECK(before.has_value());  // this node signed it
+    TALLYRUN_CHECK(before.has_value());  // this node made it, or checked it when it came
     retries_ = RetryState{context_.settings.retry_bytes() / RetryState::kBytesPerReceipt, *std::move(before)};
     reached_ = checkpoint.tip.offset;
     seal_ = checkpoint.seal;

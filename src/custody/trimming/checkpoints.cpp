@@ -31,6 +31,11 @@ void set_room_aside(store::Archive& archive, std::size_t record_bytes_max) {
   archive.reserve(kRecord, std::min(record_bytes_max, affordable), Store::kReplicas).IgnoreError();
 }
 
+// Even a signed one may be nonsense, if a key was stolen.
+bool can_go_on_from(const ledger::Checkpoint& own, const ledger::NetworkId& network) {
+  return own.seal.hash(network) == own.tip.hash && SavedNumbers::parse(own.producers).has_value();
+}
+
 }  // namespace
 
 Checkpoints::Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers,
@@ -100,7 +105,8 @@ void Checkpoints::on_want(MemberId peer, const Want& want) {
 // A letter from the origin is as good as its signature, and a thousand members would check a million.
 void Checkpoints::on_fetched(MemberId holder, ByteView document, Instant now) {
   const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(document);
-  if (!checkpoint.ok() || (checkpoint->origin != holder && !is_signed(*checkpoint))) {
+  if (!checkpoint.ok() || (checkpoint->origin != holder && !is_signed(*checkpoint)) ||
+      (checkpoint->origin == context_.self && !can_go_on_from(*checkpoint, context_.network))) {
     ++context_.counters.malformed_messages;
     return;
   }
