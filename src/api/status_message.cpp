@@ -7,11 +7,6 @@
 namespace tallyrun::api {
 namespace {
 
-std::string name_of(const ledger::Roster& roster, MemberId id) {
-  const ledger::Member* member = roster.find_present_or_former(id);
-  return member != nullptr ? member->name : fmt::format("member {}", index_of(id));
-}
-
 v1::Limit to_message(multicast::Limit limit) {
   switch (limit) {
     case multicast::Limit::kDemand:
@@ -139,7 +134,7 @@ void add_members(v1::NodeStatus& message, const engine::Status& status, const le
     if (brief && member.relay_share == 0) continue;
     v1::MemberStatus& added = *(listed[member.id] = message.add_members());
     added.set_id(index_of(member.id));
-    added.set_name(name_of(roster, member.id));
+    added.set_name(roster.name_of(member.id));
     fill(added, member);
   }
   for (const ledger::Member& former : roster.former_members) {
@@ -165,7 +160,7 @@ v1::NodeStatus to_message(const engine::Status& status, const ledger::Roster& ro
                           bool brief) {
   v1::NodeStatus message;
   message.set_member(index_of(self));
-  message.set_member_name(name_of(roster, self));
+  message.set_member_name(roster.name_of(self));
   fill(message, status.multicast);
   fill(message, status.custody);
   add_members(message, status, roster, brief);

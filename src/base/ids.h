@@ -14,6 +14,8 @@ constexpr MemberId member_at(std::size_t index) { return static_cast<MemberId>(i
 
 // A stream is its origin's encoded blocks, back to back. An offset counts bytes from its beginning.
 using Offset = std::uint64_t;
+// Far beyond any stream, yet sums of a few cannot overflow.
+inline constexpr Offset kOffsetMax = Offset{1} << 60;
 
 // The bytes from `begin` up to, but without, `end`.
 struct Range {

@@ -38,11 +38,6 @@ std::optional<MemberId> Context::random_live_peer(Instant now) {
   return std::nullopt;
 }
 
-std::string Context::name_of(MemberId member) const {
-  const ledger::Member* entry = roster->find_present_or_former(member);
-  return entry != nullptr ? entry->name : fmt::format("member {}", index_of(member));
-}
-
 std::string Context::names_of(std::span<const MemberId> members) const {
   constexpr std::size_t kNamesMax = 8;
   std::string text;

@@ -44,7 +44,7 @@ struct Context {
   // Nothing if a few draws find none.
   std::optional<MemberId> random_live_peer(Instant now);
 
-  std::string name_of(MemberId member) const;
+  std::string name_of(MemberId member) const { return roster->name_of(member); }
   std::string names_of(std::span<const MemberId> members) const;
   void inform(std::string_view topic, std::string text);
   void warn(std::string_view topic, std::string text);

@@ -4,9 +4,6 @@
 namespace tallyrun::ledger {
 namespace {
 
-// No stream gets this far. A node that jumped further could not tell its peers what it holds.
-constexpr std::uint64_t kPlaceMax = std::uint64_t{1} << 60;
-
 Bytes encode_contents(const Checkpoint& checkpoint) {
   Bytes bytes;
   Writer writer{bytes};
@@ -41,7 +38,8 @@ absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes) {
   Reader reader{bytes};
   Checkpoint checkpoint{.origin = member_at(reader.varint(UINT16_MAX)), .tip = read_tip(reader)};
   const Tip& tip = checkpoint.tip;
-  if (std::max({tip.offset, tip.height, tip.next_sequence}) > kPlaceMax) reader.fail();
+  // A node that jumped further could not tell its peers what it holds.
+  if (std::max({tip.offset, tip.height, tip.next_sequence}) > kOffsetMax) reader.fail();
   const ByteView producers = reader.sized_bytes();
   checkpoint.producers.assign(producers.begin(), producers.end());
   checkpoint.seal = read_seal(reader);

@@ -109,6 +109,11 @@ std::span<const PublicKey> Roster::keys_of(MemberId id) const {
   return member->keys;
 }
 
+std::string Roster::name_of(MemberId id) const {
+  const Member* member = find_present_or_former(id);
+  return member ? member->name : fmt::format("member {}", index_of(id));
+}
+
 MemberId Roster::next_member_id() const {
   std::size_t next = 0;
   for (const auto* list : {&members, &former_members}) {

@@ -72,6 +72,7 @@ struct Roster {
   const Member* find_present_or_former(MemberId id) const;
   // Of a present or former member, without the retired ones; empty for a stranger.
   std::span<const PublicKey> keys_of(MemberId id) const;
+  std::string name_of(MemberId id) const;  // "member 7" for a stranger
   MemberId next_member_id() const;
 
   Digest digest() const;

@@ -9,9 +9,6 @@
 
 namespace tallyrun::multicast {
 
-// Far beyond any stream, yet sums of a few cannot overflow.
-inline constexpr Offset kOffsetMax = Offset{1} << 60;
-
 // A quantity from 0 to 2^46 in two bytes, on a logarithmic scale with steps of 0.05%.
 inline constexpr double kStepsPerDoubling = 1400;
 
