@@ -67,8 +67,10 @@ std::optional<Passage> Path::on_echo(const Stamp::Echo& echo, Tick replied, Inst
   outbound_.bound(queues, arrived);
   if (last_echo_) {
     passage.received = growth(last_echo_->received, echo.received);
-    passage.lost = growth(last_echo_->lost, echo.lost);
+    passage.lost = growth(lost_most_, echo.lost);
   }
+  // A stamp that overtakes datagrams has them counted as lost, until they come. Only a new high is news.
+  if (!last_echo_ || passage.lost > 0) lost_most_ = echo.lost;
   last_echo_ = echo;
   return passage;
 }

@@ -74,6 +74,7 @@ class Path {
   Instant confirmed_ = kLongAgo;
   std::uint64_t echoes_ = 0;
   std::uint32_t received_ = 0, lost_ = 0;
+  std::uint32_t lost_most_ = 0;  // of ours, that the peer has told of
   std::optional<Stamp::Echo> to_echo_, last_echo_;
 };
 

@@ -41,6 +41,21 @@ TEST(Path, MeasuresTheRoundTripAndEachWaysQueueWhateverTheClocksShow) {
   }
 }
 
+TEST(Path, DoesNotTakeOvertakenDatagramsForLostOverAndOver) {
+  Ends ends;
+  const auto lost = [&] { return ends.exchange(40ms, 60ms).outbound.value().lost; };
+  double phantoms = lost();
+  for (int train = 0; train < 100; ++train) {
+    ends.far.on_datagram(5);
+    phantoms += lost();
+    for (int late = 0; late < 5; ++late) ends.far.on_datagram(-1);
+    phantoms += lost();
+  }
+  EXPECT_EQ(phantoms, 5);
+  ends.far.on_datagram(20);
+  EXPECT_EQ(lost(), 15);
+}
+
 TEST(Path, SeesNoQueueInDriftingClocksOrWrappingTicks) {
   for (const double drift : {-1e-4, 1e-4}) {
     Ends ends{.drift = drift};
