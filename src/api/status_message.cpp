@@ -1,7 +1,5 @@
 #include "api/status_message.h"
 
-#include <fmt/core.h>
-
 #include "rpc/convert.h"
 
 namespace tallyrun::api {
