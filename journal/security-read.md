@@ -44,6 +44,24 @@ test passed because it saved until the heights met. A recovery with a waiver now
 The echo costs four bytes a heartbeat, and no hashing. A clock in the tag would have cost none, but nodes trust no clock. Were the echo required of
 a member's very first heartbeat too, a thousand members would need another five seconds to find each other; so that one counts, without its note.
 
+## A second read
+
+All of `src` but `measure` and `plan`, and both clients. It found nothing in the stores or the transport. What it found lay at the edges, where
+the fault simulator does not reach.
+
+| what was wrong | now | test |
+| --- | --- | --- |
+| With a stolen key, a member could hand a starting node a checkpoint of its own stream that it stored, could not read, and aborted on | checked when it comes | `Liar.CannotMakeANodeTake…` |
+| A wiped node, back on the roster in its file, told a subscriber that a member had never existed, and a producer that its key was unknown. Clients take both as final | they wait for the recovery | `LostRoster.…` |
+| The Python producer said "refused" of a batch with a kept number when it could not reach the node, though an earlier process may have saved it | "outcome unknown" | `python_client_test.py` |
+| A member could write a weight into its own entry, which the operator then signed unawares | refused | `Joining.AMemberCannotSlip…` |
+| A new key's file was synced, but not its name | both | `KeygenCommand.…` |
+| Status called honest members suspect until a restart. Chunks that do not arrive, and too many requests, counted like proof | [strained](../docs/monitoring.md), for a minute | `Diagnosis.SuspectsOnlyOnProof` |
+
+The last was seen on separate machines, whose links were narrowed for each region apart. A relay's chunks then go missing in one region, two
+receivers there ask the origin, and that is all that the origin ever sees of withholding. This follows from the code; the run was not repeated.
+Such a relay is still avoided for a while, which is right whatever the cause.
+
 ## Left, and stated in [the threat model](../docs/guarantees.md#threat-model)
 
 - **Relays do not police an origin's share.** A member that ignores its share can as well flood the others' downlinks itself, so a rule in the

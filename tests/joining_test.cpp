@@ -66,6 +66,16 @@ TEST(Joining, ATamperedRosterIsRefusedUntilTheOperatorSignsItKnowingly) {
   EXPECT_TRUE(network.publish_roster(0));
 }
 
+TEST(Joining, AMemberCannotSlipAWeightIntoItsEntry) {
+  Network network{1};
+  const std::filesystem::path home = network.directory() / "greedy";
+  ASSERT_EQ(tallyrun({"member", "create", home, "--name", "greedy", "--address", "127.0.0.1:1"}).exit_code,
+            0);
+  std::string text = node::read_text_file(home / "entry.toml").value();
+  std::ofstream{home / "entry.toml"} << text.insert(text.find("key = "), "weight = 1000\n");
+  EXPECT_THAT(network.edit_roster({"add", home / "entry.toml"}).output, HasSubstr("claims a weight"));
+}
+
 TEST(Doctor, PassesAHealthyNetworkAndNamesAPeerThatIsDown) {
   Network network{3};
   ASSERT_TRUE(network.start_all());

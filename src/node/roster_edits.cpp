@@ -20,6 +20,11 @@ absl::StatusOr<Named*> find_named(std::vector<Named>& all, std::string_view kind
 
 absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
   TALLYRUN_TRY(net::parse_address(entry.address));
+  if (entry.weight != 1) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the entry of {} claims a weight; take that out, and grant any with `roster set --weight`",
+        entry.name));
+  }
   entry.id = roster.next_member_id();
   roster.members.push_back(std::move(entry));
   return absl::OkStatus();
