@@ -57,6 +57,8 @@ Output Engine::poll(Instant now) {
   return output;
 }
 
+void Engine::on_sent(Instant began, Instant now) { parts_->multicast.on_sent(began, now); }
+
 Instant Engine::next_deadline() const { return parts_->next_deadline(); }
 
 Duration Engine::gather_time() const { return parts_->multicast.gather_time(); }

@@ -58,6 +58,8 @@ class Engine {
 
   void on_datagram(const multicast::Arrival& arrival, Instant now);
   [[nodiscard]] Output poll(Instant now);
+  // The trains of all polls since `began` have been sent. For a caller that may be kept waiting for a core.
+  void on_sent(Instant began, Instant now);
   Instant next_deadline() const;
   // How long a trickle of datagrams may be left to gather before they are handed in.
   Duration gather_time() const;

@@ -19,7 +19,24 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
     if (extent.durable != extent.end) disks.hurry();
   }
   correspondent.hurried = note.hurry;
+  // A start that is still asking has not had our answer. Two that hurry would repeat theirs for ever.
+  if (note.claim && !note.claim->settled && !headline.hurry) correspondent.sent_at_once = false;
   if (note.hurry) post_note(peer, true);
+  if (!std::exchange(correspondent.heard, true)) on_first_note(peer, now);
+}
+
+// Through a courier, a note counts only once its heartbeat can echo one of the peer's. So far ours could not.
+void Parts::on_first_note(MemberId peer, Instant now) {
+  if (headline.hurry && startup.awaits(peer)) multicast.repeat_note(peer);
+  reminders.begin(context.periods, now);
+}
+
+void Parts::remind_silent_peers(Instant now) {
+  if (now < reminders.next_deadline()) return;
+  std::vector<MemberId> silent = context.peers;
+  std::erase_if(silent, [&](MemberId peer) { return !headline.hurry || !startup.awaits(peer); });
+  if (!reminders.take_turn(silent.size(), context.peers.size(), context.periods, now)) return;
+  for (const MemberId peer : silent) multicast.repeat_note(peer);
 }
 
 void Parts::on_report(MemberId peer, const custody::Note& note, Instant now) {

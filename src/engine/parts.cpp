@@ -78,6 +78,7 @@ void Parts::advance(Instant now) {
   checkpoints.poll(now);
   disks.poll(now);
   post_headline(now);
+  remind_silent_peers(now);
   // Were it read here and then lost with the disk, its sequence would be used again.
   if (service) feed.offer(context.self, std::min(saver.published(), spread.received_by_any()));
 }
@@ -112,10 +113,10 @@ void Parts::keep_lease(Instant now) {
 }
 
 Instant Parts::next_deadline() const {
-  return std::min({tick_at, service ? service->raise_at : kNever, multicast.next_deadline(),
-                   startup.next_deadline(), intake.next_deadline(), saver.next_deadline(),
-                   spread.next_deadline(), keeper.next_deadline(), checkpoints.next_deadline(),
-                   disks.next_deadline()});
+  return std::min({tick_at, reminders.next_deadline(), service ? service->raise_at : kNever,
+                   multicast.next_deadline(), startup.next_deadline(), intake.next_deadline(),
+                   saver.next_deadline(), spread.next_deadline(), keeper.next_deadline(),
+                   checkpoints.next_deadline(), disks.next_deadline()});
 }
 
 // Candidates come first, because a note may void them.

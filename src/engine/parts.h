@@ -5,6 +5,7 @@
 #include "custody/keeping/disks.h"
 #include "custody/saving/intake.h"
 #include "custody/starting/lease.h"
+#include "custody/starting/reminders.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
 #include "custody/trimming/trimmer.h"
@@ -33,12 +34,14 @@ struct Parts {
 
   // notes.cpp
   void on_note(MemberId peer, const custody::Note& note, Instant now);
+  void on_first_note(MemberId peer, Instant now);
   void on_report(MemberId peer, const custody::Note& note, Instant now);
   void on_late_news(MemberId peer, const custody::Note& note, Instant now);
   custody::Note note_for(MemberId peer) const;
   void post_note(MemberId peer, bool urgent);
   void post_notes();
   void post_headline(Instant now);
+  void remind_silent_peers(Instant now);
   void choose_prompt_peers(Instant now);
 
   // status.cpp
@@ -70,6 +73,7 @@ struct Parts {
   custody::Checkpoints checkpoints{context, parcels, receiver, consumers, on_evidence};
   custody::Witness witness{context, keeper, receiver, fences, checkpoints, on_evidence};
   custody::Startup startup{context, keeper, receiver, checkpoints, consumers, witness, retries};
+  custody::Reminders reminders;
   custody::Lease lease;
   custody::Spread spread{context, retries};
   custody::Trimmer trimmer{context, keeper, saver, spread, consumers, checkpoints};
@@ -86,7 +90,7 @@ struct Parts {
     Bytes note;  // the last that was posted
     bool sent_at_once = false;
     ledger::Incarnation settled_on = 0;
-    bool hurried = false, wants_prompt = false;
+    bool heard = false, hurried = false, wants_prompt = false;
   };
   Headline headline;
   std::vector<Correspondent> correspondents;  // by member
@@ -100,7 +104,7 @@ struct Parts {
     bool was_leased = false;
   };
   std::optional<Service> service;
-  bool first_start = keeper.latest().counter == 0;
+  bool first_start = keeper.latest().counter == 0 && !keeper.latest().recovering;
   bool retiring = false;
   Instant tick_at, choose_at;
   Instant awaited_at = kLongAgo;

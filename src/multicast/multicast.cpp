@@ -20,6 +20,8 @@ Actions Multicast::poll(Instant now) {
   return std::exchange(parts_->context.actions, {});
 }
 
+void Multicast::on_sent(Instant began, Instant now) { parts_->links.on_sent(began, now); }
+
 Instant Multicast::next_deadline() const { return parts_->next_deadline(); }
 
 // In a large network every node gets a steady trickle. Nobody waits for one that is no hub, and its wait is
@@ -108,6 +110,10 @@ bool Multicast::retired(Instant now) const {
 void Multicast::set_note(MemberId peer, Bytes note, bool urgent) {
   TALLYRUN_CHECK(note.size() <= kNoteBytesMax);
   if (parts_->context.knows(peer)) parts_->heartbeats.set_note(peer, std::move(note), urgent);
+}
+
+void Multicast::repeat_note(MemberId peer) {
+  if (parts_->context.knows(peer)) parts_->heartbeats.hurry(peer);
 }
 
 void Multicast::send_letter(MemberId peer, Bytes text) {

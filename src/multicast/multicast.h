@@ -26,6 +26,8 @@ class Multicast {
   void set_group(Group group, Instant now);
   void on_datagram(const Arrival& arrival, Instant now);
   [[nodiscard]] Actions poll(Instant now);
+  // The trains of all polls since `began` have been sent. For a caller that may be kept waiting for a core.
+  void on_sent(Instant began, Instant now);
   Instant next_deadline() const;
   // How long a trickle of datagrams may be left to gather before they are handed in.
   Duration gather_time() const;
@@ -74,6 +76,8 @@ class Multicast {
   // The note goes out with every heartbeat to that peer until it is replaced; if `urgent`, also at once.
   // Keep it to a few dozen bytes: all pairs exchange one.
   void set_note(MemberId peer, Bytes note, bool urgent);
+  // Sends the note at once, although it has been sent before.
+  void repeat_note(MemberId peer);
   // Sent once, best effort.
   void send_letter(MemberId peer, Bytes text);
   // A quarter of a second in a small network, and several seconds among a thousand members.

@@ -72,6 +72,7 @@ struct Multicast::Parts {
   const Instant started;
   Instant replan_due;
   Instant rates_due = kNever;
+  std::size_t neighbours_planned_for = 0;
   Instant awake_by = kNever;
   Instant uplink_collapsed = kLongAgo;
   Instant alarmed = kLongAgo;

@@ -38,6 +38,8 @@ struct Timing {
   Duration probe_interval() const { return horizon / 10; }
   Duration link_queue_tolerated() const { return std::max<Duration>(horizon / 36, 5ms); }
   Duration relay_softness() const { return horizon / 12; }
+  // Between batches of what cannot wait for a heartbeat. It does not grow with a large network's long ones.
+  Duration haste() const { return std::min<Duration>(heartbeat / 10, 60ms); }
   Duration liveness() const { return 4 * heartbeat + horizon; }
 };
 

@@ -39,6 +39,7 @@ void Loop::run(const std::stop_token& stop) {
     const Instant now = clock_now();
     const engine::Output output = engine_.poll(now);
     transport_.send(output.trains, now);
+    if (!output.trains.empty()) engine_.on_sent(began, clock_now());
     lanes_.end_turn();
     after_poll_(output, now);
 

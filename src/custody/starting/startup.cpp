@@ -61,6 +61,7 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   if (note.promised != incarnation() || !note.answer) return;
 
   if (note.answer->end > end().offset) distrust(peer, now);
+  if (awaits(peer)) survey_at_ = std::min(survey_at_, now + context_.periods.round_trip / 4);
   survey_.add(peer, {*note.answer, note.counter_synced, note.roster_version, now});
   checkpoints_.on_heard_of(context_.self, note.answer->checkpoint, peer, now);
 }

@@ -33,6 +33,7 @@ class Startup {
   bool settled() const { return phase_ == Phase::kSettled; }
   // Of the last block that it has adopted.
   const ledger::Seal& seal() const { return replay_.seal(); }
+  bool awaits(MemberId peer) const { return phase_ == Phase::kSurveying && !survey_.has_heard(peer); }
   bool ignores(MemberId peer) const { return overruled_.contains(peer); }
   // Says what it waits for.
   void report(Status& status, Instant now) const;

@@ -30,6 +30,7 @@ class Survey {
   };
 
   void add(MemberId peer, const Reply& reply) { replies_[peer] = reply; }
+  bool has_heard(MemberId peer) const { return replies_.contains(peer); }
   void confirm(Landmark landmark) { confirmed_.insert(landmark); }
   void waive(MemberId peer) { waived_.insert(peer); }
   void unwaive(MemberId peer) { waived_.erase(peer); }

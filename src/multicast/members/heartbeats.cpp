@@ -37,10 +37,6 @@ void Heartbeats::set_note(MemberId peer, Bytes note, bool urgent) {
   if (urgent) hurry(peer);
 }
 
-void Heartbeats::hurry(MemberId peer) {
-  if (!std::exchange(correspondents_[index_of(peer)].hurried, true)) hurried_.push_back(peer);
-}
-
 void Heartbeats::hurry_all() {
   for (const Group::Member& member : context_.group.members) hurry(member.id);
 }
@@ -99,16 +95,12 @@ void Heartbeats::poll(Instant now) {
     const Duration step = scaled(period, static_cast<double>(batch) / static_cast<double>(members.size()));
     round_due_ = std::max(round_due_, now - step) + step;
   }
-  if (hurried_.empty() || now < hurry_due_) return;
-  for (const MemberId peer : std::exchange(hurried_, {})) {
-    if (correspondents_[index_of(peer)].hurried) send(peer, true, now);
-  }
-  hurry_due_ = now + period / 10;
+  for (const MemberId peer : hurried_.take_due(context_.timing, now)) send(peer, true, now);
 }
 
 void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   Correspondent& known = correspondents_[index_of(to)];
-  urgent |= std::exchange(known.hurried, false);
+  urgent |= hurried_.remove(to);
   if (to == context_.self() || !context_.knows(to)) return;
   const Peer& peer = context_.peer(to);
   Heartbeat heartbeat{

@@ -20,13 +20,13 @@ class Heartbeats {
 
   void set_note(MemberId peer, Bytes note, bool urgent);
   // For news that should not wait for its turn.
-  void hurry(MemberId peer);
+  void hurry(MemberId peer) { hurried_.add(peer); }
   void hurry_all();
   // Takes in the report. False if the heartbeat is older than one already heard.
   bool on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
 
   void poll(Instant now);
-  Instant next_deadline() const { return std::min(round_due_, hurried_.empty() ? kNever : hurry_due_); }
+  Instant next_deadline() const { return std::min(round_due_, hurried_.next_deadline()); }
 
  private:
   struct RunLeft {
@@ -35,7 +35,6 @@ class Heartbeats {
   };
   struct Correspondent {
     Bytes note;
-    bool hurried = false;
     std::uint64_t serial_sent = 0;
     std::optional<std::uint32_t> run;
     std::uint64_t serial_heard = 0;
@@ -55,8 +54,7 @@ class Heartbeats {
   std::vector<Correspondent> correspondents_;
   std::size_t turn_ = 0;
   Instant round_due_;
-  std::vector<MemberId> hurried_;
-  Instant hurry_due_ = kLongAgo;
+  Hurried hurried_;
 };
 
 }  // namespace tallyrun::multicast

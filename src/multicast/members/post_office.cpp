@@ -12,8 +12,16 @@ void PostOffice::on_group() {
   for (Address& address : addresses_) address.key.reset();
 }
 
+// A path counts as direct for five heartbeats, though its far end may have restarted and lost the keys.
+bool PostOffice::is_talking(const Peer& peer, Instant now) const {
+  return now - peer.heard < context_.timing.heartbeat + context_.timing.horizon;
+}
+
+// A hub that has fallen silent may be back as none. If all wrote to it, it would have to dial them all.
 bool PostOffice::writes_directly(const Peer& peer, Instant now) const {
-  return context_.report.terms || (peer.report.terms && context_.is_live(peer, now));
+  if (context_.report.terms) return true;
+  const bool fell_silent = context_.is_direct(peer, now) && !is_talking(peer, now);
+  return peer.report.terms && context_.is_live(peer, now) && !fell_silent;
 }
 
 void PostOffice::send(MemberId to, Post::Kind kind, ByteView body, bool urgent, Instant now) {
@@ -23,7 +31,7 @@ void PostOffice::send(MemberId to, Post::Kind kind, ByteView body, bool urgent, 
     context_.send(to, Post{.kind = kind, .body = body});
     hand_over(to);
   }
-  if (directly && context_.is_direct(peer, now)) return;
+  if (directly && context_.is_direct(peer, now) && (is_small(context_) || is_talking(peer, now))) return;
   if (const std::optional<MemberId> courier = courier_to(to, now)) {
     context_.send(*courier, Post{kind, Post::Route::kToCourier, urgent, to,
                                  tag(context_.self(), to, kind, body), body});
@@ -32,8 +40,7 @@ void PostOffice::send(MemberId to, Post::Kind kind, ByteView body, bool urgent, 
 
 bool PostOffice::can_carry(MemberId courier, MemberId to, Instant now) const {
   const Peer& peer = context_.peer(courier);
-  const bool talking = now - peer.heard < context_.timing.heartbeat + context_.timing.horizon;
-  return courier != to && talking && context_.is_direct(peer, now);
+  return courier != to && is_talking(peer, now) && context_.is_direct(peer, now);
 }
 
 // A member's nearest hub; for a hub, whoever last brought it a post from there; or else anyone who can.
@@ -105,9 +112,7 @@ void PostOffice::carry(MemberId author, const Post& post, Instant now) {
                              Bytes(post.body.begin(), post.body.end())});
   address.parcel_bytes += size;
   if (is_small(context_)) return hand_over(to);
-  if (!post.urgent || std::find(hurried_.begin(), hurried_.end(), to) != hurried_.end()) return;
-  if (hurried_.empty()) hurry_due_ = now + context_.timing.heartbeat / 10;
-  hurried_.push_back(to);
+  if (post.urgent) hurried_.add(to);
 }
 
 void PostOffice::hand_over(MemberId to) {
@@ -121,8 +126,7 @@ void PostOffice::hand_over(MemberId to) {
 }
 
 void PostOffice::poll(Instant now) {
-  if (now < next_deadline()) return;
-  for (const MemberId to : std::exchange(hurried_, {})) hand_over(to);
+  for (const MemberId to : hurried_.take_due(context_.timing, now)) hand_over(to);
 }
 
 }  // namespace tallyrun::multicast

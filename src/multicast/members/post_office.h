@@ -5,6 +5,7 @@
 #pragma once
 
 #include "multicast/context.h"
+#include "multicast/members/hurried.h"
 
 namespace tallyrun::multicast {
 
@@ -26,7 +27,7 @@ class PostOffice {
   std::optional<Delivery> on_post(MemberId from, const Post& post, Instant now);
 
   void poll(Instant now);
-  Instant next_deadline() const { return hurried_.empty() ? kNever : hurry_due_; }
+  Instant next_deadline() const { return hurried_.next_deadline(); }
 
  private:
   struct Parcel {
@@ -40,6 +41,7 @@ class PostOffice {
     std::size_t parcel_bytes = 0;
   };
 
+  bool is_talking(const Peer& peer, Instant now) const;
   bool can_carry(MemberId courier, MemberId to, Instant now) const;
   std::optional<MemberId> courier_to(MemberId to, Instant now);
   std::uint64_t tag(MemberId author, MemberId addressee, Post::Kind kind, ByteView body);
@@ -48,8 +50,7 @@ class PostOffice {
 
   Context& context_;
   std::vector<Address> addresses_;
-  std::vector<MemberId> hurried_;
-  Instant hurry_due_ = kNever;
+  Hurried hurried_;
 };
 
 }  // namespace tallyrun::multicast

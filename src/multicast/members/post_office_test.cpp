@@ -106,14 +106,31 @@ TEST(Courier, InALargeNetworkHoldsNoMoreThanADatagramForAnAddressee) {
   EXPECT_EQ(network.bob.context.take<Post>(kCarol).size(), 12);
 }
 
-TEST(Courier, InALargeNetworkHandsOverWhatIsUrgentWithinPartOfAHeartbeat) {
+TEST(Courier, InALargeNetworkHandsOverWhatIsUrgentAtOnceAndBundlesWhatFollows) {
   Courier network{200};
+  network.bob.context.timing.heartbeat = 5s;
   network.hand_to_bob(/*urgent=*/true);
-  const Instant due = network.bob.office.next_deadline();
-  EXPECT_LT(due, kStart + network.bob.context.timing.heartbeat / 5);
-  network.bob.office.poll(due);
+  network.bob.office.poll(kStart);
   EXPECT_EQ(network.bob.context.take<Post>(kCarol).size(), 1);
   EXPECT_EQ(network.bob.office.next_deadline(), kNever);
+
+  for (int post = 0; post < 3; ++post) {
+    network.hand_to_bob(/*urgent=*/true);
+    network.bob.office.poll(kStart);
+  }
+  EXPECT_EQ(network.bob.office.next_deadline(), kStart + 60ms);
+  network.bob.office.poll(kStart + 60ms);
+  EXPECT_EQ(network.bob.context.take<Post>(kCarol).size(), 3);
+}
+
+TEST(PostOffice, WritesToAHubThatHasFallenSilentOnlyThroughAnother) {
+  Member ann{200, kAnn};
+  const Instant now = kStart + 3 * ann.context.timing.heartbeat;
+  ann.context.meet(kCarol, kStart);
+  ann.context.meet(kBob, now);
+  ann.office.send(kCarol, Post::Kind::kLetter, kText, false, now);
+  EXPECT_TRUE(ann.context.take<Post>(kCarol).empty());
+  EXPECT_EQ(ann.context.take<Post>(kBob).size(), 1);
 }
 
 }  // namespace

@@ -114,13 +114,18 @@ double Grants::correction(const Standing& relay) const {
   return std::exp(-std::min(kCorrectionMax, exponent));
 }
 
+// What a new hub fans out, those whom it has not met miss until they hear its heartbeat.
+Duration Grants::own_queue(Instant now) const {
+  const bool is_meeting = context_.report.terms && !context_.relays_for_others;
+  return own_relay_.queue() + own_relay_.doubt(now) + (is_meeting ? context_.timing.heartbeat : 0s);
+}
+
 MemberId Grants::quickest(Instant now) const {
   MemberId best = context_.self();
   Duration soonest = Duration::max();
   for (const auto& [id, route] : routes_) {
     if (!route.usable) continue;
-    const Duration queue =
-        id == context_.self() ? own_relay_.queue() + own_relay_.doubt(now) : context_.peer(id).relay_queue;
+    const Duration queue = id == context_.self() ? own_queue(now) : context_.peer(id).relay_queue;
     const Duration arrival = route.backlog.rate().time_for(route.backlog.debt(now)) + queue + route.distance;
     if (arrival >= soonest) continue;
     soonest = arrival;

@@ -66,9 +66,11 @@ void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant no
   if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
 
   if (!news.outbound) return;
-  uplink_gauge_.on_passage(*news.outbound);
+  measure::Passage passage = *news.outbound;
+  passage.queue -= std::min(passage.queue, hold_ups_.of(passage.sent));
+  uplink_gauge_.on_passage(passage);
   const bool edges_fine = now - uplink_.congested_at() > timing.horizon && !from.report.downlink_congested;
-  from.core.on_passage(*news.outbound, edges_fine, loss_ambient_, 3 * timing.link_queue_tolerated());
+  from.core.on_passage(passage, edges_fine, loss_ambient_, 3 * timing.link_queue_tolerated());
 }
 
 void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {

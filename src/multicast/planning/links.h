@@ -3,6 +3,7 @@
 
 #include "measure/capacity.h"
 #include "measure/downlink_gauge.h"
+#include "measure/hold_ups.h"
 #include "measure/host_limit.h"
 #include "measure/meter.h"
 #include "measure/uplink_gauge.h"
@@ -18,6 +19,7 @@ class Links {
   void on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant now);
   // `waited`: from a block's last byte until it was verified and stored.
   void on_accepted(std::size_t bytes, Duration waited, Instant now);
+  void on_sent(Instant began, Instant now) { hold_ups_.on_sent(began, now); }
   // While this process did not run, queues and losses piled up that were no link's fault.
   void on_woken(Instant now);
 
@@ -48,6 +50,7 @@ class Links {
   measure::Capacity uplink_, downlink_;
   measure::UplinkGauge uplink_gauge_;
   measure::DownlinkGauge downlink_gauge_;
+  measure::HoldUps hold_ups_;
   std::vector<MemberId> witnesses_;
   Instant probe_due_;
   Duration probe_interval_{};

@@ -81,6 +81,8 @@ void Planner::choose_relays(const plan::OwnRelay& own, double load, Instant now)
     return std::none_of(offers.begin(), offers.end(),
                         [&](auto& offer) { return offer.relay == share.relay; });
   });
+  // Sending to everyone was only for want of relays, and would take a key exchange with each.
+  if (!context_.report.terms && plan_.share_of(context_.self()) == 1) plan_.shares.clear();
   plan_.shares = plan::follow(plan_.shares, std::move(ideal), load);
 }
 

@@ -5,9 +5,11 @@
 namespace tallyrun::multicast {
 
 void Multicast::Parts::replan(Instant now) {
-  const bool whole = now >= replan_due;
   const bool was_alone = context.neighbours.empty();
   survey_network(context, now);
+  // While it is meeting the hubs, a newcomer has neither relays for its stream nor all that they have sent.
+  const bool has_met_many = !context.report.terms && context.neighbours.size() > 2 * neighbours_planned_for;
+  const bool whole = now >= replan_due || has_met_many;
   if (was_alone && !context.neighbours.empty()) {
     // Among a thousand members, waiting for our turn to tell and to ask would take many seconds.
     heartbeats.hurry_all();
@@ -21,6 +23,7 @@ void Multicast::Parts::replan(Instant now) {
     receiver.shed(now);
     gossip.ask();
     replan_due = now + context.timing.heartbeat;
+    neighbours_planned_for = context.neighbours.size();
   }
   rates_due = kNever;
   if (!flood.is_losing()) receiver.set_patience(chunk_patience(context, now), now);
