@@ -15,14 +15,18 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
   correspondent.wants_prompt = note.prompt;
   if (note.hurry) {
     keeper.hurry(now);
-    const store::Extent extent = archive->extent(peer);
-    if (extent.durable != extent.end) disks.hurry();
+    hurry_sync_of(peer);
   }
   correspondent.hurried = note.hurry;
   // A start that is still asking has not had our answer. Two that hurry would repeat theirs for ever.
   if (note.claim && !note.claim->settled && !headline.hurry) correspondent.sent_at_once = false;
   if (note.hurry) post_note(peer, true);
   if (!std::exchange(correspondent.heard, true)) on_first_note(peer, now);
+}
+
+void Parts::hurry_sync_of(MemberId origin) {
+  const store::Extent extent = archive->extent(origin);
+  if (extent.durable != extent.end) disks.hurry();
 }
 
 // Through a courier, a note counts only once its heartbeat can echo one of the peer's. So far ours could not.
@@ -101,6 +105,16 @@ void Parts::post_note(MemberId peer, bool urgent) {
 
 void Parts::post_notes() {
   for (const MemberId peer : context.peers) post_note(peer, correspondents[index_of(peer)].hurried);
+}
+
+// While members start, all others write again and again, and each write concerns only a few of their notes.
+void Parts::on_stored(const custody::Memory& before) {
+  const custody::Memory& stored = keeper.stored();
+  if (stored.consumers != before.consumers || stored.consumers_lost != before.consumers_lost)
+    return post_notes();
+  for (const MemberId peer : context.peers) {
+    if (stored.peer(peer) != before.peer(peer)) post_note(peer, correspondents[index_of(peer)].hurried);
+  }
 }
 
 void Parts::post_headline(Instant now) {

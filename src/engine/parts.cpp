@@ -169,7 +169,7 @@ void Parts::on_growth(MemberId origin, const ledger::Tip& end) {
   feed.offer(origin, end.next_sequence);
   if (index_of(origin) >= correspondents.size()) return;
   const Correspondent& correspondent = correspondents[index_of(origin)];
-  if (correspondent.hurried) disks.hurry();
+  if (correspondent.hurried) hurry_sync_of(origin);
   if (correspondent.wants_prompt) post_note(origin, true);
 }
 

@@ -34,12 +34,14 @@ struct Parts {
 
   // notes.cpp
   void on_note(MemberId peer, const custody::Note& note, Instant now);
+  void hurry_sync_of(MemberId origin);
   void on_first_note(MemberId peer, Instant now);
   void on_report(MemberId peer, const custody::Note& note, Instant now);
   void on_late_news(MemberId peer, const custody::Note& note, Instant now);
   custody::Note note_for(MemberId peer) const;
   void post_note(MemberId peer, bool urgent);
   void post_notes();
+  void on_stored(const custody::Memory& before);
   void post_headline(Instant now);
   void remind_silent_peers(Instant now);
   void choose_prompt_peers(Instant now);
@@ -56,7 +58,7 @@ struct Parts {
   custody::Context context;
   custody::Feed feed{*archive};
   custody::RetryState retries{0};
-  custody::Keeper keeper{context, [this](Instant) { post_notes(); }};
+  custody::Keeper keeper{context, [this](const custody::Memory& before) { on_stored(before); }};
   custody::Disks disks{context, [this](Instant) { post_notes(); }};
   custody::Saver saver{context, retries};
   custody::Intake intake{context, retries, saver};

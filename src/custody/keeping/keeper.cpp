@@ -7,7 +7,7 @@ constexpr std::string_view kRecord = "custody";
 
 }  // namespace
 
-Keeper::Keeper(Context& context, std::function<void(Instant now)> on_stored)
+Keeper::Keeper(Context& context, OnStored on_stored)
     : context_{context}, on_stored_{std::move(on_stored)} {
   const absl::StatusOr<Bytes> record = context.archive.get(kRecord);
   const std::optional<Memory> memory = record.ok() ? parse_memory(*record) : std::nullopt;
@@ -56,10 +56,7 @@ void Keeper::poll(Instant now) {
 void Keeper::on_written(Memory memory, const absl::Status& status, Instant now) {
   writing_ = false;
   const bool failed_before = std::exchange(failing_, !status.ok());
-  if (status.ok()) {
-    stored_ = std::move(memory);
-    return on_stored_(now);
-  }
+  if (status.ok()) return on_stored_(std::exchange(stored_, std::move(memory)));
   if (!failed_before)
     context_.alarm("disk", fmt::format("cannot store the node's state: {}", status.ToString()));
   due_ = not_before_ = now + context_.periods.background();

@@ -8,8 +8,10 @@ namespace tallyrun::custody {
 // Keeps the Memory on disk. The node acts on the latest, but tells others only what is stored.
 class Keeper {
  public:
+  using OnStored = std::function<void(const Memory& before)>;
+
   // Reads the record. If it is missing, or the log is shorter than it says, the node is recovering.
-  Keeper(Context& context, std::function<void(Instant now)> on_stored);
+  Keeper(Context& context, OnStored on_stored);
 
   // Writes the record of a member that has no past.
   static absl::Status format(store::Archive& archive);
@@ -31,7 +33,7 @@ class Keeper {
   void on_written(Memory memory, const absl::Status& status, Instant now);
 
   Context& context_;
-  std::function<void(Instant now)> on_stored_;
+  OnStored on_stored_;
   Memory latest_, stored_;
   Instant due_ = kNever;
   Instant not_before_ = kLongAgo;
