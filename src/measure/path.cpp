@@ -70,7 +70,8 @@ std::optional<Passage> Path::on_echo(const Stamp::Echo& echo, Tick replied, Inst
     passage.lost = growth(lost_most_, echo.lost);
   }
   // A stamp that overtakes datagrams has them counted as lost, until they come. Only a new high is news.
-  if (!last_echo_ || passage.lost > 0) lost_most_ = echo.lost;
+  const bool counts_afresh = !last_echo_ || growth(echo.received, last_echo_->received) > 0;
+  if (counts_afresh || passage.lost > 0) lost_most_ = echo.lost;
   last_echo_ = echo;
   return passage;
 }

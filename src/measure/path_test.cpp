@@ -56,6 +56,17 @@ TEST(Path, DoesNotTakeOvertakenDatagramsForLostOverAndOver) {
   EXPECT_EQ(lost(), 15);
 }
 
+// It does when it hears of our restart, which may be after its first echo.
+TEST(Path, StillSeesLossAfterThePeerHasBegunItsCountsAfresh) {
+  Ends ends;
+  for (int datagram = 0; datagram < 1000; ++datagram) ends.far.on_datagram(1);
+  ends.exchange(40ms, 60ms);
+  ends.far = {};
+  ends.exchange(40ms, 60ms);
+  ends.far.on_datagram(3);
+  EXPECT_EQ(ends.exchange(40ms, 60ms).outbound.value().lost, 3);
+}
+
 TEST(Path, SeesNoQueueInDriftingClocksOrWrappingTicks) {
   for (const double drift : {-1e-4, 1e-4}) {
     Ends ends{.drift = drift};
