@@ -19,7 +19,10 @@ bool HubElection::is_hub(Rate load, Instant now) {
     const Census census = take_census(now);
     if (!hub_) elected_ = now;
     const bool bridges = bridge_.needed() && (hub_ || census.hubs_unstranded < kHubsBeyondBridging);
-    hub_ = bridges || (hub_ ? !is_surplus(census, load) : is_needed(census, load));
+    hub_ = bridges || (hub_ ? !is_surplus(census, load) : is_needed(census, load, now));
+  } else {
+    probation_ends_ =
+        now + context_.timing.liveness() + context_.random.up_to(2 * context_.timing.liveness());
   }
 
   // The slower our fan-out, the longer we leave it to others.
@@ -48,11 +51,14 @@ HubElection::Census HubElection::take_census(Instant now) const {
   return census;
 }
 
-bool HubElection::is_needed(const Census& census, Rate load) const {
+bool HubElection::is_needed(const Census& census, Rate load, Instant now) const {
   // It may hear hubs that do not hear it.
   if (census.hubs < fewest() || context_.neighbours.empty()) return true;
   const Rate own = context_.report.uplink;
   const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;
+  // Meeting everybody is dear. While the others manage, that waits until a start is well over: hubs that
+  // come back together then take turns, and one that keeps crashing costs nothing.
+  if (now < probation_ends_ && census.hubs >= 2 * fewest() && !hubs_are_busy) return false;
   return census.of_hubs < enough() || (hubs_are_busy && own * census.live > census.of_all * 0.9);
 }
 

@@ -38,7 +38,7 @@ class HubElection {
   // However large they are, one may die or lie: six.
   std::size_t fewest() const { return std::max<std::size_t>(2, context_.settings.all_hubs_up_to / 16); }
   Census take_census(Instant now) const;
-  bool is_needed(const Census& census, Rate load) const;
+  bool is_needed(const Census& census, Rate load, Instant now) const;
   bool is_surplus(const Census& census, Rate load) const;
 
   Context& context_;
@@ -46,6 +46,7 @@ class HubElection {
   bool hub_ = false;
   Instant elected_ = kLongAgo;
   std::optional<Instant> turn_;
+  Instant probation_ends_ = kLongAgo;
 };
 
 }  // namespace tallyrun::multicast

@@ -7,9 +7,11 @@ namespace {
 
 constexpr Rate kUplink = Rate::megabits(100);
 
-// Whether Ann elects herself within five minutes, among 200 of whom `hubs` are hubs already.
-bool becomes_hub(std::size_t hubs, Rate own_uplink, Rate load, std::vector<MemberId> neighbours = {kBob}) {
+// When Ann elects herself, if within five minutes, among 200 of whom `hubs` are hubs already.
+std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load,
+                                    std::vector<MemberId> neighbours = {kBob}) {
   TestContext context{200, kAnn};
+  context.timing.heartbeat = 5s;
   context.neighbours = std::move(neighbours);
   context.report.uplink = own_uplink;
   HubElection election{context};
@@ -21,9 +23,9 @@ bool becomes_hub(std::size_t hubs, Rate own_uplink, Rate load, std::vector<Membe
       peer.hears_us = true;
       if (index <= hubs) peer.report.terms.emplace();
     }
-    if (election.is_hub(load, now)) return true;
+    if (election.is_hub(load, now)) return now - kStart;
   }
-  return false;
+  return std::nullopt;
 }
 
 // How long Ann leaves it to others, in a network that has no hub yet.
@@ -44,6 +46,12 @@ TEST(Hubs, AreEverybodyInASmallNetwork) {
 TEST(Hubs, AreElectedUntilThereAreEnough) {
   EXPECT_TRUE(becomes_hub(30, kUplink, Rate{}));
   EXPECT_FALSE(becomes_hub(70, kUplink, Rate{}));
+}
+
+TEST(Hubs, WaitAfterTheirStartUnlessTheOthersAreFewOrBusy) {
+  EXPECT_GT(becomes_hub(30, kUplink, Rate{}).value(), 20s);
+  EXPECT_LT(becomes_hub(8, kUplink, Rate{}).value(), 7s);
+  EXPECT_LT(becomes_hub(30, kUplink, kUplink / 2).value(), 7s);
 }
 
 TEST(Hubs, AreSeveralHoweverLargeEachIs) {

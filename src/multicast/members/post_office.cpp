@@ -43,29 +43,34 @@ bool PostOffice::can_carry(MemberId courier, MemberId to, Instant now) const {
   return courier != to && is_talking(peer, now) && context_.is_direct(peer, now);
 }
 
+// Among the neighbours. A new hub comes last, since it drops what is for a member that it has not met.
+std::optional<MemberId> PostOffice::first_hub_from(std::size_t start, MemberId to, Instant now) const {
+  const std::vector<MemberId>& neighbours = context_.neighbours;
+  std::optional<MemberId> new_hub;
+  for (std::size_t i = 0; i < neighbours.size(); ++i) {
+    const Peer& peer = context_.peer(neighbours[(start + i) % neighbours.size()]);
+    if (!peer.report.terms || !can_carry(peer.id, to, now)) continue;
+    if (!peer.report.meeting) return peer.id;
+    if (!new_hub) new_hub = peer.id;
+  }
+  return new_hub;
+}
+
 // A member's nearest hub; for a hub, whoever last brought it a post from there; or else anyone who can.
 std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty()) return std::nullopt;
-  const auto first_from = [&](std::size_t start) -> std::optional<MemberId> {
-    for (std::size_t i = 0; i < neighbours.size(); ++i) {
-      if (const MemberId courier = neighbours[(start + i) % neighbours.size()];
-          context_.peer(courier).report.terms && can_carry(courier, to, now))
-        return courier;
-    }
-    return std::nullopt;
-  };
   const bool is_hub = context_.report.terms.has_value();
   // Now and then another way, so that no single courier can keep two members apart for ever.
   const bool usual = !context_.random.chance(is_hub ? 0.2 : 0.05);
   if (!is_hub && (usual || context_.random.chance(0.5))) {
-    if (const std::optional<MemberId> nearest = first_from(0)) return nearest;
+    if (const std::optional<MemberId> nearest = first_hub_from(0, to, now)) return nearest;
   }
   const std::optional<MemberId> known = addresses_[index_of(to)].courier;
   if (known && usual && (is_hub || context_.peer(*known).report.terms) && can_carry(*known, to, now))
     return known;
   const std::size_t drawn = context_.random.below(neighbours.size());
-  if (const std::optional<MemberId> hub = first_from(drawn)) return hub;
+  if (const std::optional<MemberId> hub = first_hub_from(drawn, to, now)) return hub;
   // A hub that is cut off from the other hubs. Every member talks with those.
   return is_hub && can_carry(neighbours[drawn], to, now) ? std::optional{neighbours[drawn]} : std::nullopt;
 }

@@ -43,6 +43,7 @@ class PostOffice {
 
   bool is_talking(const Peer& peer, Instant now) const;
   bool can_carry(MemberId courier, MemberId to, Instant now) const;
+  std::optional<MemberId> first_hub_from(std::size_t start, MemberId to, Instant now) const;
   std::optional<MemberId> courier_to(MemberId to, Instant now);
   std::uint64_t tag(MemberId author, MemberId addressee, Post::Kind kind, ByteView body);
   void carry(MemberId author, const Post& post, Instant now);

@@ -69,6 +69,16 @@ TEST(Courier, MustBeAHubIfTheAuthorIsNone) {
   EXPECT_TRUE(network.carol.context.outbox.empty());
 }
 
+TEST(Courier, IsANewHubOnlyIfThereIsNoOther) {
+  Courier network{200};
+  network.ann.context.peer(kBob).report.meeting = true;
+  network.hand_to_bob();
+  network.ann.context.meet(kDave, kStart, 200ms);
+  for (int post = 0; post < 10; ++post)
+    network.ann.office.send(kCarol, Post::Kind::kLetter, kText, false, kStart);
+  EXPECT_EQ(network.ann.context.take<Post>(kDave).size(), 10);
+}
+
 TEST(Courier, CannotAlterTheText) {
   Courier network;
   Post post = network.carried();

@@ -8,15 +8,10 @@ namespace {
 constexpr std::array kRates{&Report::uplink, &Report::uplink_used, &Report::downlink, &Report::downlink_used,
                             &Report::output, &Report::intake,      &Report::demand};
 // From bit 1 up; bit 0 says that relay terms follow.
-constexpr std::array kFlags{&Report::catching_up,
-                            &Report::muted,
-                            &Report::gathering,
-                            &Report::sees_loss,
-                            &Report::downlink_congested,
-                            &Report::sees_heavy_loss,
-                            &Report::respreading,
-                            &Report::flooded,
-                            &Report::stranded};
+constexpr std::array kFlags{
+    &Report::catching_up,        &Report::muted,           &Report::gathering,   &Report::sees_loss,
+    &Report::downlink_congested, &Report::sees_heavy_loss, &Report::respreading, &Report::flooded,
+    &Report::stranded,           &Report::meeting};
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
 constexpr double kPressureScale = 1e4;
 

@@ -30,6 +30,7 @@ struct Report {
   bool respreading = false;  // what members lack of its stream is coming through the relays again
   bool flooded = false;      // its downlink has just collapsed, and it would rather be told than sent
   bool stranded = false;     // talks with no majority, or is a hub with no path to the others
+  bool meeting = false;      // a new hub, which has no keys yet for some members
   bool sees_loss = false;
   bool downlink_congested = false;
   bool sees_heavy_loss = false;  // so much that word of a lost datagram is too often lost as well

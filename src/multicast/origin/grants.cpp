@@ -116,8 +116,8 @@ double Grants::correction(const Standing& relay) const {
 
 // What a new hub fans out, those whom it has not met miss until they hear its heartbeat.
 Duration Grants::own_queue(Instant now) const {
-  const bool is_meeting = context_.report.terms && !context_.relays_for_others;
-  return own_relay_.queue() + own_relay_.doubt(now) + (is_meeting ? context_.timing.heartbeat : 0s);
+  return own_relay_.queue() + own_relay_.doubt(now) +
+         (context_.report.meeting ? context_.timing.heartbeat : 0s);
 }
 
 MemberId Grants::quickest(Instant now) const {

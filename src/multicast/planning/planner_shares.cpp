@@ -48,7 +48,7 @@ void Planner::solve_shares(bool retiring, Instant now) {
   // Who comes back knows no prices yet. Its own would be so low that everyone piled onto it.
   const bool newcomer = now - isolated_ < 2 * context_.timing.heartbeat + context_.timing.horizon;
   const bool is_hub = election_.is_hub(plan_.total, now);
-  const bool meeting = election_.is_meeting(now);
+  const bool meeting = context_.report.meeting = election_.is_meeting(now);
   context_.relays_for_others = is_hub && !meeting;
   const bool unready = newcomer || context_.reaches_few || meeting;
   plan_.terms.spare = unready ? Rate{} : own.spare(usual_rate_);
