@@ -14,7 +14,7 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
   correspondent.settled_on = note.answer ? 0 : note.promised;
   correspondent.wants_prompt = note.prompt;
   if (note.hurry) {
-    keeper.hurry(now);
+    if (keeper.latest().peer(peer) != keeper.stored().peer(peer)) keeper.hurry(now);
     hurry_sync_of(peer);
   }
   correspondent.hurried = note.hurry;
