@@ -13,10 +13,10 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
   Correspondent& correspondent = correspondents[index_of(peer)];
   correspondent.settled_on = note.answer ? 0 : note.promised;
   correspondent.wants_prompt = note.prompt;
-  if (note.hurry) {
-    if (keeper.latest().peer(peer) != keeper.stored().peer(peer)) keeper.hurry(now);
-    hurry_sync_of(peer);
-  }
+  // A start waits for promises. Only a client waits for blocks to be synced.
+  correspondent.wants_sync = note.hurry && !note.claim;
+  hurry_sync_for(peer);
+  if (note.hurry && keeper.latest().peer(peer) != keeper.stored().peer(peer)) keeper.hurry(now);
   correspondent.hurried = note.hurry;
   // A start that is still asking has not had our answer. Two that hurry would repeat theirs for ever.
   if (note.claim && !note.claim->settled && !headline.hurry) correspondent.sent_at_once = false;
@@ -24,7 +24,8 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
   if (!std::exchange(correspondent.heard, true)) on_first_note(peer, now);
 }
 
-void Parts::hurry_sync_of(MemberId origin) {
+void Parts::hurry_sync_for(MemberId origin) {
+  if (!correspondents[index_of(origin)].wants_sync) return;
   const store::Extent extent = archive->extent(origin);
   if (extent.durable != extent.end) disks.hurry();
 }

@@ -168,9 +168,8 @@ void Parts::on_growth(MemberId origin, const ledger::Tip& end) {
   if (origin == context.self) return;
   feed.offer(origin, end.next_sequence);
   if (index_of(origin) >= correspondents.size()) return;
-  const Correspondent& correspondent = correspondents[index_of(origin)];
-  if (correspondent.hurried) hurry_sync_of(origin);
-  if (correspondent.wants_prompt) post_note(origin, true);
+  hurry_sync_for(origin);
+  if (correspondents[index_of(origin)].wants_prompt) post_note(origin, true);
 }
 
 // This node holds `fork.one`. If that is its own block on an old disk, the fork need not be a real one.

@@ -34,7 +34,7 @@ struct Parts {
 
   // notes.cpp
   void on_note(MemberId peer, const custody::Note& note, Instant now);
-  void hurry_sync_of(MemberId origin);
+  void hurry_sync_for(MemberId origin);
   void on_first_note(MemberId peer, Instant now);
   void on_report(MemberId peer, const custody::Note& note, Instant now);
   void on_late_news(MemberId peer, const custody::Note& note, Instant now);
@@ -92,7 +92,7 @@ struct Parts {
     Bytes note;  // the last that was posted
     bool sent_at_once = false;
     ledger::Incarnation settled_on = 0;
-    bool heard = false, hurried = false, wants_prompt = false;
+    bool heard = false, hurried = false, wants_sync = false, wants_prompt = false;
   };
   Headline headline;
   std::vector<Correspondent> correspondents;  // by member

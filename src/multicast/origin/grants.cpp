@@ -114,10 +114,11 @@ double Grants::correction(const Standing& relay) const {
   return std::exp(-std::min(kCorrectionMax, exponent));
 }
 
-// What a new hub fans out, those whom it has not met miss until they hear its heartbeat.
+// Those with whom we have no keys miss what we fan out, until they hear our heartbeat.
 Duration Grants::own_queue(Instant now) const {
-  return own_relay_.queue() + own_relay_.doubt(now) +
-         (context_.report.meeting ? context_.timing.heartbeat : 0s);
+  const Report& own = context_.report;
+  const bool lacks_keys = own.terms ? own.meeting : plan_.share_of(context_.self()) == 0;
+  return own_relay_.queue() + own_relay_.doubt(now) + (lacks_keys ? context_.timing.heartbeat : 0s);
 }
 
 MemberId Grants::quickest(Instant now) const {

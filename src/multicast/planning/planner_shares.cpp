@@ -22,8 +22,10 @@ std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
   const auto cost = [&](const RelayTerms& terms, Duration round_trips) {
     return round_trips / 2 + fan_out_time(terms.capacity) + terms.price;
   };
+  // One that is no hub would have to dial everybody. That is worth it for room, but not for being sooner.
+  const Rate own_spare = context_.report.terms ? plan_.terms.spare : Rate{};
   std::vector<plan::RelayOffer> offers{
-      {context_.self(), plan_.terms.spare, cost(plan_.terms, context_.report.round_trip_max)}};
+      {context_.self(), own_spare, cost(plan_.terms, context_.report.round_trip_max)}};
   if (!context_.settings.relaying || copies_ == 1) return offers;
   for (const MemberId id : context_.neighbours) {
     const Peer& peer = context_.peer(id);
