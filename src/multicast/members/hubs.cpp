@@ -25,11 +25,12 @@ bool HubElection::is_hub(Rate load, Instant now) {
         now + context_.timing.liveness() + context_.random.up_to(2 * context_.timing.liveness());
   }
 
-  // The slower our fan-out, the longer we leave it to others. It takes a heartbeat to hear of them.
+  // The slower our fan-out, the longer we leave it to others. Never less than it takes to hear of most.
   const auto fan_out_bytes =
       static_cast<double>(context_.group.members.size() * context_.settings.datagram_bytes);
   const Duration wait = std::clamp<Duration>(100 * context_.report.uplink.time_for(fan_out_bytes), 4s, 40s);
-  turn_ = hub_ ? now : now + std::max(wait / 5 + context_.random.up_to(wait), context_.timing.heartbeat);
+  const Duration drawn = wait / 5 + context_.random.up_to(wait);
+  turn_ = hub_ ? now : now + std::max(drawn, context_.timing.heartbeat * 3 / 4);
   return hub_;
 }
 
