@@ -57,6 +57,15 @@ TEST_F(Promises, HoldWhenAllOriginsSurgeAtOnce) {
   EXPECT_LT(play_it()["p99_ms"], two_round_trips_ms());
 }
 
+// Every link is full both ways, and memory holds only two round trips of it.
+TEST_F(Promises, HoldAgainSoonAfterOneOfThreeFullMembersHasStalled) {
+  network = scale(scenario::read("scenarios/full-rate.toml").value(), 0.05);
+  network.warmup = 8s;
+  network.measure = 3s;
+  network.events = {{.action = Action::kPause, .begin = 4s, .end = 4300ms, .sites = {0}}};
+  expect_kept();
+}
+
 TEST_F(Promises, HoldForOriginsOfUnequalWeight) {
   network.sites[2].weight = 3;
   expect_kept();

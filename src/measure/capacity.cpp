@@ -20,6 +20,7 @@ constexpr double kDrainMax = 0.15;
 constexpr double kUseOfIdle = 0.25;
 // What passed for a stall may have hidden a real queue.
 constexpr double kAfterStall = 0.97;
+constexpr Duration kLimitMemory = 20s;
 
 // Loss is counted in datagrams, and in a flood the small ones, which go first, fare better than the bytes.
 double part_arrived(double loss) {
@@ -50,7 +51,7 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
   if (drain_) end_drain(tuning);
   symptoms_.learn_ambient_loss();
   rival_.on_clear(steady(), sample.span);
-  climb(sample, tuning);
+  climb(sample, tuning, now);
 }
 
 bool Capacity::was_well_used() const { return symptoms_.use() > drain_->capacity_before * kUseOfIdle; }
@@ -142,10 +143,14 @@ void Capacity::end_drain(const Tuning& tuning) {
   drain_.reset();
 }
 
-void Capacity::climb(const LinkSample& sample, const Tuning& tuning) {
+void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now) {
   // What random loss took was asked of the link too, or a lossy one would never seem used enough to climb.
   const Rate used = sample.rate() / (tuning.bytes_include_lost ? 1 : 1 - symptoms_.loss_ambient());
-  if (used < rate_ * tuning.use_to_climb) return;
+  // Past a limit that was found only lately, the use must keep up closely. Or, while another link binds, the
+  // rate would climb unchecked, and later be taken up at one stroke.
+  const bool is_past_limit = rate_ > measured_ && now - congested_at_ < kLimitMemory;
+  const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? 4 : 1);
+  if (used < rate_ * (1 - unused_max)) return;
 
   const double seconds = std::min(to_seconds(sample.span), 0.5);
   const double reaction = to_seconds(tuning.reaction);

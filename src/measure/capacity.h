@@ -53,7 +53,7 @@ class Capacity {
   void take_aim(const Overload& overload, bool is_first, const Tuning& tuning, Instant now);
   Rate read_off(const Overload& overload, const Tuning& tuning, Instant now);
   void end_drain(const Tuning& tuning);
-  void climb(const LinkSample& sample, const Tuning& tuning);
+  void climb(const LinkSample& sample, const Tuning& tuning, Instant now);
 
   Symptoms symptoms_;
   Aim aim_;

@@ -14,6 +14,7 @@
 #include "multicast/planning/links.h"
 #include "multicast/repair/catch_up.h"
 #include "multicast/repair/flood.h"
+#include "multicast/repair/forecast.h"
 #include "multicast/repair/gossip.h"
 #include "multicast/repair/requester.h"
 #include "multicast/wire/uplink.h"
@@ -40,12 +41,14 @@ struct Multicast::Parts {
   // In replan.cpp.
   void replan(Instant now);
   void describe_self(Instant now);
-  void judge_backlog(Instant now);
 
   // In reflexes.cpp.
   void follow_uplink(Instant now);
-  void follow_flood(Instant now);
   void follow_downlink(Instant now);
+  void follow_flood(Instant now);
+  void judge_backlog(Instant now);
+  void invite(Instant now);
+  void pace_repairs(Instant now);
 
   Context context;
   Links links;
@@ -64,6 +67,7 @@ struct Multicast::Parts {
   RepairServer repair_server{context, receiver};
   CatchUp catch_up;
   Flood flood;
+  Forecast forecast;
   Gossip gossip{context, receiver};
   Uplink uplink{context, dispatcher, relay, repair_server};
 
@@ -77,8 +81,8 @@ struct Multicast::Parts {
   Instant uplink_collapsed = kLongAgo;
   Instant alarmed = kLongAgo;
   std::optional<Instant> retiring_since;
-  measure::Meter live_inflow{300ms}, repair_inflow{500ms};
-  std::uint64_t live_bytes = 0, repair_bytes = 0;
+  measure::Meter live_inflow{300ms};
+  std::uint64_t live_bytes = 0;
   std::uint64_t bytes_dropped_before = 0;
 };
 

@@ -17,8 +17,9 @@ struct Peer {
   Report report;
   Rate planned;  // of its stream, through this node
   Instant reported = kLongAgo;
-  bool hears_us = false;     // as of that report
-  Instant heard = kLongAgo;  // any datagram straight from it
+  bool hears_us = false;      // as of that report
+  Instant heard = kLongAgo;   // any datagram straight from it
+  Instant missed = kLongAgo;  // when one was last found to be missing
   // How long its relay queue was at its last receipt or heartbeat.
   Duration relay_queue{};
 

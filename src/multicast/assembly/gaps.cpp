@@ -1,11 +1,20 @@
 #include "multicast/assembly/gaps.h"
 
 namespace tallyrun::multicast {
+namespace {
+
+constexpr Duration kDueAlike = 5ms;
+
+}  // namespace
 
 void Gaps::extend(Offset end, Instant due) {
   if (end <= end_) return;
   Gap gap{{end_, end}, due};
-  if (gaps_.size() >= crowded_ && gaps_.rbegin()->first == end_) {
+  const Gap* last = gaps_.empty() || gaps_.rbegin()->first != end_ ? nullptr : &gaps_.rbegin()->second;
+  // A fast stream that finds no room would otherwise leave a gap for each datagram.
+  const bool is_alike =
+      last != nullptr && last->attempts == 0 && std::chrono::abs(due - last->due) < kDueAlike;
+  if (last != nullptr && (is_alike || gaps_.size() >= crowded_)) {
     // The last gap grows instead. It keeps its turn, or endless claims would put off the asking for ever.
     gap = gaps_.extract(end_).mapped();
     gap.range.end = end;

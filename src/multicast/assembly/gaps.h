@@ -14,6 +14,7 @@ struct Gap {
   Instant due;  // when to ask, or ask again
   int attempts = 0;
   std::optional<MemberId> asked;  // whose answer is awaited
+  Instant asked_at{};
 };
 
 class Gaps {

@@ -94,5 +94,14 @@ TEST(Gaps, ThatAPeerTalksIntoEveryStreamAreBoundedInAll) {
   EXPECT_LE(count, 65'536);
 }
 
+TEST(Gaps, JoinsTheGapsOfOneMoment) {
+  const Instant due = Instant{} + 1h;
+  Gaps gaps;
+  for (Offset end = 1000; end <= 100'000; end += 1000) gaps.extend(end, due + end * 1ns);
+  gaps.extend(200'000, due + 1s);
+  EXPECT_EQ(gaps.first().range, (Range{0, 100'000}));
+  EXPECT_EQ(gaps.after(100'000)->due, due + 1s);
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast

@@ -60,7 +60,9 @@ std::size_t Receiver::shared_memory() const {
 }
 
 Inflow::Room Receiver::room_for(const Spliced& chunk) const {
-  Inflow::Room room{room_for_live(), limit() - std::min(limit(), shared_memory())};
+  // What still comes unasked to a muted member is scattered, and far ahead of what it can use.
+  Inflow::Room room{context_.report.muted ? 0 : room_for_live(),
+                    limit() - std::min(limit(), shared_memory())};
   if (favoured_ == chunk.origin) {
     const std::size_t share = context_.memory_for_receiving();
     room.for_head = share - std::min(share, memory_) + context_.allowance_left();
@@ -80,8 +82,7 @@ void Receiver::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
     taken = inflow.add(chunk, from, room, now + patience_, now);
     if (Holders::Source& source = stream(chunk.origin).source; taken.bytes > 0 && source.member == from)
       source.useful_at = now;
-    if (taken.bytes > 0 && (chunk.leg == Leg::kRepair || chunk.leg == Leg::kHearsay))
-      stream(chunk.origin).scarcity.supplier = from;
+    if (taken.bytes > 0 && is_answer(chunk.leg)) stream(chunk.origin).scarcity.supplier = from;
     context_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
     context_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   });

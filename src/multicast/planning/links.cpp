@@ -46,6 +46,7 @@ void Links::on_datagram(const Arrival& arrival) {
   const bool after_cut = arrival.missed > 2 && arrival.at - peer.heard > context_.timing.horizon / 2;
   const int missed = after_cut ? 0 : arrival.missed;
   peer.heard = std::max(peer.heard, arrival.at);
+  if (arrival.missed > 0) peer.missed = peer.heard;
   peer.path.on_datagram(missed);
   downlink_gauge_.on_datagram(arrival.from, bytes, missed);
   context_.counters.bytes_received += bytes;

@@ -52,7 +52,8 @@ void Planner::solve_shares(bool retiring, Instant now) {
   const bool is_hub = election_.is_hub(plan_.total, now);
   const bool meeting = context_.report.meeting = election_.is_meeting(now);
   context_.relays_for_others = is_hub && !meeting;
-  const bool unready = newcomer || context_.reaches_few || meeting;
+  // A muted member needs its downlink for repairs, and not for first hops that it cannot keep.
+  const bool unready = context_.report.muted || newcomer || context_.reaches_few || meeting;
   plan_.terms.spare = unready ? Rate{} : own.spare(usual_rate_);
   choose_relays(own, load, now);
 

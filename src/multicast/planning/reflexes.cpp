@@ -18,6 +18,15 @@ void Multicast::Parts::follow_uplink(Instant now) {
   }
 }
 
+void Multicast::Parts::follow_downlink(Instant now) {
+  follow_flood(now);
+  // A fast link fills its memory within a few heartbeats.
+  const Duration judging_interval = context.timing.heartbeat / 8;
+  if (now - catch_up.updated() >= judging_interval) judge_backlog(now);
+  invite(now);
+  pace_repairs(now);
+}
+
 void Multicast::Parts::follow_flood(Instant now) {
   const Timing& timing = context.timing;
   if (flood.update(links.downlink().last_collapse().noticed, catch_up.is_behind(), timing.horizon, now))
@@ -27,13 +36,32 @@ void Multicast::Parts::follow_flood(Instant now) {
   heartbeats.hurry_all();
 }
 
-void Multicast::Parts::follow_downlink(Instant now) {
-  follow_flood(now);
+void Multicast::Parts::judge_backlog(Instant now) {
   Report& report = context.report;
   const Rate intake = links.intake();
-  live_inflow.add_since_last(static_cast<double>(std::exchange(live_bytes, 0)), now);
-  repair_inflow.add_since_last(static_cast<double>(std::exchange(repair_bytes, 0)), now);
-  const Rate for_live = std::min(catch_up.for_live(intake, repair_inflow.rate(now)), flood.for_live(intake));
+  const Counters& counters = context.counters;
+  catch_up.update({.backlog_bytes = requester.backlog_bytes(),
+                   .received_bytes = counters.chunk_bytes_received - counters.duplicate_bytes,
+                   .room_bytes = receiver.room_for_live(),
+                   .muted = report.muted,
+                   .reaches_few = context.reaches_few},
+                  intake, context.timing.horizon, now);
+  report.catching_up = catch_up.is_behind();
+
+  // Live chunks that we could not keep would only take the downlink from the repairs.
+  const std::uint64_t dropped = counters.bytes_dropped_for_memory;
+  const bool overflowing = dropped != std::exchange(bytes_dropped_before, dropped);
+  const bool far_behind = requester.backlog_bytes() > context.memory_for_receiving() / 4;
+  const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
+  const bool muted = below_floor || (far_behind && (report.muted || overflowing));
+  if (std::exchange(report.muted, muted) != muted) heartbeats.hurry_all();
+}
+
+// Tells the origins how much of the downlink is theirs.
+void Multicast::Parts::invite(Instant now) {
+  Report& report = context.report;
+  const Rate intake = links.intake();
+  const Rate for_live = std::min(catch_up.for_live(intake, requester.asking(now)), flood.for_live(intake));
   const Rate before = std::exchange(report.intake, for_live);
   // When our downlink binds and shrinks, its buffer cannot wait for the next heartbeats.
   if (report.intake < before * 0.97 && report.intake < planner.plan().total &&
@@ -41,9 +69,24 @@ void Multicast::Parts::follow_downlink(Instant now) {
     alarmed = now;
     heartbeats.hurry_all();
   }
-  // Repairs get what the live streams leave, and always a little.
-  requester.set_rate(
-      std::max({intake * 0.95 - live_inflow.rate(now), intake * 0.1, flood.for_repairs(intake)}), now);
+}
+
+// Repairs get what the live streams will leave, and always a little.
+void Multicast::Parts::pace_repairs(Instant now) {
+  const Report& report = context.report;
+  const Plan& plan = planner.plan();
+  const Duration horizon = context.timing.horizon;
+  const Rate invited = report.muted ? Rate{} : std::min(report.intake, plan.total - plan.rate);
+  forecast.on_invited(invited, 3 * horizon, now);
+  live_inflow.add_since_last(static_cast<double>(std::exchange(live_bytes, 0)), now);
+
+  // The origins' old rates last for a round trip, and their relays' queues.
+  const Duration slowing = horizon + context.timing.relay_queue_target();
+  const Duration answering =
+      context.neighbours.empty() ? 0s : context.peer(context.neighbours.front()).path.round_trip();
+  const Rate live = forecast.live(live_inflow.rate(now), slowing - answering, now);
+  const Rate intake = links.intake();
+  requester.set_rate(std::max({intake * CatchUp::kUse - live, intake * 0.1, flood.for_repairs(intake)}), now);
 }
 
 }  // namespace tallyrun::multicast

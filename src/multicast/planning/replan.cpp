@@ -38,28 +38,7 @@ void Multicast::Parts::describe_self(Instant now) {
   const Rate backlog = Rate::of(static_cast<double>(dispatcher.bytes_waiting() + respread.bytes_left()), 1s);
   context.report.demand = std::max(gate.demand(now), std::min(backlog, context.settings.stream_rate_max));
   context.report.respreading = respread.is_going_round();
-  judge_backlog(now);
   follow_downlink(now);
-}
-
-void Multicast::Parts::judge_backlog(Instant now) {
-  Report& report = context.report;
-  const Rate intake = links.intake();
-  const Counters& counters = context.counters;
-  catch_up.update({.backlog_bytes = requester.backlog_bytes(),
-                   .received_bytes = counters.chunk_bytes_received - counters.duplicate_bytes,
-                   .room_bytes = receiver.room_for_live(),
-                   .muted = report.muted,
-                   .reaches_few = context.reaches_few},
-                  intake, context.timing.horizon, now);
-  report.catching_up = catch_up.is_behind();
-
-  // Live chunks that we could not keep would only take the downlink from the repairs.
-  const std::uint64_t dropped = counters.bytes_dropped_for_memory;
-  const bool overflowing = dropped != std::exchange(bytes_dropped_before, dropped);
-  const bool far_behind = requester.backlog_bytes() > context.memory_for_receiving() / 4;
-  const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
-  report.muted = below_floor || (far_behind && (report.muted || overflowing));
 }
 
 }  // namespace tallyrun::multicast

@@ -7,11 +7,12 @@ namespace {
 
 // The least part of its intake that a member keeps for catching up.
 constexpr double kCatchUpShare = 0.3;
-// However far it is behind, it leaves this much to the live streams, and more if it keeps none of them.
-constexpr double kLiveShareMin = 0.35;
+// While it keeps none of the live streams, they cost it no memory.
 constexpr double kLiveShareMuted = 0.5;
 // Long enough for slower origins to show in the backlog.
 constexpr int kHorizonsPerVerdict = 10;
+// Of the limit, in each second that the member is not behind.
+constexpr double kLimitGrowth = 0.2;
 
 }  // namespace
 
@@ -26,7 +27,11 @@ void CatchUp::update(const Standing& standing, Rate intake, Duration horizon, In
   const auto room = static_cast<double>(room_bytes);
   const double fitting = room / (room + static_cast<double>(backlog_bytes) + 1);
   live_share_ = muted ? kLiveShareMuted : std::clamp(fitting, kLiveShareMin, 1 - kCatchUpShare);
-  if (!behind_) limit_ = limit_ < intake ? limit_ * 1.05 : kUnlimited;
+  // Even a small hole holds up all that follows it, and a fast link fills the room within a few round trips.
+  const Duration room_lasts = intake.time_for(room) - horizon * 3 / 2;
+  urgency_ = muted ? Rate{} : Rate::of(static_cast<double>(backlog_bytes), std::max(room_lasts, horizon / 2));
+  const double seconds = to_seconds(std::min<Duration>(now - std::exchange(updated_, now), 1s));
+  if (!behind_) limit_ = limit_ < intake ? limit_ * (1 + kLimitGrowth * seconds) : kUnlimited;
   // The backlog shows in full only once every origin has been heard, so the first moments do not count.
   if (!was_behind || !reaches_few) mark_ = {now + 4 * horizon};
   if (!behind_ || now < mark_.at) return;
@@ -41,9 +46,9 @@ void CatchUp::update(const Standing& standing, Rate intake, Duration horizon, In
   mark_ = present;
 }
 
-Rate CatchUp::for_live(Rate intake, Rate repairs) const {
-  return std::min(limit_,
-                  behind_ ? intake * live_share_ : intake - std::min(intake * kCatchUpShare, repairs));
+Rate CatchUp::for_live(Rate intake, Rate asking) const {
+  const Rate left = std::max(intake - std::max(asking, urgency_), intake * kLiveShareMin);
+  return std::min({limit_, left, behind_ ? intake * live_share_ : intake});
 }
 
 }  // namespace tallyrun::multicast

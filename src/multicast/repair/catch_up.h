@@ -10,6 +10,10 @@ namespace tallyrun::multicast {
 
 class CatchUp {
  public:
+  // However far a member is behind, it leaves this part of its intake to the live streams.
+  static constexpr double kLiveShareMin = 0.35;
+  // Live streams and repairs together fill this much of it.
+  static constexpr double kUse = 0.95;
   struct Standing {
     std::uint64_t backlog_bytes = 0;   // missing and overdue
     std::uint64_t received_bytes = 0;  // of all streams, since this node started
@@ -20,9 +24,10 @@ class CatchUp {
 
   void update(const Standing& standing, Rate intake, Duration horizon, Instant now);
 
+  Instant updated() const { return updated_; }
   bool is_behind() const { return behind_; }
-  // What is left of the intake for the live streams.
-  Rate for_live(Rate intake, Rate repairs) const;
+  // What is left of the intake for the live streams, beside the repairs that are being asked for.
+  Rate for_live(Rate intake, Rate asking) const;
 
  private:
   struct Mark {
@@ -33,6 +38,8 @@ class CatchUp {
 
   bool behind_ = false;
   double live_share_ = 1;
+  Rate urgency_;  // the rate at which the backlog must come, if the room is to last
+  Instant updated_ = kLongAgo;
   Mark mark_;
   Rate limit_ = kUnlimited;
 };

@@ -7,7 +7,7 @@
 
 #include <utility>
 
-#include "base/rate.h"
+#include "multicast/repair/catch_up.h"
 
 namespace tallyrun::multicast {
 
@@ -25,7 +25,7 @@ class Flood {
   bool is_losing() const { return age_ < kClearingMin + kOneWay; }
 
   Rate for_live(Rate intake) const { return is_clearing_ ? intake * kLiveShare : kUnlimited; }
-  // What the others have freed by now. A meter of the live streams would show it too late.
+  // What the relays, and then the origins, have freed by now.
   Rate for_repairs(Rate intake) const {
     if (age_ < kOneWay || !(is_clearing_ || is_losing())) return {};
     return intake * (age_ < kWithheld + kOneWay ? kUse : kUse - kLiveShare);
@@ -35,7 +35,7 @@ class Flood {
   // In round trips.
   static constexpr double kOneWay = 0.5, kWithheld = 1, kClearingMin = 1.5, kClearingMax = 6;
   // Of the intake.
-  static constexpr double kLiveShare = 0.35, kUse = 0.95;
+  static constexpr double kLiveShare = CatchUp::kLiveShareMin, kUse = CatchUp::kUse;
 
   Instant collapsed_ = kLongAgo;
   double age_ = kClearingMax;

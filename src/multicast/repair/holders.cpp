@@ -79,4 +79,16 @@ void Holders::burden(MemberId holder, Duration span, Instant now) {
   busy_until_[index_of(holder)] = now + std::min(backlog(holder, now) + span, 3 * context_.timing.horizon);
 }
 
+void Holders::on_answer(MemberId holder, Instant asked_at) {
+  Instant& until = answered_until_[index_of(holder)];
+  until = std::max(until, asked_at);
+}
+
+bool Holders::has_passed_over(const Gap& gap) const {
+  if (!gap.asked) return false;
+  const Peer& holder = context_.peer(*gap.asked);
+  return holder.missed > gap.asked_at &&
+         answered_until_[index_of(holder.id)] > gap.asked_at + context_.timing.horizon / 15;
+}
+
 }  // namespace tallyrun::multicast

@@ -33,7 +33,10 @@ class Holders {
   };
 
   explicit Holders(Context& context) : context_{context} {}
-  void on_group() { busy_until_.resize(context_.peers.size(), kLongAgo); }
+  void on_group() {
+    busy_until_.resize(context_.peers.size(), kLongAgo);
+    answered_until_.resize(context_.peers.size(), kLongAgo);
+  }
 
   std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
   // What we may count on a holder to send us.
@@ -44,6 +47,11 @@ class Holders {
   // Makes it look this much farther away, fading with time.
   void burden(MemberId holder, Duration span, Instant now);
 
+  // The holder has begun to answer what it was asked at that time.
+  void on_answer(MemberId holder, Instant asked_at);
+  // A holder answers about in turn. If it has come to later requests, this one's answer was among the lost.
+  bool has_passed_over(const Gap& gap) const;
+
  private:
   std::optional<MemberId> propose(const Need& need, const Gap& gap, Instant now);
   std::optional<MemberId> nearest(const Need& need, const Gap& gap, Instant now) const;
@@ -51,6 +59,7 @@ class Holders {
 
   Context& context_;
   std::vector<Instant> busy_until_;
+  std::vector<Instant> answered_until_;  // when we sent the newest request that it has come to
 };
 
 }  // namespace tallyrun::multicast

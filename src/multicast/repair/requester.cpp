@@ -15,11 +15,25 @@ constexpr std::size_t kDatagramsBeyondVain = 64;
 
 void Requester::put_off(Gap& gap, bool holder_busy, Instant now) {
   gap.asked.reset();
-  // Being busy says nothing of who has the bytes, so the turn of the likely holders is not used up.
-  if (holder_busy && gap.attempts % 5 <= 2) gap.attempts = std::max(1, gap.attempts - 1);
+  // Being busy says nothing of who has the bytes, so it uses up no neighbour's turn, and seldom another's.
+  if (holder_busy && (gap.attempts % 5 <= 2 || context_.random.chance(0.75)))
+    gap.attempts = std::max(1, gap.attempts - 1);
   // If two neighbours lack it as well, it is probably still on its way to all of us.
   gap.due = now + (gap.attempts < 2 ? 0s : context_.timing.horizon * std::min(gap.attempts, 12) / 12);
   due_ = std::min(due_, gap.due);
+}
+
+void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
+  if (!receiver_.has_stream(chunk.origin)) return;
+  const Gap* gap = receiver_.stream(chunk.origin).inflow.gaps().after(chunk.offset);
+  const Peer& holder = context_.peer(from);
+  // Sooner than a round trip, it is the answer to an earlier request.
+  if (gap == nullptr || gap->asked != from || gap->range.begin > chunk.offset ||
+      now - gap->asked_at < holder.path.round_trip())
+    return;
+  holders_.on_answer(from, gap->asked_at);
+  if (now - holder.missed < context_.timing.horizon)
+    due_ = std::min(due_, scanned_ + context_.timing.horizon / 30);
 }
 
 void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
@@ -46,6 +60,7 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   }
   if (bytes == 0) return;
   pacer_.charge(-bytes, now);
+  asked_.add(-bytes, now);
   // What it will not send keeps it from nothing else.
   const Duration spared = holders_.rate_of(from).time_for(bytes);
   holders_.burden(from, lack.busy ? timing.horizon / 3 : timing.horizon / 30 - spared, now);
@@ -104,7 +119,7 @@ bool Requester::survey(Want& want, Instant now) {
   bool large_due = false;
   for (const Gap* next = want.gaps->after(0); next != nullptr;) {
     const Gap gap = *next;
-    if (gap.due > now) {
+    if (!is_due(gap, now)) {
       due_ = std::min(due_, gap.due);
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
@@ -129,7 +144,7 @@ bool Requester::survey(Want& want, Instant now) {
 bool Requester::ask_next_large(Want& want, Instant now) {
   for (const Gap* gap = want.gaps->after(want.next); gap != nullptr && gap->range.begin < want.room_end;
        gap = want.gaps->after(gap->range.end)) {
-    if (gap->due > now) continue;
+    if (!is_due(*gap, now)) continue;
     want.next = gap->range.begin;
     return ask(want, *gap, now);
   }
@@ -153,11 +168,12 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
   pacer_.charge(bytes, now);
+  asked_.add(bytes, now);
   context_.send(*holder, Request{need.origin, range, need.verified_only});
   ++context_.counters.repair_requests;
 
   const Instant due = now + patience_with(*holder, gap, now);
-  want.gaps->change(range, [&](Gap& asked) { asked = {asked.range, due, gap.attempts + 1, holder}; });
+  want.gaps->change(range, [&](Gap& asked) { asked = {asked.range, due, gap.attempts + 1, holder, now}; });
   due_ = std::min(due_, due);
   return true;
 }

@@ -2,6 +2,7 @@
 // has to spare beside the live streams.
 #pragma once
 
+#include "measure/meter.h"
 #include "multicast/assembly/receiver.h"
 #include "multicast/repair/holders.h"
 #include "multicast/repair/mender.h"
@@ -16,12 +17,16 @@ class Requester {
 
   void on_group() { holders_.on_group(); }
   void set_rate(Rate spare, Instant now) { pacer_.set_rate(spare, context_.timing.horizon / 60, now); }
+  void on_answer(MemberId from, const Spliced& chunk, Instant now);
   void on_lack(MemberId from, const Lack& lack, Instant now);
 
   void poll(Instant now);
   Instant next_deadline() const { return due_; }
   // Missing bytes that wait their turn to be asked for.
   std::uint64_t backlog_bytes() const { return backlog_bytes_; }
+
+  // How fast it has lately been asking.
+  Rate asking(Instant now) const { return asked_.rate(now); }
 
  private:
   struct Want {
@@ -43,6 +48,7 @@ class Requester {
   std::uint64_t request_bytes(MemberId holder) const;
   Duration patience_with(MemberId holder, const Gap& gap, Instant now) const;
   void put_off(Gap& gap, bool holder_busy, Instant now);
+  bool is_due(const Gap& gap, Instant now) const { return gap.due <= now || holders_.has_passed_over(gap); }
   bool is_small(const Gap& gap) const { return gap.range.size() <= 8 * context_.settings.datagram_bytes; }
 
   Context& context_;
@@ -50,6 +56,7 @@ class Requester {
   Mender& mender_;
   Holders holders_;
   Pacer pacer_;
+  measure::Meter asked_{200ms};
   Instant due_ = kNever;
   Instant scanned_ = kLongAgo;
   std::size_t turn_ = 0;

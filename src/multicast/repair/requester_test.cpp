@@ -23,5 +23,19 @@ TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   EXPECT_LT(requester.next_deadline(), start + 5s);
 }
 
+TEST(Holders, TellsALostAnswerFromASlowOne) {
+  TestContext context{2, kAnn};
+  Holders holders{context};
+  holders.on_group();
+  const Gap gap{.range = {0, 1000}, .attempts = 1, .asked = kBob, .asked_at = kStart};
+
+  context.peer(kBob).missed = kStart + 100ms;
+  EXPECT_FALSE(holders.has_passed_over(gap)) << "it has come to no later request";
+  holders.on_answer(kBob, kStart + 50ms);
+  EXPECT_TRUE(holders.has_passed_over(gap));
+  context.peer(kBob).missed = kStart - 1s;
+  EXPECT_FALSE(holders.has_passed_over(gap)) << "nothing was lost, so its disk may be slow";
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast

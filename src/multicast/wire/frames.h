@@ -19,6 +19,7 @@ enum class Leg : std::uint8_t {
   kRepair = 3,    // asked for, from bytes that the sender has verified
   kHearsay = 4,   // asked for, from bytes that the sender has not verified yet
 };
+constexpr bool is_answer(Leg leg) { return leg == Leg::kRepair || leg == Leg::kHearsay; }
 
 // Bytes of a stream. It names itself, so any route is right and a second copy is harmless.
 struct Chunk {

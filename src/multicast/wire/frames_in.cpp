@@ -53,8 +53,7 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
     relay.on_first_hop(chunk, arrival.at, now, late);
   }
   if (chunk.leg == Leg::kRepair) mender.on_chunk(arrival.from, chunk, now);
-  (chunk.leg == Leg::kFirstHop || chunk.leg == Leg::kFanOut ? live_bytes : repair_bytes) +=
-      chunk.bytes.size();
+  if (!is_answer(chunk.leg)) live_bytes += chunk.bytes.size();
   if (!splicer.is_continued_by(arrival.from, chunk, arrival.storage)) hand_on_spliced(now);
   splicer.add(arrival.from, chunk, arrival.storage);
 
@@ -67,7 +66,10 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
 }
 
 void Multicast::Parts::hand_on_spliced(Instant now) {
-  splicer.flush([&](MemberId from, const Spliced& chunk) { receiver.on_chunk(from, chunk, now); });
+  splicer.flush([&](MemberId from, const Spliced& chunk) {
+    if (is_answer(chunk.leg)) requester.on_answer(from, chunk, now);
+    receiver.on_chunk(from, chunk, now);
+  });
 }
 
 void Multicast::Parts::on_request(MemberId from, const Request& request, Instant now) {
