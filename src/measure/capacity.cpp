@@ -67,6 +67,7 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   if (is_first)
     drain_ = Drain{.since = now, .capacity_before = steady(), .since_peak = {0s, overload.stretch.queue}};
   measured_ = read_off(overload, tuning, now);
+  if (measured_ < drain_->capacity_before * 0.7) fell_at_ = now;
   watch_for_collapse(overload, now);
   rival_.on_overload(overload, is_first);
   take_aim(overload, is_first, tuning, now);
@@ -147,8 +148,9 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
   // What random loss took was asked of the link too, or a lossy one would never seem used enough to climb.
   const Rate used = sample.rate() / (tuning.bytes_include_lost ? 1 : 1 - symptoms_.loss_ambient());
   // Past a limit that was found only lately, the use must keep up closely. Or, while another link binds, the
-  // rate would climb unchecked, and later be taken up at one stroke.
-  const bool is_past_limit = rate_ > measured_ && now - congested_at_ < kLimitMemory;
+  // rate would climb unchecked, and later be taken up at one stroke. A steep fall may have been a mistake.
+  const bool is_past_limit =
+      rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
   const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? 4 : 1);
   if (used < rate_ * (1 - unused_max)) return;
 

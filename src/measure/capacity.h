@@ -66,6 +66,7 @@ class Capacity {
   std::optional<Drain> drain_;
   Collapse collapse_;
   Instant congested_at_ = kLongAgo;
+  Instant fell_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::measure
