@@ -63,6 +63,8 @@ Instant Engine::next_deadline() const { return parts_->next_deadline(); }
 
 Duration Engine::gather_time() const { return parts_->multicast.gather_time(); }
 
+Duration Engine::turn_time() const { return parts_->multicast.turn_time(); }
+
 void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now) {
   custody::Submission submission{.batch = std::move(batch), .arrived = now, .deadline = deadline};
   submission.callbacks.push_back(std::move(on_outcome));

@@ -25,6 +25,7 @@ class Capacity {
   // The capacity without the ripple of probing, for plans and for people.
   Rate steady() const;
   Instant congested_at() const { return congested_at_; }
+  Instant overflowed_at() const { return aim_.overflowed_at(); }
 
   // A well-used link has lost much of its capacity, or a quiet one has been swamped, too fast for the usual
   // steering.

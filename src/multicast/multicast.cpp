@@ -35,6 +35,8 @@ Duration Multicast::gather_time() const {
                               : std::min<Duration>(members * 80us, context.timing.horizon / 4);
 }
 
+Duration Multicast::turn_time() const { return parts_->context.timing.turn; }
+
 void Multicast::seek(MemberId origin, Offset offset, Instant now) {
   if (origin == parts_->context.self()) parts_->respread.cancel();
   if (parts_->receiver.has_stream(origin)) parts_->receiver.seek(origin, offset, true, now);

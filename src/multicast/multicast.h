@@ -31,6 +31,8 @@ class Multicast {
   Instant next_deadline() const;
   // How long a trickle of datagrams may be left to gather before they are handed in.
   Duration gather_time() const;
+  // How far apart polls may be while datagrams keep coming, whatever the deadline.
+  Duration turn_time() const;
 
   // Receiving.
 

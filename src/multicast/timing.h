@@ -13,10 +13,15 @@ struct Timing {
   // Below this, scheduling noise would be mistaken for the network's doing.
   static constexpr Duration kHorizonMin = 100ms;
   static constexpr Duration kHorizonMax = 1s;
+  static constexpr Duration kTurnMin = 1ms;
 
   Duration horizon = 300ms;
   Duration heartbeat = 250ms;
   measure::Lateness lateness;  // this host's own
+  // How far apart polls are under traffic.
+  Duration turn = kTurnMin;
+  // How much more than usual is sent at once after a late poll. It then waits in the uplink's queue.
+  Duration uplink_slack{};
 
   // Enough work in a relay's queue that its uplink seldom idles between bursts.
   Duration relay_queue_target() const { return horizon / 4; }

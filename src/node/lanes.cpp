@@ -3,8 +3,6 @@
 namespace tallyrun::node {
 namespace {
 
-// More than this in a busy turn would upset pacing, so the rest goes to threads after all.
-constexpr Duration kInPlaceMin = 500us;
 // Any of several threads can hash, but each other step of a batch has only one. So those go first.
 constexpr int kComputeNiceness = 5;
 
@@ -21,20 +19,33 @@ Lanes::Lanes(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox}, works_i
 }
 
 void Lanes::run(custody::Lane lane, custody::Job job) {
-  if (lane != custody::Lane::kCompute || in_place_left_ <= 0s) {
-    return pools_.at(static_cast<std::size_t>(lane)).add(std::move(job));
-  }
-  const Instant began = std::chrono::steady_clock::now();
-  if (custody::Completion completion = job()) post(std::move(completion));
-  in_place_left_ -= std::chrono::steady_clock::now() - began;
+  if (lane == custody::Lane::kCompute && works_in_place_) return in_place_.push_back(std::move(job));
+  pool_of(lane).add(std::move(job));
 }
 
-void Lanes::begin_turn(Duration length) {
-  in_place_left_ = works_in_place_ ? std::max(kInPlaceMin, length / 8) : 0s;
-}
-
-void Lanes::end_turn() {
+void Lanes::end_turn(Duration spare_time) {
+  if (!in_place_.empty()) work_in_place(spare_time);
   for (Pool& pool : pools_) pool.release();
+}
+
+// Each job is completed at once, so that a block which was verified in this turn is also stored in it.
+void Lanes::work_in_place(Duration spare_time) {
+  Instant now = std::chrono::steady_clock::now();
+  for (const Instant until = now + spare_time; !in_place_.empty(); in_place_.pop_front()) {
+    if (now >= until) {
+      pool_of(custody::Lane::kCompute).add(std::move(in_place_.front()));
+      continue;
+    }
+    custody::Completion completion = in_place_.front()();
+    now = std::chrono::steady_clock::now();
+    if (completion) completion(now);
+  }
+  mailbox_.wake();  // the engine must be polled again
+}
+
+void Lanes::stop() {
+  in_place_.clear();
+  pools_.clear();
 }
 
 }  // namespace tallyrun::node

@@ -13,17 +13,19 @@ class Lanes final : public custody::Workers {
   void run(custody::Lane lane, custody::Job job) override;
   void post(custody::Completion completion) override { mailbox_.post(std::move(completion)); }
 
-  // `length`: how far apart the engine's turns are just now.
-  void begin_turn(Duration length);
-  // Starts the jobs that the engine has given since the last call.
-  void end_turn();
+  // Starts the jobs that the engine has given since the last call. Call it when the turn's trains have left:
+  // a small node computes here, for about `spare_time`, and gives only the rest to threads.
+  void end_turn(Duration spare_time = {});
   // Waits for the running jobs and drops the rest. Only `post` may be called afterwards.
-  void stop() { pools_.clear(); }
+  void stop();
 
  private:
+  Pool& pool_of(custody::Lane lane) { return pools_.at(static_cast<std::size_t>(lane)); }
+  void work_in_place(Duration spare_time);
+
   Mailbox& mailbox_;
   const bool works_in_place_;
-  Duration in_place_left_{};
+  std::deque<custody::Job> in_place_;
   std::deque<Pool> pools_;  // by Lane
 };
 

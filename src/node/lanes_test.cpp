@@ -53,6 +53,14 @@ TEST_F(LanesTest, AStalledSyncHoldsUpNoOtherLane) {
   EXPECT_EQ(completed_.back(), 0);
 }
 
+TEST_F(LanesTest, ASmallNodeComputesInPlaceButOnlyWhenItsTurnEnds) {
+  run(Lane::kCompute, 1);
+  EXPECT_TRUE(completed_.empty());
+  lanes_.end_turn(/*spare_time=*/1h);
+  EXPECT_EQ(completed_, std::vector{1});
+  mailbox_.sleep(kNever, -1);  // returns, so the engine is polled again
+}
+
 TEST(Mailbox, OnlyUrgentNewsEndsADoze) {
   Mailbox mailbox;
   mailbox.post([](Instant) {}, Mailbox::Urgency::kRoutine);

@@ -30,7 +30,6 @@ void Loop::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "engine");
   while (true) {
     const Instant began = clock_now();
-    lanes_.begin_turn(gathering_.span());
     for (custody::Completion& completion : mailbox_.take()) completion(began);
     if (stop.stop_requested()) return;
     const bool reads = began >= gathering_.until();
@@ -40,17 +39,19 @@ void Loop::run(const std::stop_token& stop) {
     const engine::Output output = engine_.poll(now);
     transport_.send(output.trains, now);
     if (!output.trains.empty()) engine_.on_sent(began, clock_now());
-    lanes_.end_turn();
+    lanes_.end_turn(/*spare_time=*/std::max(engine_.turn_time() / 2, gathering_.span() / 8));
     after_poll_(output, now);
 
     if (received.more_waiting) continue;
-    if (reads) gathering_.on_read(received.datagrams, output.trains.size(), engine_.gather_time(), began);
+    if (reads)
+      gathering_.on_read(received.datagrams, output.trains.size(),
+                         {engine_.turn_time(), engine_.gather_time()}, began);
     rest(began);
   }
 }
 
 void Loop::rest(Instant turn_began) {
-  const Instant next_turn = turn_began + Gathering::kSpanMin;
+  const Instant next_turn = turn_began + engine_.turn_time();
   if (turn_began >= gathering_.until()) {
     mailbox_.sleep(engine_.next_deadline(), transport_.descriptor());
   } else if (gathering_.until() <= next_turn) {

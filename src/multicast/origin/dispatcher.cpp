@@ -5,8 +5,6 @@ namespace {
 
 // A first hop's header is longer than a fan-out's by its ticket.
 constexpr double kTicketBytes = 8;
-// How far apart a busy caller's polls may be.
-constexpr Duration kPollInterval = 2ms;
 constexpr int kRelaysTriedMax = 4;
 // A little faster than we admit, so that what waits here drains. More so where no burst is allowed.
 constexpr double kPaceWithBursts = 1.1;
@@ -47,8 +45,8 @@ std::size_t Dispatcher::train_bytes(MemberId relay) const {
 }
 
 double Dispatcher::burst_allowed() const {
-  // Never nothing: a caller that polls once a millisecond could then send only one train in that time.
-  if (plan_.downlink_overflows) return rate_.bytes_in(kPollInterval);
+  // Never nothing: a caller that polls once a turn could then send only one train in that time.
+  if (plan_.downlink_overflows) return rate_.bytes_in(2 * context_.timing.turn);
   // A block leaves at once if the relays can soak it up, and the narrowest downlink's buffer can too.
   const Duration horizon = context_.timing.horizon;
   const double soaked_up =

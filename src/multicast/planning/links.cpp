@@ -1,5 +1,7 @@
 #include "multicast/planning/links.h"
 
+#include "multicast/planning/leeway.h"
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -71,7 +73,8 @@ void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant no
   passage.queue -= std::min(passage.queue, hold_ups_.of(passage.sent));
   uplink_gauge_.on_passage(passage);
   const bool edges_fine = now - uplink_.congested_at() > timing.horizon && !from.report.downlink_congested;
-  from.core.on_passage(passage, edges_fine, loss_ambient_, 3 * timing.link_queue_tolerated());
+  from.core.on_passage(passage, edges_fine, loss_ambient_,
+                       3 * timing.link_queue_tolerated() + timing.uplink_slack);
 }
 
 void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
@@ -83,7 +86,10 @@ void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.hor
 
 void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(witness_round_trip_ + context_.timing.reordering(), now);
-  while (const auto sample = uplink_gauge_.poll(witness_round_trip_ + context_.timing.horizon / 2, now)) {
+  while (auto sample = uplink_gauge_.poll(witness_round_trip_ + context_.timing.horizon / 2, now)) {
+    uplink_buffer_.on_sample(sample->queue, uplink_.overflowed_at());
+    // So much of a queue is of our own making, and says nothing of the link.
+    sample->queue -= std::min(sample->queue, context_.timing.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated())
       uplink_clear_until_ = uplink_gauge_.sampled_until();
     if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
@@ -175,6 +181,7 @@ void Links::describe(Report& report, Instant now) {
   meter_traffic(now);
   meter_loss(now);
   judge_host(now);
+  allow_for_lateness(context_.timing, uplink_buffer_.known(), downlink_.steady());
   choose_witnesses();
 
   report.uplink = uplink_.steady();

@@ -1,6 +1,7 @@
 // Measures this node's own edge: its uplink, its downlink, and the disk and CPU behind the downlink.
 #pragma once
 
+#include "measure/buffer_depth.h"
 #include "measure/capacity.h"
 #include "measure/downlink_gauge.h"
 #include "measure/hold_ups.h"
@@ -48,6 +49,7 @@ class Links {
 
   Context& context_;
   measure::Capacity uplink_, downlink_;
+  measure::BufferDepth uplink_buffer_;
   measure::UplinkGauge uplink_gauge_;
   measure::DownlinkGauge downlink_gauge_;
   measure::HoldUps hold_ups_;

@@ -11,8 +11,9 @@ constexpr Duration kCredit = 4ms;
 }  // namespace
 
 void Uplink::poll(Rate rate, Instant now) {
-  pacer_.set_rate(rate, kCredit, now);
-  repair_share_.set_rate(rate * kRepairShare, kCredit, now);
+  const Duration credit = kCredit + context_.timing.uplink_slack;
+  pacer_.set_rate(rate, credit, now);
+  repair_share_.set_rate(rate * kRepairShare, credit, now);
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;

@@ -9,8 +9,9 @@ constexpr Rate kRate{100'000};
 constexpr Duration kSpan = 10s;
 
 // What Ann fans out of an endless queue, as a part of her uplink, beside posts of `control` in all.
-double share_of_data(Rate control) {
+double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
   TestContext context{2, kAnn};
+  context.timing.uplink_slack = slack;
   context.meet(kBob, kStart);
   const Plan plan;
   Relay relay{context};
@@ -21,9 +22,8 @@ double share_of_data(Rate control) {
   relay.on_plan(kRate, true, kStart);
   relay.add_own(0, Slice::adopt(Bytes(2'000'000)), kStart);
 
-  constexpr Duration kStep = 5ms;
-  const Bytes body(static_cast<std::size_t>(control.bytes_in(kStep)));
-  for (Instant now = kStart; now < kStart + kSpan; now += kStep) {
+  const Bytes body(static_cast<std::size_t>(control.bytes_in(step)));
+  for (Instant now = kStart; now < kStart + kSpan; now += step) {
     if (!body.empty()) context.send(kBob, Post{.body = body});
     uplink.poll(kRate, now);
   }
@@ -38,6 +38,11 @@ TEST(Uplink, GivesDataWhatControlLeaves) {
 // A hub that carries everybody's heartbeats, and underrates its uplink, would otherwise never learn better.
 TEST(Uplink, KeepsAboutHalfForDataHoweverMuchControlThereIs) {
   EXPECT_NEAR(share_of_data(kRate * 2), 0.5, 0.05);
+}
+
+TEST(Uplink, MakesUpForLatePollsAsFarAsItsSlackGoes) {
+  EXPECT_LT(share_of_data(Rate{}, 12ms), 0.9);
+  EXPECT_NEAR(share_of_data(Rate{}, 12ms, 8ms), 1, 0.02);
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/time.h"
+
+namespace tallyrun::measure {
+
+// How much a link's buffer is known to hold: the longest queue that has stood in it since it last overflowed.
+// One or two long delays prove nothing, since the host may have caused them.
+class BufferDepth {
+ public:
+  void on_sample(Duration queue, Instant overflowed_at) {
+    if (std::exchange(overflowed_at_, overflowed_at) != overflowed_at) known_ = {};
+    queues_ = {queues_[1], queues_[2], queue};
+    known_ = std::max(known_, *std::min_element(queues_.begin(), queues_.end()));
+  }
+  Duration known() const { return known_; }
+
+ private:
+  std::array<Duration, 3> queues_{};
+  Duration known_{};
+  Instant overflowed_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::measure

@@ -1,0 +1,22 @@
+// A host that is short of CPU wakes late anyway. It saves work by waking less often, and it sends further
+// ahead, so that its uplink has something to do meanwhile. See journal/a-late-host.md.
+#pragma once
+
+#include "base/rate.h"
+#include "multicast/timing.h"
+
+namespace tallyrun::multicast {
+
+// `buffer`: what the uplink's is known to hold. A queue on top of the slack must still show in it.
+inline void allow_for_lateness(Timing& timing, Duration buffer, Rate downlink) {
+  constexpr double kTurnBytesMax = 256 << 10;
+  const Duration lateness = timing.lateness.value();
+  const Duration room = std::max<Duration>(buffer - timing.link_queue_tolerated(), 0s);
+  timing.uplink_slack = std::min({lateness / 2, timing.horizon / 25, room});
+
+  const Duration longest = std::min(
+      {timing.horizon / 75, 2 * Timing::kTurnMin + timing.uplink_slack, downlink.time_for(kTurnBytesMax)});
+  timing.turn = std::max(Timing::kTurnMin, std::min(lateness / 3, longest));
+}
+
+}  // namespace tallyrun::multicast
