@@ -23,6 +23,9 @@ const fs::path kMemory = "/dev/shm";
 constexpr double kReserveBytes = 500e6;
 // All stores together may grow this fast without warm memory.
 constexpr Rate kColdMemoryRate = Rate::megabytes(1500);
+// At that pace the first trim comes later than bytes_held allows for, and the stores would outgrow their
+// memory.
+constexpr double kWarmFactor = 1.5;
 constexpr double kNodeBytes = 40e6;
 
 double room_in(const fs::path& folder) {
@@ -107,7 +110,7 @@ absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const scenario::Sce
   workspace->disk_ = *disk;
   workspace->memory_ = memory.value_or(*disk);
   const bool fast = plan::optimum(scenario.plan_at({})) * sites > kColdMemoryRate;
-  workspace->memory_bytes_ = in_memory && fast ? static_cast<std::size_t>(all) : 0;
+  workspace->memory_bytes_ = in_memory && fast ? static_cast<std::size_t>(kWarmFactor * all) : 0;
   workspace->janitor_ = ::fork();
   if (workspace->janitor_ < 0) return absl::ErrnoToStatus(errno, "fork");
   if (workspace->janitor_ == 0) {
