@@ -16,8 +16,10 @@ class Payloads {
   bool match(std::size_t origin, Serial serial, ByteView payload) const;
 
  private:
-  // Of a payload of `size` bytes, the piece that begins at `at`. Valid until this thread's next call.
-  ByteView piece(std::size_t origin, Serial serial, std::size_t size, std::size_t at) const;
+  // `piece`, exclusive-ored with what a payload of `size` bytes has at `at`. Valid until this thread's next
+  // call.
+  ByteView mixed(std::size_t origin, Serial serial, std::size_t size, std::size_t at,
+                 const std::uint8_t* piece) const;
 
   std::uint64_t seed_;
 };
