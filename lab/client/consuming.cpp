@@ -135,7 +135,7 @@ class Consuming final : public Channel {
   std::int64_t round_ = 0;  // of the schedule, at the last commit
   bool committing_ = false;
   std::atomic<bool> malformed_ = false;
-  Helper helper_;
+  Helper helper_{Helper::Awaited::kYes};
 };
 
 }  // namespace

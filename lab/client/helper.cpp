@@ -29,7 +29,7 @@ void Helper::run_apart(std::function<void()> job) {
 
 void Helper::work() {
   ::pthread_setname_np(::pthread_self(), "client-helpers");
-  wan::ask_to_be_punctual(wan::Urgency::kHelpers);
+  if (awaited_ == Awaited::kYes || !wan::roam_if_divided()) wan::ask_to_be_punctual(wan::Urgency::kHelpers);
   for (;;) {
     std::unique_lock lock{mutex_};
     changed_.wait(lock, [this] { return ending_ || !jobs_.empty(); });

@@ -16,6 +16,10 @@ class Helper {
  public:
   static constexpr std::size_t kLargeBytes = 256 << 10;
 
+  // Whether a client that takes times can come to wait for it.
+  enum class Awaited { kNo, kYes };
+
+  explicit Helper(Awaited awaited) : awaited_{awaited} {}
   // Finishes the jobs first.
   ~Helper();
 
@@ -25,9 +29,10 @@ class Helper {
   void run_apart(std::function<void()> job);
 
  private:
-  static constexpr std::size_t kJobsMax = 32;
+  static constexpr std::size_t kJobsMax = 128;
   void work();
 
+  const Awaited awaited_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::function<void()>> jobs_;

@@ -145,7 +145,8 @@ class Submitting final : public Channel {
   std::map<Serial, ledger::Digest> digests_;  // of the unanswered
   std::deque<Job> jobs_;
   std::size_t job_bytes_ = 0, prepared_here_ = 0, helped_ = 0;
-  std::array<Helper, 3> helpers_;
+  std::array<Helper, 3> helpers_{Helper{Helper::Awaited::kNo}, Helper{Helper::Awaited::kNo},
+                                 Helper{Helper::Awaited::kNo}};
 };
 
 }  // namespace

@@ -4,8 +4,8 @@ namespace tallyrun::lab::wan {
 namespace {
 
 constexpr std::size_t kCoresForEachChild = 8;
-// At full rate the lab works half as much as its nodes.
-constexpr double kChildrensPart = 0.66;
+// At full rate the punctual threads work under half as much as the nodes.
+constexpr double kChildrensPart = 0.7;
 
 std::optional<Cores> divided;
 
@@ -23,6 +23,13 @@ void divide_cores(std::size_t children) {
     CPU_SET(core, &cores.for_children);
   }
   divided = cores;
+}
+
+bool roam_if_divided() {
+  if (!divided) return false;
+  cpu_set_t all;
+  CPU_OR(&all, &divided->for_lab, &divided->for_children);
+  return ::sched_setaffinity(0, sizeof all, &all) == 0;
 }
 
 const std::optional<Cores>& divided_cores() { return divided; }

@@ -15,5 +15,7 @@ struct Cores {
 // Before any thread is started. Does nothing unless there are eight cores for each child.
 void divide_cores(std::size_t children);
 const std::optional<Cores>& divided_cores();
+// Lets an ordinary thread take what either side leaves. False if the cores are not divided.
+bool roam_if_divided();
 
 }  // namespace tallyrun::lab::wan
