@@ -55,6 +55,9 @@ HubElection::Census HubElection::take_census(Instant now) const {
 bool HubElection::is_needed(const Census& census, Rate load, Instant now) const {
   // It may hear hubs that do not hear it.
   if (census.hubs < fewest() || context_.neighbours.empty()) return true;
+  // Behind cuts, the few hubs that it reaches may all lack a path to the member that it does not hear.
+  const bool misses_some = census.live < static_cast<double>(context_.group.members.size());
+  if (misses_some && now >= probation_ends_ && context_.neighbours.size() < fewest()) return true;
   const Rate own = context_.report.uplink;
   const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;
   // Meeting everybody is dear. While the others manage, that waits until a start is well over: hubs that

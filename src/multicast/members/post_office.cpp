@@ -70,8 +70,9 @@ std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
   if (known && usual && (is_hub || context_.peer(*known).report.terms) && can_carry(*known, to, now))
     return known;
   const std::size_t drawn = context_.random.below(neighbours.size());
-  if (const std::optional<MemberId> hub = first_hub_from(drawn, to, now)) return hub;
-  // A hub that is cut off from the other hubs. Every member talks with those.
+  // Two hubs that are cut off from each other may have only a member in common that is none.
+  const bool tries_anyone = is_hub && !usual && !context_.is_live(context_.peer(to), now);
+  if (const std::optional<MemberId> hub = first_hub_from(drawn, to, now); hub && !tries_anyone) return hub;
   return is_hub && can_carry(neighbours[drawn], to, now) ? std::optional{neighbours[drawn]} : std::nullopt;
 }
 

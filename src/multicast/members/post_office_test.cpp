@@ -58,6 +58,18 @@ TEST(Courier, NeedNotBeAHubIfTheAuthorIsOneAndReachesNoOther) {
   EXPECT_EQ(network.ann.context.take<Post>(kBob).size(), 1);
 }
 
+TEST(Courier, IsNowAndThenNoHubIfTheHubsBringNoAnswer) {
+  Courier network{200};
+  network.ann.context.report.terms.emplace();
+  network.ann.context.meet(kDave, kStart);
+  network.ann.context.peer(kDave).report.terms.reset();
+  for (int post = 0; post < 100; ++post)
+    network.ann.office.send(kCarol, Post::Kind::kLetter, kText, false, kStart);
+  const std::size_t by_dave = network.ann.context.take<Post>(kDave).size();
+  EXPECT_GT(by_dave, 0);
+  EXPECT_LT(by_dave, 25);
+}
+
 // Or it would not find that it is stranded, and never come to talk with that very courier.
 TEST(Courier, MustBeAHubIfTheAuthorIsNone) {
   Courier network;
