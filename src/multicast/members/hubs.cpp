@@ -43,6 +43,7 @@ HubElection::Census HubElection::take_census(Instant now) const {
     census.of_all += uplink;
     if (!peer.report.terms) continue;
     ++census.hubs;
+    census.hubs_reached += context_.is_direct(peer, now) ? 1 : 0;
     census.hubs_unstranded += peer.report.stranded ? 0 : 1;
     census.of_hubs += uplink;
     if (uplink <= context_.report.uplink * 2) continue;
@@ -57,7 +58,7 @@ bool HubElection::is_needed(const Census& census, Rate load, Instant now) const 
   if (census.hubs < fewest() || context_.neighbours.empty()) return true;
   // Behind cuts, the few hubs that it reaches may all lack a path to the member that it does not hear.
   const bool misses_some = census.live < static_cast<double>(context_.group.members.size());
-  if (misses_some && now >= probation_ends_ && context_.neighbours.size() < fewest()) return true;
+  if (misses_some && now >= probation_ends_ && census.hubs_reached < fewest()) return true;
   const Rate own = context_.report.uplink;
   const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;
   // Meeting everybody is dear. While the others manage, that waits until a start is well over: hubs that

@@ -27,7 +27,7 @@ class HubElection {
   // The live members, this one included, and the sums of the others' uplinks.
   struct Census {
     double live = 1;
-    std::size_t hubs = 0, larger_hubs = 0, hubs_unstranded = 0;
+    std::size_t hubs = 0, hubs_reached = 0, larger_hubs = 0, hubs_unstranded = 0;
     Rate of_all, of_hubs, of_larger_hubs;
   };
 

@@ -56,22 +56,26 @@ std::optional<MemberId> PostOffice::first_hub_from(std::size_t start, MemberId t
   return new_hub;
 }
 
-// A member's nearest hub; for a hub, whoever last brought it a post from there; or else anyone who can.
+// Whoever last brought a post from there, for a hub, or if the addressee does not hear us. Else a member's
+// nearest hub, or anyone who can.
 std::optional<MemberId> PostOffice::courier_to(MemberId to, Instant now) {
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty()) return std::nullopt;
   const bool is_hub = context_.report.terms.has_value();
   // Now and then another way, so that no single courier can keep two members apart for ever.
   const bool usual = !context_.random.chance(is_hub ? 0.2 : 0.05);
+  const Peer& addressee = context_.peer(to);
+  const bool is_heard = addressee.hears_us && context_.is_live(addressee, now);
+  const std::optional<MemberId> known = addresses_[index_of(to)].courier;
+  const bool trusts_known = is_hub ? usual : !is_heard && context_.random.chance(0.5);
+  if (known && trusts_known && (is_hub || context_.peer(*known).report.terms) && can_carry(*known, to, now))
+    return known;
   if (!is_hub && (usual || context_.random.chance(0.5))) {
     if (const std::optional<MemberId> nearest = first_hub_from(0, to, now)) return nearest;
   }
-  const std::optional<MemberId> known = addresses_[index_of(to)].courier;
-  if (known && usual && (is_hub || context_.peer(*known).report.terms) && can_carry(*known, to, now))
-    return known;
   const std::size_t drawn = context_.random.below(neighbours.size());
   // Two hubs that are cut off from each other may have only a member in common that is none.
-  const bool tries_anyone = is_hub && !usual && !context_.is_live(context_.peer(to), now);
+  const bool tries_anyone = is_hub && !usual && !context_.is_live(addressee, now);
   if (const std::optional<MemberId> hub = first_hub_from(drawn, to, now); hub && !tries_anyone) return hub;
   return is_hub && can_carry(neighbours[drawn], to, now) ? std::optional{neighbours[drawn]} : std::nullopt;
 }
