@@ -25,7 +25,7 @@ constexpr double kReserveBytes = 500e6;
 constexpr Rate kColdMemoryRate = Rate::megabytes(1500);
 // At that pace the first trim comes later than bytes_held allows for, and the stores would outgrow their
 // memory.
-constexpr double kWarmFactor = 1.5;
+constexpr double kWarmFactor = 1.75;
 constexpr double kNodeBytes = 40e6;
 
 double room_in(const fs::path& folder) {
