@@ -21,6 +21,7 @@ before any code. To begin, read the first three.
 | [Catching up without making it worse](catching-up.md) | How does a member come back to a full network? |
 | [Why a huge batch stood still](huge-batches.md) | What starves one large batch in a full network? |
 | [All pairs talk, but few pairs meet](hubs-and-couriers.md) | How do a thousand members hear of each other? |
+| [When fifty of a thousand come back](fifty-come-back.md) | Why did a restart take five heartbeats, and slow everybody? |
 
 ## Keeping batches
 

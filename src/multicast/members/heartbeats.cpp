@@ -91,11 +91,21 @@ void Heartbeats::poll(Instant now) {
   const Duration period = context_.timing.heartbeat;
   const std::size_t batch = (members.size() + kBatchesPerPeriod - 1) / kBatchesPerPeriod;
   if (now >= round_due_) {
-    for (std::size_t i = 0; i < batch; ++i) send(members[turn_++ % members.size()].id, false, now);
+    for (std::size_t i = 0; i < batch; ++i, ++turn_) {
+      send(members[turn_ % members.size()].id, false, now);
+      knock_again(members[(turn_ + members.size() * 3 / 4) % members.size()].id, now);
+    }
     const Duration step = scaled(period, static_cast<double>(batch) / static_cast<double>(members.size()));
     round_due_ = std::max(round_due_, now - step) + step;
   }
   for (const MemberId peer : hurried_.take_due(context_.timing, now)) send(peer, true, now);
+}
+
+// A member that has come back cannot read a hub's first heartbeat, which only makes it dial. It knows of no
+// hub to write to, so a second follows after a quarter of the period.
+void Heartbeats::knock_again(MemberId to, Instant now) {
+  const bool is_silent = now - context_.peer(to).heard > context_.timing.liveness();
+  if (is_silent && context_.report.terms && !is_small(context_)) send(to, false, now);
 }
 
 void Heartbeats::send(MemberId to, bool urgent, Instant now) {

@@ -45,6 +45,7 @@ class Heartbeats {
 
   bool is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const;
   void on_new_run(Peer& author, const Heartbeat& heartbeat);
+  void knock_again(MemberId to, Instant now);
   void send(MemberId to, bool urgent, Instant now);
 
   Context& context_;

@@ -81,6 +81,21 @@ TEST(Heartbeats, ReachEveryPeerOnceAPeriod) {
   for (std::size_t peer = 1; peer < 30; ++peer) EXPECT_NEAR(ann.sent_to<Post>(member_at(peer)).size(), 10, 1);
 }
 
+TEST(Heartbeats, OfAHubAmongManyReachASilentMemberTwiceAPeriod) {
+  TestContext context{200, kAnn};
+  context.report.terms.emplace();
+  context.timing.heartbeat = 1s;
+  PostOffice post{context};
+  post.on_group();
+  std::map<MemberId, int> sent;
+  Heartbeats heartbeats{context, post, [&](const Peer& to, Heartbeat&, Instant) { ++sent[to.id]; }, kStart};
+  heartbeats.on_group();
+  context.peer(kBob).heard = kStart;
+  for (Instant now = kStart; now < kStart + 3s; now += 10ms) heartbeats.poll(now);
+  EXPECT_EQ(sent[kBob], 3);
+  EXPECT_EQ(sent[kCarol], 6);
+}
+
 TEST(HeartbeatPeriod, GrowsWithTheNetworkButNoTinyLinkDrawsItOutFar) {
   EXPECT_EQ(heartbeat_period(60, Rate::megabits(100)), 250ms);
   EXPECT_EQ(heartbeat_period(60, Rate{}), 600ms);
