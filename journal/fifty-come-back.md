@@ -58,6 +58,12 @@ None had a violation.
 Saving begins a second and a half after settling. In the last run the machine was full for about five seconds. The p99 of all batches cannot be
 under the ten seconds for which receivers are dead, nor the refusals none: a batch's deadline is two seconds.
 
+**One member alone**, seed 2, shortened likewise: wiped for 3 s, it settled in 4.1 and 4.4 s. Killed for 25 s, it settled in 9.3 s, and in 7.1 with the hubs'
+second heartbeats; the bystanders' p99 was 497 and 439 ms. That is still some twenty round trips, not a few. A node learns of each hub only by failing to read it,
+and a courier carries nothing to a member that it has not heard lately. Remembering the hubs on disk would be the next thing to try.
+
+**Healthy**, at `a672498`, seed 2, 30 s and 40 s: p99 429 ms, none refused, 50 MB, ten cores idle, control at most 1.86%.
+
 ## What we did not do
 
 - **Another library for signatures**, which are a third of a healthy run's work. One check takes 48 µs in libsodium, 55 in libdecaf and 41 in Crypto++.
