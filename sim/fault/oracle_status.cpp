@@ -10,8 +10,25 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
     past.was_misled = true;
     world_.trace.count("limit: a lie made a node doubt its disk");
   }
+  if (notice.topic == "fork") on_fork_reported(notice.text);
   if (notice.topic == "start") on_settled(member, notice.text);
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
+}
+
+// A recording can outlast every disk that held a block. An alarm is true if it names such a block, which its
+// origin has replaced, and whose signature the hostile member has played back.
+void Oracle::on_fork_reported(std::string_view text) {
+  for (const Machine& origin : world_.machines) {
+    Stream& stream = world_.chronicle.stream(origin.id());
+    for (const Entry& entry : stream.entries) {
+      if (stream.may_fork || stream.has(entry)) continue;
+      const std::string block =
+          fmt::format("block {} of incarnation {}", entry.height(), entry.block.header.incarnation);
+      if (text.find(block) == text.npos || !world_.saboteur.has_replayed(entry.block.signature)) continue;
+      stream.may_fork = true;
+      world_.trace.count("limit: a recording brought a lost block back");
+    }
+  }
 }
 
 // The text ends with the names of those who did not answer, or with the first few of them.

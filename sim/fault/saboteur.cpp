@@ -29,6 +29,12 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   harass(++spell_);
 }
 
+bool Saboteur::has_replayed(const ledger::Signature& signature) const {
+  return std::any_of(replayed_.begin(), replayed_.end(), [&](const Slice& datagram) {
+    return as_text(datagram.view()).find(as_text(signature)) != std::string_view::npos;
+  });
+}
+
 bool Saboteur::tamper(Datagram& datagram) {
   if (!controls(datagram.from)) return true;
   if (recorded_.size() < 200) recorded_.emplace_back();
@@ -124,6 +130,7 @@ void Saboteur::harass(std::uint64_t spell) {
     const Slice bytes = Slice::adopt(invent());
     for (const MemberId party : {*member_, victim})
       world_.oracle.record(party).has_met_lies |= vice_ != Vice::kFloods;
+    if (vice_ == Vice::kReplays) replayed_.push_back(bytes);
     if (!bytes.empty()) world_.network.send(*member_, victim, bytes);
   }
   world_.timeline.after(dice_.up_to(scaled(40ms, 1 / std::max(1.0, zeal_))),

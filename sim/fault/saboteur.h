@@ -24,6 +24,9 @@ class Saboteur {
   std::optional<MemberId> member() const { return member_; }
   bool controls(MemberId member) const { return vice_ && member == member_; }
 
+  // Whether it has sent this signature in a recording, and so had kept it whatever became of its disks.
+  bool has_replayed(const ledger::Signature& signature) const;
+
   // False if nothing is left to send.
   bool tamper(Datagram& datagram);
 
@@ -47,7 +50,7 @@ class Saboteur {
 
   std::uint64_t spell_ = 0;
 
-  std::vector<Slice> recorded_;
+  std::vector<Slice> recorded_, replayed_;
   // Members with odd numbers get another history from this height on.
   std::uint64_t fork_height_ = 0;
   std::map<const Entry*, const Entry*> twins_;
