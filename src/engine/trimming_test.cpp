@@ -71,6 +71,21 @@ TEST_F(Trimming, WaitsForANamedConsumerEvenWhenItsNodeIsWiped) {
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
 }
 
+TEST_F(Trimming, WhatFollowsAJumpOutlivesAKillAndTheOriginsDisk) {
+  network.save(0, 1, "a");
+  for (std::size_t node = 0; node < 3; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 2));
+  network.wipe(2);
+  network.start(2);
+  network.save(0, 2, "b");
+  ASSERT_TRUE(network.run_until([&] { return network[2].delivery().fetch(member_at(0), 2).ok(); }));
+
+  network.kill(2);
+  network.wipe(0);
+  network.wipe(1);
+  network.start(2);
+  EXPECT_TRUE(network.run_until([&] { return network[2].delivery().fetch(member_at(0), 2).ok(); }));
+}
+
 TEST_F(Trimming, ARewoundConsumerIsNotResumedByName) {
   commit(2, 1);
   const auto image = network.node(2).disk.snapshot();

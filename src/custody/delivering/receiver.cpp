@@ -194,8 +194,9 @@ void Receiver::write_jump(MemberId origin, const ledger::Tip& tip) {
       [&archive = context_.archive, origin, own = origin == context_.self, tip] {
         if (own) return archive.reset(origin, tip);
         if (tip.offset < archive.extent(origin).end.offset) return archive.cut(origin, tip);
+        // Or a crash would leave the blocks that follow on the disk, with nothing that leads to them.
         archive.trim(origin, tip);
-        return absl::OkStatus();
+        return archive.sync(store::Store::kReplicas);
       },
       [this, origin](const absl::Status& status, Instant now) { on_written(origin, status, now); });
 }
