@@ -9,7 +9,7 @@ namespace tallyrun::custody {
 // Jobs of a serial lane run one at a time, and complete, in the order given. Lanes may share a thread.
 enum class Lane {
   kOriginLog,  // serial: seals, appends and syncs this node's own blocks
-  kReplicas,   // serial: appends others' blocks, and never syncs
+  kReplicas,   // serial: appends others' blocks, and syncs only after a jump
   kSync,       // serial: syncs in the background, trims
   kReads,      // parallel: reads for peers
   kCompute,    // parallel: hashes and checks signatures, and touches no disk
