@@ -54,9 +54,12 @@ None had a violation.
 | fewer notes composed (`8b3d20e`) | 8 to over 20 · 7-19 | 8.1 · 15.6 | 2,118 · 1,522 | 86 · 71 |
 | new hubs carry last and wait their turn; fewer writes | 5-7 | 8.9 | 694 | 51 |
 | only hubs fan out; fewer syncs (`9e9abf2`) | 6-7 | 8.9 | 640 | 57 |
+| all of this (`90d902b`); seed 2, 60 s and 60 s, no logging | | 8.4 | 750 | 83 |
 
-Saving begins a second and a half after settling. In the last run the machine was full for about five seconds. The p99 of all batches cannot be
+Saving begins a second and a half after settling. In the last two runs the machine was full for about five seconds. The p99 of all batches cannot be
 under the ten seconds for which receivers are dead, nor the refusals none: a batch's deadline is two seconds.
+The bystanders' p99 still **misses** 600 ms. In the last run, one second long before the kills had a p99 of 6.1 s, and one long after of 3.8 s.
+We did not find out why. A stream's last datagram, if lost, is missed until the next heartbeat or gossip, which would take about as long.
 
 **One member alone**, seed 2, shortened likewise: wiped for 3 s, it settled in 4.1 and 4.4 s. Killed for 25 s, it settled in 9.3 s, and in 7.1 with the hubs'
 second heartbeats; the bystanders' p99 was 497 and 439 ms. That is still some twenty round trips, not a few. A node learns of each hub only by failing to read it,
