@@ -29,4 +29,4 @@ Figures are from the flow simulator, one run each, except where the audit is nam
 ## Where it is weak
 
 In that three-member network, a pause of 0.7 s at full load took 12 s to recover from at ede0394, and 4 s at ab5c403. The member that is behind is given a *higher* rate
-for its own stream, as the optimum demands of a narrow downlink, and that takes the uplinks which its repairs need.
+for its own stream, as the optimum demands of a narrow downlink, and that takes the uplinks which its repairs need. [The story goes on](sharing-a-downlink.md).

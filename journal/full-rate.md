@@ -71,7 +71,7 @@ With three members, every uplink and every downlink is full at once, so one loss
 | the first, with repairs up to 80% of the downlink instead of 95% | 19 of 52 | 0.660 |
 
 At full scale the first left seeds 2 and 3 at 0.737 and 0.607, with a worse p99, so we took it out again. The other two were switches in an
-uncommitted build. Gentler repairs are plainly the wrong way. **This is open**, and it is where to begin.
+uncommitted build. Gentler repairs are plainly the wrong way. [A finer trace](sharing-a-downlink.md) later found what was missing.
 
 ## What is left
 

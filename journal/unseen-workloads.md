@@ -47,4 +47,4 @@ Control traffic grew from about 0.57% to 0.60% of the uplinks.
 - Streams of 10 to 30 kB/s spend up to a tenth on their blocks' headers, and stay under 0.9.
 - A surge of all origins into one narrow downlink still takes six round trips.
 - Symmetric links that are all nearly full, and several `random` networks with wrong declarations, still miss. Seed 63, five sites with jitter
-  and a narrow downlink, got worse: 0.70 from 0.76. Its uplinks' estimates keep halving, and we have not found why.
+  and a narrow downlink, got worse: 0.70 from 0.76. Its uplinks' estimates kept halving, because [jitter passed for loss](sharing-a-downlink.md#loss-that-was-none).
