@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <linux/magic.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
@@ -13,6 +12,7 @@
 #include <thread>
 
 #include "lab/run/proc.h"
+#include "lab/run/warm_memory.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -126,21 +126,9 @@ Workspace::~Workspace() {
   while (janitor_ > 0 && ::waitpid(janitor_, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
-void Workspace::warm_memory() const {
-  constexpr std::size_t kThreads = 16, kPage = 4096;
-  const std::size_t each =
-      std::min(memory_bytes_, static_cast<std::size_t>(memory_available() / 2)) / kThreads;
-  void* const memory = ::mmap(nullptr, each * kThreads, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) return;
-  ::madvise(memory, each * kThreads, MADV_HUGEPAGE);
-  std::vector<std::jthread> threads;
-  for (char* part = static_cast<char*>(memory); threads.size() < kThreads; part += each) {
-    threads.emplace_back([=] {
-      for (std::size_t at = 0; at < each; at += kPage) static_cast<volatile char*>(part)[at] = 1;
-    });
-  }
-  threads.clear();
-  ::munmap(memory, each * kThreads);
+void Workspace::warm_memory() {
+  warming_ =
+      keep_memory_warm(std::min(memory_bytes_, static_cast<std::size_t>(memory_available() / 2)), memory_);
 }
 
 absl::Status Workspace::check_room() const {

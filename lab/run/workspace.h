@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <thread>
 
 #include "absl/status/statusor.h"
 #include "lab/scenario/scenario.h"
@@ -21,7 +22,7 @@ class Workspace {
   const std::filesystem::path& memory() const { return memory_; }
   // A virtual machine may give free memory back to its host, and then takes milliseconds to write a page. No
   // disk is like that, so this uses and frees as much as fast stores in memory will need. Call it last.
-  void warm_memory() const;
+  void warm_memory();
   // Fails when the machine is about to run out of disk or memory.
   absl::Status check_room() const;
 
@@ -32,6 +33,7 @@ class Workspace {
   std::size_t memory_bytes_ = 0;
   pid_t janitor_ = 0;
   wan::Descriptor lifeline_;
+  std::jthread warming_;
 };
 
 bool is_memory_backed(const std::filesystem::path& folder);

@@ -1,0 +1,54 @@
+#include "lab/run/warm_memory.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tallyrun::lab {
+namespace {
+
+constexpr std::size_t kThreads = 16, kPage = 4096;
+// Each is quick to free, and the lab's other threads may have to wait for that.
+constexpr std::size_t kStepBytes = 64 << 20;
+constexpr std::size_t kAheadBytes = std::size_t{3} << 30;
+
+void touch(std::span<char> memory) {
+  const std::size_t each = memory.size() / kThreads;
+  std::vector<std::jthread> threads;
+  for (char* part = memory.data(); threads.size() < kThreads; part += each) {
+    threads.emplace_back([=] {
+      for (std::size_t at = 0; at < each; at += kPage) static_cast<volatile char*>(part)[at] = 1;
+    });
+  }
+}
+
+std::size_t bytes_used(const std::filesystem::path& folder) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(folder, error);
+  return error ? 0 : space.capacity - space.free;
+}
+
+}  // namespace
+
+std::jthread keep_memory_warm(std::size_t bytes, const std::filesystem::path& folder) {
+  bytes = bytes / kStepBytes * kStepBytes;
+  void* const start = ::mmap(nullptr, bytes, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) return {};
+  ::madvise(start, bytes, MADV_HUGEPAGE);
+  ::madvise(start, bytes, MADV_DONTFORK);
+  const std::span memory{static_cast<char*>(start), bytes};
+  touch(memory);
+  return std::jthread{[memory, folder, used_before = bytes_used(folder)](const std::stop_token& stop) {
+    for (std::size_t freed = 0; freed < memory.size(); freed += kStepBytes) {
+      while (!stop.stop_requested() && used_before + freed > bytes_used(folder) + kAheadBytes)
+        std::this_thread::sleep_for(20ms);
+      ::munmap(&memory[freed], kStepBytes);
+    }
+  }};
+}
+
+}  // namespace tallyrun::lab
