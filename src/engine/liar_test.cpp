@@ -294,5 +294,33 @@ TEST_F(Liar, CannotUseUpTheAnswersThatOthersNeed) {
   EXPECT_EQ(answers, 10);
 }
 
+TEST_F(Liar, CannotMakeAMemberGiveUpMoreThanADamagedEndByRepeatingItself) {
+  network.save(0, 1, "a");
+  Payloads payloads{"a"};
+  for (std::uint64_t number = 2; number <= 5; ++number)
+    network.save(0, number, payloads.emplace_back(5000, 'b'));
+  network.run(3s);
+  network.isolate({1, 4});
+  network.kill(1);
+  for (const auto& [path, size] : network.node(1).disk.files()) {
+    if (path.starts_with("replicas") && path.ends_with(".segment") && !path.ends_with("01.segment"))
+      network.node(1).disk.lose_file(path);
+  }
+  network.start(1);
+  network.run(1s);
+  ASSERT_GT(network.status(1).streams[0].damaged_bytes, 0);
+
+  const ledger::HashedBatch batch =
+      sign_batch(network.roster->network, member_at(0), network.batch(0, 5, "c"), test_key(0, kProducerKey));
+  const ledger::HashedBlock other = seal_block({network.roster->network, member_at(0), 1}, {.height = 4},
+                                               std::span{&batch, 1}, test_key(0));
+  for (int count = 0; count < 2; ++count)
+    write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .instead = other.seal()});
+  network.run(1s);
+  ASSERT_THAT(network.node(1).log, testing::HasSubstr("of another history"));
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({1}, 0, payloads));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

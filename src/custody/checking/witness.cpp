@@ -111,7 +111,7 @@ void Witness::examine(const ledger::Seal& other) {
         context_.alarm("fork", fmt::format("the damaged end of the stream of {} was of another history than "
                                            "a peer's: giving it up from batch {}",
                                            context_.name_of(origin), intact_until->next_sequence));
-        receiver_.jump(origin, *intact_until, now);
+        receiver_.cut(origin, *intact_until, now);
       });
 }
 

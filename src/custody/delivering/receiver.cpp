@@ -156,7 +156,12 @@ void Receiver::set_open(MemberId origin, bool open, Instant now) {
 void Receiver::restart(MemberId origin, Instant now) { interrupt(origin, Verdict::kSeek, now); }
 
 void Receiver::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
-  at(origin).jump = tip;
+  at(origin).jump = Jump{.to = tip};
+  restart(origin, now);
+}
+
+void Receiver::cut(MemberId origin, const ledger::Tip& tip, Instant now) {
+  at(origin).jump = Jump{.to = tip, .only_back = true};
   restart(origin, now);
 }
 
@@ -186,16 +191,17 @@ void Receiver::conclude(MemberId origin, Instant now) {
   on_growth_(origin, stream.taken);
 }
 
-void Receiver::write_jump(MemberId origin, const ledger::Tip& tip) {
+void Receiver::write_jump(MemberId origin, const Jump& jump) {
   ++at(origin).writes;
   ++context_.counters.jumps;
   context_.run(
       lane_of(origin),
-      [&archive = context_.archive, origin, own = origin == context_.self, tip] {
-        if (own) return archive.reset(origin, tip);
-        if (tip.offset < archive.extent(origin).end.offset) return archive.cut(origin, tip);
+      [&archive = context_.archive, origin, own = origin == context_.self, jump] {
+        if (own) return archive.reset(origin, jump.to);
+        if (jump.to.offset < archive.extent(origin).end.offset) return archive.cut(origin, jump.to);
+        if (jump.only_back) return absl::OkStatus();
         // Or a crash would leave the blocks that follow on the disk, with nothing that leads to them.
-        archive.trim(origin, tip);
+        archive.trim(origin, jump.to);
         return archive.sync(store::Store::kReplicas);
       },
       [this, origin](const absl::Status& status, Instant now) { on_written(origin, status, now); });

@@ -32,6 +32,8 @@ class Receiver {
   void restart(MemberId origin, Instant now);
   // Forgets the whole stream, and goes on from `tip`. Going back, a replica keeps what lies before it.
   void jump(MemberId origin, const ledger::Tip& tip, Instant now);
+  // Gives up whatever a replica still has past `tip`, and never anything before it.
+  void cut(MemberId origin, const ledger::Tip& tip, Instant now);
 
   // The end of what has passed the gate, stored or about to be.
   const ledger::Tip& taken(MemberId origin) const { return at(origin).taken; }
@@ -52,6 +54,10 @@ class Receiver {
   };
   // What the multicast is told once the writes in progress have ended. A later one overrides an earlier.
   enum class Verdict { kNone, kReject, kSeek, kPause };
+  struct Jump {
+    ledger::Tip to;
+    bool only_back = false;
+  };
   struct Stream {
     bool known = false, open = false, paused = false;
     int pauses = 0;  // since a block was last stored
@@ -66,7 +72,7 @@ class Receiver {
     bool last_write_failed = false;
     int failures = 0;  // since a block was last taken
     Verdict verdict = Verdict::kNone;
-    std::optional<ledger::Tip> jump;
+    std::optional<Jump> jump;
   };
 
   const Stream& at(MemberId origin) const { return streams_.at(index_of(origin)); }
@@ -80,7 +86,7 @@ class Receiver {
   void on_written(MemberId origin, const absl::Status& status, Instant now);
   void interrupt(MemberId origin, Verdict verdict, Instant now);
   void conclude(MemberId origin, Instant now);
-  void write_jump(MemberId origin, const ledger::Tip& tip);
+  void write_jump(MemberId origin, const Jump& jump);
 
   Context& context_;
   OnGrowth on_growth_;
