@@ -139,7 +139,8 @@ void Inflow::break_mould() {
   mould_.reset();
 }
 
-void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now) {
+void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now,
+                        std::size_t memory_max) {
   while (!halted_) {
     const std::size_t whole = gaps_.first_missing() - cut_;
     if (whole < kLengthBytes) return;
@@ -149,6 +150,8 @@ void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candi
       head_bytes_ = std::bit_cast<std::uint32_t>(length);
       head_is_false_ = *head_bytes_ < kBlockBytesMin || *head_bytes_ > block_bytes_max;
     }
+    const bool splits_a_piece = *head_bytes_ < pieces_.begin()->second.bytes.size();
+    if (splits_a_piece && memory_ + kPieceBytes > memory_max && !candidates_.empty()) return;
     // A false length goes to be verified by itself, and so is rejected in its turn like any false block.
     halted_ = head_is_false_;
     if (!halted_ && whole < *head_bytes_) return;

@@ -38,7 +38,10 @@ class Inflow {
   // Gives the block in progress all its memory now, if it is worth it and no larger than this. Until its
   // bytes come, that does not count in memory().
   void make_mould(std::size_t bytes_max);
-  void cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now);
+  // Small blocks take more memory than the piece that they came in. Past `memory_max` they wait for a
+  // verdict.
+  void cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now,
+                  std::size_t memory_max = SIZE_MAX);
 
   struct Verdict {
     std::size_t bytes = 0;

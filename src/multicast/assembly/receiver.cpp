@@ -30,8 +30,10 @@ void Receiver::change(MemberId origin, Instant now, Change apply) {
   Inflow& inflow = stream(origin).inflow;
   const bool was_whole = inflow.is_whole();
   memory_ -= inflow.memory();
+  const std::size_t share = context_.memory_for_receiving();
+  const std::size_t memory_max = share - std::min(share, memory_);
   apply(inflow);
-  inflow.cut_blocks(context_.settings.block_bytes_max, context_.actions.candidates, now);
+  inflow.cut_blocks(context_.settings.block_bytes_max, context_.actions.candidates, now, memory_max);
   inflow.make_mould(context_.memory_for_receiving() / 16 / streams_.size());
   memory_ += inflow.memory();
   if (was_whole && !inflow.is_whole()) unfinished_.insert(origin);

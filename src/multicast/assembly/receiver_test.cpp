@@ -51,5 +51,21 @@ TEST_F(SmallReceiver, FinishesABlockAlthoughAnotherStalledJustBeforeItsEnd) {
   EXPECT_EQ(context.actions.candidates.size(), 2U);
 }
 
+TEST_F(SmallReceiver, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
+  constexpr std::size_t kTinyBytes = 64, kChunks = 400;
+  const Bytes tiny = block_of(kTinyBytes);
+  Bytes chunk;
+  while (chunk.size() < kChunkBytes) chunk.insert(chunk.end(), tiny.begin(), tiny.end());
+  for (std::size_t index = 1; index <= kChunks; ++index)
+    receiver.on_chunk(kBob, {Leg::kRepair, kBob, index % kChunks * kChunkBytes, ByteView{chunk}}, now);
+
+  for (Offset end = kTinyBytes; end <= kChunks * kChunkBytes; end += kTinyBytes) {
+    ASSERT_LE(receiver.memory(), context.memory_for_receiving());
+    ASSERT_GE(context.actions.candidates.size(), end / kTinyBytes);
+    receiver.accept(kBob, end, now);
+  }
+  EXPECT_EQ(receiver.memory(), 0U);
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast
