@@ -11,7 +11,9 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
   if (service) on_report(peer, note, now);
 
   Correspondent& correspondent = correspondents[index_of(peer)];
-  correspondent.settled_on = note.answer ? 0 : note.promised;
+  // A counter that this node never reached renews no lease, and only a settled claim takes it back.
+  const bool needs_claim = note.answer || note.counter_synced > keeper.latest().counter;
+  correspondent.settled_on = needs_claim ? 0 : note.promised;
   correspondent.wants_prompt = note.prompt;
   // A start waits for promises. Only a client waits for blocks to be synced.
   correspondent.wants_sync = note.hurry && !note.claim;

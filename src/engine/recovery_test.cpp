@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "custody/talking/note.h"
 #include "engine/test_network.h"
+#include "multicast/members/report.h"
+#include "multicast/wire/frames.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -189,6 +192,59 @@ TEST(Damage, InEitherStoreIsMendedFromPeers) {
   network.start(0);
   for (const std::size_t origin : {0, 1}) EXPECT_TRUE(network.run_until_read({0}, origin, payloads));
   EXPECT_GE(network.status(0).counters.blocks_mended, 2);
+}
+
+TEST(Damage, ThatKeepsAnOriginFromStartingHoldsBackNothingBeforeItThoughAllPeersWereWiped) {
+  TestNetwork network{2};
+  network.start_all();
+  network.save(0, 1, "a");
+  for (std::uint64_t number = 2; number <= 6; ++number) network.save(0, number, std::string(5000, 'b'));
+  network.run(3s);
+  network.wipe(1);
+  network.kill(0);
+  for (const auto& [path, size] : network.node(0).disk.files()) {
+    if (path.starts_with("origin") && path.ends_with("3.segment")) network.node(0).disk.lose_file(path);
+  }
+  for (const std::size_t index : {0, 1}) network.start(index);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].next_sequence > 1; }));
+  EXPECT_EQ(network.state(0), State::kStarting);
+}
+
+// A heartbeat of the datagram, as it would be with another counter in its note.
+std::optional<Bytes> with_counter(ByteView datagram, std::uint64_t counter) {
+  for (Reader in{datagram}; in.left() > 0;) {
+    multicast::Frame frame = multicast::read_frame(in).value();
+    auto* post = std::get_if<multicast::Post>(&frame);
+    if (post == nullptr || post->kind != multicast::Post::Kind::kHeartbeat) continue;
+    multicast::Heartbeat heartbeat = multicast::decode_heartbeat(post->body).value();
+    custody::Note note = custody::parse_note(heartbeat.note).value();
+    note.counter = counter;
+    const Bytes text = encode(note);
+    heartbeat.note = text;
+    const Bytes body = encode(heartbeat);
+    post->body = body;
+    Bytes altered;
+    Writer out{altered};
+    write_frame(out, frame);
+    return altered;
+  }
+  return std::nullopt;
+}
+
+TEST(Counter, ThatAPeerRemembersTooHighIsTakenBack) {
+  TestNetwork network{2};
+  network.start_all();
+  network.run(2s);
+  std::optional<Bytes> altered;
+  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
+    if (from != 0 || altered) return true;
+    altered = with_counter(datagram, 1'000'000);
+    return !altered;
+  };
+  ASSERT_TRUE(network.run_until([&] { return altered.has_value(); }));
+  network[1].on_datagram({member_at(0), ByteView{*altered}, network.now}, network.now);
+  network.run(20s);
+  EXPECT_EQ(network.state(0), State::kServing);
 }
 
 }  // namespace

@@ -126,7 +126,8 @@ void Startup::survey(Instant now) {
   confirm(tally, now);
   if (!has_latest_checkpoint(tally)) return;
   if (!tally.unconfirmed.empty()) return;
-  if (overdue && !keeper_.latest().recovering && tally.intact > 0) adopted_ = end().offset;
+  const bool is_vouched_for = tally.intact > 0 || tally.absent.empty();
+  if (overdue && !keeper_.latest().recovering && is_vouched_for) adopted_ = end().offset;
 
   if (!replay_.advance(replay_from(), end().offset, now)) return;
   // Peers that have lost their promises may still hold the blocks.
