@@ -303,7 +303,7 @@ TEST_F(Liar, CannotMakeAMemberGiveUpMoreThanADamagedEndByRepeatingItself) {
   network.isolate({1, 4});
   network.kill(1);
   for (const auto& [path, size] : network.node(1).disk.files()) {
-    if (path.starts_with("replicas") && path.ends_with(".segment") && !path.ends_with("01.segment"))
+    if (path.starts_with("replicas") && path.ends_with(".segment") && path > "replicas/000000000003.segment")
       network.node(1).disk.lose_file(path);
   }
   network.start(1);
@@ -318,6 +318,8 @@ TEST_F(Liar, CannotMakeAMemberGiveUpMoreThanADamagedEndByRepeatingItself) {
     write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .instead = other.seal()});
   network.run(1s);
   ASSERT_THAT(network.node(1).log, testing::HasSubstr("of another history"));
+  EXPECT_GT(network.status(1).streams[0].next_sequence, 1);
+  EXPECT_EQ(network.status(1).streams[0].first_sequence, 1);
   network.heal();
   EXPECT_TRUE(network.run_until_read({1}, 0, payloads));
 }
