@@ -41,6 +41,7 @@ before any code. To begin, read the first three.
 | [Sealing](sealing-datagrams.md) | How are datagrams encrypted, for one peer or a thousand? |
 | [When the engine's thread wakes](waking-up.md) | Where does an idle node's CPU go? |
 | [A busy host is not a stalled one](short-of-cpu.md) | Why did a thousand nodes on one machine collapse? |
+| [Why a late host left its uplink idle](a-late-host.md) | What does a node do when it is short of CPU? |
 | [Which threads serve the API](api-threads.md) | Callbacks or completion queues? |
 | [What a client can cost a node](api-memory.md) | What bounds slow and hostile clients? |
 | [Ten gigabits a node](full-rate.md) | What holds a node back on fast links? |

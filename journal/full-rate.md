@@ -73,12 +73,28 @@ With three members, every uplink and every downlink is full at once, so one loss
 At full scale the first left seeds 2 and 3 at 0.737 and 0.607, with a worse p99, so we took it out again. The other two were switches in an
 uncommitted build. Gentler repairs are plainly the wrong way. [A finer trace](sharing-a-downlink.md) later found what was missing.
 
+## The dip, and the lab's cores
+
+**The dip ten seconds in was cold memory.** The stores grow for ten seconds before their first trim, to 41-51 GB, and the lab had warmed 34. The profile
+of that second shows the kernel clearing new pages. Warming more cured `full-rate`, but sixty sites at 1/20 scale still met cold pages at 29 GB of 54:
+the host seems to take free pages back meanwhile. The lab now holds them, and frees each just before it is needed. Letting the subscribers' commits
+overlap, so that trimming begins sooner, changed little: 49.6 GB against 51.0.
+
+**The lab's signers shared its real-time cores**, and hashed all that was offered, also when the nodes could take only half. They are now ordinary threads
+that take what is left. `taskset -c 0-23`, 8 s scored, single runs:
+
+| | share | p99, ms | the clients' work that was late |
+| --- | --- | --- | --- |
+| before | 0.556 · 0.739 | 3,594 · 749 | 7.4% · 0.1% |
+| the signers roam (41d84f0) | 0.827 · 0.804 | 515 · 569 | 0.2% · 0.0% |
+| the subscribers' checkers too | 0.542 | 2,402 | 0.2% |
+
+With these, [slack for a late host](a-late-host.md) and the new recovery after a loss, four runs on all 32 cores gave 0.951 · 0.956 · 0.957 · 0.955, with a p99 of 226 · 262 · 267 · 337 ms.
+All were valid. Only the first was of full length.
+
 ## What is left
 
-- **0.90 is not reached reliably.** The last six runs gave 0.58 to 0.89. The run needs about 26 of the machine's 32 cores. Undisturbed seconds
-  reach 0.95, but after a loss the p99 can stay at seconds, as above.
-- **A dip about ten seconds in** came in several runs, with the stores' threads busy in the kernel. We suspect that trimming is once a second
-  late, and the stores then grow into cold memory.
+- **A slower machine misses 0.90.** The run needs about 25 of this one's 32 cores.
 - **One subscription is one thread**, which takes 0.55 to 0.85 of a core for 1.8 GB/s, nearly all in the kernel. When it falls behind, latency
   goes first. A ledger that needs more should subscribe to groups of origins over several connections. The lab uses one.
 - **Four cores a node is missed.** SHA-256 alone takes 1.5. Hashing sixteen batches side by side would cut that, but Debian 12 has no library
