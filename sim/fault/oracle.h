@@ -90,7 +90,7 @@ class Oracle {
   std::vector<MemberId> audience_of(const Entry& entry);
   bool has_held(MemberId member, const Entry& entry);
   void on_settled(MemberId member, std::string_view text);
-  void on_fork_reported(std::string_view text);
+  void on_fork_reported(MemberId member, std::string_view text);
   void check_trim(MemberId trimmer, Entry& entry);
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
 

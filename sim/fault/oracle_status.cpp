@@ -10,21 +10,28 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
     past.was_misled = true;
     world_.trace.count("limit: a lie made a node doubt its disk");
   }
-  if (notice.topic == "fork") on_fork_reported(notice.text);
+  if (notice.topic == "fork") on_fork_reported(member, notice.text);
   if (notice.topic == "start") on_settled(member, notice.text);
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }
 
-// A recording can outlast every disk that held a block. An alarm is true if it names such a block, which its
-// origin has replaced, and whose signature the hostile member has played back.
-void Oracle::on_fork_reported(std::string_view text) {
+// A recording can outlast every disk that held a block. An alarm is true if it sets such a block, whose
+// signature has just been played back to that member, against one with which its origin replaced it.
+void Oracle::on_fork_reported(MemberId member, std::string_view text) {
+  const auto name = [](const Entry& entry) {
+    return fmt::format("block {} of incarnation {}", entry.height(), entry.block.header.incarnation);
+  };
   for (const Machine& origin : world_.machines) {
     Stream& stream = world_.chronicle.stream(origin.id());
-    for (const Entry& entry : stream.entries) {
-      if (stream.may_fork || stream.has(entry)) continue;
-      const std::string block =
-          fmt::format("block {} of incarnation {}", entry.height(), entry.block.header.incarnation);
-      if (text.find(block) == text.npos || !world_.saboteur.has_replayed(entry.block.signature)) continue;
+    for (const Entry& lost : stream.entries) {
+      if (stream.may_fork || stream.has(lost) || !lost.synced_by.contains(origin.id())) continue;
+      const auto is_set_against = [&](const Entry* held) {
+        return held->sealed_at > lost.sealed_at &&
+               text.starts_with(fmt::format("{} has signed two histories, with {} and {}:", origin.id(),
+                                            name(*held), name(lost)));
+      };
+      if (std::none_of(stream.chain.begin(), stream.chain.end(), is_set_against)) continue;
+      if (!world_.saboteur.has_just_replayed(lost.block.signature, member)) continue;
       stream.may_fork = true;
       world_.trace.count("limit: a recording brought a lost block back");
     }

@@ -29,9 +29,11 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   harass(++spell_);
 }
 
-bool Saboteur::has_replayed(const ledger::Signature& signature) const {
-  return std::any_of(replayed_.begin(), replayed_.end(), [&](const Slice& datagram) {
-    return as_text(datagram.view()).find(as_text(signature)) != std::string_view::npos;
+// A datagram straggles for up to five seconds.
+bool Saboteur::has_just_replayed(const ledger::Signature& signature, MemberId victim) const {
+  return std::any_of(replays_.begin(), replays_.end(), [&](const Replay& replay) {
+    return replay.victim == victim && world_.timeline.now() - replay.at < 6s &&
+           as_text(replay.bytes.view()).find(as_text(signature)) != std::string_view::npos;
   });
 }
 
@@ -130,7 +132,7 @@ void Saboteur::harass(std::uint64_t spell) {
     const Slice bytes = Slice::adopt(invent());
     for (const MemberId party : {*member_, victim})
       world_.oracle.record(party).has_met_lies |= vice_ != Vice::kFloods;
-    if (vice_ == Vice::kReplays) replayed_.push_back(bytes);
+    if (vice_ == Vice::kReplays) replays_.push_back({world_.timeline.now(), victim, bytes});
     if (!bytes.empty()) world_.network.send(*member_, victim, bytes);
   }
   world_.timeline.after(dice_.up_to(scaled(40ms, 1 / std::max(1.0, zeal_))),

@@ -24,8 +24,8 @@ class Saboteur {
   std::optional<MemberId> member() const { return member_; }
   bool controls(MemberId member) const { return vice_ && member == member_; }
 
-  // Whether it has sent this signature in a recording, and so had kept it whatever became of its disks.
-  bool has_replayed(const ledger::Signature& signature) const;
+  // Whether it has sent the victim this signature in a recording, so lately that it may be arriving now.
+  bool has_just_replayed(const ledger::Signature& signature, MemberId victim) const;
 
   // False if nothing is left to send.
   bool tamper(Datagram& datagram);
@@ -50,7 +50,13 @@ class Saboteur {
 
   std::uint64_t spell_ = 0;
 
-  std::vector<Slice> recorded_, replayed_;
+  std::vector<Slice> recorded_;
+  struct Replay {
+    Moment at;
+    MemberId victim;
+    Slice bytes;
+  };
+  std::vector<Replay> replays_;
   // Members with odd numbers get another history from this height on.
   std::uint64_t fork_height_ = 0;
   std::map<const Entry*, const Entry*> twins_;
