@@ -157,5 +157,73 @@ TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesWhoseReceiptsItHas) {
   EXPECT_TRUE(absl::IsFailedPrecondition(network.node(0).engine->high_water({}).status()));
 }
 
+// Every copy of a long block is lost, and the stream goes on without it and is trimmed. Then a backup brings
+// it back. No seal is left that contradicts it, and no recovery could adopt it.
+TEST(RestoredHolder, OfATrimmedHeightIsNamedInAnAlarmAndDoesNotKeepTheOriginFromSaving) {
+  TestNetwork network{2};
+  network.start_all();
+  const std::array before{network.node(0).disk.snapshot(), network.node(1).disk.snapshot()};
+  network.save(0, 1, std::string(1000, 'a'));
+  network.run(5s);
+  const auto backup = network.node(1).disk.snapshot();
+
+  for (const std::size_t index : {0, 1}) network.rewind(index, *before[index]);
+  network.settings.custody.retention = 1s;
+  network.start_all();
+  network.save(0, 2, "b");
+  network.save(0, 3, "c");
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 3));
+
+  network.kill(0);
+  network.rewind(1, *backup);
+  for (const std::size_t index : {0, 1}) network.start(index);
+  network.run(10s);
+  EXPECT_THAT(network.node(0).log, HasSubstr("m1 holds another history of this node's stream"));
+  network.node(0).log.clear();
+  network.run(10s);
+  EXPECT_THAT(network.node(0).log, testing::Not(HasSubstr("goes on from")));
+  EXPECT_EQ(network.save(0, 4, std::string(2000, 'd')).sequence, 3);
+  network.node(0).log.clear();
+  network.run(10s);
+  EXPECT_THAT(network.node(0).log, HasSubstr("m1 holds another history of this node's stream"));
+}
+
+// Only m2 has m0's block, and is removed. m1 is slow to get that roster, and so still listens to m2.
+TEST(RemovedHolder, DoesNotHaltAStreamThroughAMemberWhoseRosterIsLate) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(0, 1, "a");
+  network.run(5s);
+  network.isolate({2});
+  for (const std::size_t index : {0, 1}) network.wipe(index);
+  network.start(1);
+
+  ledger::Roster next = *network.roster;
+  next.former_members.push_back(next.members.back());
+  next.members.pop_back();
+  // Its letters are lost, since they are longer than any heartbeat.
+  for (std::uint8_t id = 1; id < 30; ++id) {
+    next.members[0].producers.push_back(
+        {ledger::ProducerId{id}, "p" + std::to_string(id), test_key(id, 9).public_key()});
+  }
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return datagram.size() < 800; };
+  ++next.version;
+  next.sign(test_key(0, kOperatorKey));
+  network.roster = std::make_shared<const ledger::Roster>(next);
+  network.start(0);
+
+  const Reply early = network.offer(0, network.batch(0, 2, "b"), 60s);
+  network.run(3s);
+  ASSERT_NE(*network[1].roster(), next);
+  EXPECT_THAT(network.status(0).waiting_for, testing::ElementsAre(member_at(1)));
+  network.heal();
+  network.run(6s);
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network.run_until([&] { return early->has_value() && *network[1].roster() == next; }));
+  network.run(10s);
+  for (const std::size_t index : {0, 1}) EXPECT_FALSE(network.status(index).streams[0].forked);
+  EXPECT_EQ(network.state(0), custody::State::kServing);
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

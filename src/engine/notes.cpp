@@ -51,7 +51,30 @@ void Parts::on_report(MemberId peer, const custody::Note& note, Instant now) {
   if (note.promised == startup.incarnation()) lease.on_synced(peer, note.counter_synced);
   const bool holds_more =
       note.promised == startup.incarnation() && note.answer && note.answer->end > service->base;
-  if (holds_more || note.promised > startup.incarnation()) on_late_news(peer, note, now);
+  if (holds_more && is_astray(*note.answer)) {
+    inquire_of(peer, *note.answer, now);
+    complain(peer, "holds another history of this node's stream, and should have its replicas wiped", now);
+  } else if (holds_more || note.promised > startup.incarnation()) {
+    on_late_news(peer, note, now);
+  }
+}
+
+// More bytes than were trimmed, in fewer blocks. No recovery can adopt them, and no seal is left to compare.
+bool Parts::is_astray(const custody::Answer& answer) const {
+  const ledger::Tip begin = archive->extent(context.self).begin;
+  return answer.landmark.height < begin.height && answer.end > begin.offset;
+}
+
+void Parts::inquire_of(MemberId peer, const custody::Answer& answer, Instant now) {
+  if (now < service->inquire_at) return;
+  service->inquire_at = now + context.periods.hurried();
+  witness.inquire(context.self, peer, answer.landmark.height);
+}
+
+void Parts::complain(MemberId peer, std::string_view what, Instant now) {
+  if (now < service->complain_at) return;
+  service->complain_at = now + context.periods.lease();
+  context.alarm("fork", fmt::format("{} {}", context.name_of(peer), what));
 }
 
 // A member that did not answer in time may hold what this disk has lost.
@@ -66,13 +89,10 @@ void Parts::on_late_news(MemberId peer, const custody::Note& note, Instant now) 
     intake.set_door(door(now));
     return;
   }
-  if (!note.answer || now < service->inquire_at) return;
-  service->inquire_at = now + context.periods.hurried();
-  witness.inquire(context.self, peer, note.answer->landmark.height);
-  if (note.answer->end <= archive->extent(context.self).end.offset || now < service->complain_at) return;
-  service->complain_at = now + context.periods.lease();
-  context.alarm("fork", fmt::format("{} says that it holds more of this node's stream than this node does",
-                                    context.name_of(peer)));
+  if (!note.answer) return;
+  inquire_of(peer, *note.answer, now);
+  if (note.answer->end > archive->extent(context.self).end.offset)
+    complain(peer, "says that it holds more of this node's stream than this node does", now);
 }
 
 custody::Note Parts::note_for(MemberId peer) const {

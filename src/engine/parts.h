@@ -37,6 +37,9 @@ struct Parts {
   void hurry_sync_for(MemberId origin);
   void on_first_note(MemberId peer, Instant now);
   void on_report(MemberId peer, const custody::Note& note, Instant now);
+  bool is_astray(const custody::Answer& answer) const;
+  void inquire_of(MemberId peer, const custody::Answer& answer, Instant now);
+  void complain(MemberId peer, std::string_view what, Instant now);
   void on_late_news(MemberId peer, const custody::Note& note, Instant now);
   custody::Note note_for(MemberId peer) const;
   void post_note(MemberId peer, bool urgent);

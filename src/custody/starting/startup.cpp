@@ -41,6 +41,7 @@ void Startup::bid_above(ledger::Incarnation known, Instant now) {
   survey_.forget();
   adopted_ = 0;
   majority_since_.reset();
+  spreading_until_.reset();
 }
 
 std::optional<Claim> Startup::claim() const {
@@ -191,7 +192,7 @@ void Startup::confirm(const Survey::Tally& tally, Instant now) {
 }
 
 bool Startup::has_heard_enough(const Survey::Tally& tally, Instant now) {
-  if (tally.absent.empty()) return true;
+  if (tally.absent.empty()) return has_roster_spread(tally, now);
   if (keeper_.latest().recovering || context_.settings.restart_needs_everyone) return false;
   std::optional<Duration> grace = Survey::grace(tally.intact, context_.peers.size(), context_.periods);
   if (!grace) {
@@ -202,6 +203,17 @@ bool Startup::has_heard_enough(const Survey::Tally& tally, Instant now) {
   if (std::any_of(tally.absent.begin(), tally.absent.end(), is_live)) grace = context_.periods.lease();
   majority_since_ = majority_since_.value_or(now);
   return now - *majority_since_ >= *grace;
+}
+
+// A recovery goes on without what only a removed member holds, and a peer that still listens to that member
+// would find a fork. It is given time to ask for the roster twice.
+bool Startup::has_roster_spread(const Survey::Tally& tally, Instant now) {
+  if (!keeper_.latest().recovering || tally.roster_version_least >= context_.roster->version) {
+    spreading_until_.reset();
+    return true;
+  }
+  spreading_until_ = spreading_until_.value_or(now + 2 * context_.periods.lease());
+  return now >= *spreading_until_;
 }
 
 void Startup::settle(const Survey::Tally& tally, Instant now) {

@@ -52,8 +52,9 @@ class Startup {
   const ledger::Checkpoint& replay_from() const;
   void confirm(const Survey::Tally& tally, Instant now);
   bool has_heard_enough(const Survey::Tally& tally, Instant now);
+  bool has_roster_spread(const Survey::Tally& tally, Instant now);
   void settle(const Survey::Tally& tally, Instant now);
-  bool report_hindrance(const Survey::Tally& tally, Status& status) const;
+  bool report_hindrance(const Survey::Tally& tally, Status& status, Instant now) const;
   ledger::Tip end() const { return context_.archive.extent(context_.self).end; }
 
   Context& context_;
@@ -70,7 +71,7 @@ class Startup {
   Phase phase_ = Phase::kSurveying;
   Offset adopted_ = 0;
   Instant began_at_, survey_at_, inquire_at_;
-  std::optional<Instant> majority_since_;
+  std::optional<Instant> majority_since_, spreading_until_;
   std::optional<Landmark> confirmed_checkpoint_;
   bool confirming_ = false, yielded_ = false, leapt_ = false;
 };

@@ -4,7 +4,7 @@
 namespace tallyrun::custody {
 
 // What a single member can hold a start up with. It is named, so that the operator can waive it if it lies.
-bool Startup::report_hindrance(const Survey::Tally& tally, Status& status) const {
+bool Startup::report_hindrance(const Survey::Tally& tally, Status& status, Instant now) const {
   const auto blame = [&](MemberId peer, std::string_view what) {
     status.waiting_for = {peer};
     status.detail = fmt::format("{} {}", what, context_.name_of(peer));
@@ -19,12 +19,14 @@ bool Startup::report_hindrance(const Survey::Tally& tally, Status& status) const
     return blame(tally.roster_holder, "fetching a newer roster from");
   if (tally.checkpoint > checkpoints_.height_known(context_.self))
     return blame(tally.checkpoint_holder, "fetching its own checkpoint from");
+  if (now < spreading_until_.value_or(now))
+    return blame(tally.roster_laggard, "waiting for its roster to reach");
   return false;
 }
 
 void Startup::report(Status& status, Instant now) const {
   const Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
-  if (report_hindrance(tally, status)) return;
+  if (report_hindrance(tally, status, now)) return;
   status.waiting_for = tally.absent;
   if (!tally.absent.empty()) {
     status.detail = fmt::format("waiting for an answer from {}", context_.names_of(tally.absent));

@@ -23,6 +23,8 @@ Survey::Tally Survey::tally(std::span<const MemberId> peers, const Periods& peri
     tally.counter = std::max(tally.counter, reply.counter);
     if (reply.answer.checkpoint > tally.checkpoint) tally.checkpoint_holder = peer;
     if (reply.roster_version > tally.roster_version) tally.roster_holder = peer;
+    if (reply.roster_version < tally.roster_version_least) tally.roster_laggard = peer;
+    tally.roster_version_least = std::min(tally.roster_version_least, reply.roster_version);
     tally.checkpoint = std::max(tally.checkpoint, reply.answer.checkpoint);
     tally.roster_version = std::max(tally.roster_version, reply.roster_version);
     tally.consumers = std::max(tally.consumers, reply.answer.consumers);

@@ -25,6 +25,9 @@ class Survey {
     std::uint64_t counter = 0, checkpoint = 0, roster_version = 0;
     std::uint32_t consumers = 0;
     MemberId checkpoint_holder{}, roster_holder{};
+    // Of those who answered, the one whose roster is oldest.
+    std::uint64_t roster_version_least = UINT64_MAX;
+    MemberId roster_laggard{};
     // Whose end is not known to lie on this node's log.
     std::map<MemberId, Landmark> unconfirmed;
   };
