@@ -175,6 +175,35 @@ TEST(Recovery, TheStreamOfAnOriginThatDiesWhileStartingEvensOut) {
   EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
 }
 
+TEST(Recovery, AnOriginThatIsStuckAtALostBlockHandsOutThoseBeforeIt) {
+  TestNetwork network{3};
+  network.start_all();
+  const Payloads intact{std::string(5000, 'a')};  // a segment each
+  network.save(0, 1, intact[0]);
+  network.save(0, 2, std::string(5000, 'b'));
+  network.save(0, 3, std::string(5000, 'c'));
+  const auto image = network.node(0).disk.snapshot();
+  network.run(5s);
+  network.rewind(0, *image);
+  network.node(0).disk.lose_file("origin/000000000003.segment");
+  for (const std::size_t index : {1, 2}) {
+    network.kill(index);
+    for (const auto& [path, size] : network.node(index).disk.files()) {
+      if (path.starts_with("replicas")) network.node(index).disk.lose_file(path);
+    }
+  }
+  for (const std::size_t index : {0, 1, 2}) network.start(index);
+  ASSERT_TRUE(network.run_until_read({1, 2}, 0, intact));
+  EXPECT_EQ(network.state(0), State::kRecovering);
+  EXPECT_THAT(network.status(0).detail, HasSubstr("move the origin log aside"));
+
+  network.wipe(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 4, "d");
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {intact[0], "d"}));
+}
+
 TEST(Damage, InEitherStoreIsMendedFromPeers) {
   TestNetwork network{3};
   network.start_all();

@@ -127,13 +127,15 @@ void Startup::survey(Instant now) {
   confirm(tally, now);
   if (!has_latest_checkpoint(tally)) return;
   if (!tally.unconfirmed.empty()) return;
-  const bool is_vouched_for = tally.intact > 0 || tally.absent.empty();
-  if (overdue && !keeper_.latest().recovering && is_vouched_for) adopted_ = end().offset;
+  // Damage may keep the log from being read for ever. What lies before it must not depend on this disk alone.
+  const bool may_settle = heard_enough && claim() && tally.roster_version <= context_.roster->version;
+  const bool is_vouched_for = !keeper_.latest().recovering && (tally.intact > 0 || tally.absent.empty());
+  if (overdue && (may_settle || is_vouched_for)) adopted_ = end().offset;
 
   if (!replay_.advance(replay_from(), end().offset, now)) return;
   // Peers that have lost their promises may still hold the blocks.
   if (replay_.seal().incarnation >= incarnation()) return bid_above(replay_.seal().incarnation, now);
-  if (heard_enough && claim() && tally.roster_version <= context_.roster->version) settle(tally, now);
+  if (may_settle) settle(tally, now);
 }
 
 // Of any incarnation, but no further than a peer has answered for.
