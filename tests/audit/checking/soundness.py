@@ -79,3 +79,9 @@ def roles_are_kept(record, expect):
         if call["code"] not in ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED"):
             allowed = call["method"] in CALLS_OF[call["role"]]
             expect(allowed == (call["code"] != "PERMISSION_DENIED"), "not as its role has it", call)
+
+
+@promise(38, "No honest member is called suspect")
+def suspicion_needs_proof(record, expect):
+    for status in record.ok("status"):
+        expect(not status["suspect"], "every member is honest", status)

@@ -37,7 +37,7 @@ def run(time, member, origin, first, batches, reader="ledger", incarnation=1):
 
 
 def status(time, member, **fields):
-    usual = {"state": "serving", "waiting_for": [], "first": {}, "next": {}, "forked": []}
+    usual = {"state": "serving", "waiting_for": [], "first": {}, "next": {}, "forked": [], "suspect": []}
     return event("status", time, member, **{**usual, **fields})
 
 
@@ -178,6 +178,7 @@ PLANTED = {
     "it is trimmed unasked": (34, *CLOSED, recall(65, lowest=2, highest=2)),
     "it is trimmed unread": (34, *CLOSED, roster("trim", 60), recall(65, "NOT_FOUND")),
     "it is never trimmed": (34, *CLOSED, departure("trimmed"), recall(65, "NOT_FOUND", lowest=1, highest=2)),
+    "an honest member is accused": (38, status(50, 0, suspect=[1])),
 }
 
 

@@ -42,6 +42,7 @@ class Probes:
                 first={member.id: member.first_sequence for member in status.members},
                 next={member.id: member.next_sequence for member in status.members},
                 forked=[member.id for member in status.members if member.forked],
+                suspect=[member.id for member in status.members if member.altered_chunks or member.malformed_datagrams],
             )
 
     async def describe(self):
