@@ -7,8 +7,7 @@ constexpr std::string_view kRecord = "custody";
 
 }  // namespace
 
-Keeper::Keeper(Context& context, OnStored on_stored)
-    : context_{context}, on_stored_{std::move(on_stored)} {
+Keeper::Keeper(Context& context, OnStored on_stored) : context_{context}, on_stored_{std::move(on_stored)} {
   const absl::StatusOr<Bytes> record = context.archive.get(kRecord);
   const std::optional<Memory> memory = record.ok() ? parse_memory(*record) : std::nullopt;
   latest_ = memory.value_or(Memory{.recovering = true});
