@@ -106,3 +106,32 @@ a checkpoint that no peer had yet. That one still waits for the operator, and no
 
 **Still slow.** With about 100 kB of memory, a holder serves one datagram for each request, and under 10% loss a block of that size can take more
 than the 120 s. A node has at least 27 MB, so we left it.
+
+## The third hunt
+
+This time we used many machines instead of forced corners. Seeds 1 to 220,000 ran at several commits while we fixed what they found, and 220,001 to 660,000
+once, at 7d7eed8. Of those 440,000, 27 failed. Each fix below has a scripted test, since a seed tells another story after any change.
+
+| seed | what went wrong | fix |
+| --- | --- | --- |
+| 600556 | **Data was lost.** A repeated order to cut a replica's damaged end was taken for a jump forward, which trimmed the whole replica. | A cut only goes back (cb10f9a). |
+| 178611 | **Data was lost.** A wiped member jumped to a checkpoint, stored a block, and was killed. The jump was not synced, so nothing led to the block. Then the origin lost its disk. | A jump is synced at once (7d7eed8). |
+| 444279, 397746 | An origin that was stuck at a lost block withheld the intact ones before it. | It hands them out once it has its answers (6ca154d, f962ead). |
+| 527864 | A recovery went on without a removed member's blocks, and a peer with the old roster called that a fork. | A recovery gives its roster time to spread (d2e89fe). |
+| 300753 | A backup brought back blocks at heights that were trimmed, and the origin recovered for ever. | It saves, and names that member. The fork stays unprovable, so the seed still fails. |
+| 345217, 247652 | A peer remembered too high a counter, which cost the origin its lease. | The origin takes it back (6ca154d). |
+| 534112 | Many tiny blocks, cut at once, passed the memory limit by their overhead. | They wait in their piece (914f629). |
+| 2825, 94873 | With elected hubs and lasting cuts, two members never found the courier that they had in common. | They try others, and one that reaches few hubs becomes one (bf8a346, 6807a8e). |
+
+**The rest still fail.** We traced them to limits that [the guarantees](../docs/guarantees.md) state, and left the oracle strict rather than teach it each of them.
+
+- A restored backup, or a delayed letter, brings back a block that every member had lost: 86047, 232295, 298055, 354129, 478304, 486973, 500117.
+- Every member loses its disks at once: 250630, 366093, 607187, 646587.
+- A cursor that was never confirmed, a waiver that lasts one run, and a hostile member's own stream: 456580, 544162, 628081.
+- An origin loses the only copies of its checkpoint: 604890.
+
+Seven more we only looked over. In five a member floods requests at its whole uplink's rate (64060, 143073, 250843, 557541, 633249).
+In two, elected hubs leave a start that needs everyone waiting behind cuts (439577, 552847).
+
+One check did change. In 34468 a hostile member played back a seal after every disk was lost, and so proved a true fork, which the oracle called a false alarm.
+The first exception (ad5d21c) was too wide, as its reader found. It now holds only for exactly those two blocks, at the member that was sent them (a244e14).
