@@ -25,8 +25,9 @@ void Oracle::on_fork_reported(MemberId member, std::string_view text) {
     Stream& stream = world_.chronicle.stream(origin.id());
     for (const Entry& lost : stream.entries) {
       if (stream.may_fork || stream.has(lost) || !lost.synced_by.contains(origin.id())) continue;
+      if (!was_harmed(lost)) continue;
       const auto is_set_against = [&](const Entry* held) {
-        return held->sealed_at > lost.sealed_at &&
+        return held->sealed_at > lost.sealed_at && held->height() <= lost.height() &&
                text.starts_with(fmt::format("{} has signed two histories, with {} and {}:", origin.id(),
                                             name(*held), name(lost)));
       };
