@@ -135,3 +135,6 @@ In two, elected hubs leave a start that needs everyone waiting behind cuts (4395
 
 One check did change. In 34468 a hostile member played back a seal after every disk was lost, and so proved a true fork, which the oracle called a false alarm.
 The first exception (ad5d21c) was too wide, as its reader found. It now holds only for exactly those two blocks, at the member that was sent them (a244e14).
+
+With all these fixes, at 11b2c12, three of seeds 1 to 100,000 fail: 64060, 86047, and 44038. In that one, which also fails at 7d7eed8, an origin's log is not trimmed
+after another member has sent garbage. We have not traced it.
