@@ -45,6 +45,7 @@ struct Member {
   std::vector<PublicKey> keys;
   std::vector<Producer> producers;  // by rising id
   std::vector<RetiredKey> retired_keys;
+  bool leaving = false;          // it saves no more, and hands over what it has saved
   std::optional<StreamEnd> end;  // only of a former member
 
   const PublicKey& key() const { return keys.front(); }

@@ -1,6 +1,6 @@
 // The canonical form of a roster. Fields without a size are varints, and texts begin with their length.
 //   roster   = "TRR1" network:16 version operator_key:32 floor_bytes_per_second members former bounds* sig:64
-//   members  = count (id name address weight:f64 count key:32* count producer*)*
+//   members  = count (id name address weight:f64 leaving count key:32* count producer*)*
 //   producer = id name key:32 revoked
 //   bounds   = member_id count (retired_key:32 last_height)* (0 | 1 tip trimmed)
 #include <cmath>
@@ -18,6 +18,7 @@ void write_members(Writer& writer, const std::vector<Member>& members) {
     writer.sized_bytes(as_bytes(member.name));
     writer.sized_bytes(as_bytes(member.address));
     writer.fixed(std::bit_cast<std::uint64_t>(member.weight));
+    writer.varint(member.leaving);
     writer.varint(member.keys.size());
     for (const PublicKey& key : member.keys) writer.bytes(key);
     writer.varint(member.producers.size());
@@ -42,6 +43,7 @@ std::vector<Member> read_members(Reader& reader) {
     member.name = as_text(reader.sized_bytes());
     member.address = as_text(reader.sized_bytes());
     member.weight = std::bit_cast<double>(reader.fixed<std::uint64_t>());
+    member.leaving = reader.varint(1) == 1;
     member.keys.resize(read_count(reader));
     for (PublicKey& key : member.keys) key = read_key(reader);
     member.producers.resize(read_count(reader));

@@ -28,6 +28,7 @@ std::string to_toml(const Member& member, std::string_view heading) {
   std::string text = fmt::format("[[{}]]\nid = {}\nname = {}\naddress = {}\n", heading, index_of(member.id),
                                  in_quotes(member.name), in_quotes(member.address));
   if (member.weight != 1) text += fmt::format("weight = {}\n", member.weight);
+  if (member.leaving) text += "leaving = true\n";
   std::vector<std::string> keys;
   for (const PublicKey& key : member.keys) keys.push_back(in_quotes(to_hex(key)));
   if (!keys.empty()) text += fmt::format("key = {}\n", keys.front());
@@ -72,13 +73,14 @@ Producer read_producer(const toml::table& table, absl::Status& status) {
 Member read_member(const toml::table& table, absl::Status& status) {
   TomlFields fields{
       table,
-      {"id", "name", "address", "weight", "key", "older_keys", "producer", "retired_key", "end"},
+      {"id", "name", "address", "weight", "leaving", "key", "older_keys", "producer", "retired_key", "end"},
       status};
   Member member{.id = member_at(fields.integer("id", UINT16_MAX)),
                 .name = fields.text("name"),
                 .address = fields.text("address"),
                 .weight = fields.has("weight") ? fields.number("weight") : 1,
-                .keys = {fields.hex<PublicKey>("key")}};
+                .keys = {fields.hex<PublicKey>("key")},
+                .leaving = fields.has("leaving") && fields.flag("leaving")};
   for (const toml::node* key : fields.list("older_keys")) {
     member.keys.push_back(fields.hex<PublicKey>("older_keys", key));
   }
