@@ -22,9 +22,7 @@ class Departure : public testing::Test {
     ASSERT_TRUE(network.run_until_read(holders, 3, {payload}, {sequence}));
   }
   void apply() {
-    ++next.version;
-    next.sign(test_key(0, kOperatorKey));
-    network.roster = std::make_shared<const ledger::Roster>(next);
+    network.roster = network.enact(next);
     ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
     network.run(2s);
   }

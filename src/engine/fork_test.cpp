@@ -207,9 +207,7 @@ TEST(RemovedHolder, DoesNotHaltAStreamThroughAMemberWhoseRosterIsLate) {
         {ledger::ProducerId{id}, "p" + std::to_string(id), test_key(id, 9).public_key()});
   }
   network.passes = [](std::size_t, std::size_t, ByteView datagram) { return datagram.size() < 800; };
-  ++next.version;
-  next.sign(test_key(0, kOperatorKey));
-  network.roster = std::make_shared<const ledger::Roster>(next);
+  network.roster = network.enact(next);
   network.start(0);
 
   const Reply early = network.offer(0, network.batch(0, 2, "b"), 60s);

@@ -68,9 +68,7 @@ TEST_F(Liar, CannotHoldOffTheRosterThatRemovesIt) {
   ledger::Roster next = *network.roster;
   next.former_members.push_back(next.members.back());
   next.members.pop_back();
-  ++next.version;
-  next.sign(test_key(0, kOperatorKey));
-  ASSERT_TRUE(network[0].set_roster(std::make_shared<ledger::Roster>(next), network.now).ok());
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   for (std::size_t member = 1; member < 4; ++member) {
     EXPECT_TRUE(network.run_until([&] { return *network[member].roster() == next; })) << member;
   }
@@ -150,9 +148,7 @@ TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
   };
   rotate(0, true);
   rotate(1, false);
-  ++next.version;
-  next.sign(test_key(0, kOperatorKey));
-  ASSERT_TRUE(network[2].set_roster(std::make_shared<ledger::Roster>(next), network.now).ok());
+  ASSERT_TRUE(network[2].set_roster(network.enact(next), network.now).ok());
   for (const std::size_t origin : {0, 1}) {
     const auto seal = [&](ledger::Incarnation incarnation) {
       return seal_block({next.network, member_at(origin), incarnation}, {}, {}, test_key(origin)).seal();
@@ -192,10 +188,8 @@ class Thief : public Liar {
     ledger::Roster next = *network.roster;
     next.members[0].keys = {test_key(0, kNextKey).public_key()};
     next.members[0].retired_keys = {{test_key(0).public_key(), tip.height}};
-    ++next.version;
-    next.sign(test_key(0, kOperatorKey));
     network[0].add_key(test_key(0, kNextKey), network.now);
-    ASSERT_TRUE(network[1].set_roster(std::make_shared<ledger::Roster>(next), network.now).ok());
+    ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
     network.run(2s);
   }
   ledger::HashedBlock forge(const ledger::Tip& after, ledger::Incarnation incarnation) {

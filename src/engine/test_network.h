@@ -65,6 +65,13 @@ class TestNetwork {
     while (nodes_.size() < size) add_node();
   }
 
+  // Makes `next` the signed successor of the roster that was enacted last. Gives it to no node.
+  std::shared_ptr<const ledger::Roster> enact(ledger::Roster& next) {
+    ++next.version;
+    next.sign(test_key(0, kOperatorKey));
+    return std::make_shared<const ledger::Roster>(next);
+  }
+
   void add_node() {
     const store::Owner owner{roster->network, member_at(nodes_.size())};
     EXPECT_TRUE(format(nodes_.emplace_back().disk, {.owner = owner}).ok());
