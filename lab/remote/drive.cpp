@@ -68,7 +68,7 @@ absl::Status lay_out(const Setup& setup, const std::vector<std::string>& hosts, 
     plan.address = fmt::format("{}:{}", host, own_port);
     plan.config.api_listen = fmt::format("127.0.0.1:{}", own_port + 1);
   }
-  return node::lay_out_network(directory, plans).status();
+  return node::lay_out_network(directory, plans, scenario->retention).status();
 }
 
 absl::StatusOr<History> drive(Setup setup, const DriveOptions& options) {

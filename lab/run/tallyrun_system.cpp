@@ -25,7 +25,6 @@ node::MemberPlan member_plan(const scenario::Scenario& scenario, std::size_t sit
   plan.config.uplink = scenario.sites[site].declared_uplink;
   plan.config.downlink = scenario.sites[site].declared_downlink;
   plan.config.mtu = scenario.network.mtu;
-  plan.config.retention = scenario.retention;
   return plan;
 }
 
@@ -42,7 +41,7 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
     plan.config.relaying = relaying_;
     if (!relaying_) plan.config.stream_rate_max = direct_rate(scenario, site);
   }
-  const auto layout = node::lay_out_network(grounds.disk / "network", plans);
+  const auto layout = node::lay_out_network(grounds.disk / "network", plans, scenario.retention);
   if (!layout.ok()) return layout.status();
 
   std::vector<Installation> installations;

@@ -138,7 +138,8 @@ Scenario parse_scenario(const toml::table& root, absl::Status& verdict) {
       .seed = static_cast<std::uint64_t>(fields.number("seed", {0, 0x1p53, true}, 1)),
       .warmup = seconds(fields.number("warmup_s", kTime)),
       .measure = seconds(fields.number("measure_s", kSpan)),
-      .retention = seconds(fields.number("retention_s", kTime, 10)),
+      .retention =
+          std::chrono::round<std::chrono::milliseconds>(seconds(fields.number("retention_s", kTime, 10))),
       .network = parse_network({fields.table("network"), verdict}),
   };
   const std::optional<SizeRange> batch_bytes = parse_load({fields.table("load"), verdict}, scenario);

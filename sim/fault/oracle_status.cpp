@@ -103,7 +103,7 @@ void Oracle::check_trim(MemberId trimmer, Entry& entry) {
   if (entry.tip.next_sequence > world_.chronicle.stream(origin).first_in_doubt()) return;
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
-  const Duration retention = world_.machine(origin).settings().custody.retention;
+  const Duration retention = world_.setup.retention;
   trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(retention, 0.99), "no early trim",
                "{} trims block {} of {} within its retention", trimmer, entry.height(), origin);
   for (const MemberId member : audience_of(entry)) {

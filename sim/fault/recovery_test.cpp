@@ -33,7 +33,7 @@ TEST(Recovery, WhatOneMemberGotOfADeadOriginAllGet) {
 
 TEST(Recovery, TwoMembersWipedAfterTrimmingSaveNothingTwice) {
   fault::Setup setup = plain_setup(3);
-  for (engine::Settings& settings : setup.settings) settings.custody.retention = 1s;
+  setup.retention = 1s;
   TestWorld world{setup};
   world.expect_soon("trimming", [&] { return lack_of_trimming(world); });
   for (const MemberId member : {kOrigin, kPeer}) world.faults.wipe(member, Disks::kBoth, 100ms);

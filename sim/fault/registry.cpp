@@ -6,9 +6,10 @@
 
 namespace tallyrun::sim::fault {
 
-Registry::Registry(Dice dice, std::size_t founders) : dice_{dice}, operator_key_{draw_key()} {
+Registry::Registry(Dice dice, std::size_t founders, Duration retention)
+    : dice_{dice}, operator_key_{draw_key()} {
   for (std::size_t index = 0; index < kProducersOfMember; ++index) producer_keys_.push_back(draw_key());
-  ledger::Roster roster{.network = Reader{dice_.bytes(16)}.array<16>(), .version = 0};
+  ledger::Roster roster{.network = Reader{dice_.bytes(16)}.array<16>(), .version = 0, .retention = retention};
   for (std::size_t index = 0; index < founders; ++index) roster.members.push_back(enrol(member_at(index)));
   issue(std::move(roster));
 }

@@ -12,7 +12,7 @@ class Registry {
  public:
   static constexpr std::size_t kProducersOfMember = 2;
 
-  Registry(Dice dice, std::size_t founders);
+  Registry(Dice dice, std::size_t founders, Duration retention);
 
   const std::shared_ptr<const ledger::Roster>& roster() const { return roster_; }
   const ledger::NetworkId& network() const { return roster_->network; }

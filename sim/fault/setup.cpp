@@ -24,14 +24,14 @@ Load draw_load(Dice& dice, std::size_t founders) {
   return load;
 }
 
-engine::Settings draw_settings(Dice& dice, const Load& load) {
+engine::Settings draw_settings(Dice& dice, const Load& load, Duration& retention) {
   engine::Settings settings;
   settings.multicast.datagram_bytes = dice.chance(0.7) ? 1449 : dice.between(1229, 8949);
   settings.multicast.memory_bytes = dice.size(64 << 10, 8 << 20);
   settings.multicast.relaying = dice.chance(0.95);
   settings.custody.memory_bytes = dice.size(32 << 10, 8 << 20);
   settings.custody.payload_bytes_max = load.payload_bytes_max;
-  settings.custody.retention = dice.chance(0.7) ? dice.spread(1ms, 5s) : 24h;
+  if (dice.chance(0.7)) retention = std::chrono::round<std::chrono::milliseconds>(dice.spread(1ms, 5s));
   settings.custody.restart_needs_everyone = dice.chance(0.1);
   settings.multicast.block_bytes_max = settings.custody.block_bytes_max();
   settings.store.segment_bytes = dice.size(1 << 10, 1 << 20);
@@ -57,7 +57,7 @@ Setup draw_setup(Dice& dice) {
                    .straggling = dice.sometimes(0.3, 0.001, 0.05),
                    .jitter = from_seconds(dice.sometimes(0.4, 1e-4, 0.03))};
 
-  engine::Settings settings = draw_settings(dice, setup.load);
+  engine::Settings settings = draw_settings(dice, setup.load, setup.retention);
   // From a copy, so that each seed keeps the links and the storm that it had before hubs were drawn.
   if (Dice{dice}.split().chance(0.15)) settings.multicast.all_hubs_up_to = 2;
   const Rate slowest = Rate::megabits(dice.spread(0.2, 20) * static_cast<double>(setup.founders));
@@ -99,8 +99,8 @@ std::string describe(const Setup& setup) {
       setup.founders, setup.load.batches, setup.load.payload_bytes_max, to_seconds(setup.storm),
       setup.weather.loss, setup.weather.duplication, setup.weather.straggling,
       to_seconds(setup.weather.jitter), settings.multicast.memory_bytes, settings.custody.memory_bytes,
-      settings.store.segment_bytes, settings.multicast.block_bytes_max,
-      to_seconds(settings.custody.retention), settings.multicast.relaying ? "" : ", no relaying",
+      settings.store.segment_bytes, settings.multicast.block_bytes_max, to_seconds(setup.retention),
+      settings.multicast.relaying ? "" : ", no relaying",
       settings.custody.restart_needs_everyone ? ", a restart needs everyone" : "",
       setup.founders > settings.multicast.all_hubs_up_to ? ", hubs are elected" : "");
   for (std::size_t index = 0; index < setup.sites.size(); ++index) {

@@ -20,6 +20,7 @@ struct Setup {
   std::vector<Site> sites;
   std::vector<Pace> paces;
   std::vector<engine::Settings> settings;
+  Duration retention = ledger::kDefaultRetention;
   Weather weather;
   Load load;
   Duration storm{};  // how long faults keep coming

@@ -28,7 +28,7 @@ class Story {
         break;
     }
     audit();
-    if (dice_.chance(0.2) && world_.setup.settings[0].custody.retention < 1min && is_unscathed() &&
+    if (dice_.chance(0.2) && world_.setup.retention < 1min && is_unscathed() &&
         running() == world_.members()) {
       remove_invented_consumers();
       world_.expect_soon("logs are trimmed", [this] { return lack_of_trimming(world_); });

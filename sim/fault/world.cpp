@@ -25,7 +25,7 @@ World::World(Setup drawn, Dice seeded, Detail detail)
     : setup{std::move(drawn)},
       dice{seeded},
       trace{timeline, detail},
-      registry{dice.split(), setup.founders},
+      registry{dice.split(), setup.founders, setup.retention},
       network{timeline, dice.split(), setup.sites,
               [this](const Datagram& datagram) { machine(datagram.to).receive(datagram); }},
       chronicle{setup.sites.size()},

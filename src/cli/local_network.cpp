@@ -5,8 +5,19 @@
 #include <nlohmann/json.hpp>
 
 #include "base/try.h"
+#include "node/units.h"
 
 namespace tallyrun::cli {
+
+CLI::Option* add_retention(CLI::App& command, const std::string& name, Duration& retention) {
+  const auto read = [name, &retention](const std::string& text) {
+    const std::optional<Duration> span = node::parse_duration(text);
+    if (!span) throw CLI::ValidationError{name, R"(must be a time with its unit, such as "24 h")"};
+    retention = std::chrono::round<std::chrono::milliseconds>(*span);
+  };
+  return command.add_option_function<std::string>(
+      name, read, R"(How long every member keeps a batch at least, such as "24 h")");
+}
 
 void add_flags(CLI::App& command, LocalNetworkOptions& options) {
   command.add_option("--nodes", options.nodes, "How many members")
@@ -17,6 +28,8 @@ void add_flags(CLI::App& command, LocalNetworkOptions& options) {
                   "The first port, of three for each member; 0 takes any that are free")
       ->check(CLI::Range(0, 62000))
       ->capture_default_str();
+  add_retention(command, "--retention", options.retention)
+      ->default_str(node::format_duration(options.retention));
   command.add_flag("--json", options.json, "Describe the members as one line of JSON");
 }
 
@@ -24,7 +37,7 @@ absl::StatusOr<node::Layout> lay_out(const LocalNetworkOptions& options) {
   const auto plans =
       node::plan_on_loopback(options.nodes, options.port == 0 ? std::nullopt : std::optional{options.port});
   TALLYRUN_TRY(plans);
-  return node::lay_out_network(options.directory, *plans);
+  return node::lay_out_network(options.directory, *plans, options.retention);
 }
 
 void print(const node::Layout& layout, const std::vector<int>& process_ids, bool json) {

@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "cli/commands.h"
+#include "cli/local_network.h"
 #include "cli/target.h"
 #include "ledger/hex.h"
 #include "ledger/roster_file.h"
@@ -23,6 +24,7 @@ struct Options {
   std::optional<std::string> address;
   std::optional<double> weight;
   std::optional<std::string> key;
+  Duration retention{};
   bool trim = false;
   Target target;
 };
@@ -110,6 +112,11 @@ absl::Status retire_keys(Roster& roster, const Options& options) {
 
 absl::Status set(Roster& roster, const Options& options) {
   return node::change_member(roster, options.member, {options.address, options.weight, key_in(options)});
+}
+
+absl::Status set_retention(Roster& roster, const Options& options) {
+  roster.retention = options.retention;
+  return absl::OkStatus();
 }
 
 absl::Status add_producer(Roster& roster, const Options& options) {
@@ -203,6 +210,11 @@ void add_roster(Commands& commands) {
     auto [command, options] =
         offer_for_member("revoke-producer", "Stop a key from submitting", edit<revoke_producer>);
     command.add_option("producer", options.producer, "The producer's name")->required();
+  }
+  {
+    auto [command, options] =
+        offer("set-retention", "Change how long every member keeps a batch", edit<set_retention>);
+    add_retention(command, "retention", options.retention)->required();
   }
   offer("sign", "Sign a roster that was edited by hand", sign);
 

@@ -12,7 +12,7 @@ using enum absl::StatusCode;
 class Departure : public testing::Test {
  protected:
   void SetUp() override {
-    network.settings.custody.retention = 20s;
+    network.set_retention(20s);
     network.start_all();
     save(1, "a", {0, 1, 2});
   }

@@ -14,7 +14,7 @@ using testing::HasSubstr;
 class WaivedHolder : public testing::TestWithParam<std::tuple<bool, int>> {
  protected:
   void SetUp() override {
-    if (trimmed()) network.settings.custody.retention = 1s;
+    if (trimmed()) network.set_retention(1s);
     network.start_all();
     for (int start = 1; start < std::get<int>(GetParam()); ++start) {
       network.kill(0);
@@ -168,7 +168,7 @@ TEST(RestoredHolder, OfATrimmedHeightIsNamedInAnAlarmAndDoesNotKeepTheOriginFrom
   const auto backup = network.node(1).disk.snapshot();
 
   for (const std::size_t index : {0, 1}) network.rewind(index, *before[index]);
-  network.settings.custody.retention = 1s;
+  network.set_retention(1s);
   network.start_all();
   network.save(0, 2, "b");
   network.save(0, 3, "c");

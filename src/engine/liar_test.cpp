@@ -18,7 +18,7 @@ constexpr MemberId kLiar = member_at(4);
 class Liar : public testing::Test {
  protected:
   void SetUp() override {
-    network.settings.custody.retention = 1s;
+    network.set_retention(1s);
     network.start_all();
     liar = &network.turn_liar(4);
   }

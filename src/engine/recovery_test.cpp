@@ -99,7 +99,7 @@ TEST(Recovery, ARewoundDiskIsNoticedByItsCounterAloneAndACrashDoesNotHideThat) {
 
 TEST(Recovery, TwoNodesWipedTogetherRecoverAfterTrimming) {
   TestNetwork network{3};
-  network.settings.custody.retention = 1s;
+  network.set_retention(1s);
   network.start_all();
   for (const std::size_t origin : {0, 1}) {
     network.save(origin, 1, "a");

@@ -72,6 +72,15 @@ class TestNetwork {
     return std::make_shared<const ledger::Roster>(next);
   }
 
+  // For the nodes that start from now on. It takes a new version, unless no node has seen this one.
+  void set_retention(Duration retention) {
+    ledger::Roster next = *roster;
+    next.retention = retention;
+    if (seed_ > 0) ++next.version;
+    next.sign(test_key(0, kOperatorKey));
+    roster = std::make_shared<const ledger::Roster>(next);
+  }
+
   void add_node() {
     const store::Owner owner{roster->network, member_at(nodes_.size())};
     EXPECT_TRUE(format(nodes_.emplace_back().disk, {.owner = owner}).ok());

@@ -10,7 +10,7 @@ using testing::ElementsAre;
 class Trimming : public testing::Test {
  protected:
   void SetUp() override {
-    network.settings.custody.retention = 10s;
+    network.set_retention(10s);
     network.start_all();
   }
 
@@ -114,7 +114,7 @@ TEST_F(Trimming, AWipedMemberGetsTheCheckpointOfADeadOrigin) {
 // The producer leaves gaps, which makes the checkpoint large, and a last batch keeps the segment alive.
 TEST(FullDisk, IsTrimmedOnlyWithACheckpointThatTheOriginCanRecoverFrom) {
   TestNetwork network{2};
-  network.settings.custody.retention = 10s;
+  network.set_retention(10s);
   network.settings.store.segment_bytes = 1 << 20;
   network.start_all();
   for (std::uint64_t count = 1; count <= 32; ++count) network.save(0, count << 58, "a");

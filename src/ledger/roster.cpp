@@ -140,6 +140,8 @@ std::optional<RosterFlaw> find_flaw(const Roster& roster) {
   if (!(roster.receiver_floor >= Rate{} && roster.receiver_floor <= kUnlimited)) {
     return RosterFlaw{nullptr, "the receiver floor must be a rate, or zero for none"};
   }
+  if (roster.retention < 0s || roster.retention > kRetentionMax || roster.retention % 1ms != 0s)
+    return RosterFlaw{nullptr, "the retention must be whole milliseconds, up to ten years"};
   std::set<MemberId> ids;
   std::set<std::string_view> names;
   std::set<PublicKey> keys;

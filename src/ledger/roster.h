@@ -55,12 +55,17 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+inline constexpr Duration kDefaultRetention = 24h;
+inline constexpr Duration kRetentionMax = 24h * 3650;
+
 struct Roster {
   NetworkId network{};
   std::uint64_t version = 1;
   PublicKey operator_key{};
   // No receiver slows the network below this. Zero is no floor.
   Rate receiver_floor;
+  // Every member keeps every batch for at least this long. Whole milliseconds.
+  Duration retention = kDefaultRetention;
   std::vector<Member> members;  // by rising id
   // Those who left: their ids stay taken, and their streams verifiable.
   std::vector<Member> former_members;

@@ -1,5 +1,6 @@
 // The canonical form of a roster. Fields without a size are varints, and texts begin with their length.
-//   roster   = "TRR1" network:16 version operator_key:32 floor_bytes_per_second members former bounds* sig:64
+//   roster   = "TRR1" network:16 version operator_key:32 floor_bytes_per_second retention_ms
+//              members former bounds* sig:64
 //   members  = count (id name address weight:f64 leaving count key:32* count producer*)*
 //   producer = id name key:32 revoked
 //   bounds   = member_id count (retired_key:32 last_height)* (0 | 1 tip trimmed)
@@ -90,6 +91,7 @@ Bytes encode_contents(const Roster& roster) {
   writer.varint(roster.version);
   writer.bytes(roster.operator_key);
   writer.varint(std::llround(roster.receiver_floor.bytes_per_second));
+  writer.varint(roster.retention / 1ms);
   write_members(writer, roster.members);
   write_members(writer, roster.former_members);
   write_bounds(writer, roster.members);
@@ -116,6 +118,7 @@ absl::StatusOr<Roster> parse_roster(ByteView bytes) {
                 .version = reader.varint(INT64_MAX),
                 .operator_key = read_key(reader),
                 .receiver_floor = {static_cast<double>(reader.varint())},
+                .retention = std::chrono::milliseconds{reader.varint(kRetentionMax / 1ms)},
                 .members = read_members(reader),
                 .former_members = read_members(reader)};
   while (reader.ok() && reader.left() > sizeof(Signature)) read_bounds(reader, roster);

@@ -149,6 +149,7 @@ std::string to_toml(const Roster& roster) {
     const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
     text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
   }
+  text += fmt::format("retention_ms = {}\n", roster.retention / 1ms);
   for (const Member& member : roster.members) text += '\n' + to_toml(member, "member");
   for (const Member& member : roster.former_members) text += '\n' + to_toml(member, "former_member");
   return text;
@@ -159,10 +160,10 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
   const absl::StatusOr<toml::table> file = parse_toml(text, file_name);
   if (!file.ok()) return file.status();
   absl::Status status;
-  TomlFields fields{
-      *file,
-      {"network", "version", "operator_key", "signature", "receiver_floor_mbit_s", "member", "former_member"},
-      status};
+  TomlFields fields{*file,
+                    {"network", "version", "operator_key", "signature", "receiver_floor_mbit_s",
+                     "retention_ms", "member", "former_member"},
+                    status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
                 .operator_key = fields.hex<PublicKey>("operator_key")};
@@ -172,6 +173,8 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
     const Rate floor = Rate::megabits(fields.number("receiver_floor_mbit_s"));
     roster.receiver_floor = {std::round(floor.bytes_per_second)};
   }
+  if (fields.has("retention_ms"))
+    roster.retention = std::chrono::milliseconds{fields.integer("retention_ms", kRetentionMax / 1ms)};
   for (const toml::table* table : fields.tables("member"))
     roster.members.push_back(read_member(*table, status));
   for (const toml::table* table : fields.tables("former_member")) {

@@ -35,6 +35,7 @@ std::string complaint_about(const std::string& from, const std::string& to) {
 TEST(Roster, SurvivesBothFormsWithEveryField) {
   Roster roster = roster_of(3);
   roster.receiver_floor = {1234567};
+  roster.retention = 1500ms;
   roster.members[0].weight = 0.1;
   roster.members[0].keys.push_back(key_for("older"));
   roster.members[1].producers.push_back({ProducerId{0}, "", key_for("revoked"), true});

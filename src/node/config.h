@@ -37,7 +37,6 @@ struct Config {
 
   std::filesystem::path origin_log;
   std::filesystem::path replicas;
-  Duration retention = 24h;
   bool restart_needs_everyone = false;
 
   // Unset, they follow the declared links.

@@ -85,13 +85,6 @@ struct MemoryKind {
   static std::string format(std::optional<std::size_t> bytes) { return quoted(format_size(*bytes)); }
 };
 
-struct DurationKind {
-  static std::optional<Duration> parse(const toml::node& value, const Path&) {
-    return parse_duration(value.value_or(std::string_view{}));
-  }
-  static std::string format(Duration span) { return quoted(format_duration(span)); }
-};
-
 struct LevelKind {
   static std::optional<LogLevel> parse(const toml::node& value, const Path&) {
     const auto* name =
@@ -147,8 +140,6 @@ std::span<const ConfigField> config_fields() {
       field<AddressKind<false>>("http", "listen", &Config::http_listen, kAddress),
       field<PathKind>("storage", "origin_log", &Config::origin_log, kDirectory),
       field<PathKind>("storage", "replicas", &Config::replicas, kDirectory),
-      field<DurationKind>("storage", "retention", &Config::retention,
-                          R"(a time with its unit, such as "24 h")"),
       field<FlagKind>("storage", "restart_needs_everyone", &Config::restart_needs_everyone, "true or false"),
       field<MemoryKind>("resources", "memory", &Config::memory_bytes,
                         R"(a size with its unit, from "64 MB" up)"),

@@ -33,7 +33,6 @@ TEST(Config, TheDocumentedExampleReadsAsWrittenAndSurvivesRewriting) {
   EXPECT_EQ(config.uplink, Rate::megabits(10'000));
   EXPECT_EQ(config.stream_rate_max, Rate::megabytes(150));
   EXPECT_EQ(config.memory_bytes, 3'000'000'000U);
-  EXPECT_EQ(config.retention, 24h);
   EXPECT_TRUE(parse_config(to_toml(config), "/b/node.toml").value() == config);
 }
 

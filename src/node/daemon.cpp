@@ -73,7 +73,6 @@ absl::Status Daemon::open_engine() {
                                                 .relaying = config_.relaying,
                                                 .stream_rate_max = config_.stream_rate_max},
                                   .custody = {.memory_bytes = budget_.custody_bytes,
-                                              .retention = config_.retention,
                                               .restart_needs_everyone = config_.restart_needs_everyone},
                                   .store = {.origin_directory = config_.origin_log,
                                             .replica_directory = config_.replicas,

@@ -72,9 +72,10 @@ Finding examine_disk(const std::string& subject, Path directory, Rate intake, Du
   if (*sync > kSyncTimeMax)
     return {Verdict::kWarning, subject, facts + "; receipts will be slow, so use a faster disk"};
   if (const double needed = intake.bytes_in(retention); needed > free_bytes) {
-    return {Verdict::kWarning, subject,
-            fmt::format("{}; a full link would need {:.0f} GB, so add space or shorten storage.retention",
-                        facts, needed / 1e9)};
+    return {
+        Verdict::kWarning, subject,
+        fmt::format("{}; a full link would need {:.0f} GB, so add space or shorten the roster's retention",
+                    facts, needed / 1e9)};
   }
   return {Verdict::kFine, subject, facts};
 }
@@ -128,8 +129,8 @@ std::vector<Finding> examine(const Path& config_file) {
        fmt::format("{} MB of memory, {} threads for sealing and hashing", budget.total_bytes / 1'000'000,
                    budget.threads)},
       examine_key(*config, *identity),
-      examine_disk("origin log", config->origin_log, own_stream, config->retention),
-      examine_disk("replicas", config->replicas, config->downlink, config->retention),
+      examine_disk("origin log", config->origin_log, own_stream, identity->roster->retention),
+      examine_disk("replicas", config->replicas, config->downlink, identity->roster->retention),
       examine_socket_buffers(budget.socket_buffer_bytes)};
 
   std::vector<std::optional<Finding>> paths(members.size());

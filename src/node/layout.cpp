@@ -51,7 +51,8 @@ absl::Status format_stores(const Config& config, const ledger::NetworkId& networ
                                                      .replica_directory = config.replicas});
 }
 
-absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<MemberPlan>& members) {
+absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<MemberPlan>& members,
+                                       Duration retention) {
   const Path root = std::filesystem::absolute(directory);
   Layout layout{root / "roster.toml", root / "operator.key", std::vector<LaidOutMember>(members.size())};
   if (std::error_code ignored; std::filesystem::exists(layout.operator_key, ignored)) {
@@ -60,6 +61,7 @@ absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<
   }
 
   ledger::Roster roster{.network = ledger::new_network_id(),
+                        .retention = retention,
                         .members = std::vector<ledger::Member>(members.size())};
   const auto lay_out = [&](std::size_t i) -> absl::Status {
     MemberPlan plan = members[i];

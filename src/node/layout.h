@@ -35,7 +35,8 @@ struct Layout {
 // Refuses a directory that holds a network already. The data directories are formatted as a new member's,
 // so the nodes start saving without waiting for everyone, as they would on an empty disk.
 absl::StatusOr<Layout> lay_out_network(const std::filesystem::path& directory,
-                                       const std::vector<MemberPlan>& members);
+                                       const std::vector<MemberPlan>& members,
+                                       Duration retention = ledger::kDefaultRetention);
 absl::StatusOr<Layout> read_layout(const std::filesystem::path& directory);
 
 // Members "node0", "node1", ... on 127.0.0.1. Each takes three ports, for its peers, its API and HTTP: from

@@ -33,7 +33,6 @@ operators = ["audit", "operator"]
 [storage]
 origin_log = "{data}/origin"
 replicas = "{data}/replicas"
-retention = "{retention} s"
 """
 
 
@@ -46,9 +45,7 @@ def run_in(folder, *command):
 
 def create_member(program, folder, name, host, data):
     run_in(folder, program, "member", "create", name, "--name", name, "--address", f"{host}:{PEER_PORT}")
-    (folder / name / "node.toml").write_text(
-        CONFIGURATION.format(link=LINK_MBIT_S, port=API_PORT, data=data, retention=RETENTION_S)
-    )
+    (folder / name / "node.toml").write_text(CONFIGURATION.format(link=LINK_MBIT_S, port=API_PORT, data=data))
 
 
 def add_producers(program, folder, name):
@@ -75,6 +72,7 @@ def found(program, folder, hosts, data="disk/data"):
         create_member(program, folder, name, host, data)
     run_in(folder, program, "keygen", "operator.key")
     run_in(folder, program, "roster", "create", *(f"{name}/entry.toml" for name in names))
+    run_in(folder, program, "roster", "set-retention", f"{RETENTION_S} s")
     for name in names:
         add_producers(program, folder, name)
     addresses = (("IP:" if host[0].isdigit() else "DNS:") + host for host in (API_NAME, "127.0.0.1", *hosts))

@@ -93,8 +93,7 @@ class ExampleLedger(unittest.TestCase):
         print(f"{sum(counts.values())} batches", file=sys.stderr)
 
     def test_the_network_trims_what_a_ledger_has_applied_and_nothing_more(self):
-        origin, reader = lay_out(self, 2)
-        origin.configure("storage", 'retention = "1 s"')
+        origin, reader = lay_out(self, 2, "--retention", "1 s")
         start([origin, reader])
         ledger, producer = Ledger(self, reader), Producer(origin.node, origin.key)
         self.addCleanup(producer.close)

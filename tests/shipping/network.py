@@ -87,8 +87,8 @@ class Member(Process):
         eventually(is_ready, f"{self.home.name} to be ready")
 
 
-def lay_out(test: unittest.TestCase, size: int) -> list[Member]:
-    network = json.loads(run(PROGRAM, "init", scratch(test), "--nodes", size, "--port", 0, "--json"))
+def lay_out(test: unittest.TestCase, size: int, *options) -> list[Member]:
+    network = json.loads(run(PROGRAM, "init", scratch(test), "--nodes", size, "--port", 0, "--json", *options))
     return [Member(test, description) for description in network["members"]]
 
 

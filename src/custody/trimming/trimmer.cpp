@@ -28,7 +28,7 @@ void Trimmer::add_waypoint(Memory& memory) {
       waypoints.empty() ? checkpoints_.of(context_.self) : waypoints.back().unsigned_checkpoint;
   if (saver_.saved().height <= last.tip.height) return;
   const Duration period =
-      context_.periods.checkpoint(context_.settings.retention, saver_.saved().offset - last.tip.offset);
+      context_.periods.checkpoint(context_.roster->retention, saver_.saved().offset - last.tip.offset);
   // Every member fetches each checkpoint, so origins that began together should not sign together.
   if (!added_at_) added_at_ = memory.uptime + context_.random.up_to(period) - period;
   if (memory.uptime - *added_at_ < period) return;
@@ -89,7 +89,7 @@ ledger::Sequence Trimmer::passed_by(MemberId member) const {
 }
 
 Duration Trimmer::overdue(const Waypoint& waypoint) const {
-  return keeper_.latest().uptime - waypoint.uptime - context_.settings.retention;
+  return keeper_.latest().uptime - waypoint.uptime - context_.roster->retention;
 }
 
 }  // namespace tallyrun::custody
