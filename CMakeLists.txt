@@ -6,11 +6,10 @@ include(cmake/Dependencies.cmake)
 include(cmake/Folder.cmake)
 enable_testing()
 
-# From the inside out: a folder may use only those before it. Of the lab, the product gets only the reader
-# of scenarios, for `tallyrun plan`.
+# From the inside out: a folder may use only those before it.
 foreach(folder
-    src/base src/ledger src/plan src/measure src/multicast src/store src/custody src/engine src/net
-    proto src/rpc src/api src/node clients/cpp clients/python lab/scenario src/cli
+    src/base src/ledger src/plan src/scenario src/measure src/multicast src/store src/custody src/engine src/net
+    proto src/rpc src/api src/node clients/cpp clients/python src/cli
     lab sim fuzz packaging tests)
   add_subdirectory(${folder})
 endforeach()

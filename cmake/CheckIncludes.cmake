@@ -1,9 +1,11 @@
-# A script that the build runs. It fails if one of FILES includes a header of this project from outside FOLDERS.
+# A script that the build runs. It fails if one of FILES includes a header of this project from outside FOLDERS,
+# or if it lies in one of LAYERS and includes a header from a later one.
 cmake_minimum_required(VERSION 3.25)
 cmake_path(GET CMAKE_CURRENT_LIST_DIR PARENT_PATH root)
 
 foreach(file ${FILES})
   cmake_path(GET file PARENT_PATH home)
+  list(FIND LAYERS ${home} home_layer)
   file(STRINGS ${file} includes REGEX "^# *include")
   list(TRANSFORM includes REPLACE "^[^\"<]*[\"<]([^\">]*).*" "\\1")
   foreach(include ${includes})
@@ -13,6 +15,10 @@ foreach(file ${FILES})
       if(EXISTS ${header} AND NOT folder IN_LIST FOLDERS)
         message(SEND_ERROR "${file} may not include ${include}: "
           "a folder may use only those that it declares, and that come before it")
+      endif()
+      list(FIND LAYERS ${folder} layer)
+      if(EXISTS ${header} AND home_layer GREATER_EQUAL 0 AND layer GREATER home_layer)
+        message(SEND_ERROR "${file} may not include ${include}: a layer may use only those before it")
       endif()
     endforeach()
   endforeach()

@@ -1,9 +1,12 @@
 # One folder is one library. Its *_test.cpp files are one test program, and its main.cpp is left
-# for tallyrun_program. A large folder sorts its files into groups, which are all of that one library.
+# for tallyrun_program. A large folder sorts its files into sub-folders, which are all of that one library.
 
 # Folders depend one way. The target's files may include only from this folder, from the libraries in `uses`,
 # and from what those use. A library that is not defined yet allows nothing, so there can be no cycle.
+# Any further arguments are sub-folders in their order: see LAYERS below.
 function(tallyrun_check_includes target uses files)
+  list(TRANSFORM ARGN PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/ OUTPUT_VARIABLE layers)
+  list(APPEND layers ${CMAKE_CURRENT_SOURCE_DIR})
   set(folders ${CMAKE_CURRENT_SOURCE_DIR})
   foreach(file ${files})
     cmake_path(GET file PARENT_PATH group)
@@ -21,7 +24,7 @@ function(tallyrun_check_includes target uses files)
   set(script ${PROJECT_SOURCE_DIR}/cmake/CheckIncludes.cmake)
   add_custom_command(
     OUTPUT ${target}.checked
-    COMMAND ${CMAKE_COMMAND} "-DFOLDERS=${folders}" "-DFILES=${files}" -P ${script}
+    COMMAND ${CMAKE_COMMAND} "-DFOLDERS=${folders}" "-DLAYERS=${layers}" "-DFILES=${files}" -P ${script}
     COMMAND ${CMAKE_COMMAND} -E touch ${target}.checked
     DEPENDS ${script} ${files}
     COMMENT "Checking the includes of ${target}"
@@ -29,11 +32,12 @@ function(tallyrun_check_includes target uses files)
   target_sources(${target} PRIVATE ${target}.checked)
 endfunction()
 
-# tallyrun_library(NAME [GROUPS sub-folder...] [USES library...] [TEST_USES library...])
+# tallyrun_library(NAME [LAYERS sub-folder...] [GROUPS sub-folder...] [USES library...] [TEST_USES library...])
+# A layer may include only the layers before it, and the folder's own files come last. Groups have no order.
 function(tallyrun_library name)
-  cmake_parse_arguments(arg "" "" "GROUPS;USES;TEST_USES" ${ARGN})
+  cmake_parse_arguments(arg "" "" "LAYERS;GROUPS;USES;TEST_USES" ${ARGN})
   set(patterns *.cpp *.h)
-  foreach(group ${arg_GROUPS})
+  foreach(group ${arg_LAYERS} ${arg_GROUPS})
     list(APPEND patterns ${group}/*.cpp ${group}/*.h)
   endforeach()
   file(GLOB sources CONFIGURE_DEPENDS ${patterns})
@@ -45,7 +49,7 @@ function(tallyrun_library name)
   set_target_properties(${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PUBLIC ${arg_USES})
-  tallyrun_check_includes(${name} "${arg_USES}" "${sources}")
+  tallyrun_check_includes(${name} "${arg_USES}" "${sources}" ${arg_LAYERS})
 
   if(tests)
     add_executable(${name}_test ${tests})

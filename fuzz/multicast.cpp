@@ -2,8 +2,8 @@
 // input = (step:u8 length:varint datagram)*, where a step chooses the sender, a pause and a verdict.
 #include "multicast/multicast.h"
 #include "fuzz/target.h"
-#include "multicast/members/report.h"
 #include "multicast/wire/frames.h"
+#include "multicast/wire/report.h"
 
 namespace tallyrun::fuzz {
 namespace {
@@ -57,15 +57,16 @@ std::vector<Bytes> examples() {
   const Bytes block = block_of(100);
   const MemberId peer{1};
   const std::vector<Frame> frames{
-      Post{.body = heartbeat},
-      Stamp{.wants_echo = true, .echo = {{}}},
+      ControlMessage{.body = heartbeat},
+      Probe{.wants_echo = true, .echo = {{}}},
       Chunk{Leg::kFirstHop, peer, 0, block},
       Chunk{Leg::kRepair, peer, 200, block},
       Sent{peer, {100, 200}},
       Request{member_at(0), {0, 3000}},
       Lack{peer, {100, 200}},
       RelayReceipt{.seen_end = 2, .missing = {{0, 1}}},
-      Post{Post::Kind::kLetter, Post::Route::kToCourier, true, member_at(2), 0, block},
+      ControlMessage{ControlMessage::Kind::kOneOff, ControlMessage::Route::kToForwarder, true, member_at(2),
+                     0, block},
       HoldingsQuery{},
       Holdings{peer, {500, 600}}};
   Bytes input;

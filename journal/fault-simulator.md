@@ -39,7 +39,7 @@ On its first 2,000 seeds 99 failed. Most of those were the first bug here, or th
 No story reproduces the hub or the circling piece: two attempts passed on the old code too, and were removed. Those fixes
 were checked on the failing seeds instead (711, 12903 and 15999 at commit e9fc88c, with only the two fixes applied). Each run is
 the same as before for its first eight seconds or more, and then passes. Tests of the single parts came later, and fail
-without the fixes: `src/multicast/wire/uplink_test.cpp` and `dispatcher_test.cpp`.
+without the fixes: `src/multicast/uplink_test.cpp` and `dispatcher_test.cpp`.
 
 Reading the store to explain one seed showed another: a refused append on a full disk was cut off without a sync, so a power
 loss could have brought a refused batch back. The simulated disk cannot show that one.
@@ -82,7 +82,7 @@ Between one in 170 and one in 2,000 of those seeds failed.
 | --- | --- | --- | --- |
 | A checkpoint was lost with a full disk. | The node trimmed although it could not store it. | It does not, and sets room aside beforehand. | `FullDisk.…` |
 | Damage was never mended on a slow path. | Each attempt was given a lease, and only whole blocks are kept. | An attempt goes on while bytes come. | `Recovery.ABlockThatTakesLong…` |
-| With little memory, two streams stood for good. | Each had been favoured in turn, and left most of a block behind. | The favoured stream evicts the other. | `SmallReceiver.…` |
+| With little memory, two streams stood for good. | Each had been favoured in turn, and left most of a block behind. | The favoured stream evicts the other. | `SmallReassembler.…` |
 | The multicast seemed to pass its memory limit. | A hedged chunk was counted twice. | Once. | `ThreeChunksHanded.BytesThatWereCopied…` |
 | One member never asked for a gap again. | A stamp from before a reboot made a round trip of half an hour, and the request waited that long. | The wait is bounded. | `Requester.SoonAsksAgain…` |
 | The tail of a rewound origin that then died stayed with its one holder. | A settled fence never gave way. | It does after a lease of silence, and the origin is answered anew if it returns. | `ShortRewind.LosesNothingIf…` |

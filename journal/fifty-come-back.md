@@ -12,7 +12,7 @@ to its witnesses to have a queue, and halved its estimate. A link that is a tent
 thought that they had half of their 200 Mbit/s or less. They fanned out that slowly, and some stepped down, which left the others more to carry.
 This began before any kill, and may be why one healthy run in two missed its p99.
 
-Now the caller says when a turn's datagrams have left, and that much comes off the queue that their stamps report (`measure/hold_ups.h`).
+Now the caller says when a turn's datagrams have left, and that much comes off the queue that their stamps report (`measure/send_delays.h`).
 The simulators have no such delay.
 
 ## What waited for a heartbeat

@@ -1,4 +1,4 @@
-# From the inside out: a folder may use only those before it, and `scenario`, which the top file adds.
+# From the inside out: a folder may use only those before it.
 foreach(folder wan powerloss history judge html load client nats run remote)
   add_subdirectory(${folder})
 endforeach()

@@ -14,7 +14,7 @@
 #include "lab/remote/time_service.h"
 #include "lab/run/run.h"
 #include "lab/run/tallyrun_system.h"
-#include "lab/scenario/parse.h"
+#include "scenario/parse.h"
 
 namespace tallyrun::lab {
 namespace {

@@ -1,6 +1,6 @@
 #include "lab/history/setup.h"
 
-#include "lab/scenario/parse.h"
+#include "scenario/parse.h"
 
 namespace tallyrun::lab {
 namespace {

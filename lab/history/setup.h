@@ -5,7 +5,7 @@
 #include <string>
 
 #include "absl/status/statusor.h"
-#include "lab/scenario/scenario.h"
+#include "scenario/scenario.h"
 
 namespace tallyrun::lab {
 

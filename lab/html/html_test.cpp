@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/html/chart.h"
-#include "lab/scenario/parse.h"
+#include "scenario/parse.h"
 
 namespace tallyrun::lab {
 namespace {

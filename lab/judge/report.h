@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "lab/history/history.h"
-#include "lab/scenario/scenario.h"
+#include "scenario/scenario.h"
 
 namespace tallyrun::lab {
 

@@ -7,7 +7,7 @@
 
 #include "lab/history/history.h"
 #include "lab/load/payloads.h"
-#include "lab/scenario/load.h"
+#include "scenario/load.h"
 
 namespace tallyrun::lab {
 

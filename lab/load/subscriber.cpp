@@ -1,6 +1,6 @@
 #include "lab/load/subscriber.h"
 
-#include "lab/scenario/load.h"
+#include "scenario/load.h"
 
 namespace tallyrun::lab {
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "absl/strings/str_replace.h"
-#include "lab/scenario/parse.h"
+#include "scenario/parse.h"
 
 namespace tallyrun::lab::nats {
 namespace {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "lab/scenario/scenario.h"
+#include "scenario/scenario.h"
 
 namespace tallyrun::lab {
 

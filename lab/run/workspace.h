@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "absl/status/statusor.h"
-#include "lab/scenario/scenario.h"
 #include "lab/wan/descriptor.h"
+#include "scenario/scenario.h"
 
 namespace tallyrun::lab {
 

@@ -1,8 +1,8 @@
 #include "sim/fault/frame_text.h"
 
 #include "ledger/hex.h"
-#include "multicast/members/report.h"
 #include "multicast/wire/frames.h"
+#include "multicast/wire/report.h"
 #include "sim/fault/trace.h"
 
 namespace tallyrun::sim::fault {
@@ -16,7 +16,7 @@ std::string part(std::string_view kind, MemberId origin, Range range) {
 
 struct Describer {
   std::string operator()(const Chunk& chunk) const {
-    constexpr std::array kLegs{"fan-out", "first-hop", "repair", "hearsay"};
+    constexpr std::array kLegs{"fan-out", "first-hop", "repair", "unverified-repair"};
     return part(kLegs.at(static_cast<std::size_t>(chunk.leg) - 1), chunk.origin, chunk.range());
   }
   std::string operator()(const Sent& sent) const { return part("sent", sent.origin, sent.range); }
@@ -28,11 +28,12 @@ struct Describer {
   std::string operator()(const Holdings& holdings) const {
     return fmt::format(" holdings({})", fmt::join(holdings.ends, ","));
   }
-  std::string operator()(const Post& post) const {
-    const std::string route = post.route == Post::Route::kDirect ? "" : fmt::format("[{}]", post.far_end);
-    if (post.kind == Post::Kind::kLetter)
-      return fmt::format(" letter{}({})", route, ledger::to_hex(post.body));
-    const std::optional<Heartbeat> heartbeat = decode_heartbeat(post.body);
+  std::string operator()(const ControlMessage& message) const {
+    const std::string route =
+        message.route == ControlMessage::Route::kDirect ? "" : fmt::format("[{}]", message.far_end);
+    if (message.kind == ControlMessage::Kind::kOneOff)
+      return fmt::format(" letter{}({})", route, ledger::to_hex(message.body));
+    const std::optional<Heartbeat> heartbeat = decode_heartbeat(message.body);
     return fmt::format(" heartbeat{}({})", route, heartbeat ? ledger::to_hex(heartbeat->note) : "malformed");
   }
   std::string operator()(const auto&) const { return ""; }

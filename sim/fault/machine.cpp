@@ -165,7 +165,7 @@ void Machine::poll(Instant now) {
   const engine::Output output = engine().poll(now);
   if (output.roster) roster_ = output.roster;
   for (const custody::Notice& notice : output.notices) world_.oracle.on_notice(id_, notice);
-  for (const multicast::Train& train : output.trains) send(train);
+  for (const Train& train : output.trains) send(train);
 
   const Instant deadline = engine().next_deadline();
   process_->overdue_polls = deadline <= now ? process_->overdue_polls + 1 : 0;
@@ -174,7 +174,7 @@ void Machine::poll(Instant now) {
     poll_at(std::max(clock_.moment_of(std::max(deadline, now)), world_.timeline.now() + 200us));
 }
 
-void Machine::send(const multicast::Train& train) {
+void Machine::send(const Train& train) {
   const std::size_t step = settings().multicast.datagram_bytes;
   for (std::size_t at = 0; at < train.datagrams.size(); at += step) {
     world_.transmit({id_, train.to, train.datagrams.part(at, std::min(step, train.datagrams.size() - at))});

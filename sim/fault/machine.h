@@ -61,7 +61,7 @@ class Machine {
   void perform(std::uint64_t run, const Action& action);
   void poll_at(Moment moment);
   void poll(Instant now);
-  void send(const multicast::Train& train);
+  void send(const Train& train);
 
   World& world_;
   MemberId id_;

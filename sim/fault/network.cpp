@@ -1,6 +1,6 @@
 #include "sim/fault/network.h"
 
-#include "multicast/settings.h"
+#include "multicast/interface/settings.h"
 
 namespace tallyrun::sim::fault {
 namespace {

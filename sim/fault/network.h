@@ -26,7 +26,7 @@ struct Weather {
 struct Datagram {
   MemberId from{}, to{};
   Slice bytes;
-  int missed = 0;  // as in multicast::Arrival
+  int missed = 0;  // as in Arrival
 };
 
 class Network {

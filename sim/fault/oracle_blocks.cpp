@@ -193,7 +193,7 @@ void Oracle::on_sent(const Datagram& datagram) {
     if (!world_.trace.expect(frame.has_value(), "well-formed datagrams", "{} sends nonsense", datagram.from))
       return;
     const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
-    if (!chunk || chunk->leg == multicast::Leg::kHearsay) continue;
+    if (!chunk || chunk->leg == multicast::Leg::kUnverifiedRepair) continue;
     const bool own = chunk->origin == datagram.from;
     if (!own && chunk->leg != multicast::Leg::kRepair) continue;
 

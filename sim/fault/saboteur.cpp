@@ -1,6 +1,6 @@
 #include "sim/fault/saboteur.h"
 
-#include "multicast/members/report.h"
+#include "multicast/wire/report.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -54,9 +54,11 @@ bool Saboteur::tamper(Datagram& datagram) {
 
 void Saboteur::rewrite(MemberId to, const Frame& frame, Writer& out) {
   if (const auto* chunk = std::get_if<Chunk>(&frame)) return rewrite_chunk(to, *chunk, out);
-  const auto* post = std::get_if<Post>(&frame);
-  if (post && post->route == Post::Route::kDirect && vice_ == Vice::kBoasts) return boast(*post, out);
-  if (post && post->route == Post::Route::kFromCourier && vice_ == Vice::kWithholds && dice_.chance(zeal_))
+  const auto* message = std::get_if<ControlMessage>(&frame);
+  if (message && message->route == ControlMessage::Route::kDirect && vice_ == Vice::kBoasts)
+    return boast(*message, out);
+  if (message && message->route == ControlMessage::Route::kFromForwarder && vice_ == Vice::kWithholds &&
+      dice_.chance(zeal_))
     return;
   write_frame(out, frame);
 }
@@ -75,17 +77,17 @@ void Saboteur::rewrite_chunk(MemberId to, Chunk chunk, Writer& out) {
   write_frame(out, chunk);
 }
 
-void Saboteur::boast(Post post, Writer& out) {
+void Saboteur::boast(ControlMessage message, Writer& out) {
   std::optional<Heartbeat> heartbeat;
-  if (post.kind == Post::Kind::kHeartbeat) heartbeat = decode_heartbeat(post.body);
-  if (!heartbeat) return write_frame(out, post);
+  if (message.kind == ControlMessage::Kind::kHeartbeat) heartbeat = decode_heartbeat(message.body);
+  if (!heartbeat) return write_frame(out, message);
   Report& report = heartbeat->report;
   for (Rate* rate : {&report.uplink, &report.downlink, &report.output, &report.intake})
     *rate = *rate * (1000 * zeal_);
   if (report.terms) report.terms = RelayTerms{{.capacity = report.output, .spare = report.output}};
   const Bytes body = encode(*heartbeat);
-  post.body = body;
-  write_frame(out, post);
+  message.body = body;
+  write_frame(out, message);
 }
 
 void Saboteur::forge(Offset offset, MutableByteView bytes) {
@@ -177,8 +179,8 @@ Frame Saboteur::invent_frame(ByteView filling) {
     case 4:
       return RelayReceipt{.seen_end = range.end, .done_end = range.begin, .missing = {range}};
     case 5:
-      return Post{.kind = Post::Kind::kLetter,
-                  .body = filling.first(std::min<std::size_t>(filling.size(), 900))};
+      return ControlMessage{.kind = ControlMessage::Kind::kOneOff,
+                            .body = filling.first(std::min<std::size_t>(filling.size(), 900))};
     default:
       return Chunk{static_cast<Leg>(dice_.between(1, 4)), origin, offset, filling};
   }

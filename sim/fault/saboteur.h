@@ -33,7 +33,7 @@ class Saboteur {
  private:
   void rewrite(MemberId to, const multicast::Frame& frame, Writer& out);
   void rewrite_chunk(MemberId to, multicast::Chunk chunk, Writer& out);
-  void boast(multicast::Post post, Writer& out);
+  void boast(multicast::ControlMessage message, Writer& out);
   void forge(Offset offset, MutableByteView bytes);
   const Entry& twin_of(const Entry& entry);
 

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "lab/scenario/parse.h"
+#include "scenario/parse.h"
 #include "sim/flow/crew.h"
 #include "sim/flow/draw.h"
 #include "sim/flow/play.h"

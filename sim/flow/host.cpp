@@ -102,7 +102,7 @@ void Host::wake(Duration now) {
   origin_.run(node, now);
 
   const multicast::Actions actions = node.multicast.poll(node.at(now));
-  for (const multicast::Train& train : actions.trains) send(train, now);
+  for (const Train& train : actions.trains) send(train, now);
   for (const multicast::Extract& candidate : actions.candidates) replica_.check(candidate, now);
   for (const multicast::Read& read : actions.reads) replica_.read(read, now);
 
@@ -111,7 +111,7 @@ void Host::wake(Duration now) {
   wake_earliest_ = now + kWakePeriod;
 }
 
-void Host::send(const multicast::Train& train, Duration now) {
+void Host::send(const Train& train, Duration now) {
   const std::size_t datagram_bytes = world_.scenario.network.mtu - kPacketOverhead;
   const std::size_t to = index_of(train.to);
   for (std::size_t done = 0; done < train.datagrams.size(); done += datagram_bytes) {

@@ -31,7 +31,7 @@ class Host {
  private:
   Duration next_wake() const;
   void wake(Duration now);
-  void send(const multicast::Train& train, Duration now);
+  void send(const Train& train, Duration now);
   void follow_scenario(Duration now);
   void start(Duration now);
   void crash(Duration lost_span, Duration now);

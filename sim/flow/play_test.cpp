@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "lab/scenario/parse.h"
+#include "scenario/parse.h"
 #include "sim/flow/draw.h"
 #include "sim/flow/score.h"
 

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/random.h"
-#include "lab/scenario/scenario.h"
+#include "scenario/scenario.h"
 #include "sim/flow/core.h"
 #include "sim/flow/link.h"
 #include "sim/flow/tally.h"

@@ -2,7 +2,7 @@
 // flake.
 #include <gtest/gtest.h>
 
-#include "lab/scenario/parse.h"
+#include "scenario/parse.h"
 #include "sim/flow/play.h"
 #include "sim/flow/score.h"
 

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "lab/scenario/load.h"
-#include "multicast/status.h"
+#include "multicast/interface/status.h"
+#include "scenario/load.h"
 #include "sim/flow/stream.h"
 #include "sim/flow/tally.h"
 

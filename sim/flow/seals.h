@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "lab/scenario/scenario.h"
+#include "scenario/scenario.h"
 #include "sim/flow/core.h"
 
 namespace tallyrun::sim::flow {

@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-#include "lab/scenario/load.h"
+#include "scenario/load.h"
 
 namespace tallyrun::sim::flow {
 

@@ -64,10 +64,10 @@ void add_delivery(Router& router, Backend& backend) {
   const auto fetches = std::make_shared<Budget>(backend.options().memory_bytes / 8);
 
   router.add<v1::SubscribeRequest>(
-      {service, "Subscribe", Role::kReader, Lane::kDelivery, 256},
+      {service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256},
       [&, subscribers](Call& call, const auto& request) { subscribe(backend, *subscribers, call, request); });
   router.add<v1::FetchRequest>(
-      {service, "Fetch", Role::kReader, Lane::kDelivery},
+      {service, "Fetch", Role::kReader, ThreadGroup::kDelivery},
       [&, fetches](Call& call, const auto& request) { fetch(backend, *fetches, call, request); });
   router.add<v1::CommitRequest>({service, "Commit", Role::kReader},
                                 [&](Call& call, const auto& request) { commit(backend, call, request); });

@@ -35,10 +35,10 @@ void apply_roster(Backend& backend, Call& call, const v1::ApplyRosterRequest& re
 void add_operation(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Operation";
   router.add<v1::WaiveMembersRequest>(
-      {service, "WaiveMembers", Role::kOperator, Lane::kCalls, 4},
+      {service, "WaiveMembers", Role::kOperator, ThreadGroup::kCalls, 4},
       [&](Call& call, const auto& request) { waive(backend, call, request); });
   router.add<v1::ApplyRosterRequest>(
-      {service, "ApplyRoster", Role::kOperator, Lane::kCalls, 4, 4 << 20},
+      {service, "ApplyRoster", Role::kOperator, ThreadGroup::kCalls, 4, 4 << 20},
       [&](Call& call, const auto& request) { apply_roster(backend, call, request); });
 }
 

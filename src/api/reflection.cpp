@@ -49,9 +49,9 @@ void converse(const Router& router, Call& call) {
 }  // namespace
 
 void add_reflection(Router& router) {
-  router.add(
-      {"grpc.reflection.v1alpha.ServerReflection", "ServerReflectionInfo", Role::kAnyone, Lane::kCalls, 8},
-      [&router](Call& call) { converse(router, call); });
+  router.add({"grpc.reflection.v1alpha.ServerReflection", "ServerReflectionInfo", Role::kAnyone,
+              ThreadGroup::kCalls, 8},
+             [&router](Call& call) { converse(router, call); });
 }
 
 }  // namespace tallyrun::api

@@ -4,7 +4,7 @@ namespace tallyrun::api {
 
 void Router::add(const Route& route, Handler handler) {
   services_.insert(route.service);
-  entries_.push_back({"/" + route.service + "/" + route.method, route.role, route.lane,
+  entries_.push_back({"/" + route.service + "/" + route.method, route.role, route.threads,
                       Budget{route.calls_max}, route.request_bytes_max, std::move(handler)});
   // As the generated code does it; no handler means that we ask for the calls ourselves.
   AddMethod(new grpc::internal::RpcServiceMethod{entries_.back().path.c_str(),
@@ -12,10 +12,10 @@ void Router::add(const Route& route, Handler handler) {
   MarkMethodRaw(static_cast<int>(entries_.size()) - 1);
 }
 
-void Router::serve(Lane lane, const std::shared_ptr<rpc::Loop>& loop) {
-  loop->post([this, lane, loop] {
+void Router::serve(ThreadGroup threads, const std::shared_ptr<rpc::Loop>& loop) {
+  loop->post([this, threads, loop] {
     for (std::size_t index = 0; index < entries_.size(); ++index) {
-      if (entries_[index].lane == lane) accept(static_cast<int>(index), loop);
+      if (entries_[index].threads == threads) accept(static_cast<int>(index), loop);
     }
   });
 }

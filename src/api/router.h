@@ -13,13 +13,13 @@
 namespace tallyrun::api {
 
 // Reading for subscribers may wait for a disk, so a large node keeps it apart from receipts.
-enum class Lane { kCalls, kDelivery };
+enum class ThreadGroup { kCalls, kDelivery };
 
 struct Route {
   std::string service;
   std::string method;
   Role role = Role::kOperator;
-  Lane lane = Lane::kCalls;
+  ThreadGroup threads = ThreadGroup::kCalls;
   std::size_t calls_max = 64;
   // A message of many empty parts takes thirty times its size once it is unpacked.
   std::size_t request_bytes_max = 256 << 10;
@@ -46,13 +46,13 @@ class Router : public grpc::Service {
   void enforce(Roles roles) { roles_ = std::move(roles); }
   const std::set<std::string>& services() const { return services_; }
   // Once the server has started. The loop must run one of its queues.
-  void serve(Lane lane, const std::shared_ptr<rpc::Loop>& loop);
+  void serve(ThreadGroup threads, const std::shared_ptr<rpc::Loop>& loop);
 
  private:
   struct Entry {
     std::string path;
     Role role;
-    Lane lane;
+    ThreadGroup threads;
     Budget calls;
     std::size_t request_bytes_max;
     Handler handler;

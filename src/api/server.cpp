@@ -64,8 +64,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   for (auto& queue : queues) {
     const auto& loop = parts->loops.emplace_back(std::make_shared<rpc::Loop>(std::move(queue)));
     const bool first = parts->loops.size() == 1;
-    if (first) parts->router.serve(Lane::kCalls, loop);
-    if (!first || options.delivery_threads == 0) parts->router.serve(Lane::kDelivery, loop);
+    if (first) parts->router.serve(ThreadGroup::kCalls, loop);
+    if (!first || options.delivery_threads == 0) parts->router.serve(ThreadGroup::kDelivery, loop);
   }
   if (parts->observer) parts->observer->start(parts->loops.front());
   return std::unique_ptr<Server>{new Server{std::move(parts)}};

@@ -75,7 +75,7 @@ void add_submission(Router& router, Backend& backend) {
       });
 
   router.add<v1::SubmitRequest>(
-      {service, "Submit", Role::kSubmitter, Lane::kCalls, 1024, kAnySize},
+      {service, "Submit", Role::kSubmitter, ThreadGroup::kCalls, 1024, kAnySize},
       [&, inbox](Call& call, v1::SubmitRequest request) {
         // Only the engine can tell a retry from a new batch, so only it may refuse one.
         if (inbox->spent()) return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
@@ -85,14 +85,15 @@ void add_submission(Router& router, Backend& backend) {
         });
       });
 
-  router.add({service, "SubmitStream", Role::kSubmitter, Lane::kCalls, 64, kAnySize}, [&, inbox](Call& call) {
-    const auto stream = std::make_shared<SubmitStream>(call, backend, *inbox);
-    call.keep(stream);
-    stream->read();
-  });
+  router.add({service, "SubmitStream", Role::kSubmitter, ThreadGroup::kCalls, 64, kAnySize},
+             [&, inbox](Call& call) {
+               const auto stream = std::make_shared<SubmitStream>(call, backend, *inbox);
+               call.keep(stream);
+               stream->read();
+             });
 
   router.add<v1::AwaitRequest>(
-      {service, "Await", Role::kSubmitter, Lane::kCalls, 1024},
+      {service, "Await", Role::kSubmitter, ThreadGroup::kCalls, 1024},
       [&](Call& call, const v1::AwaitRequest& request) { await(backend, call, request); });
 }
 

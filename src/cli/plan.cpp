@@ -5,9 +5,9 @@
 
 #include "cli/commands.h"
 #include "cli/plan_report.h"
-#include "lab/scenario/parse.h"
 #include "ledger/roster_file.h"
 #include "node/units.h"
+#include "scenario/parse.h"
 
 namespace tallyrun::cli {
 namespace {

@@ -29,7 +29,7 @@ std::string_view name_of(plan::Direction direction) {
 }
 
 // "the uplink of oslo", or "the uplinks of all 60 members".
-std::string describe(const PlannedNetwork& network, const plan::Links& links) {
+std::string describe(const PlannedNetwork& network, const plan::LinkSet& links) {
   const std::size_t count = links.sites.size();
   std::vector<std::string_view> names;
   for (const std::size_t site : links.sites) {

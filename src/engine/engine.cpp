@@ -35,9 +35,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
 Engine::Engine(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
 Engine::~Engine() = default;
 
-void Engine::on_datagram(const multicast::Arrival& arrival, Instant now) {
-  parts_->multicast.on_datagram(arrival, now);
-}
+void Engine::on_datagram(const Arrival& arrival, Instant now) { parts_->multicast.on_datagram(arrival, now); }
 
 Output Engine::poll(Instant now) {
   Output output;
@@ -45,7 +43,7 @@ Output Engine::poll(Instant now) {
   for (bool heard = true; heard;) {
     parts_->advance(now);
     multicast::Actions actions = parts_->multicast.poll(now);
-    heard = !actions.notes.empty() || !actions.letters.empty();
+    heard = !actions.notes.empty() || !actions.messages.empty();
     parts_->carry_out(actions, now);
     std::move(actions.trains.begin(), actions.trains.end(), std::back_inserter(output.trains));
   }

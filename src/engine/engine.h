@@ -33,7 +33,7 @@ struct Host {
 };
 
 struct Output {
-  std::vector<multicast::Train> trains;
+  std::vector<Train> trains;
   std::vector<custody::Notice> notices;
   // Set when another roster has come into force: the transport should follow it.
   std::shared_ptr<const ledger::Roster> roster;
@@ -56,7 +56,7 @@ class Engine {
   static absl::StatusOr<std::unique_ptr<Engine>> open(const Settings& settings, Host host, Instant now);
   ~Engine();
 
-  void on_datagram(const multicast::Arrival& arrival, Instant now);
+  void on_datagram(const Arrival& arrival, Instant now);
   [[nodiscard]] Output poll(Instant now);
   // The trains of all polls since `began` have been sent. For a caller that may be kept waiting for a core.
   void on_sent(Instant began, Instant now);

@@ -24,11 +24,11 @@ class Liar : public testing::Test {
   }
 
   void tell(std::size_t member, const Note& note) { liar->set_note(member_at(member), encode(note), true); }
-  void write(MemberId member, const Letter& letter) { liar->send_letter(member, encode(letter)); }
+  void write(MemberId member, const Letter& letter) { liar->send_message(member, encode(letter)); }
 
   // Sends one full piece at a time, of a document that would take an hour.
   void drip(const multicast::Actions& actions) {
-    for (const auto& [peer, text] : actions.letters) {
+    for (const auto& [peer, text] : actions.messages) {
       const Letter letter = custody::parse_letter(text).value();
       const auto* want = std::get_if<custody::Want>(&letter);
       if (want == nullptr || network.now < dripped_at[peer] + 500ms) continue;
@@ -276,13 +276,13 @@ TEST_F(Liar, CannotUseUpTheAnswersThatOthersNeed) {
   };
   std::size_t answers = 0;
   network.node(3).on_liar_polled = [&](const multicast::Actions& actions) {
-    for (const auto& [peer, text] : actions.letters) {
+    for (const auto& [peer, text] : actions.messages) {
       answers += std::holds_alternative<custody::Testimony>(custody::parse_letter(text).value());
     }
   };
   for (int count = 0; count < 10; ++count) {
     network.run(330ms);
-    asker.send_letter(member_at(0), encode(Letter{custody::Inquiry{member_at(1)}}));
+    asker.send_message(member_at(0), encode(Letter{custody::Inquiry{member_at(1)}}));
   }
   network.run(1s);
   EXPECT_EQ(answers, 10);

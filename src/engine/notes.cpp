@@ -32,7 +32,8 @@ void Parts::hurry_sync_for(MemberId origin) {
   if (extent.durable != extent.end) disks.hurry();
 }
 
-// Through a courier, a note counts only once its heartbeat can echo one of the peer's. So far ours could not.
+// Through a forwarder, a note counts only once its heartbeat can echo one of the peer's. So far ours could
+// not.
 void Parts::on_first_note(MemberId peer, Instant now) {
   if (headline.hurry && startup.awaits(peer)) multicast.repeat_note(peer);
   reminders.begin(context.periods, now);

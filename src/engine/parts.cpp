@@ -129,7 +129,7 @@ void Parts::carry_out(multicast::Actions& actions, Instant now) {
     if (note && context.is_peer(peer)) on_note(peer, *note, now);
     if (!note && !text.empty()) ++context.counters.malformed_messages;
   }
-  for (const auto& [peer, text] : actions.letters) {
+  for (const auto& [peer, text] : actions.messages) {
     const std::optional<custody::Letter> letter = custody::parse_letter(text);
     if (letter && context.is_peer(peer)) on_letter(peer, *letter, now);
     if (!letter) ++context.counters.malformed_messages;
@@ -180,7 +180,7 @@ void Parts::on_contradiction(const custody::Fork& fork, Instant now) {
 void Parts::on_fork(const custody::Fork& fork, Instant now) {
   if (keeper.latest().forks.contains(fork.one.origin)) return;
   keeper.change(now).forks[fork.one.origin] = fork;
-  multicast.send_letter(fork.one.origin, custody::encode(fork));
+  multicast.send_message(fork.one.origin, custody::encode(fork));
   halt(fork.one.origin, now);
 }
 

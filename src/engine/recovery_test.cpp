@@ -2,8 +2,8 @@
 
 #include "custody/talking/note.h"
 #include "engine/test_network.h"
-#include "multicast/members/report.h"
 #include "multicast/wire/frames.h"
+#include "multicast/wire/report.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -243,15 +243,15 @@ TEST(Damage, ThatKeepsAnOriginFromStartingHoldsBackNothingBeforeItThoughAllPeers
 std::optional<Bytes> with_counter(ByteView datagram, std::uint64_t counter) {
   for (Reader in{datagram}; in.left() > 0;) {
     multicast::Frame frame = multicast::read_frame(in).value();
-    auto* post = std::get_if<multicast::Post>(&frame);
-    if (post == nullptr || post->kind != multicast::Post::Kind::kHeartbeat) continue;
-    multicast::Heartbeat heartbeat = multicast::decode_heartbeat(post->body).value();
+    auto* message = std::get_if<multicast::ControlMessage>(&frame);
+    if (message == nullptr || message->kind != multicast::ControlMessage::Kind::kHeartbeat) continue;
+    multicast::Heartbeat heartbeat = multicast::decode_heartbeat(message->body).value();
     custody::Note note = custody::parse_note(heartbeat.note).value();
     note.counter = counter;
     const Bytes text = encode(note);
     heartbeat.note = text;
     const Bytes body = encode(heartbeat);
-    post->body = body;
+    message->body = body;
     Bytes altered;
     Writer out{altered};
     write_frame(out, frame);

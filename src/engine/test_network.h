@@ -208,7 +208,7 @@ class TestNetwork {
       const auto& [arrives, from, to, datagram] = flights_.front();
       if (to >= nodes_.size() || side_.contains(from) != side_.contains(to)) continue;
       if (!passes(from, to, datagram.view())) continue;
-      const multicast::Arrival arrival{member_at(from), datagram.view(), arrives};
+      const Arrival arrival{member_at(from), datagram.view(), arrives};
       if (node(to).engine) node(to).engine->on_datagram(arrival, now);
       if (node(to).liar) node(to).liar->on_datagram(arrival, now);
     }
@@ -228,7 +228,7 @@ class TestNetwork {
     send(index, output.trains);
   }
 
-  void send(std::size_t index, std::span<const multicast::Train> trains) {
+  void send(std::size_t index, std::span<const Train> trains) {
     const std::size_t size = settings.multicast.datagram_bytes;
     for (const auto& [to, datagrams] : trains) {
       for (std::size_t at = 0; at < datagrams.size(); at += size) {

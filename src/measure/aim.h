@@ -5,7 +5,7 @@
 // Each queue that loses nothing lets us aim a little higher again.
 #pragma once
 
-#include "measure/symptoms.h"
+#include "measure/overload_detector.h"
 
 namespace tallyrun::measure {
 

@@ -24,7 +24,7 @@ constexpr Duration kLimitMemory = 20s;
 
 // Loss is counted in datagrams, and in a flood the small ones, which go first, fare better than the bytes.
 double part_arrived(double loss) {
-  return std::pow(1 - std::clamp(loss, 0.0, 0.95), loss > Symptoms::kLossHeavy ? 1.5 : 1);
+  return std::pow(1 - std::clamp(loss, 0.0, 0.95), loss > OverloadDetector::kLossHeavy ? 1.5 : 1);
 }
 
 }  // namespace
@@ -40,21 +40,21 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
   if (stall_watch_.has_vanished(sample.queue, tuning, now) && drain_) drain_->was_stall = true;
   if (drain_) drain_->follow(sample);
   if (sample.span <= 0s) return;
-  symptoms_.add(sample, tuning);
-  if (const auto overload = symptoms_.standing_queue(drain_ ? 0s : tuning.queue_tolerated)) {
+  detector_.add(sample, tuning);
+  if (const auto overload = detector_.standing_queue(drain_ ? 0s : tuning.queue_tolerated)) {
     if (!is_hiccup(*overload, tuning)) back_off(*overload, tuning, now);
     return;
   }
-  if (const auto overload = symptoms_.judge_policer()) return back_off(*overload, tuning, now);
-  if (drain_ && symptoms_.is_busy()) return;
+  if (const auto overload = detector_.judge_policer()) return back_off(*overload, tuning, now);
+  if (drain_ && detector_.is_busy()) return;
 
   if (drain_) end_drain(tuning);
-  symptoms_.learn_ambient_loss();
-  rival_.on_clear(steady(), sample.span);
+  detector_.learn_ambient_loss();
+  cross_traffic_.on_clear(steady(), sample.span);
   climb(sample, tuning, now);
 }
 
-bool Capacity::was_well_used() const { return symptoms_.use() > drain_->capacity_before * kUseOfIdle; }
+bool Capacity::was_well_used() const { return detector_.use() > drain_->capacity_before * kUseOfIdle; }
 
 // On a nearly idle link a short delay is somebody's hiccup. Had the link shrunk that far, it would grow.
 bool Capacity::is_hiccup(const Overload& overload, const Tuning& tuning) const {
@@ -69,26 +69,26 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   measured_ = read_off(overload, tuning, now);
   if (measured_ < drain_->capacity_before * 0.7) fell_at_ = now;
   watch_for_collapse(overload, now);
-  rival_.on_overload(overload, is_first);
+  cross_traffic_.on_overload(overload, is_first);
   take_aim(overload, is_first, tuning, now);
 
-  if (rival_.holds_queue()) {
-    rate_ = std::max(measured_ * Aim::kHighest, std::min(rate_ * 1.01, rival_.our_part()));
+  if (cross_traffic_.holds_queue()) {
+    rate_ = std::max(measured_ * Aim::kHighest, std::min(rate_ * 1.01, cross_traffic_.our_part()));
   } else {
     const double drain = ratio(overload.stretch.queue, std::max<Duration>(3 * tuning.reaction, 300ms));
     rate_ = measured_ * (aim_.part() - std::min(drain, kDrainMax));
     if (!is_first && overload.loss == 0)
-      rival_.on_yielded(scaled(now - congested_at_, 1 - rate_ / measured_));
+      cross_traffic_.on_yielded(scaled(now - congested_at_, 1 - rate_ / measured_));
   }
   climbed_ = 0;
   congested_at_ = now;
 }
 
 void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
-  const bool overflows = overload.loss > Symptoms::kLossHeavy;
+  const bool overflows = overload.loss > OverloadDetector::kLossHeavy;
   const bool has_shrunk = measured_ <= drain_->capacity_before * 0.78;
   const bool is_abrupt = has_shrunk ? was_well_used() && (overload.choked || overflows)
-                                    : overflows && symptoms_.use() < measured_ * 0.6;
+                                    : overflows && detector_.use() < measured_ * 0.6;
   if (!is_abrupt) return;
   if (!std::exchange(drain_->is_collapse, true)) collapse_.noticed = now;
   if (overflows && collapse_.overflowed < collapse_.noticed) collapse_.overflowed = now;
@@ -117,9 +117,9 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
   if (now - collapse_.overflowed < 4 * tuning.reaction) carried = std::min(carried, measured_ * 1.03);
 
   // Without heavy loss it may be a stall, and the estimate at most halves.
-  const Rate from = choked && was_well_used() ? std::min(rate_, symptoms_.use()) : rate_;
+  const Rate from = choked && was_well_used() ? std::min(rate_, detector_.use()) : rate_;
   const Rate before = stall_watch_.rate_a_reaction_ago(from, tuning, now);
-  return std::max({carried, before / (loss > Symptoms::kLossHeavy ? 8 : 2), kRateMin});
+  return std::max({carried, before / (loss > OverloadDetector::kLossHeavy ? 8 : 2), kRateMin});
 }
 
 void Capacity::Drain::follow(const LinkSample& sample) {
@@ -132,7 +132,8 @@ void Capacity::Drain::follow(const LinkSample& sample) {
 }
 
 void Capacity::end_drain(const Tuning& tuning) {
-  const bool was_real = drain_->is_collapse || aim_.overflowed_at() >= drain_->since || rival_.holds_queue();
+  const bool was_real =
+      drain_->is_collapse || aim_.overflowed_at() >= drain_->since || cross_traffic_.holds_queue();
   if (drain_->was_stall && !was_real) measured_ = std::max(measured_, drain_->capacity_before * kAfterStall);
   // A short stall makes the queue's rise look like a slower link. What came out while it fell did pass the
   // link.
@@ -146,7 +147,7 @@ void Capacity::end_drain(const Tuning& tuning) {
 
 void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now) {
   // What random loss took was asked of the link too, or a lossy one would never seem used enough to climb.
-  const Rate used = sample.rate() / (tuning.bytes_include_lost ? 1 : 1 - symptoms_.loss_ambient());
+  const Rate used = sample.rate() / (tuning.bytes_include_lost ? 1 : 1 - detector_.loss_ambient());
   // Past a limit that was found only lately, the use must keep up closely. Or, while another link binds, the
   // rate would climb unchecked, and later be taken up at one stroke. A steep fall may have been a mistake.
   const bool is_past_limit =

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "measure/aim.h"
-#include "measure/rival.h"
+#include "measure/cross_traffic.h"
 #include "measure/stall_watch.h"
 
 namespace tallyrun::measure {
@@ -56,9 +56,9 @@ class Capacity {
   void end_drain(const Tuning& tuning);
   void climb(const LinkSample& sample, const Tuning& tuning, Instant now);
 
-  Symptoms symptoms_;
+  OverloadDetector detector_;
   Aim aim_;
-  Rival rival_;
+  CrossTraffic cross_traffic_;
   StallWatch stall_watch_;
 
   Rate rate_;

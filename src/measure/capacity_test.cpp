@@ -178,7 +178,7 @@ TEST(Capacity, IsNotLoweredByADelayThatComesAndGoesGently) {
   Capacity estimate{kLink};
   Instant now;
   Duration before{};
-  // The link is always full. Only the way to the witness takes longer for a moment.
+  // The link is always full. Only the way to the probe peer takes longer for a moment.
   for (const Duration delay : {0ms, 0ms, 0ms, 4ms, 10ms, 15ms, 2ms, 0ms}) {
     const Duration span = kStep + delay - std::exchange(before, delay);
     estimate.on_sample({span, delay, kLink.bytes_in(kStep), 250}, kTuning, now += kStep);

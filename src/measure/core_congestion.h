@@ -9,16 +9,16 @@ namespace tallyrun::measure {
 class CoreCongestion {
  public:
   // `loss_ambient`: what paths lose anyway. Random loss is not congestion.
-  void on_passage(const Passage& passage, bool edges_fine, double loss_ambient, Duration queue_tolerated) {
-    queue_ = std::min(queue_, passage.queue);
-    received_ += passage.received;
-    lost_ += passage.lost;
-    if (passage.sent - judged_ < kVerdictSpan) return;
+  void on_result(const ProbeResult& result, bool edges_fine, double loss_ambient, Duration queue_tolerated) {
+    queue_ = std::min(queue_, result.queue);
+    received_ += result.received;
+    lost_ += result.lost;
+    if (result.sent - judged_ < kVerdictSpan) return;
 
     const bool losing =
         lost_ >= kLostMin && lost_ > (received_ + lost_) * (kLossTolerated + 2 * loss_ambient);
     edges_fine && (losing || queue_ > queue_tolerated) ? yield() : recover();
-    judged_ = passage.sent;
+    judged_ = result.sent;
     queue_ = Duration::max();
     received_ = lost_ = 0;
   }
@@ -27,7 +27,7 @@ class CoreCongestion {
   double part_to_send() const { return part_to_send_; }
 
  private:
-  static constexpr Duration kVerdictSpan = 240ms;  // just under a heartbeat, which may be all that is stamped
+  static constexpr Duration kVerdictSpan = 240ms;  // just under a heartbeat, which may be all that is probed
   static constexpr int kVerdictsToTrip = 4;
   static constexpr double kLostMin = 3;
   static constexpr double kLossTolerated = 0.04;

@@ -12,7 +12,7 @@ void DownlinkGauge::on_datagram(MemberId from, std::size_t bytes, int missed) {
   lost_by_sender_[from] += std::min(missed, kGapCounted);
 }
 
-std::optional<LinkSample> DownlinkGauge::on_stamp(MemberId from, Duration queue, Instant arrived,
+std::optional<LinkSample> DownlinkGauge::on_probe(MemberId from, Duration queue, Instant arrived,
                                                   Duration span, std::size_t senders) {
   sample_.queue = std::min(sample_.queue, queue);
   if (!first_sender_) first_sender_ = from;

@@ -1,4 +1,4 @@
-// A queue on our downlink delays the stamps of every peer alike, so it is the least of their delays.
+// A queue on our downlink delays the probes of every peer alike, so it is the least of their delays.
 #pragma once
 
 #include <map>
@@ -13,7 +13,7 @@ class DownlinkGauge {
  public:
   void on_datagram(MemberId from, std::size_t bytes, int missed);
   // Ends a sample if `span` has passed and `senders` different peers (one or two) have been heard in it.
-  std::optional<LinkSample> on_stamp(MemberId from, Duration queue, Instant arrived, Duration span,
+  std::optional<LinkSample> on_probe(MemberId from, Duration queue, Instant arrived, Duration span,
                                      std::size_t senders);
 
  private:

@@ -10,42 +10,42 @@ namespace {
 constexpr Instant kStart = Instant{} + 1h;
 constexpr Duration kPatience = 200ms;
 
-// One round has been answered by three witnesses, and a second is open, 30 ms and 9,000 bytes later.
+// One round has been answered by three probe peers, and a second is open, 30 ms and 9,000 bytes later.
 class Uplink : public testing::Test {
  protected:
   Uplink() {
-    gauge.on_stamped(3, 1000, kStart);
-    for (int witness = 0; witness < 3; ++witness) gauge.on_passage({kStart, 0s});
-    gauge.on_stamped(3, 10'000, kSecond);
+    gauge.on_probed(3, 1000, kStart);
+    for (int probe_peer = 0; probe_peer < 3; ++probe_peer) gauge.on_result({kStart, 0s});
+    gauge.on_probed(3, 10'000, kSecond);
   }
 
   static constexpr Instant kSecond = kStart + 30ms;
   UplinkGauge gauge;
 };
 
-TEST_F(Uplink, HasTheLeastOfItsWitnessesQueuesAndItsBytesLeaveOverALongerSpanForIt) {
-  for (const Duration queue : {40ms, 6ms, 9ms}) gauge.on_passage({kSecond, queue});
+TEST_F(Uplink, HasTheLeastOfItsProbePeersQueuesAndItsBytesLeaveOverALongerSpanForIt) {
+  for (const Duration queue : {40ms, 6ms, 9ms}) gauge.on_result({kSecond, queue});
   const LinkSample sample = gauge.poll(kPatience, kSecond + 50ms).value();
   EXPECT_EQ(sample.queue, 6ms);
   EXPECT_EQ(sample.span, 36ms);
   EXPECT_EQ(sample.bytes, 9000);
 }
 
-TEST_F(Uplink, WaitsForASilentWitnessButNotForEver) {
-  gauge.on_passage({kSecond, 1ms});
+TEST_F(Uplink, WaitsForASilentProbePeerButNotForEver) {
+  gauge.on_result({kSecond, 1ms});
   EXPECT_FALSE(gauge.poll(kPatience, kSecond + kPatience - 1ms));
   EXPECT_TRUE(gauge.poll(kPatience, kSecond + kPatience));
 }
 
 TEST_F(Uplink, SaysNothingOfARoundThatNobodyAnswered) { EXPECT_FALSE(gauge.poll(kPatience, kSecond + 1s)); }
 
-TEST_F(Uplink, IsNotBlamedForWhatOneWitnessLost) {
-  for (const double lost : {0, 50, 0}) gauge.on_passage({kSecond, 0s, 100, lost});
+TEST_F(Uplink, IsNotBlamedForWhatOneProbePeerLost) {
+  for (const double lost : {0, 50, 0}) gauge.on_result({kSecond, 0s, 100, lost});
   EXPECT_EQ(gauge.poll(kPatience, kSecond).value().datagrams_lost, 0);
 }
 
-TEST_F(Uplink, IsBlamedForWhatMostWitnessesLost) {
-  for (const double lost : {5, 7, 0}) gauge.on_passage({kSecond, 0s, 100, lost});
+TEST_F(Uplink, IsBlamedForWhatMostProbePeersLost) {
+  for (const double lost : {5, 7, 0}) gauge.on_result({kSecond, 0s, 100, lost});
   EXPECT_EQ(gauge.poll(kPatience, kSecond).value().datagrams_lost, 12);
 }
 
@@ -53,10 +53,10 @@ constexpr MemberId kSender{1};
 
 class Downlink : public testing::Test {
  protected:
-  Downlink() { stamp(1, 0s, 0s); }
+  Downlink() { probe(1, 0s, 0s); }
 
-  std::optional<LinkSample> stamp(std::size_t from, Duration queue, Duration at, std::size_t senders = 5) {
-    return gauge.on_stamp(member_at(from), queue, kStart + at, 30ms, senders);
+  std::optional<LinkSample> probe(std::size_t from, Duration queue, Duration at, std::size_t senders = 5) {
+    return gauge.on_probe(member_at(from), queue, kStart + at, 30ms, senders);
   }
 
   DownlinkGauge gauge;
@@ -64,32 +64,32 @@ class Downlink : public testing::Test {
 
 TEST_F(Downlink, HasTheLeastQueueOfASpan) {
   gauge.on_datagram(kSender, 1500, 0);
-  EXPECT_FALSE(stamp(1, 4ms, 10ms));
-  EXPECT_FALSE(stamp(2, 50ms, 20ms));
-  const LinkSample sample = stamp(3, 9ms, 35ms).value();
+  EXPECT_FALSE(probe(1, 4ms, 10ms));
+  EXPECT_FALSE(probe(2, 50ms, 20ms));
+  const LinkSample sample = probe(3, 9ms, 35ms).value();
   EXPECT_EQ(sample.queue, 4ms);
   EXPECT_EQ(sample.span, 35ms);
   EXPECT_EQ(sample.bytes, 1500);
 }
 
 TEST_F(Downlink, DoesNotTakeOneSendersWordUnlessThereIsNoOther) {
-  EXPECT_FALSE(stamp(1, 50ms, 100ms));
-  EXPECT_TRUE(stamp(1, 50ms, 110ms, /*senders=*/1));
+  EXPECT_FALSE(probe(1, 50ms, 100ms));
+  EXPECT_TRUE(probe(1, 50ms, 110ms, /*senders=*/1));
 }
 
 TEST_F(Downlink, CountsLittleOfALongGapAndNothingOfAReordering) {
   gauge.on_datagram(kSender, 1500, 100'000);
-  EXPECT_LT(stamp(1, 0s, 40ms, 1).value().datagrams_lost, 10);
+  EXPECT_LT(probe(1, 0s, 40ms, 1).value().datagrams_lost, 10);
   gauge.on_datagram(kSender, 1500, 1);
   gauge.on_datagram(kSender, 1500, -1);
-  EXPECT_EQ(stamp(1, 0s, 80ms, 1).value().datagrams_lost, 0);
+  EXPECT_EQ(probe(1, 0s, 80ms, 1).value().datagrams_lost, 0);
 }
 
 TEST_F(Downlink, TellsLossOnOnePathFromLossOnSeveral) {
   for (const std::size_t lossy : {1, 2}) {
     for (std::size_t sender = 0; sender < lossy; ++sender) gauge.on_datagram(member_at(sender), 1500, 3);
-    stamp(1, 0s, lossy * 40ms);
-    EXPECT_EQ(stamp(2, 0s, lossy * 40ms).value().lost_on_one_path, lossy == 1);
+    probe(1, 0s, lossy * 40ms);
+    EXPECT_EQ(probe(2, 0s, lossy * 40ms).value().lost_on_one_path, lossy == 1);
   }
 }
 

@@ -19,16 +19,16 @@ class HostLimit {
 
   Rate rate() const { return rate_; }
 
-  void on_period(const Period& period, Duration horizon, Instant now) {
-    if (period.wait_least > horizon / 3 && !period.blind) {
+  void on_period(const Period& period, Duration round_trip_max, Instant now) {
+    if (period.wait_least > round_trip_max / 3 && !period.blind) {
       if (now - lowered_at_ > kMemory) began_at_ = now;
       lowered_at_ = now;
-      const double drain = std::min(0.3, ratio(*period.wait_least, 10 * horizon));
+      const double drain = std::min(0.3, ratio(*period.wait_least, 10 * round_trip_max));
       rate_ = std::max(period.accepted * (1 - drain), std::min(rate_, period.downlink) * 0.7);
       return;
     }
     // No wait at all suggests that it was only a stall. A slow host is soon back, and is then not believed.
-    const bool is_clear = period.wait_least && *period.wait_least < horizon / 20;
+    const bool is_clear = period.wait_least && *period.wait_least < round_trip_max / 20;
     const bool is_forgiven = is_clear && now - began_at_ < kStallMax && now - forgiven_at_ > kMemory;
     if (is_forgiven) forgiven_at_ = now;
     rate_ = rate_ < period.downlink && !is_forgiven ? rate_ * (is_clear ? 1.2 : 1.04) : kUnlimited;

@@ -36,21 +36,21 @@ void Path::OneWay::bound(Duration queue_max, Instant now) {
   least_.raise_to(std::min(last_ - queue_max, least_.value() + drift_max));
 }
 
-Stamp Path::stamp(bool wants_echo, Instant now) const { return {tick_of(now), wants_echo, to_echo_}; }
+Probe Path::probe(bool wants_echo, Instant now) const { return {tick_of(now), wants_echo, to_echo_}; }
 
 void Path::on_datagram(int missed) {
   ++received_;
   lost_ += static_cast<std::uint32_t>(missed);
 }
 
-Path::News Path::on_stamp(const Stamp& stamp, Instant arrived) {
-  to_echo_ = {stamp.sent, tick_of(arrived), received_, lost_};
-  News news{inbound_.queue(stamp.sent, tick_of(arrived), arrived)};
-  if (stamp.echo) news.outbound = on_echo(*stamp.echo, stamp.sent, arrived);
+Path::News Path::on_probe(const Probe& probe, Instant arrived) {
+  to_echo_ = {probe.sent, tick_of(arrived), received_, lost_};
+  News news{inbound_.queue(probe.sent, tick_of(arrived), arrived)};
+  if (probe.echo) news.outbound = on_echo(*probe.echo, probe.sent, arrived);
   return news;
 }
 
-std::optional<Passage> Path::on_echo(const Stamp::Echo& echo, Tick replied, Instant arrived) {
+std::optional<ProbeResult> Path::on_echo(const Probe::Echo& echo, Tick replied, Instant arrived) {
   const Duration age = between(echo.sent, tick_of(arrived));
   const Duration held = between(echo.arrived, replied);
   const bool repeated =
@@ -60,20 +60,20 @@ std::optional<Passage> Path::on_echo(const Stamp::Echo& echo, Tick replied, Inst
   confirmed_ = arrived - age;
   ++echoes_;
   round_trip_.add(std::max<Duration>(age - held, 1us), arrived);
-  Passage passage{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
+  ProbeResult result{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
   // Drift cancels out of a round trip, and neither way has queued for longer than both together.
   const Duration queues = std::max<Duration>(age - held - round_trip_.value(), 0s) + 500us;
   inbound_.bound(queues, arrived);
   outbound_.bound(queues, arrived);
   if (last_echo_) {
-    passage.received = growth(last_echo_->received, echo.received);
-    passage.lost = growth(lost_most_, echo.lost);
+    result.received = growth(last_echo_->received, echo.received);
+    result.lost = growth(lost_most_, echo.lost);
   }
-  // A stamp that overtakes datagrams has them counted as lost, until they come. Only a new high is news.
+  // A probe that overtakes datagrams has them counted as lost, until they come. Only a new high is news.
   const bool counts_afresh = !last_echo_ || growth(echo.received, last_echo_->received) > 0;
-  if (counts_afresh || passage.lost > 0) lost_most_ = echo.lost;
+  if (counts_afresh || result.lost > 0) lost_most_ = echo.lost;
   last_echo_ = echo;
-  return passage;
+  return result;
 }
 
 }  // namespace tallyrun::measure

@@ -1,4 +1,4 @@
-// What the time stamps exchanged with one peer tell about the way there and back.
+// What the probes exchanged with one peer tell about the way there and back.
 // The two clocks need not agree: only changes in a one-way delay are used.
 #pragma once
 
@@ -14,8 +14,8 @@ using Tick = std::uint32_t;
 // How far a moment may move on its way through ticks and back.
 inline constexpr Duration kTickError = 2us;
 
-struct Stamp {
-  // The last stamp that came the other way, and the datagrams that came and were lost up to it.
+struct Probe {
+  // The last probe that came the other way, and the datagrams that came and were lost up to it.
   struct Echo {
     Tick sent = 0;
     Tick arrived = 0;
@@ -27,8 +27,8 @@ struct Stamp {
   std::optional<Echo> echo;
 };
 
-// How one of our stamps fared, and the datagrams since the stamp before.
-struct Passage {
+// How one of our probes fared, and the datagrams since the probe before.
+struct ProbeResult {
   Instant sent;
   Duration queue;  // delay above the least ever seen on this way
   double received = 0;
@@ -39,18 +39,18 @@ class Path {
  public:
   struct News {
     Duration queue_inbound;
-    std::optional<Passage> outbound;
+    std::optional<ProbeResult> outbound;
   };
 
-  Stamp stamp(bool wants_echo, Instant now) const;
+  Probe probe(bool wants_echo, Instant now) const;
   void on_datagram(int missed);
-  News on_stamp(const Stamp& stamp, Instant arrived);
+  News on_probe(const Probe& probe, Instant arrived);
 
   bool measured() const { return round_trip_.known(); }
   // The first echoes come while a node is starting, and at its busiest.
   bool settled() const { return echoes_ > 3; }
   Duration round_trip() const { return measured() ? round_trip_.value() : 0s; }
-  // When we sent the newest stamp that the peer has echoed: both ways worked after that.
+  // When we sent the newest probe that the peer has echoed: both ways worked after that.
   Instant confirmed() const { return confirmed_; }
 
  private:
@@ -67,7 +67,7 @@ class Path {
     Instant bounded_at_ = kLongAgo;
   };
 
-  std::optional<Passage> on_echo(const Stamp::Echo& echo, Tick replied, Instant arrived);
+  std::optional<ProbeResult> on_echo(const Probe::Echo& echo, Tick replied, Instant arrived);
 
   OneWay inbound_, outbound_;
   RecentMinimum round_trip_;
@@ -75,7 +75,7 @@ class Path {
   std::uint64_t echoes_ = 0;
   std::uint32_t received_ = 0, lost_ = 0;
   std::uint32_t lost_most_ = 0;  // of ours, that the peer has told of
-  std::optional<Stamp::Echo> to_echo_, last_echo_;
+  std::optional<Probe::Echo> to_echo_, last_echo_;
 };
 
 }  // namespace tallyrun::measure

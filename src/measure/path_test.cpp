@@ -12,13 +12,13 @@ struct Ends {
   Instant far_time() const { return now + skew + scaled(now - kStart, drift); }
 
   Path::News exchange(Duration out, Duration back, Duration held = 5ms) {
-    const Stamp stamp = near.stamp(true, now);
+    const Probe probe = near.probe(true, now);
     now += out;
-    far.on_stamp(stamp, far_time());
+    far.on_probe(probe, far_time());
     now += held;
-    echo = far.stamp(false, far_time());
+    echo = far.probe(false, far_time());
     now += back;
-    return near.on_stamp(echo, now);
+    return near.on_probe(echo, now);
   }
 
   static constexpr Instant kStart = Instant{} + 1000h;
@@ -26,7 +26,7 @@ struct Ends {
   double drift = 0;
   Instant now = kStart;
   Path near, far;
-  Stamp echo;
+  Probe echo;
 };
 
 TEST(Path, MeasuresTheRoundTripAndEachWaysQueueWhateverTheClocksShow) {
@@ -85,34 +85,34 @@ TEST(Path, FollowsALongerRouteWithinAMinute) {
   EXPECT_EQ(ends.exchange(70ms, 70ms).queue_inbound, 0s);
 }
 
-TEST(Path, TellsWhatArrivedAndWasLostSinceTheStampBefore) {
+TEST(Path, TellsWhatArrivedAndWasLostSinceTheProbeBefore) {
   Ends ends;
   ends.far.on_datagram(5);
   ends.exchange(10ms, 10ms);
   for (const int missed : {0, 3, -1, 0}) ends.far.on_datagram(missed);
-  const Passage passage = ends.exchange(10ms, 10ms).outbound.value();
-  EXPECT_EQ(passage.received, 4);
-  EXPECT_EQ(passage.lost, 2);
+  const ProbeResult result = ends.exchange(10ms, 10ms).outbound.value();
+  EXPECT_EQ(result.received, 4);
+  EXPECT_EQ(result.lost, 2);
 }
 
-// Or one witness could answer for all, and its queue would pass for our uplink's.
+// Or one probe peer could answer for all, and its queue would pass for our uplink's.
 TEST(Path, CountsAnEchoOnceEvenIfItComesAgainATickApart) {
   Ends ends;
   ends.exchange(10ms, 10ms);
-  EXPECT_FALSE(ends.near.on_stamp(ends.echo, ends.now).outbound);
+  EXPECT_FALSE(ends.near.on_probe(ends.echo, ends.now).outbound);
   ++ends.echo.echo->sent;
-  EXPECT_FALSE(ends.near.on_stamp(ends.echo, ends.now).outbound);
+  EXPECT_FALSE(ends.near.on_probe(ends.echo, ends.now).outbound);
 }
 
 TEST(Path, IgnoresAnEchoThatIsLateOrFromTheFuture) {
   Ends ends;
   ends.exchange(10ms, 10ms);
-  Stamp echo = ends.echo;
+  Probe echo = ends.echo;
   ends.exchange(10ms, 10ms);
   const Instant confirmed = ends.near.confirmed();
-  EXPECT_FALSE(ends.near.on_stamp(echo, ends.now).outbound);
+  EXPECT_FALSE(ends.near.on_probe(echo, ends.now).outbound);
   echo.echo->sent += 1'000'000;
-  EXPECT_FALSE(ends.near.on_stamp(echo, ends.now).outbound);
+  EXPECT_FALSE(ends.near.on_probe(echo, ends.now).outbound);
   EXPECT_EQ(ends.near.confirmed(), confirmed);
 }
 
@@ -120,7 +120,7 @@ class Core : public testing::Test {
  protected:
   void pass(Duration span, Duration queue, double loss, bool edges_fine = true, double loss_ambient = 0) {
     for (const Instant end = now + span; now < end; now += 250ms)
-      core.on_passage({now, queue, 1000 * (1 - loss), 1000 * loss}, edges_fine, loss_ambient, 25ms);
+      core.on_result({now, queue, 1000 * (1 - loss), 1000 * loss}, edges_fine, loss_ambient, 25ms);
   }
 
   Instant now;

@@ -4,18 +4,18 @@
 
 namespace tallyrun::measure {
 
-void UplinkGauge::on_stamped(std::size_t witnesses, std::uint64_t bytes_sent, Instant now) {
-  open_.push_back({now, bytes_sent, witnesses});
+void UplinkGauge::on_probed(std::size_t probe_peers, std::uint64_t bytes_sent, Instant now) {
+  open_.push_back({now, bytes_sent, probe_peers});
 }
 
-void UplinkGauge::on_passage(const Passage& passage) {
+void UplinkGauge::on_result(const ProbeResult& result) {
   for (Round& round : open_) {
-    if (std::chrono::abs(round.sent - passage.sent) > kTickError) continue;
+    if (std::chrono::abs(round.sent - result.sent) > kTickError) continue;
     ++round.answered;
-    round.queue = std::min(round.queue, passage.queue);
-    round.received += passage.received;
-    round.lost += passage.lost;
-    round.lossy += passage.lost > 0 ? 1 : 0;
+    round.queue = std::min(round.queue, result.queue);
+    round.received += result.received;
+    round.lost += result.lost;
+    round.lossy += result.lost > 0 ? 1 : 0;
   }
 }
 

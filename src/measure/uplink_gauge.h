@@ -1,4 +1,4 @@
-// A queue on our uplink delays a stamp to every peer alike. So we stamp a few witnesses at the same
+// A queue on our uplink delays a probe to every peer alike. So we probe a few probe peers at the same
 // moment, and take the least of their delays for the uplink's.
 #pragma once
 
@@ -11,14 +11,14 @@ namespace tallyrun::measure {
 
 class UplinkGauge {
  public:
-  // `bytes_sent`: on the uplink in all, up to these stamps.
-  void on_stamped(std::size_t witnesses, std::uint64_t bytes_sent, Instant now);
-  void on_passage(const Passage& passage);
-  // The next round that every witness has answered, or that has waited for `patience`.
+  // `bytes_sent`: on the uplink in all, up to these probes.
+  void on_probed(std::size_t probe_peers, std::uint64_t bytes_sent, Instant now);
+  void on_result(const ProbeResult& result);
+  // The next round that every probe peer has answered, or that has waited for `patience`.
   std::optional<LinkSample> poll(Duration patience, Instant now);
   // Gives up on answers that an overflowing uplink has dropped, or they would hold up the news of it.
   void give_up_on_dropped(Duration round_trip, Instant now);
-  // When the stamps of the last sample left.
+  // When the probes of the last sample left.
   Instant sampled_until() const { return last_ ? last_->sent : kLongAgo; }
 
  private:
@@ -31,7 +31,7 @@ class UplinkGauge {
     Duration queue = Duration::max();
     double received = 0, lost = 0;
 
-    // Loss that only a minority of the witnesses sees is not the uplink's.
+    // Loss that only a minority of the probe peers sees is not the uplink's.
     bool has_shared_loss() const { return 2 * lossy > answered; }
   };
 

@@ -1,3 +1,3 @@
 tallyrun_library(multicast
-  GROUPS origin relay assembly repair members planning wire
+  LAYERS interface wire state members planning relay origin assembly repair
   USES absl::inlined_vector base plan measure PkgConfig::sodium)

@@ -20,14 +20,15 @@ double control_share(TestNode& ann, const std::vector<Frame>& flood) {
 
 TEST(HostilePeer, CannotFillAnUplinkWithEchoes) {
   TestNode ann{3, {.uplink_hint = kNarrow}};
-  EXPECT_LT(control_share(ann, std::vector<Frame>(20, Stamp{.wants_echo = true})), 0.2);
+  EXPECT_LT(control_share(ann, std::vector<Frame>(20, Probe{.wants_echo = true})), 0.2);
   EXPECT_GT(ann.status_of(kBob).excess_requests, 0);
 }
 
-TEST(HostilePeer, CannotFillAnUplinkWithPostsToCarry) {
+TEST(HostilePeer, CannotFillAnUplinkWithMessagesToCarry) {
   TestNode ann{3, {.uplink_hint = kNarrow}};
   const Bytes text(1000);
-  EXPECT_LT(control_share(ann, {Post{Post::Kind::kLetter, Post::Route::kToCourier, true, kCarol, 0, text}}),
+  EXPECT_LT(control_share(ann, {ControlMessage{ControlMessage::Kind::kOneOff,
+                                               ControlMessage::Route::kToForwarder, true, kCarol, 0, text}}),
             0.2);
   EXPECT_GT(ann.status_of(kBob).excess_requests, 0);
 }
@@ -81,7 +82,7 @@ TEST(HostilePeer, ThatWasCaughtCannotPassItsChunksOffAsRepairs) {
   ASSERT_GT(ann.status_of(kBob).altered_chunks, 0);
 
   ann.candidates.clear();
-  for (const Leg leg : {Leg::kFanOut, Leg::kRepair, Leg::kHearsay})
+  for (const Leg leg : {Leg::kFanOut, Leg::kRepair, Leg::kUnverifiedRepair})
     ann.hear(kBob, {Chunk{leg, kCarol, 100, altered}});
   ann.run(1ms);
   EXPECT_TRUE(ann.candidates.empty());
@@ -91,15 +92,16 @@ TEST(HostilePeer, MayNameMembersThatDoNotExist) {
   TestNode ann{3};
   const MemberId nobody{UINT16_MAX};
   const Bytes block = block_of(100);
-  ann.hear(nobody, {Stamp{.wants_echo = true}});
-  ann.hear(kBob, {Chunk{Leg::kFanOut, nobody, 0, block}, Chunk{Leg::kRepair, nobody, 0, block},
-                  Sent{nobody, {0, 9}}, Lack{nobody, {0, 9}}, Request{nobody, {0, 9}},
-                  Holdings{nobody, {9, 9}}, Post{.route = Post::Route::kToCourier, .far_end = nobody},
-                  Post{.route = Post::Route::kFromCourier, .far_end = nobody}});
+  ann.hear(nobody, {Probe{.wants_echo = true}});
+  ann.hear(kBob,
+           {Chunk{Leg::kFanOut, nobody, 0, block}, Chunk{Leg::kRepair, nobody, 0, block},
+            Sent{nobody, {0, 9}}, Lack{nobody, {0, 9}}, Request{nobody, {0, 9}}, Holdings{nobody, {9, 9}},
+            ControlMessage{.route = ControlMessage::Route::kToForwarder, .far_end = nobody},
+            ControlMessage{.route = ControlMessage::Route::kFromForwarder, .far_end = nobody}});
   ann.run(1s);
   EXPECT_TRUE(ann.candidates.empty());
   EXPECT_EQ(ann.sent_to<Lack>(kBob).size(), 1);
-  EXPECT_TRUE(ann.sent_to<Stamp>(nobody).empty());
+  EXPECT_TRUE(ann.sent_to<Probe>(nobody).empty());
 }
 
 TEST(HostilePeer, CannotTurnAPlanIntoNonsenseWithExtremeFigures) {

@@ -31,41 +31,41 @@ Duration Multicast::gather_time() const {
   if (is_small(context)) return {};
 
   const auto members = static_cast<Duration::rep>(context.group.members.size());
-  return context.report.terms ? std::min<Duration>(members * 10us, context.timing.horizon / 15)
-                              : std::min<Duration>(members * 80us, context.timing.horizon / 4);
+  return context.report.terms ? std::min<Duration>(members * 10us, context.timing.round_trip_max / 15)
+                              : std::min<Duration>(members * 80us, context.timing.round_trip_max / 4);
 }
 
 Duration Multicast::turn_time() const { return parts_->context.timing.turn; }
 
 void Multicast::seek(MemberId origin, Offset offset, Instant now) {
   if (origin == parts_->context.self()) parts_->respread.cancel();
-  if (parts_->receiver.has_stream(origin)) parts_->receiver.seek(origin, offset, true, now);
+  if (parts_->reassembler.has_stream(origin)) parts_->reassembler.seek(origin, offset, true, now);
 }
 
 void Multicast::suspend(MemberId origin) {
-  Receiver& receiver = parts_->receiver;
-  if (receiver.has_stream(origin))
-    receiver.seek(origin, receiver.stream(origin).inflow.accepted(), false, kLongAgo);
+  Reassembler& reassembler = parts_->reassembler;
+  if (reassembler.has_stream(origin))
+    reassembler.seek(origin, reassembler.stream(origin).inflow.accepted(), false, kLongAgo);
 }
 
 void Multicast::accept(MemberId origin, Offset end, Instant now) {
-  if (!parts_->receiver.has_stream(origin)) return;
-  const Inflow::Verdict verdict = parts_->receiver.accept(origin, end, now);
+  if (!parts_->reassembler.has_stream(origin)) return;
+  const Inflow::Verdict verdict = parts_->reassembler.accept(origin, end, now);
   if (verdict.bytes > 0) parts_->links.on_accepted(verdict.bytes, verdict.waited, now);
 }
 
 void Multicast::reject(MemberId origin, Instant now) {
-  if (parts_->receiver.has_stream(origin)) parts_->receiver.reject(origin, now);
+  if (parts_->reassembler.has_stream(origin)) parts_->reassembler.reject(origin, now);
 }
 
 void Multicast::refetch(MemberId origin, Range range, Instant) {
-  if (parts_->receiver.has_stream(origin) && !range.empty()) parts_->mender.add(origin, range);
+  if (parts_->reassembler.has_stream(origin) && !range.empty()) parts_->refetcher.add(origin, range);
 }
 
-void Multicast::cancel_refetch(MemberId origin, Range range) { parts_->mender.cancel(origin, range); }
+void Multicast::cancel_refetch(MemberId origin, Range range) { parts_->refetcher.cancel(origin, range); }
 
 std::uint64_t Multicast::bytes_refetched(MemberId origin, Range range) const {
-  return parts_->mender.bytes_fetched(origin, range);
+  return parts_->refetcher.bytes_fetched(origin, range);
 }
 
 void Multicast::on_read(std::uint64_t id, Slice bytes, Instant) {
@@ -91,8 +91,8 @@ bool Multicast::has_room_to_publish(std::size_t bytes) const {
 
 void Multicast::publish(Slice block, Instant now) {
   const MemberId self = parts_->context.self();
-  const Offset offset = parts_->receiver.stream(self).inflow.accepted();
-  parts_->receiver.seek(self, offset + block.size(), false, now);
+  const Offset offset = parts_->reassembler.stream(self).inflow.accepted();
+  parts_->reassembler.seek(self, offset + block.size(), false, now);
   parts_->dispatcher.publish(offset, std::move(block));
 }
 
@@ -105,7 +105,7 @@ void Multicast::retire(Instant now) {
 bool Multicast::retired(Instant now) const {
   const Parts& parts = *parts_;
   // Our word has to reach the origins, and their last chunks have to reach us.
-  return parts.retiring_since && now - *parts.retiring_since > parts.context.timing.horizon * 3 / 2 &&
+  return parts.retiring_since && now - *parts.retiring_since > parts.context.timing.round_trip_max * 3 / 2 &&
          !parts.relay.has_train() && parts.dispatcher.memory() == 0;
 }
 
@@ -118,15 +118,15 @@ void Multicast::repeat_note(MemberId peer) {
   if (parts_->context.knows(peer)) parts_->heartbeats.hurry(peer);
 }
 
-void Multicast::send_letter(MemberId peer, Bytes text) {
-  TALLYRUN_CHECK(text.size() <= kLetterBytesMax);
+void Multicast::send_message(MemberId peer, Bytes text) {
+  TALLYRUN_CHECK(text.size() <= kMessageBytesMax);
   if (!parts_->context.knows(peer) || peer == parts_->context.self()) return;
-  parts_->letters.emplace_back(peer, std::move(text));
+  parts_->messages.emplace_back(peer, std::move(text));
 }
 
 Duration Multicast::heartbeat_period() const { return parts_->context.timing.heartbeat; }
 
-Duration Multicast::round_trip_max() const { return parts_->context.timing.horizon; }
+Duration Multicast::round_trip_max() const { return parts_->context.timing.round_trip_max; }
 
 bool Multicast::is_live(MemberId peer, Instant now) const {
   const Context& context = parts_->context;

@@ -8,14 +8,14 @@
 #include <memory>
 #include <optional>
 
-#include "multicast/events.h"
-#include "multicast/settings.h"
-#include "multicast/status.h"
+#include "multicast/interface/events.h"
+#include "multicast/interface/settings.h"
+#include "multicast/interface/status.h"
 
 namespace tallyrun::multicast {
 
 inline constexpr std::size_t kNoteBytesMax = 200;
-inline constexpr std::size_t kLetterBytesMax = 1000;
+inline constexpr std::size_t kMessageBytesMax = 1000;
 
 class Multicast {
  public:
@@ -81,7 +81,7 @@ class Multicast {
   // Sends the note at once, although it has been sent before.
   void repeat_note(MemberId peer);
   // Sent once, best effort.
-  void send_letter(MemberId peer, Bytes text);
+  void send_message(MemberId peer, Bytes text);
   // A quarter of a second in a small network, and several seconds among a thousand members.
   Duration heartbeat_period() const;
   // The largest round trip in the network, as far as it is known.

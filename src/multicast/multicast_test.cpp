@@ -8,8 +8,8 @@ namespace {
 
 const Bytes kBlock = block_of(1000);
 
-Chunk chunk_of(MemberId origin, Range range, Leg leg = Leg::kFanOut, Ticket ticket = 0) {
-  return {leg, origin, range.begin, ByteView{kBlock}.subspan(range.begin, range.size()), ticket};
+Chunk chunk_of(MemberId origin, Range range, Leg leg = Leg::kFanOut, SequenceNumber sequence = 0) {
+  return {leg, origin, range.begin, ByteView{kBlock}.subspan(range.begin, range.size()), sequence};
 }
 
 std::size_t bytes_in(const std::vector<Chunk>& chunks) {
@@ -82,7 +82,7 @@ TEST(Repair, AsksForExactlyWhatIsMissingAndTurnsToAnotherOnARefusal) {
   EXPECT_EQ(copy_of(ann.candidates.at(0).bytes.view()), kBlock);
 }
 
-TEST(Repair, ServesStoredBytesAsVouchedForAndTheRestAsHearsayOrNotAtAll) {
+TEST(Repair, ServesStoredBytesAsVouchedForAndTheRestUnverifiedOrNotAtAll) {
   TestNode ann{3};
   ann.node.seek(kCarol, 400, ann.now);
   ann.hear(kCarol, {chunk_of(kCarol, {600, 800})});
@@ -95,7 +95,7 @@ TEST(Repair, ServesStoredBytesAsVouchedForAndTheRestAsHearsayOrNotAtAll) {
 
   std::vector<std::pair<Leg, Range>> served;
   for (const Chunk& chunk : ann.sent_to<Chunk>(kBob)) served.emplace_back(chunk.leg, chunk.range());
-  EXPECT_EQ(served, (decltype(served){{Leg::kHearsay, {600, 800}}, {Leg::kRepair, {0, 400}}}));
+  EXPECT_EQ(served, (decltype(served){{Leg::kUnverifiedRepair, {600, 800}}, {Leg::kRepair, {0, 400}}}));
   std::vector<Range> lacking;
   for (const Lack& lack : ann.sent_to<Lack>(kBob)) lacking.push_back(lack.range);
   EXPECT_EQ(lacking, (std::vector<Range>{{400, 600}, {800, 1000}}));
@@ -113,7 +113,7 @@ TEST(Repair, StillServesOneMemberWhileAnotherAsksForEverything) {
 
 TEST(Membership, AMemberThatHasLeftIsSentNothingAndNotHeard) {
   TestNode ann{4};
-  ann.hear(kBob, {chunk_of(kBob, {0, 1000}, Leg::kFirstHop, 1), Stamp{.wants_echo = true}});
+  ann.hear(kBob, {chunk_of(kBob, {0, 1000}, Leg::kFirstHop, 1), Probe{.wants_echo = true}});
   ann.hear(kDave, {chunk_of(kDave, {500, 1000}, Leg::kFirstHop, 1), Request{kBob, {0, 1000}}});
   ann.node.set_group(group_of(3, kAnn), ann.now);
   ann.trains.clear();

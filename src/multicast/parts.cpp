@@ -5,7 +5,7 @@ namespace tallyrun::multicast {
 Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
     : context{settings, seed},
       links{context, now},
-      heartbeats{context, post_office,
+      heartbeats{context, router,
                  [this](const Peer& addressee, Heartbeat& heartbeat, Instant at) {
                    const Plan& plan = planner.plan();
                    Report& report = heartbeat.report;
@@ -14,8 +14,8 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
                    report.gathering = !dispatcher.dispatched_end();
                    if (report.terms) report.terms->queue = relay.queue_told(at);
                    heartbeat.planned = plan.rate * plan.share_of(addressee.id);
-                   heartbeat.held_end = receiver.stream(addressee.id).inflow.accepted();
-                   echoes.on_sending(addressee.id, heartbeat, at);
+                   heartbeat.held_end = reassembler.stream(addressee.id).inflow.accepted();
+                   replay_guard.on_sending(addressee.id, heartbeat, at);
                  },
                  now},
       planner{context, now},
@@ -24,10 +24,10 @@ Multicast::Parts::Parts(const Settings& settings, std::uint64_t seed, Instant no
   context.allowance_left = [this] {
     const auto beyond = [](std::size_t bytes, std::size_t limit) { return bytes - std::min(bytes, limit); };
     return beyond(context.settings.block_bytes_max,
-                  beyond(receiver.memory(), context.memory_for_receiving()) +
+                  beyond(reassembler.memory(), context.memory_for_receiving()) +
                       beyond(relay.memory(), context.memory_for_relaying()) +
                       beyond(repair_server.memory(), context.memory_for_repairs()) +
-                      beyond(dispatcher.memory(), context.memory_for_sending()) + mender.memory());
+                      beyond(dispatcher.memory(), context.memory_for_sending()) + refetcher.memory());
   };
 }
 
@@ -45,17 +45,17 @@ void Multicast::Parts::set_group(Group group, Instant now) {
     context.peer(member.id).in_group = true;
     context.peer(member.id).weight = member.weight;
   }
-  post_office.on_group();
-  echoes.on_group();
+  router.on_group();
+  replay_guard.on_group();
   heartbeats.on_group();
-  receiver.on_group(now);
+  reassembler.on_group(now);
   requester.on_group();
   replan_due = now;
   replan(now);
 }
 
 Offset Multicast::Parts::own_end() const {
-  return dispatcher.dispatched_end().value_or(receiver.stream(context.self()).inflow.accepted());
+  return dispatcher.dispatched_end().value_or(reassembler.stream(context.self()).inflow.accepted());
 }
 
 void Multicast::Parts::notice_stall(Instant now) {
@@ -74,9 +74,9 @@ void Multicast::Parts::poll(Instant now) {
   follow_uplink(now);
   follow_downlink(now);
   heartbeats.poll(now);
-  for (const auto& [to, text] : std::exchange(letters, {}))
-    post_office.send(to, Post::Kind::kLetter, text, true, now);
-  post_office.poll(now);
+  for (const auto& [to, text] : std::exchange(messages, {}))
+    router.send(to, ControlMessage::Kind::kOneOff, text, true, now);
+  router.poll(now);
   relay.poll(now);
   dispatcher.poll(now);
   requester.poll(now);
@@ -86,9 +86,9 @@ void Multicast::Parts::poll(Instant now) {
 }
 
 Instant Multicast::Parts::next_deadline() const {
-  if (!letters.empty() || !splicer.empty()) return kLongAgo;
+  if (!messages.empty() || !splicer.empty()) return kLongAgo;
   return std::min({replan_due, rates_due, links.next_deadline(), heartbeats.next_deadline(),
-                   post_office.next_deadline(), relay.next_deadline(), dispatcher.next_deadline(),
+                   router.next_deadline(), relay.next_deadline(), dispatcher.next_deadline(),
                    requester.next_deadline(), uplink.next_deadline()});
 }
 

@@ -1,13 +1,13 @@
 // The parts of the multicast, and what passes between them. Nothing outside this folder sees it.
 //
-//   Gate -> Dispatcher --first hop--> Relay --fan-out--> Receiver -> candidates
+//   Gate -> Dispatcher --first hop--> Relay --fan-out--> Reassembler -> candidates
 //                                          RepairServer <-> Requester
 //   Links (measure) -> Heartbeats (tell everyone) -> Planner -> Gate, Dispatcher, Relay
 #pragma once
 
 #include "multicast/assembly/splicer.h"
-#include "multicast/members/echoes.h"
 #include "multicast/members/heartbeats.h"
+#include "multicast/members/replay_guard.h"
 #include "multicast/multicast.h"
 #include "multicast/origin/gate.h"
 #include "multicast/origin/respread.h"
@@ -17,7 +17,7 @@
 #include "multicast/repair/forecast.h"
 #include "multicast/repair/gossip.h"
 #include "multicast/repair/requester.h"
-#include "multicast/wire/uplink.h"
+#include "multicast/uplink.h"
 
 namespace tallyrun::multicast {
 
@@ -35,7 +35,7 @@ struct Multicast::Parts {
   void on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now);
   void hand_on_spliced(Instant now);
   void on_request(MemberId from, const Request& request, Instant now);
-  void on_post(MemberId from, const Post& post, Instant now);
+  void on_message(MemberId from, const ControlMessage& message, Instant now);
   void on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
 
   // In replan.cpp.
@@ -52,8 +52,8 @@ struct Multicast::Parts {
 
   Context context;
   Links links;
-  PostOffice post_office{context};
-  Echoes echoes{context};
+  ControlRouter router{context};
+  ReplayGuard replay_guard{context};
   Heartbeats heartbeats;
   Planner planner;
   Relay relay{context};
@@ -61,18 +61,18 @@ struct Multicast::Parts {
   Gate gate{context, planner.plan(), dispatcher};
   Respread respread{context, dispatcher};
   Splicer splicer;
-  Receiver receiver{context};
-  Mender mender{context};
-  Requester requester{context, receiver, mender};
-  RepairServer repair_server{context, receiver};
+  Reassembler reassembler{context};
+  Refetcher refetcher{context};
+  Requester requester{context, reassembler, refetcher};
+  RepairServer repair_server{context, reassembler};
   CatchUp catch_up;
   Flood flood;
   Forecast forecast;
-  Gossip gossip{context, receiver};
+  Gossip gossip{context, reassembler};
   Uplink uplink{context, dispatcher, relay, repair_server};
 
-  // Letters wait here for the next poll, which knows the time.
-  std::vector<std::pair<MemberId, Bytes>> letters;
+  // One-off messages wait here for the next poll, which knows the time.
+  std::vector<std::pair<MemberId, Bytes>> messages;
   const Instant started;
   Instant replan_due;
   Instant rates_due = kNever;

@@ -10,17 +10,18 @@ Status Multicast::status(Instant now) const {
                 .allowance = plan.allowance,
                 .limit = plan.limit,
                 .limiting_member = plan.limiting_member,
-                .round_trip_max = context.timing.horizon,
+                .round_trip_max = context.timing.round_trip_max,
                 .heartbeat_period = context.timing.heartbeat,
                 .relay_queue = parts.relay.queue_told(now),
-                .memory_bytes = parts.receiver.memory() + parts.relay.memory() + parts.dispatcher.memory() +
-                                parts.repair_server.memory() + parts.mender.memory(),
+                .memory_bytes = parts.reassembler.memory() + parts.relay.memory() +
+                                parts.dispatcher.memory() + parts.repair_server.memory() +
+                                parts.refetcher.memory(),
                 .counters = context.counters};
   for (const Group::Member& member : context.group.members) {
     const Peer& peer = context.peer(member.id);
     const bool self = member.id == context.self();
     const Report& report = self ? context.report : peer.report;
-    const Gaps& gaps = parts.receiver.stream(member.id).inflow.gaps();
+    const Gaps& gaps = parts.reassembler.stream(member.id).inflow.gaps();
     status.members.push_back({
         .id = member.id,
         .live = self || context.is_live(peer, now),

@@ -1,7 +1,7 @@
 // For tests of a single part: a context in which peers can be given a standing by hand.
 #pragma once
 
-#include "multicast/context.h"
+#include "multicast/state/context.h"
 #include "multicast/test_node.h"
 
 namespace tallyrun::multicast {
@@ -18,8 +18,8 @@ struct TestContext : Context {
   void meet(MemberId id, Instant now, Duration round_trip = 20ms) {
     Peer& met = peer(id);
     measure::Path far_end;
-    far_end.on_stamp(met.path.stamp(true, now - round_trip), now - round_trip / 2);
-    met.path.on_stamp(far_end.stamp(false, now - round_trip / 2), now);
+    far_end.on_probe(met.path.probe(true, now - round_trip), now - round_trip / 2);
+    met.path.on_probe(far_end.probe(false, now - round_trip / 2), now);
     met.heard = met.reported = now;
     met.report.terms.emplace();
     neighbours.push_back(id);

@@ -3,9 +3,9 @@
 
 #include <gtest/gtest.h>
 
-#include "multicast/members/report.h"
 #include "multicast/multicast.h"
 #include "multicast/wire/frames.h"
+#include "multicast/wire/report.h"
 
 namespace tallyrun::multicast {
 
@@ -54,7 +54,7 @@ std::vector<Kind> frames_in(ByteView train, std::size_t datagram_bytes = Setting
 }
 
 // Ann. Her peers are healthy and idle relays until the test changes their reports: they send heartbeats,
-// and echo her stamps after a step of the clock.
+// and echo her probes after a step of the clock.
 class TestNode {
  public:
   static constexpr Rate kLink = Rate::megabits(100);
@@ -108,20 +108,21 @@ class TestNode {
     heartbeats_due_ = now + 250ms;
     ++serial_;
     for (std::size_t peer = 1; peer < reports.size(); ++peer)
-      hear(member_at(peer), {Post{.body = encode(Heartbeat{.serial = serial_, .report = reports[peer]})}});
+      hear(member_at(peer),
+           {ControlMessage{.body = encode(Heartbeat{.serial = serial_, .report = reports[peer]})}});
   }
 
   void receive(Train train) {
     measure::Path& path = paths_[index_of(train.to)];
-    for (const Stamp& stamp : frames_in<Stamp>(train.datagrams.view())) {
-      path.on_stamp(stamp, now);
-      echoes_.emplace_back(train.to, path.stamp(false, now));
+    for (const Probe& probe : frames_in<Probe>(train.datagrams.view())) {
+      path.on_probe(probe, now);
+      echoes_.emplace_back(train.to, path.probe(false, now));
     }
     trains.push_back(std::move(train));
   }
 
   std::vector<measure::Path> paths_;
-  std::vector<std::pair<MemberId, Stamp>> echoes_;
+  std::vector<std::pair<MemberId, Probe>> echoes_;
   std::uint64_t serial_ = 0;
   Instant heartbeats_due_ = kStart;
 };

@@ -46,7 +46,7 @@ struct Transport::Parts {
         receiver{{settings.threads, settings.queue_bytes, settings.wake}, *socket, keyring, counters} {}
 
   std::size_t admit(const Opened::Run& run, std::span<const Opened::Datagram> datagrams, const Slice* storage,
-                    absl::FunctionRef<void(const multicast::Arrival&)> deliver) {
+                    absl::FunctionRef<void(const Arrival&)> deliver) {
     std::size_t delivered = 0;
     for (const Opened::Datagram& datagram : datagrams) {
       const std::optional<int> missed = run.session->window.admit(datagram.counter);
@@ -104,8 +104,8 @@ void Transport::set_roster(std::shared_ptr<const ledger::Roster> roster, const l
   parts_->exchange.set_roster(std::move(roster), key);
 }
 
-void Transport::send(std::span<const multicast::Train> trains, Instant now) {
-  for (const multicast::Train& train : trains) {
+void Transport::send(std::span<const Train> trains, Instant now) {
+  for (const Train& train : trains) {
     if (const std::shared_ptr<Session> session = parts_->keyring.for_sealing(train.to, now)) {
       parts_->sender.add(session, session->endpoint, train.datagrams);
     } else {
@@ -115,7 +115,7 @@ void Transport::send(std::span<const multicast::Train> trains, Instant now) {
   parts_->sender.flush();
 }
 
-Transport::Received Transport::receive(absl::FunctionRef<void(const multicast::Arrival&)> deliver) {
+Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> deliver) {
   const std::optional<Opened> opened = parts_->receiver.take();
   if (!opened) return {};
   Received received{.more_waiting = opened->more_waiting};

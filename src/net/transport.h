@@ -2,8 +2,8 @@
 #pragma once
 
 #include "absl/functional/function_ref.h"
+#include "base/datagram.h"
 #include "ledger/roster.h"
-#include "multicast/events.h"
 #include "net/counters.h"
 
 namespace tallyrun::net {
@@ -39,9 +39,9 @@ class Transport {
   void set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
 
   // A train to a peer without keys is dropped, and keys are fetched.
-  void send(std::span<const multicast::Train> trains, Instant now);
+  void send(std::span<const Train> trains, Instant now);
   // Hands over what has arrived, each datagram once. Never waits.
-  Received receive(absl::FunctionRef<void(const multicast::Arrival&)> deliver);
+  Received receive(absl::FunctionRef<void(const Arrival&)> deliver);
   // Readable when `receive` has something. Negative if there are threads, which call `wake` instead.
   int descriptor() const;
 

@@ -61,12 +61,12 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
   }
 
   void send(std::size_t from, std::size_t to, std::string text, Instant at = now()) {
-    const multicast::Train train{member_at(to), Slice::adopt(std::move(text))};
+    const Train train{member_at(to), Slice::adopt(std::move(text))};
     nodes_[from]->send({&train, 1}, at);
   }
   // Appends what has arrived.
   void receive(std::size_t member, std::string& text) {
-    nodes_[member]->receive([&](const multicast::Arrival& arrival) { text += as_text(arrival.datagram); });
+    nodes_[member]->receive([&](const Arrival& arrival) { text += as_text(arrival.datagram); });
   }
   bool reaches(std::size_t from, std::size_t to) {
     const std::string word = fmt::format("<{}>", ++words_);
@@ -106,7 +106,7 @@ TEST_P(TransportTest, LendsOnlySoMuchStorageUntilItIsGivenBack) {
   const auto lends = [&](bool wanted) {
     bool seen = false;
     for (int train = 0; train < 8; ++train) send(0, 1, std::string(40 * kDatagramBytes, 'x'));
-    const auto keep = [&](const multicast::Arrival& arrival) {
+    const auto keep = [&](const Arrival& arrival) {
       seen |= (arrival.storage != nullptr) == wanted;
       if (arrival.storage == nullptr) return;
       kept.push_back(*arrival.storage);

@@ -66,7 +66,7 @@ net::Transport::Received Loop::receive() {
   const Instant began = clock_now();
   Instant now = began, arrived = began;
   do {
-    const net::Transport::Received received = transport_.receive([&](const multicast::Arrival& arrival) {
+    const net::Transport::Received received = transport_.receive([&](const Arrival& arrival) {
       arrived = arrival.at;
       now = std::max(now, arrived);
       engine_.on_datagram(arrival, now);

@@ -14,7 +14,7 @@ std::vector<std::size_t> sites_where(std::span<const Site> sites, Predicate pred
   return found;
 }
 
-Rate optimum_after_doubling(std::span<const Site> sites, const Links& links) {
+Rate optimum_after_doubling(std::span<const Site> sites, const LinkSet& links) {
   std::vector<Site> upgraded{sites.begin(), sites.end()};
   for (const std::size_t site : links.sites) {
     Rate& link = links.direction == Direction::kUp ? upgraded[site].uplink : upgraded[site].downlink;
@@ -24,16 +24,16 @@ Rate optimum_after_doubling(std::span<const Site> sites, const Links& links) {
 }
 
 std::vector<Upgrade> find_upgrades(std::span<const Site> sites, const Advice& advice) {
-  const Links full_uplinks{Direction::kUp, advice.all_uplinks_full
-                                               ? sites_where(sites, [](auto) { return true; })
-                                               : advice.uplinks_full_of_own_stream};
-  std::vector<Links> options;
-  for (const Links& full : {full_uplinks, Links{Direction::kDown, advice.downlinks_full}}) {
+  const LinkSet full_uplinks{Direction::kUp, advice.all_uplinks_full
+                                                 ? sites_where(sites, [](auto) { return true; })
+                                                 : advice.uplinks_full_of_own_stream};
+  std::vector<LinkSet> options;
+  for (const LinkSet& full : {full_uplinks, LinkSet{Direction::kDown, advice.downlinks_full}}) {
     for (const std::size_t site : full.sites) options.push_back({full.direction, {site}});
     if (full.sites.size() > 1) options.push_back(full);
   }
   std::vector<Upgrade> upgrades;
-  for (const Links& links : options) {
+  for (const LinkSet& links : options) {
     const Rate better = optimum_after_doubling(sites, links);
     if (!reaches(advice.optimum, better)) upgrades.push_back({links, better - advice.optimum});
   }

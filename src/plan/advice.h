@@ -10,13 +10,13 @@ namespace tallyrun::plan {
 enum class Direction { kUp, kDown };
 
 // The same link of some sites.
-struct Links {
+struct LinkSet {
   Direction direction{};
   std::vector<std::size_t> sites;
 };
 
 struct Upgrade {
-  Links links;
+  LinkSet links;
   Rate gain;  // of the optimum, if their rates are doubled
 };
 

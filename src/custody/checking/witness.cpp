@@ -43,7 +43,7 @@ void Witness::tick(Instant now) {
   if (!peer) return;
   inquire(origins[context_.random.below(origins.size())], *peer);
   for (const auto& [origin, fork] : keeper_.latest().forks)
-    context_.multicast.send_letter(*peer, encode(fork));
+    context_.multicast.send_message(*peer, encode(fork));
 }
 
 std::optional<MemberId> Witness::whom_to_ask(MemberId origin, Instant now) {
@@ -58,8 +58,8 @@ std::optional<MemberId> Witness::whom_to_ask(MemberId origin, Instant now) {
 // Any block differs from a mark of zero, so the peer answers with its seal.
 void Witness::inquire(MemberId origin, MemberId peer, std::uint64_t height) {
   const Landmark end = Landmark::at(context_.archive.extent(origin).end);
-  context_.multicast.send_letter(peer,
-                                 encode(Inquiry{origin, height < end.height ? Landmark{height, 0} : end}));
+  context_.multicast.send_message(peer,
+                                  encode(Inquiry{origin, height < end.height ? Landmark{height, 0} : end}));
 }
 
 bool Witness::has_time_for(MemberId peer) { return ++letters_[peer] <= kLettersPerTick; }
@@ -86,7 +86,7 @@ void Witness::on_inquiry(MemberId peer, const Inquiry& inquiry) {
           testimony.instead = oldest;
         return encode(testimony);
       },
-      [this, peer](Bytes letter, Instant) { context_.multicast.send_letter(peer, std::move(letter)); });
+      [this, peer](Bytes letter, Instant) { context_.multicast.send_message(peer, std::move(letter)); });
 }
 
 void Witness::on_testimony(MemberId peer, const Testimony& testimony, Instant now) {

@@ -3,7 +3,7 @@
 namespace tallyrun::custody {
 namespace {
 
-constexpr std::size_t kPieceBytes = multicast::kLetterBytesMax - 40;
+constexpr std::size_t kPieceBytes = multicast::kMessageBytesMax - 40;
 constexpr std::size_t kWindowBytes = 8 * kPieceBytes;
 // A short question gets a long answer, so each peer has a ration.
 constexpr std::size_t kServedBytesMax = 32 * kWindowBytes;
@@ -30,7 +30,7 @@ void Parcels::begin(Source source, std::size_t size_max, Instant now) {
 void Parcels::ask(Source source, Transfer& transfer, Instant now) {
   transfer.asked_until = transfer.bytes.size() + kWindowBytes;
   transfer.asked_at = now;
-  context_.multicast.send_letter(source.second, encode(Want{source.first, transfer.bytes.size()}));
+  context_.multicast.send_message(source.second, encode(Want{source.first, transfer.bytes.size()}));
 }
 
 // A liar could send for ever, or always be the first to offer. So one of the others is drawn by lot.
@@ -52,7 +52,7 @@ void Parcels::serve(MemberId peer, const Want& want, std::uint64_t version, Byte
        from += kPieceBytes) {
     const ByteView part = document.subspan(from, std::min(kPieceBytes, document.size() - from));
     served += part.size();
-    context_.multicast.send_letter(
+    context_.multicast.send_message(
         peer, encode(Piece{want.subject, version, document.size(), from, {part.begin(), part.end()}}));
   }
 }

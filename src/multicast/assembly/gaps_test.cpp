@@ -1,7 +1,7 @@
 #include "multicast/assembly/gaps.h"
 
 #include "base/random.h"
-#include "multicast/assembly/receiver.h"
+#include "multicast/assembly/reassembler.h"
 #include "multicast/test_context.h"
 
 namespace tallyrun::multicast {
@@ -84,12 +84,12 @@ TEST(Gaps, WhenCrowdedDoNotLetEndlessClaimsPutOffTheAsking) {
 
 TEST(Gaps, ThatAPeerTalksIntoEveryStreamAreBoundedInAll) {
   TestContext context{60, kAnn};
-  Receiver receiver{context};
-  receiver.on_group(kStart);
+  Reassembler reassembler{context};
+  reassembler.on_group(kStart);
   std::size_t count = 0;
   for (const Peer& origin : context.peers) {
-    for (Offset at = 0; at < 6000; at += 2) receiver.on_sent({origin.id, {at, at + 1}}, kStart);
-    count += count_of(receiver.stream(origin.id).inflow.gaps());
+    for (Offset at = 0; at < 6000; at += 2) reassembler.on_sent({origin.id, {at, at + 1}}, kStart);
+    count += count_of(reassembler.stream(origin.id).inflow.gaps());
   }
   EXPECT_LE(count, 65'536);
 }

@@ -6,7 +6,7 @@ namespace {
 constexpr std::size_t kLengthBytes = 4;
 constexpr std::size_t kBlockBytesMin = 32;
 // Smaller blocks are joined while their pieces are still in the cache.
-constexpr std::size_t kMouldBytesMin = 128 << 10;
+constexpr std::size_t kBufferBytesMin = 128 << 10;
 
 Slice joined(ByteView first, const Scattered& rest) {
   return Slice::build(first.size() + rest.size(), [&](MutableByteView to) {
@@ -31,8 +31,9 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
 
   const auto take = [&, memory_before = memory_](const Gap& gap) {
     if (gap.range.begin < wary_end_ && from != origin_ && gap.asked != from) return false;
-    // Nobody answers for hearsay, so a liar could otherwise spoil every block and never be named.
-    if (chunk.leg == Leg::kHearsay && gap.attempts == 0) return false;
+    // Nobody answers for an unverified repair, so a liar could otherwise spoil every block and never be
+    // named.
+    if (chunk.leg == Leg::kUnverifiedRepair && gap.attempts == 0) return false;
     const std::size_t bytes_max = std::max(gap.attempts > 0 ? room.for_asked : room.for_unasked,
                                            gap.range.begin < head_end() ? room.for_head : 0);
     if (memory_ - memory_before + gap.range.size() + kPieceBytes > bytes_max) {
@@ -40,7 +41,7 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
       return false;
     }
     keep(gap.range.begin, chunk.bytes.part(gap.range.begin - chunk.offset, gap.range.size()), from,
-         chunk.leg != Leg::kHearsay);
+         chunk.leg != Leg::kUnverifiedRepair);
     taken.bytes += gap.range.size();
     return true;
   };
@@ -64,13 +65,13 @@ void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool answerable
     auto& [begin, held] = *std::prev(next);
     if (begin + held.bytes.size() == offset && held.bytes.size() < 16 * kPieceBytes && held.from == from &&
         held.answerable == answerable) {
-      if (mould_) mould_->settle();
+      if (buffer_) buffer_->settle();
       held.bytes = joined(held.bytes.view(), bytes);
       return;
     }
   }
-  const bool fits = mould_ && mould_->fits({offset, offset + bytes.size()});
-  Slice kept = fits ? mould_->pour(offset, std::move(bytes)) : joined({}, bytes);
+  const bool fits = buffer_ && buffer_->fits({offset, offset + bytes.size()});
+  Slice kept = fits ? buffer_->write(offset, std::move(bytes)) : joined({}, bytes);
   pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, answerable});
   memory_ += kPieceBytes;
 }
@@ -91,7 +92,7 @@ void Inflow::on_origin_claim(Offset end, Duration moment, Instant now) {
 }
 
 void Inflow::drop_pieces_from(Offset offset) {
-  if (mould_ && offset < mould_->range().end) break_mould();
+  if (buffer_ && offset < buffer_->range().end) release_buffer();
   const auto first = pieces_.lower_bound(offset);
   for (auto piece = first; piece != pieces_.end(); ++piece)
     memory_ -= piece->second.bytes.size() + kPieceBytes;
@@ -123,20 +124,20 @@ void Inflow::copy_out(MutableByteView to) const {
   }
 }
 
-void Inflow::make_mould(std::size_t bytes_max) {
+void Inflow::reserve_buffer(std::size_t bytes_max) {
   const std::size_t size = head_bytes_.value_or(0);
-  if (!mould_ && size >= kMouldBytesMin && size <= bytes_max)
-    mould_ = std::make_shared<Mould>(Range{cut_, head_end()});
+  if (!buffer_ && size >= kBufferBytesMin && size <= bytes_max)
+    buffer_ = std::make_shared<ReassemblyBuffer>(Range{cut_, head_end()});
 }
 
 // Or each piece in it would keep all of it alive, uncounted.
-void Inflow::break_mould() {
-  if (!mould_) return;
-  mould_->settle();
-  const auto end = pieces_.lower_bound(mould_->range().end);
+void Inflow::release_buffer() {
+  if (!buffer_) return;
+  buffer_->settle();
+  const auto end = pieces_.lower_bound(buffer_->range().end);
   for (auto piece = pieces_.begin(); piece != end; ++piece)
     piece->second.bytes = Slice::copy_of(piece->second.bytes.view());
-  mould_.reset();
+  buffer_.reset();
 }
 
 void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now,
@@ -155,21 +156,21 @@ void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candi
     // A false length goes to be verified by itself, and so is rejected in its turn like any false block.
     halted_ = head_is_false_;
     if (!halted_ && whole < *head_bytes_) return;
-    if (halted_) break_mould();
+    if (halted_) release_buffer();
     cut(halted_ ? kLengthBytes : *head_bytes_, candidates, now);
   }
 }
 
 void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now) {
   const Offset end = cut_ + size;
-  std::optional<Mould> made_now;
-  Mould& mould = mould_ ? *mould_ : made_now.emplace(Range{cut_, end});
-  Candidate candidate{{origin_, cut_, mould.block(), std::move(mould_)}, {}, now};
+  std::optional<ReassemblyBuffer> made_now;
+  ReassemblyBuffer& buffer = buffer_ ? *buffer_ : made_now.emplace(Range{cut_, end});
+  Candidate candidate{{origin_, cut_, buffer.block(), std::move(buffer_)}, {}, now};
   while (!pieces_.empty() && pieces_.begin()->first < end) {
     auto piece = pieces_.extract(pieces_.begin());
     Held& held = piece.mapped();
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
-    mould.make_sure_of(used.begin, held.bytes.view().first(used.size()));
+    buffer.make_sure_of(used.begin, held.bytes.view().first(used.size()));
     std::vector<Source>& sources = candidate.sources;
     if (held.answerable && !sources.empty() && sources.back().from == held.from &&
         sources.back().range.end == used.begin) {
@@ -196,7 +197,7 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
 bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
   while (!candidates_.empty() && accepted_ + candidates_.front().bytes.size() <= end) {
     const Candidate& candidate = candidates_.front();
-    testimony_.compare(candidate.offset, candidate.settled().view(), verdict.liars);
+    provenance_.compare(candidate.offset, candidate.settled().view(), verdict.liars);
     verdict.bytes += candidate.bytes.size();
     verdict.waited = now - candidate.cut_at;
     accepted_ += candidate.bytes.size();
@@ -209,11 +210,11 @@ bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
 void Inflow::reject(Instant now) {
   if (candidates_.empty()) return;
   const Candidate& wrong = candidates_.front();
-  testimony_.record(wrong.offset, wrong.settled().view(), wrong.sources);
+  provenance_.record(wrong.offset, wrong.settled().view(), wrong.sources);
   wary_end_ = std::max(wary_end_, wrong.offset + wrong.bytes.size());
   for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + kPieceBytes;
   candidates_.clear();
-  break_mould();
+  release_buffer();
   gaps_.reopen({accepted_, cut_}, now);
   cut_ = accepted_;
   head_bytes_.reset();
@@ -233,7 +234,7 @@ void Inflow::for_each_held(Range range, const std::function<void(Offset, Slice)>
         offer(candidate.offset, candidate.settled());
     }
   }
-  if (mould_ && overlaps(mould_->range())) mould_->settle();
+  if (buffer_ && overlaps(buffer_->range())) buffer_->settle();
   auto piece = pieces_.upper_bound(range.begin);
   if (piece != pieces_.begin()) --piece;
   for (; piece != pieces_.end() && piece->first < range.end; ++piece)

@@ -7,9 +7,9 @@
 #include <list>
 
 #include "multicast/assembly/gaps.h"
+#include "multicast/assembly/provenance.h"
 #include "multicast/assembly/splicer.h"
-#include "multicast/assembly/testimony.h"
-#include "multicast/events.h"
+#include "multicast/interface/events.h"
 #include "multicast/wire/frames.h"
 
 namespace tallyrun::multicast {
@@ -37,7 +37,7 @@ class Inflow {
   void on_origin_claim(Offset end, Duration moment, Instant now);
   // Gives the block in progress all its memory now, if it is worth it and no larger than this. Until its
   // bytes come, that does not count in memory().
-  void make_mould(std::size_t bytes_max);
+  void reserve_buffer(std::size_t bytes_max);
   // Small blocks take more memory than the piece that they came in. Past `memory_max` they wait for a
   // verdict.
   void cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now,
@@ -90,7 +90,7 @@ class Inflow {
 
   void keep(Offset offset, Scattered bytes, MemberId from, bool answerable);
   void copy_out(MutableByteView to) const;
-  void break_mould();
+  void release_buffer();
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
   void drop_pieces_from(Offset offset);
   void shed_from(Offset offset, Instant now);
@@ -100,7 +100,7 @@ class Inflow {
   std::list<Candidate> candidates_;
   Offset cut_;
   std::optional<std::size_t> head_bytes_;
-  std::shared_ptr<Mould> mould_;  // of the block in progress
+  std::shared_ptr<ReassemblyBuffer> buffer_;  // of the block in progress
   bool head_is_false_ = false;
   bool halted_ = false;  // behind a false length nothing can be cut
   std::map<Offset, Held> pieces_;
@@ -109,7 +109,7 @@ class Inflow {
   Instant progressed_;
   Instant grown_ = kLongAgo;
   Offset wary_end_ = 0;
-  Testimony testimony_;
+  Provenance provenance_;
 };
 
 }  // namespace tallyrun::multicast

@@ -109,16 +109,16 @@ TEST_F(Reassembly, TakesARejectedBlockOnlyFromWhoWasAskedToVouchForIt) {
   reject();
   ask(kCarol, {0, 100});
   EXPECT_EQ(give(truth, {0, 100}, kBob, Leg::kRepair).bytes, 0);
-  EXPECT_EQ(give(truth, {0, 100}, kCarol, Leg::kHearsay).bytes, 0);
+  EXPECT_EQ(give(truth, {0, 100}, kCarol, Leg::kUnverifiedRepair).bytes, 0);
   EXPECT_EQ(give(truth, {0, 100}, kCarol, Leg::kRepair).bytes, 100);
 }
 
-TEST_F(Reassembly, TakesHearsayOnlyWhenItWasAskedForAndBlamesNobodyForIt) {
+TEST_F(Reassembly, TakesAnUnverifiedRepairOnlyWhenItWasAskedForAndBlamesNobodyForIt) {
   Bytes altered = truth;
   altered[50] ^= 1;
-  EXPECT_EQ(give(altered, {0, 100}, kBob, Leg::kHearsay).bytes, 0);
+  EXPECT_EQ(give(altered, {0, 100}, kBob, Leg::kUnverifiedRepair).bytes, 0);
   ask(kBob, {0, 100});
-  EXPECT_EQ(give(altered, {0, 100}, kBob, Leg::kHearsay).bytes, 100);
+  EXPECT_EQ(give(altered, {0, 100}, kBob, Leg::kUnverifiedRepair).bytes, 100);
   reject();
   give(truth, {0, 100}, kAnn);
   EXPECT_TRUE(liars_after_accepting(100).empty());

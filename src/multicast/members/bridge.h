@@ -3,7 +3,7 @@
 // When the network is simply cut in two, neighbours agree, and nothing changes.
 #pragma once
 
-#include "multicast/context.h"
+#include "multicast/state/context.h"
 
 namespace tallyrun::multicast {
 
@@ -30,8 +30,8 @@ class Bridge {
   bool needed() const { return needed_; }
 
  private:
-  // It has heard of other hubs, but has a path to none. So nobody carries its posts to members that are no
-  // hubs.
+  // It has heard of other hubs, but has a path to none. So nobody carries its control messages to members
+  // that are no hubs.
   static bool is_lone_hub(const Context& context, Instant now) {
     const auto is_hub = [&](const Peer& peer) { return peer.report.terms && context.is_live(peer, now); };
     const auto leads_to_hub = [&](MemberId id) { return is_hub(context.peer(id)); };

@@ -17,14 +17,14 @@ Duration heartbeat_period(std::size_t members, Rate link_smallest) {
   const auto count = static_cast<Duration::rep>(members);
   const Duration affordable = (link_smallest / 100).time_for(kBytesEach * static_cast<double>(members));
   // The upper bound keeps one tiny link from slowing everyone's reactions. In a large network it is
-  // what decides, and the couriers' bundling makes up for it.
+  // what decides, and the forwarders' bundling makes up for it.
   return std::clamp(affordable, std::max<Duration>(250ms, count * 4ms),
                     std::max<Duration>(600ms, count * 5ms));
 }
 
-Heartbeats::Heartbeats(Context& context, PostOffice& post, Compose compose, Instant now)
+Heartbeats::Heartbeats(Context& context, ControlRouter& router, Compose compose, Instant now)
     : context_{context},
-      post_{post},
+      router_{router},
       compose_{std::move(compose)},
       run_{static_cast<std::uint32_t>(context.random.next())},
       turn_{context.random.below(UINT16_MAX)},
@@ -41,7 +41,7 @@ void Heartbeats::hurry_all() {
   for (const Group::Member& member : context_.group.members) hurry(member.id);
 }
 
-// Runs have no order, and a courier may bring a heartbeat late, or again. So while a peer is heard from, a
+// Runs have no order, and a forwarder may bring a heartbeat late, or again. So while a peer is heard from, a
 // run that it has left stays left, unless it speaks to us itself and its successor never has.
 bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const {
   const Correspondent& known = correspondents_[index_of(author.id)];
@@ -98,7 +98,7 @@ void Heartbeats::poll(Instant now) {
     const Duration step = scaled(period, static_cast<double>(batch) / static_cast<double>(members.size()));
     round_due_ = std::max(round_due_, now - step) + step;
   }
-  for (const MemberId peer : hurried_.take_due(context_.timing, now)) send(peer, true, now);
+  for (const MemberId peer : urgent_.take_due(context_.timing, now)) send(peer, true, now);
 }
 
 // A member that has come back cannot read a hub's first heartbeat, which only makes it dial. It knows of no
@@ -110,17 +110,17 @@ void Heartbeats::knock_again(MemberId to, Instant now) {
 
 void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   Correspondent& known = correspondents_[index_of(to)];
-  urgent |= hurried_.remove(to);
+  urgent |= urgent_.remove(to);
   if (to == context_.self() || !context_.knows(to)) return;
   const Peer& peer = context_.peer(to);
   Heartbeat heartbeat{
       .run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = known.note};
   if (known.is_behind && !context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_heard;
   compose_(peer, heartbeat, now);
-  post_.send(to, Post::Kind::kHeartbeat, encode(heartbeat), urgent, now);
+  router_.send(to, ControlMessage::Kind::kHeartbeat, encode(heartbeat), urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.
-  if (post_.writes_directly(peer, now))
-    context_.send(to, peer.path.stamp(!context_.is_direct(peer, now), now));
+  if (router_.writes_directly(peer, now))
+    context_.send(to, peer.path.probe(!context_.is_direct(peer, now), now));
 }
 
 }  // namespace tallyrun::multicast

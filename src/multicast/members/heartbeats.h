@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "multicast/members/post_office.h"
+#include "multicast/members/control_router.h"
 
 namespace tallyrun::multicast {
 
@@ -15,18 +15,18 @@ class Heartbeats {
   // Fills in a heartbeat's fields about streams and plans.
   using Compose = std::function<void(const Peer& addressee, Heartbeat& heartbeat, Instant now)>;
 
-  Heartbeats(Context& context, PostOffice& post, Compose compose, Instant now);
+  Heartbeats(Context& context, ControlRouter& router, Compose compose, Instant now);
   void on_group();
 
   void set_note(MemberId peer, Bytes note, bool urgent);
   // For news that should not wait for its turn.
-  void hurry(MemberId peer) { hurried_.add(peer); }
+  void hurry(MemberId peer) { urgent_.add(peer); }
   void hurry_all();
   // Takes in the report. False if the heartbeat is older than one already heard.
   bool on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
 
   void poll(Instant now);
-  Instant next_deadline() const { return std::min(round_due_, hurried_.next_deadline()); }
+  Instant next_deadline() const { return std::min(round_due_, urgent_.next_deadline()); }
 
  private:
   struct RunLeft {
@@ -49,13 +49,13 @@ class Heartbeats {
   void send(MemberId to, bool urgent, Instant now);
 
   Context& context_;
-  PostOffice& post_;
+  ControlRouter& router_;
   Compose compose_;
   std::uint32_t run_;
   std::vector<Correspondent> correspondents_;
   std::size_t turn_ = 0;
   Instant round_due_;
-  Hurried hurried_;
+  UrgentQueue urgent_;
 };
 
 }  // namespace tallyrun::multicast

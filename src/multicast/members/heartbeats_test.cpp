@@ -23,9 +23,9 @@ class HeartbeatsOfBob : public testing::Test {
 
   Instant now = kStart;
   TestContext context{2, kAnn};
-  PostOffice post{context};
+  ControlRouter router{context};
   Heartbeat last_sent;
-  Heartbeats heartbeats{context, post,
+  Heartbeats heartbeats{context, router,
                         [this](const Peer&, Heartbeat& heartbeat, Instant) { last_sent = heartbeat; }, now};
 };
 
@@ -59,7 +59,7 @@ TEST_F(HeartbeatsOfBob, FromARunThatItHasLeftAreIgnoredWhileItIsHeardFrom) {
   EXPECT_TRUE(direct(1, 8));
 }
 
-TEST_F(HeartbeatsOfBob, AreNotShutOutByACourierThatReplaysAnOldRun) {
+TEST_F(HeartbeatsOfBob, AreNotShutOutByAForwarderThatReplaysAnOldRun) {
   EXPECT_TRUE(direct(2, 1));
   EXPECT_TRUE(carried(1, 100));
   EXPECT_TRUE(direct(2, 2));
@@ -78,17 +78,18 @@ TEST(Heartbeats, ReachEveryPeerOnceAPeriod) {
   TestNode ann{30};
   ann.trains.clear();
   ann.run(10 * ann.node.heartbeat_period());
-  for (std::size_t peer = 1; peer < 30; ++peer) EXPECT_NEAR(ann.sent_to<Post>(member_at(peer)).size(), 10, 1);
+  for (std::size_t peer = 1; peer < 30; ++peer)
+    EXPECT_NEAR(ann.sent_to<ControlMessage>(member_at(peer)).size(), 10, 1);
 }
 
 TEST(Heartbeats, OfAHubAmongManyReachASilentMemberTwiceAPeriod) {
   TestContext context{200, kAnn};
   context.report.terms.emplace();
   context.timing.heartbeat = 1s;
-  PostOffice post{context};
-  post.on_group();
+  ControlRouter router{context};
+  router.on_group();
   std::map<MemberId, int> sent;
-  Heartbeats heartbeats{context, post, [&](const Peer& to, Heartbeat&, Instant) { ++sent[to.id]; }, kStart};
+  Heartbeats heartbeats{context, router, [&](const Peer& to, Heartbeat&, Instant) { ++sent[to.id]; }, kStart};
   heartbeats.on_group();
   context.peer(kBob).heard = kStart;
   for (Instant now = kStart; now < kStart + 3s; now += 10ms) heartbeats.poll(now);

@@ -1,5 +1,5 @@
-// A hub keeps a direct path to every member, and so can relay and carry posts. In a small network all
-// members are hubs. In a large one, that would take a key exchange for every pair, so members elect
+// A hub keeps a direct path to every member, and so can relay and carry control messages. In a small network
+// all members are hubs. In a large one, that would take a key exchange for every pair, so members elect
 // themselves, large uplinks first, until there are enough.
 #pragma once
 

@@ -3,14 +3,14 @@
 namespace tallyrun::multicast {
 namespace {
 
-// A first hop's header is longer than a fan-out's by its ticket.
-constexpr double kTicketBytes = 8;
+// A first hop's header is longer than a fan-out's by its sequence number.
+constexpr double kSequenceBytes = 8;
 constexpr int kRelaysTriedMax = 4;
 // A little faster than we admit, so that what waits here drains. More so where no burst is allowed.
 constexpr double kPaceWithBursts = 1.1;
 constexpr double kPaceWithoutBursts = 1.6;
-// So many that a relay can tell one run's tickets from another's.
-constexpr Ticket kFirstTickets = Ticket{1} << 34;
+// So many that a relay can tell one run's sequence numbers from another's.
+constexpr SequenceNumber kFirstSequenceNumbers = SequenceNumber{1} << 34;
 
 }  // namespace
 
@@ -21,9 +21,10 @@ void Dispatcher::on_plan(Instant now) {
 }
 
 void Dispatcher::update_grants(Instant now) {
-  const Instant kept_from = memory() < context_.memory_to_spare() ? now - context_.timing.horizon : kNever;
-  for (auto& [id, lane] : lanes_) lane.forget_done(kept_from);
-  grants_.update(lanes_, now);
+  const Instant kept_from =
+      memory() < context_.memory_to_spare() ? now - context_.timing.round_trip_max : kNever;
+  for (auto& [id, window] : windows_) window.forget_done(kept_from);
+  grants_.update(windows_, now);
   rate_ = std::min(grants_.granted(), plan_.ceiling);
   burst_bytes_ = burst_allowed();
   pacer_.set_rate(pace(), 0s, now);
@@ -31,7 +32,7 @@ void Dispatcher::update_grants(Instant now) {
 
 // A block that is long for its stream leaves faster than the stream, as far as relays and downlinks can bear.
 Rate Dispatcher::pace() const {
-  const Rate for_block = Rate::of(context_.block_bytes_usual, context_.timing.horizon / 4);
+  const Rate for_block = Rate::of(context_.block_bytes_usual, context_.timing.round_trip_max / 4);
   return std::max(rate_ * (plan_.downlink_overflows ? kPaceWithoutBursts : kPaceWithBursts),
                   std::min({for_block, grants_.capacity() / 2, plan_.intake_least / 10}));
 }
@@ -41,17 +42,18 @@ std::size_t Dispatcher::train_bytes(MemberId relay) const {
   const Timing& timing = context_.timing;
   const double bytes = std::min(grants_.capacity_of(relay).bytes_in(timing.fan_out_round() / 2),
                                 context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2));
-  return context_.datagrams_for(bytes) * static_cast<std::size_t>(context_.datagram_payload() - kTicketBytes);
+  return context_.datagrams_for(bytes) *
+         static_cast<std::size_t>(context_.datagram_payload() - kSequenceBytes);
 }
 
 double Dispatcher::burst_allowed() const {
   // Never nothing: a caller that polls once a turn could then send only one train in that time.
   if (plan_.downlink_overflows) return rate_.bytes_in(2 * context_.timing.turn);
   // A block leaves at once if the relays can soak it up, and the narrowest downlink's buffer can too.
-  const Duration horizon = context_.timing.horizon;
-  const double soaked_up =
-      std::min(grants_.capacity().bytes_in(horizon / 6), plan_.intake_least.bytes_in(horizon / 30));
-  return std::max(rate_.bytes_in(horizon / 4), soaked_up);
+  const Duration round_trip_max = context_.timing.round_trip_max;
+  const double soaked_up = std::min(grants_.capacity().bytes_in(round_trip_max / 6),
+                                    plan_.intake_least.bytes_in(round_trip_max / 30));
+  return std::max(rate_.bytes_in(round_trip_max / 4), soaked_up);
 }
 
 void Dispatcher::publish(Offset offset, Slice block) {
@@ -75,23 +77,23 @@ void Dispatcher::take_back(Relay::OwnChunks chunks) {
 }
 
 void Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant now) {
-  const auto lane = lanes_.find(from);
-  if (lane == lanes_.end()) return;
-  lane->second.on_receipt(receipt, context_.timing, returned_, now);
+  const auto window = windows_.find(from);
+  if (window == windows_.end()) return;
+  window->second.on_receipt(receipt, context_.timing, returned_, now);
   context_.peer(from).relay_queue = receipt.queue;
 }
 
 void Dispatcher::poll(Instant now) {
   bool grants_stale = now - grants_.updated() > context_.timing.receipt_interval() / 2;
-  for (auto& [id, lane] : lanes_) {
+  for (auto& [id, window] : windows_) {
     const Peer& relay = context_.peer(id);
-    if (plan_.has_room && now >= lane.hedge_due(relay, context_.timing)) {
-      lane.hedge(returned_, now);
+    if (plan_.has_room && now >= window.hedge_due(relay, context_.timing)) {
+      window.hedge(returned_, now);
       grants_stale = true;
     }
-    if (now < lane.check_due(relay, context_.timing)) continue;
-    if (lane.check(relay, context_.timing, returned_, now)) ++context_.counters.stalled_relays;
-    if (relay.in_group && lane.suspected(relay)) context_.send(id, relay.path.stamp(true, now + 1us));
+    if (now < window.check_due(relay, context_.timing)) continue;
+    if (window.check(relay, context_.timing, returned_, now)) ++context_.counters.stalled_relays;
+    if (relay.in_group && window.suspected(relay)) context_.send(id, relay.path.probe(true, now + 1us));
     grants_stale = true;
   }
   if (grants_stale) update_grants(now);
@@ -102,9 +104,9 @@ Instant Dispatcher::next_deadline() const {
   Instant due = fresh_.empty() && !own_relay_.has_train()
                     ? kNever
                     : grants_.updated() + context_.timing.receipt_interval();
-  for (const auto& [id, lane] : lanes_) {
-    due = std::min(due, lane.check_due(context_.peer(id), context_.timing));
-    if (plan_.has_room) due = std::min(due, lane.hedge_due(context_.peer(id), context_.timing));
+  for (const auto& [id, window] : windows_) {
+    due = std::min(due, window.check_due(context_.peer(id), context_.timing));
+    if (plan_.has_room) due = std::min(due, window.hedge_due(context_.peer(id), context_.timing));
   }
   return due;
 }
@@ -149,15 +151,16 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
 }
 
 Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
-  auto found = lanes_.find(relay);
-  if (found == lanes_.end()) found = lanes_.emplace(relay, Lane{context_.random.below(kFirstTickets)}).first;
-  Lane& lane = found->second;
+  auto found = windows_.find(relay);
+  if (found == windows_.end())
+    found = windows_.emplace(relay, SendWindow{context_.random.below(kFirstSequenceNumbers)}).first;
+  SendWindow& window = found->second;
   TrainBuilder train{context_.settings.datagram_bytes,
                      piece.bytes.size() / context_.settings.datagram_bytes + 2};
   while (!piece.bytes.empty()) {
     const std::size_t added = train.add_some(
-        {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes.view(), lane.next_ticket()});
-    lane.on_handed({piece.offset, piece.bytes.part(0, added), piece.relays_tried + 1}, now);
+        {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes.view(), window.next_sequence()});
+    window.on_handed({piece.offset, piece.bytes.part(0, added), piece.relays_tried + 1}, now);
     piece = {piece.offset + added, piece.bytes.after(added), piece.relays_tried};
   }
   return {relay, train.finish()};
@@ -166,7 +169,7 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
 std::size_t Dispatcher::memory() const {
   std::size_t bytes = bytes_fresh_;
   for (const Piece& piece : returned_) bytes += piece.bytes.size();
-  for (const auto& [id, lane] : lanes_) bytes += lane.memory();
+  for (const auto& [id, window] : windows_) bytes += window.memory();
   return bytes;
 }
 

@@ -54,10 +54,10 @@ class Dispatcher {
 
   std::deque<Piece> fresh_;
   std::size_t bytes_fresh_ = 0;
-  Lane::Returned returned_;
+  SendWindow::Returned returned_;
   std::optional<Offset> dispatched_end_;
 
-  Grants::Lanes lanes_;
+  Grants::SendWindows windows_;
   Rate rate_;
   Pacer pacer_;
   double burst_bytes_ = 0;

@@ -18,8 +18,8 @@ class OneRelay : public testing::Test {
   }
 
   void hand_back(const Train& first_hop) {
-    const Ticket ticket = frames_in<Chunk>(first_hop.datagrams.view()).at(0).ticket;
-    dispatcher.on_receipt(kBob, {.seen_end = ticket + 1, .missing = {{ticket, ticket + 1}}}, kStart);
+    const SequenceNumber sequence = frames_in<Chunk>(first_hop.datagrams.view()).at(0).sequence;
+    dispatcher.on_receipt(kBob, {.seen_end = sequence + 1, .missing = {{sequence, sequence + 1}}}, kStart);
   }
 
   TestContext context{3, kAnn};

@@ -25,26 +25,27 @@ void Gate::on_admitted(std::size_t bytes, Instant now) {
 
 // A block is as late as its last byte, so it holds only a moment's worth of the stream.
 double Gate::block_bytes_for(Rate rate) const {
-  const Duration horizon = context_.timing.horizon;
+  const Duration round_trip_max = context_.timing.round_trip_max;
   const auto up_to = [&](double bytes, Duration moment) { return std::min(bytes, rate.bytes_in(moment)); };
-  double wanted = std::max(rate.bytes_in(horizon / 12), up_to(kBlockBytesThrifty, horizon / 6));
+  double wanted = std::max(rate.bytes_in(round_trip_max / 12), up_to(kBlockBytesThrifty, round_trip_max / 6));
   // Where a downlink is the limit, the relays have room to fan out a longer moment's worth.
   if (plan_.limit == Limit::kDownlink)
-    wanted = std::max({wanted, up_to(kBlockBytesThrifty, horizon / 4), up_to(kBlockBytesFair, horizon / 2)});
+    wanted = std::max(
+        {wanted, up_to(kBlockBytesThrifty, round_trip_max / 4), up_to(kBlockBytesFair, round_trip_max / 2)});
   const double most = std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / 4);
   return std::max(std::min(wanted, most), kBlockBytesLeast);
 }
 
 Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
-  const Duration horizon = context_.timing.horizon;
+  const Duration round_trip_max = context_.timing.round_trip_max;
   const Rate rate = dispatcher_.rate();
   waiting_bytes_ = waiting_bytes;
   asked_ = now;
-  pacer_.set_rate(rate, horizon / 6, now);
+  pacer_.set_rate(rate, round_trip_max / 6, now);
 
   const double block_bytes = block_bytes_for(rate);
   const bool backed_up =
-      static_cast<double>(dispatcher_.bytes_waiting()) > block_bytes + rate.bytes_in(horizon / 30) ||
+      static_cast<double>(dispatcher_.bytes_waiting()) > block_bytes + rate.bytes_in(round_trip_max / 30) ||
       dispatcher_.memory() > context_.memory_for_sending();
   return {.opens_at = backed_up ? kNever : pacer_.clear_at(),
           .block_bytes = static_cast<std::size_t>(block_bytes),

@@ -19,7 +19,7 @@ class Gate {
   Rate demand(Instant now) const;
 
  private:
-  Duration linger() const { return context_.timing.horizon / 5; }
+  Duration linger() const { return context_.timing.round_trip_max / 5; }
   double block_bytes_for(Rate rate) const;
 
   const Context& context_;

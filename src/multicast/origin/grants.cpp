@@ -30,13 +30,14 @@ void Grants::on_plan() {
   for (const plan::RelayShare& share : plan_.shares) routes_[share.relay].share = share.fraction;
 }
 
-void Grants::update(const Lanes& lanes, Instant now) {
+void Grants::update(const SendWindows& windows, Instant now) {
   granted_ = capacity_ = Rate{};
   for (auto& [id, route] : routes_) {
-    const auto found = lanes.find(id);
-    const Lane* const lane = found == lanes.end() ? nullptr : &found->second;
-    route.usable = id != context_.self() && is_usable(context_.peer(id), lane, now);
-    if (route.usable) grant(id, route, route.share, lane ? static_cast<double>(lane->bytes_open()) : 0, now);
+    const auto found = windows.find(id);
+    const SendWindow* const window = found == windows.end() ? nullptr : &found->second;
+    route.usable = id != context_.self() && is_usable(context_.peer(id), window, now);
+    if (route.usable)
+      grant(id, route, route.share, window ? static_cast<double>(window->bytes_open()) : 0, now);
   }
   Route& direct = routes_[context_.self()];
   direct.usable = true;
@@ -45,9 +46,9 @@ void Grants::update(const Lanes& lanes, Instant now) {
   updated_ = now;
 }
 
-bool Grants::is_usable(const Peer& relay, const Lane* lane, Instant now) const {
+bool Grants::is_usable(const Peer& relay, const SendWindow* window, Instant now) const {
   return context_.is_direct(relay, now) && relay.report.terms && relay.report.terms->spare > Rate{} &&
-         !(lane && lane->suspected(relay));
+         !(window && window->suspected(relay));
 }
 
 void Grants::grant(MemberId id, Route& route, double share, double bytes_held, Instant now) {
@@ -61,13 +62,13 @@ void Grants::grant(MemberId id, Route& route, double share, double bytes_held, I
   const Standing relay{.is_own = is_own,
                        .terms = terms,
                        .queue = is_own ? own_relay_.queue_told(now) : peer.relay_queue,
-                       .step = std::min(fan_out, 4 * context_.timing.horizon),
+                       .step = std::min(fan_out, 4 * context_.timing.round_trip_max),
                        .round_trip = peer.path.round_trip(),
                        .bytes_held = bytes_held};
 
   route.capacity = terms.capacity;
   route.distance =
-      (relay.round_trip + report.round_trip_max) / 2 + terms.capacity.time_for(payload) + terms.price;
+      (relay.round_trip + report.round_trip_farthest) / 2 + terms.capacity.time_for(payload) + terms.price;
   route.backlog.set_rate(planned_part(relay, share) * correction(relay), 0s, now);
   granted_ += route.backlog.rate();
   capacity_ += terms.capacity;
@@ -102,15 +103,16 @@ Rate Grants::unclaimed_part(const Standing& relay, Rate announced) const {
 // is answered more gently, or the relay would stand idle between large blocks. Twice the target is
 // answered more sharply.
 double Grants::correction(const Standing& relay) const {
-  const Duration horizon = context_.timing.horizon;
-  const Duration block_time = std::min(plan_.allowance.time_for(context_.block_bytes_usual), 2 * horizon);
-  const Duration response = std::max({horizon * 2 / 3, 2 * relay.round_trip, 3 * relay.step});
+  const Duration round_trip_max = context_.timing.round_trip_max;
+  const Duration block_time =
+      std::min(plan_.allowance.time_for(context_.block_bytes_usual), 2 * round_trip_max);
+  const Duration response = std::max({round_trip_max * 2 / 3, 2 * relay.round_trip, 3 * relay.step});
   const Duration excess = relay.queue - queue_target(relay);
   const Duration explained = std::min(excess, block_time);
   const Duration unexplained = excess - explained;
   const Duration alarming = std::max<Duration>(unexplained - queue_target(relay), 0s);
-  const double exponent =
-      ratio(explained, response + 2 * block_time) + ratio(unexplained, response) + ratio(alarming, horizon);
+  const double exponent = ratio(explained, response + 2 * block_time) + ratio(unexplained, response) +
+                          ratio(alarming, round_trip_max);
   return std::exp(-std::min(kCorrectionMax, exponent));
 }
 

@@ -4,7 +4,7 @@
 // short queue raises our grant, a long one lowers it. The sum of the grants is what we may admit.
 #pragma once
 
-#include "multicast/origin/lane.h"
+#include "multicast/origin/send_window.h"
 #include "multicast/planning/planner.h"
 #include "multicast/relay/relay.h"
 
@@ -12,14 +12,14 @@ namespace tallyrun::multicast {
 
 class Grants {
  public:
-  using Lanes = std::map<MemberId, Lane>;
+  using SendWindows = std::map<MemberId, SendWindow>;
 
   Grants(const Context& context, const Plan& plan, const Relay& own_relay)
       : context_{context}, plan_{plan}, own_relay_{own_relay} {}
 
   // Takes over the plan's relays and shares. They count from the next update.
   void on_plan();
-  void update(const Lanes& lanes, Instant now);
+  void update(const SendWindows& windows, Instant now);
   Instant updated() const { return updated_; }
 
   // Of the relays that can be used, together.
@@ -49,8 +49,8 @@ class Grants {
     double bytes_held;  // of ours, by the relay or on their way to it
   };
 
-  // A relay has no lane until it is first used.
-  bool is_usable(const Peer& relay, const Lane* lane, Instant now) const;
+  // A relay has no send window until it is first used.
+  bool is_usable(const Peer& relay, const SendWindow* window, Instant now) const;
   Duration own_queue(Instant now) const;
   Duration queue_target(const Standing& relay) const;
   Rate planned_part(const Standing& relay, double share) const;

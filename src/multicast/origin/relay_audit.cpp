@@ -9,7 +9,7 @@ constexpr double kFailedOfGuilty = 0.6;
 constexpr double kFailedOfOthersMax = 0.25;
 constexpr double kHandedBackMany = 0.4;
 
-// In horizons.
+// In largest round trips.
 constexpr int kWaitForComplaints = 5;
 constexpr int kPauseThatEndsASpell = 10;
 constexpr int kSpellTolerated = 30;
@@ -51,7 +51,7 @@ void RelayAudit::on_request(MemberId from, Range range) {
 }
 
 void RelayAudit::poll(Instant now) {
-  for (; !recent_.empty() && now - recent_.front().at > kWaitForComplaints * context_.timing.horizon;
+  for (; !recent_.empty() && now - recent_.front().at > kWaitForComplaints * context_.timing.round_trip_max;
        recent_.pop_front()) {
     judge(recent_.front(), now);
     judge_capacity(recent_.front(), now);
@@ -64,10 +64,10 @@ void RelayAudit::judge_capacity(const Assignment& assignment, Instant now) {
   shortfall.handed_back += ((assignment.handed_back ? 1 : 0) - shortfall.handed_back) / 20;
   Peer& relay = context_.peer(assignment.relay);
   if (shortfall.handed_back < kHandedBackMany || !claims_room(relay)) return;
-  if (assignment.at - shortfall.until > kPauseThatEndsASpell * context_.timing.horizon)
+  if (assignment.at - shortfall.until > kPauseThatEndsASpell * context_.timing.round_trip_max)
     shortfall.since = assignment.at;
   shortfall.until = assignment.at;
-  if (shortfall.until - shortfall.since > kSpellTolerated * context_.timing.horizon)
+  if (shortfall.until - shortfall.since > kSpellTolerated * context_.timing.round_trip_max)
     relay.misconduct.on_overstated(now);
 }
 
@@ -90,7 +90,7 @@ void RelayAudit::judge(const Assignment& assignment, Instant now) {
   Peer& relay = context_.peer(assignment.relay);
   relay.misconduct.on_withheld(static_cast<std::uint64_t>(record.failed), now);
   if (claims_room(relay)) relay.misconduct.on_overstated(now);
-  relay.misconduct.unused_until = now + kShunned * context_.timing.horizon;
+  relay.misconduct.unused_until = now + kShunned * context_.timing.round_trip_max;
   record = {};
 }
 

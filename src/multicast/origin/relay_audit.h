@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "multicast/context.h"
+#include "multicast/state/context.h"
 
 namespace tallyrun::multicast {
 

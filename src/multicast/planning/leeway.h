@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/rate.h"
-#include "multicast/timing.h"
+#include "multicast/state/timing.h"
 
 namespace tallyrun::multicast {
 
@@ -12,10 +12,10 @@ inline void allow_for_lateness(Timing& timing, Duration buffer, Rate downlink) {
   constexpr double kTurnBytesMax = 256 << 10;
   const Duration lateness = timing.lateness.value();
   const Duration room = std::max<Duration>(buffer - timing.link_queue_tolerated(), 0s);
-  timing.uplink_slack = std::min({lateness / 2, timing.horizon / 25, room});
+  timing.uplink_slack = std::min({lateness / 2, timing.round_trip_max / 25, room});
 
-  const Duration longest = std::min(
-      {timing.horizon / 75, 2 * Timing::kTurnMin + timing.uplink_slack, downlink.time_for(kTurnBytesMax)});
+  const Duration longest = std::min({timing.round_trip_max / 75, 2 * Timing::kTurnMin + timing.uplink_slack,
+                                     downlink.time_for(kTurnBytesMax)});
   timing.turn = std::max(Timing::kTurnMin, std::min(lateness / 3, longest));
 }
 

@@ -5,9 +5,9 @@
 namespace tallyrun::multicast {
 namespace {
 
-constexpr std::size_t kWitnesses = 3;
-constexpr std::size_t kStampPacketBytes = 72;
-constexpr double kProbeRoundBytes = 2 * kWitnesses * kStampPacketBytes;
+constexpr std::size_t kProbePeers = 3;
+constexpr std::size_t kProbePacketBytes = 72;
+constexpr double kProbeRoundBytes = 2 * kProbePeers * kProbePacketBytes;
 
 }  // namespace
 
@@ -23,10 +23,10 @@ std::uint64_t Links::bytes_sent() const {
          sent.repair_bytes_sent;
 }
 
-// We pace the uplink ourselves, and our witnesses soon tell the effect.
+// We pace the uplink ourselves, and our probe peers soon tell the effect.
 measure::Capacity::Tuning Links::uplink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
-          .reaction = witness_round_trip_ + 2 * probe_interval_,
+          .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
           .use_to_climb = 0.8,
           .overshoot = 0.01,
           .bytes_include_lost = true};
@@ -35,7 +35,7 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
 // The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
 measure::Capacity::Tuning Links::downlink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
-          .reaction = context_.timing.heartbeat + context_.timing.horizon,
+          .reaction = context_.timing.heartbeat + context_.timing.round_trip_max,
           .use_to_climb = 0.65,
           .overshoot = 0.035,
           .bytes_include_lost = false};
@@ -45,7 +45,7 @@ void Links::on_datagram(const Arrival& arrival) {
   const std::size_t bytes = arrival.datagram.size() + context_.settings.datagram_overhead;
   Peer& peer = context_.peer(arrival.from);
   // What went missing during a silence was lost to a cut, not to a full link.
-  const bool after_cut = arrival.missed > 2 && arrival.at - peer.heard > context_.timing.horizon / 2;
+  const bool after_cut = arrival.missed > 2 && arrival.at - peer.heard > context_.timing.round_trip_max / 2;
   const int missed = after_cut ? 0 : arrival.missed;
   peer.heard = std::max(peer.heard, arrival.at);
   if (arrival.missed > 0) peer.missed = peer.heard;
@@ -56,25 +56,26 @@ void Links::on_datagram(const Arrival& arrival) {
   datagrams_lost_ += missed;
 }
 
-void Links::on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant now) {
+void Links::on_probe(Peer& from, const Probe& probe, Instant arrived, Instant now) {
   const Timing& timing = context_.timing;
-  const measure::Path::News news = from.path.on_stamp(stamp, arrived);
-  if (stamp.wants_echo && context_.grants_favour(from, kStampPacketBytes, now))
-    context_.send(from.id, from.path.stamp(false, now));
+  const measure::Path::News news = from.path.on_probe(probe, arrived);
+  if (probe.wants_echo && context_.grants_favour(from, kProbePacketBytes, now))
+    context_.send(from.id, from.path.probe(false, now));
 
-  const auto sample = downlink_gauge_.on_stamp(from.id, news.queue_inbound, arrived, timing.probe_interval(),
+  const auto sample = downlink_gauge_.on_probe(from.id, news.queue_inbound, arrived, timing.probe_interval(),
                                                context_.neighbours.size());
   if (sample) context_.downlink_queue = sample->queue;
   if (now < blind_until_) return;
   if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
 
   if (!news.outbound) return;
-  measure::Passage passage = *news.outbound;
-  passage.queue -= std::min(passage.queue, hold_ups_.of(passage.sent));
-  uplink_gauge_.on_passage(passage);
-  const bool edges_fine = now - uplink_.congested_at() > timing.horizon && !from.report.downlink_congested;
-  from.core.on_passage(passage, edges_fine, loss_ambient_,
-                       3 * timing.link_queue_tolerated() + timing.uplink_slack);
+  measure::ProbeResult result = *news.outbound;
+  result.queue -= std::min(result.queue, send_delays_.of(result.sent));
+  uplink_gauge_.on_result(result);
+  const bool edges_fine =
+      now - uplink_.congested_at() > timing.round_trip_max && !from.report.downlink_congested;
+  from.core.on_result(result, edges_fine, loss_ambient_,
+                      3 * timing.link_queue_tolerated() + timing.uplink_slack);
 }
 
 void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
@@ -82,11 +83,11 @@ void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
   wait_least_ = std::min(wait_least_.value_or(waited), waited);
 }
 
-void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.horizon; }
+void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.round_trip_max; }
 
 void Links::poll(Instant now) {
-  uplink_gauge_.give_up_on_dropped(witness_round_trip_ + context_.timing.reordering(), now);
-  while (auto sample = uplink_gauge_.poll(witness_round_trip_ + context_.timing.horizon / 2, now)) {
+  uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
+  while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.round_trip_max / 2, now)) {
     uplink_buffer_.on_sample(sample->queue, uplink_.overflowed_at());
     // So much of a queue is of our own making, and says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.uplink_slack);
@@ -99,7 +100,7 @@ void Links::poll(Instant now) {
 
 // The nearest peers answer soonest. But if all their downlinks are full, their queues would pass for
 // ours, so then one is chosen for having room.
-void Links::choose_witnesses() {
+void Links::choose_probe_peers() {
   // A peer on our own site may be reached without the uplink, and would never see its queue.
   constexpr Duration kSameSite = 1500us;
   std::vector<MemberId> neighbours = context_.neighbours;
@@ -110,20 +111,20 @@ void Links::choose_witnesses() {
     return !report.downlink_congested && !report.catching_up && report.downlink_used < report.downlink * 0.85;
   };
   const auto nearest_end =
-      neighbours.begin() + static_cast<std::ptrdiff_t>(std::min(kWitnesses, neighbours.size()));
-  witnesses_.assign(neighbours.begin(), nearest_end);
+      neighbours.begin() + static_cast<std::ptrdiff_t>(std::min(kProbePeers, neighbours.size()));
+  probe_peers_.assign(neighbours.begin(), nearest_end);
   const auto roomy = std::find_if(neighbours.begin(), neighbours.end(), has_room);
-  if (roomy >= nearest_end && roomy != neighbours.end()) witnesses_.back() = *roomy;
+  if (roomy >= nearest_end && roomy != neighbours.end()) probe_peers_.back() = *roomy;
 }
 
 void Links::probe(Instant now) {
-  witness_round_trip_ = {};
-  for (const MemberId id : witnesses_) {
-    const Peer& witness = context_.peer(id);
-    context_.send(id, witness.path.stamp(true, now));
-    witness_round_trip_ = std::max(witness_round_trip_, witness.path.round_trip());
+  probe_peer_round_trip_ = {};
+  for (const MemberId id : probe_peers_) {
+    const Peer& probe_peer = context_.peer(id);
+    context_.send(id, probe_peer.path.probe(true, now));
+    probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_stamped(witnesses_.size(), bytes_sent(), now);
+  uplink_gauge_.on_probed(probe_peers_.size(), bytes_sent(), now);
 
   // Probes cost under a hundredth of the traffic that they watch over.
   const Report& own = context_.report;
@@ -138,7 +139,7 @@ void Links::judge_host(Instant now) {
                          .accepted = accepted_.rate(now),
                          .downlink = downlink_.rate() * context_.efficiency(),
                          .blind = now < blind_until_},
-                        context_.timing.horizon, now);
+                        context_.timing.round_trip_max, now);
 }
 
 // The first reading of a collapse is rough, and what we send next must get through: it is the news of it.
@@ -182,7 +183,7 @@ void Links::describe(Report& report, Instant now) {
   meter_loss(now);
   judge_host(now);
   allow_for_lateness(context_.timing, uplink_buffer_.known(), downlink_.steady());
-  choose_witnesses();
+  choose_probe_peers();
 
   report.uplink = uplink_.steady();
   report.downlink = downlink_.steady();
@@ -194,7 +195,7 @@ void Links::describe(Report& report, Instant now) {
   // From here on, a block of twenty datagrams loses one and the word of it, somewhere, once in a thousand.
   report.sees_heavy_loss =
       loss_ambient_ * loss_ambient_ * static_cast<double>(context_.group.members.size()) > 5e-5;
-  report.downlink_congested = now - downlink_.congested_at() < 2 * context_.timing.horizon;
+  report.downlink_congested = now - downlink_.congested_at() < 2 * context_.timing.round_trip_max;
 }
 
 }  // namespace tallyrun::multicast

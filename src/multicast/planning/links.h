@@ -4,11 +4,11 @@
 #include "measure/buffer_depth.h"
 #include "measure/capacity.h"
 #include "measure/downlink_gauge.h"
-#include "measure/hold_ups.h"
 #include "measure/host_limit.h"
 #include "measure/meter.h"
+#include "measure/send_delays.h"
 #include "measure/uplink_gauge.h"
-#include "multicast/context.h"
+#include "multicast/state/context.h"
 
 namespace tallyrun::multicast {
 
@@ -17,10 +17,10 @@ class Links {
   Links(Context& context, Instant now);
 
   void on_datagram(const Arrival& arrival);
-  void on_stamp(Peer& from, const Stamp& stamp, Instant arrived, Instant now);
+  void on_probe(Peer& from, const Probe& probe, Instant arrived, Instant now);
   // `waited`: from a block's last byte until it was verified and stored.
   void on_accepted(std::size_t bytes, Duration waited, Instant now);
-  void on_sent(Instant began, Instant now) { hold_ups_.on_sent(began, now); }
+  void on_sent(Instant began, Instant now) { send_delays_.on_sent(began, now); }
   // While this process did not run, queues and losses piled up that were no link's fault.
   void on_woken(Instant now);
 
@@ -43,7 +43,7 @@ class Links {
   std::uint64_t bytes_sent() const;
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
-  void choose_witnesses();
+  void choose_probe_peers();
   void probe(Instant now);
   void judge_host(Instant now);
 
@@ -52,11 +52,11 @@ class Links {
   measure::BufferDepth uplink_buffer_;
   measure::UplinkGauge uplink_gauge_;
   measure::DownlinkGauge downlink_gauge_;
-  measure::HoldUps hold_ups_;
-  std::vector<MemberId> witnesses_;
+  measure::SendDelays send_delays_;
+  std::vector<MemberId> probe_peers_;
   Instant probe_due_;
   Duration probe_interval_{};
-  Duration witness_round_trip_{};
+  Duration probe_peer_round_trip_{};
   Instant uplink_clear_until_ = kLongAgo;
   Instant blind_until_ = kLongAgo;
 

@@ -6,7 +6,7 @@ namespace tallyrun::multicast {
 namespace {
 
 // Ann's peers have these round trips, nearest first, and room on their downlinks.
-class Witnesses : public testing::Test {
+class ProbePeers : public testing::Test {
  protected:
   void meet(std::initializer_list<Duration> round_trips) {
     for (const Duration round_trip : round_trips) {
@@ -27,17 +27,17 @@ class Witnesses : public testing::Test {
   Links links{context, kStart};
 };
 
-TEST_F(Witnesses, AreTheNearestThatLieBeyondOurOwnSite) {
+TEST_F(ProbePeers, AreTheNearestThatLieBeyondOurOwnSite) {
   meet({200us, 300us, 10ms, 20ms, 30ms, 40ms});
   EXPECT_EQ(probed(), (std::vector<std::size_t>{3, 4, 5}));
 }
 
-TEST_F(Witnesses, AreOnOurOwnSiteIfEverybodyIs) {
+TEST_F(ProbePeers, AreOnOurOwnSiteIfEverybodyIs) {
   meet({200us, 300us});
   EXPECT_EQ(probed(), (std::vector<std::size_t>{1, 2}));
 }
 
-TEST_F(Witnesses, IncludeOneWhoseDownlinkHasRoom) {
+TEST_F(ProbePeers, IncludeOneWhoseDownlinkHasRoom) {
   meet({10ms, 20ms, 30ms, 40ms, 50ms, 60ms});
   for (std::size_t full = 1; full <= 4; ++full) context.peers[full].report.downlink_used = TestNode::kLink;
   EXPECT_EQ(probed(), (std::vector<std::size_t>{1, 2, 5}));

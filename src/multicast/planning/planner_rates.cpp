@@ -123,7 +123,7 @@ void Planner::find_headroom(std::vector<plan::Site> sites, Rate own_max) {
 void Planner::hold_back_if_isolated(std::size_t live, Instant now) {
   const std::size_t others = context_.group.members.size() - 1;
   // The far members' keys come last, and in a small network each of them is much of the plan.
-  const bool starting = now - started_ < 6 * context_.timing.horizon &&
+  const bool starting = now - started_ < 6 * context_.timing.round_trip_max &&
                         context_.neighbours.size() < std::min<std::size_t>(others, 16);
   if (2 * live > others + 1 && !starting) return;
 

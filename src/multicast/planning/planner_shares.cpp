@@ -15,7 +15,7 @@ constexpr double kPressureOfOneMax = 4;
 }  // namespace
 
 Duration Planner::fan_out_time(Rate capacity) const {
-  return std::min(capacity.time_for(context_.datagram_payload()), 4 * context_.timing.horizon);
+  return std::min(capacity.time_for(context_.datagram_payload()), 4 * context_.timing.round_trip_max);
 }
 
 std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
@@ -25,7 +25,7 @@ std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
   // One that is no hub would have to dial everybody. That is worth it for room, but not for being sooner.
   const Rate own_spare = context_.report.terms ? plan_.terms.spare : Rate{};
   std::vector<plan::RelayOffer> offers{
-      {context_.self(), own_spare, cost(plan_.terms, context_.report.round_trip_max)}};
+      {context_.self(), own_spare, cost(plan_.terms, context_.report.round_trip_farthest)}};
   if (!context_.settings.relaying || copies_ == 1) return offers;
   for (const MemberId id : context_.neighbours) {
     const Peer& peer = context_.peer(id);
@@ -36,7 +36,7 @@ std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
     Random taste{index_of(id) << 16 | index_of(context_.self())};
     const Duration distaste = taste.up_to(2 * context_.timing.relay_softness());
     offers.push_back({id, terms->spare * peer.core.part_to_send(),
-                      cost(*terms, peer.path.round_trip() + peer.report.round_trip_max) + distaste});
+                      cost(*terms, peer.path.round_trip() + peer.report.round_trip_farthest) + distaste});
   }
   return offers;
 }
@@ -48,7 +48,7 @@ void Planner::solve_shares(bool retiring, Instant now) {
 
   const plan::OwnRelay own{plan_.terms.capacity, usual_block_length_};
   // Who comes back knows no prices yet. Its own would be so low that everyone piled onto it.
-  const bool newcomer = now - isolated_ < 2 * context_.timing.heartbeat + context_.timing.horizon;
+  const bool newcomer = now - isolated_ < 2 * context_.timing.heartbeat + context_.timing.round_trip_max;
   const bool is_hub = election_.is_hub(plan_.total, now);
   const bool meeting = context_.report.meeting = election_.is_meeting(now);
   context_.relays_for_others = is_hub && !meeting;
@@ -69,7 +69,7 @@ void Planner::follow_usual_figures() {
       (plan_.rate - usual_rate_) * (plan_.limit == Limit::kDemand ? kStepOfOfferedRate : kStepOfLimitedRate);
   usual_total_ += (plan_.total - usual_total_) * kStepOfTotal;
   const double block_length =
-      ratio(plan_.allowance.time_for(context_.block_bytes_usual), context_.timing.horizon);
+      ratio(plan_.allowance.time_for(context_.block_bytes_usual), context_.timing.round_trip_max);
   usual_block_length_ += (std::min(block_length, 2.0) - usual_block_length_) * kStepOfBlockLength;
 }
 

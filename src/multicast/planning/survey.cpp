@@ -11,18 +11,18 @@ void find_neighbours(Context& context, Instant now) {
   for (const Peer& peer : context.peers) {
     if (!context.is_direct(peer, now)) continue;
     Random taste{index_of(context.self()) << 16 | index_of(peer.id)};
-    ranked.emplace_back(peer.path.round_trip() + taste.up_to(context.timing.horizon / 50), peer.id);
+    ranked.emplace_back(peer.path.round_trip() + taste.up_to(context.timing.round_trip_max / 50), peer.id);
   }
   std::sort(ranked.begin(), ranked.end());
   context.neighbours.clear();
-  context.report.round_trip_max = {};
+  context.report.round_trip_farthest = {};
   for (const auto& [rank, id] : ranked) {
     context.neighbours.push_back(id);
     // One slow echo would stretch every member's timers for a minute.
     const measure::Path& path = context.peer(id).path;
     const Duration believed =
-        path.settled() ? path.round_trip() : std::min(path.round_trip(), context.timing.horizon);
-    context.report.round_trip_max = std::max(context.report.round_trip_max, believed);
+        path.settled() ? path.round_trip() : std::min(path.round_trip(), context.timing.round_trip_max);
+    context.report.round_trip_farthest = std::max(context.report.round_trip_farthest, believed);
   }
 }
 
@@ -39,17 +39,17 @@ bool reaches_few(const Context& context, Instant now) {
 void survey_network(Context& context, Instant now) {
   find_neighbours(context, now);
   context.reaches_few = reaches_few(context, now);
-  Duration round_trip_max = context.report.round_trip_max;
+  Duration largest = context.report.round_trip_farthest;
   Rate link_smallest = std::min(context.report.uplink, context.report.downlink);
   for (const Peer& peer : context.peers) {
     if (!context.is_live(peer, now)) continue;
-    round_trip_max = std::max(round_trip_max, peer.report.round_trip_max);
+    largest = std::max(largest, peer.report.round_trip_farthest);
     link_smallest = std::min({link_smallest, peer.report.uplink, peer.report.downlink});
   }
-  // Far members are the last to answer, so the horizon rises at once and sinks slowly.
+  // Far members are the last to answer, so the largest round trip rises at once and sinks slowly.
   Timing& timing = context.timing;
-  timing.horizon = std::clamp(std::max(round_trip_max, scaled(timing.horizon, 0.9)), Timing::kHorizonMin,
-                              Timing::kHorizonMax);
+  timing.round_trip_max = std::clamp(std::max(largest, scaled(timing.round_trip_max, 0.9)),
+                                     Timing::kRoundTripMin, Timing::kRoundTripMax);
   timing.heartbeat = heartbeat_period(context.group.members.size(), link_smallest);
 }
 
@@ -60,7 +60,7 @@ Duration chunk_patience(const Context& context, Instant now) {
     const Duration late = peer.report.terms ? context.timing.grace(peer.report.lateness) : 0s;
     queue_longest = std::max(queue_longest, peer.relay_queue + late);
   }
-  return context.timing.horizon + std::min(queue_longest, 8 * context.timing.horizon);
+  return context.timing.round_trip_max + std::min(queue_longest, 8 * context.timing.round_trip_max);
 }
 
 }  // namespace tallyrun::multicast

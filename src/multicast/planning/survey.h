@@ -1,7 +1,7 @@
 // What follows from the peers' reports and round trips, besides the plan.
 #pragma once
 
-#include "multicast/context.h"
+#include "multicast/state/context.h"
 
 namespace tallyrun::multicast {
 

@@ -23,11 +23,11 @@ void Relay::on_plan(Rate capacity, bool meets_everyone, Instant now) {
   }
   std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
                 [&](MemberId id) { add(context_.peer(id)); });
-  recalling_ = seeing_loss > 0 || now - collapsed_ < 4 * context_.timing.horizon;
+  recalling_ = seeing_loss > 0 || now - collapsed_ < 4 * context_.timing.round_trip_max;
   recalling_twice_ = 4 * seeing_heavy_loss > receivers_.size();
   // Only while there are enough others for them to fetch it from.
   sparing_flooded_ = 4 * flooded <= receivers_.size();
-  forget_gone(now - context_.timing.horizon);
+  forget_gone(now - context_.timing.round_trip_max);
 }
 
 void Relay::change_queue(std::ptrdiff_t bytes, Instant now) {
@@ -40,22 +40,22 @@ Duration Relay::queue_smoothed(Instant now) const {
   const Duration present = queue();
   if (now == queue_changed_) return queue_smoothed_;
   return present + scaled(queue_smoothed_ - present,
-                          std::exp(-ratio(now - queue_changed_, context_.timing.horizon / 6)));
+                          std::exp(-ratio(now - queue_changed_, context_.timing.round_trip_max / 6)));
 }
 
 void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool late) {
   const ByteView bytes = chunk.bytes;
-  RelayClient& client = clients_[chunk.origin];
+  ReceiveWindow& client = clients_[chunk.origin];
   // After a stall of ours, the origin has long sent it another way.
   const bool stale = now - arrived > context_.timing.given_up();
-  const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.horizon;
+  const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.round_trip_max;
   // The origin may not have heard yet that we have restarted, or stepped down.
   if (stale || full || !context_.relays_for_others || is_shedding(now)) {
-    client.on_refused(chunk.ticket, now);
+    client.on_refused(chunk.sequence, now);
     (full ? context_.counters.bytes_dropped_for_memory : context_.counters.stale_relay_bytes) += bytes.size();
   } else {
-    client.on_taken(chunk.ticket, now);
-    enqueue({chunk.origin, chunk.offset, Slice::copy_of(bytes), now, chunk.ticket, late}, now);
+    client.on_taken(chunk.sequence, now);
+    enqueue({chunk.origin, chunk.offset, Slice::copy_of(bytes), now, chunk.sequence, late}, now);
   }
   receipts_due_ = std::min(receipts_due_, client.receipt_due());
 }
@@ -68,7 +68,7 @@ void Relay::enqueue(Entry entry, Instant now) {
   change_queue(static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
   if (!entry.late) return queue_.push_back(std::move(entry));
   // A head start, and no more, so that a stream of late chunks cannot starve the rest.
-  entry.at -= context_.timing.horizon * 2 / 3;
+  entry.at -= context_.timing.round_trip_max * 2 / 3;
   const auto is_older = [&](const Entry& other) { return other.at <= entry.at; };
   const auto place = std::partition_point(queue_.begin(), queue_.end(), is_older);
   queue_.insert(place, std::move(entry));
@@ -110,11 +110,11 @@ void Relay::board(TrainBuilder& train, std::size_t datagrams) {
 }
 
 void Relay::end_round(Instant now) {
-  forget_gone(now - context_.timing.horizon);
+  forget_gone(now - context_.timing.round_trip_max);
   for (Entry& entry : round_.entries) {
     change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
-    if (entry.ticket)
-      entry.late ? clients_[entry.origin].on_left() : clients_[entry.origin].on_done(*entry.ticket);
+    if (entry.sequence)
+      entry.late ? clients_[entry.origin].on_left() : clients_[entry.origin].on_done(*entry.sequence);
     if (recalling_) recall({entry.origin, {entry.offset, entry.offset + entry.bytes.size()}});
     remember(std::move(entry), now);
   }
@@ -160,7 +160,7 @@ Slice Relay::train_for(const Peer& receiver) {
 }
 
 bool Relay::is_overdue(Instant now) const {
-  return !round_.entries.empty() && now - round_.entries.front().at > context_.timing.horizon / 2;
+  return !round_.entries.empty() && now - round_.entries.front().at > context_.timing.round_trip_max / 2;
 }
 
 std::optional<Train> Relay::next_train(Instant now) {
@@ -183,7 +183,7 @@ void Relay::poll(Instant now) {
   if (now < receipts_due_) return;
   receipts_due_ = kNever;
   // Or the origin would hand what we refuse straight back to us.
-  const Duration queue = context_.relays_for_others ? queue_told(now) : context_.timing.horizon;
+  const Duration queue = context_.relays_for_others ? queue_told(now) : context_.timing.round_trip_max;
   for (auto& [origin, client] : clients_) {
     if (client.receipt_due() <= now) context_.send(origin, client.receipt(queue, context_.timing, now));
     receipts_due_ = std::min(receipts_due_, client.receipt_due());

@@ -6,8 +6,8 @@
 
 #include <deque>
 
-#include "multicast/context.h"
-#include "multicast/relay/relay_client.h"
+#include "multicast/relay/receive_window.h"
+#include "multicast/state/context.h"
 
 namespace tallyrun::multicast {
 
@@ -52,8 +52,8 @@ class Relay {
     MemberId origin{};
     Offset offset = 0;
     Slice bytes;
-    Instant at;                    // when it was queued, and later when it left
-    std::optional<Ticket> ticket;  // to be reported once these bytes are out
+    Instant at;                              // when it was queued, and later when it left
+    std::optional<SequenceNumber> sequence;  // to be reported once these bytes are out
     bool late = false;
   };
   struct Round {
@@ -101,7 +101,7 @@ class Relay {
   std::size_t gone_bytes_ = 0;
   Instant collapsed_ = kLongAgo;
 
-  std::map<MemberId, RelayClient> clients_;
+  std::map<MemberId, ReceiveWindow> clients_;
   Instant receipts_due_ = kNever;
 };
 

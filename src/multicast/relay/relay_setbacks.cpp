@@ -10,7 +10,7 @@ void Relay::on_woken(Instant now) {
     context_.counters.stale_relay_bytes += entry.bytes.size();
     return true;
   });
-  for (Entry& entry : round_.entries) entry.ticket.reset();
+  for (Entry& entry : round_.entries) entry.sequence.reset();
   for (auto& [origin, client] : clients_) client.abandon();
   receipts_due_ = now;
 }
@@ -34,17 +34,18 @@ Relay::OwnChunks Relay::on_collapse(std::optional<Instant> dropping, Instant now
 }
 
 Duration Relay::doubt(Instant now) const {
-  return std::max<Duration>(collapsed_ + context_.timing.horizon * 6 / 5 - now, 0s);
+  return std::max<Duration>(collapsed_ + context_.timing.round_trip_max * 6 / 5 - now, 0s);
 }
 
 // The origins go on at their old grants until they have heard.
 bool Relay::is_shedding(Instant now) const {
-  return now - collapsed_ < context_.timing.horizon && queue() > context_.timing.relay_queue_target() * 6 / 5;
+  return now - collapsed_ < context_.timing.round_trip_max &&
+         queue() > context_.timing.relay_queue_target() * 6 / 5;
 }
 
 void Relay::remember(Entry entry, Instant now) {
   if (entry.origin != context_.self()) entry.bytes = {};
-  if (memory() >= context_.memory_to_spare() || (!entry.ticket && entry.bytes.empty())) return;
+  if (memory() >= context_.memory_to_spare() || (!entry.sequence && entry.bytes.empty())) return;
   entry.at = now;
   gone_bytes_ += entry.bytes.size();
   gone_.push_back(std::move(entry));
@@ -56,13 +57,13 @@ void Relay::forget_gone(Instant before) {
 }
 
 void Relay::give_back(Entry& entry, OwnChunks& own) {
-  if (entry.ticket) clients_[entry.origin].give_back(*entry.ticket);
+  if (entry.sequence) clients_[entry.origin].give_back(*entry.sequence);
   if (entry.origin == context_.self()) own.emplace_back(entry.offset, std::move(entry.bytes));
 }
 
 void Relay::withdraw(Entry& entry, OwnChunks& own, Instant now) {
   change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
-  if (entry.ticket) clients_[entry.origin].on_left();
+  if (entry.sequence) clients_[entry.origin].on_left();
   give_back(entry, own);
 }
 

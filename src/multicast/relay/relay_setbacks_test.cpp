@@ -7,7 +7,7 @@ namespace {
 constexpr MemberId kWatcher = member_at(2);
 constexpr std::size_t kChunkBytes = 1000;
 
-// Ann relays for Bob among six members, one datagram a round. Chunk n has ticket n.
+// Ann relays for Bob among six members, one datagram a round. Chunk n has sequence number n.
 class Setbacks : public testing::Test {
  protected:
   Setbacks() {
@@ -17,8 +17,8 @@ class Setbacks : public testing::Test {
   }
 
   void plan() { relay.on_plan(Rate{50'000}, true, now); }
-  void hand(Ticket ticket, bool late = false) {
-    relay.on_first_hop({Leg::kFirstHop, kBob, ticket * kChunkBytes, bytes, ticket}, now, now, late);
+  void hand(SequenceNumber sequence, bool late = false) {
+    relay.on_first_hop({Leg::kFirstHop, kBob, sequence * kChunkBytes, bytes, sequence}, now, now, late);
   }
   // Fans out the whole queue, and returns the frames that one receiver gets.
   template <typename Kind>
@@ -45,7 +45,7 @@ class Setbacks : public testing::Test {
 
 TEST_F(Setbacks, ALateChunkOvertakesFreshOnesButNotThoseThatHaveWaitedLong) {
   hand(0);
-  now += context.timing.horizon;
+  now += context.timing.round_trip_max;
   hand(1);
   hand(2, /*late=*/true);
   std::vector<Offset> order;
@@ -72,11 +72,11 @@ TEST_F(Setbacks, AnOverflowGivesBackWhatWasSentSinceTheUplinkWasLastClear) {
 }
 
 TEST_F(Setbacks, ACollapseWithoutLossGivesBackOnlyWhatWouldWaitTooLong) {
-  for (Ticket ticket = 0; ticket < 10; ++ticket) hand(ticket);
+  for (SequenceNumber sequence = 0; sequence < 10; ++sequence) hand(sequence);
   relay.on_collapse(std::nullopt, now);
   const RelayReceipt told = receipt();
   EXPECT_EQ(told.missing, (std::vector<Range>{{4, 10}}));
-  EXPECT_GT(told.queue, context.timing.horizon);
+  EXPECT_GT(told.queue, context.timing.round_trip_max);
 }
 
 TEST_F(Setbacks, AFloodedReceiverIsOnlyToldUnlessManyAre) {

@@ -22,7 +22,7 @@ class CatchUp {
     bool reaches_few = false;  // some members, but under half
   };
 
-  void update(const Standing& standing, Rate intake, Duration horizon, Instant now);
+  void update(const Standing& standing, Rate intake, Duration round_trip_max, Instant now);
 
   Instant updated() const { return updated_; }
   bool is_behind() const { return behind_; }

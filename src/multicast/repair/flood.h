@@ -14,8 +14,8 @@ namespace tallyrun::multicast {
 class Flood {
  public:
   // True if this collapse is news.
-  bool update(Instant collapsed, bool is_behind, Duration horizon, Instant now) {
-    age_ = ratio(now - collapsed, horizon);
+  bool update(Instant collapsed, bool is_behind, Duration round_trip_max, Instant now) {
+    age_ = ratio(now - collapsed, round_trip_max);
     is_clearing_ = age_ < (is_behind ? kClearingMax : kClearingMin);
     return std::exchange(collapsed_, collapsed) != collapsed;
   }

@@ -21,7 +21,7 @@ void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
     Holdings holdings{member_at(first)};
     for (std::size_t i = first; i < std::min(first + per_frame, context_.peers.size()); ++i) {
       holdings.ends.push_back(
-          member_at(i) == context_.self() ? own_end : receiver_.stream(member_at(i)).inflow.accepted());
+          member_at(i) == context_.self() ? own_end : reassembler_.stream(member_at(i)).inflow.accepted());
     }
     context_.send(from, holdings);
   }
@@ -30,7 +30,7 @@ void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
 void Gossip::on_holdings(MemberId from, const Holdings& holdings, Instant now) {
   for (std::size_t i = 0; i < holdings.ends.size() && index_of(holdings.first) + i < context_.peers.size();
        ++i) {
-    receiver_.on_claim(from, member_at(index_of(holdings.first) + i), holdings.ends[i], now);
+    reassembler_.on_claim(from, member_at(index_of(holdings.first) + i), holdings.ends[i], now);
   }
 }
 

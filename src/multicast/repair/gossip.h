@@ -2,13 +2,13 @@
 // how the tail of a dead origin spreads, and how a member learns of streams that it is cut off from.
 #pragma once
 
-#include "multicast/assembly/receiver.h"
+#include "multicast/assembly/reassembler.h"
 
 namespace tallyrun::multicast {
 
 class Gossip {
  public:
-  Gossip(Context& context, Receiver& receiver) : context_{context}, receiver_{receiver} {}
+  Gossip(Context& context, Reassembler& reassembler) : context_{context}, reassembler_{reassembler} {}
 
   void ask();
   // `own_end`: how far our own stream is on its way.
@@ -17,7 +17,7 @@ class Gossip {
 
  private:
   Context& context_;
-  Receiver& receiver_;
+  Reassembler& reassembler_;
   std::size_t turn_ = 0;
   std::map<MemberId, Instant> answered_;
 };

@@ -21,7 +21,7 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
   const std::optional<MemberId> claimant = if_direct(need.claimant);
   // Where somebody has lied, chance must pick, or the same liar would be asked for ever.
   if (need.verified_only) {
-    Source& source = *need.source;
+    VerifiedSource& source = *need.source;
     if (if_direct(source.member) && now - source.useful_at < context_.timing.liveness()) return source.member;
     const std::optional<MemberId> likely = origin ? origin : claimant;
     source = {likely && context_.random.chance(0.6) ? likely : anyone(), now};
@@ -55,7 +55,7 @@ std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Insta
     const bool doubtful = (peer.report.catching_up && id != need.origin) ||
                           now < peer.misconduct.distrusted_until || peer.core.congested() || id == gap.asked;
     const Duration answer =
-        peer.path.round_trip() + backlog(id, now) + (doubtful ? 2 * context_.timing.horizon : 0s);
+        peer.path.round_trip() + backlog(id, now) + (doubtful ? 2 * context_.timing.round_trip_max : 0s);
     if (answer >= soonest) continue;
     soonest = answer;
     best = id;
@@ -76,7 +76,8 @@ Rate Holders::rate_of(MemberId holder) const {
 }
 
 void Holders::burden(MemberId holder, Duration span, Instant now) {
-  busy_until_[index_of(holder)] = now + std::min(backlog(holder, now) + span, 3 * context_.timing.horizon);
+  busy_until_[index_of(holder)] =
+      now + std::min(backlog(holder, now) + span, 3 * context_.timing.round_trip_max);
 }
 
 void Holders::on_answer(MemberId holder, Instant asked_at) {
@@ -88,7 +89,7 @@ bool Holders::has_passed_over(const Gap& gap) const {
   if (!gap.asked) return false;
   const Peer& holder = context_.peer(*gap.asked);
   return holder.missed > gap.asked_at &&
-         answered_until_[index_of(holder.id)] > gap.asked_at + context_.timing.horizon / 15;
+         answered_until_[index_of(holder.id)] > gap.asked_at + context_.timing.round_trip_max / 15;
 }
 
 }  // namespace tallyrun::multicast

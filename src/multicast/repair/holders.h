@@ -4,7 +4,8 @@
 #pragma once
 
 #include "multicast/assembly/gaps.h"
-#include "multicast/context.h"
+#include "multicast/assembly/suppliers.h"
+#include "multicast/state/context.h"
 
 namespace tallyrun::multicast {
 
@@ -13,22 +14,11 @@ inline constexpr double kRepairShare = 0.4;
 
 class Holders {
  public:
-  // Whom a block's vouched-for bytes come from. Mixed with a liar's, none of them would be of use.
-  struct Source {
-    std::optional<MemberId> member;
-    Instant useful_at;  // when it was chosen, or the block last grew
-  };
-  // A stream that few members have, such as the backlog of an origin that was cut off. Asking the
-  // neighbours first for every part of it would get hardly any.
-  struct Scarcity {
-    Instant lacked_at = kLongAgo;      // when a holder last lacked a large range
-    std::optional<MemberId> supplier;  // who last sent a useful repair
-  };
   struct Need {
     MemberId origin{};
     std::optional<MemberId> claimant;
     bool verified_only = false;
-    Source* source = nullptr;
+    VerifiedSource* source = nullptr;
     Scarcity scarcity;
   };
 

@@ -18,7 +18,7 @@ void RepairServer::account(MemberId client, std::ptrdiff_t bytes) {
 // We promise no more than we can send soon, and no member more than half of that. A member that has
 // nothing waiting is always served, so that others' floods cannot shut it out.
 bool RepairServer::has_room(MemberId from, std::uint64_t bytes) {
-  const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.horizon / 2);
+  const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.round_trip_max / 2);
   const std::size_t limit = std::min(static_cast<std::size_t>(soon), context_.memory_for_repairs());
   const std::size_t waiting = clients_[from].bytes;
   if (bytes > kRequestBytesMax || bytes_ >= context_.memory_for_repairs()) return false;
@@ -37,7 +37,7 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   const MemberId origin = request.origin;
   if (request.range.empty()) return;
   if (is_flooding(from, now)) return context_.peer(from).misconduct.on_excess_request(now);
-  if (!receiver_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
+  if (!reassembler_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
   int& refusals = clients_[from].refusals_in_a_row;
   if (has_room(from, request.range.size())) {
     refusals = std::max(0, refusals - 2);
@@ -51,21 +51,21 @@ void RepairServer::put_off(MemberId from, const Request& request, Instant now) {
   if (!is_flooding(from, now)) context_.send(from, Lack{request.origin, request.range, /*busy=*/true});
 }
 
-// Every byte of the range is answered: from the store, by hearsay, or with a Lack.
+// Every byte of the range is answered: from the store, unverified, or with a Lack.
 void RepairServer::serve(MemberId client, const Request& request) {
   const MemberId origin = request.origin;
   const Range range = request.range.within({0, request.range.begin + context_.answer_bytes_max()});
   if (range != request.range)
     context_.send(client, Lack{origin, {range.end, request.range.end}, /*busy=*/true});
 
-  const Inflow& inflow = receiver_.stream(origin).inflow;
+  const Inflow& inflow = reassembler_.stream(origin).inflow;
   read(client, origin, range.within({0, inflow.accepted()}));
   Range rest = range.within({inflow.accepted(), range.end});
   if (!request.verified_only) {
     inflow.for_each_held(rest, [&](Offset offset, Slice bytes) {
       if (offset > rest.begin) context_.send(client, Lack{origin, {rest.begin, offset}});
       rest.begin = offset + bytes.size();
-      answer(client, {Leg::kHearsay, origin, {offset, std::move(bytes)}});
+      answer(client, {Leg::kUnverifiedRepair, origin, {offset, std::move(bytes)}});
     });
   }
   if (!rest.empty()) context_.send(client, Lack{origin, rest});

@@ -3,14 +3,15 @@
 
 #include <deque>
 
-#include "multicast/assembly/receiver.h"
-#include "multicast/origin/lane.h"
+#include "multicast/assembly/reassembler.h"
+#include "multicast/origin/send_window.h"
 
 namespace tallyrun::multicast {
 
 class RepairServer {
  public:
-  RepairServer(Context& context, const Receiver& receiver) : context_{context}, receiver_{receiver} {}
+  RepairServer(Context& context, const Reassembler& reassembler)
+      : context_{context}, reassembler_{reassembler} {}
 
   void on_request(MemberId from, const Request& request, Instant now);
   // Answers "busy": the bytes are coming another way.
@@ -50,7 +51,7 @@ class RepairServer {
   void account(MemberId client, std::ptrdiff_t bytes);
 
   Context& context_;
-  const Receiver& receiver_;
+  const Reassembler& reassembler_;
   std::map<MemberId, Client> clients_;
   std::deque<MemberId> turns_;  // the clients that have answers waiting
   std::map<std::uint64_t, Reading> readings_;

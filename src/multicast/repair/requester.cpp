@@ -19,27 +19,27 @@ void Requester::put_off(Gap& gap, bool holder_busy, Instant now) {
   if (holder_busy && (gap.attempts % 5 <= 2 || context_.random.chance(0.75)))
     gap.attempts = std::max(1, gap.attempts - 1);
   // If two neighbours lack it as well, it is probably still on its way to all of us.
-  gap.due = now + (gap.attempts < 2 ? 0s : context_.timing.horizon * std::min(gap.attempts, 12) / 12);
+  gap.due = now + (gap.attempts < 2 ? 0s : context_.timing.round_trip_max * std::min(gap.attempts, 12) / 12);
   due_ = std::min(due_, gap.due);
 }
 
 void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
-  if (!receiver_.has_stream(chunk.origin)) return;
-  const Gap* gap = receiver_.stream(chunk.origin).inflow.gaps().after(chunk.offset);
+  if (!reassembler_.has_stream(chunk.origin)) return;
+  const Gap* gap = reassembler_.stream(chunk.origin).inflow.gaps().after(chunk.offset);
   const Peer& holder = context_.peer(from);
   // Sooner than a round trip, it is the answer to an earlier request.
   if (gap == nullptr || gap->asked != from || gap->range.begin > chunk.offset ||
       now - gap->asked_at < holder.path.round_trip())
     return;
   holders_.on_answer(from, gap->asked_at);
-  if (now - holder.missed < context_.timing.horizon)
-    due_ = std::min(due_, scanned_ + context_.timing.horizon / 30);
+  if (now - holder.missed < context_.timing.round_trip_max)
+    due_ = std::min(due_, scanned_ + context_.timing.round_trip_max / 30);
 }
 
 void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   const Timing& timing = context_.timing;
   double bytes = 0;
-  const auto give_up_in = [&](Gaps& gaps, Holders::Source& source) {
+  const auto give_up_in = [&](Gaps& gaps, VerifiedSource& source) {
     gaps.change(lack.range, [&](Gap& gap) {
       if (gap.asked != from) return;
       bytes += static_cast<double>(gap.range.size());
@@ -47,15 +47,15 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
       if (!lack.busy && source.member == from) source = {};
     });
   };
-  if (receiver_.has_stream(lack.origin)) {
-    Receiver::Stream& stream = receiver_.stream(lack.origin);
+  if (reassembler_.has_stream(lack.origin)) {
+    Reassembler::Stream& stream = reassembler_.stream(lack.origin);
     give_up_in(stream.inflow.gaps(), stream.source);
     if (bytes > 0 && !lack.busy && lack.range.size() >= 4 * context_.settings.datagram_bytes) {
       stream.scarcity.lacked_at = now;
       if (stream.scarcity.supplier == from) stream.scarcity.supplier.reset();
     }
   }
-  for (Mender::Job& job : mender_.running()) {
+  for (Refetcher::Job& job : refetcher_.running()) {
     if (job.origin == lack.origin) give_up_in(job.gaps, job.source);
   }
   if (bytes == 0) return;
@@ -63,20 +63,20 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   asked_.add(-bytes, now);
   // What it will not send keeps it from nothing else.
   const Duration spared = holders_.rate_of(from).time_for(bytes);
-  holders_.burden(from, lack.busy ? timing.horizon / 3 : timing.horizon / 30 - spared, now);
+  holders_.burden(from, lack.busy ? timing.round_trip_max / 3 : timing.round_trip_max / 30 - spared, now);
 }
 
 std::vector<Requester::Want> Requester::wants(Instant now) {
   std::vector<Want> wants;
-  for (const MemberId origin : receiver_.unfinished()) {
-    Receiver::Stream& stream = receiver_.stream(origin);
+  for (const MemberId origin : reassembler_.unfinished()) {
+    Reassembler::Stream& stream = reassembler_.stream(origin);
     if (stream.inflow.gaps().empty()) continue;
     wants.push_back({{origin, stream.claimant, false, &stream.source, stream.scarcity},
                      &stream.inflow.gaps(),
                      stream.inflow.wary_end(),
-                     receiver_.room_end(origin, now)});
+                     reassembler_.room_end(origin, now)});
   }
-  for (Mender::Job& job : mender_.running())
+  for (Refetcher::Job& job : refetcher_.running())
     wants.push_back({{.origin = job.origin, .source = &job.source}, &job.gaps, kOffsetMax, kOffsetMax});
   if (!wants.empty())
     std::rotate(wants.begin(), wants.begin() + static_cast<std::ptrdiff_t>(turn_ % wants.size()),
@@ -85,7 +85,7 @@ std::vector<Requester::Want> Requester::wants(Instant now) {
 }
 
 void Requester::poll(Instant now) {
-  due_ = std::min({due_, receiver_.take_gap_due(), mender_.poll(now) ? now : kNever});
+  due_ = std::min({due_, reassembler_.take_gap_due(), refetcher_.poll(now) ? now : kNever});
   due_ = std::max(due_, scanned_ + kScanSpacing);
   if (now < due_) return;
   scanned_ = now;
@@ -112,7 +112,7 @@ void Requester::ask_large(std::vector<Want>& wants, Instant now) {
 }
 
 bool Requester::survey(Want& want, Instant now) {
-  const double debt_for_small = pacer_.rate().bytes_in(context_.timing.horizon / 10);
+  const double debt_for_small = pacer_.rate().bytes_in(context_.timing.round_trip_max / 10);
   // Were we to count as behind for what is on its way, we would slow the very stream that we wait for.
   const Peer& origin = context_.peer(want.need.origin);
   const bool is_coming = origin.report.respreading && context_.is_live(origin, now) && !context_.report.muted;
@@ -153,12 +153,12 @@ bool Requester::ask_next_large(Want& want, Instant now) {
 
 bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const Timing& timing = context_.timing;
-  if (gap.asked) holders_.burden(*gap.asked, timing.horizon / 6, now);
+  if (gap.asked) holders_.burden(*gap.asked, timing.round_trip_max / 6, now);
   Holders::Need need = want.need;
   need.verified_only = gap.range.begin < want.wary_end;
   const std::optional<MemberId> holder = holders_.choose(need, gap, now);
   // Asking a holder that keeps refusing would only fill its uplink with refusals.
-  const Duration backlog_max = timing.horizon * (!is_small(gap) && gap.attempts == 0 ? 1 : 2);
+  const Duration backlog_max = timing.round_trip_max * (!is_small(gap) && gap.attempts == 0 ? 1 : 2);
   if (!holder || (!gap.asked && holders_.backlog(*holder, now) > backlog_max)) {
     due_ = std::min(due_, now + (holder ? timing.receipt_interval() : timing.heartbeat));
     return false;
@@ -180,11 +180,11 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
 
 // A request is served in one burst, which neither link's buffer should notice.
 std::uint64_t Requester::request_bytes(MemberId holder) const {
-  const Duration horizon = context_.timing.horizon;
+  const Duration round_trip_max = context_.timing.round_trip_max;
   const auto datagram = static_cast<double>(context_.settings.datagram_bytes);
-  const double least = std::clamp(pacer_.rate().bytes_in(horizon), 2 * datagram, 8 * datagram);
-  const double unnoticed =
-      std::min(holders_.rate_of(holder).bytes_in(horizon / 10), pacer_.rate().bytes_in(horizon / 60));
+  const double least = std::clamp(pacer_.rate().bytes_in(round_trip_max), 2 * datagram, 8 * datagram);
+  const double unnoticed = std::min(holders_.rate_of(holder).bytes_in(round_trip_max / 10),
+                                    pacer_.rate().bytes_in(round_trip_max / 60));
   // A holder probably has as little memory as we do, and each refusal makes us leave it alone for a while.
   return std::min(static_cast<std::uint64_t>(std::clamp<double>(unnoticed, least, kRequestBytesMax)),
                   context_.answer_bytes_max());
@@ -192,12 +192,12 @@ std::uint64_t Requester::request_bytes(MemberId holder) const {
 
 // The time that an answer should take, and some slack, which grows with every second failure.
 Duration Requester::patience_with(MemberId holder, const Gap& gap, Instant now) const {
-  const Duration horizon = context_.timing.horizon;
-  const Duration slack = is_small(gap) ? horizon / 6 : horizon * 2 / 3;
+  const Duration round_trip_max = context_.timing.round_trip_max;
+  const Duration slack = is_small(gap) ? round_trip_max / 6 : round_trip_max * 2 / 3;
   const Peer& peer = context_.peer(holder);
-  // One false stamp can make a round trip of any length.
-  return std::min(peer.path.round_trip(), 2 * horizon) + context_.timing.grace(peer.report.lateness) +
-         holders_.backlog(holder, now) + std::min(context_.downlink_queue, horizon) +
+  // One false probe can make a round trip of any length.
+  return std::min(peer.path.round_trip(), 2 * round_trip_max) + context_.timing.grace(peer.report.lateness) +
+         holders_.backlog(holder, now) + std::min(context_.downlink_queue, round_trip_max) +
          slack * (1 + std::min(gap.attempts, 8) / 2);
 }
 

@@ -3,20 +3,20 @@
 #pragma once
 
 #include "measure/meter.h"
-#include "multicast/assembly/receiver.h"
+#include "multicast/assembly/reassembler.h"
 #include "multicast/repair/holders.h"
-#include "multicast/repair/mender.h"
+#include "multicast/repair/refetcher.h"
 #include "multicast/wire/pacer.h"
 
 namespace tallyrun::multicast {
 
 class Requester {
  public:
-  Requester(Context& context, Receiver& receiver, Mender& mender)
-      : context_{context}, receiver_{receiver}, mender_{mender}, holders_{context} {}
+  Requester(Context& context, Reassembler& reassembler, Refetcher& refetcher)
+      : context_{context}, reassembler_{reassembler}, refetcher_{refetcher}, holders_{context} {}
 
   void on_group() { holders_.on_group(); }
-  void set_rate(Rate spare, Instant now) { pacer_.set_rate(spare, context_.timing.horizon / 60, now); }
+  void set_rate(Rate spare, Instant now) { pacer_.set_rate(spare, context_.timing.round_trip_max / 60, now); }
   void on_answer(MemberId from, const Spliced& chunk, Instant now);
   void on_lack(MemberId from, const Lack& lack, Instant now);
 
@@ -52,8 +52,8 @@ class Requester {
   bool is_small(const Gap& gap) const { return gap.range.size() <= 8 * context_.settings.datagram_bytes; }
 
   Context& context_;
-  Receiver& receiver_;
-  Mender& mender_;
+  Reassembler& reassembler_;
+  Refetcher& refetcher_;
   Holders holders_;
   Pacer pacer_;
   measure::Meter asked_{200ms};

@@ -5,18 +5,18 @@
 namespace tallyrun::multicast {
 namespace {
 
-// A liar's stamp can say that, and so can one from before a reboot.
+// A liar's probe can say that, and so can one from before a reboot.
 TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   TestContext context{2, kAnn};
-  Receiver receiver{context};
-  Mender mender{context};
-  Requester requester{context, receiver, mender};
+  Reassembler reassembler{context};
+  Refetcher refetcher{context};
+  Requester requester{context, reassembler, refetcher};
   const Instant start = kStart + 1h;
   context.meet(kBob, start, 30min);
-  receiver.on_group(start);
+  reassembler.on_group(start);
   requester.on_group();
   requester.set_rate(TestNode::kLink, start);
-  receiver.on_claim(kBob, kBob, 1000, start);
+  reassembler.on_claim(kBob, kBob, 1000, start);
 
   requester.poll(start + 1s);
   ASSERT_EQ(context.take<Request>(kBob).size(), 1U);

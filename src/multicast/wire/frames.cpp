@@ -12,8 +12,8 @@ enum Type : std::uint8_t {
   kRelayReceipt,
   kRequest,
   kLack,
-  kStamp,
-  kPost,
+  kProbe,
+  kControlMessage,
   kHoldingsQuery,
   kHoldings,
 };
@@ -43,7 +43,7 @@ struct FrameWriter {
   }
   void operator()(const Chunk& chunk) const {
     byte(static_cast<unsigned>(chunk.leg));
-    if (chunk.leg == Leg::kFirstHop) out.varint(chunk.ticket);
+    if (chunk.leg == Leg::kFirstHop) out.varint(chunk.sequence);
     write(out, chunk.origin);
     out.varint(chunk.offset);
     out.fixed(static_cast<std::uint16_t>(chunk.bytes.size()));
@@ -54,26 +54,27 @@ struct FrameWriter {
     write(out, Range{receipt.done_end, receipt.seen_end});
     write(out, receipt.queue);
     out.varint(receipt.missing.size());
-    for (const Range tickets : receipt.missing) write(out, tickets);
+    for (const Range sequences : receipt.missing) write(out, sequences);
   }
-  void operator()(const Stamp& stamp) const {
-    byte(kStamp);
-    byte((stamp.wants_echo ? 1 : 0) | (stamp.echo ? 2 : 0));
-    out.fixed(stamp.sent);
-    if (!stamp.echo) return;
-    out.fixed(stamp.echo->sent);
-    out.fixed(stamp.echo->arrived);
-    out.varint(stamp.echo->received);
-    out.varint(stamp.echo->lost);
+  void operator()(const Probe& probe) const {
+    byte(kProbe);
+    byte((probe.wants_echo ? 1 : 0) | (probe.echo ? 2 : 0));
+    out.fixed(probe.sent);
+    if (!probe.echo) return;
+    out.fixed(probe.echo->sent);
+    out.fixed(probe.echo->arrived);
+    out.varint(probe.echo->received);
+    out.varint(probe.echo->lost);
   }
-  void operator()(const Post& post) const {
-    byte(kPost);
-    byte(static_cast<unsigned>(post.kind) | (post.urgent ? 2 : 0) | static_cast<unsigned>(post.route) << 2);
-    if (post.route != Post::Route::kDirect) {
-      write(out, post.far_end);
-      out.fixed(post.tag);
+  void operator()(const ControlMessage& message) const {
+    byte(kControlMessage);
+    byte(static_cast<unsigned>(message.kind) | (message.urgent ? 2 : 0) |
+         static_cast<unsigned>(message.route) << 2);
+    if (message.route != ControlMessage::Route::kDirect) {
+      write(out, message.far_end);
+      out.fixed(message.tag);
     }
-    out.sized_bytes(post.body);
+    out.sized_bytes(message.body);
   }
   void operator()(const Holdings& holdings) const {
     byte(kHoldings);
@@ -84,8 +85,9 @@ struct FrameWriter {
 };
 
 Chunk read_chunk(Reader& in, Leg leg) {
-  const Ticket ticket = leg == Leg::kFirstHop ? in.varint(kOffsetMax) : 0;
-  const Chunk chunk{leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()), ticket};
+  const SequenceNumber sequence = leg == Leg::kFirstHop ? in.varint(kOffsetMax) : 0;
+  const Chunk chunk{leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()),
+                    sequence};
   // Or a relay that cuts it in two would itself send a malformed frame.
   if (chunk.range().end > kOffsetMax) in.fail();
   return chunk;
@@ -95,27 +97,28 @@ RelayReceipt read_receipt(Reader& in) {
   const Range open = read_range(in);
   RelayReceipt receipt{.seen_end = open.end, .done_end = open.begin, .queue = read_duration(in)};
   receipt.missing.resize(in.varint(kListMax));
-  for (Range& tickets : receipt.missing) tickets = read_range(in);
+  for (Range& sequences : receipt.missing) sequences = read_range(in);
   return receipt;
 }
 
-Stamp read_stamp(Reader& in) {
+Probe read_probe(Reader& in) {
   const std::uint64_t flags = in.varint(3);
-  Stamp stamp{in.fixed<measure::Tick>(), (flags & 1) != 0};
+  Probe probe{in.fixed<measure::Tick>(), (flags & 1) != 0};
   const auto count = [&] { return static_cast<std::uint32_t>(in.varint(UINT32_MAX)); };
-  if ((flags & 2) != 0) stamp.echo = {in.fixed<measure::Tick>(), in.fixed<measure::Tick>(), count(), count()};
-  return stamp;
+  if ((flags & 2) != 0) probe.echo = {in.fixed<measure::Tick>(), in.fixed<measure::Tick>(), count(), count()};
+  return probe;
 }
 
-Post read_post(Reader& in) {
+ControlMessage read_message(Reader& in) {
   const std::uint64_t flags = in.varint(11);
-  Post post{static_cast<Post::Kind>(flags & 1), static_cast<Post::Route>(flags >> 2), (flags & 2) != 0};
-  if (post.route != Post::Route::kDirect) {
-    post.far_end = read_member(in);
-    post.tag = in.fixed<std::uint64_t>();
+  ControlMessage message{static_cast<ControlMessage::Kind>(flags & 1),
+                         static_cast<ControlMessage::Route>(flags >> 2), (flags & 2) != 0};
+  if (message.route != ControlMessage::Route::kDirect) {
+    message.far_end = read_member(in);
+    message.tag = in.fixed<std::uint64_t>();
   }
-  post.body = in.sized_bytes();
-  return post;
+  message.body = in.sized_bytes();
+  return message;
 }
 
 Holdings read_holdings(Reader& in) {
@@ -138,10 +141,10 @@ Frame read_body(Reader& in, std::uint8_t type) {
       return Request{read_member(in), read_range(in), in.varint(1) == 1};
     case kLack:
       return Lack{read_member(in), read_range(in), in.varint(1) == 1};
-    case kStamp:
-      return read_stamp(in);
-    case kPost:
-      return read_post(in);
+    case kProbe:
+      return read_probe(in);
+    case kControlMessage:
+      return read_message(in);
     case kHoldingsQuery:
       return HoldingsQuery{};
     case kHoldings:
@@ -163,7 +166,7 @@ std::optional<Frame> read_frame(Reader& in) {
 }
 
 std::size_t chunk_header_size(const Chunk& chunk) {
-  return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.ticket) : 0) +
+  return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.sequence) : 0) +
          varint_size(index_of(chunk.origin)) + varint_size(chunk.offset) + 2;
 }
 

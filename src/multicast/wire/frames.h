@@ -11,15 +11,15 @@
 namespace tallyrun::multicast {
 
 // Numbers the chunks that one origin hands to one relay.
-using Ticket = std::uint64_t;
+using SequenceNumber = std::uint64_t;
 
 enum class Leg : std::uint8_t {
-  kFanOut = 1,    // from a relay, or the origin itself, to a receiver
-  kFirstHop = 2,  // from the origin to a relay
-  kRepair = 3,    // asked for, from bytes that the sender has verified
-  kHearsay = 4,   // asked for, from bytes that the sender has not verified yet
+  kFanOut = 1,            // from a relay, or the origin itself, to a reassembler
+  kFirstHop = 2,          // from the origin to a relay
+  kRepair = 3,            // asked for, from bytes that the sender has verified
+  kUnverifiedRepair = 4,  // asked for, from bytes that the sender has not verified yet
 };
-constexpr bool is_answer(Leg leg) { return leg == Leg::kRepair || leg == Leg::kHearsay; }
+constexpr bool is_answer(Leg leg) { return leg == Leg::kRepair || leg == Leg::kUnverifiedRepair; }
 
 // Bytes of a stream. It names itself, so any route is right and a second copy is harmless.
 struct Chunk {
@@ -27,7 +27,7 @@ struct Chunk {
   MemberId origin{};
   Offset offset = 0;
   ByteView bytes;
-  Ticket ticket = 0;  // first hops only
+  SequenceNumber sequence = 0;  // first hops only
 
   Range range() const { return {offset, offset + bytes.size()}; }
 };
@@ -40,9 +40,9 @@ struct Sent {
 
 // A relay's word to one origin.
 struct RelayReceipt {
-  Ticket seen_end = 0;
-  Ticket done_end = 0;
-  std::vector<Range> missing;  // tickets that it will not fan out: lost, refused or stale
+  SequenceNumber seen_end = 0;
+  SequenceNumber done_end = 0;
+  std::vector<Range> missing;  // sequences that it will not fan out: lost, refused or stale
   Duration queue{};
 };
 
@@ -62,16 +62,16 @@ struct Lack {
   bool busy = false;  // it may well have the bytes
 };
 
-// A heartbeat or a letter, on one leg of its way.
-struct Post {
-  enum class Kind : std::uint8_t { kHeartbeat, kLetter };
-  enum class Route : std::uint8_t { kDirect, kToCourier, kFromCourier };
+// A heartbeat or a one-off message, on one leg of its way.
+struct ControlMessage {
+  enum class Kind : std::uint8_t { kHeartbeat, kOneOff };
+  enum class Route : std::uint8_t { kDirect, kToForwarder, kFromForwarder };
 
   Kind kind = Kind::kHeartbeat;
   Route route = Route::kDirect;
   bool urgent = false;
-  MemberId far_end{};     // with a courier: the addressee on the first leg, the author on the second
-  std::uint64_t tag = 0;  // with a courier: shows that it was not altered
+  MemberId far_end{};     // with a forwarder: the addressee on the first leg, the author on the second
+  std::uint64_t tag = 0;  // with a forwarder: shows that it was not altered
   ByteView body;
 };
 
@@ -85,9 +85,9 @@ struct Holdings {
 
 struct Padding {};
 
-using measure::Stamp;
-using Frame =
-    std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Stamp, Post, HoldingsQuery, Holdings>;
+using measure::Probe;
+using Frame = std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Probe, ControlMessage,
+                           HoldingsQuery, Holdings>;
 
 void write_frame(Writer& out, const Frame& frame);
 std::optional<Frame> read_frame(Reader& in);

@@ -17,13 +17,14 @@ std::optional<Frame> decoded(ByteView bytes) {
 std::vector<Frame> one_of_each() {
   return {Padding{},
           Chunk{Leg::kFanOut, MemberId{300}, Offset{1} << 40, kText},
-          Chunk{Leg::kFirstHop, kBob, 7, kText, Ticket{1} << 33},
+          Chunk{Leg::kFirstHop, kBob, 7, kText, SequenceNumber{1} << 33},
           Sent{kBob, {5, 900}},
           RelayReceipt{90, 70, {{71, 73}, {80, 81}}, 25ms},
           Request{kCarol, {1000, 3000}, true},
           Lack{kDave, {10, 30}, true},
-          Stamp{11, true, Stamp::Echo{12, 13, 14, UINT32_MAX}},
-          Post{Post::Kind::kLetter, Post::Route::kFromCourier, true, kCarol, UINT64_MAX, kText},
+          Probe{11, true, Probe::Echo{12, 13, 14, UINT32_MAX}},
+          ControlMessage{ControlMessage::Kind::kOneOff, ControlMessage::Route::kFromForwarder, true, kCarol,
+                         UINT64_MAX, kText},
           HoldingsQuery{},
           Holdings{kCarol, {0, 1, kOffsetMax}}};
 }
@@ -42,8 +43,8 @@ TEST(Frames, AreWrittenAgainExactlyAsTheyWereRead) {
 TEST(Frames, KeepEveryFieldOfAFirstHopAndItsReceipt) {
   const Bytes datagram = datagram_of(one_of_each());
   const Chunk chunk = frames_in<Chunk>(datagram).at(1);
-  EXPECT_EQ(std::tuple(chunk.leg, chunk.origin, chunk.offset, copy_of(chunk.bytes), chunk.ticket),
-            std::tuple(Leg::kFirstHop, kBob, 7, kText, Ticket{1} << 33));
+  EXPECT_EQ(std::tuple(chunk.leg, chunk.origin, chunk.offset, copy_of(chunk.bytes), chunk.sequence),
+            std::tuple(Leg::kFirstHop, kBob, 7, kText, SequenceNumber{1} << 33));
   const RelayReceipt receipt = frames_in<RelayReceipt>(datagram).at(0);
   EXPECT_EQ(std::tuple(receipt.seen_end, receipt.done_end, receipt.missing),
             std::tuple(90, 70, std::vector<Range>{{71, 73}, {80, 81}}));
@@ -104,7 +105,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
         report.intake, report.demand, heard.planned, terms.capacity, terms.spare})
     EXPECT_NEAR(rate.bytes_per_second, expected += 1e3, 5);
   EXPECT_NEAR(terms.pressure, 0.75, 1e-3);
-  EXPECT_NEAR(ratio(report.round_trip_max, 300ms), 1, 1e-3);
+  EXPECT_NEAR(ratio(report.round_trip_farthest, 300ms), 1, 1e-3);
   EXPECT_NEAR(ratio(terms.price, 40ms), 1, 1e-3);
   EXPECT_NEAR(ratio(terms.queue, 20ms), 1, 1e-3);
 }

@@ -16,12 +16,12 @@ Chunk chunk_of(Range range, Leg leg = Leg::kFanOut, MemberId origin = kBob) {
 
 TEST(TrainBuilder, StartsTheNextDatagramWithAFrameThatDoesNotFit) {
   TrainBuilder builder{kDatagramBytes};
-  const Post post{.body = ByteView{kStream}.first(120)};
-  builder.add(post);
-  builder.add(post);
+  const ControlMessage message{.body = ByteView{kStream}.first(120)};
+  builder.add(message);
+  builder.add(message);
   const Slice train = builder.finish();
-  EXPECT_EQ(train.size(), kDatagramBytes + datagram_of({post}).size());
-  EXPECT_EQ(frames_in<Post>(train.view(), kDatagramBytes).size(), 2);
+  EXPECT_EQ(train.size(), kDatagramBytes + datagram_of({message}).size());
+  EXPECT_EQ(frames_in<ControlMessage>(train.view(), kDatagramBytes).size(), 2);
 }
 
 TEST(TrainBuilder, LetsAChunkThatContinuesAnotherShareItsHeader) {
@@ -31,7 +31,7 @@ TEST(TrainBuilder, LetsAChunkThatContinuesAnotherShareItsHeader) {
   EXPECT_EQ(copy_of(builder.finish().view()), datagram_of({chunk_of({0, 90})}));
 }
 
-TEST(TrainBuilder, KeepsFirstHopsApartForTheirTickets) {
+TEST(TrainBuilder, KeepsFirstHopsApartForTheirSequenceNumbers) {
   TrainBuilder builder{kDatagramBytes};
   builder.add_all(chunk_of({0, 50}, Leg::kFirstHop));
   builder.add_all(chunk_of({50, 90}, Leg::kFirstHop));

@@ -1,0 +1,30 @@
+// What passes between the protocol and the network.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace tallyrun {
+
+// An opened datagram. Its bytes need to live only for the call.
+struct Arrival {
+  MemberId from{};
+  ByteView datagram;
+  // When it reached this machine (the kernel's timestamp), which may be well before it is handled.
+  Instant at;
+  // The change in how many of the sender's datagrams are missing, by the seal's counter:
+  // k after a gap of k, and -1 for a late one that fills a gap.
+  int missed = 0;
+  // If not null, it holds the datagram, and may be kept in place of a copy. The caller bounds that memory.
+  const Slice* storage = nullptr;
+};
+
+// Datagrams to seal and send to one peer now, in order. They lie back to back, and all but the last
+// are exactly as long as a full datagram. Without keys for the peer: get some, and drop the train.
+struct Train {
+  MemberId to{};
+  Slice datagrams;
+};
+
+}  // namespace tallyrun

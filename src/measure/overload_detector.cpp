@@ -1,0 +1,75 @@
+#include "measure/overload_detector.h"
+
+namespace tallyrun::measure {
+namespace {
+
+constexpr std::size_t kSamplesKept = 8;
+// The first busy sample began before the queue did, and a single one more may be a hiccup.
+constexpr std::size_t kSamplesToConvince = 3;
+constexpr std::size_t kSamplesForLoss = 4;
+// Beside a queue, this much loss beyond the ambient shows a shallow buffer.
+constexpr double kLossWithQueue = 0.02;
+// Fewer lost datagrams than these are chance. A handful taken for a policer would pin the estimate to the
+// heartbeats' rate.
+constexpr double kDatagramsLostMin = 5;
+constexpr double kDatagramsPolicedMin = 25;
+constexpr Duration kUseMemory = 300ms;
+// Longer than a time slice, or than the queue that our own probing makes.
+constexpr Duration kQueueOfChoking = 16ms;
+
+}  // namespace
+
+void OverloadDetector::add(const LinkSample& sample, const LinkTuning& tuning) {
+  samples_.push_back(sample);
+  if (samples_.size() > kSamplesKept) samples_.pop_front();
+  const bool busy = sample.queue > tuning.queue_tolerated / 3;
+  if (!busy) use_ += (sample.rate() - use_) * std::min(1.0, ratio(sample.span, kUseMemory));
+  busy_samples_ = busy ? std::min(busy_samples_ + 1, samples_.size()) : 0;
+}
+
+std::optional<Overload> OverloadDetector::standing_queue(Duration queue_least) const {
+  const LinkSample& last = samples_.back();
+  const bool is_plain =
+      is_choked(last) || (last.loss() > 2 * kLossHeavy && last.datagrams_lost >= kDatagramsLostMin);
+  if (busy_samples_ < (is_plain ? kSamplesToConvince - 1 : kSamplesToConvince)) return std::nullopt;
+  const LinkSample stretch = newest(busy_samples_ - 1);
+  const bool overflows = lately().loss > kLossWithQueue;
+  if (!overflows && stretch.queue <= queue_least) return std::nullopt;
+  return Overload{stretch, overflows ? stretch.loss() - loss_ambient_ : 0, is_choked(stretch)};
+}
+
+bool OverloadDetector::is_choked(const LinkSample& sample) const {
+  return sample.queue > kQueueOfChoking && sample.rate() < use_ * 0.8;
+}
+
+std::optional<Overload> OverloadDetector::judge_policer() {
+  const LinkSample& last = samples_.back();
+  lossy_samples_ = last.loss() > kLossHeavy && !last.lost_on_one_path ? lossy_samples_ + 1 : 0;
+  if (lossy_samples_ < kSamplesToConvince) return std::nullopt;
+  const Overload overload = lately();
+  const bool policed = overload.loss > kLossHeavy && overload.stretch.datagrams_lost >= kDatagramsPolicedMin;
+  return policed ? std::optional{overload} : std::nullopt;
+}
+
+void OverloadDetector::learn_ambient_loss() {
+  if (!is_busy()) loss_ambient_ += 0.02 * (std::min(samples_.back().loss(), kLossHeavy) - loss_ambient_);
+}
+
+LinkSample OverloadDetector::newest(std::size_t count) const {
+  LinkSample total{0s, samples_.back().queue};
+  for (auto sample = samples_.end() - static_cast<std::ptrdiff_t>(count); sample != samples_.end();
+       ++sample) {
+    total.span += sample->span;
+    total.bytes += sample->bytes;
+    total.datagrams_received += sample->datagrams_received;
+    total.datagrams_lost += sample->datagrams_lost;
+  }
+  return total;
+}
+
+Overload OverloadDetector::lately() const {
+  const LinkSample total = newest(std::min(samples_.size(), kSamplesForLoss));
+  return {total, total.datagrams_lost < kDatagramsLostMin ? 0 : total.loss() - loss_ambient_};
+}
+
+}  // namespace tallyrun::measure

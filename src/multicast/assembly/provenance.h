@@ -1,0 +1,55 @@
+// Who sent which bytes of a block that proved wrong. When the true block comes, the liar stands out.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace tallyrun::multicast {
+
+struct Source {
+  Range range;
+  MemberId from{};
+};
+
+class Provenance {
+ public:
+  void record(Offset offset, ByteView wrong, const std::vector<Source>& sources) {
+    for (const Source& source : sources) {
+      // The length is kept apart: if that is what was altered, the rest does not line up with any block.
+      for (const Range part :
+           {source.range.within({offset, offset + 4}), source.range.within({offset + 4, source.range.end})}) {
+        if (part.empty() || statements_.size() >= kStatementsMax) continue;
+        statements_.push_back({{part, source.from}, digest(wrong.subspan(part.begin - offset, part.size()))});
+      }
+    }
+  }
+
+  // Appends the senders whose bytes differ from the true block's.
+  void compare(Offset offset, ByteView truth, std::vector<MemberId>& liars) {
+    const Range block{offset, offset + truth.size()};
+    std::erase_if(statements_, [&](const Statement& statement) {
+      const Range range = statement.source.range;
+      if (range.within(block) == range &&
+          digest(truth.subspan(range.begin - offset, range.size())) != statement.digest) {
+        liars.push_back(statement.source.from);
+      }
+      return range.begin < block.end;
+    });
+  }
+
+ private:
+  static constexpr std::size_t kStatementsMax = 16'384;
+
+  struct Statement {
+    Source source;
+    std::size_t digest = 0;
+  };
+
+  static std::size_t digest(ByteView bytes) { return std::hash<std::string_view>{}(as_text(bytes)); }
+
+  std::vector<Statement> statements_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,79 @@
+// All streams on their way in, under one memory limit.
+#pragma once
+
+#include <set>
+
+#include "multicast/assembly/inflow.h"
+#include "multicast/assembly/suppliers.h"
+#include "multicast/state/context.h"
+
+namespace tallyrun::multicast {
+
+class Reassembler {
+ public:
+  struct Stream {
+    Inflow inflow;
+    bool gathering = true;
+    std::optional<MemberId> claimant;  // who last said that it has more than we do
+    Instant sought = kLongAgo;
+    VerifiedSource source;
+    Scarcity scarcity;
+  };
+
+  explicit Reassembler(Context& context) : context_{context} {}
+  void on_group(Instant now);
+  // How long a chunk may be later than its successors before we ask for it.
+  void set_patience(Duration patience, Instant now);
+  // As set_patience, and always for the gaps that are waiting already too.
+  void revise_patience(Duration patience, Instant now);
+
+  void on_chunk(MemberId from, const Spliced& chunk, Instant now);
+  void on_sent(const Sent& sent, Instant now);
+  // What is missing of this range was lost, and need not be waited for.
+  void on_lost(MemberId origin, Range range, Instant now);
+  void on_claim(MemberId from, MemberId origin, Offset end, Instant now);
+
+  void seek(MemberId origin, Offset offset, bool gathering, Instant now);
+  Inflow::Verdict accept(MemberId origin, Offset end, Instant now);
+  void reject(MemberId origin, Instant now);
+  void forget_hopeless(Instant now);
+  // Makes room for repairs if pieces that lie far ahead have taken it.
+  void shed(Instant now);
+
+  Stream& stream(MemberId origin) { return streams_[index_of(origin)]; }
+  const Stream& stream(MemberId origin) const { return streams_[index_of(origin)]; }
+  bool has_stream(MemberId origin) const { return index_of(origin) < streams_.size(); }
+  // A superset of the streams that have gaps.
+  const std::set<MemberId>& unfinished() const { return unfinished_; }
+  // The earliest time at which a gap, made or changed since the last call, is due.
+  Instant take_gap_due() { return std::exchange(gap_due_, kNever); }
+  // How far it makes sense to ask for this stream, given the memory that is left.
+  Offset room_end(MemberId origin, Instant now);
+  std::size_t memory() const { return memory_; }
+  std::size_t room_for_live() const;
+
+ private:
+  Inflow new_inflow(MemberId origin, Offset from, Instant now) const;
+  template <typename Change>
+  void change(MemberId origin, Instant now, Change apply);
+  std::size_t limit() const;
+  std::size_t shared_memory() const;
+  void offer_favour(MemberId origin, Instant now);
+  Inflow::Room room_for(const Spliced& chunk) const;
+  void make_room_for_favoured(Instant now);
+  bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
+  bool is_credible(MemberId from, const Spliced& chunk, Instant now) const;
+
+  Context& context_;
+  std::vector<Stream> streams_;
+  std::set<MemberId> unfinished_;
+  Duration patience_ = 300ms;
+  Instant gap_due_ = kNever;
+  std::size_t memory_ = 0;
+  // When memory is short, this stream may finish one block on the allowance, so that some block always ends.
+  std::optional<MemberId> favoured_;
+  Offset favoured_accepted_ = 0;
+  Instant favoured_since_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,71 @@
+#include "multicast/assembly/reassembler.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kBlockBytes = 1 << 20;
+constexpr std::size_t kChunkBytes = 1024;
+
+// Its memory, with the allowance, holds one block and most of another.
+class SmallReassembler : public testing::Test {
+ protected:
+  SmallReassembler() {
+    context.allowance_left = [this] {
+      const std::size_t share = context.memory_for_receiving();
+      return kBlockBytes - (std::max(reassembler.memory(), share) - share);
+    };
+    reassembler.on_group(now);
+    for (const MemberId origin : {kBob, kCarol}) reassembler.on_claim(origin, origin, kBlockBytes, now);
+  }
+
+  // As the requester would: from the first gap on, as far as there is room.
+  void fetch(MemberId origin, Offset until) {
+    const Inflow& inflow = reassembler.stream(origin).inflow;
+    for (int tries = 0; tries < 2000 && inflow.gaps().first_missing() < until; ++tries) {
+      const Offset offset = inflow.gaps().first_missing();
+      if (offset >= reassembler.room_end(origin, now)) continue;
+      reassembler.stream(origin).inflow.gaps().change({offset, offset + kChunkBytes},
+                                                      [](Gap& gap) { ++gap.attempts; });
+      const ByteView bytes = ByteView{block}.subspan(offset, std::min(kChunkBytes, kBlockBytes - offset));
+      reassembler.on_chunk(origin, {Leg::kRepair, origin, offset, bytes}, now);
+    }
+  }
+
+  TestContext context{4, {.self = kAnn, .memory_bytes = 3 * kBlockBytes / 2, .block_bytes_max = kBlockBytes}};
+  Reassembler reassembler{context};
+  Instant now = kStart;
+  const Bytes block = block_of(kBlockBytes);
+};
+
+TEST_F(SmallReassembler, FinishesABlockAlthoughAnotherStalledJustBeforeItsEnd) {
+  fetch(kBob, kBlockBytes - kChunkBytes);
+  now += 2 * context.timing.liveness();
+  fetch(kCarol, kBlockBytes);
+  ASSERT_EQ(context.actions.candidates.size(), 1U);
+  EXPECT_EQ(context.actions.candidates[0].origin, kCarol);
+
+  reassembler.accept(kCarol, kBlockBytes, now);
+  fetch(kBob, kBlockBytes);
+  EXPECT_EQ(context.actions.candidates.size(), 2U);
+}
+
+TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
+  constexpr std::size_t kTinyBytes = 64, kChunks = 400;
+  const Bytes tiny = block_of(kTinyBytes);
+  Bytes chunk;
+  while (chunk.size() < kChunkBytes) chunk.insert(chunk.end(), tiny.begin(), tiny.end());
+  for (std::size_t index = 1; index <= kChunks; ++index)
+    reassembler.on_chunk(kBob, {Leg::kRepair, kBob, index % kChunks * kChunkBytes, ByteView{chunk}}, now);
+
+  for (Offset end = kTinyBytes; end <= kChunks * kChunkBytes; end += kTinyBytes) {
+    ASSERT_LE(reassembler.memory(), context.memory_for_receiving());
+    ASSERT_GE(context.actions.candidates.size(), end / kTinyBytes);
+    reassembler.accept(kBob, end, now);
+  }
+  EXPECT_EQ(reassembler.memory(), 0U);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

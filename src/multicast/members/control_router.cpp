@@ -1,0 +1,145 @@
+#include "multicast/members/control_router.h"
+
+#include <sodium.h>
+
+#include "multicast/members/hubs.h"
+#include "multicast/wire/fields.h"
+
+namespace tallyrun::multicast {
+
+void ControlRouter::on_group() {
+  addresses_.resize(context_.peers.size());
+  for (Address& address : addresses_) address.key.reset();
+}
+
+// A path counts as direct for five heartbeats, though its far end may have restarted and lost the keys.
+bool ControlRouter::is_talking(const Peer& peer, Instant now) const {
+  return now - peer.heard < context_.timing.heartbeat + context_.timing.round_trip_max;
+}
+
+// A hub that has fallen silent may be back as none. If all wrote to it, it would have to dial them all.
+bool ControlRouter::writes_directly(const Peer& peer, Instant now) const {
+  if (context_.report.terms) return true;
+  const bool fell_silent = context_.is_direct(peer, now) && !is_talking(peer, now);
+  return peer.report.terms && context_.is_live(peer, now) && !fell_silent;
+}
+
+void ControlRouter::send(MemberId to, ControlMessage::Kind kind, ByteView body, bool urgent, Instant now) {
+  const Peer& peer = context_.peer(to);
+  const bool directly = writes_directly(peer, now);
+  if (directly) {
+    context_.send(to, ControlMessage{.kind = kind, .body = body});
+    hand_over(to);
+  }
+  if (directly && context_.is_direct(peer, now) && (is_small(context_) || is_talking(peer, now))) return;
+  if (const std::optional<MemberId> forwarder = forwarder_to(to, now)) {
+    context_.send(*forwarder, ControlMessage{kind, ControlMessage::Route::kToForwarder, urgent, to,
+                                             tag(context_.self(), to, kind, body), body});
+  }
+}
+
+bool ControlRouter::can_carry(MemberId forwarder, MemberId to, Instant now) const {
+  const Peer& peer = context_.peer(forwarder);
+  return forwarder != to && is_talking(peer, now) && context_.is_direct(peer, now);
+}
+
+// Among the neighbours. A new hub comes last, since it drops what is for a member that it has not met.
+std::optional<MemberId> ControlRouter::first_hub_from(std::size_t start, MemberId to, Instant now) const {
+  const std::vector<MemberId>& neighbours = context_.neighbours;
+  std::optional<MemberId> new_hub;
+  for (std::size_t i = 0; i < neighbours.size(); ++i) {
+    const Peer& peer = context_.peer(neighbours[(start + i) % neighbours.size()]);
+    if (!peer.report.terms || !can_carry(peer.id, to, now)) continue;
+    if (!peer.report.meeting) return peer.id;
+    if (!new_hub) new_hub = peer.id;
+  }
+  return new_hub;
+}
+
+// Whoever last brought a control message from there, for a hub, or if the addressee does not hear us. Else a
+// member's nearest hub, or anyone who can.
+std::optional<MemberId> ControlRouter::forwarder_to(MemberId to, Instant now) {
+  const std::vector<MemberId>& neighbours = context_.neighbours;
+  if (neighbours.empty()) return std::nullopt;
+  const bool is_hub = context_.report.terms.has_value();
+  // Now and then another way, so that no single forwarder can keep two members apart for ever.
+  const bool usual = !context_.random.chance(is_hub ? 0.2 : 0.05);
+  const Peer& addressee = context_.peer(to);
+  const bool is_heard = addressee.hears_us && context_.is_live(addressee, now);
+  const std::optional<MemberId> known = addresses_[index_of(to)].forwarder;
+  const bool trusts_known = is_hub ? usual : !is_heard && context_.random.chance(0.5);
+  if (known && trusts_known && (is_hub || context_.peer(*known).report.terms) && can_carry(*known, to, now))
+    return known;
+  if (!is_hub && (usual || context_.random.chance(0.5))) {
+    if (const std::optional<MemberId> nearest = first_hub_from(0, to, now)) return nearest;
+  }
+  const std::size_t drawn = context_.random.below(neighbours.size());
+  // Two hubs that are cut off from each other may have only a member in common that is none.
+  const bool tries_anyone = is_hub && !usual && !context_.is_live(addressee, now);
+  if (const std::optional<MemberId> hub = first_hub_from(drawn, to, now); hub && !tries_anyone) return hub;
+  return is_hub && can_carry(neighbours[drawn], to, now) ? std::optional{neighbours[drawn]} : std::nullopt;
+}
+
+std::uint64_t ControlRouter::tag(MemberId author, MemberId addressee, ControlMessage::Kind kind,
+                                 ByteView body) {
+  const MemberId other = author == context_.self() ? addressee : author;
+  std::optional<PairKey>& key = addresses_[index_of(other)].key;
+  if (!key) key = context_.group.pair_key(other);
+
+  Bytes covered;
+  covered.reserve(body.size() + 8);
+  Writer out{covered};
+  write(out, author);
+  out.fixed(static_cast<std::uint8_t>(kind));
+  out.bytes(body);
+  std::array<std::uint8_t, crypto_shorthash_BYTES> hash{};
+  crypto_shorthash(hash.data(), covered.data(), covered.size(), key->data());
+  return std::bit_cast<std::uint64_t>(hash);
+}
+
+std::optional<ControlRouter::Delivery> ControlRouter::on_message(MemberId from, const ControlMessage& message,
+                                                                 Instant now) {
+  if (message.route == ControlMessage::Route::kDirect) return Delivery{from, message.kind, message.body};
+  if (!context_.knows(message.far_end) || message.far_end == context_.self()) return std::nullopt;
+  if (message.route == ControlMessage::Route::kToForwarder) {
+    carry(from, message, now);
+    return std::nullopt;
+  }
+  if (message.tag != tag(message.far_end, context_.self(), message.kind, message.body)) return std::nullopt;
+  addresses_[index_of(message.far_end)].forwarder = from;
+  return Delivery{message.far_end, message.kind, message.body};
+}
+
+void ControlRouter::carry(MemberId author, const ControlMessage& message, Instant now) {
+  constexpr std::size_t kHeaderBytes = 18;
+  const MemberId to = message.far_end;
+  const std::size_t size = message.body.size() + kHeaderBytes;
+  if (size > context_.settings.datagram_bytes || now - context_.peer(to).heard > context_.timing.liveness())
+    return;
+  if (!context_.grants_favour(context_.peer(author), size, now)) return;
+
+  Address& address = addresses_[index_of(to)];
+  if (address.held_bytes + size > context_.settings.datagram_bytes) hand_over(to);
+  address.held.push_back(
+      {ControlMessage{message.kind, ControlMessage::Route::kFromForwarder, false, author, message.tag},
+       Bytes(message.body.begin(), message.body.end())});
+  address.held_bytes += size;
+  if (is_small(context_)) return hand_over(to);
+  if (message.urgent) urgent_.add(to);
+}
+
+void ControlRouter::hand_over(MemberId to) {
+  Address& address = addresses_[index_of(to)];
+  for (Held& held : address.held) {
+    held.message.body = held.body;
+    context_.send(to, held.message);
+  }
+  address.held.clear();
+  address.held_bytes = 0;
+}
+
+void ControlRouter::poll(Instant now) {
+  for (const MemberId to : urgent_.take_due(context_.timing, now)) hand_over(to);
+}
+
+}  // namespace tallyrun::multicast

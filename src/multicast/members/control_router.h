@@ -1,0 +1,58 @@
+// Gets heartbeats and one-off messages to any member: directly if datagrams pass, or else through a
+// forwarder.
+//
+// In a large network most pairs never exchange keys. A member hands the control messages for all the others
+// to its nearest hub, which bundles them by addressee with those of its other members.
+#pragma once
+
+#include "multicast/members/urgent_queue.h"
+#include "multicast/state/context.h"
+
+namespace tallyrun::multicast {
+
+class ControlRouter {
+ public:
+  struct Delivery {
+    MemberId author{};
+    ControlMessage::Kind kind{};
+    ByteView body;
+  };
+
+  explicit ControlRouter(Context& context) : context_{context} {}
+  void on_group();
+
+  // Whether control messages to this peer are at least tried directly.
+  bool writes_directly(const Peer& peer, Instant now) const;
+  void send(MemberId to, ControlMessage::Kind kind, ByteView body, bool urgent, Instant now);
+  // Nothing, if the control message is for someone else or is not authentic.
+  std::optional<Delivery> on_message(MemberId from, const ControlMessage& message, Instant now);
+
+  void poll(Instant now);
+  Instant next_deadline() const { return urgent_.next_deadline(); }
+
+ private:
+  struct Held {
+    ControlMessage message;
+    Bytes body;
+  };
+  struct Address {
+    std::optional<PairKey> key;
+    std::optional<MemberId> forwarder;  // who last brought us a message from there
+    std::vector<Held> held;             // that we carry there for others
+    std::size_t held_bytes = 0;
+  };
+
+  bool is_talking(const Peer& peer, Instant now) const;
+  bool can_carry(MemberId forwarder, MemberId to, Instant now) const;
+  std::optional<MemberId> first_hub_from(std::size_t start, MemberId to, Instant now) const;
+  std::optional<MemberId> forwarder_to(MemberId to, Instant now);
+  std::uint64_t tag(MemberId author, MemberId addressee, ControlMessage::Kind kind, ByteView body);
+  void carry(MemberId author, const ControlMessage& message, Instant now);
+  void hand_over(MemberId to);
+
+  Context& context_;
+  std::vector<Address> addresses_;
+  UrgentQueue urgent_;
+};
+
+}  // namespace tallyrun::multicast

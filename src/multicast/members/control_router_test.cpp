@@ -1,0 +1,160 @@
+#include "multicast/members/control_router.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+const Bytes kText = block_of(100);
+
+struct Member {
+  Member(std::size_t members, MemberId self) : context{members, self} { router.on_group(); }
+
+  TestContext context;
+  ControlRouter router{context};
+};
+
+// Ann and Carol reach each other only through Bob.
+struct Forwarder {
+  explicit Forwarder(std::size_t members = 4)
+      : ann{members, kAnn}, bob{members, kBob}, carol{members, kCarol} {
+    ann.context.meet(kBob, kStart);
+    bob.context.meet(kCarol, kStart);
+  }
+
+  void hand_to_bob(bool urgent = false) {
+    ann.router.send(kCarol, ControlMessage::Kind::kOneOff, kText, urgent, kStart);
+    EXPECT_FALSE(bob.router.on_message(kAnn, ann.context.take<ControlMessage>(kBob).at(0), kStart));
+  }
+  ControlMessage carried() {
+    hand_to_bob();
+    return bob.context.take<ControlMessage>(kCarol).at(0);
+  }
+
+  Member ann, bob, carol;
+};
+
+TEST(ControlRouter, UsesNoForwarderWhereDatagramsPass) {
+  Forwarder network;
+  network.ann.context.meet(kCarol, kStart);
+  network.ann.router.send(kCarol, ControlMessage::Kind::kOneOff, kText, false, kStart);
+  EXPECT_EQ(network.ann.context.take<ControlMessage>(kCarol).at(0).route, ControlMessage::Route::kDirect);
+  EXPECT_TRUE(network.ann.context.outbox.empty());
+}
+
+TEST(Forwarder, DeliversInTheAuthorsName) {
+  Forwarder network;
+  const auto delivery = network.carol.router.on_message(kBob, network.carried(), kStart);
+  ASSERT_TRUE(delivery);
+  EXPECT_EQ(delivery->author, kAnn);
+  EXPECT_EQ(delivery->kind, ControlMessage::Kind::kOneOff);
+  EXPECT_EQ(copy_of(delivery->body), kText);
+}
+
+TEST(Forwarder, NeedNotBeAHubIfTheAuthorIsOneAndReachesNoOther) {
+  Forwarder network{200};
+  network.ann.context.report.terms.emplace();
+  network.ann.context.peer(kBob).report.terms.reset();
+  network.ann.router.send(kCarol, ControlMessage::Kind::kOneOff, kText, false, kStart);
+  EXPECT_EQ(network.ann.context.take<ControlMessage>(kBob).size(), 1);
+}
+
+TEST(Forwarder, IsNowAndThenNoHubIfTheHubsBringNoAnswer) {
+  Forwarder network{200};
+  network.ann.context.report.terms.emplace();
+  network.ann.context.meet(kDave, kStart);
+  network.ann.context.peer(kDave).report.terms.reset();
+  for (int message = 0; message < 100; ++message)
+    network.ann.router.send(kCarol, ControlMessage::Kind::kOneOff, kText, false, kStart);
+  const std::size_t by_dave = network.ann.context.take<ControlMessage>(kDave).size();
+  EXPECT_GT(by_dave, 0);
+  EXPECT_LT(by_dave, 25);
+}
+
+// Or it would not find that it is stranded, and never come to talk with that very forwarder.
+TEST(Forwarder, MustBeAHubIfTheAuthorIsNone) {
+  Forwarder network;
+  ASSERT_TRUE(network.carol.router.on_message(kBob, network.carried(), kStart));
+  network.carol.context.meet(kBob, kStart);
+  network.carol.context.peer(kBob).report.terms.reset();
+  for (int message = 0; message < 10; ++message)
+    network.carol.router.send(kAnn, ControlMessage::Kind::kOneOff, kText, false, kStart);
+  EXPECT_TRUE(network.carol.context.outbox.empty());
+}
+
+TEST(Forwarder, IsANewHubOnlyIfThereIsNoOther) {
+  Forwarder network{200};
+  network.ann.context.peer(kBob).report.meeting = true;
+  network.hand_to_bob();
+  network.ann.context.meet(kDave, kStart, 200ms);
+  for (int message = 0; message < 10; ++message)
+    network.ann.router.send(kCarol, ControlMessage::Kind::kOneOff, kText, false, kStart);
+  EXPECT_EQ(network.ann.context.take<ControlMessage>(kDave).size(), 10);
+}
+
+TEST(Forwarder, CannotAlterTheText) {
+  Forwarder network;
+  ControlMessage message = network.carried();
+  for (std::size_t at = 0; at < kText.size(); ++at) {
+    Bytes altered = kText;
+    altered[at] ^= 1;
+    message.body = altered;
+    EXPECT_FALSE(network.carol.router.on_message(kBob, message, kStart));
+  }
+}
+
+TEST(Forwarder, CannotAlterTheKindOrTheAuthor) {
+  Forwarder network;
+  const ControlMessage message = network.carried();
+  ControlMessage as_heartbeat = message, as_daves = message;
+  as_heartbeat.kind = ControlMessage::Kind::kHeartbeat;
+  as_daves.far_end = kDave;
+  EXPECT_FALSE(network.carol.router.on_message(kBob, as_heartbeat, kStart));
+  EXPECT_FALSE(network.carol.router.on_message(kBob, as_daves, kStart));
+}
+
+TEST(Forwarder, CannotDeliverToAnotherOrBackToTheAuthor) {
+  Forwarder network;
+  ControlMessage message = network.carried();
+  EXPECT_FALSE(Member(4, kDave).router.on_message(kBob, message, kStart));
+  message.far_end = kCarol;
+  EXPECT_FALSE(network.ann.router.on_message(kBob, message, kStart));
+}
+
+TEST(Forwarder, InALargeNetworkHoldsNoMoreThanADatagramForAnAddressee) {
+  Forwarder network{200};
+  for (int message = 0; message < 12; ++message) network.hand_to_bob();
+  EXPECT_TRUE(network.bob.context.outbox.empty());
+  network.hand_to_bob();
+  EXPECT_EQ(network.bob.context.take<ControlMessage>(kCarol).size(), 12);
+}
+
+TEST(Forwarder, InALargeNetworkHandsOverWhatIsUrgentAtOnceAndBundlesWhatFollows) {
+  Forwarder network{200};
+  network.bob.context.timing.heartbeat = 5s;
+  network.hand_to_bob(/*urgent=*/true);
+  network.bob.router.poll(kStart);
+  EXPECT_EQ(network.bob.context.take<ControlMessage>(kCarol).size(), 1);
+  EXPECT_EQ(network.bob.router.next_deadline(), kNever);
+
+  for (int message = 0; message < 3; ++message) {
+    network.hand_to_bob(/*urgent=*/true);
+    network.bob.router.poll(kStart);
+  }
+  EXPECT_EQ(network.bob.router.next_deadline(), kStart + 60ms);
+  network.bob.router.poll(kStart + 60ms);
+  EXPECT_EQ(network.bob.context.take<ControlMessage>(kCarol).size(), 3);
+}
+
+TEST(ControlRouter, WritesToAHubThatHasFallenSilentOnlyThroughAnother) {
+  Member ann{200, kAnn};
+  const Instant now = kStart + 3 * ann.context.timing.heartbeat;
+  ann.context.meet(kCarol, kStart);
+  ann.context.meet(kBob, now);
+  ann.router.send(kCarol, ControlMessage::Kind::kOneOff, kText, false, now);
+  EXPECT_TRUE(ann.context.take<ControlMessage>(kCarol).empty());
+  EXPECT_EQ(ann.context.take<ControlMessage>(kBob).size(), 1);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

@@ -1,0 +1,34 @@
+#include "multicast/members/urgent_queue.h"
+
+#include <gtest/gtest.h>
+
+namespace tallyrun::multicast {
+namespace {
+
+const Instant kStart{1h};
+const Timing kTiming{.heartbeat = 5s};
+
+TEST(UrgentQueue, AThousandLeaveInBatchesWithinHalfASecond) {
+  UrgentQueue hurried;
+  for (std::size_t index = 0; index < 2000; ++index) hurried.add(member_at(index % 1000));
+  std::size_t served = 0;
+  for (Instant now = kStart; now < kStart + 500ms; now += 10ms) {
+    const std::size_t batch = hurried.take_due(kTiming, now).size();
+    EXPECT_LE(batch, (now - kStart) % 60ms == 0s ? UrgentQueue::kBatchMax : 0);
+    served += batch;
+  }
+  EXPECT_EQ(served, 1000);
+  EXPECT_EQ(hurried.next_deadline(), kNever);
+}
+
+TEST(UrgentQueue, OneThatWasServedInItsTurnIsNotServedAgain) {
+  UrgentQueue hurried;
+  hurried.add(member_at(1));
+  hurried.add(member_at(2));
+  EXPECT_TRUE(hurried.remove(member_at(1)));
+  EXPECT_FALSE(hurried.remove(member_at(1)));
+  EXPECT_EQ(hurried.take_due(kTiming, kStart), std::vector{member_at(2)});
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

@@ -1,0 +1,133 @@
+#include "multicast/origin/send_window.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// A relay that keeps talking but never finishes is left to the receivers' repair.
+constexpr int kRoundTripsToForget = 12;
+
+}  // namespace
+
+void SendWindow::on_handed(Piece piece, Instant now) {
+  if (!timed_) timed_ = {next_, now};
+  bytes_open_ += piece.bytes.size();
+  open_.push_back({std::move(piece), now});
+  ++next_;
+}
+
+void SendWindow::close(Range sequences, Returned* returned) {
+  sequences = sequences.within({first_open(), next_});
+  for (SequenceNumber sequence = sequences.begin; sequence < sequences.end; ++sequence) {
+    Handed& handed = open_[sequence - first_open()];
+    Piece piece = std::exchange(handed.piece, {});
+    bytes_open_ -= piece.bytes.size();
+    if (handed.copied) bytes_copied_ -= piece.bytes.size();
+    if (returned != nullptr && !handed.copied && !piece.bytes.empty()) returned->push_back(std::move(piece));
+  }
+  while (!open_.empty() && open_.front().piece.bytes.empty()) open_.pop_front();
+}
+
+Duration SendWindow::answer_time(const Peer& relay, const Timing& timing) const {
+  const Duration round_trip = relay.path.round_trip();
+  return std::clamp(answer_time_ - timing.receipt_interval(), round_trip,
+                    round_trip + 2 * timing.round_trip_max);
+}
+
+void SendWindow::on_receipt(const RelayReceipt& receipt, const Timing& timing, Returned& returned,
+                            Instant now) {
+  if (receipt.seen_end > next_) return;  // meant for an earlier run
+  if (timed_ && receipt.seen_end > timed_->first) {
+    const Duration waited = std::min(now - timed_->second, 3 * timing.round_trip_max);
+    answer_time_ = std::max(waited, answer_time_ - (answer_time_ - waited) / 8);
+    timed_.reset();
+  }
+  answered_ = now;
+  seen_end_ = std::max(seen_end_, receipt.seen_end);
+  for (const Range sequences : receipt.missing) {
+    return_done(sequences, returned);
+    close(sequences, &returned);
+  }
+  keep_done(receipt.done_end, now);
+}
+
+void SendWindow::keep_done(SequenceNumber end, Instant now) {
+  for (SequenceNumber sequence = first_open(); sequence < std::min(end, next_); ++sequence) {
+    const Handed& handed = open_[sequence - first_open()];
+    if (handed.copied || handed.piece.bytes.empty()) continue;
+    bytes_done_ += handed.piece.bytes.size();
+    done_.push_back({sequence, handed.piece, now});
+  }
+  close({0, end}, nullptr);
+}
+
+void SendWindow::return_done(Range sequences, Returned& returned) {
+  const auto is_before = [&](const Done& done) { return done.sequence < sequences.begin; };
+  for (auto done = std::partition_point(done_.begin(), done_.end(), is_before);
+       done != done_.end() && done->sequence < sequences.end; ++done) {
+    bytes_done_ -= done->piece.bytes.size();
+    if (!done->piece.bytes.empty()) returned.push_back(std::exchange(done->piece, {}));
+  }
+}
+
+void SendWindow::forget_done(Instant before) {
+  for (; !done_.empty() && done_.front().at < before; done_.pop_front())
+    bytes_done_ -= done_.front().piece.bytes.size();
+}
+
+Instant SendWindow::unseen_due(const Peer& relay, const Timing& timing) const {
+  const SequenceNumber unseen = std::max(seen_end_, first_open());
+  if (unseen == next_) return kNever;
+  return open_[unseen - first_open()].at + answer_time(relay, timing) + timing.stall() +
+         timing.grace(relay.report.lateness);
+}
+
+Instant SendWindow::silence_due(const Peer& relay, const Timing& timing) const {
+  if (open_.empty()) return kNever;
+  return std::max(relay.heard, open_.front().at + answer_time(relay, timing)) + timing.stall() +
+         timing.grace(relay.report.lateness);
+}
+
+Instant SendWindow::check_due(const Peer& relay, const Timing& timing) const {
+  if (open_.empty()) return kNever;
+  return std::min({unseen_due(relay, timing), silence_due(relay, timing),
+                   open_.front().at + kRoundTripsToForget * timing.round_trip_max});
+}
+
+// From the bare round trip: the answer time stays long for a while after any hiccup.
+Instant SendWindow::hedge_due(const Peer& relay, const Timing& timing) const {
+  if (open_.empty() || hedged_end_ == next_) return kNever;
+  return std::max(relay.heard, open_.front().at + relay.path.round_trip()) + timing.hedge() +
+         timing.grace(relay.report.lateness);
+}
+
+void SendWindow::hedge(Returned& copies, Instant now) {
+  for (SequenceNumber sequence = std::max(hedged_end_, first_open()); sequence < next_; ++sequence) {
+    Handed& handed = open_[sequence - first_open()];
+    // Copies of copies would multiply where every relay is late.
+    handed.copied = !handed.piece.bytes.empty() && handed.piece.relays_tried == 1;
+    if (!handed.copied) continue;
+    copies.push_back(handed.piece);
+    bytes_copied_ += handed.piece.bytes.size();
+  }
+  hedged_end_ = next_;
+  suspected_ = now;
+}
+
+bool SendWindow::check(const Peer& relay, const Timing& timing, Returned& returned, Instant now) {
+  if (now >= silence_due(relay, timing)) {
+    close({0, next_}, &returned);
+    suspected_ = now;
+    return true;
+  }
+  if (now >= unseen_due(relay, timing)) {
+    close({seen_end_, next_}, &returned);
+    seen_end_ = next_;
+    suspected_ = now;
+  }
+  while (!open_.empty() && now >= open_.front().at + kRoundTripsToForget * timing.round_trip_max) {
+    close({0, first_open() + 1}, nullptr);
+  }
+  return false;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,71 @@
+#include "multicast/repair/refetcher.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kRunningMax = 16;
+
+}  // namespace
+
+void Refetcher::add(MemberId origin, Range range) {
+  cancel(origin, range);
+  waiting_.push_back({origin, range, Gaps{}});
+}
+
+void Refetcher::cancel(MemberId origin, Range range) {
+  for (std::list<Job>* jobs : {&running_, &waiting_}) {
+    jobs->remove_if([&](const Job& job) { return job.origin == origin && job.range == range; });
+  }
+}
+
+void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
+  running_.remove_if([&](Job& job) {
+    if (job.origin != chunk.origin) return false;
+    job.gaps.fill(chunk.range(), [&](const Gap& gap) {
+      if (gap.asked != from) return false;
+      std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset],
+                  gap.range.size());
+      job.bytes_fetched += gap.range.size();
+      job.progressed = job.source.useful_at = now;
+      return true;
+    });
+    if (!job.gaps.empty()) return false;
+    context_.actions.refetched.push_back({job.origin, job.range.begin, Slice::adopt(std::move(job.bytes))});
+    return true;
+  });
+}
+
+bool Refetcher::poll(Instant now) {
+  if (waiting_.empty()) return false;
+  running_.remove_if([&](const Job& job) {
+    const bool stuck = now - job.progressed > 3 * context_.timing.liveness();
+    if (stuck) waiting_.push_back({job.origin, job.range, Gaps{}});
+    return stuck;
+  });
+  bool started = false;
+  while (!waiting_.empty() && running_.size() < kRunningMax &&
+         waiting_.front().range.size() <= context_.allowance_left()) {
+    running_.splice(running_.end(), waiting_, waiting_.begin());
+    Job& job = running_.back();
+    job.gaps = Gaps{job.range.begin};
+    job.gaps.extend(job.range.end, now);
+    job.bytes.resize(job.range.size());
+    job.progressed = now;
+    started = true;
+  }
+  return started;
+}
+
+std::uint64_t Refetcher::bytes_fetched(MemberId origin, Range range) const {
+  const auto job = std::find_if(running_.begin(), running_.end(),
+                                [&](const Job& it) { return it.origin == origin && it.range == range; });
+  return job == running_.end() ? 0 : job->bytes_fetched;
+}
+
+std::size_t Refetcher::memory() const {
+  std::size_t bytes = 0;
+  for (const Job& job : running_) bytes += job.bytes.size();
+  return bytes;
+}
+
+}  // namespace tallyrun::multicast

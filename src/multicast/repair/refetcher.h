@@ -1,0 +1,41 @@
+// Fetches ranges again that a store has lost, a few at a time, from members who vouch for them.
+#pragma once
+
+#include <list>
+
+#include "multicast/assembly/gaps.h"
+#include "multicast/repair/holders.h"
+#include "multicast/state/context.h"
+
+namespace tallyrun::multicast {
+
+class Refetcher {
+ public:
+  struct Job {
+    MemberId origin{};
+    Range range;
+    Gaps gaps;
+    Bytes bytes;
+    Instant progressed;
+    VerifiedSource source;
+    std::uint64_t bytes_fetched = 0;
+  };
+
+  explicit Refetcher(Context& context) : context_{context} {}
+
+  void add(MemberId origin, Range range);
+  void cancel(MemberId origin, Range range);
+  void on_chunk(MemberId from, const Chunk& chunk, Instant now);
+  // Starts waiting jobs, and sends those that nobody can serve to the back of the line. True if any started.
+  bool poll(Instant now);
+
+  std::list<Job>& running() { return running_; }
+  std::uint64_t bytes_fetched(MemberId origin, Range range) const;
+  std::size_t memory() const;
+
+ private:
+  Context& context_;
+  std::list<Job> running_, waiting_;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,75 @@
+#include "multicast/uplink.h"
+
+#include "multicast/repair/holders.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// How late a wake-up may be without leaving the link idle. Making up for it queues as much in the link.
+constexpr Duration kCredit = 4ms;
+
+}  // namespace
+
+void Uplink::poll(Rate rate, Instant now) {
+  const Duration credit = kCredit + context_.timing.uplink_slack;
+  pacer_.set_rate(rate, credit, now);
+  repair_share_.set_rate(rate * kRepairShare, credit, now);
+  control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
+  send_control(now);
+  while (pacer_.debt(now) <= 0 && send_data(now)) continue;
+}
+
+void Uplink::send_control(Instant now) {
+  for (auto& [to, train] : context_.outbox) {
+    if (!context_.knows(to)) continue;
+    const double bytes = send({to, train.finish()}, context_.counters.control_bytes_sent, now);
+    // Control may take only half of the rate from data, or too low an estimate would never be corrected.
+    if (control_share_.debt(now) <= 0) {
+      control_share_.charge(bytes, now);
+    } else {
+      pacer_.charge(-bytes, now);
+    }
+  }
+  context_.outbox.clear();
+}
+
+bool Uplink::send_data(Instant now) {
+  Counters& counters = context_.counters;
+  const bool repairs_waiting = repairs_.has_train();
+  if (!repairs_waiting || repair_share_.debt(now) > 0) {
+    // A burst of our own takes turns with chunks that have waited long.
+    const bool yield = std::exchange(sent_first_hop_, false) && relay_.is_overdue(now);
+    if (std::optional<Train> train = yield ? std::nullopt : dispatcher_.next_train(now)) {
+      send(std::move(*train), counters.first_hop_bytes_sent, now);
+      sent_first_hop_ = true;
+      return true;
+    }
+    if (std::optional<Train> train = relay_.next_train(now)) {
+      send(std::move(*train), counters.fan_out_bytes_sent, now);
+      return true;
+    }
+  }
+  if (!repairs_waiting) return false;
+  const double bytes = send(repairs_.next_train(), counters.repair_bytes_sent, now);
+  if (repair_share_.debt(now) <= 0) repair_share_.charge(bytes, now);
+  return true;
+}
+
+double Uplink::send(Train train, std::uint64_t& counter, Instant now) {
+  const Settings& settings = context_.settings;
+  const std::size_t datagrams =
+      (train.datagrams.size() + settings.datagram_bytes - 1) / settings.datagram_bytes;
+  const std::size_t bytes = train.datagrams.size() + datagrams * settings.datagram_overhead;
+  counter += bytes;
+  pacer_.charge(static_cast<double>(bytes), now);
+  if (context_.knows(train.to)) context_.actions.trains.push_back(std::move(train));
+  return static_cast<double>(bytes);
+}
+
+Instant Uplink::next_deadline() const {
+  if (!context_.outbox.empty()) return kLongAgo;
+  const Instant work = relay_.has_train() || repairs_.has_train() ? kLongAgo : dispatcher_.train_due();
+  return work == kNever ? kNever : std::max(work, pacer_.clear_at() + 1us);
+}
+
+}  // namespace tallyrun::multicast

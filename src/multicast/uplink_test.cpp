@@ -1,0 +1,50 @@
+#include "multicast/uplink.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Rate kRate{100'000};
+constexpr Duration kSpan = 10s;
+
+// What Ann fans out of an endless queue, as a part of her uplink, beside control messages of `control` in
+// all.
+double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
+  TestContext context{2, kAnn};
+  context.timing.uplink_slack = slack;
+  context.meet(kBob, kStart);
+  const Plan plan;
+  Relay relay{context};
+  Dispatcher dispatcher{context, plan, relay};
+  const Reassembler reassembler{context};
+  RepairServer repairs{context, reassembler};
+  Uplink uplink{context, dispatcher, relay, repairs};
+  relay.on_plan(kRate, true, kStart);
+  relay.add_own(0, Slice::adopt(Bytes(2'000'000)), kStart);
+
+  const Bytes body(static_cast<std::size_t>(control.bytes_in(step)));
+  for (Instant now = kStart; now < kStart + kSpan; now += step) {
+    if (!body.empty()) context.send(kBob, ControlMessage{.body = body});
+    uplink.poll(kRate, now);
+  }
+  return static_cast<double>(context.counters.fan_out_bytes_sent) / kRate.bytes_in(kSpan);
+}
+
+TEST(Uplink, GivesDataWhatControlLeaves) {
+  EXPECT_NEAR(share_of_data(Rate{}), 1, 0.02);
+  EXPECT_LT(share_of_data(kRate / 4), 0.75);
+}
+
+// A hub that carries everybody's heartbeats, and underrates its uplink, would otherwise never learn better.
+TEST(Uplink, KeepsAboutHalfForDataHoweverMuchControlThereIs) {
+  EXPECT_NEAR(share_of_data(kRate * 2), 0.5, 0.05);
+}
+
+TEST(Uplink, MakesUpForLatePollsAsFarAsItsSlackGoes) {
+  EXPECT_LT(share_of_data(Rate{}, 12ms), 0.9);
+  EXPECT_NEAR(share_of_data(Rate{}, 12ms, 8ms), 1, 0.02);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast

@@ -1,0 +1,76 @@
+#include "multicast/wire/report.h"
+
+#include "multicast/wire/fields.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::array kRates{&Report::uplink, &Report::uplink_used, &Report::downlink, &Report::downlink_used,
+                            &Report::output, &Report::intake,      &Report::demand};
+// From bit 1 up; bit 0 says that relay terms follow.
+constexpr std::array kFlags{
+    &Report::catching_up,        &Report::muted,           &Report::gathering,   &Report::sees_loss,
+    &Report::downlink_congested, &Report::sees_heavy_loss, &Report::respreading, &Report::flooded,
+    &Report::stranded,           &Report::meeting};
+constexpr std::uint64_t kAwaitsSerial = 1 << 13;
+constexpr double kPressureScale = 1e4;
+
+void write(Writer& out, const RelayTerms& terms) {
+  multicast::write(out, terms.capacity);
+  multicast::write(out, terms.spare);
+  write_quantity(out, terms.pressure * kPressureScale);
+  multicast::write(out, terms.price);
+  multicast::write(out, terms.queue);
+}
+
+RelayTerms read_terms(Reader& in) {
+  return {{read_rate(in), read_rate(in), read_quantity(in) / kPressureScale, read_duration(in)},
+          read_duration(in)};
+}
+
+}  // namespace
+
+Bytes encode(const Heartbeat& heartbeat) {
+  const Report& report = heartbeat.report;
+  Bytes bytes;
+  bytes.reserve(64 + heartbeat.note.size());
+  Writer out{bytes};
+  out.fixed(heartbeat.run);
+  out.varint(heartbeat.serial);
+  out.fixed(heartbeat.echo);
+  std::uint64_t flags = report.terms ? 1 : 0;
+  for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
+  out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
+  if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
+  for (const auto rate : kRates) write(out, report.*rate);
+  out.varint(report.stream_end);
+  write(out, report.round_trip_farthest);
+  write(out, report.lateness);
+  if (report.terms) write(out, *report.terms);
+  write(out, heartbeat.planned);
+  out.varint(heartbeat.held_end);
+  out.bytes(heartbeat.note);
+  return bytes;
+}
+
+std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
+  Reader in{bytes};
+  Heartbeat heartbeat{in.fixed<std::uint32_t>(), in.varint()};
+  heartbeat.echo = in.fixed<std::uint32_t>();
+  Report& report = heartbeat.report;
+  const std::uint64_t flags = in.varint();
+  if ((flags & kAwaitsSerial) != 0) heartbeat.serial_awaited = in.varint();
+  for (std::size_t i = 0; i < kFlags.size(); ++i) report.*kFlags[i] = (flags & 2U << i) != 0;
+  for (const auto rate : kRates) report.*rate = std::min(read_rate(in), kUnlimited);
+  report.stream_end = in.varint(kOffsetMax);
+  report.round_trip_farthest = read_duration(in);
+  report.lateness = read_duration(in);
+  if ((flags & 1) != 0) report.terms = read_terms(in);
+  heartbeat.planned = read_rate(in);
+  heartbeat.held_end = in.varint(kOffsetMax);
+  heartbeat.note = in.bytes(in.left());
+  if (!in.ok()) return std::nullopt;
+  return heartbeat;
+}
+
+}  // namespace tallyrun::multicast

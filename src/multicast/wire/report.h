@@ -1,0 +1,53 @@
+// What each member tells each other member, every heartbeat.
+#pragma once
+
+#include <optional>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "plan/relay_shares.h"
+
+namespace tallyrun::multicast {
+
+// On what terms a member relays.
+struct RelayTerms : plan::Seller {
+  Duration queue{};
+};
+
+struct Report {
+  // Whole IP packets, for people to read.
+  Rate uplink, uplink_used, downlink, downlink_used;
+  // Stream bytes, for the plan: what it can send, what it can take in, and what its clients offer.
+  Rate output, intake, demand;
+  Offset stream_end = 0;  // the end of its last block that is wholly on its way
+  Duration round_trip_farthest{};
+  Duration lateness{};              // how long a datagram may wait in its host
+  std::optional<RelayTerms> terms;  // only from hubs
+
+  bool catching_up = false;
+  bool muted = false;        // too far behind to keep live chunks; it fetches all that it needs
+  bool gathering = false;    // has published nothing in this run, and may lack part of its own stream
+  bool respreading = false;  // what members lack of its stream is coming through the relays again
+  bool flooded = false;      // its downlink has just collapsed, and it would rather be told than sent
+  bool stranded = false;     // talks with no majority, or is a hub with no path to the others
+  bool meeting = false;      // a new hub, which has no keys yet for some members
+  bool sees_loss = false;
+  bool downlink_congested = false;
+  bool sees_heavy_loss = false;  // so much that word of a lost datagram is too often lost as well
+};
+
+struct Heartbeat {
+  std::uint32_t run = 0;  // drawn anew at each start
+  std::uint64_t serial = 0;
+  Report report;
+  Rate planned;         // how much of its stream the author plans to relay through the addressee
+  Offset held_end = 0;  // how much it holds of the addressee's stream
+  ByteView note;
+  std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
+  std::uint32_t echo = 0;            // see ReplayGuard
+};
+
+Bytes encode(const Heartbeat& heartbeat);
+std::optional<Heartbeat> decode_heartbeat(ByteView bytes);
+
+}  // namespace tallyrun::multicast
