@@ -22,7 +22,7 @@ absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Option
   identity.set_member_name(self->name);
   identity.set_payload_bytes_max(options.payload_bytes_max);
   for (const ledger::Producer& producer : self->producers) {
-    if (producer.revoked) continue;
+    if (producer.revoked_in) continue;
     v1::Identity::Producer& added = *identity.add_producers();
     added.set_id(static_cast<std::uint32_t>(producer.id));
     added.set_name(producer.name);

@@ -204,7 +204,7 @@ TEST(RemovedHolder, DoesNotHaltAStreamThroughAMemberWhoseRosterIsLate) {
   // Its letters are lost, since they are longer than any heartbeat.
   for (std::uint8_t id = 1; id < 30; ++id) {
     next.members[0].producers.push_back(
-        {ledger::ProducerId{id}, "p" + std::to_string(id), test_key(id, 9).public_key()});
+        {ledger::ProducerId{id}, "p" + std::to_string(id), test_key(id, 9).public_key(), 2});
   }
   network.passes = [](std::size_t, std::size_t, ByteView datagram) { return datagram.size() < 800; };
   network.roster = network.enact(next);

@@ -26,7 +26,7 @@ class RosterChange : public testing::Test {
 TEST_F(RosterChange, SpreadsInManyLettersAlsoToAMemberThatWasAwayAndIsStored) {
   for (std::uint8_t id = 1; id < 250; ++id) {
     next.members[0].producers.push_back(
-        {ledger::ProducerId{id}, "p" + std::to_string(id), test_key(id, 9).public_key()});
+        {ledger::ProducerId{id}, "p" + std::to_string(id), test_key(id, 9).public_key(), 2});
   }
   network.kill(2);
   apply_at(0, {1});
@@ -94,7 +94,7 @@ TEST_F(RosterChange, BlocksOfAnOldAndANewKeyAreBothAccepted) {
 
 TEST_F(RosterChange, ARevokedProducerStillGetsItsOldReceipts) {
   const ledger::Receipt receipt = network.save(0, 1, "a");
-  next.members[0].producers[0].revoked = true;
+  next.members[0].producers[0].revoked_in = 2;
   apply_at(1, {0});
   EXPECT_EQ(network.refusal(0, network.batch(0, 2, "b")), custody::Reason::kUnknownProducer);
   EXPECT_EQ(network.save(0, 1, "a"), receipt);

@@ -48,6 +48,8 @@ std::optional<std::string> flaw_of(const Member& member) {
   if (member.keys.empty()) return "needs a key";
   if (!ids_rise(member.producers)) return "needs a different id for each producer, in rising order";
   for (const Producer& producer : member.producers) {
+    if (!producer.may_sign_under(producer.added_in) || producer.added_in == 0)
+      return "needs producers that are added in version 1 or later, and revoked only after that";
     if (!is_plain(producer.name, "-_.", 64)) {
       return "needs producers' names of at most 64 letters, digits, '-', '_' or '.'";
     }
@@ -66,6 +68,36 @@ absl::Status check_history(const Roster& present, const Roster& next) {
                       "back it needs a new id",
                       member.name, index_of(member.id)));
     }
+  }
+  return absl::OkStatus();
+}
+
+// What an entry says about the versions up to `version`.
+auto past_of(const Producer* producer, std::uint64_t version) {
+  using Past = std::tuple<PublicKey, std::uint64_t, std::uint64_t>;
+  if (producer == nullptr || producer->added_in > version) return Past{};
+  return Past{producer->key, producer->added_in,
+              std::min(producer->revoked_in.value_or(UINT64_MAX), version + 1)};
+}
+
+// Otherwise members would judge one block differently, depending on which roster they have.
+absl::Status check_producers(const Member& present, const Member& next, std::uint64_t version) {
+  for (const Member* listing : {&present, &next}) {
+    for (const Producer& producer : listing->producers) {
+      if (past_of(present.find(producer.id), version) == past_of(next.find(producer.id), version)) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("producer {} of \"{}\" must keep its key and its past; add or revoke one only in a "
+                      "version above {}",
+                      static_cast<std::uint32_t>(producer.id), present.name, version));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_producers(const Roster& present, const Roster& next) {
+  for (const auto* list : {&present.members, &present.former_members}) {
+    for (const Member& member : *list)
+      TALLYRUN_TRY(check_producers(member, *next.find_present_or_former(member.id), present.version));
   }
   return absl::OkStatus();
 }
@@ -185,7 +217,8 @@ absl::Status check_successor(const Roster& present, const Roster& next) {
         fmt::format("the roster has version {}; it needs one above {}", next.version, present.version));
   }
   TALLYRUN_TRY(check(next));
-  return check_history(present, next);
+  TALLYRUN_TRY(check_history(present, next));
+  return check_producers(present, next);
 }
 
 }  // namespace tallyrun::ledger

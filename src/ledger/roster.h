@@ -11,12 +11,18 @@
 
 namespace tallyrun::ledger {
 
+// A block names the roster version under which its batches are judged. So a producer stays listed for ever,
+// with the versions under which it may sign, and every later roster judges that block alike.
 struct Producer {
   ProducerId id{};
   std::string name;
   PublicKey key{};
-  bool revoked = false;  // may submit no more; listed so that its old batches stay verifiable
+  std::uint64_t added_in = 1;               // the first version under which it may sign
+  std::optional<std::uint64_t> revoked_in;  // the first under which it may not
 
+  bool may_sign_under(std::uint64_t version) const {
+    return added_in <= version && version < revoked_in.value_or(UINT64_MAX);
+  }
   bool operator==(const Producer&) const = default;
 };
 
@@ -99,7 +105,7 @@ absl::Status check_contents(const Roster& roster);
 // The contents, and the signature by the roster's own operator key.
 absl::Status check(const Roster& roster);
 // Whether `next` may replace `present`: it passes check, has the same network and operator, is newer,
-// and neither forgets a member nor brings a former one back.
+// neither forgets a member nor brings a former one back, and leaves the producers' past as it is.
 absl::Status check_successor(const Roster& present, const Roster& next);
 
 // The canonical form, for the wire and the disk. Parsing includes check.

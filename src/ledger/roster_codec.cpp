@@ -2,7 +2,7 @@
 //   roster   = "TRR1" network:16 version operator_key:32 floor_bytes_per_second retention_ms
 //              members former bounds* sig:64
 //   members  = count (id name address weight:f64 leaving count key:32* count producer*)*
-//   producer = id name key:32 revoked
+//   producer = id name key:32 added_in (0 | revoked_in)
 //   bounds   = member_id count (retired_key:32 last_height)* (0 | 1 tip trimmed)
 #include <cmath>
 
@@ -27,7 +27,8 @@ void write_members(Writer& writer, const std::vector<Member>& members) {
       writer.varint(static_cast<std::uint32_t>(producer.id));
       writer.sized_bytes(as_bytes(producer.name));
       writer.bytes(producer.key);
-      writer.varint(producer.revoked);
+      writer.varint(producer.added_in);
+      writer.varint(producer.revoked_in.value_or(0));
     }
   }
 }
@@ -52,7 +53,8 @@ std::vector<Member> read_members(Reader& reader) {
       producer.id = static_cast<ProducerId>(reader.varint(UINT32_MAX));
       producer.name = as_text(reader.sized_bytes());
       producer.key = read_key(reader);
-      producer.revoked = reader.varint(1) == 1;
+      producer.added_in = reader.varint(INT64_MAX);
+      if (const std::uint64_t version = reader.varint(INT64_MAX)) producer.revoked_in = version;
     }
   }
   return members;

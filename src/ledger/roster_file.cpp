@@ -38,7 +38,8 @@ std::string to_toml(const Member& member, std::string_view heading) {
     text += fmt::format("\n[[{}.producer]]\nid = {}\n", heading, static_cast<std::uint32_t>(producer.id));
     if (!producer.name.empty()) text += fmt::format("name = {}\n", in_quotes(producer.name));
     text += fmt::format("key = \"{}\"\n", to_hex(producer.key));
-    if (producer.revoked) text += "revoked = true\n";
+    if (producer.added_in != 1) text += fmt::format("added_in = {}\n", producer.added_in);
+    if (producer.revoked_in) text += fmt::format("revoked_in = {}\n", *producer.revoked_in);
   }
   for (const RetiredKey& retired : member.retired_keys) {
     text += fmt::format("\n[[{}.retired_key]]\nkey = \"{}\"\nlast_height = {}\n", heading,
@@ -63,11 +64,13 @@ StreamEnd read_end(const toml::table& table, absl::Status& status) {
 }
 
 Producer read_producer(const toml::table& table, absl::Status& status) {
-  TomlFields fields{table, {"id", "name", "key", "revoked"}, status};
+  TomlFields fields{table, {"id", "name", "key", "added_in", "revoked_in"}, status};
   return {.id = static_cast<ProducerId>(fields.integer("id", UINT32_MAX)),
           .name = fields.has("name") ? fields.text("name") : "",
           .key = fields.hex<PublicKey>("key"),
-          .revoked = fields.has("revoked") && fields.flag("revoked")};
+          .added_in = fields.has("added_in") ? fields.integer("added_in", INT64_MAX) : 1,
+          .revoked_in = fields.has("revoked_in") ? std::optional{fields.integer("revoked_in", INT64_MAX)}
+                                                 : std::nullopt};
 }
 
 Member read_member(const toml::table& table, absl::Status& status) {

@@ -38,7 +38,7 @@ TEST(Roster, SurvivesBothFormsWithEveryField) {
   roster.retention = 1500ms;
   roster.members[0].weight = 0.1;
   roster.members[0].keys.push_back(key_for("older"));
-  roster.members[1].producers.push_back({ProducerId{0}, "", key_for("revoked"), true});
+  roster.members[1].producers.push_back({ProducerId{0}, "", key_for("revoked"), 2, 3});
   roster.former_members.push_back(roster.members.back());
   roster.members.pop_back();
   roster.sign(kOperator);
@@ -107,6 +107,29 @@ TEST(Roster, KeepsEveryIdTakenAndNoMemberComesBack) {
   EXPECT_TRUE(succeeds(three, two));
   EXPECT_FALSE(succeeds(two, three));
   EXPECT_FALSE(succeeds(two, roster_of(2)));
+}
+
+TEST(Roster, ChangesNothingAboutWhoCouldSignUnderEarlierVersions) {
+  Roster present = roster_of(1);
+  present.version = 5;
+  present.members[0].producers = {{ProducerId{0}, "", key_for("good")},
+                                  {ProducerId{1}, "", key_for("bad"), 2, 4}};
+  present.sign(kOperator);
+  const auto succeeds = [&](auto edit) {
+    Roster next = present;
+    edit(next.members[0].producers);
+    next.version = 7;
+    next.sign(kOperator);
+    return check_successor(present, next).ok();
+  };
+  using Producers = std::vector<Producer>;
+  EXPECT_TRUE(succeeds([](Producers& all) { all[0].revoked_in = 6; }));
+  EXPECT_TRUE(succeeds([](Producers& all) { all.push_back({ProducerId{2}, "", key_for("new"), 6}); }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all[0].revoked_in = 5; }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all.push_back({ProducerId{2}, "", key_for("new"), 5}); }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all[0].key = key_for("new"); }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all[1].revoked_in.reset(); }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all.pop_back(); }));
 }
 
 TEST(RosterFile, RefusesAnIdAfterWhichThereIsNoNext) {

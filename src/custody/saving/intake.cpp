@@ -61,7 +61,7 @@ const ledger::Producer* Intake::producer_of(const ledger::Batch& batch) const {
 
 bool Intake::may_submit(const ledger::Batch& batch) const {
   const ledger::Producer* producer = producer_of(batch);
-  return producer != nullptr && !producer->revoked;
+  return producer != nullptr && producer->may_sign_under(context_.roster->version);
 }
 
 // One batch of any size fits.
