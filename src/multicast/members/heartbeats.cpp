@@ -7,8 +7,12 @@ namespace {
 
 // A period's heartbeats leave in this many batches: no burst, and few wake-ups.
 constexpr std::size_t kBatchesPerPeriod = 20;
-constexpr std::uint64_t kSerialMax = UINT64_MAX - UINT32_MAX;
 constexpr std::size_t kRunsRemembered = 4;
+
+// Serials wrap around, as in RFC 1982, so that no false one is too high to be passed.
+bool is_after(std::uint64_t serial, std::uint64_t other) {
+  return static_cast<std::int64_t>(serial - other) > 0;
+}
 
 }  // namespace
 
@@ -41,15 +45,21 @@ void Heartbeats::hurry_all() {
   for (const Group::Member& member : context_.group.members) hurry(member.id);
 }
 
+std::optional<std::uint64_t> Heartbeats::Correspondent::serial_heard_in(std::uint32_t wanted) const {
+  if (run == wanted) return serial_heard;
+  const auto left = std::ranges::find(runs_before, wanted, &RunLeft::run);
+  return left == runs_before.end() ? std::nullopt : std::optional{left->serial_heard};
+}
+
 // Runs have no order, and a forwarder may bring a heartbeat late, or again. So while a peer is heard from, a
 // run that it has left stays left, unless it speaks to us itself and its successor never has.
 bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const {
   const Correspondent& known = correspondents_[index_of(author.id)];
-  if (known.run == heartbeat.run) return heartbeat.serial <= known.serial_heard;
-  const auto left = std::find_if(known.runs_before.begin(), known.runs_before.end(),
-                                 [&](const RunLeft& past) { return past.run == heartbeat.run; });
-  if (left == known.runs_before.end()) return false;
-  if (!direct && heartbeat.serial <= left->serial_heard) return true;
+  const std::optional<std::uint64_t> heard = known.serial_heard_in(heartbeat.run);
+  if (!heard) return false;
+  const bool is_old = !is_after(heartbeat.serial, *heard);
+  if (known.run == heartbeat.run) return is_old;
+  if (!direct && is_old) return true;
   return context_.is_live(author, now) && (!direct || known.heard_directly);
 }
 
@@ -72,10 +82,13 @@ bool Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool 
   Peer& peer = context_.peer(author);
   // One false serial must not silence a member for the rest of its run. Since an old heartbeat may never
   // count, it is the author that skips ahead.
-  if (heartbeat.serial_awaited < kSerialMax)
-    known.serial_sent = std::max(known.serial_sent, heartbeat.serial_awaited);
-  known.is_behind = is_stale(peer, heartbeat, direct, now);
-  if (known.is_behind) return false;
+  if (heartbeat.serial_awaited != 0 && is_after(heartbeat.serial_awaited, known.serial_sent))
+    known.serial_sent = heartbeat.serial_awaited;
+  if (is_stale(peer, heartbeat, direct, now)) {
+    known.serial_awaited = *known.serial_heard_in(heartbeat.run);
+    return false;
+  }
+  known.serial_awaited = 0;
   if (known.run != heartbeat.run) on_new_run(peer, heartbeat);
   known.heard_directly |= direct;
   known.serial_heard = heartbeat.serial;
@@ -115,7 +128,7 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   const Peer& peer = context_.peer(to);
   Heartbeat heartbeat{
       .run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = known.note};
-  if (known.is_behind && !context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_heard;
+  if (!context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_awaited;
   compose_(peer, heartbeat, now);
   router_.send(to, ControlMessage::Kind::kHeartbeat, encode(heartbeat), urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.

@@ -39,8 +39,12 @@ class Heartbeats {
     std::optional<std::uint32_t> run;
     std::uint64_t serial_heard = 0;
     bool heard_directly = false;  // in this run
-    bool is_behind = false;       // its last heartbeat was stale
+    // If its last heartbeat was stale: the last serial that counted in the run of that heartbeat.
+    std::uint64_t serial_awaited = 0;
     std::vector<RunLeft> runs_before;
+
+    // Nothing, if that run is new to us.
+    std::optional<std::uint64_t> serial_heard_in(std::uint32_t wanted) const;
   };
 
   bool is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const;

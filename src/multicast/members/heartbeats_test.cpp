@@ -38,6 +38,20 @@ TEST_F(HeartbeatsOfBob, StayOldAfterAFalseSerialButBobIsToldWhatToSkip) {
   EXPECT_EQ(next_to_bob().serial_awaited, 0);
 }
 
+// Once Bob was told the serial of the false run, and so stayed unheard for good.
+TEST_F(HeartbeatsOfBob, TellHimWhatToSkipInHisOwnRunAfterAFalseOne) {
+  EXPECT_TRUE(carried(1, 5000));
+  EXPECT_TRUE(carried(2, 7));
+  now += 1min;
+  EXPECT_FALSE(carried(1, 8));
+  EXPECT_TRUE(carried(1, next_to_bob().serial_awaited + 1));
+}
+
+TEST_F(HeartbeatsOfBob, CountAgainAfterTheHighestSerial) {
+  EXPECT_TRUE(direct(1, UINT64_MAX));
+  EXPECT_TRUE(direct(1, 6));
+}
+
 TEST_F(HeartbeatsOfBob, MakeOursSkipPastWhatHeAwaits) {
   EXPECT_TRUE(heartbeats.on_heartbeat(kBob, {.run = 1, .serial = 1, .serial_awaited = 5000}, true, now));
   EXPECT_GT(next_to_bob().serial, 5000);
