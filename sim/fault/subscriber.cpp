@@ -86,8 +86,10 @@ bool Subscriber::resume() {
     world_.trace.expect(
         (next >= least || excused) && next <= std::max(furthest_committed_[origin.id()], least),
         "a cursor is kept", "{} resumes {} at {}, after a commit of {}", home(), origin.id(), next, least);
+    // A later commit than the confirmed one may still be undone.
+    if (next < least) confirmed_.positions[origin.id()] = kept->of(origin.id());
   }
-  confirmed_ = cursor_ = *kept;
+  cursor_ = *kept;
   return true;
 }
 
