@@ -22,6 +22,7 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
                         block->header.height, origin);
     return nullptr;
   }
+  if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
   const Stream& stream = world_.chronicle.stream(entry->origin());
   const bool has_left = !world_.registry.is_member(member);  // and may have it from another who has
   world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
@@ -41,20 +42,20 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
                    header.first_sequence, header.next_sequence());
   const Machine& machine = world_.machine(origin);
   entry->sealed_at = world_.timeline.now();
-  entry->sealed_in_run = machine.run();
+  entry->sealed_in_run = entry->written_in_run = machine.run();
   for (const ledger::Member& member : machine.roster()->members) entry->audience.push_back(member.id);
   return entry;
 }
 
 void Oracle::on_sync(MemberId member, Entry& entry) {
-  // A backup may hold a block whose sync had failed. Opening the disk syncs it, but does not yet go on from
-  // it.
-  const bool is_exhumed =
-      entry.synced_by.empty() && entry.sealed_in_run != world_.machine(member).run() &&
-      world_.chronicle.stream(member).chain.size() >= entry.height() &&
-      world_.chronicle.stream(member).chain[entry.height() - 1]->sealed_at > entry.sealed_at;
   entry.synced_by.insert(member);
-  if (member == entry.origin() && !is_exhumed) adopt(entry);
+  if (member != entry.origin()) return;
+  // A backup may hold an unsynced block that was replaced since. Opening the disk syncs it, but does not yet
+  // go on from it.
+  const std::vector<Entry*>& chain = world_.chronicle.stream(member).chain;
+  const bool is_exhumed = entry.written_in_run != world_.machine(member).run() && !chain.empty() &&
+                          chain.back()->sealed_at > entry.sealed_at;
+  if (!is_exhumed) adopt(entry);
 }
 
 // Makes the chain lead to a block that its origin has synced.
