@@ -31,10 +31,10 @@ struct Entry {
 
   Moment sealed_at{};
   std::uint64_t sealed_in_run = 0;
-  std::uint64_t written_in_run = 0;  // the last in which its origin sealed or fetched it
-  std::vector<MemberId> audience;    // the origin's roster when it sealed it
-  std::set<MemberId> synced_by;      // at any time, whatever became of their disks
-  bool was_gone_at_start = false;    // nobody was sure to have it when its origin last settled
+  std::uint64_t written_in_run = 0;       // the last in which its origin sealed or fetched it
+  std::vector<MemberId> audience;         // the origin's roster when it sealed it
+  std::set<MemberId> synced_by;           // at any time, whatever became of their disks
+  std::optional<Moment> brought_back_at;  // to a peer, when no member was sure to have it
   bool acknowledged = false, forwarded = false, trimmed = false;
 
   MemberId origin() const { return block.header.origin; }

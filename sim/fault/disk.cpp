@@ -73,6 +73,14 @@ bool Disk::holds(const Entry& entry) {
   });
 }
 
+std::set<Entry*> Disk::blocks() {
+  std::set<Entry*> found;
+  for (const Copy& copy : copies_) {
+    if (is_intact(copy)) found.insert(copy.entry);
+  }
+  return found;
+}
+
 bool Disk::is_intact(const Copy& copy) {
   const auto file = files_.open(copy.path, store::Access::kRead);
   return file.ok() && is_in(**file, copy);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "ledger/block.h"
 #include "sim/fault/dice.h"
@@ -39,6 +40,8 @@ class Disk {
   absl::StatusOr<std::unique_ptr<store::File>> open(const std::string& path, store::Access access);
   // Whether the store certainly has this block, synced or not.
   bool holds(const Entry& entry);
+  // Those of which the bytes are there, whether or not the store will find them.
+  std::set<Entry*> blocks();
 
   void lose_power();
   Backup backup() const { return {files_.snapshot(), copies_}; }

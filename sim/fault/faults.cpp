@@ -61,12 +61,20 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
     note(member, fmt::format("has {} rewound", name_of(disks)), length);
     hold(member, length);
     replace(member, disks);
-    for (const auto& [disk, backup] : backups) disk->restore(backup);
+    for (const auto& [disk, backup] : backups) restore(member, *disk, backup);
     if (disks == Disks::kReplicas) return;
     world_.oracle.record(member).rewound_at = world_.timeline.now();
     world_.oracle.record(member).rewound_to = taken_at;
     world_.oracle.record(member).rewound_roster = roster;
   });
+}
+
+void Faults::restore(MemberId member, Disk& disk, const Disk::Backup& backup) {
+  const std::set<Entry*> before = disk.blocks();
+  disk.restore(backup);
+  for (Entry* entry : disk.blocks()) {
+    if (entry->origin() != member && !before.contains(entry)) world_.oracle.on_restored(member, *entry);
+  }
 }
 
 void Faults::damage(MemberId member, Disks disks) {

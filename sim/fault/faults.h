@@ -23,6 +23,8 @@ class Faults {
   void wipe(MemberId member, Disks disks, Duration length);
   // Takes a backup now, and after `age` stops the member and restores it.
   void rewind(MemberId member, Disks disks, Duration age, Duration length);
+  // Of a machine that is down.
+  void restore(MemberId member, Disk& disk, const Disk::Backup& backup);
   void damage(MemberId member, Disks disks);
   void fill(MemberId member, Disks disks, Duration length);
   // Until the operator restarts it, after `length`.

@@ -51,6 +51,8 @@ class Oracle {
 
   Entry* on_write(MemberId member, ByteView bytes);
   void on_sync(MemberId member, Entry& entry);
+  // A backup has put the block among the member's replicas again.
+  void on_restored(MemberId member, Entry& entry);
   void on_sent(const Datagram& datagram);
   // The living members that certainly have the block.
   std::vector<MemberId> holders_of(const Entry& entry);
@@ -82,6 +84,7 @@ class Oracle {
   Entry* on_sealed(MemberId origin, ledger::Block block);
   void adopt(Entry& entry);
   void abandon(const Entry& entry);
+  void bring_back(Entry& entry);
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);
   bool may_have_missed_rewind(MemberId member, Moment deed);

@@ -58,6 +58,22 @@ void Oracle::on_sync(MemberId member, Entry& entry) {
   if (!is_exhumed) adopt(entry);
 }
 
+void Oracle::on_restored(MemberId member, Entry& entry) {
+  std::vector<MemberId> holders = holders_of(entry);
+  std::erase(holders, member);
+  if (holders.empty() && world_.registry.is_member(member)) bring_back(entry);
+}
+
+// The stream has forked if the origin has replaced the block, and will if it has been answered without it.
+void Oracle::bring_back(Entry& entry) {
+  if (!was_harmed(entry)) return;
+  entry.brought_back_at = world_.timeline.now();
+  Stream& stream = world_.chronicle.stream(entry.origin());
+  if (stream.has(entry)) return;
+  stream.may_fork = true;
+  world_.trace.count("limit: a replaced block came back");
+}
+
 // Makes the chain lead to a block that its origin has synced.
 void Oracle::adopt(Entry& entry) {
   Stream& stream = world_.chronicle.stream(entry.origin());
@@ -102,15 +118,8 @@ bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
   const Record& own = record(origin);
   const auto was_waived = [&](MemberId holder) { return own.waived.contains(holder); };
   if (own.waived_at >= lost.sealed_at && std::all_of(holders.begin(), holders.end(), was_waived)) return true;
-  // A backup can bring back a block that its holder no longer had when it answered the origin.
-  const auto was_restored = [&](MemberId holder) {
-    return record(holder).rewound_at > world_.machine(origin).started_at();
-  };
-  if (lost.was_gone_at_start && !holders.empty() &&
-      std::all_of(holders.begin(), holders.end(), was_restored)) {
-    world_.trace.count("limit: a backup brought a lost block back");
-    return true;
-  }
+  // Its holder no longer had it when it answered the origin.
+  if (!holders.empty() && lost.brought_back_at > world_.machine(origin).started_at()) return true;
   if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;
   // One that has lost its promise may have taken the block from another since.
   const auto was_unheard = [&](MemberId holder) {

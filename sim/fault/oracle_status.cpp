@@ -41,8 +41,6 @@ void Oracle::on_fork_reported(MemberId member, std::string_view text) {
 
 // The text ends with the names of those who did not answer, or with the first few of them.
 void Oracle::on_settled(MemberId member, std::string_view text) {
-  for (Entry* entry : world_.chronicle.stream(member).chain)
-    entry->was_gone_at_start = !entry->trimmed && holders_of(*entry).empty();
   Record& own = record(member);
   own.unheard.clear();
   for (const ledger::Member& peer : world_.machine(member).roster()->members) {

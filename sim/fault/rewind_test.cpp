@@ -80,5 +80,26 @@ TEST(LongRewind, ForksLoudlyIfTheOperatorWaivesTheHolder) {
   expect_alarm_everywhere(world);
 }
 
+// Only the peer gets the origin's last batches. Then both lose their disks, and the stream goes on without
+// them.
+TEST(RestoredBackup, BringsALostBlockBackAndEveryMemberSaysSo) {
+  TestWorld world{plain_setup(3)};
+  world.faults.partition({kOrigin, kPeer}, 2s);
+  world.save(kOrigin, 2);
+  world.run_for(1500ms);
+  Disk& replicas = world.machine(kPeer).replicas();
+  const Disk::Backup backup = replicas.backup();
+  for (const MemberId member : {kOrigin, kPeer}) world.faults.wipe(member, Disks::kBoth, 1s);
+  world.save(kOrigin, 8, 8s);
+  world.run_for(8s);
+  world.settle();
+  ASSERT_TRUE(world.has_met("limit: saved batches lost with a disk"));
+  ASSERT_FALSE(world.chronicle.stream(kOrigin).may_fork);
+
+  world.faults.kill(kPeer, 100ms);
+  world.faults.restore(kPeer, replicas, backup);
+  expect_alarm_everywhere(world);
+}
+
 }  // namespace
 }  // namespace tallyrun::sim::fault
