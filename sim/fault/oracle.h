@@ -37,6 +37,7 @@ struct Record {
   std::set<MemberId> unheard;   // by its own word, when it last settled
   std::map<MemberId, Moment> unheard_at;  // the last time that it settled without each
   Duration lease_max{};
+  ledger::Incarnation incarnation = 0;  // in which it last settled
   custody::State state{};
   std::map<MemberId, Offset> trimmed_until;  // by origin
 };
@@ -84,6 +85,7 @@ class Oracle {
   Entry* on_sealed(MemberId origin, ledger::Block block);
   void adopt(Entry& entry);
   void abandon(const Entry& entry);
+  bool passes_for_new(const Entry& entry);
   void bring_back(Entry& entry);
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);

@@ -23,6 +23,7 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
     return nullptr;
   }
   if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
+  if (member != entry->origin() && passes_for_new(*entry)) bring_back(*entry);
   const Stream& stream = world_.chronicle.stream(entry->origin());
   const bool has_left = !world_.registry.is_member(member);  // and may have it from another who has
   world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
@@ -62,6 +63,15 @@ void Oracle::on_restored(MemberId member, Entry& entry) {
   std::vector<MemberId> holders = holders_of(entry);
   std::erase(holders, member);
   if (holders.empty() && world_.registry.is_member(member)) bring_back(entry);
+}
+
+// Once every member has lost its memory, an origin may draw a lower incarnation than it had before.
+bool Oracle::passes_for_new(const Entry& entry) {
+  const auto forgot = [&](MemberId member) {
+    return record(member).dead || record(member).forgot_at >= entry.sealed_at;
+  };
+  return entry.block.header.incarnation > record(entry.origin()).incarnation &&
+         std::ranges::all_of(audience_of(entry), forgot);
 }
 
 // The stream has forked if the origin has replaced the block, and will if it has been answered without it.
