@@ -143,6 +143,7 @@ void Machine::receive(const Datagram& datagram) {
   if (!process_ || process_->datagrams_waiting == kSocketDatagramsMax) return;
   // The transport has keys only for the members of its roster.
   if (!roster_->find(datagram.from)) return;
+  world_.oracle.on_received(datagram);
   ++process_->datagrams_waiting;
   perform(run_, [this, datagram, at = clock_.read(world_.timeline.now())](Instant now) {
     --process_->datagrams_waiting;

@@ -31,7 +31,7 @@ void Network::send(MemberId from, MemberId to, Slice bytes) {
   const auto left =
       uplinks_[index_of(from)].pass(timeline_.now(), site.uplink.time_for(packet_bytes(bytes)), site.buffer);
   if (!left || !is_open(from, to) || dice_.chance(weather_.loss)) return;
-  const Datagram datagram{from, to, std::move(bytes)};
+  const Datagram datagram{.from = from, .to = to, .bytes = std::move(bytes), .sent_at = timeline_.now()};
   cross(datagram, counter, *left, false);
   if (dice_.chance(weather_.duplication)) cross(datagram, counter, *left, true);
 }

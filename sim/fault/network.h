@@ -27,6 +27,7 @@ struct Datagram {
   MemberId from{}, to{};
   Slice bytes;
   int missed = 0;  // as in Arrival
+  Moment sent_at{};
 };
 
 class Network {

@@ -79,6 +79,7 @@ class Oracle {
   // oracle_status.cpp: what operators are told.
 
   void inspect(Machine& machine);
+  void on_received(const Datagram& datagram);
   void on_notice(MemberId member, const custody::Notice& notice);
 
  private:
@@ -96,11 +97,13 @@ class Oracle {
   bool has_held(MemberId member, const Entry& entry);
   void on_settled(MemberId member, std::string_view text);
   void on_fork_reported(MemberId member, std::string_view text);
+  bool has_just_outlasted_its_disk(const ledger::Signature& signature);
   void check_trim(MemberId trimmer, Entry& entry);
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
 
   World& world_;
   std::map<MemberId, Record> records_;
+  std::vector<Datagram> late_;  // their senders' disks came to harm while they were on their way
 };
 
 }  // namespace tallyrun::sim::fault

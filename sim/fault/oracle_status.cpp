@@ -15,8 +15,21 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }
 
-// A recording can outlast every disk that held a block. An alarm is true if it sets such a block, whose
-// signature has just been played back to that member, against one with which its origin replaced it.
+void Oracle::on_received(const Datagram& datagram) {
+  const Record& sender = record(datagram.from);
+  if (std::max(sender.harmed_at, sender.replicas_harmed_at) >= datagram.sent_at) late_.push_back(datagram);
+}
+
+// A datagram straggles for up to five seconds, and as long again once a third member has passed it on.
+bool Oracle::has_just_outlasted_its_disk(const ledger::Signature& signature) {
+  return std::ranges::any_of(late_, [&](const Datagram& datagram) {
+    return world_.timeline.now() - datagram.sent_at < 11s &&
+           as_text(datagram.bytes.view()).find(as_text(signature)) != std::string_view::npos;
+  });
+}
+
+// A recording or a late letter can outlast every disk that held a block. An alarm is true if it sets such a
+// block, whose signature has just come that way, against one with which its origin replaced it.
 void Oracle::on_fork_reported(MemberId member, std::string_view text) {
   const auto name = [](const Entry& entry) {
     return fmt::format("block {} of incarnation {}", entry.height(), entry.block.header.incarnation);
@@ -32,9 +45,11 @@ void Oracle::on_fork_reported(MemberId member, std::string_view text) {
                                             name(*held), name(lost)));
       };
       if (std::none_of(stream.chain.begin(), stream.chain.end(), is_set_against)) continue;
-      if (!world_.saboteur.has_just_replayed(lost.block.signature, member)) continue;
+      const ledger::Signature& signature = lost.block.signature;
+      if (!world_.saboteur.has_just_replayed(signature, member) && !has_just_outlasted_its_disk(signature))
+        continue;
       stream.may_fork = true;
-      world_.trace.count("limit: a recording brought a lost block back");
+      world_.trace.count("limit: the seal of a replaced block came back");
     }
   }
 }
