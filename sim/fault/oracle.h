@@ -87,6 +87,7 @@ class Oracle {
   void adopt(Entry& entry);
   void abandon(const Entry& entry);
   bool passes_for_new(const Entry& entry);
+  bool passes_for_adopted(MemberId member, const Entry& entry);
   void bring_back(Entry& entry);
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);

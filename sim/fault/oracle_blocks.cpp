@@ -23,7 +23,8 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
     return nullptr;
   }
   if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
-  if (member != entry->origin() && passes_for_new(*entry)) bring_back(*entry);
+  if (member != entry->origin() && (passes_for_new(*entry) || passes_for_adopted(member, *entry)))
+    bring_back(*entry);
   const Stream& stream = world_.chronicle.stream(entry->origin());
   const bool has_left = !world_.registry.is_member(member);  // and may have it from another who has
   world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
@@ -72,6 +73,18 @@ bool Oracle::passes_for_new(const Entry& entry) {
   };
   return entry.block.header.incarnation > record(entry.origin()).incarnation &&
          std::ranges::all_of(audience_of(entry), forgot);
+}
+
+// A start says only how many bytes it adopts. So once the origin has started again after replacing a block, a
+// member that lacks the true one cannot tell it from the old one in a hostile member's recording.
+bool Oracle::passes_for_adopted(MemberId member, const Entry& entry) {
+  const Stream& stream = world_.chronicle.stream(entry.origin());
+  const auto is_adopted_in_its_place = [&](const Entry* other) {
+    return other->tip.offset >= entry.tip.offset &&
+           other->block.header.incarnation != record(entry.origin()).incarnation;
+  };
+  return !stream.has(entry) && std::ranges::any_of(stream.chain, is_adopted_in_its_place) &&
+         world_.saboteur.has_just_replayed(entry.block.signature, member);
 }
 
 // The stream has forked if the origin has replaced the block, and will if it has been answered without it.
