@@ -8,6 +8,8 @@ namespace {
 
 constexpr Rate kFirstGuess = Rate::megabits(10);
 constexpr Rate kRateMin = Rate::megabits(0.2);
+// After a queue has drained, we send at this part of the capacity.
+constexpr double kRestart = 0.99;
 // Growth per second right after a queue. It rises e-fold with each unit of `climbed_`.
 constexpr double kCreep = 0.004;
 constexpr double kClimbedMax = 6;
@@ -30,7 +32,7 @@ double part_arrived(double loss) {
 }  // namespace
 
 Capacity::Capacity(Rate hint)
-    : rate_{hint > Rate{} ? std::max(hint * Aim::kHighest, kRateMin) : kFirstGuess},
+    : rate_{hint > Rate{} ? std::max(hint * kRestart, kRateMin) : kFirstGuess},
       measured_{hint > Rate{} ? hint : kFirstGuess},
       climbed_{hint > Rate{} ? 0 : kClimbedMax} {}
 
@@ -70,13 +72,14 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   if (measured_ < drain_->capacity_before * 0.7) fell_at_ = now;
   watch_for_collapse(overload, now);
   cross_traffic_.on_overload(overload, is_first);
-  take_aim(overload, is_first, tuning, now);
+  // A collapse overflows any buffer, so its loss says nothing of the buffer's depth.
+  if (overload.loss > 0 && !drain_->is_collapse) overflowed_at_ = now;
 
   if (cross_traffic_.holds_queue()) {
-    rate_ = std::max(measured_ * Aim::kHighest, std::min(rate_ * 1.01, cross_traffic_.our_part()));
+    rate_ = std::max(measured_ * kRestart, std::min(rate_ * 1.01, cross_traffic_.our_part()));
   } else {
     const double drain = ratio(overload.stretch.queue, std::max<Duration>(3 * tuning.reaction, 300ms));
-    rate_ = measured_ * (aim_.part() - std::min(drain, kDrainMax));
+    rate_ = measured_ * (kRestart - std::min(drain, kDrainMax));
     if (!is_first && overload.loss == 0)
       cross_traffic_.on_yielded(scaled(now - congested_at_, 1 - rate_ / measured_));
   }
@@ -94,16 +97,6 @@ void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
   if (overflows && collapse_.overflowed < collapse_.noticed) collapse_.overflowed = now;
 }
 
-void Capacity::take_aim(const Overload& overload, bool is_first, const Tuning& tuning, Instant now) {
-  if (drain_->is_collapse) {
-    aim_.start_afresh();  // a collapse overflows any buffer, and says nothing of its depth
-  } else if (is_first) {
-    aim_.on_first(overload, rate_ / measured_, tuning, now);
-  } else {
-    aim_.on_further(overload, tuning, now);
-  }
-}
-
 Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant now) {
   const auto& [stretch, loss, choked] = overload;
   Rate carried = stretch.rate();
@@ -111,7 +104,7 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
 
   // Between samples with a short queue the link may have been idle, so they show only a lower bound.
   if (!choked && loss == 0 && stretch.queue < 2 * tuning.queue_tolerated)
-    carried = std::max(carried, std::min(measured_, rate_ / aim_.part()) * 0.998);
+    carried = std::max(carried, std::min(measured_, rate_ / kRestart) * 0.998);
 
   // Loss is counted on few paths, and a sample that happens to show none would undo the news of a collapse.
   if (now - collapse_.overflowed < 4 * tuning.reaction) carried = std::min(carried, measured_ * 1.03);
@@ -133,7 +126,7 @@ void Capacity::Drain::follow(const LinkSample& sample) {
 
 void Capacity::end_drain(const Tuning& tuning) {
   const bool was_real =
-      drain_->is_collapse || aim_.overflowed_at() >= drain_->since || cross_traffic_.holds_queue();
+      drain_->is_collapse || overflowed_at_ >= drain_->since || cross_traffic_.holds_queue();
   if (drain_->was_stall && !was_real) measured_ = std::max(measured_, drain_->capacity_before * kAfterStall);
   // A short stall makes the queue's rise look like a slower link. What came out while it fell did pass the
   // link.
@@ -141,7 +134,7 @@ void Capacity::end_drain(const Tuning& tuning) {
     measured_ = std::max(measured_, std::min(drain_->since_peak.rate(), drain_->capacity_before));
   // What was inferred from loss errs on the low side.
   if (tuning.bytes_include_lost && collapse_.overflowed >= drain_->since) climbed_ = kClimbedAfterFlood;
-  rate_ = measured_ * aim_.part();
+  rate_ = measured_ * kRestart;
   drain_.reset();
 }
 

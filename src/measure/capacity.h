@@ -5,7 +5,6 @@
 // queue forms, the faster we climb.
 #pragma once
 
-#include "measure/aim.h"
 #include "measure/cross_traffic.h"
 #include "measure/stall_watch.h"
 
@@ -25,7 +24,7 @@ class Capacity {
   // The capacity without the ripple of probing, for plans and for people.
   Rate steady() const;
   Instant congested_at() const { return congested_at_; }
-  Instant overflowed_at() const { return aim_.overflowed_at(); }
+  Instant overflowed_at() const { return overflowed_at_; }
 
   // A well-used link has lost much of its capacity, or a quiet one has been swamped, too fast for the usual
   // steering.
@@ -51,13 +50,11 @@ class Capacity {
   bool is_hiccup(const Overload& overload, const Tuning& tuning) const;
   void back_off(const Overload& overload, const Tuning& tuning, Instant now);
   void watch_for_collapse(const Overload& overload, Instant now);
-  void take_aim(const Overload& overload, bool is_first, const Tuning& tuning, Instant now);
   Rate read_off(const Overload& overload, const Tuning& tuning, Instant now);
   void end_drain(const Tuning& tuning);
   void climb(const LinkSample& sample, const Tuning& tuning, Instant now);
 
   OverloadDetector detector_;
-  Aim aim_;
   CrossTraffic cross_traffic_;
   StallWatch stall_watch_;
 
@@ -67,6 +64,7 @@ class Capacity {
   std::optional<Drain> drain_;
   Collapse collapse_;
   Instant congested_at_ = kLongAgo;
+  Instant overflowed_at_ = kLongAgo;
   Instant fell_at_ = kLongAgo;
 };
 

@@ -9,11 +9,8 @@ namespace {
 
 constexpr Rate kLink = Rate::megabits(100);
 constexpr Duration kStep = 30ms;
-constexpr Capacity::Tuning kTuning{.queue_tolerated = 8ms,
-                                   .reaction = 3 * kStep,
-                                   .use_to_climb = 0.8,
-                                   .overshoot = 0.01,
-                                   .bytes_include_lost = false};
+constexpr Capacity::Tuning kTuning{
+    .queue_tolerated = 8ms, .reaction = 3 * kStep, .use_to_climb = 0.8, .bytes_include_lost = false};
 
 // A link with a drop-tail buffer, fed at the rate that a Capacity chooses. Samples come two steps late.
 class Bottleneck {

@@ -22,7 +22,6 @@ struct LinkTuning {
   Duration queue_tolerated;
   Duration reaction;    // from a change of our rate until a sample shows its effect
   double use_to_climb;  // a link that is used less than this says nothing about a higher rate
-  double overshoot;     // how far above a sustainable rate a probe gets before its queue is seen
   bool bytes_include_lost;
 };
 

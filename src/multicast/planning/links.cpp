@@ -28,7 +28,6 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
           .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
           .use_to_climb = 0.8,
-          .overshoot = 0.01,
           .bytes_include_lost = true};
 }
 
@@ -37,7 +36,6 @@ measure::Capacity::Tuning Links::downlink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
           .reaction = context_.timing.heartbeat + context_.timing.round_trip_max,
           .use_to_climb = 0.65,
-          .overshoot = 0.035,
           .bytes_include_lost = false};
 }
 
