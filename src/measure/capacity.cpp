@@ -6,27 +6,45 @@
 namespace tallyrun::measure {
 namespace {
 
-constexpr Rate kFirstGuess = Rate::megabits(10);
-constexpr Rate kRateMin = Rate::megabits(0.2);
-// After a queue has drained, we send at this part of the capacity.
-constexpr double kRestart = 0.99;
-// Growth per second right after a queue. It rises e-fold with each unit of `climbed_`.
-constexpr double kCreep = 0.004;
-constexpr double kClimbedMax = 6;
-constexpr double kClimbedAfterFlood = 3.5;
-// Up to this far above the last measurement, a rate is only a probe.
-constexpr double kRipple = 1.08;
-// The most that we yield to drain a queue.
-constexpr double kDrainMax = 0.15;
-// A link that is used less than this is nearly idle.
-constexpr double kUseOfIdle = 0.25;
-// What passed for a stall may have hidden a real queue.
-constexpr double kAfterStall = 0.97;
-constexpr Duration kLimitMemory = 20s;
+constexpr Rate kFirstGuess = Rate::megabits(10);  // low enough for any member's link
+constexpr Rate kRateMin = Rate::megabits(0.2);    // still carries heartbeats and probes
 
-// Loss is counted in datagrams, and in a flood the small ones, which go first, fare better than the bytes.
+// Climbing. The rate grows by kCreep a second after a queue, and e times faster with each unit of `climbed_`.
+constexpr double kCreep = 0.004, kClimbedMax = 6;
+constexpr double kClimbedAfterFlood = 3.5;  // a reading taken during heavy loss is too low, so start briskly
+constexpr double kSecondsPerUnit = 0.45;    // and one reaction, so that a slow loop speeds up slowly
+constexpr double kStepSecondsMax = 0.5;     // of one sample: a long silence proves no more than a short one
+constexpr double kOvershootMax = 0.2, kDetectionSeconds = 0.1;  // the growth until a queue is seen
+constexpr double kRipple = 1.08;  // up to this far above the last reading, a rate is only a trial
+// For this long after a queue, the rate passes the reading only if kStrictness times less of it goes unused.
+constexpr Duration kLimitMemory = 20s;
+constexpr double kStrictness = 4;
+constexpr double kFallSuspect = 0.7;  // unless the reading fell below this part, which may have been an error
+
+// Draining. The queue should go within some reactions, but no faster than kDrainMax of the link allows.
+constexpr double kRestart = 0.99;  // the part of the capacity that is sent once it has gone
+constexpr double kDrainMax = 0.15;
+constexpr int kDrainReactions = 3;
+constexpr Duration kDrainTimeMin = 300ms;
+constexpr double kRegain = 1.01;  // growth with each sample, back to our half beside cross traffic
+
+// Reading the capacity off a queue.
+constexpr double kUseOfIdle = 0.25;   // a link that is used less is nearly idle
+constexpr int kHiccupQueues = 15;     // on such a link, up to this many tolerated queues are no overload
+constexpr double kFade = 0.998;       // what a short queue, which proves little, leaves of the old reading
+constexpr double kAfterStall = 0.97;  // not all of it: what passed for a stall may have hidden a real queue
+constexpr double kFallMax = 2, kFallMaxWithLoss = 8;  // in one reaction; a stall loses nothing
+// A collapse: a link shrinks to kShrunk, beyond what draining absorbs, or overflows from below kUseOfQuiet.
+constexpr double kShrunk = 0.78, kUseOfQuiet = 0.6;
+// For so many reactions after it overflowed, each reading is at most kRiseMax times the last.
+constexpr int kCautiousReactions = 4;
+constexpr double kRiseMax = 1.03;
+
+// The part of the bytes that arrived. Loss is counted in datagrams, and an overflowing queue drops the large
+// ones more often than the small ones, so heavy loss costs more bytes than it seems.
 double part_arrived(double loss) {
-  return std::pow(1 - std::clamp(loss, 0.0, 0.95), loss > OverloadDetector::kLossHeavy ? 1.5 : 1);
+  constexpr double kLossMax = 0.95, kBias = 1.5;
+  return std::pow(1 - std::clamp(loss, 0.0, kLossMax), loss > OverloadDetector::kLossHeavy ? kBias : 1);
 }
 
 }  // namespace
@@ -58,10 +76,11 @@ void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant
 
 bool Capacity::was_well_used() const { return detector_.use() > drain_->capacity_before * kUseOfIdle; }
 
-// On a nearly idle link a short delay is somebody's hiccup. Had the link shrunk that far, it would grow.
+// A short delay on a nearly idle link is a hiccup of some host. If the link had really shrunk to the little
+// that we send, the queue would keep growing.
 bool Capacity::is_hiccup(const Overload& overload, const Tuning& tuning) const {
   return overload.stretch.rate() < rate_ * kUseOfIdle && overload.loss == 0 &&
-         overload.stretch.queue < 15 * tuning.queue_tolerated;
+         overload.stretch.queue < kHiccupQueues * tuning.queue_tolerated;
 }
 
 void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant now) {
@@ -69,16 +88,17 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   if (is_first)
     drain_ = Drain{.since = now, .capacity_before = steady(), .since_peak = {0s, overload.stretch.queue}};
   measured_ = read_off(overload, tuning, now);
-  if (measured_ < drain_->capacity_before * 0.7) fell_at_ = now;
+  if (measured_ < drain_->capacity_before * kFallSuspect) fell_at_ = now;
   watch_for_collapse(overload, now);
   cross_traffic_.on_overload(overload, is_first);
   // A collapse overflows any buffer, so its loss says nothing of the buffer's depth.
   if (overload.loss > 0 && !drain_->is_collapse) overflowed_at_ = now;
 
   if (cross_traffic_.holds_queue()) {
-    rate_ = std::max(measured_ * kRestart, std::min(rate_ * 1.01, cross_traffic_.our_part()));
+    rate_ = std::max(measured_ * kRestart, std::min(rate_ * kRegain, cross_traffic_.our_part()));
   } else {
-    const double drain = ratio(overload.stretch.queue, std::max<Duration>(3 * tuning.reaction, 300ms));
+    const double drain =
+        ratio(overload.stretch.queue, std::max(kDrainReactions * tuning.reaction, kDrainTimeMin));
     rate_ = measured_ * (kRestart - std::min(drain, kDrainMax));
     if (!is_first && overload.loss == 0)
       cross_traffic_.on_yielded(scaled(now - congested_at_, 1 - rate_ / measured_));
@@ -89,9 +109,9 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
 
 void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
   const bool overflows = overload.loss > OverloadDetector::kLossHeavy;
-  const bool has_shrunk = measured_ <= drain_->capacity_before * 0.78;
+  const bool has_shrunk = measured_ <= drain_->capacity_before * kShrunk;
   const bool is_abrupt = has_shrunk ? was_well_used() && (overload.choked || overflows)
-                                    : overflows && detector_.use() < measured_ * 0.6;
+                                    : overflows && detector_.use() < measured_ * kUseOfQuiet;
   if (!is_abrupt) return;
   if (!std::exchange(drain_->is_collapse, true)) collapse_.noticed = now;
   if (overflows && collapse_.overflowed < collapse_.noticed) collapse_.overflowed = now;
@@ -104,15 +124,16 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
 
   // Between samples with a short queue the link may have been idle, so they show only a lower bound.
   if (!choked && loss == 0 && stretch.queue < 2 * tuning.queue_tolerated)
-    carried = std::max(carried, std::min(measured_, rate_ / kRestart) * 0.998);
+    carried = std::max(carried, std::min(measured_, rate_ / kRestart) * kFade);
 
   // Loss is counted on few paths, and a sample that happens to show none would undo the news of a collapse.
-  if (now - collapse_.overflowed < 4 * tuning.reaction) carried = std::min(carried, measured_ * 1.03);
+  if (now - collapse_.overflowed < kCautiousReactions * tuning.reaction)
+    carried = std::min(carried, measured_ * kRiseMax);
 
-  // Without heavy loss it may be a stall, and the estimate at most halves.
   const Rate from = choked && was_well_used() ? std::min(rate_, detector_.use()) : rate_;
   const Rate before = stall_watch_.rate_a_reaction_ago(from, tuning, now);
-  return std::max({carried, before / (loss > OverloadDetector::kLossHeavy ? 8 : 2), kRateMin});
+  return std::max(
+      {carried, before / (loss > OverloadDetector::kLossHeavy ? kFallMaxWithLoss : kFallMax), kRateMin});
 }
 
 void Capacity::Drain::follow(const LinkSample& sample) {
@@ -128,31 +149,27 @@ void Capacity::end_drain(const Tuning& tuning) {
   const bool was_real =
       drain_->is_collapse || overflowed_at_ >= drain_->since || cross_traffic_.holds_queue();
   if (drain_->was_stall && !was_real) measured_ = std::max(measured_, drain_->capacity_before * kAfterStall);
-  // A short stall makes the queue's rise look like a slower link. What came out while it fell did pass the
-  // link.
+  // During a short stall the link seems slower than it is. What left while the queue fell is a lower bound.
   if (!was_real && drain_->since_peak.span > 0s)
     measured_ = std::max(measured_, std::min(drain_->since_peak.rate(), drain_->capacity_before));
-  // What was inferred from loss errs on the low side.
   if (tuning.bytes_include_lost && collapse_.overflowed >= drain_->since) climbed_ = kClimbedAfterFlood;
   rate_ = measured_ * kRestart;
   drain_.reset();
 }
 
 void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now) {
-  // What random loss took was asked of the link too, or a lossy one would never seem used enough to climb.
+  // Bytes lost at random count as use, or a lossy link would never seem busy enough to climb.
   const Rate used = sample.rate() / (tuning.bytes_include_lost ? 1 : 1 - detector_.loss_ambient());
-  // Past a limit that was found only lately, the use must keep up closely. Or, while another link binds, the
-  // rate would climb unchecked, and later be taken up at one stroke. A steep fall may have been a mistake.
+  // While another link is the bottleneck, this rate could climb far above its own link unnoticed.
   const bool is_past_limit =
       rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
-  const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? 4 : 1);
+  const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? kStrictness : 1);
   if (used < rate_ * (1 - unused_max)) return;
 
-  const double seconds = std::min(to_seconds(sample.span), 0.5);
+  const double seconds = std::min(to_seconds(sample.span), kStepSecondsMax);
   const double reaction = to_seconds(tuning.reaction);
-  climbed_ = std::min(kClimbedMax, climbed_ + seconds / (0.45 + reaction));
-  // What we overshoot by is the growth during one reaction.
-  const double growth = std::min(kCreep * std::exp(climbed_), 0.2 / (reaction + 0.1));
+  climbed_ = std::min(kClimbedMax, climbed_ + seconds / (kSecondsPerUnit + reaction));
+  const double growth = std::min(kCreep * std::exp(climbed_), kOvershootMax / (reaction + kDetectionSeconds));
   rate_ = std::min(rate_ * (1 + growth * seconds), kUnlimited);
 }
 

@@ -27,25 +27,27 @@ class CoreCongestion {
   double part_to_send() const { return part_to_send_; }
 
  private:
-  static constexpr Duration kVerdictSpan = 240ms;  // just under a heartbeat, which may be all that is probed
+  static constexpr Duration kVerdictSpan = 240ms;  // most paths are probed only once a heartbeat
   static constexpr int kVerdictsToTrip = 4;
   static constexpr double kLostMin = 3;
   static constexpr double kLossTolerated = 0.04;
   // Some is always sent, or nothing would show that the path has recovered.
   static constexpr double kPartMin = 0.02;
+  static constexpr double kBackOff = 0.8;  // of what arrived, so that the path's queue drains
+  // Each good verdict in a row adds this to the growth, since a trial that fails makes some blocks late.
+  static constexpr double kGrowthStep = 0.001;
+  static constexpr int kGrowthStepsMax = 100;
 
-  // To a little less than what arrived.
   void yield() {
     good_verdicts_ = 0;
     if (++bad_verdicts_ < (congested() ? 1 : kVerdictsToTrip)) return;
     const double arrived = (received_ + 1) / (received_ + lost_ + 1);
-    part_to_send_ = std::max(kPartMin, part_to_send_ * arrived * 0.8);
+    part_to_send_ = std::max(kPartMin, part_to_send_ * arrived * kBackOff);
   }
-  // Slowly at first, since each probe that fails makes some blocks late.
   void recover() {
     bad_verdicts_ = 0;
-    good_verdicts_ = std::min(good_verdicts_ + 1, 100);
-    part_to_send_ = std::min(1.0, part_to_send_ * (1 + 0.001 * good_verdicts_));
+    good_verdicts_ = std::min(good_verdicts_ + 1, kGrowthStepsMax);
+    part_to_send_ = std::min(1.0, part_to_send_ * (1 + kGrowthStep * good_verdicts_));
   }
 
   double part_to_send_ = 1;

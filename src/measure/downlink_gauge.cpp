@@ -22,7 +22,10 @@ std::optional<LinkSample> DownlinkGauge::on_probe(MemberId from, Duration queue,
   LinkSample sample = sample_;
   sample.span = arrived - opened_.value_or(arrived);
   sample.datagrams_lost = std::max(sample.datagrams_lost, 0.0);
-  const auto lost_most = [&](const auto& sender) { return sender.second > sample.datagrams_lost * 0.8; };
+  constexpr double kNearlyAll = 0.8;
+  const auto lost_most = [&](const auto& sender) {
+    return sender.second > sample.datagrams_lost * kNearlyAll;
+  };
   sample.lost_on_one_path =
       senders > 1 && std::any_of(lost_by_sender_.begin(), lost_by_sender_.end(), lost_most);
   *this = {};

@@ -12,8 +12,8 @@ class Lateness {
  public:
   void add(Duration wait, Instant now) {
     if (now - opened_ >= kSpan) {
-      value_ =
-          worst_ > value_ ? std::min(worst_, value_ * 3 / 2 + kFirstStep) : value_ - value_ / kSpansToFade;
+      value_ = worst_ > value_ ? std::min(worst_, value_ + value_ / 2 + kFirstStep)
+                               : value_ - value_ / kSpansToFade;
       worst_ = {};
       opened_ = now;
     }

@@ -14,7 +14,11 @@ constexpr double kLossWithQueue = 0.02;
 constexpr double kDatagramsLostMin = 5;
 constexpr double kDatagramsPolicedMin = 25;
 constexpr Duration kUseMemory = 300ms;
-// Longer than a time slice, or than the queue that our own probing makes.
+constexpr double kAmbientStep = 0.02;  // so that the ambient loss is a mean of about fifty samples
+constexpr int kBusyDivisor = 3;        // a link is busy from this part of the tolerated queue on
+// A link is choked if it carries under this part of its former use, behind a queue that is longer than a time
+// slice, or than our own climbing makes it.
+constexpr double kUseOfChoking = 0.8;
 constexpr Duration kQueueOfChoking = 16ms;
 
 }  // namespace
@@ -22,7 +26,7 @@ constexpr Duration kQueueOfChoking = 16ms;
 void OverloadDetector::add(const LinkSample& sample, const LinkTuning& tuning) {
   samples_.push_back(sample);
   if (samples_.size() > kSamplesKept) samples_.pop_front();
-  const bool busy = sample.queue > tuning.queue_tolerated / 3;
+  const bool busy = sample.queue > tuning.queue_tolerated / kBusyDivisor;
   if (!busy) use_ += (sample.rate() - use_) * std::min(1.0, ratio(sample.span, kUseMemory));
   busy_samples_ = busy ? std::min(busy_samples_ + 1, samples_.size()) : 0;
 }
@@ -39,7 +43,7 @@ std::optional<Overload> OverloadDetector::standing_queue(Duration queue_least) c
 }
 
 bool OverloadDetector::is_choked(const LinkSample& sample) const {
-  return sample.queue > kQueueOfChoking && sample.rate() < use_ * 0.8;
+  return sample.queue > kQueueOfChoking && sample.rate() < use_ * kUseOfChoking;
 }
 
 std::optional<Overload> OverloadDetector::judge_policer() {
@@ -52,7 +56,8 @@ std::optional<Overload> OverloadDetector::judge_policer() {
 }
 
 void OverloadDetector::learn_ambient_loss() {
-  if (!is_busy()) loss_ambient_ += 0.02 * (std::min(samples_.back().loss(), kLossHeavy) - loss_ambient_);
+  if (!is_busy())
+    loss_ambient_ += kAmbientStep * (std::min(samples_.back().loss(), kLossHeavy) - loss_ambient_);
 }
 
 LinkSample OverloadDetector::newest(std::size_t count) const {

@@ -7,6 +7,11 @@ namespace {
 
 using std::chrono::microseconds;
 
+// Two clocks drift apart by at most one part in this many: twice the most that NTP slews one by.
+constexpr int kDriftDivisor = 1000;
+constexpr Duration kDriftSpanMax = 1s;  // that one echo may correct
+constexpr Duration kTimestampNoise = 500us;
+
 Tick tick_of(Instant time) {
   return static_cast<Tick>(std::chrono::duration_cast<microseconds>(time.time_since_epoch()).count());
 }
@@ -31,8 +36,7 @@ Duration Path::OneWay::queue(Tick sent, Tick arrived, Instant now) {
 }
 
 void Path::OneWay::bound(Duration queue_max, Instant now) {
-  // Twice the most that NTP slews a clock by.
-  const Duration drift_max = std::min<Duration>(now - std::exchange(bounded_at_, now), 1s) / 1000;
+  const Duration drift_max = std::min(now - std::exchange(bounded_at_, now), kDriftSpanMax) / kDriftDivisor;
   least_.raise_to(std::min(last_ - queue_max, least_.value() + drift_max));
 }
 
@@ -62,7 +66,7 @@ std::optional<ProbeResult> Path::on_echo(const Probe::Echo& echo, Tick replied, 
   round_trip_.add(std::max<Duration>(age - held, 1us), arrived);
   ProbeResult result{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
   // Drift cancels out of a round trip, and neither way has queued for longer than both together.
-  const Duration queues = std::max<Duration>(age - held - round_trip_.value(), 0s) + 500us;
+  const Duration queues = std::max<Duration>(age - held - round_trip_.value(), 0s) + kTimestampNoise;
   inbound_.bound(queues, arrived);
   outbound_.bound(queues, arrived);
   if (last_echo_) {

@@ -48,12 +48,14 @@ class Path {
 
   bool measured() const { return round_trip_.known(); }
   // The first echoes come while a node is starting, and at its busiest.
-  bool settled() const { return echoes_ > 3; }
+  bool settled() const { return echoes_ > kEchoesOfStart; }
   Duration round_trip() const { return measured() ? round_trip_.value() : 0s; }
   // When we sent the newest probe that the peer has echoed: both ways worked after that.
   Instant confirmed() const { return confirmed_; }
 
  private:
+  static constexpr std::uint64_t kEchoesOfStart = 3;
+
   class OneWay {
    public:
     Duration queue(Tick sent, Tick arrived, Instant now);

@@ -14,7 +14,7 @@ class StallWatch {
   bool has_vanished(Duration queue, const LinkTuning& tuning, Instant now) {
     const Duration fall = std::exchange(queue_last_, queue) - queue;
     const Duration elapsed = now - std::exchange(sampled_at_, now);
-    return fall > elapsed * 2 / 5 + tuning.queue_tolerated;
+    return fall > elapsed * kDrainPercentMax / 100 + tuning.queue_tolerated;
   }
 
   // A stall looks like a link of no capacity, so an estimate may fall only so far in each reaction. This is
@@ -28,6 +28,8 @@ class StallWatch {
   }
 
  private:
+  static constexpr int kDrainPercentMax = 40;  // of the time that passes: well above what we ever yield
+
   Duration queue_last_{};
   Instant sampled_at_ = kLongAgo;
   Rate marked_;

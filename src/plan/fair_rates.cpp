@@ -20,7 +20,8 @@ struct Bounds {
 
 Rate most_of(const Site& site) { return std::min(site.uplink, site.demand); }
 // A weight of zero gets what nobody else wants.
-double weight_of(const Site& site) { return std::max(site.weight, 1e-9); }
+constexpr double kWeightMin = 1e-9;
+double weight_of(const Site& site) { return std::max(site.weight, kWeightMin); }
 
 // Raises one level for all origins until their rates add up to `total`.
 std::vector<Rate> fill(std::span<const Bounds> origins, Rate total) {

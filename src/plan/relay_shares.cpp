@@ -9,16 +9,33 @@ namespace {
 constexpr std::size_t kRelaysMax = 20;
 // A relay that would get less of a stream is not worth its receipts.
 constexpr double kFractionMin = 0.012;
-// How much of a stream may lie elsewhere than it ideally would: the least, and what room adds at most.
-constexpr double kSlackMin = 0.012;
-constexpr double kSlackOfRoomMax = 0.06;
+constexpr double kFractionDropped = kFractionMin / 10;  // a share that is fading out ends here
+// How much of a stream may go through other relays than the ideal ones: the least, and what spare uplink
+// adds.
+constexpr double kSlackMin = 0.012, kSlackOfRoomMax = 0.06;
+// Origins begin to use their own uplinks at the first load, and use them fully after this much more.
+constexpr double kLoadForDirect = 0.5, kLoadRamp = 0.45;
 
 // Prices act through reports that are two or three rounds old; a full step would overshoot.
 constexpr double kPriceStep = 0.15;
-constexpr int kPriceMaxInSoftness = 30;
+constexpr int kPriceMaxInSoftness = 30;  // e^-30 of a share is nothing
+// A price rests while the relay's pressure is in a band around the mean. Room in the network widens the band,
+// and more downwards: a distant relay may idle, while a well-placed one may be only somewhat busier.
+constexpr double kBandLow = 0.993, kBandHigh = 1.007, kRoomBelow = 0.4, kRoomAbove = 0.25;
+// Bounds on one step's error. A price rises faster than it falls, since overload costs latency.
+constexpr double kExcessMin = -0.7, kExcessMax = 2;
+// Only differences between prices matter. Below the first pressure they rest on zero, so that a slow relay
+// cannot buy itself work. Above it their mean moves to mid-range over some heartbeats, so that an idle relay
+// can undercut the others at once.
+constexpr double kPressureToFloat = 0.8, kPressureRamp = 0.1;
+constexpr int kHeartbeatsToFloat = 60;
 
-// Some of every stream goes elsewhere, so that a burst has somewhere to spread.
-double direct_max(double block_length) { return std::clamp(0.95 - 0.8 * block_length, 0.1, 0.6); }
+// The most of its stream that an origin sends directly. The rest keeps relays ready for a burst, and the
+// longer a block lasts, the more relays must share it.
+double direct_max(double block_length) {
+  constexpr double kAtZero = 0.95, kPerRoundTrip = 0.8, kLeast = 0.1, kMost = 0.6;
+  return std::clamp(kAtZero - kPerRoundTrip * block_length, kLeast, kMost);
+}
 
 void add_to(std::vector<RelayShare>& shares, MemberId relay, double fraction) {
   const auto found =
@@ -48,7 +65,7 @@ std::pair<double, Duration> means_of(std::span<const Seller> market) {
 }  // namespace
 
 double OwnRelay::direct_fraction(Rate stream, double load) const {
-  const double need = std::clamp((load - 0.5) / 0.45, 0.0, 1.0);
+  const double need = std::clamp((load - kLoadForDirect) / kLoadRamp, 0.0, 1.0);
   return std::min(direct_max(block_length), need * (capacity / stream));
 }
 
@@ -78,7 +95,7 @@ std::vector<RelayShare> follow(std::span<const RelayShare> present, std::vector<
 
   for (RelayShare& share : ideal) share.fraction *= 1 - kept;
   for (const RelayShare& share : present) add_to(ideal, share.relay, share.fraction * kept);
-  std::erase_if(ideal, [](const RelayShare& share) { return share.fraction < kFractionMin / 10; });
+  std::erase_if(ideal, [](const RelayShare& share) { return share.fraction < kFractionDropped; });
   normalise(ideal);
   return ideal;
 }
@@ -113,20 +130,16 @@ Duration next_price(const Seller& seller, std::span<const Seller> market, Durati
   const auto [pressure_mean, price_mean] = means_of(market);
   if (seller.spare <= Rate{}) return price_mean;  // which is where a newcomer starts, too
 
-  // With room in the network, a well-placed relay may be somewhat busier than the rest.
   const double room = std::max(0.0, 1 - pressure_mean);
-  const double target =
-      std::clamp(seller.pressure, pressure_mean * 0.993 - 0.4 * room, pressure_mean * 1.007 + 0.25 * room);
+  const double target = std::clamp(seller.pressure, pressure_mean * kBandLow - kRoomBelow * room,
+                                   pressure_mean * kBandHigh + kRoomAbove * room);
   // Only the spare part of the load answers to the price.
-  const double excess =
-      seller.pressure == target
-          ? 0
-          : std::clamp((seller.pressure / std::max(target, 0.01) - 1) * (seller.capacity / seller.spare),
-                       -0.7, 2.0);
-  // Only differences between prices matter. With room, they rest on zero, and a slow relay cannot buy
-  // itself work. Without, they float, so that an idle relay can undercut the others at once.
-  const double fullness = std::clamp((pressure_mean - 0.8) / 0.1, 0.0, 1.0);
-  const Duration lift = (scaled(softness, fullness * kPriceMaxInSoftness / 2) - price_mean) / 60;
+  const double error =
+      (seller.pressure / std::max(target, kPressureMin) - 1) * (seller.capacity / seller.spare);
+  const double excess = seller.pressure == target ? 0 : std::clamp(error, kExcessMin, kExcessMax);
+  const double fullness = std::clamp((pressure_mean - kPressureToFloat) / kPressureRamp, 0.0, 1.0);
+  const Duration lift =
+      (scaled(softness, fullness * kPriceMaxInSoftness / 2) - price_mean) / kHeartbeatsToFloat;
   return std::clamp<Duration>(seller.price + scaled(softness, kPriceStep * excess) + lift, 0s,
                               kPriceMaxInSoftness * softness);
 }

@@ -50,7 +50,10 @@ double share_of(std::span<const RelayShare> shares, MemberId relay);
 std::vector<RelayShare> follow(std::span<const RelayShare> present, std::vector<RelayShare> ideal,
                                double load);
 
-// Rates count each stream byte once, not its copies.
+// Keeps an idle relay's pressure a divisor.
+inline constexpr double kPressureMin = 0.01;
+
+// What a relay offers. Rates count each stream byte once, not its copies.
 struct Seller {
   Rate capacity;
   Rate spare;           // the capacity, less the direct part of its own stream

@@ -12,8 +12,6 @@ constexpr double kUnclaimedOfOthers = 0.1;
 constexpr double kUnclaimedMin = 0.05;
 // What is left of that while the relay is not keeping up with it.
 constexpr double kUnclaimedWhileFull = 0.02;
-// Keeps an idle relay's pressure a divisor.
-constexpr double kPressureMin = 0.01;
 // A relay with room may have heard of only some of the streams that are just swelling, so what was announced
 // does not buy all of it.
 constexpr double kPressureAssumed = 0.8;
@@ -82,7 +80,7 @@ Duration Grants::queue_target(const Standing& relay) const {
 // Dividing by the pressure shares out the whole relay, in proportion to what each origin plans for it.
 Rate Grants::planned_part(const Standing& relay, double share) const {
   const RelayTerms& terms = relay.terms;
-  const Rate allowed = plan_.allowance * share / std::max(terms.pressure, kPressureMin);
+  const Rate allowed = plan_.allowance * share / std::max(terms.pressure, plan::kPressureMin);
   const Rate announced = plan_.rate_announced * share / std::max(terms.pressure, kPressureAssumed);
   return std::min({allowed, announced + unclaimed_part(relay, announced), terms.capacity});
 }
