@@ -149,14 +149,14 @@ TEST(RosterFile, ThatNestsWithoutEndDoesNotExhaustTheStack) {
 
 TEST(RosterFile, ErrorsNameTheLineAndTheRemedy) {
   EXPECT_THAT(complaint_about("address", "adress"),
-              HasSubstr("roster.toml:21: unknown key \"adress\"; the keys"));
+              HasSubstr("roster.toml:22: unknown key \"adress\"; the keys"));
   EXPECT_THAT(complaint_about("version = 1", "version = \"1\""),
               HasSubstr(":3: \"version\" must be a whole"));
   EXPECT_THAT(complaint_about("version = 1", "version = 2"), HasSubstr(":5: the operator's signature"));
   EXPECT_THAT(complaint_about("\"site-1\"", "\"site-0\""),
-              HasSubstr(":18: member \"site-0\" needs a name of its"));
-  EXPECT_THAT(complaint_about("key = \"", "key = \"0"), HasSubstr(":27: \"key\" must be 64 hexadecimal"));
-  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:18: "));
+              HasSubstr(":19: member \"site-0\" needs a name of its"));
+  EXPECT_THAT(complaint_about("key = \"", "key = \"0"), HasSubstr(":28: \"key\" must be 64 hexadecimal"));
+  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:19: "));
 }
 
 }  // namespace
