@@ -12,6 +12,9 @@ struct Periods {
   // So much of a stream that what a checkpoint costs is nothing beside it.
   static constexpr std::uint64_t kAmpleBytes = 128 << 20;
 
+  // Trimming goes in steps, so it lags the retention by up to one of them.
+  static constexpr int kStepsInRetention = 16;
+
   Duration heartbeat = 250ms;
   Duration round_trip{};
 
@@ -27,7 +30,7 @@ struct Periods {
   // a thousand members. With ample bytes between them, the letters need only the time to arrive.
   Duration checkpoint(Duration retention, std::uint64_t stream_bytes = 0) const {
     const Duration affordable = heartbeat * std::max<Duration::rep>(16, heartbeat / 80ms);
-    return std::max(stream_bytes < kAmpleBytes ? affordable : exchange(), retention / 16);
+    return std::max(stream_bytes < kAmpleBytes ? affordable : exchange(), retention / kStepsInRetention);
   }
 };
 

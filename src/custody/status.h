@@ -64,7 +64,7 @@ struct Status {
   std::size_t waiting_batches = 0, waiting_bytes = 0;
   std::optional<Reason> last_refusal;
 
-  std::vector<MemberId> pinned_by;  // who keeps the origin log from being trimmed, past the retention
+  std::vector<MemberId> pinned_by;  // who keeps either store from being trimmed, past the retention
   std::uint64_t origin_log_bytes = 0, origin_log_free_bytes = 0, replica_bytes = 0, replica_free_bytes = 0;
   bool replicas_unwritable = false;
   std::optional<Duration> full_in;  // at the present growth; nothing if the stores do not grow

@@ -123,22 +123,6 @@ TEST_P(LiarAboutNumbers, CannotUseUpAnothersCounter) {
   expect_no_lasting_harm();
 }
 
-TEST_F(Liar, CannotMakeANodeJumpToWhereItsPeersWouldNotUnderstandIt) {
-  const auto jumps_after_checkpoint = [&](const ledger::Tip& tip) {
-    ledger::Checkpoint checkpoint{.origin = kLiar, .tip = tip};
-    checkpoint.sign(network.roster->network, test_key(4));
-    const Bytes document = encode(checkpoint);
-    write(member_at(0), custody::Testimony{.inquiry = {kLiar}, .checkpoint = tip.height});
-    write(member_at(0), custody::Piece{kLiar, tip.height, document.size(), 0, document});
-    network.run(10s);
-    return network.status(0).counters.jumps;
-  };
-  EXPECT_EQ(jumps_after_checkpoint({1000, 5, 5}), 1);
-  EXPECT_EQ(jumps_after_checkpoint({UINT64_MAX, 6, 6}), 1);
-  EXPECT_EQ(jumps_after_checkpoint({2000, 7, UINT64_MAX}), 1);
-  EXPECT_EQ(jumps_after_checkpoint({3000, UINT64_MAX, 8}), 1);
-}
-
 TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
   ledger::Roster next = *network.roster;
   const auto rotate = [&](std::size_t member, bool keep_the_old) {

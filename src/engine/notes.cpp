@@ -6,7 +6,8 @@ namespace tallyrun::engine {
 void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
   fences.on_note(peer, note, now);
   rosters.on_heard_of(note.roster_version, peer, now);
-  checkpoints.on_heard_of(peer, note.checkpoint, peer, now);
+  clearance.on_heard_of(peer, note.checkpoint, peer, now);
+  jumps.on_note(peer, note);
   startup.on_note(peer, note, now);
   if (service) on_report(peer, note, now);
 

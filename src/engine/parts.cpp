@@ -67,6 +67,7 @@ void Parts::follow_end(const ledger::Member& former, Instant now) {
 
 void Parts::advance(Instant now) {
   if (now >= tick_at) tick(now);
+  jumps.poll();
   startup.poll(now);
   if (startup.settled()) keep_lease(now);
   consumers.confirm(std::min(renewal().counter, keeper.stored().counter), now);
@@ -92,6 +93,9 @@ void Parts::tick(Instant now) {
   rosters.tick();
 
   witness.tick(now);
+  ages.tick(now);
+  clearance.tick(service.has_value(), now);
+  jumps.tick(now);
   if (service && state(now) != custody::State::kHalted) trimmer.tick(now);
   if (now >= choose_at) choose_prompt_peers(now);
   post_notes();
@@ -152,6 +156,14 @@ void Parts::on_letter(MemberId peer, const custody::Letter& letter, Instant now)
     if (inquiry->origin != context.self || service) witness.on_inquiry(peer, *inquiry);
   } else if (const auto* testimony = std::get_if<custody::Testimony>(&letter)) {
     witness.on_testimony(peer, *testimony, now);
+    if (context.roster->find_present_or_former(testimony->inquiry.origin))
+      clearance.on_heard_of(testimony->inquiry.origin, testimony->checkpoint, peer, now);
+  } else if (const auto* confirmations = std::get_if<custody::Confirmations>(&letter)) {
+    if (service) clearance.on_confirmations(peer, *confirmations);
+  } else if (const auto* query = std::get_if<custody::GapQuery>(&letter)) {
+    jumps.on_query(peer, *query);
+  } else if (const auto* reply = std::get_if<custody::GapReply>(&letter)) {
+    jumps.on_reply(peer, *reply);
   } else if (const auto* fork = std::get_if<custody::Fork>(&letter)) {
     if (!keeper.latest().forks.contains(fork->one.origin) && fork->is_proven(*context.roster))
       on_fork(*fork, now);
@@ -160,8 +172,15 @@ void Parts::on_letter(MemberId peer, const custody::Letter& letter, Instant now)
   } else if (const auto* piece = std::get_if<custody::Piece>(&letter)) {
     const std::optional<Bytes> document = parcels.on_piece(peer, *piece, now);
     if (!document) return;
-    piece->subject ? checkpoints.on_fetched(peer, *document, now) : rosters.on_fetched(peer, *document, now);
+    piece->subject ? on_checkpoint(*document, now) : rosters.on_fetched(peer, *document, now);
   }
+}
+
+void Parts::on_checkpoint(ByteView document, Instant now) {
+  std::optional<ledger::Checkpoint> checkpoint = checkpoints.on_fetched(document, now);
+  if (!checkpoint) return;
+  jumps.on_checkpoint(*checkpoint, now);
+  clearance.propose(*std::move(checkpoint), now);
 }
 
 void Parts::on_growth(MemberId origin, const ledger::Tip& end) {

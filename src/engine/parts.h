@@ -8,6 +8,7 @@
 #include "custody/starting/reminders.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
+#include "custody/trimming/jumps.h"
 #include "custody/trimming/trimmer.h"
 #include "engine/engine.h"
 
@@ -25,6 +26,7 @@ struct Parts {
   void carry_out(multicast::Actions& actions, Instant now);
   void serve(const multicast::Read& read);
   void on_letter(MemberId peer, const custody::Letter& letter, Instant now);
+  void on_checkpoint(ByteView document, Instant now);
   void on_growth(MemberId origin, const ledger::Tip& end);
   void on_contradiction(const custody::Fork& fork, Instant now);
   void on_fork(const custody::Fork& fork, Instant now);
@@ -75,7 +77,11 @@ struct Parts {
   custody::OnFork on_evidence = [this](const custody::Fork& fork, Instant now) {
     on_contradiction(fork, now);
   };
-  custody::Checkpoints checkpoints{context, parcels, receiver, consumers, on_evidence};
+  custody::OnMismatch on_mismatch = [this](const ledger::Seal& seal) { witness.examine(seal); };
+  custody::Checkpoints checkpoints{context, parcels, receiver, consumers, on_mismatch};
+  custody::Ages ages{context, keeper};
+  custody::Clearance clearance{context, keeper, consumers, ages, checkpoints, on_mismatch};
+  custody::Jumps jumps{context, keeper, ages, clearance, checkpoints};
   custody::Witness witness{context, keeper, receiver, fences, checkpoints, on_evidence};
   custody::Startup startup{context, keeper, receiver, checkpoints, consumers, witness, retries};
   custody::Reminders reminders;

@@ -48,11 +48,15 @@ custody::Status Parts::status(Instant now) const {
                          .waiting_batches = intake.room().size(),
                          .waiting_bytes = intake.room().bytes(),
                          .last_refusal = intake.last_refusal(),
-                         .pinned_by = trimmer.pinned_by(),
                          .counters = context.counters};
   status.detail = explain(status.state);
   if (!service && status.state <= State::kRecovering) startup.report(status, now);
   disks.report(status);
+  if (service) {
+    std::set<MemberId> pinned_by = clearance.pinned_by();
+    for (const MemberId member : trimmer.pinned_by()) pinned_by.insert(member);
+    status.pinned_by.assign(pinned_by.begin(), pinned_by.end());
+  }
 
   std::map<MemberId, std::uint64_t> damaged_bytes;
   for (const store::Damage& damage : archive->damage()) damaged_bytes[damage.origin] += damage.range.size();

@@ -111,6 +111,50 @@ TEST_F(Trimming, AWipedMemberGetsTheCheckpointOfADeadOrigin) {
   EXPECT_TRUE(network.run_until_read({2}, 0, {"b"}, {2}));
 }
 
+TEST_F(Trimming, MembersThatAreAllWipedButTheOriginTakeItsCheckpoint) {
+  network.save(0, 1, "a");
+  for (std::size_t node = 0; node < 3; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 2));
+  for (const std::size_t node : {1, 2}) network.wipe(node);
+  for (const std::size_t node : {1, 2}) network.start(node);
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"b"}, {2}));
+}
+
+TEST_F(Trimming, ARewoundMemberJumpsButCarriesNoReaderOverTheGap) {
+  network.save(0, 1, "a");
+  network.run(3s);
+  const auto image = network.node(2).disk.snapshot();
+  const ledger::Position after_a{2, network[2].delivery().fetch(member_at(0), 1)->mark};
+  network.save(0, 2, "b");
+  for (std::size_t node = 0; node < 3; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 3));
+  network.rewind(2, *image);
+  network.start(2);
+  network.save(0, 3, "c");
+  EXPECT_TRUE(network.run_until_read({2}, 0, {"c"}, {3}));
+  EXPECT_TRUE(absl::IsOutOfRange(network.read(2, 0, after_a).status()));
+}
+
+TEST(FullDisk, OfAReplicaEndsInRefusalsAndNothingIsTrimmedEarly) {
+  TestNetwork network{3};
+  network.set_retention(1s);
+  network.start_all();
+  network.run(2s);
+  for (const auto& [node, room] : {std::pair{0, 200'000}, std::pair{2, 0}})
+    network.node(node).disk.set_capacity(network.node(node).disk.used_bytes() + room);
+  Payloads saved;
+  std::optional<custody::Reason> refusal;
+  while (!refusal && saved.size() < 100) {
+    refusal = network.refusal(0, network.batch(0, saved.size() + 1, std::string(10'000, 'a')));
+    if (!refusal) saved.emplace_back(10'000, 'a');
+    network.run(1s);
+  }
+  EXPECT_EQ(refusal, custody::Reason::kDiskFull);
+  EXPECT_EQ(*network.read(1, 0), saved);
+
+  network.node(2).disk.set_capacity(UINT64_MAX);
+  EXPECT_TRUE(network.run_until_read({2}, 0, saved));
+}
+
 // The producer leaves gaps, which makes the checkpoint large, and a last batch keeps the segment alive.
 TEST(FullDisk, IsTrimmedOnlyWithACheckpointThatTheOriginCanRecoverFrom) {
   TestNetwork network{2};

@@ -14,18 +14,23 @@ Bytes encode_contents(const Checkpoint& checkpoint) {
   return bytes;
 }
 
-Digest digest_of(const NetworkId& network, const Checkpoint& checkpoint) {
-  return Hasher{"tallyrun checkpoint v1", network}.bytes(encode_contents(checkpoint)).finish();
-}
-
 }  // namespace
 
+Digest Checkpoint::digest(const NetworkId& network) const {
+  return Hasher{"tallyrun checkpoint v1", network}.bytes(encode_contents(*this)).finish();
+}
+
+bool Checkpoint::is_consistent(const NetworkId& network) const {
+  return seal.origin == origin && seal.height == tip.height && seal.hash(network) == tip.hash &&
+         tip.mark == mark_of(tip.hash);
+}
+
 void Checkpoint::sign(const NetworkId& network, const SigningKey& key) {
-  signature = key.sign(digest_of(network, *this));
+  signature = key.sign(digest(network));
 }
 
 bool Checkpoint::signed_by(const NetworkId& network, std::span<const PublicKey> origin_keys) const {
-  return verify(origin_keys, digest_of(network, *this), signature);
+  return verify(origin_keys, digest(network), signature);
 }
 
 Bytes encode(const Checkpoint& checkpoint) {

@@ -16,6 +16,11 @@ struct Checkpoint {
   Seal seal;
   Signature signature{};
 
+  // What the origin signs.
+  Digest digest(const NetworkId& network) const;
+  // Whether the seal proves the tip's height, hash and mark. A cursor with that mark has then read the very
+  // block that the stream goes on from. An honest origin saves no block without batches, so it always does.
+  [[nodiscard]] bool is_consistent(const NetworkId& network) const;
   void sign(const NetworkId& network, const SigningKey& key);
   [[nodiscard]] bool signed_by(const NetworkId& network, std::span<const PublicKey> origin_keys) const;
   bool operator==(const Checkpoint&) const = default;

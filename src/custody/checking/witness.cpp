@@ -14,7 +14,7 @@ constexpr int kLettersPerTick = 2 * kInquiriesPerTick + 4;
 }  // namespace
 
 Witness::Witness(Context& context, const Keeper& keeper, Receiver& receiver, Fences& fences,
-                 Checkpoints& checkpoints, OnFork on_fork)
+                 const Checkpoints& checkpoints, OnFork on_fork)
     : context_{context},
       keeper_{keeper},
       receiver_{receiver},
@@ -93,7 +93,6 @@ void Witness::on_testimony(MemberId peer, const Testimony& testimony, Instant no
   const MemberId origin = testimony.inquiry.origin;
   if (!context_.roster->find_present_or_former(origin)) return;
   fences_.on_testimony(peer, testimony, now);
-  checkpoints_.on_heard_of(origin, testimony.checkpoint, peer, now);
   if (testimony.instead && testimony.instead->origin == origin && may_read()) examine(*testimony.instead);
 }
 
@@ -101,7 +100,11 @@ void Witness::examine(const ledger::Seal& other) {
   using Findings = std::pair<std::optional<Fork>, std::optional<ledger::Tip>>;
   context_.run(
       Lane::kReads,
-      [&archive = context_.archive, roster = context_.roster, other] {
+      [&archive = context_.archive, roster = context_.roster, other,
+       oldest = checkpoints_.of(other.origin).seal] {
+        // Of the last block that was trimmed, the checkpoint has kept the seal.
+        if (const Fork fork{oldest, other}; oldest.height == other.height && fork.is_proven(*roster))
+          return Findings{fork, std::nullopt};
         return Findings{find_fork(archive, *roster, other), before_stray_damage(archive, *roster, other)};
       },
       [this, origin = other.origin](const Findings& findings, Instant now) {

@@ -13,7 +13,7 @@ namespace tallyrun::custody {
 class Witness {
  public:
   Witness(Context& context, const Keeper& keeper, Receiver& receiver, Fences& fences,
-          Checkpoints& checkpoints, OnFork on_fork);
+          const Checkpoints& checkpoints, OnFork on_fork);
 
   // Asks about the end of the stream or, from a peer that holds less, about its block at `height`.
   void inquire(MemberId origin, MemberId peer, std::uint64_t height = UINT64_MAX);
@@ -21,18 +21,19 @@ class Witness {
   [[nodiscard]] bool has_time_for(MemberId peer);
   void on_inquiry(MemberId peer, const Inquiry& inquiry);
   void on_testimony(MemberId peer, const Testimony& testimony, Instant now);
+  // Finds out whether a seal contradicts what this node has of that stream.
+  void examine(const ledger::Seal& other);
   void tick(Instant now);
 
  private:
   bool may_read();
-  void examine(const ledger::Seal& other);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
 
   Context& context_;
   const Keeper& keeper_;
   Receiver& receiver_;
   Fences& fences_;
-  Checkpoints& checkpoints_;
+  const Checkpoints& checkpoints_;
   OnFork on_fork_;
   std::size_t turn_ = 0;             // among the origins
   std::set<MemberId> damaged_;       // streams, as of the last tick

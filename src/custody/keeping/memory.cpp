@@ -1,5 +1,6 @@
 // memory   = incarnation counter log_end recovering consumers_lost count peer* count consumer* count fork*
-//            uptime count (length checkpoint uptime)* length checkpoint
+//            uptime count (length checkpoint uptime)* length checkpoint count snapshot* count origin*
+// snapshot = uptime count height*
 // peer     = promised limit settled counter consumers forgotten
 // consumer = length name length cursor scope rewound
 // All fields but names, cursors, seals and checkpoints are varints. Uptimes are nanoseconds.
@@ -28,6 +29,13 @@ NamedCursor read_named_cursor(Reader& reader) {
 }
 
 Duration read_uptime(Reader& reader) { return Duration{reader.varint(INT64_MAX)}; }
+
+Snapshot read_snapshot(Reader& reader) {
+  Snapshot snapshot{read_uptime(reader)};
+  for (auto left = read_count(reader); left > 0 && reader.ok(); --left)
+    snapshot.heights.push_back(reader.varint());
+  return snapshot;
+}
 
 ledger::Checkpoint read_checkpoint(Reader& reader) {
   absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(reader.sized_bytes());
@@ -62,6 +70,14 @@ Bytes encode(const Memory& memory) {
     writer.varint(waypoint.uptime.count());
   }
   writer.sized_bytes(ledger::encode(memory.replay_from));
+  writer.varint(memory.snapshots.size());
+  for (const Snapshot& snapshot : memory.snapshots) {
+    writer.varint(snapshot.uptime.count());
+    writer.varint(snapshot.heights.size());
+    for (const std::uint64_t height : snapshot.heights) writer.varint(height);
+  }
+  writer.varint(memory.replicas_in_doubt.size());
+  for (const MemberId origin : memory.replicas_in_doubt) writer.varint(index_of(origin));
   return bytes;
 }
 
@@ -87,6 +103,10 @@ std::optional<Memory> parse_memory(ByteView bytes) {
     memory.waypoints.push_back({read_checkpoint(reader), read_uptime(reader)});
   }
   memory.replay_from = read_checkpoint(reader);
+  for (auto left = read_count(reader); left > 0 && reader.ok(); --left)
+    memory.snapshots.push_back(read_snapshot(reader));
+  for (auto left = read_count(reader); left > 0 && reader.ok(); --left)
+    memory.replicas_in_doubt.insert(member_at(reader.varint(UINT16_MAX)));
   if (!reader.done()) return std::nullopt;
   return memory;
 }

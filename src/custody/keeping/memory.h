@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "custody/checking/fork.h"
 #include "custody/delivering/delivery.h"
@@ -38,6 +39,17 @@ struct Waypoint {
   bool operator==(const Waypoint&) const = default;
 };
 
+// How far this node had synced the others' streams at some time.
+struct Snapshot {
+  Duration uptime{};
+  std::vector<std::uint64_t> heights;  // by origin
+
+  std::uint64_t height_of(MemberId origin) const {
+    return index_of(origin) < heights.size() ? heights[index_of(origin)] : 0;
+  }
+  bool operator==(const Snapshot&) const = default;
+};
+
 // All that custody keeps on disk besides blocks, checkpoints and the roster. It is one record, so that a
 // node needs one write a period however many members there are.
 struct Memory {
@@ -49,10 +61,13 @@ struct Memory {
   std::map<std::string, NamedCursor> consumers;
   std::uint32_t consumers_lost = 0;
   std::map<MemberId, Fork> forks;
-  // Time in service, over all runs: retention is counted in it, since the wall clock may step.
+  // The time for which the node has run, over all runs: retention is counted in it, since the wall clock may
+  // step.
   Duration uptime{};
   std::vector<Waypoint> waypoints;
-  ledger::Checkpoint replay_from;  // unsigned: a start need not read the log before it
+  ledger::Checkpoint replay_from;        // unsigned: a start need not read the log before it
+  std::vector<Snapshot> snapshots;       // the oldest first
+  std::set<MemberId> replicas_in_doubt;  // streams of which this node may once have had more
 
   PeerMemory peer(MemberId member) const {
     return index_of(member) < peers.size() ? peers[index_of(member)] : PeerMemory{.forgotten = recovering};

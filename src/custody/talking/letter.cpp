@@ -1,8 +1,11 @@
-// letter    = 0 inquiry | 1 testimony | 2 seal seal | 3 want | 4 piece
+// letter    = 0 inquiry | 1 testimony | 2 seal seal | 3 want | 4 piece | 5 confirms | 6 query | 7 reply
 // inquiry   = origin height mark:8
 // testimony = inquiry synced checkpoint promised (0 | 1 if it agrees | 2 seal)
 // want      = subject from
 // piece     = subject version size from length bytes
+// confirms  = count (origin height)* wants_reply
+// query     = count (origin offset)*
+// reply     = count (origin offset (0 not trimmed | 1 cannot say | 2 checkpoint_digest:32))*
 // Fields without a size are varints. A subject is 0 for the roster, or 1 + a checkpoint's origin.
 #include "custody/talking/letter.h"
 
@@ -66,6 +69,52 @@ Piece read_piece(Reader& reader) {
   return piece;
 }
 
+void write(Writer& writer, std::uint64_t number) { writer.varint(number); }
+
+std::uint64_t read_number(Reader& reader) { return reader.varint(); }
+
+void write(Writer& writer, const GapReply::Answer& answer) {
+  writer.varint(answer.from);
+  writer.varint(static_cast<std::uint64_t>(answer.finding));
+  if (answer.finding == GapReply::Finding::kTrimmed) writer.bytes(answer.checkpoint);
+}
+
+GapReply::Answer read_gap_answer(Reader& reader) {
+  GapReply::Answer answer{reader.varint(), static_cast<GapReply::Finding>(reader.varint(2))};
+  if (answer.finding == GapReply::Finding::kTrimmed)
+    answer.checkpoint = reader.array<sizeof(ledger::Digest)>();
+  return answer;
+}
+
+template <typename Value>
+void write_by_origin(Writer& writer, const std::map<MemberId, Value>& values) {
+  writer.varint(values.size());
+  for (const auto& [origin, value] : values) {
+    writer.varint(index_of(origin));
+    write(writer, value);
+  }
+}
+
+template <typename Value>
+std::map<MemberId, Value> read_by_origin(Reader& reader, std::size_t count_max,
+                                         Value (*read_value)(Reader&)) {
+  std::map<MemberId, Value> values;
+  for (auto left = reader.varint(count_max); left > 0 && reader.ok(); --left) {
+    const MemberId origin = member_at(reader.varint(UINT16_MAX));
+    values[origin] = read_value(reader);
+  }
+  return values;
+}
+
+void write(Writer& writer, const Confirmations& confirmations) {
+  write_by_origin(writer, confirmations.heights);
+  writer.varint(confirmations.wants_reply);
+}
+
+void write(Writer& writer, const GapQuery& query) { write_by_origin(writer, query.gaps); }
+
+void write(Writer& writer, const GapReply& reply) { write_by_origin(writer, reply.answers); }
+
 Letter read_letter(Reader& reader) {
   switch (reader.varint(std::variant_size_v<Letter> - 1)) {
     case 0:
@@ -76,8 +125,15 @@ Letter read_letter(Reader& reader) {
       return read_fork(reader);
     case 3:
       return Want{read_subject(reader), reader.varint()};
-    default:
+    case 4:
       return read_piece(reader);
+    case 5:
+      return Confirmations{read_by_origin(reader, Confirmations::kStreamsMax, read_number),
+                           reader.varint(1) == 1};
+    case 6:
+      return GapQuery{read_by_origin(reader, GapQuery::kStreamsMax, read_number)};
+    default:
+      return GapReply{read_by_origin(reader, GapReply::kStreamsMax, read_gap_answer)};
   }
 }
 

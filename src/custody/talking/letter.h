@@ -1,6 +1,7 @@
 // What members say to each other only now and then. Any letter may be lost, so the asker repeats.
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "custody/checking/fork.h"
@@ -45,7 +46,46 @@ struct Piece {
   bool operator==(const Piece&) const = default;
 };
 
-using Letter = std::variant<Inquiry, Testimony, Fork, Want, Piece>;
+// "As far as I am concerned, these streams may be trimmed up to these heights."
+struct Confirmations {
+  static constexpr std::size_t kStreamsMax = 64;
+
+  std::map<MemberId, std::uint64_t> heights;
+  bool wants_reply = false;  // with the recipient's heights of the same streams
+
+  bool operator==(const Confirmations&) const = default;
+};
+
+// "I lack these streams from these offsets on. Have you trimmed that?"
+struct GapQuery {
+  static constexpr std::size_t kStreamsMax = 64;
+
+  std::map<MemberId, Offset> gaps;
+
+  bool operator==(const GapQuery&) const = default;
+};
+
+struct GapReply {
+  static constexpr std::size_t kStreamsMax = 20;
+
+  enum class Finding {
+    kNotTrimmed,  // the sender holds the gap, or would have had to confirm its trimming and has not
+    kCannotSay,   // the sender has lost data of that stream too
+    kTrimmed,
+  };
+  struct Answer {
+    Offset from = 0;  // as it was asked
+    Finding finding{};
+    ledger::Digest checkpoint{};  // at which it was trimmed
+
+    bool operator==(const Answer&) const = default;
+  };
+  std::map<MemberId, Answer> answers;
+
+  bool operator==(const GapReply&) const = default;
+};
+
+using Letter = std::variant<Inquiry, Testimony, Fork, Want, Piece, Confirmations, GapQuery, GapReply>;
 
 Bytes encode(const Letter& letter);
 std::optional<Letter> parse_letter(ByteView bytes);

@@ -2,7 +2,6 @@
 // trimmed without one. It is (length checkpoint)*.
 #include "custody/trimming/checkpoints.h"
 
-#include "custody/checking/compare.h"
 #include "custody/saving/saved_numbers.h"
 
 namespace tallyrun::custody {
@@ -12,8 +11,7 @@ using store::Store;
 
 constexpr std::string_view kRecord = "checkpoints";
 
-// False if the stream does not pass through `tip`. An origin cannot be kept from signing nonsense, but the
-// store can be kept from acting on it.
+// False if the stream does not pass through `tip`.
 bool trim_if_held(store::Archive& archive, MemberId origin, const ledger::Tip& tip) {
   if (tip.offset > archive.extent(origin).end.offset) return false;
   const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, tip.offset);
@@ -31,20 +29,15 @@ void set_room_aside(store::Archive& archive, std::size_t record_bytes_max) {
   archive.reserve(kRecord, std::min(record_bytes_max, affordable), Store::kReplicas).IgnoreError();
 }
 
-// Even a signed one may be nonsense, if a key was stolen.
-bool can_go_on_from(const ledger::Checkpoint& own, const ledger::NetworkId& network) {
-  return own.seal.hash(network) == own.tip.hash && SavedNumbers::parse(own.producers).has_value();
-}
-
 }  // namespace
 
 Checkpoints::Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers,
-                         OnFork on_fork)
+                         OnMismatch on_mismatch)
     : context_{context},
       parcels_{parcels},
       receiver_{receiver},
       consumers_{consumers},
-      on_fork_{std::move(on_fork)} {
+      on_mismatch_{std::move(on_mismatch)} {
   for (const Store store : {Store::kOrigin, Store::kReplicas}) {
     const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
     for (Reader reader{record}; reader.left() > 0;) {
@@ -81,7 +74,11 @@ void Checkpoints::add(ledger::Checkpoint checkpoint, Instant now) {
 }
 
 void Checkpoints::on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now) {
-  if (height <= height_known(origin) || (origin == context_.self && !recovering_own_)) return;
+  if (height > height_known(origin) && (origin != context_.self || recovering_own_))
+    fetch(origin, holder, now);
+}
+
+void Checkpoints::fetch(MemberId origin, MemberId holder, Instant now) {
   // With room for producers that only a newer roster lists.
   parcels_.fetch(origin, holder, size_max(origin) + 8 * SavedNumbers::kProducerBytesMax, now);
 }
@@ -91,9 +88,14 @@ std::size_t Checkpoints::size_max(MemberId origin) const {
   return ledger::kCheckpointOverheadMax + producers * SavedNumbers::kProducerBytesMax;
 }
 
-bool Checkpoints::is_signed(const ledger::Checkpoint& checkpoint) const {
+// Even a signed one may be nonsense, if its origin is hostile or a key was stolen.
+bool Checkpoints::is_sound(const ledger::Checkpoint& checkpoint) const {
   const ledger::Member* origin = context_.roster->find_present_or_former(checkpoint.origin);
-  return origin != nullptr && checkpoint.signed_by(context_.network, origin->keys_at(checkpoint.tip.height));
+  if (origin == nullptr) return false;
+  const std::vector<ledger::PublicKey> keys = origin->keys_at(checkpoint.tip.height);
+  return checkpoint.is_consistent(context_.network) &&
+         SavedNumbers::parse(checkpoint.producers).has_value() &&
+         checkpoint.signed_by(context_.network, keys) && checkpoint.seal.signed_by(context_.network, keys);
 }
 
 void Checkpoints::on_want(MemberId peer, const Want& want) {
@@ -102,15 +104,15 @@ void Checkpoints::on_want(MemberId peer, const Want& want) {
     parcels_.serve(peer, want, checkpoint.tip.height, ledger::encode(checkpoint));
 }
 
-// A letter from the origin is as good as its signature, and a thousand members would check a million.
-void Checkpoints::on_fetched(MemberId holder, ByteView document, Instant now) {
-  const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(document);
-  if (!checkpoint.ok() || (checkpoint->origin != holder && !is_signed(*checkpoint)) ||
-      (checkpoint->origin == context_.self && !can_go_on_from(*checkpoint, context_.network))) {
+std::optional<ledger::Checkpoint> Checkpoints::on_fetched(ByteView document, Instant now) {
+  absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(document);
+  if (!checkpoint.ok() || !is_sound(*checkpoint)) {
     ++context_.counters.malformed_messages;
-    return;
+    return std::nullopt;
   }
-  if (checkpoint->origin != context_.self || recovering_own_) add(*checkpoint, now);
+  if (checkpoint->origin != context_.self) return *std::move(checkpoint);
+  if (recovering_own_) add(*std::move(checkpoint), now);
+  return std::nullopt;
 }
 
 void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
@@ -129,8 +131,8 @@ void Checkpoints::poll(Instant now) {
     ++rounds_;
     context_.run(
         Lane::kSync,
-        [&archive = context_.archive, roster = context_.roster, round = plan(store)]() mutable {
-          carry_out(round, archive, *roster);
+        [&archive = context_.archive, round = plan(store)]() mutable {
+          carry_out(round, archive);
           return std::move(round);
         },
         [this](const Round& round, Instant then) { finish(round, then); });
@@ -146,8 +148,8 @@ Checkpoints::Round Checkpoints::plan(store::Store store) const {
   if (store == Store::kReplicas) {
     for (const MemberId origin : context_.origins) round.record_bytes_max += size_max(origin);
   }
-  // A consumer may have come or been rewound since the origin heard of it. It is given time to read, unless
-  // it would wait at damage that nobody can mend any more.
+  // A consumer may have come or been rewound since the checkpoint was accepted. It is given time to read,
+  // unless it would wait at damage that nobody can mend any more.
   const std::vector<store::Damage> damage = context_.archive.damage();
   const auto is_wanted = [&](const ledger::Checkpoint& checkpoint) {
     return consumers_.passed(checkpoint.origin) < checkpoint.tip.next_sequence &&
@@ -169,14 +171,13 @@ Checkpoints::Round Checkpoints::plan(store::Store store) const {
   return round;
 }
 
-void Checkpoints::carry_out(Round& round, store::Archive& archive, const ledger::Roster& roster) {
+void Checkpoints::carry_out(Round& round, store::Archive& archive) {
   set_room_aside(archive, round.record_bytes_max);
   if (!round.fresh.empty() && !archive.put(kRecord, round.record, round.store).ok())
     return round.fresh.clear();
   for (const ledger::Checkpoint& checkpoint : round.trims) {
-    if (trim_if_held(archive, checkpoint.origin, checkpoint.tip)) continue;
-    if (const std::optional<Fork> fork = find_fork(archive, roster, checkpoint.seal))
-      round.forks.push_back(*fork);
+    if (!trim_if_held(archive, checkpoint.origin, checkpoint.tip))
+      round.mismatches.push_back(checkpoint.seal);
   }
 }
 
@@ -185,7 +186,7 @@ void Checkpoints::finish(const Round& round, Instant now) {
     stored_[checkpoint.origin] = checkpoint;
     if (unstored_.at(checkpoint.origin) == checkpoint) unstored_.erase(checkpoint.origin);
   }
-  for (const Fork& fork : round.forks) on_fork_(fork, now);
+  for (const ledger::Seal& seal : round.mismatches) on_mismatch_(seal);
   if (--rounds_ > 0) return;
   for (const auto& [origin, checkpoint] : stored_) jump_if_behind(origin, now);
 }

@@ -7,12 +7,16 @@
 
 namespace tallyrun::custody {
 
-// Every origin's latest checkpoint. The node trims below it, jumps to it if it lies ahead, and hands it to
+// Is given the seal of a checkpoint that does not lie on this node's chain. It may prove a fork.
+using OnMismatch = std::function<void(const ledger::Seal& seal)>;
+
+// The latest checkpoint of each stream that this node has accepted: its own, and those that `Clearance` or
+// `Jumps` have let through. The node stores it, and then trims below it or jumps to it. It hands it to
 // whoever asks, so that a stream outlives its origin and an origin outlives its disk.
 class Checkpoints {
  public:
   Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers,
-              OnFork on_fork);
+              OnMismatch on_mismatch);
 
   // The latest that is stored, or that of the stream's beginning. Nothing is done with one before.
   const ledger::Checkpoint& of(MemberId origin) const;
@@ -25,8 +29,10 @@ class Checkpoints {
   void recover_own(bool recovering) { recovering_own_ = recovering; }
   // `holder` has a checkpoint of this height.
   void on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now);
+  void fetch(MemberId origin, MemberId holder, Instant now);
   void on_want(MemberId peer, const Want& want);
-  void on_fetched(MemberId holder, ByteView document, Instant now);
+  // Returns it if it is another's, and sound. It is not accepted yet.
+  std::optional<ledger::Checkpoint> on_fetched(ByteView document, Instant now);
   void poll(Instant now);
   Instant next_deadline() const { return rounds_ > 0 ? kNever : store_at_; }
 
@@ -37,21 +43,21 @@ class Checkpoints {
     std::vector<ledger::Checkpoint> fresh, trims;
     Bytes record;
     std::size_t record_bytes_max = 0;
-    std::vector<Fork> forks;
+    std::vector<ledger::Seal> mismatches;
   };
 
   std::size_t size_max(MemberId origin) const;
-  bool is_signed(const ledger::Checkpoint& checkpoint) const;
+  bool is_sound(const ledger::Checkpoint& checkpoint) const;
   void jump_if_behind(MemberId origin, Instant now);
   Round plan(store::Store store) const;
-  static void carry_out(Round& round, store::Archive& archive, const ledger::Roster& roster);
+  static void carry_out(Round& round, store::Archive& archive);
   void finish(const Round& round, Instant now);
 
   Context& context_;
   Parcels& parcels_;
   Receiver& receiver_;
   const Consumers& consumers_;
-  OnFork on_fork_;
+  OnMismatch on_mismatch_;
   std::map<MemberId, ledger::Checkpoint> stored_, unstored_;
   bool recovering_own_ = false;
   int rounds_ = 0;  // in progress

@@ -13,7 +13,6 @@ Trimmer::Trimmer(Context& context, Keeper& keeper, const Saver& saver, const Spr
 
 void Trimmer::tick(Instant now) {
   Memory& memory = keeper_.change(kNever);  // goes to the disk with the counter
-  memory.uptime += now - std::exchange(ticked_at_, now).value_or(now);
   add_waypoint(memory);
   shorten_replay(memory);
   sign_checkpoint(memory, now);
@@ -75,8 +74,7 @@ void Trimmer::sign_checkpoint(Memory& memory, Instant now) {
 std::vector<MemberId> Trimmer::pinned_by() const {
   const std::vector<Waypoint>& waypoints = keeper_.latest().waypoints;
   std::vector<MemberId> members;
-  if (!ticked_at_ || waypoints.empty() || overdue(waypoints.front()) < context_.periods.lease())
-    return members;
+  if (waypoints.empty() || overdue(waypoints.front()) < context_.periods.lease()) return members;
   for (const ledger::Member& member : context_.roster->members) {
     if (passed_by(member.id) < waypoints.front().unsigned_checkpoint.tip.next_sequence)
       members.push_back(member.id);

@@ -13,7 +13,7 @@ class Trimmer {
   Trimmer(Context& context, Keeper& keeper, const Saver& saver, const Spread& spread,
           const Consumers& consumers, Checkpoints& checkpoints);
 
-  // Only in service.
+  // These two only in service.
   void tick(Instant now);
   // Who keeps the oldest waypoint from becoming a checkpoint, well after its retention.
   std::vector<MemberId> pinned_by() const;
@@ -32,7 +32,6 @@ class Trimmer {
   const Spread& spread_;
   const Consumers& consumers_;
   Checkpoints& checkpoints_;
-  std::optional<Instant> ticked_at_;
   std::optional<Duration> added_at_;  // in uptime
   std::optional<Waypoint> next_replay_from_;
 };

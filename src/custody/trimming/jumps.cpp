@@ -1,0 +1,188 @@
+#include "custody/trimming/jumps.h"
+
+namespace tallyrun::custody {
+
+using Finding = GapReply::Finding;
+
+Jumps::Jumps(Context& context, Keeper& keeper, const Ages& ages, const Clearance& clearance,
+             Checkpoints& checkpoints)
+    : context_{context}, keeper_{keeper}, ages_{ages}, clearance_{clearance}, checkpoints_{checkpoints} {}
+
+// A node whose memory is old or gone cannot tell how much of each stream it once had.
+void Jumps::poll() {
+  const Memory& memory = keeper_.latest();
+  if (memory.recovering && memory.replicas_in_doubt.size() < context_.origins.size())
+    keeper_.change(kNever).replicas_in_doubt.insert(context_.origins.begin(), context_.origins.end());
+}
+
+// The doubt ends when the origin, in service, says that it has trimmed nothing that this node lacks.
+void Jumps::on_note(MemberId peer, const Note& note) {
+  const Memory& memory = keeper_.latest();
+  if (memory.recovering || note.claim || !memory.replicas_in_doubt.contains(peer)) return;
+  if (note.checkpoint <= context_.archive.extent(peer).durable.height)
+    keeper_.change(kNever).replicas_in_doubt.erase(peer);
+}
+
+// The first byte that this node would have to fetch. If it has lost the checkpoint at which its copy begins,
+// that counts as the byte before.
+std::optional<Offset> Jumps::first_missing(MemberId origin) const {
+  const store::Extent extent = context_.archive.extent(origin);
+  const ledger::Tip& stored = checkpoints_.of(origin).tip;
+  const bool is_moving_on =
+      checkpoints_.height_known(origin) > stored.height || stored.offset > extent.end.offset;
+  if (is_moving_on || keeper_.latest().forks.contains(origin)) return std::nullopt;
+  if (stored.offset < extent.begin.offset) return extent.begin.offset - 1;
+  Offset first = extent.end.offset;
+  for (const store::Damage& damage : damage_) {
+    if (damage.origin == origin) first = std::min(first, std::max(damage.range.begin, stored.offset));
+  }
+  return first;
+}
+
+bool Jumps::has_lost_data(MemberId origin) const {
+  const store::Extent extent = context_.archive.extent(origin);
+  const Memory& memory = keeper_.latest();
+  return memory.recovering || memory.replicas_in_doubt.contains(origin) ||
+         extent.end.height < ages_.height_reached(origin) ||
+         checkpoints_.of(origin).tip.offset < extent.begin.offset ||
+         std::any_of(damage_.begin(), damage_.end(), [&](const auto& it) { return it.origin == origin; });
+}
+
+GapReply::Answer Jumps::answer(MemberId origin, Offset from) const {
+  const ledger::Checkpoint& checkpoint = checkpoints_.of(origin);
+  if (checkpoint.tip.offset > from) return {from, Finding::kTrimmed, checkpoint.digest(context_.network)};
+  const store::Extent extent = context_.archive.extent(origin);
+  const auto covers_gap = [&](const store::Damage& it) {
+    return it.origin == origin && it.range.begin <= from && from < it.range.end;
+  };
+  const bool holds = extent.begin.offset <= from && from < extent.end.offset &&
+                     std::none_of(damage_.begin(), damage_.end(), covers_gap);
+  const bool cannot_say = !holds && has_lost_data(origin);
+  return {from, cannot_say ? Finding::kCannotSay : Finding::kNotTrimmed};
+}
+
+void Jumps::on_query(MemberId peer, const GapQuery& query) {
+  GapReply reply;
+  for (const auto& [origin, from] : query.gaps) {
+    reply.answers[origin] = answer(origin, from);
+    if (reply.answers.size() == GapReply::kStreamsMax || origin == query.gaps.rbegin()->first)
+      context_.multicast.send_message(peer, encode(std::exchange(reply, {})));
+  }
+}
+
+void Jumps::on_reply(MemberId peer, const GapReply& reply) {
+  for (const auto& [origin, answer] : reply.answers) {
+    const auto gap = gaps_.find(origin);
+    if (gap != gaps_.end() && gap->second.from == answer.from) gap->second.answers[peer] = answer;
+  }
+}
+
+void Jumps::tick(Instant now) {
+  damage_ = context_.archive.damage();
+  // Asking that leads nowhere ends after a while, so that other streams get their turn.
+  std::erase_if(gaps_, [&](const auto& entry) {
+    const auto& [origin, gap] = entry;
+    return first_missing(origin) != gap.from || now - gap.found_at > 2 * context_.periods.lease();
+  });
+  for (const auto& [origin, gap] : gaps_) {
+    // By lot, since a liar may name a checkpoint and never hand it over.
+    if (const std::vector<MemberId> holders = sources(origin, gap, now); !holders.empty())
+      checkpoints_.fetch(origin, holders[context_.random.below(holders.size())], now);
+  }
+  if (now < ask_at_) return;
+  open_gaps(now);
+  if (gaps_.empty()) return;
+  ask_at_ = now + context_.periods.exchange();
+  for (const MemberId peer : context_.peers) ask(peer);
+}
+
+void Jumps::open_gaps(Instant now) {
+  const std::vector<MemberId>& origins = context_.origins;
+  for (std::size_t seen = 0; seen < origins.size() && gaps_.size() < GapQuery::kStreamsMax; ++seen) {
+    const MemberId origin = origins[turn_++ % origins.size()];
+    const std::optional<Offset> from = first_missing(origin);
+    if (from && *from < clearance_.proposed(origin).offset) gaps_.try_emplace(origin, Gap{*from, now});
+  }
+}
+
+void Jumps::ask(MemberId peer) {
+  GapQuery query;
+  for (const auto& [origin, gap] : gaps_) query.gaps[origin] = gap.from;
+  context_.multicast.send_message(peer, encode(query));
+}
+
+// The members that have trimmed at a checkpoint to which this node may jump.
+std::vector<MemberId> Jumps::sources(MemberId origin, const Gap& gap, Instant now) const {
+  std::map<ledger::Digest, std::vector<MemberId>> holders;
+  for (const auto& [peer, answer] : gap.answers) {
+    if (answer.finding == Finding::kTrimmed && context_.is_peer(peer))
+      holders[answer.checkpoint].push_back(peer);
+  }
+  const auto words = [&](const std::vector<MemberId>& members) {
+    return members.size() - std::count(members.begin(), members.end(), origin) + context_.is_peer(origin);
+  };
+  std::size_t needed = std::max<std::size_t>(2, (context_.roster->members.size() - 1) / 3 + 1);
+  if (is_beyond_recovery(origin, gap, now)) {
+    std::size_t most = 0;
+    for (const auto& [checkpoint, members] : holders) most = std::max(most, words(members));
+    needed = std::min(needed, most);
+  }
+  std::vector<MemberId> sources;
+  for (const auto& [checkpoint, members] : holders) {
+    if (words(members) >= needed) sources.insert(sources.end(), members.begin(), members.end());
+  }
+  return sources;
+}
+
+// The second rule. A node that knows of its loss does without members that have been silent for a lease, as
+// long as it hears a majority. One that only never had the stream waits for them: they may have been sent it.
+bool Jumps::is_beyond_recovery(MemberId origin, const Gap& gap, Instant now) const {
+  const bool has_lost = has_lost_data(origin);
+  if (!has_lost && context_.archive.extent(origin).end.height > 0) return false;
+  const bool may_do_without = has_lost && now - gap.found_at >= context_.periods.lease() &&
+                              gap.answers.size() >= context_.majority_peers();
+  return std::all_of(context_.peers.begin(), context_.peers.end(), [&](MemberId peer) {
+    const auto found = gap.answers.find(peer);
+    if (found == gap.answers.end()) return may_do_without && !context_.multicast.is_live(peer, now);
+    return found->second.finding != Finding::kNotTrimmed;
+  });
+}
+
+void Jumps::on_checkpoint(const ledger::Checkpoint& checkpoint, Instant now) {
+  const MemberId origin = checkpoint.origin;
+  const auto found = gaps_.find(origin);
+  if (found == gaps_.end()) return;
+  const Gap& gap = found->second;
+  if (first_missing(origin) != gap.from || checkpoint.tip.offset <= gap.from) return;
+  const std::vector<MemberId> holders = sources(origin, gap, now);
+  const ledger::Digest digest = checkpoint.digest(context_.network);
+  const auto has_named_it = [&](MemberId holder) { return gap.answers.at(holder).checkpoint == digest; };
+  if (std::none_of(holders.begin(), holders.end(), has_named_it)) return;
+
+  const ledger::Tip end = context_.archive.extent(origin).end;
+  const ledger::Tip& tip = checkpoint.tip;
+  if (tip.offset > end.offset && (tip.height <= end.height || tip.next_sequence <= end.next_sequence)) {
+    context_.alarm(
+        "jump",
+        fmt::format(
+            "the others have trimmed the stream of {} at a point that cannot follow this node's copy: "
+            "that is of another history, and the replicas should be wiped",
+            context_.name_of(origin)));
+    ask_at_ = now + context_.periods.lease();
+    gaps_.erase(found);
+    return;
+  }
+  if (end.height > 0 && !has_lost_data(origin)) {
+    context_.alarm("jump",
+                   fmt::format("the others have trimmed the stream of {} before batch {}, but this node "
+                               "knows of no loss: what it delivered before batch {} cannot be compared "
+                               "with their history any more",
+                               context_.name_of(origin), tip.next_sequence, end.next_sequence));
+  }
+  // Its source may have been rewound too, and then one jump is not enough.
+  keeper_.change(now).replicas_in_doubt.insert(origin);
+  checkpoints_.add(checkpoint, now);
+  gaps_.erase(found);
+}
+
+}  // namespace tallyrun::custody
