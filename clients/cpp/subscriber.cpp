@@ -15,18 +15,26 @@ bool is_final(const absl::Status& status) {
          absl::IsPermissionDenied(status);
 }
 
+absl::StatusCode code_of(const v1::StreamFault& fault) {
+  if (fault.kind() == v1::StreamFault::KIND_TRIMMED) return absl::StatusCode::kOutOfRange;
+  if (fault.kind() == v1::StreamFault::KIND_OTHER_HISTORY) return absl::StatusCode::kFailedPrecondition;
+  return absl::StatusCode::kDataLoss;
+}
+
 }  // namespace
 
-Subscriber::Subscriber(Node node, v1::SubscribeRequest request)
-    : node_{std::move(node)}, request_{std::move(request)} {}
+Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault)
+    : node_{std::move(node)}, request_{std::move(request)}, on_fault_{std::move(on_fault)} {}
 
 Subscriber::~Subscriber() { cancel(); }
 
 absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
+  TALLYRUN_TRY(failure_);
   while (reader_ || subscribe()) {
     v1::SubscribeResponse response;
     if (reader_->Read(&response)) {
-      TALLYRUN_TRY(advance(response));
+      failure_ = advance(response);
+      TALLYRUN_TRY(failure_);
       if (!response.runs().empty()) return response;
       continue;
     }
@@ -60,7 +68,19 @@ bool Subscriber::subscribe() {
   return true;
 }
 
+absl::Status Subscriber::report(const v1::StreamFault& fault) {
+  if (!on_fault_) return {code_of(fault), fault.message()};
+  if (reported_.emplace(fault.origin(), fault.kind()).second) on_fault_(fault);
+  return absl::OkStatus();
+}
+
 absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
+  // Batches show that their stream has got over a fault that can pass.
+  for (const v1::Run& run : response.runs()) {
+    for (const auto kind : {v1::StreamFault::KIND_DAMAGED, v1::StreamFault::KIND_INVALID})
+      reported_.erase({run.origin(), kind});
+  }
+  for (const v1::StreamFault& fault : response.faults()) TALLYRUN_TRY(report(fault));
   if (response.has_start()) {
     absl::StatusOr<ledger::Cursor> start = rpc::from_message(response.start());
     TALLYRUN_TRY(start);

@@ -1,7 +1,9 @@
 // Reads streams in order, without gaps or repeats, across broken connections and restarts of the node.
 #pragma once
 
+#include <functional>
 #include <mutex>
+#include <set>
 
 #include "clients/cpp/node.h"
 
@@ -9,8 +11,12 @@ namespace tallyrun::client {
 
 class Subscriber {
  public:
-  // It waits for a node that is away, for as long as it takes.
-  Subscriber(Node node, v1::SubscribeRequest request);
+  // Is told, from within `next`, that one stream has stopped or forked. The others go on.
+  using OnFault = std::function<void(const v1::StreamFault&)>;
+
+  // It waits for a node that is away, for as long as it takes. A stream's fault cannot go unnoticed: without
+  // `on_fault` it is an error of `next`.
+  Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault = nullptr);
   ~Subscriber();
 
   // Blocks until there are batches. An error is final: CANCELLED, or one that Delivery.Subscribe lists.
@@ -22,11 +28,16 @@ class Subscriber {
 
  private:
   bool subscribe();
+  absl::Status report(const v1::StreamFault& fault);
   absl::Status advance(const v1::SubscribeResponse& response);
 
   Node node_;
   v1::SubscribeRequest request_;
+  OnFault on_fault_;
   ledger::Cursor cursor_;
+  // The node repeats its faults after each break, and `on_fault_` need not hear them again.
+  std::set<std::pair<std::uint32_t, v1::StreamFault::Kind>> reported_;
+  absl::Status failure_;
   bool started_ = false;  // the node has said where the subscription begins
   std::mutex mutex_;      // for cancelled_ and context_
   bool cancelled_ = false;

@@ -41,6 +41,22 @@ def apply(database, batch: tallyrun.Batch):
     database.execute("INSERT OR REPLACE INTO cursor VALUES (?, ?, ?)", (batch.origin, next_sequence, str(mark)))
 
 
+def check_nothing_is_missed(node: tallyrun.Node, cursor: tallyrun.Cursor):
+    """A ledger that cannot start must not name itself to the node, for the whole network would then wait for it."""
+    while True:
+        try:
+            status = node.status()
+            # Until then, a node on an empty disk does not know what is trimmed.
+            if status.ready or cursor:
+                break
+        except tallyrun.Error as error:
+            print(f"waiting for the node: {error}", file=sys.stderr)
+        time.sleep(0.2)
+    for member in [*status.members, *status.former_members]:
+        if cursor.get(member.id, tallyrun.Position(1)).next_sequence < member.first_sequence:
+            raise tallyrun.StreamFault("trimmed", f"{member.name} now begins at {member.first_sequence}", member.id)
+
+
 def hold_back_trimming(node: tallyrun.Node, path: str):
     """Keeps telling the node how far the database has come, so that the network keeps the rest for us."""
     database = sqlite3.connect(path)
@@ -52,13 +68,19 @@ def hold_back_trimming(node: tallyrun.Node, path: str):
         time.sleep(2)
 
 
+def raise_alarm(fault: tallyrun.StreamFault):
+    """The other members' transfers go on, but this one's balances cannot be relied on until somebody has looked."""
+    print(f"ALARM, the stream of member {fault.origin}: {fault}", file=sys.stderr)
+
+
 def follow(node: tallyrun.Node, path: str):
     database = sqlite3.connect(path, isolation_level=None)
     database.executescript(SCHEMA)
-    threading.Thread(target=hold_back_trimming, args=(node, path), daemon=True).start()
     # Only the database says where to resume. After a restore from a backup, the node's copy would be ahead of it.
     cursor = stored_cursor(database)
-    subscriber = tallyrun.Subscriber(node, cursor, linger_ms=5)
+    check_nothing_is_missed(node, cursor)
+    threading.Thread(target=hold_back_trimming, args=(node, path), daemon=True).start()
+    subscriber = tallyrun.Subscriber(node, cursor, linger_ms=5, on_fault=raise_alarm)
     for batches in subscriber:
         database.execute("BEGIN IMMEDIATE")
         if stored_cursor(database) != cursor:

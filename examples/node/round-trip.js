@@ -74,7 +74,8 @@ async function save(key) {
 
 async function printBetween({ origin, sequence: nextSequence }, last) {
   const responses = delivery.subscribe({ origins: [origin], cursor: { positions: [{ origin, nextSequence }] } });
-  for await (const { runs } of responses) {
+  for await (const { runs, faults } of responses) {
+    if (faults.length > 0) throw new Error(faults[0].message);
     for (const run of runs) {
       for (const [index, batch] of run.batches.entries()) {
         const sequence = BigInt(run.firstSequence) + BigInt(index);

@@ -16,7 +16,8 @@ struct Memory {
     bool moved = false;  // since the last commit
   };
   std::mutex mutex;
-  std::vector<Place> places;  // by origin
+  std::vector<Place> places;        // by origin
+  std::vector<std::string> faults;  // of streams, not yet complained of
   absl::StatusCode complained_of = absl::StatusCode::kOk;
 };
 
@@ -75,8 +76,17 @@ class Consuming final : public Channel {
   void read(ByteView response, Sighting seen) {
     malformed_ =
         malformed_ || !for_each_field(response, [&](const Field& field) {
+          if (field.number == v1::SubscribeResponse::kFaultsFieldNumber) return read_fault(field.bytes);
           return field.number != v1::SubscribeResponse::kRunsFieldNumber || read_run(field.bytes, seen);
         });
+  }
+
+  bool read_fault(ByteView message) {
+    v1::StreamFault fault;
+    if (!fault.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
+    const std::lock_guard lock{memory_.mutex};
+    memory_.faults.push_back(fault.message());
+    return true;
   }
 
   bool read_run(ByteView run, Sighting seen) {
@@ -100,7 +110,14 @@ class Consuming final : public Channel {
     return true;
   }
 
+  void complain_of_faults(Moment now) {
+    const std::lock_guard lock{memory_.mutex};
+    for (const std::string& fault : std::exchange(memory_.faults, {}))
+      subscriber_.complain(now, "a stream stopped: " + fault);
+  }
+
   void act(Moment now) override {
+    complain_of_faults(now);
     const std::int64_t round = (now + schedule_.phase) / schedule_.period;
     if (committing_ || std::exchange(round_, round) == round) return;
     v1::CommitRequest request;

@@ -95,16 +95,20 @@ bool Subscriber::resume() {
 
 void Subscriber::read() {
   if (!subscription_) return;
-  const absl::StatusOr<std::vector<custody::Run>> runs = subscription_->read(dice_.size(1, 1 << 20));
-  if (!runs.ok()) return start_over(runs.status());
-  if (runs->empty()) return;
-  for (const custody::Run& run : *runs) take(run);
+  const absl::StatusOr<custody::Reading> reading = subscription_->read(dice_.size(1, 1 << 20));
+  world_.trace.expect(reading.ok(), "an error is true", "a subscription to all streams at {} ends with {}",
+                      home(), reading.status().ToString());
+  if (!reading.ok() || reading->empty()) return;
+  const std::vector<custody::Run>& runs = reading->runs;
+  for (const custody::Run& run : runs) take(run);
+  for (const custody::StreamFault& fault : reading->faults) on_fault(fault);
+  if (!subscription_) return;
   if (kind_ == Kind::kNamed && !std::exchange(commit_due_, true)) {
     machine_.enter(dice_.up_to(10 * slowness_), [this](Instant now) { commit(now); });
   }
   // A ledger may stop in the middle of a block.
-  if (dice_.chance(0.03) && runs->back().batches.size() > 1) {
-    --cursor_.positions[runs->back().block->header.origin].next;
+  if (dice_.chance(0.03) && !runs.empty() && runs.back().batches.size() > 1) {
+    --cursor_.positions[runs.back().block->header.origin].next;
     return subscription_.reset();
   }
   machine_.enter(dice_.up_to(slowness_ / 10), [this](Instant) { read(); });
@@ -124,31 +128,45 @@ void Subscriber::take(const custody::Run& run) {
   cursor_.positions[origin] = {run.first_sequence + run.batches.size(), run.mark};
 }
 
-bool Subscriber::is_true_of(MemberId origin, const absl::Status& error) const {
-  const Stream& stream = world_.chronicle.stream(origin);
-  const ledger::Position at = cursor_.of(origin);
-  const bool trimmed = absl::IsOutOfRange(error) && at.next < stream.first_untrimmed();
-  const bool astray = absl::IsFailedPrecondition(error) && world_.oracle.is_astray(origin, at);
-  const bool forked =
-      (absl::IsOutOfRange(error) || absl::IsFailedPrecondition(error)) && at.next >= stream.first_in_doubt();
-  return trimmed || astray || forked;
+bool Subscriber::is_true(const custody::StreamFault& fault) const {
+  using Kind = custody::StreamFault::Kind;
+  const Stream& stream = world_.chronicle.stream(fault.origin);
+  const ledger::Position at = cursor_.of(fault.origin);
+  switch (fault.kind) {
+    case Kind::kTrimmed:
+      return at.next < stream.first_untrimmed() || at.next >= stream.first_in_doubt();
+    case Kind::kOtherHistory:
+      return world_.oracle.is_astray(fault.origin, at) || at.next >= stream.first_in_doubt();
+    case Kind::kForked:
+      return stream.may_fork;
+    case Kind::kDamaged:
+      return told_of(fault.origin).damaged_bytes > 0;
+    case Kind::kInvalid:
+      break;
+  }
+  return world_.oracle.record(fault.origin).hostile;
 }
 
-// An error must be true of some stream. The ledger then takes that stream up again where it can.
-void Subscriber::start_over(const absl::Status& error) {
-  world_.trace.say(Detail::kFaults, "a subscriber at {} is told {}", home(), error.ToString());
-  world_.trace.count("subscriber: " + absl::StatusCodeToString(error.code()));
-  world_.oracle.inspect(machine_);
-  bool explained = false;
+custody::StreamStatus Subscriber::told_of(MemberId origin) const {
   for (const custody::StreamStatus& told : machine_.status().custody.streams) {
-    const Stream& stream = world_.chronicle.stream(told.origin);
-    if (!is_true_of(told.origin, error)) continue;
-    explained = true;
-    cursor_.positions[told.origin] = {
-        std::max(told.first_sequence, stream.may_fork ? 0 : stream.first_untrimmed())};
+    if (told.origin == origin) return told;
   }
-  world_.trace.expect(explained, "an error is true", "a subscriber at {} is told {}", home(),
-                      error.ToString());
+  return {};
+}
+
+// A fault must be true of its stream. If the position is at fault, the ledger takes the stream up again where
+// it can.
+void Subscriber::on_fault(const custody::StreamFault& fault) {
+  using Kind = custody::StreamFault::Kind;
+  world_.trace.say(Detail::kFaults, "a subscriber at {} is told: {}", home(), fault.message);
+  world_.trace.count("subscriber: a stream's fault");
+  world_.oracle.inspect(machine_);
+  world_.trace.expect(is_true(fault), "an error is true", "a subscriber at {} is told: {}", home(),
+                      fault.message);
+  if (fault.kind != Kind::kTrimmed && fault.kind != Kind::kOtherHistory) return;
+  const Stream& stream = world_.chronicle.stream(fault.origin);
+  cursor_.positions[fault.origin] = {
+      std::max(told_of(fault.origin).first_sequence, stream.may_fork ? 0 : stream.first_untrimmed())};
   must_commit_ = true;
   subscription_.reset();
 }

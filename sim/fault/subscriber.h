@@ -2,6 +2,7 @@
 #pragma once
 
 #include "custody/delivering/delivery.h"
+#include "custody/status.h"
 #include "sim/fault/chronicle.h"
 #include "sim/fault/dice.h"
 
@@ -28,13 +29,14 @@ class Subscriber {
 
  private:
   bool may_be_forgotten(Moment committed_at) const;
-  bool is_true_of(MemberId origin, const absl::Status& error) const;
+  bool is_true(const custody::StreamFault& fault) const;
+  custody::StreamStatus told_of(MemberId origin) const;
   void connect_soon();
   void connect(Instant now);
   bool resume();
   void read();
   void take(const custody::Run& run);
-  void start_over(const absl::Status& error);
+  void on_fault(const custody::StreamFault& fault);
   void commit(Instant now);
 
   World& world_;

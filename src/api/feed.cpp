@@ -31,8 +31,8 @@ void Feed::wake() {
 Feed::Reading Feed::Reading::of(custody::Subscription& subscription) {
   const Instant began = Instant::clock::now();
   Reading reading{subscription.read(kResponseBytes)};
-  if (!reading.runs.ok()) return reading;
-  for (const custody::Run& run : *reading.runs) reading.bytes += run.block->bytes.size();
+  if (!reading.content.ok()) return reading;
+  for (const custody::Run& run : reading.content->runs) reading.bytes += run.block->bytes.size();
   reading.laborious = reading.bytes >= kResponseBytes && Instant::clock::now() - began > kReadFromCache;
   return reading;
 }
@@ -69,17 +69,17 @@ void Feed::on_read_ahead(Reading reading) {
   if (!call_->open()) return;
   reading.charge = outbox_.charge(reading.bytes);
   // An empty one is dropped, since the engine's call may have come and gone meanwhile.
-  if (reading.bytes > 0 || !reading.runs.ok()) ahead_.push_back(std::move(reading));
+  if (!reading.content.ok() || !reading.content->empty()) ahead_.push_back(std::move(reading));
   read_ahead();
   wake();
 }
 
 void Feed::send(const Reading& reading) {
-  if (!reading.runs.ok()) return call_->finish(reading.runs.status());
-  idle_ = reading.runs->empty();
+  if (!reading.content.ok()) return call_->finish(reading.content.status());
+  idle_ = reading.content->empty();
   if (idle_) return;
   read_ahead();
-  write(encode_subscribe_response(*reading.runs));
+  write(encode_subscribe_response(*reading.content));
 }
 
 void Feed::write(const grpc::ByteBuffer& response) {

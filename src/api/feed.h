@@ -23,7 +23,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
  private:
   // What becomes one response.
   struct Reading {
-    absl::StatusOr<std::vector<custody::Run>> runs;
+    absl::StatusOr<custody::Reading> content;
     std::size_t bytes = 0;
     bool laborious = false;  // full, and not from the cache
     Budget::Charge charge;   // while it waits

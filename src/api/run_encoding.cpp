@@ -93,6 +93,31 @@ void write(Encoder& encoder, const custody::Run& run) {
   }
 }
 
+v1::StreamFault::Kind to_message(custody::StreamFault::Kind kind) {
+  using Kind = custody::StreamFault::Kind;
+  switch (kind) {
+    case Kind::kTrimmed:
+      return v1::StreamFault::KIND_TRIMMED;
+    case Kind::kOtherHistory:
+      return v1::StreamFault::KIND_OTHER_HISTORY;
+    case Kind::kForked:
+      return v1::StreamFault::KIND_FORKED;
+    case Kind::kDamaged:
+      return v1::StreamFault::KIND_DAMAGED;
+    case Kind::kInvalid:
+      break;
+  }
+  return v1::StreamFault::KIND_INVALID;
+}
+
+std::string serialize(const custody::StreamFault& fault) {
+  v1::StreamFault message;
+  message.set_origin(index_of(fault.origin));
+  message.set_kind(to_message(fault.kind));
+  message.set_message(fault.message);
+  return message.SerializeAsString();
+}
+
 }  // namespace
 
 grpc::ByteBuffer encode_run(const custody::Run& run) {
@@ -101,12 +126,14 @@ grpc::ByteBuffer encode_run(const custody::Run& run) {
   return encoder.finish();
 }
 
-grpc::ByteBuffer encode_subscribe_response(std::span<const custody::Run> runs) {
+grpc::ByteBuffer encode_subscribe_response(const custody::Reading& reading) {
   Encoder encoder;
-  for (const custody::Run& run : runs) {
+  for (const custody::Run& run : reading.runs) {
     encoder.nested(v1::SubscribeResponse::kRunsFieldNumber, size_of(run));
     write(encoder, run);
   }
+  for (const custody::StreamFault& fault : reading.faults)
+    encoder.copy(v1::SubscribeResponse::kFaultsFieldNumber, as_bytes(serialize(fault)));
   return encoder.finish();
 }
 

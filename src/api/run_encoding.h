@@ -9,6 +9,6 @@
 namespace tallyrun::api {
 
 grpc::ByteBuffer encode_run(const custody::Run& run);
-grpc::ByteBuffer encode_subscribe_response(std::span<const custody::Run> runs);
+grpc::ByteBuffer encode_subscribe_response(const custody::Reading& reading);
 
 }  // namespace tallyrun::api

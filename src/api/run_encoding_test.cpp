@@ -53,7 +53,7 @@ TEST(RunEncoding, AgreesWithTheGeneratedCode) {
       for (std::size_t& size : sizes) size = 1 + random.below(std::size_t{1} << random.below(18));
       *expected.add_runs() = as_generated_code_has_it(runs.emplace_back(run_with(sizes, random)));
     }
-    ASSERT_EQ(parse<v1::SubscribeResponse>(encode_subscribe_response(runs)).SerializeAsString(),
+    ASSERT_EQ(parse<v1::SubscribeResponse>(encode_subscribe_response({runs})).SerializeAsString(),
               expected.SerializeAsString());
     ASSERT_EQ(parse<v1::Run>(encode_run(runs[0])).SerializeAsString(), expected.runs(0).SerializeAsString());
   }

@@ -1,7 +1,11 @@
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
+#include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
+#include "absl/strings/strip.h"
 #include "api/wording.h"
 #include "base/try.h"
 #include "cli/target.h"
@@ -40,6 +44,21 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Run& 
   }
 }
 
+std::string name_of(v1::StreamFault::Kind kind) {
+  return absl::AsciiStrToLower(absl::StripPrefix(v1::StreamFault::Kind_Name(kind), "KIND_"));
+}
+
+void print(const Options& options, const v1::NodeStatus& status, const v1::StreamFault& fault) {
+  if (options.json) {
+    const nlohmann::json line{
+        {"origin", fault.origin()}, {"fault", name_of(fault.kind())}, {"message", fault.message()}};
+    fmt::print("{}\n", line.dump());
+  }
+  std::fflush(stdout);
+  fmt::print(stderr, "tallyrun: FAULT in the stream of {}: {}\n", api::member_name(status, fault.origin()),
+             fault.message());
+}
+
 absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v1::NodeStatus& status) {
   v1::SubscribeRequest request;
   std::vector<std::string> names;
@@ -65,7 +84,11 @@ absl::Status run_tail(const Options& options) {
   const absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
   TALLYRUN_TRY(request);
 
-  client::Subscriber subscriber{*node, *request};
+  absl::Status outcome;
+  client::Subscriber subscriber{*node, *request, [&](const v1::StreamFault& fault) {
+                                  print(options, *status, fault);
+                                  outcome = absl::DataLossError("not every stream could be read; see above");
+                                }};
   ledger::Cursor uncommitted;
   for (std::uint64_t left = options.count; left > 0;) {
     const absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
@@ -81,9 +104,9 @@ absl::Status run_tail(const Options& options) {
     // If the node is away just now, the next commit makes up for this one.
     absl::Status committed = node->commit(options.consumer, uncommitted);
     if (committed.ok()) uncommitted = {};
-    if (left == 0) return committed;
+    if (left == 0) outcome.Update(committed);
   }
-  return absl::OkStatus();
+  return outcome;
 }
 
 }  // namespace
@@ -100,6 +123,9 @@ void add_tail(Commands& commands) {
   CLI::Option* json = command.add_flag("--json", options.json, "One JSON object for each batch");
   command.add_flag("--raw", options.raw, "Only the payloads, each followed by a newline")->excludes(json);
   options.target.add_flags(command);
+  command.footer(
+      "A stream that cannot be read on is reported on standard error, and the others go on. The exit status "
+      "is then 1.");
 }
 
 }  // namespace tallyrun::cli

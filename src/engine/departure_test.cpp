@@ -43,9 +43,9 @@ class Departure : public testing::Test {
     const auto subscription =
         network[reader].delivery().subscribe({origins, {{{member_at(3), from}}}}, [] {});
     for (std::size_t batches = 0;;) {
-      const auto runs = subscription->read(1000);
-      if (!runs.ok() || runs->empty()) return {batches, runs.status().code()};
-      for (const custody::Run& run : *runs) batches += run.batches.size();
+      const auto reading = subscription->read(1000);
+      if (!reading.ok() || reading->empty()) return {batches, reading.status().code()};
+      for (const custody::Run& run : reading->runs) batches += run.batches.size();
     }
   }
   void wipe(std::size_t member) {

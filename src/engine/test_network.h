@@ -177,13 +177,18 @@ class TestNetwork {
         (*this)[reader].delivery().subscribe({{member_at(origin)}, {{{member_at(origin), from}}}}, [] {});
     Payloads payloads;
     for (;;) {
-      const auto runs = subscription->read(1000);
-      TALLYRUN_TRY(runs);
-      if (runs->empty()) return payloads;
-      for (const custody::Run& run : *runs) {
+      const auto reading = subscription->read(1000);
+      TALLYRUN_TRY(reading);
+      if (reading->empty()) return payloads;
+      for (const custody::Run& run : reading->runs) {
         for (const ledger::Batch& batch : run.batches) payloads.emplace_back(as_text(batch.payload.view()));
       }
     }
+  }
+  // All that a new subscriber to every stream gets now.
+  custody::Reading read_all(std::size_t reader, const ledger::Cursor& from = {}) {
+    const auto subscription = (*this)[reader].delivery().subscribe({.cursor = from}, [] {});
+    return subscription->read(SIZE_MAX).value();
   }
   [[nodiscard]] bool run_until_read(const Members& readers, std::size_t origin, const Payloads& payloads,
                                     ledger::Position from = {}) {

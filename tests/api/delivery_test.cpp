@@ -69,6 +69,27 @@ TEST_F(Delivery, TakesACursorFromOneNodeToAnother) {
   EXPECT_THAT(read(2, from(first.cursor()), 1), ElementsAre("3"));
 }
 
+TEST_F(Delivery, ReportsOneStreamsFaultAndGoesOnWithTheOthers) {
+  start_network(2);
+  save(0, {"a1", "a2"});
+  const v1::SubscribeRequest astray = from({{{member(0).id, {.next = 2, .mark = 12345}}}});
+  client::Subscriber careless{client(1), astray};
+  EXPECT_TRUE(absl::IsFailedPrecondition(careless.next().status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(careless.next().status())) << "it cannot be read past";
+
+  std::vector<v1::StreamFault> faults;
+  client::Subscriber subscriber{client(1), astray, [&](const auto& fault) { faults.push_back(fault); }};
+  save(1, {"b1"});
+  EXPECT_THAT(read_payloads(subscriber, 1), ElementsAre("b1"));
+  kill(1);
+  start(1);
+  save(1, {"b2"});
+  EXPECT_THAT(read_payloads(subscriber, 1), ElementsAre("b2"));
+  ASSERT_EQ(faults.size(), 1);
+  EXPECT_EQ(faults[0].origin(), index_of(member(0).id));
+  EXPECT_EQ(faults[0].kind(), v1::StreamFault::KIND_OTHER_HISTORY);
+}
+
 TEST_F(Delivery, ResumesANamedConsumerAfterAKill) {
   start_network(3);
   save(0, {"1", "2", "3"});

@@ -3,6 +3,7 @@
 import random
 import shutil
 import sqlite3
+import subprocess
 import sys
 import threading
 import time
@@ -15,6 +16,7 @@ from network import PATIENCE, REPOSITORY, Process, eventually, lay_out, start
 from tallyrun import Producer
 from tallyrun.v1.delivery_pb2 import ListConsumersRequest
 
+SCRIPT = REPOSITORY / "examples/ledger/ledger.py"
 MEMBERS = 4
 ROUNDS = 8
 BATCHES_PER_SECOND = 500  # at each member
@@ -24,9 +26,8 @@ class Ledger(Process):
     def __init__(self, test, member):
         self.database = member.home / "books/ledger.db"
         self.database.parent.mkdir()
-        script = REPOSITORY / "examples/ledger/ledger.py"
         super().__init__(
-            test, member.home / "ledger.log", sys.executable, script, self.database, "--node", member.address
+            test, member.home / "ledger.log", sys.executable, SCRIPT, self.database, "--node", member.address
         )
 
     def query(self, text) -> dict:
@@ -108,6 +109,19 @@ class ExampleLedger(unittest.TestCase):
         ledger.start()
         eventually(lambda: ledger.applied() == {0: 2}, "the second transfer")
         self.assertEqual(ledger.query("SELECT account, amount FROM balances"), {"0/alice": -3, "1/bob": 3})
+
+    def test_a_ledger_that_comes_too_late_fails_and_holds_back_nothing(self):
+        (member,) = lay_out(self, 1, "--retention", "1 s")
+        start([member])
+        with Producer(member.node, member.key) as producer:
+            producer.submit(b"alice 0/bob 1").result(PATIENCE)
+        eventually(lambda: member.node.status().members[0].first_sequence == 2, "trimming")
+
+        command = [sys.executable, SCRIPT, member.home / "late.db", "--node", member.address]
+        ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+        self.assertEqual(ended.returncode, 1)
+        self.assertIn("cannot go on without skipping", ended.stderr)
+        self.assertEqual(list(consumers_at(member)), [])
 
     def kill_at_random(self, draw):
         for turn in range(ROUNDS):

@@ -237,8 +237,22 @@ class Reading(ClientTest):
     def test_a_cursor_from_another_history_is_an_error(self):
         (member,) = start(lay_out(self, 1))
         self.save(member, b"1", b"2")
-        with self.assertRaisesRegex(CursorError, "failed_precondition"):
+        with self.assertRaisesRegex(CursorError, "other_history"):
             next(self.subscriber(member, {0: Position(2, mark=12345)}))
+
+    def test_one_streams_fault_is_told_once_and_the_others_go_on(self):
+        astray, other = start(lay_out(self, 2))
+        self.save(astray, b"1", b"2")
+        other.node.wait_for(self.producer(other).submit(b"a").result(PATIENCE), "all")
+        faults = []
+        subscriber = self.subscriber(astray, {0: Position(2, mark=12345)}, on_fault=faults.append)
+        self.assertEqual(self.read(subscriber, 1)[0].payload, b"a")
+        astray.stop()
+        start([astray])
+        self.save(astray, b"3")
+        self.save(other, b"b")
+        self.assertEqual([batch.payload for batch in self.read(subscriber, 1)], [b"b"])
+        self.assertEqual([(fault.origin, fault.reason) for fault in faults], [(0, "other_history")])
 
 
 class Connecting(ClientTest):

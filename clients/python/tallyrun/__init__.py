@@ -1,6 +1,6 @@
 """A client of one Tallyrun node. The generated API is in tallyrun.v1, for whatever is not wrapped here."""
 
-from .errors import AlreadySaved, CursorError, Error, OutcomeUnknown, Refused
+from .errors import AlreadySaved, CursorError, Error, OutcomeUnknown, Refused, StreamFault
 from .node import Cursor, Node, Position
 from .producer import Producer
 from .signing import read_key
@@ -17,6 +17,7 @@ __all__ = [
     "Position",
     "Producer",
     "Refused",
+    "StreamFault",
     "Subscriber",
     "read_key",
 ]

@@ -27,3 +27,14 @@ class OutcomeUnknown(Error):
 
 class CursorError(Error):
     """The node cannot go on from this cursor without skipping or misleading, so trying again is useless."""
+
+
+class StreamFault(CursorError):
+    """The stream of `origin` has stopped or forked.
+
+    `reason` is a StreamFault.Kind of delivery.proto: "trimmed", "other_history", "forked", "damaged" or "invalid".
+    """
+
+    def __init__(self, reason: str, message: str, origin: int):
+        super().__init__(reason, message)
+        self.origin = origin

@@ -1,10 +1,11 @@
 import threading
-from typing import Iterable, Iterator, NamedTuple, Optional
+from typing import Callable, Iterable, Iterator, NamedTuple, Optional
 
 import grpc
 
-from .errors import CursorError
+from .errors import CursorError, StreamFault
 from .node import RECONNECT_SECONDS, Cursor, Node, Position, cursor_from_message, cursor_to_message
+from .v1 import delivery_pb2
 from .v1.delivery_pb2 import SubscribeRequest
 
 # The node's own verdicts. Whatever else ends a call is an accident of the connection.
@@ -17,6 +18,7 @@ _FINAL = {
     "unimplemented",
     "permission_denied",
 }
+_KINDS = {number: name.removeprefix("KIND_").lower() for name, number in delivery_pb2.StreamFault.Kind.items()}
 
 
 class Batch(NamedTuple):
@@ -33,7 +35,10 @@ class Subscriber:
     """Iterates over lists of batches: each stream in order, without gaps or repeats, across restarts of the node.
 
     A stream begins at its position in `cursor`; else where `consumer` last committed; else at `start`, which is
-    "beginning", "oldest" or "new". It raises CursorError where the node would have to skip.
+    "beginning", "oldest" or "new".
+
+    When one stream stops or forks, `on_fault` is called with a StreamFault, and the others go on. Without `on_fault`
+    it is raised, so that it cannot go unnoticed. CursorError is raised when the subscription as a whole cannot go on.
     """
 
     def __init__(
@@ -45,6 +50,7 @@ class Subscriber:
         consumer: str = "",
         start: str = "beginning",
         linger_ms: int = 0,
+        on_fault: Optional[Callable[[StreamFault], None]] = None,
     ):
         # After the last list that was handed out.
         self.cursor: Cursor = dict(cursor or {})
@@ -52,6 +58,8 @@ class Subscriber:
         self._request = SubscribeRequest(
             origins=origins, consumer=consumer, start=f"START_{start.upper()}", linger_ms=linger_ms
         )
+        self._on_fault = on_fault
+        self._reported = set()  # The node repeats its faults after each break.
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._call = None
@@ -99,7 +107,20 @@ class Subscriber:
             self._call = self._node.delivery.Subscribe(self._request, wait_for_ready=True)
             return self._call
 
+    def _report_faults(self, response):
+        # Batches show that their stream has got over a fault that can pass.
+        if self._reported:
+            self._reported -= {(run.origin, kind) for run in response.runs for kind in ("damaged", "invalid")}
+        for told in response.faults:
+            fault = StreamFault(_KINDS.get(told.kind, "unspecified"), told.message, told.origin)
+            if self._on_fault is None:
+                raise fault
+            if (fault.origin, fault.reason) not in self._reported:
+                self._reported.add((fault.origin, fault.reason))
+                self._on_fault(fault)
+
     def _advance(self, response) -> list[Batch]:
+        self._report_faults(response)
         if response.HasField("start"):
             # From here on the cursor says it all: "new" must not be applied again after a break.
             self.cursor.update(cursor_from_message(response.start))

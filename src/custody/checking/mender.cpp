@@ -30,7 +30,7 @@ void Mender::tick(Instant now) {
                                  repair.wanted.begin, repair.wanted.end, context_.name_of(origin)));
     }
     context_.multicast.cancel_refetch(origin, repair.wanted);
-    feed_.touch(origin);
+    feed_.set_unmended(origin, wanted);
     next = repairs_.erase(next);
   }
 
@@ -83,7 +83,7 @@ void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now)
     ++context_.counters.blocks_mended;
     next_steps_[origin] = 8 * repair.wanted.size();
     repairs_.erase(origin);
-    feed_.touch(origin);
+    feed_.set_unmended(origin, false);
     tick(now);
   } else if (absl::IsInvalidArgument(status)) {
     // Either the holder lied, or the last block is longer than what was asked for.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "custody/delivering/stream_fault.h"
 #include "ledger/block.h"
 #include "ledger/cursor.h"
 
@@ -17,6 +18,13 @@ struct Run {
   ledger::Sequence first_sequence = 0;
   // After batches[i], the position is {first_sequence + i + 1, mark}.
   ledger::Mark mark = 0;
+};
+
+struct Reading {
+  std::vector<Run> runs;
+  std::vector<StreamFault> faults;
+
+  bool empty() const { return runs.empty() && faults.empty(); }
 };
 
 // Where a stream that the cursor does not name begins.
@@ -36,14 +44,16 @@ class Subscription {
  public:
   virtual ~Subscription() = default;
 
-  // The next batches: whole blocks, until they pass `bytes`. Its cost does not depend on the number of
-  // streams. After it has returned none, `wake` is called once, when there may be more. It fails with:
-  //   OUT_OF_RANGE          a position lies before what is retained
-  //   FAILED_PRECONDITION   a position comes from another history
-  //   DATA_LOSS             an origin that was asked for by name has forked
-  //   NOT_FOUND             all origins that were asked for by name have left, and are read to their ends
-  // A position ahead of the node waits, and so does a stream whose next block is being mended.
-  virtual absl::StatusOr<std::vector<Run>> read(std::size_t bytes) = 0;
+  // The next batches: whole blocks, until they pass `bytes`. With them come the streams' faults, each once.
+  // Its cost does not depend on the number of streams. After it has returned nothing, `wake` is called once,
+  // when there may be more. A position ahead of the node waits.
+  //
+  // Once none of the origins that were asked for by name can go on, it fails, as the first fault that lasts:
+  //   OUT_OF_RANGE          trimmed
+  //   FAILED_PRECONDITION   another history
+  //   DATA_LOSS             forked
+  //   NOT_FOUND             no fault: all have left, and are read to their ends
+  virtual absl::StatusOr<Reading> read(std::size_t bytes) = 0;
 };
 
 class Delivery {

@@ -10,6 +10,8 @@
 
 namespace tallyrun::custody {
 
+using Kind = StreamFault::Kind;
+
 class Feed::Subscriber final : public Subscription {
  public:
   Subscriber(Feed& feed, const Interest& interest, std::function<void()> wake)
@@ -34,15 +36,16 @@ class Feed::Subscriber final : public Subscription {
     std::erase(feed_.subscribers_, this);
   }
 
-  absl::StatusOr<std::vector<Run>> read(std::size_t bytes) override {
-    std::vector<Run> runs;
+  absl::StatusOr<Reading> read(std::size_t bytes) override {
+    Reading reading;
     for (std::size_t total = 0; failure_.ok() && (total == 0 || total < bytes);) {
-      const std::optional<std::pair<MemberId, Stream>> changed = dequeue(/*or_sleep=*/runs.empty());
+      const std::optional<std::pair<MemberId, Stream>> changed = dequeue(/*or_sleep=*/reading.empty());
       if (!changed) break;
-      total += read_stream(changed->first, changed->second, bytes - std::min(bytes, total), runs);
+      if (stopped_.contains(changed->first)) continue;
+      total += read_stream(changed->first, changed->second, bytes - std::min(bytes, total), reading);
     }
-    if (runs.empty() && !failure_.ok()) return failure_;
-    return runs;
+    if (reading.empty() && !failure_.ok()) return failure_;
+    return reading;
   }
 
   // Needs the feed's lock.
@@ -84,38 +87,90 @@ class Feed::Subscriber final : public Subscription {
     return readers_.try_emplace(origin, origin);
   }
 
-  std::size_t read_stream(MemberId origin, Stream stream, std::size_t bytes, std::vector<Run>& runs) {
+  std::size_t read_stream(MemberId origin, const Stream& stream, std::size_t bytes, Reading& reading) {
     StreamReader& reader = reader_of(origin);
-    const absl::StatusOr<std::size_t> bytes_read = reader.read(feed_.archive_, stream.offered(), bytes, runs);
+    // Whoever has read a closed stream to the roster's end has nothing to fear from another history.
+    const bool forked = stream.forked && !(stream.end && is_at(reader.position(), *stream.end));
+    const auto fork_text = [&] {
+      return fmt::format("member {} has signed two histories", index_of(origin));
+    };
+    if (forked) report({origin, Kind::kForked, fork_text()}, reading);
+
+    const absl::StatusOr<std::size_t> bytes_read =
+        reader.read(feed_.archive_, stream.offered(), bytes, reading.runs);
     if (!bytes_read.ok()) {
-      if (!absl::IsDataLoss(bytes_read.status())) failure_ = bytes_read.status();
+      on_error(origin, stream, bytes_read.status(), reading);
       return 0;
+    }
+    if (*bytes_read > 0) {
+      for (const Kind passed : {Kind::kDamaged, Kind::kInvalid}) reported_.erase({origin, passed});
     }
     if (*bytes_read > 0 && reader.next() < stream.offered()) {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
-    } else if (stream.forked && !follows_all_) {
-      failure_ = absl::DataLossError(fmt::format("member {} has signed two histories", index_of(origin)));
     } else if (stream.end && reader.next() >= stream.end->next) {
-      failure_ = reach_end(origin, reader.position(), *stream.end);
+      reach_end(origin, reader.position(), *stream.end, reading);
+    } else if (forked) {
+      stop(origin, absl::DataLossError(fork_text()));
+    } else if (stream.invalid) {
+      report({origin, Kind::kInvalid, *stream.invalid}, reading);
     }
     return *bytes_read;
   }
 
-  absl::Status reach_end(MemberId origin, ledger::Position position, ledger::Position end) {
+  static bool is_at(ledger::Position position, ledger::Position end) {
+    return position.next == end.next && (position.mark == 0 || position.mark == end.mark);
+  }
+
+  void reach_end(MemberId origin, ledger::Position position, ledger::Position end, Reading& reading) {
     const std::string fact =
         fmt::format("the stream of member {} ended before batch {}", index_of(origin), end.next);
-    if (position.next > end.next || (position.mark != 0 && position.mark != end.mark))
-      return absl::FailedPreconditionError(fact + "; the position comes from another history");
-    return unended_.erase(origin) > 0 && unended_.empty() ? absl::NotFoundError(fact) : absl::OkStatus();
+    if (!is_at(position, end)) {
+      const std::string text = fact + "; the position comes from another history";
+      report({origin, Kind::kOtherHistory, text}, reading);
+      return stop(origin, absl::FailedPreconditionError(text));
+    }
+    // The roster may yet move the end, so the stream stays open for as long as the subscription does.
+    count_out(origin, absl::NotFoundError(fact));
+  }
+
+  void on_error(MemberId origin, const Stream& stream, const absl::Status& error, Reading& reading) {
+    const std::string text{error.message()};
+    if (absl::IsOutOfRange(error) || absl::IsFailedPrecondition(error)) {
+      report({origin, absl::IsOutOfRange(error) ? Kind::kTrimmed : Kind::kOtherHistory, text}, reading);
+      stop(origin, error);
+    } else if (!absl::IsDataLoss(error)) {
+      failure_ = error;  // the node's own trouble, and no stream's
+    } else if (stream.unmended) {
+      const std::string what =
+          fmt::format("the copy of the stream of member {} is damaged", index_of(origin));
+      report({origin, Kind::kDamaged, what + ", and no member has supplied that part yet"}, reading);
+    }
+  }
+
+  void report(StreamFault fault, Reading& reading) {
+    if (reported_.emplace(fault.origin, fault.kind).second) reading.faults.push_back(std::move(fault));
+  }
+
+  void stop(MemberId origin, const absl::Status& cause) {
+    stopped_.insert(origin);
+    first_fault_.Update(cause);
+    count_out(origin, cause);
+  }
+
+  void count_out(MemberId origin, const absl::Status& cause) {
+    if (unended_.erase(origin) > 0 && unended_.empty()) failure_ = first_fault_.ok() ? cause : first_fault_;
   }
 
   Feed& feed_;
   const bool follows_all_;
   const Start start_;
   const std::function<void()> wake_;
-  std::set<MemberId> unended_;  // of those that were asked for by name
   MemberMap<StreamReader> readers_;
+  std::set<std::pair<MemberId, Kind>> reported_;
+  std::set<MemberId> stopped_;  // by a fault that lasts
+  std::set<MemberId> unended_;  // of those that were asked for by name
+  absl::Status first_fault_;
   absl::Status failure_;
   // Under the feed's lock.
   std::vector<Flags> flags_;
@@ -149,14 +204,21 @@ void Feed::offer(MemberId origin, ledger::Sequence next) {
   if (std::exchange(stream_of(origin).next, next) != next) tell_subscribers(origin);
 }
 
-void Feed::touch(MemberId origin) {
+void Feed::set_unmended(MemberId origin, bool unmended) {
   const std::lock_guard lock{mutex_};
+  stream_of(origin).unmended = unmended;
   tell_subscribers(origin);
 }
 
 void Feed::mark_forked(MemberId origin) {
   const std::lock_guard lock{mutex_};
   stream_of(origin).forked = true;
+  tell_subscribers(origin);
+}
+
+void Feed::set_invalid(MemberId origin, std::optional<std::string> why) {
+  const std::lock_guard lock{mutex_};
+  stream_of(origin).invalid = std::move(why);
   tell_subscribers(origin);
 }
 

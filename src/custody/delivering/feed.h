@@ -17,9 +17,11 @@ class Feed final : public Delivery {
 
   // Batches before `next` may be read.
   void offer(MemberId origin, ledger::Sequence next);
-  // Something has changed that a waiting subscriber should look at, such as mended damage.
-  void touch(MemberId origin);
+  // After each attempt to mend damage. Subscribers that wait there try again, and are told if it has failed.
+  void set_unmended(MemberId origin, bool unmended);
   void mark_forked(MemberId origin);
+  // What is wrong with the block after those that are offered, if anything.
+  void set_invalid(MemberId origin, std::optional<std::string> why);
   // No batch is offered from `end` on, and a subscriber that gets there is told so.
   void set_end(MemberId origin, std::optional<ledger::Position> end);
   void set_recovered(bool recovered);
@@ -31,7 +33,8 @@ class Feed final : public Delivery {
   class Subscriber;
   struct Stream {
     ledger::Sequence next = 0;
-    bool forked = false;
+    bool forked = false, unmended = false;
+    std::optional<std::string> invalid;
     std::optional<ledger::Position> end;
 
     ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }

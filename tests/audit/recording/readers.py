@@ -36,6 +36,7 @@ class Reader:
         """Reads until the call breaks or its time is up, and gives its status."""
         fields = {"reader": self.name, "call": next(self._calls), "origins": list(request.origins)}
         asked = {"cursor": describe(request.cursor), "consumer": request.consumer}
+        faulted = False
         with self.node.call(self.event, **fields, **asked) as call:
             responses = self.node.delivery.Subscribe(request, timeout=self.random.uniform(3, 12))
             async for response in responses:
@@ -48,12 +49,17 @@ class Reader:
                     self._advance(run)
                     call.setdefault("lowest", run.first_sequence)
                     call["highest"] = run.first_sequence + len(run.batches) - 1
-                if self.is_done():
+                for fault in response.faults:
+                    kind = delivery_pb2.StreamFault.Kind.Name(fault.kind)
+                    self.node.note("stream_fault", origin=fault.origin, kind=kind, message=fault.message, **fields)
+                # A stream that has stopped is taken up again by the next call.
+                if self.is_done() or (response.faults and not request.origins):
+                    faulted = bool(response.faults)
                     responses.cancel()
                     break
                 await asyncio.sleep(dawdle_s)
         await asyncio.sleep(0.1)
-        return call["code"]
+        return "FAULT" if faulted else call["code"]
 
     def on_start(self, cursor):
         self.positions.update({position.origin: position for position in cursor.positions})

@@ -1,0 +1,100 @@
+// One stream's trouble is reported to a subscriber of all streams, who goes on reading the others.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using Kind = custody::StreamFault::Kind;
+using testing::ElementsAre;
+
+class StreamFaults : public testing::Test {
+ protected:
+  void subscribe(std::size_t reader, const custody::Interest& interest = {}) {
+    subscription = network[reader].delivery().subscribe(interest, [] {});
+  }
+
+  void read() {
+    for (auto reading = subscription->read(1000); reading.ok() && !reading->empty();
+         reading = subscription->read(1000)) {
+      for (const custody::StreamFault& fault : reading->faults) faults.emplace_back(fault.origin, fault.kind);
+      for (const custody::Run& run : reading->runs) {
+        for (const ledger::Batch& batch : run.batches) payloads.emplace_back(as_text(batch.payload.view()));
+      }
+    }
+  }
+
+  // The stream of m0 has the fault, once, and that of m1 goes on.
+  void expect_only(Kind kind) {
+    EXPECT_TRUE(network.run_until([&] { return read(), !faults.empty(); }));
+    network.save(1, 1, "later");
+    EXPECT_TRUE(network.run_until([&] { return read(), !payloads.empty() && payloads.back() == "later"; }));
+    EXPECT_THAT(faults, ElementsAre(std::pair{member_at(0), kind}));
+  }
+
+  TestNetwork network{5};
+  std::unique_ptr<custody::Subscription> subscription;
+  std::vector<std::pair<MemberId, Kind>> faults;
+  Payloads payloads;
+};
+
+TEST_F(StreamFaults, Trimmed) {
+  network.set_retention(1s);
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(2, 0, 2));
+  network.save(0, 2, "b");
+  subscribe(2);
+  expect_only(Kind::kTrimmed);
+  EXPECT_EQ(payloads, Payloads{"later"}) << "it never skips";
+}
+
+TEST_F(StreamFaults, AnotherHistoryAlsoAmongStreamsThatAreNamed) {
+  network.start_all();
+  network.save(0, 1, "a");
+  network.save(0, 2, "b");
+  subscribe(2, {{member_at(0), member_at(1)}, {{{member_at(0), {.next = 2, .mark = 12345}}}}});
+  expect_only(Kind::kOtherHistory);
+  EXPECT_EQ(payloads, Payloads{"later"});
+}
+
+TEST_F(StreamFaults, Fork) {
+  network.start_all();
+  network.isolate({0, 4});
+  const auto image = network.node(0).disk.snapshot();
+  network.save(0, 1, "one");
+  ASSERT_TRUE(network.run_until_read({4}, 0, {"one"}));
+  network.rewind(0, *image);
+  network.isolate({4});
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, "the other");
+  subscribe(2);
+  network.heal();
+  expect_only(Kind::kForked);
+}
+
+TEST_F(StreamFaults, DamageOnlyOnceNobodyMendsItAndThenTheStreamGoesOn) {
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  network.run(3s);
+  network.kill(2);
+  for (const auto& [path, size] : network.node(2).disk.files()) {
+    if (path.starts_with("replicas") && path.ends_with(".segment")) network.node(2).disk.lose_file(path);
+  }
+  network.isolate({2});
+  network.start(2);
+  subscribe(2);
+  network.run(1s);
+  read();
+  EXPECT_THAT(faults, ElementsAre());
+  ASSERT_TRUE(network.run_until([&] { return read(), !faults.empty(); }));
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return read(), payloads == Payloads{"a"}; }));
+  expect_only(Kind::kDamaged);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
