@@ -86,6 +86,18 @@ TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
   for (const auto& site : sites) EXPECT_GT(site["saved"], 100) << output();
 }
 
+TEST_F(Lab, StartsColdAndPlaysALongerPathAndASlowDisk) {
+  ASSERT_EQ(start_run({"lab/short-rough.toml"}).wait(), 0) << output();
+  const nlohmann::json scores = report();
+  // Neither delay can be beaten, however fast the machine. What is due at site 1 in the first second of its
+  // sync of 3 s is 2% of the load.
+  EXPECT_GT(scores.at("max_ms"), 500);
+  EXPECT_GT(scores.at("submit_p99_ms"), 2000);
+  for (const char* key :
+       {"ramp_s", "recovery_s", "catch_up_s", "worst_window_p99_ms", "saved_size_ratio", "idle_cores"})
+    EXPECT_TRUE(scores.contains(key)) << key;
+}
+
 TEST_F(Lab, SharesLinksWithTcpAndCongestsAPath) {
   const Words words{"scenarios/eight.toml", "--scale=0.1",      "--warmup=1",          "--measure=4",
                     "--tcp-uplink=0",       "--tcp-downlink=1", "--limit-path=0,1,0.5"};

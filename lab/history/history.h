@@ -1,6 +1,7 @@
 // Everything that the lab saw in a run. The judge needs nothing else, so a saved run can be judged again.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <deque>
 #include <string>
@@ -120,6 +121,7 @@ struct History {
   std::vector<SiteHistory> sites;
   std::vector<Occurrence> events;  // one for each of the scenario's
   Punctuality emulator, clients;
+  double idle_cores = NAN;  // in the scored period, if the lab ran the nodes itself
   double start_unix_s = 0;  // on several machines: tells the parts of one run from another's
   Moment clock_error{};     // how far two sites' clocks may differ; zero on one machine
   std::string notes;        // a JSON object for the report, such as the nodes' own claims; never judged

@@ -15,7 +15,8 @@ using testing::Not;
 
 // Of a run in which nothing was saved.
 Report blank_report() {
-  Report report{.scenario = *scenario::read("scenarios/crashes.toml")};
+  Report report{{}, *scenario::read("scenarios/crashes.toml")};
+  report.origins.resize(report.scenario.sites.size());
   report.sites.resize(report.scenario.sites.size());
   report.event_settled_s.resize(report.scenario.events.size());
   return report;
@@ -35,7 +36,7 @@ TEST(Html, NeedsNothingFromElsewhere) {
 
 TEST(Html, DrawsBatchesThatNeverArrived) {
   Report report = blank_report();
-  report.p99_ms = report.max_ms = report.sites[0].p99_ms = report.event_settled_s[0] = kInfinite;
+  report.p99_ms = report.max_ms = report.origins[0].p99_ms = report.event_settled_s[0] = kInfinite;
   report.seconds.assign(3, {.p50_ms = 100, .p99_ms = kInfinite});
   report.latency_quantiles_ms.assign(1001, kInfinite);
   const std::string page = to_html(report);

@@ -55,7 +55,7 @@ Chart by_site(const Report& report, Chart::Width width, Axis y) {
   return chart;
 }
 
-std::string use_of_links(const Report& report, const char* title, double SiteScore::*use,
+std::string use_of_links(const Report& report, const char* title, double SiteCosts::*use,
                          Rate scenario::Site::*rate) {
   Axis percent{0, 100, "% of the true rate", {{0, "0"}, {25, "25"}, {50, "50"}, {75, "75"}, {100, "100"}}};
   Chart chart = by_site(report, Chart::kHalf, std::move(percent));
@@ -127,10 +127,11 @@ std::string latency_distribution(const Report& report) {
 
 std::string origins_against_fair_rates(const Report& report) {
   double highest = 0;
-  for (const SiteScore& site : report.sites) highest = std::max({highest, site.fair_mb_s, site.goodput_mb_s});
+  for (const scoring::OriginScore& site : report.origins)
+    highest = std::max({highest, site.fair_mb_s, site.goodput_mb_s});
   Chart chart = by_site(report, Chart::kFull, Axis::reaching(highest, "MB/s"));
   for (std::size_t site = 0; site < report.sites.size(); ++site) {
-    const SiteScore& score = report.sites[site];
+    const scoring::OriginScore& score = report.origins[site];
     chart.box({site - 0.38, 0}, {site + 0.38, score.goodput_mb_s}, "first",
               fmt::format("Site {}: {} MB/s of a fair {}, with {} offered; p99 {} ms; {} batches refused",
                           site, figure(score.goodput_mb_s), figure(score.fair_mb_s),
@@ -143,11 +144,11 @@ std::string origins_against_fair_rates(const Report& report) {
 }
 
 std::string use_of_uplinks(const Report& report) {
-  return use_of_links(report, "Use of each uplink", &SiteScore::uplink_use, &scenario::Site::uplink);
+  return use_of_links(report, "Use of each uplink", &SiteCosts::uplink_use, &scenario::Site::uplink);
 }
 
 std::string use_of_downlinks(const Report& report) {
-  return use_of_links(report, "Use of each downlink", &SiteScore::downlink_use, &scenario::Site::downlink);
+  return use_of_links(report, "Use of each downlink", &SiteCosts::downlink_use, &scenario::Site::downlink);
 }
 
 }  // namespace tallyrun::lab::html

@@ -104,8 +104,8 @@ class Checker {
     }
     const Moment error = fates_.history().clock_error;
     if (fate.first.at + error < receipt.absent) {
-      flag("seen_before_receipt",
-           fmt::format("{}, by {:.1f} ms", name(fate), milliseconds_between(fate.first.at, receipt.absent)));
+      flag("seen_before_receipt", fmt::format("{}, by {:.1f} ms", name(fate),
+                                              scoring::milliseconds_between(fate.first.at, receipt.absent)));
     } else if (fate.first.absent - error < receipt.at) {
       ++report_.order_undecided;
     }

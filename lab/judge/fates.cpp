@@ -32,12 +32,29 @@ std::optional<std::size_t> Fates::identify(const Delivery& delivery) const {
   return index;
 }
 
-std::vector<Moment> Fates::arrivals(std::size_t site) const {
-  std::vector<Moment> moments(fates_.size(), kNotYet);
-  for (const Delivery& delivery : history_.sites[site].deliveries) {
-    if (const auto index = identify(delivery)) moments[*index] = std::min(moments[*index], delivery.seen.at);
+scoring::Run Fates::run() const {
+  const auto time_of = [](Moment moment) { return moment == kNotYet ? scoring::kForever : Duration{moment}; };
+  scoring::Run run{.scenario = scenario_, .arrivals = std::bind_front(&Fates::arrivals, this)};
+  for (const Fate& fate : fates_) {
+    run.batches.push_back({.due = fate.offer->due,
+                           .saved = time_of(fate.saved_at()),
+                           .delivered = time_of(fate.delivered),
+                           .bytes = fate.offer->bytes,
+                           .origin = fate.origin,
+                           .refused = fate.offer->outcome == Outcome::kRefused,
+                           .lost_with_disk = fate.lost_with_disk});
   }
-  return moments;
+  for (const Occurrence& event : history_.events) run.events.push_back({event.begin, event.end});
+  return run;
+}
+
+std::vector<Duration> Fates::arrivals(std::size_t site) const {
+  std::vector<Duration> times(fates_.size(), scoring::kForever);
+  for (const Delivery& delivery : history_.sites[site].deliveries) {
+    if (const auto index = identify(delivery))
+      times[*index] = std::min<Duration>(times[*index], delivery.seen.at);
+  }
+  return times;
 }
 
 void Fates::join_deliveries() {

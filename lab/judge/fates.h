@@ -24,11 +24,6 @@ struct Fate {
   bool seen_by_peer() const { return first.at != kNotYet; }
 };
 
-// A retry can bring the receipt after the delivery, which is no latency at all.
-inline double milliseconds_between(Duration from, Moment to) {
-  return to == kNotYet ? kInfinite : std::max(0.0, to_seconds(to - from) * 1e3);
-}
-
 class Fates {
  public:
   // Both must outlive this, and agree in their numbers of sites and events.
@@ -45,8 +40,9 @@ class Fates {
   }
   // Its place in all(), unless it is not what its producer sent.
   std::optional<std::size_t> identify(const Delivery& delivery) const;
-  // For each of all(), when the site's subscriber first had it.
-  std::vector<Moment> arrivals(std::size_t site) const;
+
+  // The same, as scoring needs it. This must outlive it.
+  scoring::Run run() const;
 
   struct Fault {
     const scenario::Event* event;
@@ -55,6 +51,8 @@ class Fates {
   const std::vector<Fault>& faults_at(std::size_t site) const { return faults_[site]; }
 
  private:
+  // For each of all(), when the site's subscriber first had it.
+  std::vector<Duration> arrivals(std::size_t site) const;
   void join_deliveries();
   bool destroyed(const Fate& fate) const;
 

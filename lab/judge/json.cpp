@@ -8,29 +8,20 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json scores_of(const Report& report) {
-  return {{"optimum_mb_s", report.optimum_mb_s},
-          {"goodput_mb_s", report.goodput_mb_s},
-          {"share_of_optimum", report.share_of_optimum},
-          {"worst_origin_share", report.worst_origin_share},
-          {"p50_ms", report.p50_ms},
-          {"p99_ms", report.p99_ms},
-          {"max_ms", report.max_ms},
-          {"worst_origin_p99_ms", report.worst_origin_p99_ms},
-          {"submit_p99_ms", report.submit_p99_ms},
-          {"bystander_p99_ms", report.bystander_p99_ms},
-          {"bystander_max_ms", report.bystander_max_ms},
-          {"catch_up_s", report.catch_up_s},
-          {"recovery_s", report.recovery_s},
-          {"plan_churn", report.plan_churn},
-          {"saved", report.saved},
-          {"refused", report.refused},
-          {"violations", report.violations.count()},
-          {"lost_with_disk", report.lost_with_disk},
-          {"wire_expansion", report.wire_expansion},
-          {"peak_rss_mb", report.peak_rss_mb},
-          {"node_cores", report.node_cores},
-          {"lab_valid", report.lab_valid},
-          {"storage", report.setup.storage}};
+  Json json = keys_of(report);
+  json["plan_churn"] = report.plan_churn;
+  json["violations"] = report.violations.count();
+  json["lost_with_disk"] = report.lost_with_disk;
+  const std::pair<const char*, double> costs[] = {{"wire_expansion", report.wire_expansion},
+                                                  {"peak_rss_mb", report.peak_rss_mb},
+                                                  {"node_cores", report.node_cores},
+                                                  {"idle_cores", report.idle_cores}};
+  for (const auto& [key, cost] : costs) {
+    if (!std::isnan(cost)) json[key] = cost;
+  }
+  json["lab_valid"] = report.lab_valid;
+  json["storage"] = report.setup.storage;
+  return json;
 }
 
 Json run_of(const Report& report) {
@@ -47,7 +38,6 @@ Json findings_of(const Report& report) {
   return {{"violations_by_kind", report.violations.by_kind},
           {"violation_examples", report.violations.examples},
           {"order_undecided", report.order_undecided},
-          {"recovery_apart_s", report.recovery_apart_s},
           {"disks_watched", report.disks_watched},
           {"emulator_late_share", report.emulator.late_share()},
           {"clients_late_share", report.clients.late_share()},
@@ -70,13 +60,14 @@ Json details_of(const Report& report) {
                        {"p50_ms", second.p50_ms},
                        {"p99_ms", second.p99_ms}});
   }
-  for (const SiteScore& site : report.sites) {
-    sites.push_back({{"offered_mb_s", site.offered_mb_s},
-                     {"fair_mb_s", site.fair_mb_s},
-                     {"goodput_mb_s", site.goodput_mb_s},
-                     {"p99_ms", site.p99_ms},
-                     {"saved", site.saved},
-                     {"refused", site.refused},
+  for (const SiteCosts& site : report.sites) {
+    const scoring::OriginScore& origin = report.origins[sites.size()];
+    sites.push_back({{"offered_mb_s", origin.offered_mb_s},
+                     {"fair_mb_s", origin.fair_mb_s},
+                     {"goodput_mb_s", origin.goodput_mb_s},
+                     {"p99_ms", origin.p99_ms},
+                     {"saved", origin.saved},
+                     {"refused", origin.refused},
                      {"uplink_use", site.uplink_use},
                      {"downlink_use", site.downlink_use},
                      {"peak_rss_mb", site.peak_rss_mb},

@@ -11,18 +11,14 @@ absl::StatusOr<Report> judge(const History& history) {
   if (history.sites.size() != scenario->sites.size() || history.events.size() != scenario->events.size()) {
     return absl::InvalidArgumentError("the history does not fit its scenario");
   }
-  Report report{.scenario = *scenario, .setup = history.setup};
-  report.sites.resize(history.sites.size());
-  report.event_settled_s.resize(history.events.size());
-
   const Fates fates{*scenario, history};
-  const std::vector<Phase> phases = phases_of(fates);
+  const scoring::Run run = fates.run();
+  Report report{scoring::score(run), *scenario, history.setup};
+  report.sites.resize(history.sites.size());
   check(fates, report);
-  score_throughput(fates, phases, report);
-  score_latency(fates, report);
-  score_faults(fates, report);
-  score_changes(fates, phases, report);
-  score_costs(fates, phases, report);
+  score_churn(history, report);
+  score_costs(history, run, report);
+  add_curves(run, report);
 
   report.emulator = history.emulator;
   report.clients = history.clients;

@@ -1,6 +1,7 @@
 #include <cmath>
 
 #include "lab/judge/scores.h"
+#include "lab/scoring/phases.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -18,22 +19,22 @@ double total_at(std::span<const Usage> usage, Total Usage::*total, Duration time
 
 }  // namespace
 
-void score_costs(const Fates& fates, std::span<const Phase> phases, Report& report) {
-  const scenario::Scenario& scenario = fates.scenario();
+void score_costs(const History& history, const scoring::Run& run, Report& report) {
+  const scenario::Scenario& scenario = run.scenario;
+  const std::vector<scoring::Phase> phases = phases_of(run, run.scored());
   double wire_bytes = 0;
-  for (std::size_t site = 0; site < fates.sites(); ++site) {
-    const std::span<const Usage> usage = fates.history().sites[site].usage;
+  for (std::size_t site = 0; site < run.sites(); ++site) {
+    const std::span<const Usage> usage = history.sites[site].usage;
     if (usage.empty()) continue;
     const auto scored = [&](auto total) {
       return total_at(usage, total, scenario.load_end()) - total_at(usage, total, scenario.warmup);
     };
     double uplink_room = 0, downlink_room = 0;
-    for (const Phase& phase : phases) {
-      if (!scenario.scores(phase.begin)) continue;
+    for (const scoring::Phase& phase : phases) {
       uplink_room += phase.sites[site].uplink.bytes_in(phase.length());
       downlink_room += phase.sites[site].downlink.bytes_in(phase.length());
     }
-    SiteScore& score = report.sites[site];
+    SiteCosts& score = report.sites[site];
     score.uplink_use = scored(&Usage::uplink_bytes) / uplink_room;
     score.downlink_use = scored(&Usage::downlink_bytes) / downlink_room;
     score.cores = scored(&Usage::cpu_seconds) / to_seconds(scenario.measure);
@@ -43,7 +44,8 @@ void score_costs(const Fates& fates, std::span<const Phase> phases, Report& repo
     wire_bytes += scored(&Usage::uplink_bytes);
   }
   const double goodput_bytes = Rate::megabytes(report.goodput_mb_s).bytes_in(scenario.measure);
-  report.wire_expansion = wire_bytes / (static_cast<double>(fates.sites() - 1) * goodput_bytes);
+  report.wire_expansion = wire_bytes / (static_cast<double>(run.sites() - 1) * goodput_bytes);
+  report.idle_cores = history.idle_cores;
 
   // What nobody measured, as on other machines, must not pass for a cost of nothing.
   if (wire_bytes == 0) report.wire_expansion = NAN;

@@ -1,17 +1,16 @@
-// The scores of scenarios/SCORING.md, by subject. Each function fills in its part of the report.
+// The parts of the report that only the lab has; lab/scoring computes the rest. Each function fills in its
+// own.
 #pragma once
 
-#include "lab/judge/phases.h"
+#include "lab/judge/fates.h"
 
 namespace tallyrun::lab {
 
-void score_throughput(const Fates& fates, std::span<const Phase> phases, Report& report);
-void score_latency(const Fates& fates, Report& report);
-// Catching up, and what bystanders saw meanwhile.
-void score_faults(const Fates& fates, Report& report);
-// Recovery, and whether the plans came to rest. Needs the throughput.
-void score_changes(const Fates& fates, std::span<const Phase> phases, Report& report);
+// Whether the plans came to rest. Needs the throughput.
+void score_churn(const History& history, Report& report);
 // Links, memory and processors. Needs the throughput.
-void score_costs(const Fates& fates, std::span<const Phase> phases, Report& report);
+void score_costs(const History& history, const scoring::Run& run, Report& report);
+// The run second by second, and the distribution of its latencies.
+void add_curves(const scoring::Run& run, Report& report);
 
 }  // namespace tallyrun::lab

@@ -16,7 +16,7 @@ TEST(Scores, CountEachBatchOnceAndWaitForTheLastOtherSite) {
   EXPECT_NEAR(report.worst_origin_share, 1, kExact);
   EXPECT_EQ(report.saved, 300);
   EXPECT_NEAR(report.p99_ms, 70, kExact);
-  EXPECT_NEAR(report.sites[2].p99_ms, 60, kExact);
+  EXPECT_NEAR(report.origins[2].p99_ms, 60, kExact);
   EXPECT_NEAR(report.submit_p99_ms, 75, kExact);
   EXPECT_NEAR(report.bystander_max_ms, 70, kExact);
 }
@@ -55,7 +55,7 @@ TEST(Scores, WriteABatchThatNeverArrivedAsNull) {
 TEST(Scores, LeaveOutAFaultsSitesOnlyUntilTheyHaveCaughtUp) {
   ExampleRun run{R"({at_s = 2, for_s = 1, do = "cut", sites = [2], from = [1]})"};
   run.stall(2, 4s, 6500ms);
-  EXPECT_NEAR(run.report().catch_up_s, 1.5, kExact);
+  EXPECT_NEAR(run.report().catch_up_s.value(), 1.5, kExact);
   EXPECT_NEAR(run.report().max_ms, 2495, kExact);
   EXPECT_NEAR(run.report().bystander_max_ms, 70, kExact);
 
@@ -76,16 +76,16 @@ TEST(Scores, TimeARecoveryToTheEndOfTheLastBadWindow) {
   EXPECT_EQ(run.report().recovery_s, 0);
   // The last batch that takes two round trips is saved at 6.705 s.
   run.stall(1, 6s, 7s);
-  EXPECT_NEAR(run.report().recovery_s, 2.8, kExact);
+  EXPECT_NEAR(run.report().recovery_s.value(), 2.8, kExact);
   run.stall(1, 11s, 12s);
   EXPECT_EQ(run.report().recovery_s, kInfinite);
 }
 
-TEST(Scores, HoldBatchesThatTheNextChangeDelayedAgainstARecoveryButAlsoShowItWithoutThem) {
+TEST(Scores, ShowBatchesThatTheNextChangeDelayedInTheWorstWindowAndNotInTheRecovery) {
   ExampleRun run{R"({at_s = 2, for_s = 3, do = "set_link", sites = [0], uplink_mbit = 50})"};
   run.delivery(1, 0, 69)->seen = ExampleRun::seen_at(7200ms);
-  EXPECT_EQ(run.report().recovery_s, kInfinite);
-  EXPECT_EQ(run.report().recovery_apart_s, 0);
+  EXPECT_EQ(run.report().recovery_s, 0);
+  EXPECT_NEAR(run.report().worst_window_p99_ms.value(), 295, kExact);
 }
 
 TEST(Scores, WeighPlanMovesByTraffic) {

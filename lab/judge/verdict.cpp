@@ -5,10 +5,6 @@
 namespace tallyrun::lab {
 
 std::string verdict(const Report& report) {
-  const auto& events = report.scenario.events;
-  const auto faults =
-      std::count_if(events.begin(), events.end(), [](auto& event) { return event.is_fault(); });
-
   std::string text = fmt::format("{}: {} on {} sites, seed {}\n", report.scenario.name, report.setup.system,
                                  report.sites.size(), report.scenario.seed);
   text += fmt::format("  goodput   {:.4g} of {:.4g} MB/s: {:.3f} of the optimum, worst origin {:.3f}\n",
@@ -19,12 +15,15 @@ std::string verdict(const Report& report) {
       report.p50_ms, report.p99_ms, report.max_ms, report.worst_origin_p99_ms, report.submit_p99_ms);
   text += fmt::format("  batches   {} saved, {} refused, {} lost with a disk\n", report.saved, report.refused,
                       report.lost_with_disk);
-  if (faults > 0) {
-    text += fmt::format("  faults    caught up in {:.1f} s; bystanders' p99 {:.0f}, max {:.0f} ms\n",
-                        report.catch_up_s, report.bystander_p99_ms, report.bystander_max_ms);
+  if (report.worst_window_p99_ms)
+    text += fmt::format("  windows   the worst has a p99 of {:.0f} ms\n", *report.worst_window_p99_ms);
+  if (report.ramp_s) text += fmt::format("  start     ramped up in {:.1f} s\n", *report.ramp_s);
+  if (report.catch_up_s) {
+    text += fmt::format("  faults    caught up in {:.1f} s; bystanders' p99 {:.0f}, max {:.0f} ms",
+                        *report.catch_up_s, report.bystander_p99_ms, report.bystander_max_ms);
+    text += report.bystander_share ? fmt::format(", share {:.3f}\n", *report.bystander_share) : "\n";
   }
-  if (faults < std::ssize(events))
-    text += fmt::format("  changes   recovered in {:.1f} s\n", report.recovery_s);
+  if (report.recovery_s) text += fmt::format("  changes   recovered in {:.1f} s\n", *report.recovery_s);
   text +=
       fmt::format("  costs     wire {:.3f}, plan churn {:.3f}, {:.0f} MB and {:.2f} cores a node at most\n",
                   report.wire_expansion, report.plan_churn, report.peak_rss_mb, report.node_cores);

@@ -1,7 +1,10 @@
 #include "lab/powerloss/disk.h"
 
+#include <sys/mman.h>
+
 #include <mutex>
 
+#include "base/check.h"
 #include "fmt/format.h"
 #include "lab/powerloss/changes.h"
 #include "lab/powerloss/journal.h"
@@ -37,6 +40,7 @@ struct Disk::Parts {
   DiskOptions options;
   Changes changes;
   Journal journal;
+  wan::Descriptor sync_delay{::memfd_create("sync-delay", MFD_CLOEXEC)};
   std::mutex mutex;
 };
 
@@ -75,6 +79,7 @@ std::vector<std::string> Disk::environment() {
       "LD_PRELOAD=" + preloaded_library().string(),
       fmt::format("{}={}", kJournalVariable, parts_->journal.path()),
       fmt::format("{}={}", kFoldersVariable, folders),
+      fmt::format("{}=/proc/{}/fd/{}", kSyncDelayVariable, ::getpid(), parts_->sync_delay.get()),
       fmt::format("ASAN_OPTIONS=verify_asan_link_order=0:{}", sanitizer_options ? sanitizer_options : "")};
   if (parts_->options.ignore_syncs) entries.push_back(fmt::format("{}=1", kIgnoreSyncsVariable));
   return entries;
@@ -85,6 +90,10 @@ void Disk::follow() {
   const Instant now = Instant::clock::now();
   parts_->read_journal();
   parts_->changes.settle_before(now - parts_->options.history);
+}
+
+void Disk::set_sync_delay(Duration delay) {
+  TALLYRUN_CHECK(::pwrite(parts_->sync_delay.get(), &delay, sizeof delay, 0) == sizeof delay);
 }
 
 absl::Status Disk::lose_power() { return roll_back(Instant::clock::now()); }

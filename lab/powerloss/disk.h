@@ -1,5 +1,5 @@
-// A node's disk, which can lose power or go back in time. A library preloaded into the node journals how to
-// undo each change to the disk's folders, and each sync. The product knows nothing of it.
+// A node's disk, which can be slow, lose power or go back in time. A library preloaded into the node journals
+// how to undo each change to the disk's folders, and each sync. The product knows nothing of it.
 #pragma once
 
 #include <filesystem>
@@ -45,6 +45,9 @@ class Disk {
 
   // Reads what the node has journalled, and frees what is no longer needed. Call it about once a second.
   void follow();
+
+  // Every sync that begins from now on ends this much later. Those of several threads wait side by side.
+  void set_sync_delay(Duration delay);
 
   // The rest need the node to be dead.
 

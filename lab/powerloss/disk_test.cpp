@@ -71,6 +71,22 @@ class LabDisk : public testing::Test {
   std::vector<std::string> durable;
 };
 
+TEST_F(LabDisk, MakesNothingDurableBeforeASlowSyncHasEnded) {
+  start();
+  run("put log old; sync log .");
+  disk->set_sync_delay(1h);
+  {
+    wan::Process node = spawn("put log new; exec sync log");
+    while (files().at("log") != "new") std::this_thread::sleep_for(10ms);
+    std::this_thread::sleep_for(300ms);
+    EXPECT_EQ(node.exit_code(), std::nullopt);
+  }
+  EXPECT_EQ(after_power_loss(), (Files{{"log", "old"}}));
+  disk->set_sync_delay(0s);
+  run("put log new; sync log");
+  EXPECT_EQ(after_power_loss(), (Files{{"log", "new"}}));
+}
+
 TEST_F(LabDisk, LosesWhatWasWrittenAfterTheLastSync) {
   start();
   run("put log kept; sync log .; put log lost 4; put log X 1");

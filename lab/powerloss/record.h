@@ -13,6 +13,8 @@ namespace tallyrun::lab::powerloss {
 inline constexpr const char* kJournalVariable = "TALLYRUN_LAB_JOURNAL";
 inline constexpr const char* kFoldersVariable = "TALLYRUN_LAB_FOLDERS";  // One on each line.
 inline constexpr const char* kIgnoreSyncsVariable = "TALLYRUN_LAB_IGNORE_SYNCS";
+// Names a file that holds a Duration: how much later each sync is to end.
+inline constexpr const char* kSyncDelayVariable = "TALLYRUN_LAB_SYNC_DELAY";
 
 // Each file that the node changes gets a second name, its *keepsake*, in FOLDER.undo. Through it a deleted
 // file can come back, and it keeps the file's number from being used again.

@@ -10,7 +10,8 @@ using scenario::Action;
 using scenario::Event;
 
 bool kills(const Event& event) {
-  return event.is_fault() && event.action != Action::kPause && event.action != Action::kCut;
+  return event.is_fault() && event.action != Action::kPause && event.action != Action::kCut &&
+         event.action != Action::kSlowDisk;
 }
 
 }  // namespace
@@ -41,8 +42,7 @@ absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const std::s
 }
 
 void Director::strike(const Event& event) {
-  if (event.action == Action::kSetLink) set_links(event, event.begin);
-  if (event.action == Action::kCut) count_cuts(event, +1);
+  follow(event, event.begin);
   for (const std::size_t site : event.sites) {
     if (event.action == Action::kPause) hosts_[site].pause();
     if (kills(event)) hosts_[site].kill();
@@ -58,8 +58,7 @@ absl::Status Director::damage_disks(const Event& event, Instant struck) {
 }
 
 absl::Status Director::undo(const Event& event) {
-  if (event.action == Action::kSetLink) set_links(event, event.end);
-  if (event.action == Action::kCut) count_cuts(event, -1);
+  follow(event, event.end);
   absl::Status status;
   for (const std::size_t site : event.sites) {
     if (event.action == Action::kPause) hosts_[site].resume();
@@ -68,23 +67,24 @@ absl::Status Director::undo(const Event& event) {
   return status;
 }
 
-void Director::set_links(const Event& event, Duration time) {
+void Director::follow(const Event& event, Duration time) {
   for (const std::size_t site : event.sites) {
     const scenario::Site links = scenario_.site_at(site, time);
     emulator_.set_uplink(site, links.uplink);
     emulator_.set_downlink(site, links.downlink);
+    hosts_[site].set_sync_delay(scenario_.sync_delay_at(site, time));
+    follow_paths(event, site, event.from, time);
   }
+  for (const std::size_t site : event.from) follow_paths(event, site, event.sites, time);
 }
 
-void Director::count_cuts(const Event& event, int change) {
-  const auto count = [&](std::size_t from, std::size_t to) {
-    emulator_.set_cut(from, to, (cuts_[from * hosts_.size() + to] += change) > 0);
-  };
-  for (const std::size_t site : event.sites) {
-    for (const std::size_t other : event.from) {
-      count(site, other);
-      if (!event.one_way) count(other, site);
-    }
+void Director::follow_paths(const Event& event, std::size_t from, std::span<const std::size_t> destinations,
+                            Duration time) {
+  const std::vector<scenario::Path> paths = scenario_.paths_from(from, time);
+  for (const std::size_t to : destinations) {
+    emulator_.set_cut(from, to, paths[to].cut);
+    emulator_.set_path(from, to, paths[to].delay, paths[to].loss);
+    if (event.path_rate) emulator_.limit_path(from, to, paths[to].rate);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 #include <stop_token>
 
 #include "lab/run/host.h"
@@ -12,7 +13,7 @@ namespace tallyrun::lab {
 class Director {
  public:
   Director(const scenario::Scenario& scenario, wan::Emulator& emulator, std::deque<Host>& hosts)
-      : scenario_{scenario}, emulator_{emulator}, hosts_{hosts}, cuts_(hosts.size() * hosts.size()) {}
+      : scenario_{scenario}, emulator_{emulator}, hosts_{hosts} {}
 
   // Returns when the last event has been undone.
   absl::StatusOr<std::vector<Occurrence>> play(Clock clock, const std::stop_token& stop);
@@ -21,13 +22,14 @@ class Director {
   void strike(const scenario::Event& event);
   absl::Status damage_disks(const scenario::Event& event, Instant struck);
   absl::Status undo(const scenario::Event& event);
-  void set_links(const scenario::Event& event, Duration time);
-  void count_cuts(const scenario::Event& event, int change);
+  // Gives the links, paths or disks that the event touches the state that the scenario has in force.
+  void follow(const scenario::Event& event, Duration time);
+  void follow_paths(const scenario::Event& event, std::size_t from, std::span<const std::size_t> destinations,
+                    Duration time);
 
   const scenario::Scenario& scenario_;
   wan::Emulator& emulator_;
   std::deque<Host>& hosts_;
-  std::vector<int> cuts_;  // how many events cut each path
 };
 
 }  // namespace tallyrun::lab

@@ -37,6 +37,10 @@ void Host::follow_disk() {
   if (disk_) disk_->follow();
 }
 
+void Host::set_sync_delay(Duration delay) {
+  if (disk_) disk_->set_sync_delay(delay);
+}
+
 absl::Status Host::start() {
   const std::lock_guard lock{mutex_};
   return spawn();

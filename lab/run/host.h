@@ -23,6 +23,7 @@ class Host {
   absl::Status journal_disk(powerloss::DiskOptions options);
   DiskWatch* watch() { return watch_.get(); }
   void follow_disk();
+  void set_sync_delay(Duration delay);
 
   absl::Status start();
   void pause();

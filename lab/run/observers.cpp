@@ -46,7 +46,7 @@ void Observers::Mailbox::answer(Claims claims) {
 
 Observers::Observers(const scenario::Scenario& scenario, System& system, std::span<const Endpoint> endpoints,
                      const std::vector<std::size_t>& traced)
-    : scenario_{scenario}, churn_periods_{churn_periods(scenario)} {
+    : scenario_{scenario}, churn_periods_{scoring::churn_periods(scenario)} {
   for (const Endpoint& endpoint : endpoints) {
     Site& site = sites_.emplace_back();
     site.index = endpoint.site;
@@ -78,7 +78,7 @@ void Observers::poll(const Clock& clock, History& history) {
   const Depth depth = left > 0s && left <= 1s ? Depth::kSummary : Depth::kBrief;
   // A status costs its node work, so each is asked every second only while the plans count.
   const bool plans_count = std::any_of(churn_periods_.begin(), churn_periods_.end(),
-                                       [&](Period period) { return period.contains(clock.now()); });
+                                       [&](scoring::Period period) { return period.contains(clock.now()); });
   ++polls_;
   for (Site& site : sites_) {
     Answer answer = site.mailbox.latest();

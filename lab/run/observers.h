@@ -6,10 +6,10 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
-#include "lab/judge/phases.h"
 #include "lab/load/loop.h"
 #include "lab/load/system.h"
 #include "lab/run/endpoint.h"
+#include "lab/scoring/phases.h"
 
 namespace tallyrun::lab {
 
@@ -63,7 +63,7 @@ class Observers {
   void take(Site& site, Answer answer, const Clock& clock, SiteHistory& history);
 
   const scenario::Scenario& scenario_;
-  const std::vector<Period> churn_periods_;
+  const std::vector<scoring::Period> churn_periods_;
   std::size_t polls_ = 0;
   std::deque<Site> sites_;
   Loop loop_{Clock{}, 10ms};

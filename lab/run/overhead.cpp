@@ -10,13 +10,18 @@ void Overhead::note(const scenario::Scenario& scenario, Duration now) {
   reading = {now, idle_seconds(), cpu_seconds_by_thread()};
 }
 
+double Overhead::idle_cores() const {
+  if (!first_ || !last_) return NAN;
+  return (last_->idle_seconds - first_->idle_seconds) / to_seconds(last_->at - first_->at);
+}
+
 nlohmann::json Overhead::to_json() const {
   if (!first_ || !last_) return nlohmann::json::object();
   const double seconds = to_seconds(last_->at - first_->at);
   std::map<std::string, double> cores = last_->cpu_seconds;
   for (const auto& [name, before] : first_->cpu_seconds) cores[name] -= before;
   for (auto& thread : cores) thread.second /= seconds;
-  return {{"cores", cores}, {"machine_idle_cores", (last_->idle_seconds - first_->idle_seconds) / seconds}};
+  return {{"cores", cores}};
 }
 
 }  // namespace tallyrun::lab

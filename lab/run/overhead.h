@@ -12,6 +12,8 @@ class Overhead {
  public:
   // About once a second, until after the load has ended.
   void note(const scenario::Scenario& scenario, Duration now);
+  // NaN until the load has ended.
+  double idle_cores() const;
   nlohmann::json to_json() const;
 
  private:

@@ -1,12 +1,23 @@
 #include "lab/run/proc.h"
 
+#include <sched.h>
+#include <unistd.h>
+
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 #include <string>
 
 namespace tallyrun::lab {
 namespace {
+
+// Taken before any thread is bound to a part of them.
+const cpu_set_t kAllowedCores = [] {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof cores, &cores);
+  return cores;
+}();
 
 // From a line such as "VmHWM:  1234 kB".
 std::uint64_t bytes_in(const std::string& file, std::string_view key) {
@@ -40,9 +51,17 @@ std::map<std::string, double> cpu_seconds_by_thread() {
 }
 
 double idle_seconds() {
-  double uptime = 0, idle = 0;
-  std::ifstream{"/proc/uptime"} >> uptime >> idle;
-  return idle;
+  double ticks = 0;
+  std::ifstream stream{"/proc/stat"};
+  for (std::string line; std::getline(stream, line);) {
+    // Such as "cpu3 USER NICE SYSTEM IDLE IOWAIT ...". The line for all cores has no number.
+    if (!line.starts_with("cpu") || line.starts_with("cpu ")) continue;
+    std::size_t core = 0;
+    double busy = 0, idle = 0, waiting = 0;
+    std::istringstream{line.substr(3)} >> core >> busy >> busy >> busy >> idle >> waiting;
+    if (CPU_ISSET(core, &kAllowedCores)) ticks += idle + waiting;
+  }
+  return ticks / static_cast<double>(::sysconf(_SC_CLK_TCK));
 }
 
 std::uint64_t rss_peak_of(pid_t process) {

@@ -13,7 +13,7 @@ namespace tallyrun::lab {
 double cpu_seconds_of(pid_t process);
 // Of our own living threads, by their names.
 std::map<std::string, double> cpu_seconds_by_thread();
-// Of all cores together.
+// Of all the cores together that this program was started on. Waiting for a disk counts as idle.
 double idle_seconds();
 std::uint64_t rss_peak_of(pid_t process);
 double memory_available();

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "lab/judge/phases.h"
+#include "lab/scoring/run.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -19,7 +19,7 @@ void Progress::note(Moment now, const Clients::Totals& totals) {
     moved_ = now;
   }
   last_ = totals;
-  const Period since{std::exchange(noted_, now), now};
+  const scoring::Period since{std::exchange(noted_, now), now};
   for (const scenario::Event& event : scenario_.events) {
     for (const Duration time : {event.begin, event.end}) {
       if (!since.contains(time)) continue;

@@ -19,6 +19,8 @@ namespace tallyrun::lab {
 namespace {
 
 constexpr Duration kStartTimeMax = 3min;
+// Without a warm-up, the load starts at most a second after the last process.
+constexpr Duration kColdStartTime = 950ms;
 
 class Run {
  public:
@@ -40,6 +42,10 @@ class Run {
   absl::Status start_nodes() {
     const Instant begun = Instant::clock::now();
     for (Host& host : hosts_) TALLYRUN_TRY(host.start());
+    if (scenario_.warmup == 0s) {
+      clock_.zero = Instant::clock::now() + kColdStartTime;
+      return absl::OkStatus();
+    }
     while (observers_.count_ready() < hosts_.size()) {
       for (Host& host : hosts_) {
         host.usage();  // which is when a host notices a death
@@ -57,7 +63,7 @@ class Run {
     lateness_before_ = emulator_.lateness();
     disks_.emplace(hosts_, clients_);
     // The clients need a moment to connect.
-    clock_.zero = Instant::clock::now() + 1500ms + 2ms * hosts_.size();
+    if (scenario_.warmup > 0s) clock_.zero = Instant::clock::now() + 1500ms + 2ms * hosts_.size();
     clients_.start(clock_);
 
     Director director{scenario_, emulator_, hosts_};
@@ -95,6 +101,7 @@ class Run {
     const wan::Lateness lateness = emulator_.lateness();
     history_.emulator = {lateness.packets - lateness_before_.packets,
                          lateness.over_10ms - lateness_before_.over_10ms};
+    history_.idle_cores = overhead_.idle_cores();
     history_.notes =
         nlohmann::json{
             {"nodes_claim", observers_.claims()}, {"lab", own_notes()}, {"interference", interference_notes_}}
@@ -201,8 +208,10 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   History history{.setup = std::move(setup)};
   history.sites.resize(scenario->sites.size());
   Run run{*scenario, system, **workspace, testbed, options, history};
+  // Memory is warmed as late as possible, but a cold start leaves no time for it once the nodes run.
+  if (scenario->warmup == 0s) (*workspace)->warm_memory();
   TALLYRUN_TRY(run.start_nodes());
-  (*workspace)->warm_memory();
+  if (scenario->warmup > 0s) (*workspace)->warm_memory();
   TALLYRUN_TRY(run.play());
   run.conclude();
   return history;

@@ -19,9 +19,12 @@ wan::Topology topology_of(const scenario::Scenario& scenario) {
       .mtu = static_cast<int>(scenario.network.mtu),
       .buffer = scenario.network.buffer,
       .loss = scenario.network.loss,
+      .loss_burst = scenario.network.loss_burst,
       .jitter = scenario.network.jitter,
+      .jitter_in_order = scenario.network.jitter_in_order,
       .seed = scenario.seed};
-  for (const scenario::Site& site : scenario.sites) topology.sites.push_back({site.uplink, site.downlink});
+  for (const scenario::Site& site : scenario.sites)
+    topology.sites.push_back({site.uplink, site.downlink, site.mtu});
   return topology;
 }
 
@@ -30,7 +33,7 @@ std::optional<Duration> disk_history(const scenario::Scenario& scenario, std::si
   std::optional<Duration> history;
   for (const scenario::Event& event : scenario.events) {
     const bool harms = event.action == Action::kPowerLoss || event.action == Action::kWipe ||
-                       event.action == Action::kRollback;
+                       event.action == Action::kRollback || event.action == Action::kSlowDisk;
     if (!harms || std::count(event.sites.begin(), event.sites.end(), site) == 0) continue;
     history = std::max(history.value_or(0s), event.action == Action::kRollback ? event.age + 5s : 0s);
   }

@@ -1,2 +1,2 @@
-tallyrun_library(lab_wan USES base)
+tallyrun_library(lab_wan USES base scenario)
 add_subdirectory(calibration)

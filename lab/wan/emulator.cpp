@@ -113,6 +113,11 @@ void Emulator::set_cut(std::size_t from, std::size_t to, bool cut) {
   parts_->network.path(from, to).cut = cut;
 }
 
+void Emulator::set_path(std::size_t from, std::size_t to, Duration delay, double loss) {
+  parts_->network.path(from, to).delay = delay;
+  parts_->network.path(from, to).loss = loss;
+}
+
 void Emulator::limit_path(std::size_t from, std::size_t to, Rate rate) {
   parts_->network.limit_path(from, to, rate);
 }

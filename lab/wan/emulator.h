@@ -1,6 +1,6 @@
 // A wide-area network on one machine. Every packet between two sites goes this way:
 //
-//   site -> TUN -> uplink queue -> core: cut, loss, delay, jitter -> downlink queue -> TUN -> site
+//   site -> TUN -> uplink queue -> core: cut, MTU, rate, loss, delay, jitter -> downlink queue -> TUN -> site
 #pragma once
 
 #include <cstddef>
@@ -29,6 +29,8 @@ class Emulator {
 
   // A path is one direction of a pair. A cut also takes the packets that are in the core.
   void set_cut(std::size_t from, std::size_t to, bool cut);
+  // Packets in the core keep the delay that they had.
+  void set_path(std::size_t from, std::size_t to, Duration delay, double loss);
   // Congests the core: the path gets a drop-tail queue of its own. kUnlimited lifts the limit.
   void limit_path(std::size_t from, std::size_t to, Rate rate);
 

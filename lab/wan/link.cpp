@@ -7,7 +7,8 @@ namespace tallyrun::lab::wan {
 std::optional<Instant> Link::admit(Packet& packet, Instant earliest, Instant now) {
   const Rate rate = this->rate();
   const Instant start = std::max(free_at_, earliest);
-  const Duration room = buffer_ - (start - now);
+  const Duration buffer_min = rate > Rate{} ? rate.time_for(buffer_bytes_min_) : 0s;
+  const Duration room = std::max(buffer_, buffer_min) - (start - now);
   if (room < 0s || rate <= Rate{}) {
     dropped_ += packet.segments();
     return std::nullopt;

@@ -13,7 +13,9 @@ namespace tallyrun::lab::wan {
 // packet will leave. One thread admits; any may set the rate and read the counters.
 class alignas(64) Link {
  public:
-  Link(Rate rate, Duration buffer) : rate_{rate}, buffer_{buffer} {}
+  // The queue holds `buffer` at the current rate, and at least `buffer_bytes_min`.
+  Link(Rate rate, Duration buffer, std::size_t buffer_bytes_min = 0)
+      : rate_{rate}, buffer_{buffer}, buffer_bytes_min_{buffer_bytes_min} {}
 
   Rate rate() const { return rate_.load(std::memory_order_relaxed); }
   void set_rate(Rate rate) { rate_ = rate; }
@@ -27,6 +29,7 @@ class alignas(64) Link {
  private:
   std::atomic<Rate> rate_;
   Duration buffer_;
+  std::size_t buffer_bytes_min_;
   Instant free_at_ = kLongAgo;
   std::atomic<std::uint64_t> bytes_ = 0;
   std::atomic<std::uint64_t> packets_ = 0;

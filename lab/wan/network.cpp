@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/wan/site.h"
+#include "scenario/scenario.h"
 
 namespace tallyrun::lab::wan {
 namespace {
@@ -15,7 +16,9 @@ constexpr Duration kGrain = 250us;
 
 Network::Network(const Topology& topology)
     : buffer_{topology.buffer},
-      loss_{topology.loss},
+      mtu_{static_cast<std::size_t>(topology.mtu)},
+      loss_burst_{topology.loss_burst},
+      jitter_in_order_{topology.jitter_in_order},
       jitter_{topology.jitter},
       paths_(topology.sites.size() * topology.sites.size()) {
   Random seeds{topology.seed};
@@ -25,15 +28,19 @@ Network::Network(const Topology& topology)
     dice_.push_back({Random{seeds.next()}});
   }
   for (std::size_t from = 0; from < uplinks_.size(); ++from) {
-    for (std::size_t to = 0; to < uplinks_.size(); ++to)
+    for (std::size_t to = 0; to < uplinks_.size(); ++to) {
       path(from, to).delay = topology.one_way_delay(from, to);
+      path(from, to).loss = topology.loss;
+      path(from, to).mtu = std::min(topology.sites[from].mtu, topology.sites[to].mtu);
+    }
   }
 }
 
 void Network::limit_path(std::size_t from, std::size_t to, Rate rate) {
   const std::lock_guard lock{bottlenecks_mutex_};
   std::atomic<Link*>& bottleneck = path(from, to).bottleneck;
-  if (bottleneck == nullptr) bottleneck = &bottlenecks_.emplace_back(rate, buffer_);
+  if (bottleneck == nullptr)
+    bottleneck = &bottlenecks_.emplace_back(rate, buffer_, scenario::kPathQueuePacketsMin * mtu_);
   bottleneck.load()->set_rate(rate);
 }
 
@@ -53,6 +60,8 @@ void Network::send(std::size_t from, Packet packet, Instant earliest, Instant no
 
 std::size_t Network::segments_together(std::size_t from, std::size_t to, const Packet& packet) {
   if (packet.segments() == 1 || jitter_.load() > 0s) return 1;
+  // The last segment is smaller than the others, and may be the only one that fits.
+  if (packet.wire_bytes_a_segment() > path(from, to).mtu) return 1;
   const Link* bottleneck = path(from, to).bottleneck;
   const Rate slowest =
       std::min({uplinks_[from].rate(), downlinks_[to].rate(), bottleneck ? bottleneck->rate() : kUnlimited});
@@ -60,20 +69,24 @@ std::size_t Network::segments_together(std::size_t from, std::size_t to, const P
 }
 
 void Network::cross_core(Flight flight, std::vector<Flight>& flights) {
-  const Path& way = path(flight.from, flight.to);
-  if (way.cut) return;
+  Path& way = path(flight.from, flight.to);
+  if (way.cut || flight.packet.wire_bytes() / flight.packet.segments() > way.mtu) return;
   if (Link* bottleneck = way.bottleneck) {
     const std::optional<Instant> left = bottleneck->admit(flight.packet, flight.due, flight.due);
     if (!left) return;
     flight.due = *left;
   }
   Random& random = dice_[flight.from].random;
-  const Instant due = flight.due + way.delay + random.up_to(jitter_);
-  const double loss = loss_;
+  Instant due = flight.due + way.delay.load() + random.up_to(jitter_);
+  if (jitter_in_order_) due = std::max(due, way.last_due);
+  const double loss = way.loss;
   for (Packet& rest = flight.packet; rest.segments() > 0;) {
     std::size_t survivors = 0;
-    while (survivors < rest.segments() && !random.chance(loss)) ++survivors;
-    if (survivors > 0) flights.push_back({due, flight.from, flight.to, rest.take(survivors)});
+    while (survivors < rest.segments() && !way.losses.loses_next(loss, loss_burst_, random)) ++survivors;
+    if (survivors > 0) {
+      way.last_due = due;
+      flights.push_back({due, flight.from, flight.to, rest.take(survivors)});
+    }
     if (rest.segments() > 0) rest.take(1);  // The lost one.
   }
 }

@@ -10,6 +10,7 @@
 #include "lab/wan/link.h"
 #include "lab/wan/timetable.h"
 #include "lab/wan/topology.h"
+#include "scenario/loss.h"
 
 namespace tallyrun::lab::wan {
 
@@ -17,9 +18,14 @@ namespace tallyrun::lab::wan {
 class Network {
  public:
   struct Path {
-    Duration delay{};
+    std::atomic<Duration> delay{};
+    std::atomic<double> loss = 0;
     std::atomic<Link*> bottleneck = nullptr;
     std::atomic<bool> cut = false;
+    // Only for the thread that sends.
+    std::size_t mtu = 0;
+    scenario::LossChain losses;
+    Instant last_due = kLongAgo;
   };
 
   explicit Network(const Topology& topology);
@@ -34,7 +40,9 @@ class Network {
   Link& downlink(std::size_t site) { return downlinks_[site]; }
   Path& path(std::size_t from, std::size_t to) { return paths_[from * uplinks_.size() + to]; }
   void limit_path(std::size_t from, std::size_t to, Rate rate);
-  void set_loss(double chance) { loss_ = chance; }
+  void set_loss(double chance) {
+    for (Path& each : paths_) each.loss = chance;
+  }
   void set_jitter(Duration most) { jitter_ = most; }
 
  private:
@@ -46,7 +54,9 @@ class Network {
   void cross_core(Flight flight, std::vector<Flight>& flights);
 
   Duration buffer_;
-  std::atomic<double> loss_;
+  std::size_t mtu_;
+  double loss_burst_;
+  bool jitter_in_order_;
   std::atomic<Duration> jitter_;
   std::deque<Link> uplinks_;
   std::deque<Link> downlinks_;

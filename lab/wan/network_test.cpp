@@ -13,11 +13,11 @@ constexpr std::size_t kPayload = 1472;  // Makes an IP packet of 1,500 bytes, wh
 const Rate kPacketAMillisecond = Rate::megabits(12);
 const Instant kStart = Instant{} + 1h;
 
-Packet datagrams(std::size_t count, std::uint32_t to) {
+Packet datagrams(std::size_t count, std::uint32_t to, std::size_t last_shorter_by = 0) {
   const OffloadHeader offload{.kind = count > 1 ? OffloadHeader::kUdp : OffloadHeader::kNone,
                               .segment_size = kPayload};
   const iphdr ip{.ihl = 5, .version = 4, .daddr = htonl(0x0a3c0001 + to)};
-  Bytes frame(sizeof offload + sizeof ip + 8 + count * kPayload);
+  Bytes frame(sizeof offload + sizeof ip + 8 + count * kPayload - last_shorter_by);
   std::memcpy(frame.data(), &offload, sizeof offload);
   std::memcpy(frame.data() + sizeof offload, &ip, sizeof ip);
   return *Packet::parse(Slice::adopt(std::move(frame)));
@@ -123,6 +123,63 @@ TEST(Network, SegmentsAreJitteredOneByOne) {
   EXPECT_EQ(std::set<double>(times.begin(), times.end()).size(), 40U);
   EXPECT_NEAR(times.front(), 100.2, 0.2);
   EXPECT_NEAR(times.back(), 101.8, 0.2);
+}
+
+TEST(Network, LossesComeInRunsOnEachPathWhateverElseItsSenderSends) {
+  Topology topology = three_sites(kUnlimited, kUnlimited);
+  topology.loss = 0.05;
+  topology.loss_burst = 4;
+  Trial trial{topology};
+  double lost = 0, runs = 0;
+  bool before = false;
+  for (int packet = 0; packet < 100'000; ++packet) {
+    trial.send(1, 0, 1);
+    const bool gone = trial.flights.empty();
+    lost += gone;
+    runs += !std::exchange(before, gone) && gone;
+    trial.send(3, 0, 2);
+    trial.flights.clear();
+  }
+  EXPECT_NEAR(lost / 100'000, 0.05, 0.006);
+  EXPECT_NEAR(lost / runs, 4, 0.3);
+}
+
+TEST(Network, JitterInOrderHoldsAPacketBehindThoseBeforeIt) {
+  for (const bool in_order : {false, true}) {
+    Topology topology = three_sites(kUnlimited, kUnlimited);
+    topology.jitter = 20ms;
+    topology.jitter_in_order = in_order;
+    Trial trial{topology};
+    trial.send(40);
+    EXPECT_EQ(std::ranges::is_sorted(trial.flights, {}, &Flight::due), in_order);
+  }
+}
+
+TEST(Network, SegmentsAboveASitesMtuUseTheUplinkAndVanish) {
+  Topology topology = three_sites(kUnlimited, kUnlimited);
+  topology.sites[1].mtu = 1400;
+  Trial trial{topology};
+  trial.network.send(0, datagrams(5, 1, /*last_shorter_by=*/100), kStart, kStart, trial.flights);
+  trial.network.send(1, datagrams(1, 2, /*last_shorter_by=*/99), kStart, kStart, trial.flights);
+  EXPECT_EQ(trial.arrivals().size(), 1U);
+  EXPECT_EQ(trial.network.uplink(0).counters().packets, 5U);
+  trial.send(5, 0, 2);
+  EXPECT_EQ(trial.arrivals().size(), 5U);
+}
+
+TEST(Network, PacketsInTheCoreKeepTheirDelayWhenThePathChanges) {
+  Trial trial{three_sites(kUnlimited, kUnlimited)};
+  trial.send(1);
+  trial.network.path(0, 1).delay = 130ms;
+  trial.send(1);
+  EXPECT_EQ(trial.arrivals(), (std::vector<double>{100, 130}));
+}
+
+TEST(Network, ALimitedPathQueuesTwoPacketsHoweverSlowItIs) {
+  Trial trial{three_sites(kUnlimited, kUnlimited)};
+  trial.network.limit_path(0, 1, kPacketAMillisecond / 1000);
+  for (const Duration at : {0ms, 1ms, 2ms, 3ms, 4ms}) trial.send(1, 0, 1, at);
+  EXPECT_EQ(trial.arrivals().size(), 3U);
 }
 
 TEST(Network, ACutIsOneWayAndTakesThePacketsInTheCore) {

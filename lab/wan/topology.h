@@ -14,6 +14,7 @@ namespace tallyrun::lab::wan {
 struct Access {
   Rate uplink;
   Rate downlink;
+  std::size_t mtu = SIZE_MAX;  // Larger packets to or from the site vanish in the core.
 };
 
 // The network as it is at the start.
@@ -21,9 +22,11 @@ struct Topology {
   std::vector<Access> sites;
   std::function<Duration(std::size_t from, std::size_t to)> one_way_delay;
   int mtu = 1500;
-  Duration buffer = 50ms;  // Of each drop-tail queue, at its current rate.
-  double loss = 0;         // The chance, from 0 to 1, that the core loses a packet.
-  Duration jitter{};       // The most extra delay in the core.
+  Duration buffer = 50ms;        // Of each drop-tail queue, at its current rate.
+  double loss = 0;               // The chance, from 0 to 1, that the core loses a packet.
+  double loss_burst = 1;         // The mean number of packets in a run of losses.
+  Duration jitter{};             // The most extra delay in the core.
+  bool jitter_in_order = false;  // A packet also waits for those before it on its path.
   std::uint64_t seed = 1;
 };
 

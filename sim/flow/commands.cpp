@@ -8,13 +8,12 @@
 #include "sim/flow/crew.h"
 #include "sim/flow/draw.h"
 #include "sim/flow/play.h"
+#include "sim/flow/summary.h"
 #include "sim/flow/table.h"
 #include "sim/flow/trace.h"
 
 namespace tallyrun::sim::flow {
 namespace {
-
-constexpr double kRecoverySecondsMax = 8;
 
 struct Request {
   std::vector<std::string> files;
@@ -36,8 +35,7 @@ scenario::Scenario adjust(scenario::Scenario scenario, const Request& request) {
 
 int play_one(const scenario::Scenario& scenario, const Request& request) {
   const Record record = play(scenario, {.threads = request.threads, .relaying = !request.direct});
-  const Deliveries deliveries{record};
-  Figures figures = score(deliveries);
+  Figures figures = score(record);
   const auto show = [&](const std::string& key, const std::vector<Figures>& rows) {
     if (request.json) {
       figures[key] = rows;
@@ -45,54 +43,13 @@ int play_one(const scenario::Scenario& scenario, const Request& request) {
       fmt::print("{}\n{}\n", key, as_table(rows));
     }
   };
-  if (request.trace) show("trace", trace_network(deliveries));
+  if (request.trace) show("trace", trace_network(record));
   for (const std::size_t site : request.traced_sites) {
-    if (site < record.sites.size()) show(fmt::format("site_{}", site), trace_site(deliveries, site));
+    if (site < record.sites.size()) show(fmt::format("site_{}", site), trace_site(record, site));
   }
-  if (request.sites) show("by_site", compare_sites(deliveries));
+  if (request.sites) show("by_site", compare_sites(record));
   fmt::print("{}", request.json ? figures.dump(2) + "\n" : as_list(figures));
   return figures["violations"] == 0 ? 0 : 1;
-}
-
-// Which promises a run missed. Throughput is promised on healthy links, and latency to those whom no fault
-// hit.
-std::string misses_of(const Figures& figures, const scenario::Scenario& scenario) {
-  const bool healthy = scenario.events.empty();
-  const bool steady = std::ranges::all_of(scenario.events, &scenario::Event::is_fault);
-  std::vector<std::string_view> misses;
-  if (figures["violations"] != 0) misses.emplace_back("VIOLATION");
-  if (healthy && figures["share_of_optimum"] < 0.9) misses.emplace_back("share");
-  if (healthy && figures["worst_origin_share"] < 0.85) misses.emplace_back("fairness");
-  if (steady && figures["bystander_p99_ms"] >= 2 * figures["round_trip_ms"].get<double>())
-    misses.emplace_back("latency");
-  if (figures["recovery_s"] > kRecoverySecondsMax) misses.emplace_back("recovery");
-  return misses.empty() ? "-" : fmt::format("{}", fmt::join(misses, ","));
-}
-
-Figures summary_of(const Figures& figures, const scenario::Scenario& scenario) {
-  constexpr std::pair<const char*, const char*> kColumns[] = {{"seed", "seed"},
-                                                              {"sites", "sites"},
-                                                              {"optimum", "optimum_mb_s"},
-                                                              {"share", "share_of_optimum"},
-                                                              {"worst", "worst_origin_share"},
-                                                              {"rtt", "round_trip_ms"},
-                                                              {"p50", "p50_ms"},
-                                                              {"p99", "p99_ms"},
-                                                              {"worst_p99", "worst_origin_p99_ms"},
-                                                              {"submit", "submit_p99_ms"},
-                                                              {"refused", "refused"},
-                                                              {"by_p99", "bystander_p99_ms"},
-                                                              {"by_max", "bystander_max_ms"},
-                                                              {"catch_up", "catch_up_s"},
-                                                              {"recovery", "recovery_s"},
-                                                              {"churn", "plan_churn"},
-                                                              {"wire", "wire_expansion"},
-                                                              {"memory", "peak_memory_mb"}};
-  Figures row{{"scenario", scenario.name}};
-  for (const auto& [column, key] : kColumns) row[column] = figures[key];
-  row["buffer"] = scenario.network.buffer / 1ms;
-  row["misses"] = misses_of(figures, scenario);
-  return row;
 }
 
 int play_many(const std::vector<scenario::Scenario>& scenarios, const Request& request) {
@@ -102,19 +59,11 @@ int play_many(const std::vector<scenario::Scenario>& scenarios, const Request& r
   Crew{at_once, scenarios.size(),
        [&](std::size_t index, std::size_t) {
          const Record record = play(scenarios[index], options);
-         scores[index] = score(Deliveries{record});
+         scores[index] = score(record);
        }}
       .run_round();
 
-  std::vector<Figures> rows;
-  for (std::size_t index = 0; index < scores.size(); ++index)
-    rows.push_back(summary_of(scores[index], scenarios[index]));
-  const auto kept = std::ranges::count_if(rows, [](const Figures& row) { return row["misses"] == "-"; });
-  if (request.json) {
-    fmt::print("{}\n", Figures(scores).dump(2));
-  } else {
-    fmt::print("{}{} of {} without a miss\n", as_table(rows), kept, rows.size());
-  }
+  fmt::print("{}", request.json ? Figures(scores).dump(2) + "\n" : summarise(scenarios, scores));
   return std::ranges::all_of(scores, [](const Figures& it) { return it["violations"] == 0; }) ? 0 : 1;
 }
 
@@ -180,7 +129,7 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_common_options(files, *request);
   files.callback([request, &exit_code] { exit_code = play_files(*request); });
 
-  CLI::App& drawn = *app.add_subcommand("random", "Scores the multicast on healthy networks drawn at random");
+  CLI::App& drawn = *app.add_subcommand("random", "Scores the multicast on networks drawn at random");
   drawn.add_option("--seeds", request->seeds, "N for all figures, or FIRST..LAST for a table")->required();
   drawn.add_flag("--print", request->print, "Print the scenario file instead of playing it");
   add_common_options(drawn, *request);

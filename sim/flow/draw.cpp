@@ -21,15 +21,26 @@ class Sketch {
   }
 
   std::string write() {
-    const bool misinformed = trait("misinformed", 0.35);
+    const Told told = trait("undeclared", 0.3)    ? Told::kNothing
+                      : trait("misinformed", 0.3) ? Told::kGuesses
+                                                  : Told::kTruth;
+    const bool tunnels = trait("tunnels", 0.15);
     std::string body = write_network();
     body += write_load();
-    for (std::size_t site = 0; site < sites_.size(); ++site) body += write_site(site, misinformed);
+    for (std::size_t site = 0; site < sites_.size(); ++site) {
+      body += write_site(site, told);
+      if (tunnels && (site == 0 || random_.chance(0.2)))
+        body += fmt::format("mtu = {:.0f}\n", between(1280, 1480));
+    }
+    body += write_events();
     return fmt::format("name = \"{}\"\nseed = {}\nwarmup_s = {}\nmeasure_s = 20\n{}", fmt::join(traits_, "+"),
-                       seed_, misinformed ? 40 : 20, body);
+                       seed_, told == Told::kGuesses ? 40 : 20, body);
   }
 
  private:
+  // What the nodes know of their links.
+  enum class Told { kTruth, kGuesses, kNothing };
+
   // Log-uniform.
   double between(double least, double most) { return least * std::pow(most / least, random_.fraction()); }
 
@@ -116,9 +127,13 @@ class Sketch {
     }
     std::string text = fmt::format("[network]\nregions = [{}]\nrtt_ms = [{}]\nbuffer_ms = {:.0f}\n",
                                    fmt::join(names, ", "), fmt::join(rows, ", "), between(10, 250));
-    if (trait("lossy", 0.2)) {
-      const double loss = between(0.01, 0.2);
-      text += fmt::format("loss_percent = {:.3f}\njitter_ms = {:.1f}\n", loss, between(0.5, 4));
+    if (trait("lossy", 0.3)) {
+      text += fmt::format("loss_percent = {:.3f}\n", between(0.02, 3));
+      if (trait("in-runs", 0.5)) text += fmt::format("loss_burst = {:.1f}\n", between(1.5, 8));
+    }
+    if (trait("jitter", 0.3)) {
+      text += fmt::format("jitter_ms = {:.1f}\n", between(0.005, 0.1) * ratio(farthest_, 1ms));
+      if (trait("in-order", 0.5)) text += "jitter_in_order = true\n";
     }
     return text;
   }
@@ -140,19 +155,55 @@ class Sketch {
     return text;
   }
 
-  std::string write_site(std::size_t index, bool misinformed) {
+  std::string write_site(std::size_t index, Told told) {
     const plan::Site& site = sites_[index];
     const auto megabits = [](Rate rate) { return rate / Rate::megabits(1); };
     const auto declare = [&](Rate rate) {
-      return random_.chance(0.33) ? 0 : megabits(rate) * between(0.3, 3);
+      return told == Told::kNothing || random_.chance(0.33) ? 0 : megabits(rate) * between(0.3, 3);
     };
     std::string text = fmt::format(
         "[[sites]]\nregion = \"r{}\"\nuplink_mbit = {:.1f}\ndownlink_mbit = {:.1f}\noffered_mb_s = "
         "{:.6f}\nweight = {}\n",
         index < 2 ? index : random_.below(round_trips_.size()), megabits(site.uplink),
         megabits(site.downlink), site.demand / Rate::megabytes(1), site.weight);
-    if (misinformed) text += fmt::format("declared_uplink_mbit = {:.1f}\n", declare(site.uplink));
-    if (misinformed) text += fmt::format("declared_downlink_mbit = {:.1f}\n", declare(site.downlink));
+    if (told == Told::kTruth) return text;
+    text += fmt::format("declared_uplink_mbit = {:.1f}\n", declare(site.uplink));
+    text += fmt::format("declared_downlink_mbit = {:.1f}\n", declare(site.downlink));
+    return text;
+  }
+
+  // Each happens to up to a sixth of the sites, and a path event between those and as many others.
+  std::string write_events() {
+    std::string text;
+    if (trait("rerouted", 0.12)) {
+      text += write_event("set_path",
+                          fmt::format("extra_rtt_ms = {:.0f}", between(0.05, 0.4) * ratio(farthest_, 1ms)));
+    }
+    if (trait("narrow-paths", 0.12)) {
+      // On average a path carries this much.
+      const Rate mean = plan::optimum(sites_) / static_cast<double>(sites_.size());
+      text += write_event("set_path",
+                          fmt::format("rate_mbit = {:.4f}", mean / Rate::megabits(1) * between(0.2, 2)));
+    }
+    if (trait("lossy-paths", 0.12))
+      text += write_event("set_path", fmt::format("loss_percent = {:.2f}", between(0.3, 20)));
+    if (trait("slow-disk", 0.12))
+      text += write_event("slow_disk", fmt::format("sync_ms = {:.0f}", between(20, 500)));
+    return text;
+  }
+
+  std::string write_event(std::string_view action, const std::string& key) {
+    const std::size_t count = 1 + random_.below(std::max<std::size_t>(1, sites_.size() / 6));
+    std::vector<std::size_t> near, far;
+    for (std::size_t next = random_.below(sites_.size()); near.size() < count; next += 2) {
+      near.push_back(next % sites_.size());
+      far.push_back((next + 1) % sites_.size());
+    }
+    const double at = between(1, 8);
+    std::string text =
+        fmt::format("[[events]]\ndo = \"{}\"\n{}\nat_s = {:.1f}\nfor_s = {:.1f}\nsites = [{}]\n", action, key,
+                    at, between(3, 10), fmt::join(near, ", "));
+    if (action == "set_path") text += fmt::format("from = [{}]\n", fmt::join(far, ", "));
     return text;
   }
 

@@ -5,8 +5,9 @@
 
 namespace tallyrun::sim::flow {
 
-// The scenario file of a healthy network of 4 to 80 sites: its map, links, skew, batch sizes, buffers,
-// bursts and wrong declarations all follow from the seed. Its name tells what kind it is.
+// The scenario file of a network of 4 to 80 sites. All follows from the seed: its map, links, skew, batch
+// sizes, buffers and bursts, wrong or missing declarations, loss, jitter, tunnels with a smaller MTU, paths
+// that change, and a slow disk. Its name tells what kind it is.
 std::string draw_scenario(std::uint64_t seed);
 
 }  // namespace tallyrun::sim::flow

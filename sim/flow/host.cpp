@@ -127,6 +127,7 @@ void Host::send(const Train& train, Duration now) {
 void Host::follow_scenario(Duration now) {
   ++turns_taken_;
   port_.follow_scenario(now);
+  origin_.set_sync_delay(world_.scenario.sync_delay_at(site_, now));
   wake_earliest_ = std::max(wake_earliest_, now);
   paused_ = false;
   bool down = false;

@@ -6,7 +6,8 @@
 
 namespace tallyrun::sim::flow {
 
-// One direction of an edge link, with a drop-tail queue. Times count from the start of the run.
+// One direction of an edge link or a narrow path, with a drop-tail queue. Times count from the start of the
+// run.
 class Link {
  public:
   explicit Link(Duration buffer) : buffer_{buffer} {}
@@ -16,6 +17,7 @@ class Link {
     rate_since_ = now;
     rate_ = rate;
   }
+  void set_buffer(Duration buffer) { buffer_ = buffer; }
   Rate rate() const { return rate_; }
   // The bytes that it could have carried so far.
   double capacity_until(Duration now) const { return capacity_before_ + rate_.bytes_in(now - rate_since_); }

@@ -53,6 +53,44 @@ TEST_F(TwoSites, NothingCrossesACut) {
   EXPECT_THAT(arrivals(), ElementsAre());
 }
 
+TEST_F(TwoSites, APacketAboveASitesMtuUsesTheUplinkAndVanishes) {
+  scenario_.sites[1].mtu = 999;
+  sender_.follow_scenario(0s);
+  send(2);
+  EXPECT_THAT(arrivals(), ElementsAre());
+  EXPECT_EQ(sender_.tally(0s)[kUplinkBytes], 2000);
+}
+
+TEST_F(TwoSites, AChangedPathIsLongerAndQueuesTwoPacketsHoweverSlowItIs) {
+  scenario_.network.mtu = 1000;
+  scenario_.sites[0].uplink = Rate::megabytes(10);
+  scenario_.events = {{.action = scenario::Action::kSetPath,
+                       .end = 1s,
+                       .sites = {1},
+                       .from = {0},
+                       .extra_round_trip = 20ms,
+                       .path_rate = Rate::megabytes(0.1)}};
+  sender_.follow_scenario(0s);
+  send(5);
+  EXPECT_THAT(arrivals(), ElementsAre(40600us, 50600us, 60600us));
+}
+
+TEST_F(TwoSites, JitterReordersPacketsUnlessItIsInOrder) {
+  scenario_.network.jitter = 50ms;
+  for (const bool in_order : {false, true}) {
+    scenario_.network.jitter_in_order = in_order;
+    scenario_.network.buffer = 1s;
+    Core core{2, 1, 10ms};
+    Port sender{scenario_, 0, core, 1}, receiver{scenario_, 1, core, 2};
+    for (std::uint32_t counter = 0; counter < 100; ++counter) sender.send(1, {.counter = counter}, 0s);
+    for (; core.window_end() <= 100ms; core.next_window()) receiver.begin_window(0);
+    std::vector<std::uint32_t> counters;
+    while (const auto packet = receiver.receive(100ms)) counters.push_back(packet->counter);
+    EXPECT_EQ(counters.size(), 100);
+    EXPECT_EQ(std::ranges::is_sorted(counters), in_order);
+  }
+}
+
 TEST_F(TwoSites, AnUnreadSocketKeepsTheOldestPacketsThatFit) {
   send(3);
   receiver_.leave_unread(2500, 50ms);

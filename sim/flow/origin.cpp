@@ -35,6 +35,7 @@ void Origin::crash() {
   first_not_due_ = first_waiting_;
   waiting_bytes_ = 0;
   syncing_.clear();
+  slow_sync_begin_ = slow_sync_end_ = {};
 }
 
 void Origin::take_offers(Node& node, Duration now) {
@@ -64,10 +65,20 @@ void Origin::seal_while_allowed(Node& node, Duration now) {
   seal_at_ = Duration::max();
 }
 
+// The log runs one sync at a time, which matters only on a slow disk: what is written meanwhile shares the
+// next.
+Duration Origin::sync(Duration now) {
+  if (sync_delay_ == 0s) return std::max(now, slow_sync_end_) + kSyncTime;
+  if (now > slow_sync_begin_ || now >= slow_sync_end_) {
+    slow_sync_begin_ = std::max(now, slow_sync_end_);
+    slow_sync_end_ = slow_sync_begin_ + kSyncTime + sync_delay_;
+  }
+  return slow_sync_end_;
+}
+
 Block Origin::seal(std::size_t block_bytes, Duration now) {
   const Offset begin = syncing_.empty() ? stream_.end_of(stream_.blocks().size()) : syncing_.back().range.end;
-  Block block{
-      .range = {begin, begin + kBlockOverhead}, .first_offer = first_waiting_, .saved_at = now + kSyncTime};
+  Block block{.range = {begin, begin + kBlockOverhead}, .first_offer = first_waiting_, .saved_at = sync(now)};
   do {
     const std::size_t bytes = stream_.offers()[first_waiting_++].bytes();
     block.range.end += bytes + kBatchOverhead;

@@ -15,6 +15,7 @@ class Origin {
 
   void run(Node& node, Duration now);
   Duration next_deadline() const;
+  void set_sync_delay(Duration delay) { sync_delay_ = delay; }
   // The clients offer again whatever was not saved.
   void crash();
   // Every offer is saved or refused.
@@ -25,6 +26,8 @@ class Origin {
   void take_offers(Node& node, Duration now);
   void seal_while_allowed(Node& node, Duration now);
   Block seal(std::size_t block_bytes, Duration now);
+  // When a block that is written now will be durable.
+  Duration sync(Duration now);
 
   Stream& stream_;
   Duration deadline_;
@@ -33,6 +36,8 @@ class Origin {
   std::size_t waiting_bytes_ = 0;
   Duration seal_at_ = Duration::max();
   std::deque<Block> syncing_;
+  Duration sync_delay_{};
+  Duration slow_sync_begin_{}, slow_sync_end_{};  // of the latest, which may still lie ahead
   std::uint64_t saved_bytes_ = 0;
 };
 

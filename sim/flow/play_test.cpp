@@ -1,10 +1,10 @@
 #include "sim/flow/play.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "scenario/parse.h"
 #include "sim/flow/draw.h"
-#include "sim/flow/score.h"
+#include "sim/flow/summary.h"
 
 namespace tallyrun::sim::flow {
 namespace {
@@ -13,7 +13,7 @@ using scenario::Action;
 
 Figures score_of(const scenario::Scenario& scenario, std::size_t threads) {
   const Record record = play(scenario, {.threads = threads});
-  return score(Deliveries{record});
+  return score(record);
 }
 
 scenario::Scenario troubled() {
@@ -37,6 +37,39 @@ TEST(Play, DeliversEverySavedBatchThroughLossAndFaults) {
   const Figures figures = score_of(troubled(), 2);
   EXPECT_GT(figures["saved"], 1000);
   EXPECT_EQ(figures["violations"], 0);
+}
+
+TEST(Play, SavesNothingSoonerThanASlowDiskAllows) {
+  scenario::Scenario scenario = troubled();
+  scenario.events = {
+      {.action = Action::kSlowDisk, .begin = 12s, .end = 16s, .sites = {0}, .sync_delay = 400ms}};
+  const Record record = play(scenario, {});
+  const scoring::Run run = run_of(record);
+  const auto quickest = [&](std::size_t origin, scoring::Period period) {
+    Duration least = scoring::kForever;
+    for (const scoring::Batch& batch : run.due_in(origin, period))
+      least = std::min(least, batch.saved - batch.due);
+    return least;
+  };
+  EXPECT_THAT(quickest(0, {12s, 14s}), testing::AllOf(testing::Gt(400ms), testing::Lt(2s)));
+  EXPECT_LT(quickest(1, {12s, 14s}), 400ms);
+  EXPECT_LT(quickest(0, {20s, 25s}), 400ms);
+}
+
+TEST(Summary, CountsCollapsesAmongAllAndKeptPromisesOnlyAmongThoseWithLittleLoss) {
+  const Figures good{{"violations", 0},
+                     {"share_of_optimum", 0.95},
+                     {"worst_origin_share", 0.9},
+                     {"p99_ms", 599},
+                     {"round_trip_ms", 300}};
+  std::vector<Figures> scores(4, good);
+  std::vector<scenario::Scenario> scenarios(4, {.network = {.loss = 0.01}});
+  scores[1]["saved_size_ratio"] = 0.8;
+  scores[2]["p99_ms"] = 600;
+  scores[3]["share_of_optimum"] = 0.4;
+  scenarios[3].events = {{.action = Action::kSetPath, .loss = 0.02}};
+  EXPECT_THAT(summarise(scenarios, scores),
+              testing::HasSubstr("1 of 4 under half of their optimum\n1 of the 3 with"));
 }
 
 TEST(Stream, ReadsTheSameBytesInAnyPiecesAndNoticesAWrongOne) {
@@ -63,6 +96,14 @@ TEST(DrawScenario, WritesValidFilesWhoseLightLoadFitsTheLinks) {
     EXPECT_EQ(plan::optimum(scenario->plan_at(0s)) / offered > 1 - 1e-9, scenario->name.starts_with("light"))
         << seed;
   }
+}
+
+TEST(DrawScenario, DrawsEveryImpairment) {
+  std::string all;
+  for (std::uint64_t seed = 0; seed < 50; ++seed) all += draw_scenario(seed);
+  for (const char* key : {"loss_burst", "jitter_in_order", "mtu", "extra_rtt_ms", "rate_mbit", "lossy-paths",
+                          "sync_ms", "undeclared"})
+    EXPECT_THAT(all, testing::HasSubstr(key));
 }
 
 }  // namespace

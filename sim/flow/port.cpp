@@ -21,7 +21,7 @@ Port::Port(const scenario::Scenario& scenario, std::size_t site, Core& core, std
       random_{seed},
       uplink_{scenario.network.buffer},
       downlink_{scenario.network.buffer},
-      cut_to_(scenario.sites.size()) {
+      paths_(scenario.sites.size()) {
   follow_scenario(0s);
 }
 
@@ -29,7 +29,15 @@ void Port::follow_scenario(Duration now) {
   const scenario::Site site = scenario_.site_at(site_, now);
   uplink_.set_rate(site.uplink, now);
   downlink_.set_rate(site.downlink, now);
-  for (std::size_t to = 0; to < cut_to_.size(); ++to) cut_to_[to] = scenario_.is_cut(site_, to, now);
+  const std::vector<scenario::Path> conditions = scenario_.paths_from(site_, now);
+  const auto queue_bytes_min = static_cast<double>(scenario::kPathQueuePacketsMin * scenario_.network.mtu);
+  for (std::size_t to = 0; to < paths_.size(); ++to) {
+    Path& path = paths_[to];
+    static_cast<scenario::Path&>(path) = conditions[to];
+    if (path.rate == kUnlimited) continue;
+    path.bottleneck.set_rate(path.rate, now);
+    path.bottleneck.set_buffer(std::max(scenario_.network.buffer, path.rate.time_for(queue_bytes_min)));
+  }
 }
 
 void Port::begin_window(std::size_t worker) {
@@ -67,13 +75,22 @@ void Port::send(std::size_t to, Packet packet, Duration now) {
   tally_.add(passed ? kUplinkBytes : kDroppedAtUplink, packet.bytes());
   if (!passed) return;
   tally_.add(kUplinkPackets, 1);
-  if (cut_to_[to] || random_.chance(scenario_.network.loss)) {
+  const std::optional<Duration> arrival = cross(paths_[to], packet.bytes(), *passed);
+  if (!arrival) {
     tally_.add(kDroppedInCore, packet.bytes());
     return;
   }
-  const Duration delay = std::max(core_.window(), scenario_.round_trip(site_, to) / 2);
-  packet.at = *passed + delay + random_.up_to(scenario_.network.jitter);
+  packet.at = *arrival;
   core_.post(worker_, to, std::move(packet));
+}
+
+std::optional<Duration> Port::cross(Path& path, std::size_t bytes, Duration now) {
+  const scenario::Network& network = scenario_.network;
+  if (path.cut || bytes > path.mtu) return std::nullopt;
+  const std::optional<Duration> passed = path.rate == kUnlimited ? now : path.bottleneck.pass(bytes, now);
+  if (!passed || path.losses.loses_next(path.loss, network.loss_burst, random_)) return std::nullopt;
+  const Duration arrival = *passed + std::max(core_.window(), path.delay) + random_.up_to(network.jitter);
+  return path.last_arrival = network.jitter_in_order ? std::max(arrival, path.last_arrival) : arrival;
 }
 
 Duration Port::next_arrival() const {

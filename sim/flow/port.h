@@ -1,9 +1,10 @@
-// One site's way to the others:  uplink -> core (delay, loss, cuts) -> downlink -> socket.
+// One site's way to the others:  uplink -> core (a path for each pair) -> downlink -> socket.
 #pragma once
 
 #include <deque>
 
 #include "base/random.h"
+#include "scenario/loss.h"
 #include "scenario/scenario.h"
 #include "sim/flow/core.h"
 #include "sim/flow/link.h"
@@ -15,7 +16,7 @@ class Port {
  public:
   Port(const scenario::Scenario& scenario, std::size_t site, Core& core, std::uint64_t seed);
 
-  // Takes on the links and cuts that the scenario has in force.
+  // Takes on the links and paths that the scenario has in force.
   void follow_scenario(Duration now);
   // Passes the packets that leave the core in this window through the downlink.
   void begin_window(std::size_t worker);
@@ -33,6 +34,14 @@ class Port {
   Tally tally(Duration now) const;
 
  private:
+  struct Path : scenario::Path {
+    Link bottleneck{0s};
+    scenario::LossChain losses;
+    Duration last_arrival{};
+  };
+
+  // When a packet that enters the core at `now` reaches the far downlink; nothing if it is lost.
+  std::optional<Duration> cross(Path& path, std::size_t bytes, Duration now);
   void pass_downlink(std::vector<Packet>& packets);
 
   const scenario::Scenario& scenario_;
@@ -41,7 +50,7 @@ class Port {
   std::size_t worker_ = 0;
   Random random_;
   Link uplink_, downlink_;
-  std::vector<bool> cut_to_;
+  std::vector<Path> paths_;                  // by destination
   std::deque<std::vector<Packet>> in_core_;  // by window, from this one on
   std::deque<Packet> on_downlink_;
   std::deque<Packet> unread_;

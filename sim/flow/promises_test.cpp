@@ -16,7 +16,7 @@ class Promises : public testing::Test {
  protected:
   Figures play_it(bool relaying = true) const {
     const Record record = play(network, {.relaying = relaying});
-    Figures figures = score(Deliveries{record});
+    Figures figures = score(record);
     EXPECT_EQ(figures["violations"], 0);
     return figures;
   }

@@ -2,99 +2,80 @@
 
 #include <cmath>
 
-#include "sim/flow/disturbances.h"
+#include "lab/scoring/phases.h"
+#include "lab/scoring/scores.h"
 
 namespace tallyrun::sim::flow {
 namespace {
 
-constexpr Duration kChurnPeriod = 10s;
+using scoring::kForever;
 
-void add_throughput(const Deliveries& deliveries, Period scored, Figures& figures) {
-  const std::vector<Rate> goodputs = deliveries.goodputs(scored);
-  const std::vector<Rate> fair = deliveries.fair_rates(scored);
-  std::pair<double, std::size_t> worst{INFINITY, 0};
-  for (std::size_t origin = 0; origin < fair.size(); ++origin) {
-    if (fair[origin] > Rate{}) worst = std::min(worst, {goodputs[origin] / fair[origin], origin});
-  }
-  figures["optimum_mb_s"] = to_megabytes(sum_of(fair));
-  figures["goodput_mb_s"] = to_megabytes(sum_of(goodputs));
-  figures["share_of_optimum"] = sum_of(goodputs) / sum_of(fair);
-  figures["worst_origin_share"] = worst.first;
-  figures["worst_share_origin"] = worst.second;
-}
-
-void add_latency(const Deliveries& deliveries, Period scored, Figures& figures) {
-  Latencies all = deliveries.latencies(scored);
-  std::vector<Latencies> by_origin(deliveries.record().sites.size());
-  for (const Delivery& delivery : deliveries.saved_in(scored)) {
-    by_origin[delivery.origin].add(delivery.latency(), delivery.block.batches);
-  }
-  std::pair<Duration, std::size_t> worst{};
-  for (std::size_t origin = 0; origin < by_origin.size(); ++origin) {
-    worst = std::max(worst, {by_origin[origin].quantile(0.99), origin});
-  }
-  figures["round_trip_ms"] = to_milliseconds(deliveries.record().scenario.round_trip_max());
-  figures["p50_ms"] = to_milliseconds(all.quantile(0.5));
-  figures["p99_ms"] = to_milliseconds(all.quantile(0.99));
-  figures["max_ms"] = to_milliseconds(all.quantile(1));
-  figures["worst_origin_p99_ms"] = to_milliseconds(worst.first);
-  figures["worst_p99_origin"] = worst.second;
-}
-
-void add_submissions(const Deliveries& deliveries, Period scored, Figures& figures) {
-  const std::vector<SiteRecord>& sites = deliveries.record().sites;
-  std::size_t due = 0;
-  for (const SiteRecord& site : sites) {
-    for (const scenario::Offer& offer : site.offers) due += scored.contains(offer.due) ? 1 : 0;
-  }
-  std::size_t saved = 0;
-  Latencies latencies;
-  for (const Delivery& delivery : deliveries.all()) {
-    const Block& block = delivery.block;
-    for (const auto& offer :
-         std::span{sites[delivery.origin].offers}.subspan(block.first_offer, block.batches)) {
-      if (!scored.contains(offer.due)) continue;
-      latencies.add(time_between(offer.due, delivery.delivered_at), 1);
-      ++saved;
+// By origin and then by offer. An origin has its own batches once they are saved.
+std::vector<Duration> arrivals_at(const Record& record, std::size_t site) {
+  std::vector<Duration> arrivals;
+  for (std::size_t origin = 0; origin < record.sites.size(); ++origin) {
+    const std::vector<Block>& blocks = record.sites[origin].blocks;
+    const std::vector<Duration>& accepted_at = record.sites[site].accepted_at[origin];
+    const std::size_t first = arrivals.size();
+    arrivals.resize(first + record.sites[origin].offers.size(), kForever);
+    for (std::size_t index = 0; index < (origin == site ? blocks.size() : accepted_at.size()); ++index) {
+      const Block& block = blocks[index];
+      std::fill_n(&arrivals[first + block.first_offer], block.batches,
+                  origin == site ? block.saved_at : accepted_at[index]);
     }
   }
-  if (due > saved) latencies.add(kForever, due - saved);
-  figures["submit_p99_ms"] = to_milliseconds(latencies.quantile(0.99));
-  figures["saved"] = saved;
-  figures["refused"] = due - saved;
+  return arrivals;
 }
 
-void add_faults(const Deliveries& deliveries, Period scored, Figures& figures) {
-  const std::vector<Absence> all = absences(deliveries);
-  Latencies bystanders = bystander_latencies(deliveries, all, scored);
-  Duration longest{};
-  for (const Absence& it : all) longest = std::max(longest, time_between(it.fault.end, it.caught_up_at));
-  figures["bystander_p99_ms"] = to_milliseconds(bystanders.quantile(0.99));
-  figures["bystander_max_ms"] = to_milliseconds(bystanders.quantile(1));
-  figures["catch_up_s"] = to_milliseconds(longest) / 1e3;
+void add_batches(const Record& record, std::uint16_t origin, std::vector<scoring::Batch>& batches) {
+  const std::size_t first = batches.size();
+  for (const scenario::Offer& offer : record.sites[origin].offers) {
+    batches.push_back({.due = offer.due,
+                       .bytes = static_cast<std::uint32_t>(offer.bytes()),
+                       .origin = origin,
+                       .refused = true});
+  }
+  const std::vector<Block>& blocks = record.sites[origin].blocks;
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    Duration delivered = blocks[index].saved_at;
+    for (std::size_t site = 0; site < record.sites.size(); ++site) {
+      const std::vector<Duration>& accepted_at = record.sites[site].accepted_at[origin];
+      if (site != origin)
+        delivered = std::max(delivered, index < accepted_at.size() ? accepted_at[index] : kForever);
+    }
+    for (scoring::Batch& batch :
+         std::span{batches}.subspan(first + blocks[index].first_offer, blocks[index].batches)) {
+      batch.saved = blocks[index].saved_at;
+      batch.delivered = delivered;
+      batch.refused = false;
+    }
+  }
 }
 
-void add_changes(const Deliveries& deliveries, Period scored, Figures& figures) {
-  const Record& record = deliveries.record();
-  Duration longest{};
+void name_worst_origins(const std::vector<scoring::OriginScore>& origins, Figures& figures) {
+  const auto share = [](const scoring::OriginScore& it) {
+    return it.fair_mb_s > 0 ? it.goodput_mb_s / it.fair_mb_s : scoring::kInfinite;
+  };
+  figures["worst_share_origin"] = std::ranges::min_element(origins, {}, share) - origins.begin();
+  figures["worst_p99_origin"] =
+      std::ranges::max_element(origins, {}, &scoring::OriginScore::p99_ms) - origins.begin();
+}
+
+double plan_churn(const Record& record) {
   double churn = 0;
-  for (const Period stretch : deliveries.stretches({0s, scored.end})) {
-    if (stretch.begin > 0s) longest = std::max(longest, recovery_time(deliveries, stretch));
-    const std::size_t first = record.sample_at(std::max(scored.begin, stretch.end - kChurnPeriod));
-    for (std::size_t sample = first + 1; sample <= record.sample_at(stretch.end); ++sample) {
+  for (const scoring::Period period : scoring::churn_periods(record.scenario)) {
+    for (std::size_t sample = record.sample_at(period.begin) + 1; sample <= record.sample_at(period.end);
+         ++sample) {
       churn = std::max(churn, plan_moved(record, sample));
     }
   }
-  figures["recovery_s"] = to_milliseconds(longest) / 1e3;
-  figures["plan_churn"] = churn;
+  return churn;
 }
 
-std::size_t count_violations(const Deliveries& deliveries) {
-  std::size_t count = 0;
-  for (const Delivery& delivery : deliveries.all()) {
-    if (delivery.delivered_at == kForever) count += delivery.block.batches;
-  }
-  for (const SiteRecord& site : deliveries.record().sites) count += std::llround(site.at_end[kWrongBlocks]);
+std::size_t count_violations(const Record& record, const scoring::Run& run) {
+  std::size_t count = std::ranges::count_if(
+      run.batches, [](const scoring::Batch& it) { return !it.refused && it.delivered == kForever; });
+  for (const SiteRecord& site : record.sites) count += std::llround(site.at_end[kWrongBlocks]);
   return count;
 }
 
@@ -145,21 +126,21 @@ Figures setbacks(const Tally& total) {
 
 }  // namespace
 
-Figures score(const Deliveries& deliveries) {
-  const Record& record = deliveries.record();
-  const Period scored{record.scenario.warmup, record.scenario.load_end()};
+Figures score(const Record& record) {
+  const scoring::Run run = run_of(record);
+  const scoring::Scores scores = scoring::score(run);
+  const scoring::Period scored = run.scored();
   const std::size_t first = record.sample_at(scored.begin);
   const std::size_t last = record.sample_at(scored.end);
   const Tally total = record.total(first, last);
 
   Figures figures{
       {"scenario", record.scenario.name}, {"seed", record.scenario.seed}, {"sites", record.sites.size()}};
-  add_throughput(deliveries, scored, figures);
-  add_latency(deliveries, scored, figures);
-  add_submissions(deliveries, scored, figures);
-  add_faults(deliveries, scored, figures);
-  add_changes(deliveries, scored, figures);
-  figures["violations"] = count_violations(deliveries);
+  figures["round_trip_ms"] = to_milliseconds(record.scenario.round_trip_max());
+  figures.update(keys_of(scores));
+  name_worst_origins(scores.origins, figures);
+  figures["plan_churn"] = plan_churn(record);
+  figures["violations"] = count_violations(record, run);
   add_costs(record, first, last, figures);
   figures["repair_requests"] = std::llround(total[kRepairRequests]);
   figures["stalled_relays"] = std::llround(total[kStalledRelays]);
@@ -168,7 +149,24 @@ Figures score(const Deliveries& deliveries) {
   return figures;
 }
 
-double to_milliseconds(Duration span) { return span == kForever ? INFINITY : to_seconds(span) * 1e3; }
-double to_megabytes(Rate rate) { return rate.bytes_per_second / 1e6; }
+scoring::Run run_of(const Record& record) {
+  scoring::Run run{.scenario = record.scenario, .arrivals = std::bind_front(arrivals_at, std::cref(record))};
+  for (std::size_t origin = 0; origin < record.sites.size(); ++origin)
+    add_batches(record, static_cast<std::uint16_t>(origin), run.batches);
+  for (const scenario::Event& event : record.scenario.events) run.events.push_back({event.begin, event.end});
+  return run;
+}
+
+double plan_moved(const Record& record, std::size_t sample) {
+  double moved = 0;
+  double saved = 0;
+  for (std::size_t site = 0; site < record.sites.size(); ++site) {
+    const std::optional<Claims>& claims = record.sites[site].samples[sample].claims;
+    const double bytes = record.tally(site, sample - 1, sample)[kSavedBytes];
+    saved += bytes;
+    if (claims) moved += bytes * claims->plan_moved;
+  }
+  return saved > 0 ? moved / saved : 0;
+}
 
 }  // namespace tallyrun::sim::flow

@@ -25,11 +25,11 @@ class Score : public testing::Test {
     }
   }
 
-  void hold_back(std::size_t site, Period period) {
+  void hold_back(std::size_t site, scoring::Period period) {
     for (Duration& time : record_.sites[site].accepted_at[0])
       time = period.contains(time) ? period.end : time;
   }
-  double figure(const char* key) const { return score(Deliveries{record_}).at(key); }
+  double figure(const char* key) const { return score(record_).at(key); }
 
   Record record_;
 };

@@ -1,28 +1,33 @@
 #include "sim/flow/trace.h"
 
 #include <cmath>
+#include <numeric>
 
-#include "sim/flow/disturbances.h"
+#include "lab/scoring/bystanders.h"
+#include "lab/scoring/phases.h"
 
 namespace tallyrun::sim::flow {
 namespace {
 
 // What happened from one sample to a later one.
 struct Span {
-  Span(const Deliveries& deliveries, std::size_t first, std::size_t last)
-      : first{first},
+  Span(const Record& record, const scoring::Run& run, std::size_t first, std::size_t last)
+      : run{run},
+        first{first},
         last{last},
-        period{deliveries.record().sample_times[first], deliveries.record().sample_times[last]},
-        goodputs{deliveries.goodputs(period)},
-        fair_rates{deliveries.fair_rates(period)} {}
+        period{record.sample_times[first], record.sample_times[last]},
+        goodputs{goodputs_in(run, period)},
+        fair_rates{fair_rates_in(run, period)} {}
 
   double megabits(double bytes) const { return Rate::of(bytes, period.length()) / Rate::megabits(1); }
 
+  const scoring::Run& run;
   std::size_t first, last;
-  Period period;
+  scoring::Period period;
   std::vector<Rate> goodputs, fair_rates;
 };
 
+Rate sum_of(const std::vector<Rate>& rates) { return std::accumulate(rates.begin(), rates.end(), Rate{}); }
 std::int64_t whole_milliseconds(Duration span) { return span / 1ms; }
 
 std::string_view name_of(multicast::Limit limit) {
@@ -68,15 +73,17 @@ void add_links(const Record& record, std::size_t index, const Span& span, Figure
   row["repair"] = tally[kRepairBytes] / tally[kUplinkCapacity];
 }
 
-void add_stream(const Deliveries& deliveries, std::size_t index, const Span& span, Figures& row) {
-  const SiteRecord& site = deliveries.record().sites[index];
+void add_stream(const Record& record, std::size_t index, const Span& span, Figures& row) {
+  const SiteRecord& site = record.sites[index];
   const std::optional<Claims>& claims = site.samples[span.last].claims;
-  Latencies sent;
-  Latencies received;
-  for (const Delivery& delivery : deliveries.saved_in(span.period)) {
-    const Block& block = delivery.block;
-    if (delivery.origin == index) sent.add(delivery.latency(), block.batches);
-    received.add(time_between(block.saved_at, deliveries.accepted_at(delivery, index)), block.batches);
+  const std::vector<Duration> arrivals = span.run.arrivals(index);
+  scoring::Samples sent;
+  scoring::Samples received;
+  for (std::size_t number = 0; number < arrivals.size(); ++number) {
+    const scoring::Batch& batch = span.run.batches[number];
+    if (!span.period.contains(batch.saved)) continue;
+    if (batch.origin == index) sent.add(batch.latency_ms());
+    received.add(scoring::milliseconds_between(batch.saved, arrivals[number]));
   }
   row["relay_q"] =
       std::llround(mean_claim(site, span, [](const Claims& it) { return to_milliseconds(it.relay_queue); }));
@@ -86,13 +93,13 @@ void add_stream(const Deliveries& deliveries, std::size_t index, const Span& spa
   row["fair"] = to_megabytes(span.fair_rates[index]);
   row["limit"] = claims ? name_of(claims->limit) : "down";
   row["relays"] = claims ? claims->relays : 0;
-  row["p99_out"] = to_milliseconds(sent.quantile(0.99));
-  row["p99_in"] = to_milliseconds(received.quantile(0.99));
+  row["p99_out"] = sent.quantile(0.99);
+  row["p99_in"] = received.quantile(0.99);
 }
 
-Figures describe_site(const Deliveries& deliveries, std::size_t site, const Span& span, Figures row) {
-  add_links(deliveries.record(), site, span, row);
-  add_stream(deliveries, site, span, row);
+Figures describe_site(const Record& record, std::size_t site, const Span& span, Figures row) {
+  add_links(record, site, span, row);
+  add_stream(record, site, span, row);
   return row;
 }
 
@@ -129,21 +136,22 @@ Figures time_of(const Record& record, const Span& span) {
 
 }  // namespace
 
-std::vector<Figures> trace_network(const Deliveries& deliveries) {
-  const Record& record = deliveries.record();
-  const std::vector<Absence> absent = absences(deliveries);
+std::vector<Figures> trace_network(const Record& record) {
+  const scoring::Run run = run_of(record);
+  const scoring::Series everyone = latencies_of(run);
+  const scoring::Series bystanders = scoring::Bystanders{run}.latencies();
   std::vector<Figures> rows;
   for (std::size_t sample = 1; sample < record.sample_times.size(); ++sample) {
-    const Span span{deliveries, sample - 1, sample};
+    const Span span{record, run, sample - 1, sample};
     const Tally total = record.total(sample - 1, sample);
     const double percent = 100 / total[kUplinkCapacity];
-    Latencies latencies = deliveries.latencies(span.period);
+    scoring::Samples latencies = everyone.samples_in(span.period);
     Figures& row = rows.emplace_back(time_of(record, span));
     row["goodput"] = to_megabytes(sum_of(span.goodputs));
     row["share"] = sum_of(span.goodputs) / sum_of(span.fair_rates);
-    row["p50"] = to_milliseconds(latencies.quantile(0.5));
-    row["p99"] = to_milliseconds(latencies.quantile(0.99));
-    row["bystander_max"] = to_milliseconds(bystander_latencies(deliveries, absent, span.period).quantile(1));
+    row["p50"] = latencies.quantile(0.5);
+    row["p99"] = latencies.quantile(0.99);
+    row["bystander_max"] = bystanders.samples_in(span.period).quantile(1);
     row["up_use"] = total[kUplinkBytes] / total[kUplinkCapacity];
     add_sites(record, sample, row);
     row["up_drop%"] = total[kDroppedAtUplink] * percent;
@@ -157,22 +165,23 @@ std::vector<Figures> trace_network(const Deliveries& deliveries) {
   return rows;
 }
 
-std::vector<Figures> trace_site(const Deliveries& deliveries, std::size_t site) {
+std::vector<Figures> trace_site(const Record& record, std::size_t site) {
+  const scoring::Run run = run_of(record);
   std::vector<Figures> rows;
-  for (std::size_t sample = 1; sample < deliveries.record().sample_times.size(); ++sample) {
-    const Span span{deliveries, sample - 1, sample};
-    rows.push_back(describe_site(deliveries, site, span, time_of(deliveries.record(), span)));
+  for (std::size_t sample = 1; sample < record.sample_times.size(); ++sample) {
+    const Span span{record, run, sample - 1, sample};
+    rows.push_back(describe_site(record, site, span, time_of(record, span)));
   }
   return rows;
 }
 
-std::vector<Figures> compare_sites(const Deliveries& deliveries) {
-  const Record& record = deliveries.record();
-  const Span span{deliveries, record.sample_at(record.scenario.warmup), record.sample_times.size() - 1};
+std::vector<Figures> compare_sites(const Record& record) {
+  const scoring::Run run = run_of(record);
+  const Span span{record, run, record.sample_at(record.scenario.warmup), record.sample_times.size() - 1};
   std::vector<Figures> rows;
   for (std::size_t site = 0; site < record.sites.size(); ++site) {
     const Figures name{{"site", site}, {"region", record.scenario.sites[site].region}};
-    rows.push_back(describe_site(deliveries, site, span, name));
+    rows.push_back(describe_site(record, site, span, name));
   }
   return rows;
 }

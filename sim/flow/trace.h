@@ -7,9 +7,9 @@
 namespace tallyrun::sim::flow {
 
 // A row for each second.
-std::vector<Figures> trace_network(const Deliveries& deliveries);
-std::vector<Figures> trace_site(const Deliveries& deliveries, std::size_t site);
+std::vector<Figures> trace_network(const Record& record);
+std::vector<Figures> trace_site(const Record& record, std::size_t site);
 // A row for each site, over the scored period.
-std::vector<Figures> compare_sites(const Deliveries& deliveries);
+std::vector<Figures> compare_sites(const Record& record);
 
 }  // namespace tallyrun::sim::flow

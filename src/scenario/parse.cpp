@@ -16,6 +16,8 @@ constexpr Bounds kAny{};
 constexpr Bounds kPositive{.least = 1e-6};
 constexpr Bounds kTime{.most = 1e7};
 constexpr Bounds kSpan{.least = 1e-6, .most = 1e7};
+constexpr Bounds kMtu{576, 65535, true};
+constexpr Bounds kPercent{.most = 100};
 constexpr std::size_t kSitesMax = 65535;
 
 Duration seconds(double count) { return Duration{std::llround(count * 1e9)}; }
@@ -23,10 +25,12 @@ Duration milliseconds(double count) { return seconds(count / 1e3); }
 
 Network parse_network(Fields fields) {
   Network network{
-      .mtu = static_cast<std::size_t>(fields.number("mtu", {576, 65535, true}, 1500)),
+      .mtu = static_cast<std::size_t>(fields.number("mtu", kMtu, 1500)),
       .buffer = milliseconds(fields.number("buffer_ms", kTime, 50)),
-      .loss = fields.number("loss_percent", {0, 100}, 0) / 100,
+      .loss = fields.number("loss_percent", kPercent, 0) / 100,
+      .loss_burst = fields.number("loss_burst", {.least = 1}, 1),
       .jitter = milliseconds(fields.number("jitter_ms", kTime, 0)),
+      .jitter_in_order = fields.flag("jitter_in_order"),
       .regions = fields.texts("regions"),
   };
   bool square = true;
@@ -75,6 +79,7 @@ void parse_group(Fields fields, std::optional<SizeRange> batch_bytes, Scenario& 
       .declared_uplink = Rate::megabits(fields.number("declared_uplink_mbit", kAny, uplink)),
       .declared_downlink = Rate::megabits(fields.number("declared_downlink_mbit", kAny, downlink)),
       .batch_bytes = batch_bytes && !fields.has("batch_bytes") ? *batch_bytes : parse_batch_bytes(fields),
+      .mtu = static_cast<std::size_t>(fields.number("mtu", kMtu, static_cast<double>(scenario.network.mtu))),
   };
   const auto room = static_cast<double>(kSitesMax - scenario.sites.size());
   const auto count = static_cast<std::size_t>(fields.number("count", {0, room, true}, std::min(1.0, room)));
@@ -85,7 +90,7 @@ void parse_group(Fields fields, std::optional<SizeRange> batch_bytes, Scenario& 
 Action parse_action(Fields& fields) {
   const std::string name = fields.text("do");
   std::vector<std::string_view> names;
-  for (int index = 0; index <= static_cast<int>(Action::kCut); ++index) {
+  for (int index = 0; index <= static_cast<int>(Action::kSlowDisk); ++index) {
     if (names.emplace_back(name_of(static_cast<Action>(index))) == name) return static_cast<Action>(index);
   }
   fields.complain("do", fmt::format("must be one of: {}", fmt::join(names, ", ")));
@@ -106,8 +111,15 @@ void parse_set_link(Fields& fields, Event& event) {
   if (!event.uplink && !event.downlink) fields.complain("do", "needs uplink_mbit or downlink_mbit");
 }
 
-void parse_cut(Fields& fields, std::size_t site_count, Event& event) {
-  event.one_way = fields.flag("one_way");
+void parse_set_path(Fields& fields, Event& event) {
+  if (fields.has("extra_rtt_ms")) event.extra_round_trip = milliseconds(fields.number("extra_rtt_ms", kTime));
+  if (fields.has("loss_percent")) event.loss = fields.number("loss_percent", kPercent) / 100;
+  if (fields.has("rate_mbit")) event.path_rate = Rate::megabits(fields.number("rate_mbit", kPositive));
+  if (!event.extra_round_trip && !event.loss && !event.path_rate)
+    fields.complain("do", "needs extra_rtt_ms, loss_percent or rate_mbit");
+}
+
+void parse_from(Fields& fields, std::size_t site_count, Event& event) {
   if (fields.has("from")) {
     event.from = parse_sites(fields, "from", site_count);
     return;
@@ -126,7 +138,11 @@ Event parse_event(Fields fields, const Scenario& scenario) {
   if (event.action == Action::kRollback) event.age = seconds(fields.number("age_s", kTime));
   if (event.action == Action::kSetLink) parse_set_link(fields, event);
   if (event.action == Action::kSetLoad) event.offered = Rate::megabytes(fields.number("offered_mb_s", kAny));
-  if (event.action == Action::kCut) parse_cut(fields, scenario.sites.size(), event);
+  if (event.action == Action::kCut) event.one_way = fields.flag("one_way");
+  if (event.action == Action::kSetPath) parse_set_path(fields, event);
+  if (event.action == Action::kCut || event.action == Action::kSetPath)
+    parse_from(fields, scenario.sites.size(), event);
+  if (event.action == Action::kSlowDisk) event.sync_delay = milliseconds(fields.number("sync_ms", kTime));
   fields.finish();
   return event;
 }

@@ -31,13 +31,27 @@ std::size_t scale(std::size_t bytes, double factor) {
 }  // namespace
 
 std::string_view name_of(Action action) {
-  constexpr std::string_view kNames[] = {"pause",    "kill",     "power_loss", "wipe",
-                                         "rollback", "set_link", "set_load",   "cut"};
+  constexpr std::string_view kNames[] = {"pause",    "kill",     "power_loss", "wipe",     "rollback",
+                                         "set_link", "set_load", "cut",        "set_path", "slow_disk"};
   return kNames[static_cast<std::size_t>(action)];
 }
 
 Duration Scenario::round_trip_min() const { return *round_trips_in_use(*this).begin(); }
-Duration Scenario::round_trip_max() const { return *round_trips_in_use(*this).rbegin(); }
+
+Duration Scenario::round_trip_max() const {
+  Duration largest = *round_trips_in_use(*this).rbegin();
+  if (std::ranges::none_of(events, [](const Event& it) { return it.extra_round_trip.has_value(); }))
+    return largest;
+  for (const Duration time : turning_points()) {
+    for (std::size_t site = 0; site < sites.size(); ++site) {
+      const std::vector<Path> paths = paths_from(site, time);
+      for (std::size_t to = 0; to < paths.size(); ++to) {
+        if (to != site) largest = std::max(largest, 2 * paths[to].delay);
+      }
+    }
+  }
+  return largest;
+}
 
 Site Scenario::site_at(std::size_t site, Duration time) const {
   Site state = sites[site];
@@ -60,12 +74,37 @@ std::vector<plan::Site> Scenario::plan_at(Duration time) const {
   return planned;
 }
 
-bool Scenario::is_cut(std::size_t from, std::size_t to, Duration time) const {
-  return std::ranges::any_of(events, [&](const Event& event) {
-    if (event.action != Action::kCut || !event.active_at(time)) return false;
-    return (contains(event.sites, from) && contains(event.from, to)) ||
-           (!event.one_way && contains(event.sites, to) && contains(event.from, from));
-  });
+std::vector<Path> Scenario::paths_from(std::size_t site, Duration time) const {
+  std::vector<Path> paths;
+  for (std::size_t to = 0; to < sites.size(); ++to) {
+    paths.push_back({.delay = round_trip(site, to) / 2,
+                     .loss = network.loss,
+                     .mtu = std::min({network.mtu, sites[site].mtu, sites[to].mtu})});
+  }
+  const auto apply = [&](const Event& event, const std::vector<std::size_t>& destinations) {
+    for (const std::size_t to : destinations) {
+      Path& path = paths[to];
+      path.cut |= event.action == Action::kCut;
+      if (event.extra_round_trip) path.delay = (round_trip(site, to) + *event.extra_round_trip) / 2;
+      path.loss = event.loss.value_or(path.loss);
+      path.rate = event.path_rate.value_or(path.rate);
+    }
+  };
+  for (const Event& event : events) {
+    if (!event.active_at(time)) continue;
+    if (contains(event.sites, site)) apply(event, event.from);
+    if (!event.one_way && contains(event.from, site)) apply(event, event.sites);
+  }
+  return paths;
+}
+
+Duration Scenario::sync_delay_at(std::size_t site, Duration time) const {
+  Duration delay{};
+  for (const Event& event : events) {
+    if (event.action == Action::kSlowDisk && event.active_at(time) && contains(event.sites, site))
+      delay = event.sync_delay;
+  }
+  return delay;
 }
 
 std::vector<Duration> Scenario::turning_points() const {
@@ -85,6 +124,7 @@ Scenario scale(Scenario scenario, double factor) {
   for (Event& event : scenario.events) {
     if (event.uplink) event.uplink = *event.uplink * factor;
     if (event.downlink) event.downlink = *event.downlink * factor;
+    if (event.path_rate) event.path_rate = *event.path_rate * factor;
     event.offered = event.offered * factor;
   }
   return scenario;

@@ -15,8 +15,10 @@ namespace tallyrun::scenario {
 struct Network {
   std::size_t mtu = 1500;
   Duration buffer = 50ms;
-  double loss = 0;  // a probability
+  double loss = 0;        // a probability
+  double loss_burst = 1;  // the mean number of packets in a run of losses
   Duration jitter{};
+  bool jitter_in_order = false;
   std::vector<std::string> regions;
   std::vector<std::vector<Duration>> round_trips;  // by region
 };
@@ -34,9 +36,33 @@ struct Site {
   double weight = 1;
   Rate declared_uplink, declared_downlink;  // zero: told nothing
   SizeRange batch_bytes;
+  std::size_t mtu = SIZE_MAX;  // of the paths to and from it, where that is less than the network's
 };
 
-enum class Action { kPause, kKill, kPowerLoss, kWipe, kRollback, kSetLink, kSetLoad, kCut };
+// One direction of a pair of sites, through the core.
+struct Path {
+  Duration delay{};
+  double loss = 0;
+  Rate rate = kUnlimited;
+  std::size_t mtu = 0;
+  bool cut = false;
+};
+
+// However slow a path is, the queue before it holds this many packets.
+inline constexpr std::size_t kPathQueuePacketsMin = 2;
+
+enum class Action {
+  kPause,
+  kKill,
+  kPowerLoss,
+  kWipe,
+  kRollback,
+  kSetLink,
+  kSetLoad,
+  kCut,
+  kSetPath,
+  kSlowDisk
+};
 
 // The word for it in a file.
 std::string_view name_of(Action action);
@@ -50,11 +76,17 @@ struct Event {
   Duration age{};                        // rollback
   std::optional<Rate> uplink, downlink;  // set_link
   Rate offered;                          // set_load
-  std::vector<std::size_t> from;         // cut; filled in with all others if the file names none
+  std::vector<std::size_t> from;         // cut, set_path; filled in with all others if the file names none
   bool one_way = false;                  // cut
+  std::optional<Duration> extra_round_trip;  // set_path
+  std::optional<double> loss;                // set_path
+  std::optional<Rate> path_rate;             // set_path
+  Duration sync_delay{};                     // slow_disk
 
-  // As opposed to a change of links or load.
-  bool is_fault() const { return action != Action::kSetLink && action != Action::kSetLoad; }
+  // As opposed to a change of links, load or paths.
+  bool is_fault() const {
+    return action != Action::kSetLink && action != Action::kSetLoad && action != Action::kSetPath;
+  }
   bool active_at(Duration time) const { return begin <= time && time < end; }
 };
 
@@ -76,7 +108,7 @@ struct Scenario {
   Duration round_trip(std::size_t from, std::size_t to) const {
     return network.round_trips[sites[from].region][sites[to].region];
   }
-  // Over pairs of different sites.
+  // Over pairs of different sites, and over the whole run.
   Duration round_trip_min() const;
   Duration round_trip_max() const;
 
@@ -84,8 +116,10 @@ struct Scenario {
   Site site_at(std::size_t site, Duration time) const;
   // The same for all sites, as the planner's input.
   std::vector<plan::Site> plan_at(Duration time) const;
-  // Whether a cut then loses what `from` sends to `to`.
-  bool is_cut(std::size_t from, std::size_t to, Duration time) const;
+  // The paths from a site, by destination. Of two active changes of one key, the later one counts.
+  std::vector<Path> paths_from(std::size_t site, Duration time) const;
+  // How much later than usual the site's syncs then end.
+  Duration sync_delay_at(std::size_t site, Duration time) const;
   // When any event begins or ends, in order and without repeats.
   std::vector<Duration> turning_points() const;
 };

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "scenario/load.h"
+#include "scenario/loss.h"
 #include "scenario/parse.h"
 
 namespace tallyrun::scenario {
@@ -102,10 +103,63 @@ TEST(Scenario, FallsBackToTheEarlierChangeWhenALaterOneIsUndone) {
 
 TEST(Scenario, LosesOnlyWhatTheSitesSendInAOneWayCut) {
   const Scenario scenario = with("[[events]]\nat_s = 0\ndo = 'cut'\nsites = [0, 1]\none_way = true\n");
-  EXPECT_TRUE(scenario.is_cut(0, 2, 10s));
-  EXPECT_FALSE(scenario.is_cut(2, 0, 10s));
-  EXPECT_FALSE(scenario.is_cut(0, 1, 10s));
-  EXPECT_FALSE(scenario.is_cut(0, 2, 9s));
+  EXPECT_TRUE(scenario.paths_from(0, 10s)[2].cut);
+  EXPECT_FALSE(scenario.paths_from(2, 10s)[0].cut);
+  EXPECT_FALSE(scenario.paths_from(0, 10s)[1].cut);
+  EXPECT_FALSE(scenario.paths_from(0, 9s)[2].cut);
+}
+
+TEST(Scenario, ChangesPathsBothWaysAndCountsTheLongestRoundTripThatAPairEverHas) {
+  const Scenario scenario = with(
+      "[[events]]\nat_s = 0\nfor_s = 5\ndo = 'set_path'\nsites = [0]\nfrom = [2]\nextra_rtt_ms = "
+      "30\nloss_percent = 5\n"
+      "[[events]]\nat_s = 2\ndo = 'set_path'\nsites = [2]\nrate_mbit = 3\n"
+      "[[events]]\nat_s = 9\ndo = 'set_path'\nsites = [0]\nfrom = [1]\nextra_rtt_ms = 95\n");
+  for (const Path& path : {scenario.paths_from(0, 13s)[2], scenario.paths_from(2, 13s)[0]}) {
+    EXPECT_EQ(path.delay, 60ms);
+    EXPECT_EQ(path.loss, 0.05);
+    EXPECT_EQ(path.rate, Rate::megabits(3));
+  }
+  EXPECT_EQ(scenario.paths_from(1, 13s)[2].delay, 45ms);
+  EXPECT_EQ(scenario.paths_from(0, 13s)[1].rate, kUnlimited);
+  EXPECT_EQ(scenario.paths_from(0, 15s)[2].loss, 0);
+  EXPECT_EQ(scenario.round_trip_max(), 120ms);
+  EXPECT_FALSE(scenario.events[0].is_fault());
+  EXPECT_EQ(scale(scenario, 2).events[1].path_rate, Rate::megabits(6));
+}
+
+TEST(Scenario, LimitsOnlyThePathsToAndFromASiteWithASmallerMtu) {
+  const Scenario scenario = with("mtu = 1400\n");
+  EXPECT_EQ(scenario.paths_from(0, 0s)[2].mtu, 1400);
+  EXPECT_EQ(scenario.paths_from(2, 0s)[0].mtu, 1400);
+  EXPECT_EQ(scenario.paths_from(0, 0s)[1].mtu, 1500);
+}
+
+TEST(Scenario, SlowsADiskOnlyWhileItsFaultLasts) {
+  const Scenario scenario =
+      with("[[events]]\nat_s = 0\nfor_s = 5\ndo = 'slow_disk'\nsites = [1]\nsync_ms = 400\n");
+  EXPECT_TRUE(scenario.events[0].is_fault());
+  EXPECT_EQ(scenario.sync_delay_at(1, 10s), 400ms);
+  EXPECT_EQ(scenario.sync_delay_at(0, 10s), 0s);
+  EXPECT_EQ(scenario.sync_delay_at(1, 15s), 0s);
+}
+
+TEST(LossChain, KeepsTheMeanLossAndMakesRunsOfTheStatedLength) {
+  constexpr int kPackets = 2'000'000;
+  // Independent losses of 10% come in runs of 1 / 0.9.
+  for (const auto& [burst, run_length] : {std::pair{1.0, 1.111}, {3.3, 3.3}, {20.0, 20.0}}) {
+    LossChain chain;
+    Random random{1};
+    double lost = 0, runs = 0;
+    bool before = false;
+    for (int packet = 0; packet < kPackets; ++packet) {
+      const bool loses = chain.loses_next(0.1, burst, random);
+      lost += loses;
+      runs += !std::exchange(before, loses) && loses;
+    }
+    EXPECT_NEAR(lost / kPackets, 0.1, 0.004);
+    EXPECT_NEAR(lost / runs, run_length, run_length * 0.03);
+  }
 }
 
 TEST(Scenario, HasTheFairRatesOfTheReferenceScriptForEveryShippedFile) {

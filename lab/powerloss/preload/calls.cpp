@@ -30,8 +30,9 @@ Recorder* recorder = nullptr;
 [[gnu::constructor]] void start_recording() {
   const char* journal = std::getenv(kJournalVariable);
   const char* folders = std::getenv(kFoldersVariable);
-  if (journal && folders)
-    recorder = new Recorder{journal, folders, std::getenv(kIgnoreSyncsVariable) != nullptr};
+  const char* sync_delay = std::getenv(kSyncDelayVariable);
+  if (journal && folders && sync_delay)
+    recorder = new Recorder{journal, folders, sync_delay, std::getenv(kIgnoreSyncsVariable) != nullptr};
 }
 
 template <typename Call>

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <sstream>
+#include <thread>
 
 namespace tallyrun::lab::powerloss {
 namespace {
@@ -59,9 +60,11 @@ std::string contents(int descriptor, Range bytes) {
 
 }  // namespace
 
-Recorder::Recorder(const char* journal, std::string_view folders, bool ignore_syncs)
-    : journal_{::open(journal, O_WRONLY | O_APPEND | O_CLOEXEC)}, ignore_syncs_{ignore_syncs} {
-  require(journal_ >= 0, "open its journal");
+Recorder::Recorder(const char* journal, std::string_view folders, const char* sync_delay, bool ignore_syncs)
+    : journal_{::open(journal, O_WRONLY | O_APPEND | O_CLOEXEC)},
+      sync_delay_{::open(sync_delay, O_RDONLY | O_CLOEXEC)},
+      ignore_syncs_{ignore_syncs} {
+  require(journal_ >= 0 && sync_delay_ >= 0, "open its journal");
   std::istringstream lines{std::string{folders}};
   for (std::string folder; std::getline(lines, folder);) folders_.push_back(folder);
 }
@@ -114,8 +117,12 @@ ssize_t Recorder::sync(int descriptor, Call call) {
                                                                       : lock_of(record.subject)};
     record.began = Instant::clock::now();
   }
+  Duration delay{};  // The file is empty until the disk is first slowed.
+  require(::pread(sync_delay_, &delay, sizeof delay, 0) >= 0, "read its delay");
   const ssize_t result = call();
-  if (result == 0) append(record);
+  if (result != 0) return result;
+  std::this_thread::sleep_for(delay);
+  append(record);
   return result;
 }
 

@@ -22,7 +22,7 @@ class Recorder {
     const char* path;
   };
 
-  Recorder(const char* journal, std::string_view folders, bool ignore_syncs);
+  Recorder(const char* journal, std::string_view folders, const char* sync_delay, bool ignore_syncs);
 
   // Any regular file: the lab passes over those that are not on the disk.
   bool follows(int descriptor) const;
@@ -58,6 +58,7 @@ class Recorder {
   std::mutex& lock_of(Inode file) { return file_locks_[file.number % file_locks_.size()]; }
 
   int journal_;
+  int sync_delay_;
   std::vector<std::string> folders_;
   bool ignore_syncs_;
   std::mutex entries_lock_;
