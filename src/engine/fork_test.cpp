@@ -68,6 +68,47 @@ TEST_P(WaivedHolder, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
   EXPECT_EQ(network.refusal(0, network.batch(0, 5, "c")), Reason::kHalted);
 }
 
+// Only m2 has m0's five blocks, and some of them are damaged. The operator tells m0 to do without m2, and m0
+// saves one block. So there is no height at which both can show a block.
+class WaivedRuin : public testing::Test {
+ protected:
+  void go_on_without(const std::function<bool(const std::string& segment)>& is_lost) {
+    network.start_all();
+    for (std::uint64_t number = 1; number <= 5; ++number) network.save(0, number, std::string(5000, 'a'));
+    network.run(5s);
+    network.kill(2);
+    for (const auto& [path, size] : network.node(2).disk.files()) {
+      if (path.starts_with("replicas") && path.ends_with(".segment") && is_lost(path))
+        network.node(2).disk.lose_file(path);
+    }
+    for (const std::size_t index : {0, 1}) network.wipe(index);
+    for (const std::size_t index : {0, 1}) {
+      network.start(index);
+      ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
+    }
+    ASSERT_EQ(network.save(0, 6, "b").sequence, 1);
+    network.start(2);
+  }
+
+  TestNetwork network{3};
+};
+
+TEST_F(WaivedRuin, IsGivenUpAndDoesNotHoldUpTheOriginsNextStart) {
+  go_on_without([](const std::string&) { return true; });
+  EXPECT_TRUE(network.run_until_read({2}, 0, {"b"}));
+  EXPECT_THAT(network.node(2).log,
+              HasSubstr("the damaged end of the stream of m0 is not in a peer's history"));
+  network.kill(0);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST_F(WaivedRuin, ProvesTheForkIfItsLastBlockIsIntact) {
+  go_on_without([](const std::string& segment) { return segment < "replicas/000000000005.segment"; });
+  for (std::size_t index = 0; index < 3; ++index)
+    EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; }));
+}
+
 // With nobody waived: m0 is cut off together with m4, saves what only m4 gets, and is
 // rewound to just before. To the majority that is an ordinary restart.
 class ShortRewind : public testing::Test {

@@ -20,6 +20,14 @@ std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::Netwo
   return ledger::hash_block(network, *std::move(block)).seal();
 }
 
+std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId origin) {
+  for (const store::Damage& damage : archive.damage()) {
+    if (damage.origin != origin || damage.range.end != archive.extent(origin).end.offset) continue;
+    if (const auto tip = archive.tip_at(origin, damage.range.begin); tip.ok()) return *tip;
+  }
+  return std::nullopt;
+}
+
 std::optional<ledger::Tip> before_stray_damage(store::Archive& archive, const ledger::Roster& roster,
                                                const ledger::Seal& other) {
   const ledger::Tip end = archive.extent(other.origin).end;
@@ -27,11 +35,7 @@ std::optional<ledger::Tip> before_stray_damage(store::Archive& archive, const le
       !other.signed_by(roster.network, roster.keys_of(other.origin))) {
     return std::nullopt;
   }
-  for (const store::Damage& damage : archive.damage()) {
-    if (damage.origin != other.origin || damage.range.end != end.offset) continue;
-    if (const auto tip = archive.tip_at(other.origin, damage.range.begin); tip.ok()) return *tip;
-  }
-  return std::nullopt;
+  return before_damaged_end(archive, other.origin);
 }
 
 std::optional<Fork> find_fork(store::Archive& archive, const ledger::Roster& roster,

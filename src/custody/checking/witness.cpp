@@ -82,6 +82,10 @@ void Witness::on_inquiry(MemberId peer, const Inquiry& inquiry) {
         if (comparison == Comparison::kDiffers) {
           testimony.instead = seal_at(context.archive, context.network, origin, landmark.height);
         }
+        // That block is damaged. A later one can still prove a fork, by its incarnation.
+        const std::uint64_t last = context.archive.extent(origin).end.height;
+        if (comparison == Comparison::kNotHeld && landmark.height < last)
+          testimony.instead = seal_at(context.archive, context.network, origin, last);
         if (!testimony.agrees && !testimony.instead && oldest.height >= landmark.height)
           testimony.instead = oldest;
         return encode(testimony);
@@ -94,6 +98,27 @@ void Witness::on_testimony(MemberId peer, const Testimony& testimony, Instant no
   if (!context_.roster->find_present_or_former(origin)) return;
   fences_.on_testimony(peer, testimony, now);
   if (testimony.instead && testimony.instead->origin == origin && may_read()) examine(*testimony.instead);
+  const bool is_disowned =
+      peer == origin && fences_.in_doubt(origin) && !testimony.agrees && !testimony.instead;
+  if (is_disowned && damaged_.contains(origin) && may_read()) give_up_damaged_end(origin);
+}
+
+// The origin has settled without it, and has no block at that height yet that would stand against it. Nobody
+// can mend it, and the origin's next start would wait for it.
+void Witness::give_up_damaged_end(MemberId origin) {
+  context_.run(
+      Lane::kReads, [&archive = context_.archive, origin] { return before_damaged_end(archive, origin); },
+      [this, origin](const std::optional<ledger::Tip>& intact_until, Instant now) {
+        if (intact_until) give_up(origin, *intact_until, now);
+      });
+}
+
+void Witness::give_up(MemberId origin, const ledger::Tip& from, Instant now) {
+  context_.alarm("fork",
+                 fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
+                             "up from batch {}",
+                             context_.name_of(origin), from.next_sequence));
+  receiver_.cut(origin, from, now);
 }
 
 void Witness::examine(const ledger::Seal& other) {
@@ -110,11 +135,7 @@ void Witness::examine(const ledger::Seal& other) {
       [this, origin = other.origin](const Findings& findings, Instant now) {
         const auto& [fork, intact_until] = findings;
         if (fork) return on_fork_(*fork, now);
-        if (!intact_until || origin == context_.self) return;
-        context_.alarm("fork", fmt::format("the damaged end of the stream of {} was of another history than "
-                                           "a peer's: giving it up from batch {}",
-                                           context_.name_of(origin), intact_until->next_sequence));
-        receiver_.cut(origin, *intact_until, now);
+        if (intact_until && origin != context_.self) give_up(origin, *intact_until, now);
       });
 }
 

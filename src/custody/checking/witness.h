@@ -27,6 +27,8 @@ class Witness {
 
  private:
   bool may_read();
+  void give_up_damaged_end(MemberId origin);
+  void give_up(MemberId origin, const ledger::Tip& from, Instant now);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
 
   Context& context_;
