@@ -5,6 +5,7 @@
 #include "engine/test_network.h"
 #include "ledger/checkpoint.h"
 #include "multicast/wire/frames.h"
+#include "multicast/wire/report.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -211,6 +212,47 @@ TEST_F(Thief, TheOldBlocksStillReachAWipedMember) {
 }
 
 // No lie is needed for that: a datagram may be late.
+// The datagram, with a claim to have adopted nothing in place of the true one.
+Bytes with_false_claim(ByteView datagram) {
+  Bytes bytes;
+  Writer out{bytes};
+  for (Reader in{datagram}; in.left() > 0;) {
+    multicast::Frame frame = multicast::read_frame(in).value();
+    auto* message = std::get_if<multicast::ControlMessage>(&frame);
+    Bytes text, body;
+    if (message != nullptr && message->kind == multicast::ControlMessage::Kind::kHeartbeat) {
+      multicast::Heartbeat heartbeat = multicast::decode_heartbeat(message->body).value();
+      if (std::optional<Note> note = custody::parse_note(heartbeat.note); note && note->claim) {
+        note->claim->adopted = 0;
+        heartbeat.note = text = encode(*note);
+      }
+      message->body = body = encode(heartbeat);
+    }
+    write_frame(out, frame);
+  }
+  return bytes;
+}
+
+TEST(FalseClaim, FencesTheStreamOffOnlyWhileItIsRepeated) {
+  TestNetwork network{2};
+  network.start_all();
+  network.isolate({0});
+  network.save(0, 1, "a");
+  network.kill(0);
+  network.run(1s);
+  network.heal();
+  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
+    if (from == 0)
+      network[1].on_datagram({member_at(0), with_false_claim(datagram), network.now}, network.now);
+    return from != 0;
+  };
+  network.start(0);
+  network.run(10s);
+  ASSERT_EQ(network.read(1, 0).value(), Payloads{});
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
+}
+
 TEST_F(Liar, DoesNotMakeItsConsumersForgottenWithAnOldNote) {
   std::optional<custody::Answer> answer;
   network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
@@ -295,7 +337,7 @@ TEST_F(Liar, CannotMakeAMemberGiveUpMoreThanADamagedEndByRepeatingItself) {
   for (int count = 0; count < 2; ++count)
     write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .instead = other.seal()});
   network.run(1s);
-  ASSERT_THAT(network.node(1).log, testing::HasSubstr("of another history"));
+  ASSERT_THAT(network.node(1).log, testing::HasSubstr("is not in a peer's history"));
   EXPECT_GT(network.status(1).streams[0].next_sequence, 1);
   EXPECT_EQ(network.status(1).streams[0].first_sequence, 1);
   network.heal();

@@ -48,6 +48,7 @@ bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, I
                       receiver_.incarnation(peer) == claim.incarnation ||
                       at(peer).confirmed == claim.incarnation;
   memory.settled |= claim.settled && within;
+  at(peer).wants_claim = false;
   at(peer).in_doubt = claim.settled && !memory.settled;
   return true;
 }
@@ -60,8 +61,10 @@ void Fences::on_testimony(MemberId witness, const Testimony& testimony, Instant 
   if (origin == context_.self) return;
   PeerMemory memory = keeper_.latest().peer(origin);
   if (witness == origin && testimony.agrees && at(origin).in_doubt) at(origin).confirmed = memory.promised;
-  if (!is_silent(origin, now) || testimony.synced <= std::max(memory.limit, receiver_.taken(origin).offset))
-    return;
+  if (testimony.synced <= std::max(memory.limit, receiver_.taken(origin).offset)) return;
+  // The claim may have been false, and must not fence the stream off until its origin's next start.
+  at(origin).wants_claim |= receiver_.stuck(origin);
+  if (!is_silent(origin, now)) return;
   if (memory.settled && testimony.promised <= memory.promised) {
     // It may have settled without that member. This node then answers it anew, in case it comes back.
     // But under a roster that this node lacks, that member may have left, and rightly have been left out.
@@ -76,7 +79,7 @@ void Fences::describe(MemberId peer, Note& note) const {
   const PeerMemory stored = keeper_.stored().peer(peer);
   note.promised = stored.promised;
   note.counter_synced = stored.counter;
-  if (stored.settled) return;
+  if (stored.settled && !at(peer).wants_claim) return;
   const ledger::Tip& tip = receiver_.taken(peer);
   note.answer = Answer{.end = tip.offset,
                        .landmark = Landmark::at(tip),

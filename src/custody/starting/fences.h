@@ -29,6 +29,7 @@ class Fences {
     Instant promise_heard_at;  // when the promised incarnation last spoke
     std::uint64_t roster_version = 0;
     bool in_doubt = false;
+    bool wants_claim = false;           // once more, which an origin says to whoever answers it
     ledger::Incarnation confirmed = 0;  // the incarnation that has agreed with what this node holds
   };
 
