@@ -51,10 +51,40 @@ class Story {
     for (Producer& producer : world_.producers) producer.produce(1, 300ms);
     world_.expect_soon(promise, [=, this, deadline = world_.timeline.now() + kPatience] {
       operate(world_.timeline.now() > deadline - kPatience / 2);
-      if (!babbler || world_.timeline.now() < deadline) return lack_of_progress(world_);
+      if (world_.timeline.now() < deadline) return lack_of_progress(world_);
+      if (const std::optional<MemberId> starter = starter_beyond_hubs()) {
+        world_.trace.count("limit: no hub led to a member that a start needed");
+        return lack_of_progress(world_, starter);
+      }
+      if (!babbler) return lack_of_progress(world_);
       world_.trace.count("limit: a babbler held up its own stream");
       return lack_of_progress(world_, babbler);
     });
+  }
+
+  // One whose start needs everyone, and waits for a member to which no hub has a path from it.
+  std::optional<MemberId> starter_beyond_hubs() {
+    const std::vector<MemberId> members = running();
+    const auto linked = [&](MemberId one, MemberId other) {
+      return world_.network.is_open(one, other) && world_.network.is_open(other, one);
+    };
+    std::vector<MemberId> hubs = members;
+    std::erase_if(hubs, [&](MemberId member) {
+      return !std::ranges::any_of(world_.machine(member).status().multicast.members,
+                                  [&](const auto& told) { return told.id == member && told.hub; });
+    });
+    for (const MemberId starter : members) {
+      const custody::Status status = world_.machine(starter).status().custody;
+      const bool needs_everyone = status.state == custody::State::kRecovering ||
+                                  world_.machine(starter).settings().custody.restart_needs_everyone;
+      const auto is_beyond = [&](MemberId peer) {
+        return std::ranges::none_of(hubs,
+                                    [&](MemberId hub) { return linked(starter, hub) && linked(hub, peer); });
+      };
+      if (needs_everyone && !hubs.empty() && std::ranges::any_of(status.waiting_for, is_beyond))
+        return starter;
+    }
+    return std::nullopt;
   }
 
   void operate(bool is_overdue) {

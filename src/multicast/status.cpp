@@ -26,6 +26,7 @@ Status Multicast::status(Instant now) const {
         .id = member.id,
         .live = self || context.is_live(peer, now),
         .direct = self || context.is_direct(peer, now),
+        .hub = report.terms.has_value(),
         .catching_up = report.catching_up || report.muted,
         .silent_for = self ? 0s : now - std::max({peer.reported, peer.heard, parts.started}),
         .round_trip = peer.path.round_trip(),

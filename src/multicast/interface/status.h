@@ -12,6 +12,7 @@ struct MemberStatus {
   MemberId id{};
   bool live = false;         // heard from lately, itself or through another member
   bool direct = false;       // datagrams pass both ways between it and this node
+  bool hub = false;          // by its own word
   bool catching_up = false;  // by its own word
   Duration silent_for{};
   Duration round_trip{};  // zero if never measured
