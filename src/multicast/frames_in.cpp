@@ -34,6 +34,8 @@ void Multicast::Parts::on_datagram(const Arrival& arrival, Instant now) {
   };
   for (Reader in{arrival.datagram}; in.left() > 0;) {
     const std::optional<Frame> frame = read_frame(in);
+    // A datagram holds hundreds of requests, and even reading them all would let a flood take our thread.
+    if (frame && std::holds_alternative<Request>(*frame) && !repair_server.admits_request(from, now)) return;
     frame ? std::visit(handle, *frame) : void(++context.peer(from).misconduct.malformed_datagrams);
   }
 }
@@ -76,7 +78,7 @@ void Multicast::Parts::on_request(MemberId from, const Request& request, Instant
   if (request.origin == context.self()) {
     dispatcher.on_request(from, request.range);
     if (!request.verified_only && respread.on_request(from, request.range, own_end(), now)) {
-      return repair_server.put_off(from, request, now);
+      return repair_server.put_off(from, request);
     }
   }
   repair_server.on_request(from, request, now);

@@ -76,7 +76,7 @@ TEST(HostilePeer, ThatWasCaughtCannotPassItsChunksOffAsRepairs) {
   ann.hear(kBob, {Chunk{Leg::kFanOut, kCarol, 0, altered}});
   ann.run(1ms);
   ann.node.reject(kCarol, ann.now);
-  ann.hear(kCarol, {Chunk{Leg::kRepair, kCarol, 0, block}});
+  ann.hear(kCarol, {Chunk{Leg::kFanOut, kCarol, 0, block}});
   ann.run(1ms);
   ann.node.accept(kCarol, 100, ann.now);
   ASSERT_GT(ann.status_of(kBob).altered_chunks, 0);

@@ -52,7 +52,8 @@ void Multicast::Parts::judge_backlog(Instant now) {
   // Live chunks that we could not keep would only take the downlink from the repairs.
   const std::uint64_t dropped = counters.bytes_dropped_for_memory;
   const bool overflowing = dropped != std::exchange(bytes_dropped_before, dropped);
-  const bool far_behind = requester.backlog_bytes() > context.memory_for_receiving() / 4;
+  const bool far_behind = requester.backlog_bytes() > context.memory_for_receiving() / 4 &&
+                          reassembler.bytes_surely_behind(now) > context.memory_for_receiving() / 16;
   const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
   const bool muted = below_floor || (far_behind && (report.muted || overflowing));
   if (std::exchange(report.muted, muted) != muted) heartbeats.hurry_all();

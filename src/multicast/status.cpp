@@ -44,6 +44,8 @@ Status Multicast::status(Instant now) const {
         .withheld_chunks = peer.misconduct.withheld_chunks,
         .malformed_datagrams = peer.misconduct.malformed_datagrams,
         .excess_requests = peer.misconduct.excess_requests,
+        .bad_repairs = peer.misconduct.bad_repairs,
+        .policed = parts.relay.policer().is_policed(member.id, now),
         .overstates_capacity = peer.misconduct.overstates_capacity(now),
         .strained = peer.misconduct.is_strained(now),
     });

@@ -15,6 +15,9 @@ struct Gap {
   int attempts = 0;
   std::optional<MemberId> asked;  // whose answer is awaited
   Instant asked_at{};
+  std::optional<MemberId> asked_before;  // whose answer is overdue, and still welcome
+
+  bool was_asked_of(MemberId member) const { return asked == member || asked_before == member; }
 };
 
 class Gaps {

@@ -20,6 +20,10 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
   Range range = chunk.range();
   if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_end_, range.end});
   Taken taken;
+  if (is_answer(chunk.leg) && range.end > gaps_.known_end()) {
+    taken.unasked = true;
+    range = range.within({0, gaps_.known_end()});
+  }
   if (range.empty()) return taken;
   if (is_whole()) progressed_ = now;
   const Offset missing_before = gaps_.first_missing();
@@ -30,10 +34,11 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
   taken.bytes_without_room = end - range.end;
 
   const auto take = [&, memory_before = memory_](const Gap& gap) {
+    if (is_answer(chunk.leg) && !gap.was_asked_of(from)) {
+      taken.unasked = true;
+      return false;
+    }
     if (gap.range.begin < wary_end_ && from != origin_ && gap.asked != from) return false;
-    // Nobody answers for an unverified repair, so a liar could otherwise spoil every block and never be
-    // named.
-    if (chunk.leg == Leg::kUnverifiedRepair && gap.attempts == 0) return false;
     const std::size_t bytes_max = std::max(gap.attempts > 0 ? room.for_asked : room.for_unasked,
                                            gap.range.begin < head_end() ? room.for_head : 0);
     if (memory_ - memory_before + gap.range.size() + kPieceBytes > bytes_max) {
@@ -58,13 +63,13 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
 }
 
 // Crumbs join the piece before them. Their overhead could otherwise keep a block from ever fitting.
-void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool answerable) {
+void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool vouched) {
   memory_ += bytes.size();
   if (const auto next = bytes.size() < 4 * kPieceBytes ? pieces_.lower_bound(offset) : pieces_.begin();
       next != pieces_.begin()) {
     auto& [begin, held] = *std::prev(next);
     if (begin + held.bytes.size() == offset && held.bytes.size() < 16 * kPieceBytes && held.from == from &&
-        held.answerable == answerable) {
+        held.vouched == vouched) {
       if (buffer_) buffer_->settle();
       held.bytes = joined(held.bytes.view(), bytes);
       return;
@@ -72,7 +77,7 @@ void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool answerable
   }
   const bool fits = buffer_ && buffer_->fits({offset, offset + bytes.size()});
   Slice kept = fits ? buffer_->write(offset, std::move(bytes)) : joined({}, bytes);
-  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, answerable});
+  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, vouched});
   memory_ += kPieceBytes;
 }
 
@@ -106,6 +111,17 @@ void Inflow::shed_from(Offset offset, Instant now) {
   const Offset known_end = gaps_.known_end();
   drop_pieces_from(offset);
   gaps_.extend(known_end, now);
+}
+
+void Inflow::shed_tail(std::size_t bytes, Offset kept_end, Instant now) {
+  std::optional<Offset> from;
+  std::size_t freed = 0;
+  for (auto piece = pieces_.rbegin(); piece != pieces_.rend() && piece->first >= kept_end && freed < bytes;
+       ++piece) {
+    freed += piece->second.bytes.size() + kPieceBytes;
+    from = piece->first;
+  }
+  if (from) shed_from(*from, now);
 }
 
 void Inflow::forget_pieces(Instant now) {
@@ -149,6 +165,7 @@ void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candi
       std::array<std::uint8_t, kLengthBytes> length{};
       copy_out(length);
       head_bytes_ = std::bit_cast<std::uint32_t>(length);
+      head_began_ = now;
       head_is_false_ = *head_bytes_ < kBlockBytesMin || *head_bytes_ > block_bytes_max;
     }
     const bool splits_a_piece = *head_bytes_ < pieces_.begin()->second.bytes.size();
@@ -172,11 +189,11 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
     buffer.make_sure_of(used.begin, held.bytes.view().first(used.size()));
     std::vector<Source>& sources = candidate.sources;
-    if (held.answerable && !sources.empty() && sources.back().from == held.from &&
+    if (!sources.empty() && sources.back().from == held.from && sources.back().vouched == held.vouched &&
         sources.back().range.end == used.begin) {
       sources.back().range.end = used.end;
-    } else if (held.answerable) {
-      sources.push_back({used, held.from});
+    } else {
+      sources.push_back({used, held.from, held.vouched});
     }
     if (used.size() == held.bytes.size()) {
       memory_ -= kPieceBytes;
@@ -197,7 +214,7 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
 bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
   while (!candidates_.empty() && accepted_ + candidates_.front().bytes.size() <= end) {
     const Candidate& candidate = candidates_.front();
-    provenance_.compare(candidate.offset, candidate.settled().view(), verdict.liars);
+    provenance_.compare(candidate.offset, candidate.settled().view(), verdict.wrong);
     verdict.bytes += candidate.bytes.size();
     verdict.waited = now - candidate.cut_at;
     accepted_ += candidate.bytes.size();

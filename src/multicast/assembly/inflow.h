@@ -19,6 +19,9 @@ class Inflow {
   Inflow(MemberId origin, Offset from, Instant now, std::size_t gaps_crowded = Gaps::kCrowded)
       : origin_{origin}, accepted_{from}, cut_{from}, gaps_{from, gaps_crowded}, progressed_{now} {}
 
+  // What a piece costs besides its bytes, with the gap that it may cause.
+  static constexpr std::size_t kPieceBytes = 256;
+
   // In bytes of memory.
   struct Room {
     std::size_t for_unasked = SIZE_MAX / 2;
@@ -28,6 +31,7 @@ class Inflow {
   struct Taken {
     std::size_t bytes = 0;
     std::size_t bytes_without_room = 0;
+    bool unasked = false;  // it came as a repair, for bytes that its sender was not asked for
   };
   // `gap_due`: when to ask for any gap that this chunk reveals.
   Taken add(const Spliced& chunk, MemberId from, Room room, Instant gap_due, Instant now);
@@ -46,7 +50,7 @@ class Inflow {
   struct Verdict {
     std::size_t bytes = 0;
     Duration waited{};
-    std::vector<MemberId> liars;
+    std::vector<Source> wrong;  // of earlier candidates for the same blocks
   };
   // False if no candidate ends there.
   bool accept(Offset end, Verdict& verdict, Instant now);
@@ -59,6 +63,9 @@ class Inflow {
   // And that block too.
   void shed_all(Instant now) { shed_from(cut_, now); }
 
+  // Drops pieces that begin at or after `kept_end`, the farthest first, until `bytes` of memory are free.
+  void shed_tail(std::size_t bytes, Offset kept_end, Instant now);
+
   // Visits what is held of the range beyond accepted(), in order.
   void for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const;
 
@@ -66,6 +73,7 @@ class Inflow {
   // The end of the block in progress, or of its length if that is not known yet.
   Offset head_end() const { return cut_ + head_bytes_.value_or(4); }
   std::size_t head_bytes() const { return head_bytes_.value_or(0); }
+  Instant head_began() const { return head_began_; }
   Gaps& gaps() { return gaps_; }
   const Gaps& gaps() const { return gaps_; }
   bool is_whole() const { return gaps_.empty() && pieces_.empty(); }
@@ -75,20 +83,17 @@ class Inflow {
   std::size_t memory() const { return memory_; }
 
  private:
-  // What a piece costs besides its bytes, with the gap that it may cause.
-  static constexpr std::size_t kPieceBytes = 256;
-
   struct Held {
     Slice bytes;
     MemberId from{};
-    bool answerable = false;  // the sender had it straight from the origin, or vouches for it
+    bool vouched = false;
   };
   struct Candidate : Extract {
     std::vector<Source> sources;
     Instant cut_at;
   };
 
-  void keep(Offset offset, Scattered bytes, MemberId from, bool answerable);
+  void keep(Offset offset, Scattered bytes, MemberId from, bool vouched);
   void copy_out(MutableByteView to) const;
   void release_buffer();
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
@@ -101,6 +106,7 @@ class Inflow {
   Offset cut_;
   std::optional<std::size_t> head_bytes_;
   std::shared_ptr<ReassemblyBuffer> buffer_;  // of the block in progress
+  Instant head_began_ = kLongAgo;
   bool head_is_false_ = false;
   bool halted_ = false;  // behind a false length nothing can be cut
   std::map<Offset, Held> pieces_;

@@ -32,7 +32,9 @@ class Reassembly : public testing::Test {
   std::vector<MemberId> liars_after_accepting(Offset end) {
     Inflow::Verdict verdict;
     EXPECT_TRUE(inflow.accept(end, verdict, kStart));
-    return verdict.liars;
+    std::vector<MemberId> liars;
+    for (const Source& source : verdict.wrong) (source.vouched ? liars : passers).push_back(source.from);
+    return liars;
   }
   Bytes truth_with_length(std::uint32_t length) const {
     Bytes stream = truth;
@@ -44,6 +46,7 @@ class Reassembly : public testing::Test {
   Inflow inflow{kAnn, 0, kStart};
   Inflow::Room room;
   std::vector<Extract> candidates;
+  std::vector<MemberId> passers;  // of false bytes that they did not vouch for
 };
 
 TEST_F(Reassembly, CutsTheSameBlocksFromPiecesInAnyOrderWithAnyOverlap) {
@@ -113,7 +116,7 @@ TEST_F(Reassembly, TakesARejectedBlockOnlyFromWhoWasAskedToVouchForIt) {
   EXPECT_EQ(give(truth, {0, 100}, kCarol, Leg::kRepair).bytes, 100);
 }
 
-TEST_F(Reassembly, TakesAnUnverifiedRepairOnlyWhenItWasAskedForAndBlamesNobodyForIt) {
+TEST_F(Reassembly, TakesAnUnverifiedRepairOnlyWhenItWasAskedForAndTellsItsSenderFromALiar) {
   Bytes altered = truth;
   altered[50] ^= 1;
   EXPECT_EQ(give(altered, {0, 100}, kBob, Leg::kUnverifiedRepair).bytes, 0);
@@ -122,12 +125,24 @@ TEST_F(Reassembly, TakesAnUnverifiedRepairOnlyWhenItWasAskedForAndBlamesNobodyFo
   reject();
   give(truth, {0, 100}, kAnn);
   EXPECT_TRUE(liars_after_accepting(100).empty());
+  EXPECT_EQ(passers, std::vector{kBob});
+}
+
+TEST_F(Reassembly, TakesARepairOnlyFromWhoWasAskedForIt) {
+  ask(kBob, {0, 100});
+  for (const Leg leg : {Leg::kRepair, Leg::kUnverifiedRepair}) {
+    const Inflow::Taken taken = give(truth, {0, 450}, kCarol, leg);
+    EXPECT_EQ(taken.bytes, 0);
+    EXPECT_TRUE(taken.unasked);
+  }
+  EXPECT_EQ(give(truth, {0, 450}, kBob, Leg::kRepair).bytes, 100);
+  EXPECT_EQ(inflow.gaps().known_end(), 100);
 }
 
 TEST_F(Reassembly, KeepsTheLastRoomForWhatItAskedFor) {
   room.for_unasked = 0;
   ask(kBob, {0, 100});
-  const Inflow::Taken taken = give(truth, {0, 450}, kBob, Leg::kRepair);
+  const Inflow::Taken taken = give(truth, {0, 450}, kBob);
   EXPECT_EQ(taken.bytes, 100);
   EXPECT_EQ(taken.bytes_without_room, 350);
   EXPECT_EQ(inflow.gaps().first().range, (Range{100, 450}));

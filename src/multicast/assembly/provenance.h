@@ -11,6 +11,7 @@ namespace tallyrun::multicast {
 struct Source {
   Range range;
   MemberId from{};
+  bool vouched = true;  // the sender had it straight from the origin, or has verified it
 };
 
 class Provenance {
@@ -21,19 +22,20 @@ class Provenance {
       for (const Range part :
            {source.range.within({offset, offset + 4}), source.range.within({offset + 4, source.range.end})}) {
         if (part.empty() || statements_.size() >= kStatementsMax) continue;
-        statements_.push_back({{part, source.from}, digest(wrong.subspan(part.begin - offset, part.size()))});
+        statements_.push_back(
+            {{part, source.from, source.vouched}, digest(wrong.subspan(part.begin - offset, part.size()))});
       }
     }
   }
 
-  // Appends the senders whose bytes differ from the true block's.
-  void compare(Offset offset, ByteView truth, std::vector<MemberId>& liars) {
+  // Appends the sources whose bytes differ from the true block's.
+  void compare(Offset offset, ByteView truth, std::vector<Source>& wrong) {
     const Range block{offset, offset + truth.size()};
     std::erase_if(statements_, [&](const Statement& statement) {
       const Range range = statement.source.range;
       if (range.within(block) == range &&
           digest(truth.subspan(range.begin - offset, range.size())) != statement.digest) {
-        liars.push_back(statement.source.from);
+        wrong.push_back(statement.source);
       }
       return range.begin < block.end;
     });

@@ -1,12 +1,14 @@
 #include "multicast/assembly/reassembler.h"
 
+#include <numeric>
+
 #include "multicast/wire/fields.h"
 
 namespace tallyrun::multicast {
 namespace {
 
-// How long a member that has altered a chunk is neither used as a relay nor believed.
-constexpr Duration kDistrust = 30s;
+// The favoured stream keeps its turn while it gains this part of its block in each span of liveness.
+constexpr std::size_t kFavouredSteps = 256;
 // By then neighbours, the origin, a claimant and a stranger have all been asked.
 constexpr int kAttemptsOfEveryKind = 6;
 
@@ -40,11 +42,19 @@ void Reassembler::change(MemberId origin, Instant now, Change apply) {
   if (!inflow.gaps().empty()) gap_due_ = std::min(gap_due_, now + patience_);
 }
 
-// A member that has been caught altering chunks is heard only when we have asked it to vouch for them.
+template <typename Shed>
+void Reassembler::drop(MemberId origin, Instant now, Shed shed) {
+  const std::size_t before = memory_;
+  change(origin, now, shed);
+  context_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
+}
+
+// A member that has sent false bytes is heard only when we have asked it for verified ones.
 bool Reassembler::is_credible(MemberId from, const Spliced& chunk, Instant now) const {
-  if (from == chunk.origin || now >= context_.peer(from).misconduct.distrusted_until) return true;
-  const Gap* gap = stream(chunk.origin).inflow.gaps().after(chunk.offset);
-  return chunk.leg == Leg::kRepair && gap != nullptr && gap->asked == from;
+  if (from == chunk.origin || chunk.leg == Leg::kRepair) return true;
+  const Suppliers& suppliers = stream(chunk.origin).suppliers;
+  return now >= context_.peer(from).misconduct.distrusted_until && !suppliers.altered.contains(from, now) &&
+         !(chunk.leg == Leg::kUnverifiedRepair && suppliers.passed_on.contains(from, now));
 }
 
 // What the pieces of the largest block cost besides their bytes is kept free for the favoured stream.
@@ -76,20 +86,50 @@ void Reassembler::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
   if (!is_gathered(chunk.origin) || !is_credible(from, chunk, now)) return;
 
   if (stream(chunk.origin).inflow.head_bytes() > limit() / 4) offer_favour(chunk.origin, now);
+  make_room_for(chunk, now);
   const Inflow::Room room = room_for(chunk);
   const bool is_favoured =
       favoured_ == chunk.origin && chunk.range().end <= stream(chunk.origin).inflow.head_end();
   Inflow::Taken taken;
   change(chunk.origin, now, [&](Inflow& inflow) {
     taken = inflow.add(chunk, from, room, now + patience_, now);
-    if (VerifiedSource& source = stream(chunk.origin).source; taken.bytes > 0 && source.member == from)
-      source.useful_at = now;
-    if (taken.bytes > 0 && is_answer(chunk.leg)) stream(chunk.origin).scarcity.supplier = from;
     context_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
     context_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   });
-  if (is_favoured && taken.bytes > 0) favoured_since_ = now;
+  if (taken.bytes > 0) stream(chunk.origin).suppliers.on_useful(from, is_answer(chunk.leg), now);
+  if (taken.unasked) ++context_.peer(from).misconduct.bad_repairs;
+  if (is_favoured) favoured_bytes_ += taken.bytes;
+  if (is_favoured && favoured_bytes_ > stream(chunk.origin).inflow.head_bytes() / kFavouredSteps) {
+    favoured_since_ = now;
+    favoured_bytes_ = 0;
+  }
   if (is_favoured && taken.bytes_without_room > 0) make_room_for_favoured(now);
+}
+
+void Reassembler::make_room_for(const Spliced& chunk, Instant now) {
+  const std::size_t wanted = shared_memory() + chunk.bytes.size() + Inflow::kPieceBytes;
+  const std::size_t most = is_answer(chunk.leg) ? limit() : live_limit();
+  if (wanted <= most || (context_.report.muted && !is_answer(chunk.leg))) return;
+
+  // Any member can send bytes in this stream's name that lie too far ahead ever to be verified.
+  MemberId victim = chunk.origin;
+  Offset kept_end = std::max(chunk.range().end + equal_share(), stream(victim).inflow.head_end());
+  if (stream(victim).inflow.memory() < equal_share()) {
+    const MemberId largest =
+        unfinished_.empty() ? victim : *std::ranges::max_element(unfinished_, {}, [&](MemberId origin) {
+          return origin == favoured_ ? stream(origin).inflow.memory() - (memory_ - shared_memory())
+                                     : stream(origin).inflow.memory();
+        });
+    const Inflow& inflow = stream(largest).inflow;
+    if (inflow.memory() > equal_share()) {
+      // A large block is given time to end. Several would otherwise keep pushing each other out.
+      const bool keeps_head =
+          largest == favoured_ || now - inflow.head_began() < 3 * context_.timing.liveness();
+      victim = largest;
+      kept_end = keeps_head ? inflow.head_end() : 0;
+    }
+  }
+  drop(victim, now, [&](Inflow& inflow) { inflow.shed_tail(wanted - most, kept_end, now); });
 }
 
 // Streams that were favoured before may have left unfinished blocks behind, and then none could end.
@@ -101,15 +141,25 @@ void Reassembler::make_room_for_favoured(Instant now) {
       std::max_element(unfinished_.begin(), unfinished_.end(),
                        [&](MemberId one, MemberId other) { return weight(one) < weight(other); });
   if (largest == unfinished_.end() || *largest == favoured_) return;
-  const std::size_t before = memory_;
-  change(*largest, now, [&](Inflow& inflow) { inflow.shed_all(now); });
-  context_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
+  drop(*largest, now, [&](Inflow& inflow) { inflow.shed_all(now); });
 }
 
+// A quarter is left to the repairs that will turn live chunks into blocks.
+std::size_t Reassembler::live_limit() const { return limit() / 4 * 3; }
+
 std::size_t Reassembler::room_for_live() const {
-  // A quarter is left to the repairs that will turn live chunks into blocks.
-  const std::size_t bytes = limit() / 4 * 3;
-  return bytes - std::min(bytes, shared_memory());
+  return live_limit() - std::min(live_limit(), shared_memory());
+}
+
+std::uint64_t Reassembler::bytes_surely_behind(Instant now) const {
+  std::vector<std::uint64_t> behind;
+  for (const Peer& origin : context_.peers) {
+    const Offset end = context_.is_live(origin, now) ? origin.report.stream_end : 0;
+    behind.push_back(end - std::min(end, stream(origin.id).inflow.gaps().first_missing()));
+  }
+  const auto honest = behind.begin() + static_cast<std::ptrdiff_t>(context_.group.hostile_max());
+  std::ranges::nth_element(behind, honest, std::greater{});
+  return std::accumulate(honest, behind.end(), std::uint64_t{0});
 }
 
 void Reassembler::on_sent(const Sent& sent, Instant now) {
@@ -151,7 +201,8 @@ void Reassembler::on_claim(MemberId from, MemberId origin, Offset end, Instant n
   const Timing& timing = context_.timing;
   const bool from_origin = from == origin && !context_.peer(from).report.gathering;
   const bool can_be_asked = context_.is_direct(context_.peer(from), now);
-  if (can_be_asked && end > stream(origin).inflow.gaps().first_missing()) stream(origin).claimant = from;
+  if (can_be_asked && end > stream(origin).inflow.gaps().first_missing())
+    stream(origin).suppliers.claimant = from;
   change(origin, now, [&](Inflow& inflow) {
     // The origin's word comes straight, while its chunks make a detour and wait in a queue.
     inflow.extend(end, now + patience_ + (from == origin ? timing.round_trip_max / 2 : 0s), now);
@@ -161,7 +212,7 @@ void Reassembler::on_claim(MemberId from, MemberId origin, Offset end, Instant n
 
 void Reassembler::seek(MemberId origin, Offset offset, bool gathering, Instant now) {
   memory_ -= stream(origin).inflow.memory();
-  stream(origin) = {new_inflow(origin, offset, now), gathering, std::nullopt, now};
+  stream(origin) = {new_inflow(origin, offset, now), gathering, now};
   std::erase_if(context_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
 }
@@ -172,21 +223,29 @@ Inflow::Verdict Reassembler::accept(MemberId origin, Offset end, Instant now) {
   change(origin, now, [&](Inflow& inflow) { known = inflow.accept(end, verdict, now); });
   // Just after a fence, honest members may still have been passing on the history that it cut off.
   if (now - stream(origin).sought > context_.timing.liveness()) {
-    for (const MemberId liar : verdict.liars) {
-      Misconduct& misconduct = context_.peer(liar).misconduct;
-      ++misconduct.altered_chunks;
-      misconduct.unused_until = misconduct.distrusted_until = now + kDistrust;
-    }
+    for (const Source& source : verdict.wrong) blame(origin, source, now);
   }
   // What else has come of the stream is probably spoiled too.
-  if (!verdict.liars.empty()) change(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
+  if (!verdict.wrong.empty()) change(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
   if (favoured_ == origin && stream(origin).inflow.memory() == 0) favoured_.reset();
   if (!known) seek(origin, end, stream(origin).gathering, now);
   return verdict;
 }
 
+void Reassembler::blame(MemberId origin, const Source& source, Instant now) {
+  Misconduct& misconduct = context_.peer(source.from).misconduct;
+  Suppliers& suppliers = stream(origin).suppliers;
+  ++(source.vouched ? misconduct.altered_chunks : misconduct.bad_repairs);
+  (source.vouched ? suppliers.altered : suppliers.passed_on).add(source.from, now);
+  // Not all of so many origins can have framed it.
+  const auto spoiled = std::ranges::count_if(
+      streams_, [&](const Stream& it) { return it.suppliers.altered.contains(source.from, now); });
+  if (std::cmp_greater(spoiled, context_.group.hostile_max()))
+    misconduct.unused_until = misconduct.distrusted_until = now + Offenders::kTermFirst;
+}
+
 void Reassembler::reject(MemberId origin, Instant now) {
-  stream(origin).source = {};
+  stream(origin).suppliers.sole.reset();
   std::erase_if(context_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
   change(origin, now, [&](Inflow& inflow) { inflow.reject(now); });
@@ -208,18 +267,17 @@ void Reassembler::forget_hopeless(Instant now) {
 void Reassembler::shed(Instant now) {
   if (shared_memory() < limit() / 8 * 7) return;
   for (const MemberId origin : unfinished_) {
-    const std::size_t before = memory_;
-    change(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
-    context_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
+    if (stream(origin).inflow.memory() > equal_share())
+      drop(origin, now, [&](Inflow& inflow) { inflow.shed(now); });
     if (shared_memory() < limit() / 8 * 5) return;
   }
 }
 
 void Reassembler::offer_favour(MemberId origin, Instant now) {
   const Inflow* favoured = favoured_ ? &stream(*favoured_).inflow : nullptr;
-  const bool had_its_turn =
-      favoured == nullptr || favoured->is_whole() || favoured->accepted() != favoured_accepted_ ||
-      now - std::max(favoured_since_, favoured->progressed()) > context_.timing.liveness();
+  const bool had_its_turn = favoured == nullptr || favoured->is_whole() ||
+                            favoured->accepted() != favoured_accepted_ ||
+                            now - favoured_since_ > context_.timing.liveness();
   if (!had_its_turn || (favoured_ == origin && !context_.random.chance(0.1))) return;
   favoured_ = origin;
   favoured_accepted_ = stream(origin).inflow.accepted();
@@ -227,7 +285,8 @@ void Reassembler::offer_favour(MemberId origin, Instant now) {
 }
 
 Offset Reassembler::room_end(MemberId origin, Instant now) {
-  if (shared_memory() < limit() / 8 * 7) return kOffsetMax;
+  if (shared_memory() < limit() / 8 * 7 || stream(origin).inflow.memory() < equal_share() / 2)
+    return kOffsetMax;
   offer_favour(origin, now);
   return favoured_ == origin ? stream(origin).inflow.head_end() : 0;
 }

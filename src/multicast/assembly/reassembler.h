@@ -1,4 +1,7 @@
 // All streams on their way in, under one memory limit.
+//
+// Any stream may use the memory that is free. When none is, a stream that has less than an equal share
+// pushes out the farthest bytes of the stream that has most.
 #pragma once
 
 #include <set>
@@ -14,10 +17,9 @@ class Reassembler {
   struct Stream {
     Inflow inflow;
     bool gathering = true;
-    std::optional<MemberId> claimant;  // who last said that it has more than we do
+
     Instant sought = kLongAgo;
-    VerifiedSource source;
-    Scarcity scarcity;
+    Suppliers suppliers;
   };
 
   explicit Reassembler(Context& context) : context_{context} {}
@@ -51,6 +53,8 @@ class Reassembler {
   Offset room_end(MemberId origin, Instant now);
   std::size_t memory() const { return memory_; }
   std::size_t room_for_live() const;
+  // How far this node is behind by the origins' own word, without as many origins as may be lying.
+  std::uint64_t bytes_surely_behind(Instant now) const;
 
  private:
   Inflow new_inflow(MemberId origin, Offset from, Instant now) const;
@@ -60,7 +64,13 @@ class Reassembler {
   std::size_t shared_memory() const;
   void offer_favour(MemberId origin, Instant now);
   Inflow::Room room_for(const Spliced& chunk) const;
+  void make_room_for(const Spliced& chunk, Instant now);
   void make_room_for_favoured(Instant now);
+  template <typename Shed>
+  void drop(MemberId origin, Instant now, Shed shed);
+  std::size_t live_limit() const;
+  std::size_t equal_share() const { return live_limit() / std::max<std::size_t>(1, unfinished_.size()); }
+  void blame(MemberId origin, const Source& source, Instant now);
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
   bool is_credible(MemberId from, const Spliced& chunk, Instant now) const;
 
@@ -74,6 +84,7 @@ class Reassembler {
   std::optional<MemberId> favoured_;
   Offset favoured_accepted_ = 0;
   Instant favoured_since_;
+  std::size_t favoured_bytes_ = 0;  // taken since then
 };
 
 }  // namespace tallyrun::multicast

@@ -26,8 +26,9 @@ class SmallReassembler : public testing::Test {
     for (int tries = 0; tries < 2000 && inflow.gaps().first_missing() < until; ++tries) {
       const Offset offset = inflow.gaps().first_missing();
       if (offset >= reassembler.room_end(origin, now)) continue;
-      reassembler.stream(origin).inflow.gaps().change({offset, offset + kChunkBytes},
-                                                      [](Gap& gap) { ++gap.attempts; });
+      reassembler.stream(origin).inflow.gaps().change({offset, offset + kChunkBytes}, [&](Gap& gap) {
+        gap = {gap.range, now, 1, origin};
+      });
       const ByteView bytes = ByteView{block}.subspan(offset, std::min(kChunkBytes, kBlockBytes - offset));
       reassembler.on_chunk(origin, {Leg::kRepair, origin, offset, bytes}, now);
     }
@@ -57,7 +58,7 @@ TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
   Bytes chunk;
   while (chunk.size() < kChunkBytes) chunk.insert(chunk.end(), tiny.begin(), tiny.end());
   for (std::size_t index = 1; index <= kChunks; ++index)
-    reassembler.on_chunk(kBob, {Leg::kRepair, kBob, index % kChunks * kChunkBytes, ByteView{chunk}}, now);
+    reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, index % kChunks * kChunkBytes, ByteView{chunk}}, now);
 
   for (Offset end = kTinyBytes; end <= kChunks * kChunkBytes; end += kTinyBytes) {
     ASSERT_LE(reassembler.memory(), context.memory_for_receiving());

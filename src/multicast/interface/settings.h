@@ -43,6 +43,9 @@ struct Group {
   Rate receiver_floor;
   // Called at most once for each peer and group, and only when needed.
   std::function<PairKey(MemberId peer)> pair_key;
+
+  // The largest number that is fewer than a third of the members. Among any more, one is taken to be honest.
+  std::size_t hostile_max() const { return members.empty() ? 0 : (members.size() - 1) / 3; }
 };
 
 }  // namespace tallyrun::multicast

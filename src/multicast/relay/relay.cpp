@@ -43,19 +43,33 @@ Duration Relay::queue_smoothed(Instant now) const {
                           std::exp(-ratio(now - queue_changed_, context_.timing.round_trip_max / 6)));
 }
 
+Policer::Queue Relay::queue_for_policer() const {
+  const Timing& timing = context_.timing;
+  const auto length = static_cast<double>(queued_bytes_);
+  const double memory_free =
+      static_cast<double>(context_.memory_for_relaying()) - static_cast<double>(memory());
+  // A small relay idles unless the next datagram is waiting.
+  return {
+      .length = length,
+      .target = std::max(capacity_.bytes_in(timing.relay_queue_target()), 2 * context_.datagram_payload()),
+      .room = std::min(memory_free, capacity_.bytes_in(8 * timing.round_trip_max) - length)};
+}
+
 void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool late) {
   const ByteView bytes = chunk.bytes;
   ReceiveWindow& client = clients_[chunk.origin];
   // After a stall of ours, the origin has long sent it another way.
   const bool stale = now - arrived > context_.timing.given_up();
-  const bool full = memory() > context_.memory_for_relaying() || queue() > 8 * context_.timing.round_trip_max;
+  const bool full = !policer_.admits(chunk.origin, queue_for_policer(), context_.timing, now);
   // The origin may not have heard yet that we have restarted, or stepped down.
   if (stale || full || !context_.relays_for_others || is_shedding(now)) {
     client.on_refused(chunk.sequence, now);
     (full ? context_.counters.bytes_dropped_for_memory : context_.counters.stale_relay_bytes) += bytes.size();
   } else {
     client.on_taken(chunk.sequence, now);
-    enqueue({chunk.origin, chunk.offset, Slice::copy_of(bytes), now, chunk.sequence, late}, now);
+    enqueue({chunk.origin, chunk.offset, Slice::copy_of(bytes), now, chunk.sequence,
+             late && !policer_.is_policed(chunk.origin, now)},
+            now);
   }
   receipts_due_ = std::min(receipts_due_, client.receipt_due());
 }
@@ -66,12 +80,18 @@ void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late) {
 
 void Relay::enqueue(Entry entry, Instant now) {
   change_queue(static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+  policer_.on_queued(entry.origin, entry.bytes.size(), now);
   if (!entry.late) return queue_.push_back(std::move(entry));
   // A head start, and no more, so that a stream of late chunks cannot starve the rest.
   entry.at -= context_.timing.round_trip_max * 2 / 3;
   const auto is_older = [&](const Entry& other) { return other.at <= entry.at; };
   const auto place = std::partition_point(queue_.begin(), queue_.end(), is_older);
   queue_.insert(place, std::move(entry));
+}
+
+void Relay::dequeue(const Entry& entry, Instant now) {
+  change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+  policer_.on_left(entry.origin, entry.bytes.size());
 }
 
 void Relay::begin_round(Instant now) {
@@ -112,7 +132,7 @@ void Relay::board(TrainBuilder& train, std::size_t datagrams) {
 void Relay::end_round(Instant now) {
   forget_gone(now - context_.timing.round_trip_max);
   for (Entry& entry : round_.entries) {
-    change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+    dequeue(entry, now);
     if (entry.sequence)
       entry.late ? clients_[entry.origin].on_left() : clients_[entry.origin].on_done(*entry.sequence);
     if (recalling_) recall({entry.origin, {entry.offset, entry.offset + entry.bytes.size()}});

@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "multicast/relay/policer.h"
 #include "multicast/relay/receive_window.h"
 #include "multicast/state/context.h"
 
@@ -41,6 +42,7 @@ class Relay {
   Duration queue() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
   // Averaged over a few rounds, for origins to steer by.
   Duration queue_told(Instant now) const { return queue_smoothed(now) + doubt(now); }
+  const Policer& policer() const { return policer_; }
   std::size_t memory() const {
     return queued_bytes_ + gone_bytes_ + (queue_.size() + gone_.size()) * kEntryBytes;
   }
@@ -66,6 +68,8 @@ class Relay {
   Duration queue_smoothed(Instant now) const;
   void enqueue(Entry entry, Instant now);
   void change_queue(std::ptrdiff_t bytes, Instant now);
+  void dequeue(const Entry& entry, Instant now);
+  Policer::Queue queue_for_policer() const;
   void begin_round(Instant now);
   void board(TrainBuilder& train, std::size_t datagrams);
   void end_round(Instant now);
@@ -102,6 +106,7 @@ class Relay {
   Instant collapsed_ = kLongAgo;
 
   std::map<MemberId, ReceiveWindow> clients_;
+  Policer policer_;
   Instant receipts_due_ = kNever;
 };
 

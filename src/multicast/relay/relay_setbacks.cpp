@@ -6,7 +6,7 @@ namespace tallyrun::multicast {
 void Relay::on_woken(Instant now) {
   std::erase_if(queue_, [&](const Entry& entry) {
     if (entry.origin == context_.self()) return false;
-    change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+    dequeue(entry, now);
     context_.counters.stale_relay_bytes += entry.bytes.size();
     return true;
   });
@@ -62,7 +62,7 @@ void Relay::give_back(Entry& entry, OwnChunks& own) {
 }
 
 void Relay::withdraw(Entry& entry, OwnChunks& own, Instant now) {
-  change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+  dequeue(entry, now);
   if (entry.sequence) clients_[entry.origin].on_left();
   give_back(entry, own);
 }

@@ -5,12 +5,18 @@ namespace tallyrun::multicast {
 // A member that was caught altering is asked only when several draws find nobody else.
 std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instant now) {
   std::optional<MemberId> holder = propose(need, gap, now);
-  for (int draws = 0; holder && draws < 4 && now < context_.peer(*holder).misconduct.distrusted_until;
-       ++draws) {
+  for (int draws = 0; holder && draws < 4 && is_distrusted(*holder, need, now); ++draws) {
     holder = anyone();
-    if (need.verified_only) *need.source = {holder, now};
+    if (!need.verified_only) continue;
+    need.suppliers->sole = holder;
+    need.suppliers->sole_useful_at = now;
   }
   return holder;
+}
+
+bool Holders::is_distrusted(MemberId holder, const Need& need, Instant now) const {
+  return now < context_.peer(holder).misconduct.distrusted_until ||
+         need.suppliers->altered.contains(holder, now);
 }
 
 std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Instant now) {
@@ -18,18 +24,19 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
     return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
   };
   const std::optional<MemberId> origin = if_direct(need.origin);
-  const std::optional<MemberId> claimant = if_direct(need.claimant);
+  Suppliers& suppliers = *need.suppliers;
+  const std::optional<MemberId> claimant = if_direct(suppliers.claimant);
   // Where somebody has lied, chance must pick, or the same liar would be asked for ever.
   if (need.verified_only) {
-    VerifiedSource& source = *need.source;
-    if (if_direct(source.member) && now - source.useful_at < context_.timing.liveness()) return source.member;
+    if (if_direct(suppliers.sole) && now - suppliers.sole_useful_at < context_.timing.liveness())
+      return suppliers.sole;
     const std::optional<MemberId> likely = origin ? origin : claimant;
-    source = {likely && context_.random.chance(0.6) ? likely : anyone(), now};
-    return source.member;
+    suppliers.sole_useful_at = now;
+    return suppliers.sole = likely && context_.random.chance(0.6) ? likely : anyone();
   }
   // Now and then somebody else, who may have it by now.
-  const bool scarce = now - need.scarcity.lacked_at < context_.timing.liveness();
-  const std::optional<MemberId> supplier = if_direct(need.scarcity.supplier);
+  const bool scarce = now - suppliers.lacked_at < context_.timing.liveness();
+  const std::optional<MemberId> supplier = if_direct(suppliers.latest);
   if (scarce && supplier && gap.attempts < 2 && supplier != gap.asked &&
       (gap.attempts > 0 || context_.random.chance(0.85)))
     return supplier;
@@ -52,8 +59,8 @@ std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Insta
   for (const MemberId id : context_.neighbours) {
     const Peer& peer = context_.peer(id);
     if (peer.path.round_trip() >= soonest) break;
-    const bool doubtful = (peer.report.catching_up && id != need.origin) ||
-                          now < peer.misconduct.distrusted_until || peer.core.congested() || id == gap.asked;
+    const bool doubtful = (peer.report.catching_up && id != need.origin) || is_distrusted(id, need, now) ||
+                          peer.core.congested() || id == gap.asked;
     const Duration answer =
         peer.path.round_trip() + backlog(id, now) + (doubtful ? 2 * context_.timing.round_trip_max : 0s);
     if (answer >= soonest) continue;

@@ -16,10 +16,8 @@ class Holders {
  public:
   struct Need {
     MemberId origin{};
-    std::optional<MemberId> claimant;
+    Suppliers* suppliers = nullptr;
     bool verified_only = false;
-    VerifiedSource* source = nullptr;
-    Scarcity scarcity;
   };
 
   explicit Holders(Context& context) : context_{context} {}
@@ -46,6 +44,7 @@ class Holders {
   std::optional<MemberId> propose(const Need& need, const Gap& gap, Instant now);
   std::optional<MemberId> nearest(const Need& need, const Gap& gap, Instant now) const;
   std::optional<MemberId> anyone();
+  bool is_distrusted(MemberId holder, const Need& need, Instant now) const;
 
   Context& context_;
   std::vector<Instant> busy_until_;

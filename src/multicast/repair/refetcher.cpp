@@ -26,7 +26,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
       std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset],
                   gap.range.size());
       job.bytes_fetched += gap.range.size();
-      job.progressed = job.source.useful_at = now;
+      job.progressed = job.suppliers.sole_useful_at = now;
       return true;
     });
     if (!job.gaps.empty()) return false;

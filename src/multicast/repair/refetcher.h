@@ -17,7 +17,7 @@ class Refetcher {
     Gaps gaps;
     Bytes bytes;
     Instant progressed;
-    VerifiedSource source;
+    Suppliers suppliers;
     std::uint64_t bytes_fetched = 0;
   };
 

@@ -15,46 +15,50 @@ void RepairServer::account(MemberId client, std::ptrdiff_t bytes) {
   bytes_ += bytes;
 }
 
-// We promise no more than we can send soon, and no member more than half of that. A member that has
-// nothing waiting is always served, so that others' floods cannot shut it out.
-bool RepairServer::has_room(MemberId from, std::uint64_t bytes) {
+// We promise no more than we can send soon, and no member more than is then left for the others. One that
+// has nothing waiting always gets a little, so that others' floods cannot shut it out.
+std::size_t RepairServer::room_for(MemberId client) {
   const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.round_trip_max / 2);
   const std::size_t limit = std::min(static_cast<std::size_t>(soon), context_.memory_for_repairs());
-  const std::size_t waiting = clients_[from].bytes;
-  if (bytes > kRequestBytesMax || bytes_ >= context_.memory_for_repairs()) return false;
-  if (waiting == 0) return bytes_ < limit || bytes <= 8 * context_.settings.datagram_bytes;
-  return bytes_ < limit && waiting < limit / 2;
+  const std::size_t waiting = clients_[client].bytes;
+  const std::size_t little = std::min(8 * context_.settings.datagram_bytes, context_.answer_bytes_max());
+  if (bytes_ >= context_.memory_for_repairs()) return 0;
+  if (bytes_ + waiting >= limit) return waiting == 0 ? little : 0;
+  if (bytes_ == waiting) return context_.answer_bytes_max();
+  return std::clamp((limit - bytes_) / 2, little, context_.answer_bytes_max());
 }
 
-// Even a refusal takes the uplink, and ahead of all data. No member gets more than a tenth of it that way.
-bool RepairServer::is_flooding(MemberId from, Instant now) {
+// Even a refusal takes the uplink, and ahead of all data. That way the members get a tenth of it together.
+bool RepairServer::admits_request(MemberId from, Instant now) {
   constexpr double kRefusalBytes = 16;
-  const Rate allowed = std::max(context_.report.uplink / 10, Rate{1000});
-  return !clients_[from].requests.spend(kRefusalBytes, allowed, 1s, now);
+  const Rate allowed = std::max(context_.report.uplink / 20, Rate{1000});
+  if (requests_.spend(from, context_.group.members.size(), kRefusalBytes, allowed, 1s, now)) return true;
+  context_.peer(from).misconduct.on_excess_request(now);
+  return false;
 }
 
 void RepairServer::on_request(MemberId from, const Request& request, Instant now) {
   const MemberId origin = request.origin;
   if (request.range.empty()) return;
-  if (is_flooding(from, now)) return context_.peer(from).misconduct.on_excess_request(now);
+
   if (!reassembler_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
   int& refusals = clients_[from].refusals_in_a_row;
-  if (has_room(from, request.range.size())) {
+  if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= kRequestBytesMax) {
     refusals = std::max(0, refusals - 2);
-    return serve(from, request);
+    return serve(from, request, room);
   }
   if (++refusals > kRefusalsTolerated) context_.peer(from).misconduct.on_excess_request(now);
   context_.send(from, Lack{origin, request.range, /*busy=*/true});
 }
 
-void RepairServer::put_off(MemberId from, const Request& request, Instant now) {
-  if (!is_flooding(from, now)) context_.send(from, Lack{request.origin, request.range, /*busy=*/true});
+void RepairServer::put_off(MemberId from, const Request& request) {
+  context_.send(from, Lack{request.origin, request.range, /*busy=*/true});
 }
 
 // Every byte of the range is answered: from the store, unverified, or with a Lack.
-void RepairServer::serve(MemberId client, const Request& request) {
+void RepairServer::serve(MemberId client, const Request& request, std::size_t bytes_max) {
   const MemberId origin = request.origin;
-  const Range range = request.range.within({0, request.range.begin + context_.answer_bytes_max()});
+  const Range range = request.range.within({0, request.range.begin + bytes_max});
   if (range != request.range)
     context_.send(client, Lack{origin, {range.end, request.range.end}, /*busy=*/true});
 

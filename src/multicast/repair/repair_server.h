@@ -13,9 +13,11 @@ class RepairServer {
   RepairServer(Context& context, const Reassembler& reassembler)
       : context_{context}, reassembler_{reassembler} {}
 
+  // To be asked before anything is done for a request.
+  bool admits_request(MemberId from, Instant now);
   void on_request(MemberId from, const Request& request, Instant now);
   // Answers "busy": the bytes are coming another way.
-  void put_off(MemberId from, const Request& request, Instant now);
+  void put_off(MemberId from, const Request& request);
   void on_read(std::uint64_t id, Slice bytes);
 
   bool has_train() const { return !turns_.empty(); }
@@ -35,7 +37,6 @@ class RepairServer {
     std::deque<Answer> answers;
     std::size_t bytes = 0;  // being read, or waiting to be sent
     int refusals_in_a_row = 0;
-    Quota requests;
   };
   struct Reading {
     MemberId client{};
@@ -43,9 +44,8 @@ class RepairServer {
     Range range;
   };
 
-  bool is_flooding(MemberId from, Instant now);
-  bool has_room(MemberId from, std::uint64_t bytes);
-  void serve(MemberId client, const Request& request);
+  std::size_t room_for(MemberId client);
+  void serve(MemberId client, const Request& request, std::size_t bytes_max);
   void read(MemberId client, MemberId origin, Range range);
   void answer(MemberId to, Answer answer);
   void account(MemberId client, std::ptrdiff_t bytes);
@@ -57,6 +57,7 @@ class RepairServer {
   std::map<std::uint64_t, Reading> readings_;
   std::uint64_t next_read_ = 0;
   std::size_t bytes_ = 0;
+  SharedQuota requests_;
 };
 
 }  // namespace tallyrun::multicast

@@ -39,24 +39,24 @@ void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
 void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   const Timing& timing = context_.timing;
   double bytes = 0;
-  const auto give_up_in = [&](Gaps& gaps, VerifiedSource& source) {
+  const auto give_up_in = [&](Gaps& gaps, Suppliers& suppliers) {
     gaps.change(lack.range, [&](Gap& gap) {
       if (gap.asked != from) return;
       bytes += static_cast<double>(gap.range.size());
       put_off(gap, lack.busy, now);
-      if (!lack.busy && source.member == from) source = {};
+      if (!lack.busy && suppliers.sole == from) suppliers.sole.reset();
     });
   };
   if (reassembler_.has_stream(lack.origin)) {
     Reassembler::Stream& stream = reassembler_.stream(lack.origin);
-    give_up_in(stream.inflow.gaps(), stream.source);
+    give_up_in(stream.inflow.gaps(), stream.suppliers);
     if (bytes > 0 && !lack.busy && lack.range.size() >= 4 * context_.settings.datagram_bytes) {
-      stream.scarcity.lacked_at = now;
-      if (stream.scarcity.supplier == from) stream.scarcity.supplier.reset();
+      stream.suppliers.lacked_at = now;
+      if (stream.suppliers.latest == from) stream.suppliers.latest.reset();
     }
   }
   for (Refetcher::Job& job : refetcher_.running()) {
-    if (job.origin == lack.origin) give_up_in(job.gaps, job.source);
+    if (job.origin == lack.origin) give_up_in(job.gaps, job.suppliers);
   }
   if (bytes == 0) return;
   pacer_.charge(-bytes, now);
@@ -71,13 +71,13 @@ std::vector<Requester::Want> Requester::wants(Instant now) {
   for (const MemberId origin : reassembler_.unfinished()) {
     Reassembler::Stream& stream = reassembler_.stream(origin);
     if (stream.inflow.gaps().empty()) continue;
-    wants.push_back({{origin, stream.claimant, false, &stream.source, stream.scarcity},
+    wants.push_back({{origin, &stream.suppliers},
                      &stream.inflow.gaps(),
                      stream.inflow.wary_end(),
                      reassembler_.room_end(origin, now)});
   }
   for (Refetcher::Job& job : refetcher_.running())
-    wants.push_back({{.origin = job.origin, .source = &job.source}, &job.gaps, kOffsetMax, kOffsetMax});
+    wants.push_back({{job.origin, &job.suppliers}, &job.gaps, kOffsetMax, kOffsetMax});
   if (!wants.empty())
     std::rotate(wants.begin(), wants.begin() + static_cast<std::ptrdiff_t>(turn_ % wants.size()),
                 wants.end());
@@ -169,11 +169,14 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
   pacer_.charge(bytes, now);
   asked_.add(bytes, now);
-  context_.send(*holder, Request{need.origin, range, need.verified_only});
+  context_.send(*holder, Request{need.origin, range,
+                                 need.verified_only || need.suppliers->passed_on.contains(*holder, now)});
   ++context_.counters.repair_requests;
 
   const Instant due = now + patience_with(*holder, gap, now);
-  want.gaps->change(range, [&](Gap& asked) { asked = {asked.range, due, gap.attempts + 1, holder, now}; });
+  want.gaps->change(range, [&](Gap& asked) {
+    asked = {asked.range, due, gap.attempts + 1, holder, now, asked.asked ? asked.asked : asked.asked_before};
+  });
   due_ = std::min(due_, due);
   return true;
 }

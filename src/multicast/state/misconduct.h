@@ -29,6 +29,7 @@ struct Misconduct {
 
   std::uint64_t altered_chunks = 0, malformed_datagrams = 0;
   std::uint64_t withheld_chunks = 0, excess_requests = 0;
+  std::uint64_t bad_repairs = 0;  // that were not asked for, or were passed on unverified and proved false
   Instant strained_at = kLongAgo, overstated_at = kLongAgo;
   Instant unused_until = kLongAgo;      // we give it nothing to relay
   Instant distrusted_until = kLongAgo;  // and we ignore what it relays for others

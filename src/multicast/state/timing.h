@@ -45,6 +45,10 @@ struct Timing {
   Duration relay_softness() const { return round_trip_max / 12; }
   // Between batches of what cannot wait for a heartbeat. It does not grow with a large network's long ones.
   Duration haste() const { return std::min<Duration>(heartbeat / 10, 60ms); }
+  // A queue that stays long for this long is no burst: every origin has heard of it, and could have answered.
+  Duration standing_queue() const { return 6 * round_trip_max; }
+  // How long a member that ignores such news is treated as if it still did.
+  Duration penalty() const { return 10 * standing_queue(); }
   Duration liveness() const { return 4 * heartbeat + round_trip_max; }
 };
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "base/ids.h"
 #include "multicast/wire/pacer.h"
 
 namespace tallyrun::multicast {
@@ -18,6 +21,21 @@ class Quota {
 
  private:
   Pacer spent_;
+};
+
+// A quota that all members share, so that many together get no more than twice what one alone could. Each
+// has an equal part to itself, and beyond that draws on a pool.
+class SharedQuota {
+ public:
+  [[nodiscard]] bool spend(MemberId member, std::size_t members, double bytes, Rate rate, Duration burst,
+                           Instant now) {
+    return own_[member].spend(bytes, rate / static_cast<double>(members), burst, now) ||
+           pool_.spend(bytes, rate, burst, now);
+  }
+
+ private:
+  std::map<MemberId, Quota> own_;
+  Quota pool_;
 };
 
 }  // namespace tallyrun::multicast

@@ -1,0 +1,52 @@
+#include "multicast/relay/policer.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// At this many times its target, a queue has made honest origins give up a third of their grants.
+constexpr double kLong = 2;
+// A client may hold this many times the room that is left (Choudhury and Hahne's dynamic threshold). Alone
+// it can fill four fifths of the queue, and however many try, some is left for the next.
+constexpr double kHeldPerRoom = 4;
+// Streams come in bursts, and a stream that swells is planned for before it is sent.
+constexpr double kPlanPerTraffic = 4;
+
+}  // namespace
+
+bool Policer::admits(MemberId id, const Queue& queue, const Timing& timing, Instant now) {
+  Client& client = clients_[id];
+  if (queue.length <= kLong * queue.target) short_at_ = now;
+  const bool holds_too_much = client.held * static_cast<double>(holders_) > queue.target;
+  const bool holds_most = client.held * static_cast<double>(holders_) >= queue.length;
+  const Duration tolerated = now < client.policed_until + timing.penalty() ? 0s : timing.standing_queue();
+  if (holds_most && now - short_at_ > tolerated) client.policed_until = now + timing.penalty();
+  if (now < client.policed_until && holds_too_much) return false;
+  return client.held < kHeldPerRoom * queue.room;
+}
+
+void Policer::on_queued(MemberId id, std::size_t bytes, Instant now) {
+  Client& client = clients_[id];
+  if (client.held == 0 && bytes > 0) ++holders_;
+  client.held += static_cast<double>(bytes);
+  client.queued.add(static_cast<double>(bytes), now);
+}
+
+void Policer::on_left(MemberId id, std::size_t bytes) {
+  Client& client = clients_[id];
+  client.held -= static_cast<double>(bytes);
+  if (client.held == 0 && bytes > 0) --holders_;
+}
+
+bool Policer::is_policed(MemberId id, Instant now) const {
+  const auto client = clients_.find(id);
+  return client != clients_.end() && now < client->second.policed_until;
+}
+
+Rate Policer::credible_plan(MemberId id, Rate planned, Rate equal_share, Instant now) const {
+  const auto client = clients_.find(id);
+  const bool has_record = client != clients_.end() && !is_policed(id, now);
+  const Rate traffic = has_record ? client->second.queued.rate(now) : Rate{};
+  return std::min(planned, equal_share + traffic * kPlanPerTraffic);
+}
+
+}  // namespace tallyrun::multicast
