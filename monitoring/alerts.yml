@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not hear from {{ $labels.member }}."
 
+      - alert: TallyrunMemberAbsent
+        expr: tallyrun_member_absent == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} is slower than the receiver floor, so {{ $labels.instance }} does not wait for it."
+
       - alert: TallyrunMemberLagging
         expr: tallyrun_member_catching_up == 1
         for: 15m

@@ -29,3 +29,15 @@ tests:
           - exp_labels: {severity: critical, instance: stuck}
             exp_annotations:
               summary: "stuck cannot save batches; `tallyrun status` says what it waits for."
+
+  - name: a member that stays below the receiver floor is named
+    interval: 1m
+    input_series:
+      - {series: 'tallyrun_member_absent{instance="a", member="oslo"}', values: 0 1 1 1}
+    alert_rule_test:
+      - alertname: TallyrunMemberAbsent
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, member: oslo}
+            exp_annotations:
+              summary: "oslo is slower than the receiver floor, so a does not wait for it."

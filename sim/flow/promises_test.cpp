@@ -91,6 +91,24 @@ TEST_F(Promises, HoldForTheOthersWhileTheLargestRelayIsPaused) {
   EXPECT_LT(play_it()["bystander_p99_ms"], two_round_trips_ms());
 }
 
+// All that it missed still reaches it, or that would count as a violation.
+TEST_F(Promises, HoldForTheOthersWhileOneDownlinkIsBelowTheFloor) {
+  lighten_load();
+  network.events = {{.action = Action::kSetLink, .begin = 5s, .end = 20s, .sites = {3}}};
+  network.events[0].downlink = Rate::megabits(0.4);
+  const Record record = play(network, {});
+  EXPECT_EQ(score(record)["violations"], 0);
+
+  std::size_t bytes = 0;
+  for (std::size_t index = 0; const Block& block : record.sites[0].blocks) {
+    const Duration accepted_at = record.sites[1].accepted_at[0].at(index++);
+    if (block.saved_at < 15s || block.saved_at >= 20s) continue;
+    bytes += block.range.size();
+    EXPECT_LT(accepted_at - block.saved_at, 2 * network.round_trip_max());
+  }
+  EXPECT_GT(static_cast<double>(bytes), network.sites[0].offered.bytes_in(5s) * 0.8);
+}
+
 TEST_F(Promises, CostNoRefusalAndNoRepairBelowTheOptimum) {
   lighten_load();
   const Figures figures = play_it();

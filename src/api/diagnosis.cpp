@@ -44,6 +44,7 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
         "This node cannot store the others' streams: that disk is full or has failed.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kSilent, "Silent");
+  name_group(answer, groups, Condition::kAbsent, "Absent, for being too slow to wait for");
   name_group(answer, groups, Condition::kCatchingUp, "Catching up");
   name_group(answer, groups, Condition::kBehind, "This node is behind on");
   const bool all = answer.text.empty();
@@ -118,25 +119,26 @@ Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& sta
   const bool self = member.id() == status.member();
   if (member.forked()) return Condition::kForked;
   if (!self && !member.live()) return Condition::kSilent;
+  if (member.absent()) return Condition::kAbsent;
   if (member.catching_up()) return Condition::kCatchingUp;
   if (static_cast<double>(member.bytes_behind()) > bytes_excused(member.fair_rate(), status)) {
     return Condition::kBehind;
   }
   if (member.altered_chunks() > 0 || member.malformed_datagrams() > 0) return Condition::kSuspect;
-  if (member.strained()) return Condition::kStrained;
+  if (member.strained() || member.policed()) return Condition::kStrained;
   if (member.path_congested()) return Condition::kCongested;
   return self || member.direct() ? Condition::kCurrent : Condition::kRelayed;
 }
 
 Concern concern_of(Condition condition) {
-  if (condition >= Condition::kSilent) return Concern::kAlarm;
+  if (condition >= Condition::kAbsent) return Concern::kAlarm;
   // In a large network most pairs have no need of a direct path.
   return condition > Condition::kRelayed ? Concern::kWarning : Concern::kNone;
 }
 
 std::string_view name_of(Condition condition) {
   constexpr std::array kNames{"current", "indirect",    "congested", "strained", "suspect",
-                              "behind",  "catching up", "silent",    "forked"};
+                              "behind",  "catching up", "absent",    "silent",   "forked"};
   return kNames[static_cast<std::size_t>(condition)];
 }
 

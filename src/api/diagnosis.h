@@ -17,6 +17,7 @@ enum class Condition {
   kSuspect,
   kBehind,
   kCatchingUp,
+  kAbsent,
   kSilent,
   kForked
 };

@@ -39,6 +39,12 @@ TEST_F(Diagnosis, NamesWhoIsNotCurrentWorstFirst) {
   EXPECT_EQ(diagnose(status_)[0].concern, Concern::kAlarm);
 }
 
+TEST_F(Diagnosis, RaisesAnAlarmForAMemberBelowTheReceiverFloor) {
+  member(1).set_absent(true);
+  EXPECT_EQ(answer(0), "No. Absent, for being too slow to wait for: lagos.");
+  EXPECT_EQ(diagnose(status_)[0].concern, Concern::kAlarm);
+}
+
 TEST_F(Diagnosis, DoesNotTakeBytesInFlightForLag) {
   member(1).set_fair_rate(100e6);
   member(1).set_bytes_behind(30'000'000);

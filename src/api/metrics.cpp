@@ -72,6 +72,8 @@ void add_admission(Metrics& metrics, const v1::NodeStatus& status) {
   metrics.add("limit_info", "What holds this origin back.", 1, {{"limit", limit}, {"member", whose}});
   metrics.add("optimum_bytes_per_second", "What all origins together could send.", status.optimum_rate());
   metrics.add("allowed_bytes_per_second", "What this origin may send.", status.allowed_rate());
+  metrics.add("receiver_floor_bytes_per_second", "No receiver holds the origins below this.",
+              status.receiver_floor_rate());
   metrics.add("round_trip_max_seconds", "The network's largest round trip.", status.round_trip_max_seconds());
   metrics.add("relay_queue_seconds", "How long a byte waits to be relayed.", status.relay_queue_seconds());
   metrics.add("waiting_batches", "Batches neither admitted nor refused yet.", status.waiting_batches());
@@ -107,6 +109,8 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("live", "Whether it was heard from lately.", member.live());
   add("direct", "Whether datagrams pass both ways.", member.direct());
   add("catching_up", "Whether it says that it is catching up.", member.catching_up());
+  add("absent", "Whether it takes in less than the receiver floor.", member.absent());
+  add("policed", "Whether it has lately handed this relay more than its share.", member.policed());
   add("congested", "Whether the path to it is congested.", member.path_congested());
   add("forked", "Whether it has signed two histories.", member.forked());
   add("awaited", "Whether this node's start waits for it.", among(status.waiting_for()));
@@ -131,7 +135,8 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   for (const auto& [kind, count] : {std::pair{"altered_chunks", member.altered_chunks()},
                                     std::pair{"withheld_chunks", member.withheld_chunks()},
                                     std::pair{"malformed_datagrams", member.malformed_datagrams()},
-                                    std::pair{"excess_requests", member.excess_requests()}}) {
+                                    std::pair{"excess_requests", member.excess_requests()},
+                                    std::pair{"bad_repairs", member.bad_repairs()}}) {
     metrics.add("member_misconduct_total", "What this node has seen. Only altered and malformed are proof.",
                 count, {{"member", member.name()}, {"kind", kind}});
   }

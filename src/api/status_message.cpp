@@ -62,6 +62,7 @@ void fill(v1::NodeStatus& message, const multicast::Status& status) {
   message.set_allowed_rate(status.allowance.bytes_per_second);
   message.set_limit(to_message(status.limit));
   message.set_limiting_member(index_of(status.limiting_member));
+  message.set_receiver_floor_rate(status.receiver_floor.bytes_per_second);
   message.set_round_trip_max_seconds(to_seconds(status.round_trip_max));
   message.set_relay_queue_seconds(to_seconds(status.relay_queue));
   message.set_multicast_memory_bytes(status.memory_bytes);
@@ -92,6 +93,7 @@ void fill(v1::MemberStatus& message, const multicast::MemberStatus& member) {
   message.set_live(member.live);
   message.set_direct(member.direct);
   message.set_catching_up(member.catching_up);
+  message.set_absent(member.absent);
   message.set_path_congested(member.path_congested);
   message.set_silent_seconds(to_seconds(member.silent_for));
   message.set_round_trip_seconds(to_seconds(member.round_trip));
@@ -108,6 +110,8 @@ void fill(v1::MemberStatus& message, const multicast::MemberStatus& member) {
   message.set_withheld_chunks(member.withheld_chunks);
   message.set_malformed_datagrams(member.malformed_datagrams);
   message.set_excess_requests(member.excess_requests);
+  message.set_bad_repairs(member.bad_repairs);
+  message.set_policed(member.policed);
   message.set_overstates_capacity(member.overstates_capacity);
   message.set_strained(member.strained);
 }

@@ -98,6 +98,7 @@ void Parts::tick(Instant now) {
   jumps.tick(now);
   if (service && state(now) != custody::State::kHalted) trimmer.tick(now);
   if (now >= choose_at) choose_prompt_peers(now);
+  tell_of_absent(now);
   post_notes();
 }
 

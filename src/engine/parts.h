@@ -57,6 +57,7 @@ struct Parts {
   custody::Status status(Instant now) const;
   custody::StreamStatus stream_status(MemberId origin) const;
   std::string explain(custody::State state) const;
+  void tell_of_absent(Instant now);
 
   std::unique_ptr<store::Archive> archive;
   multicast::Multicast multicast;
@@ -106,6 +107,7 @@ struct Parts {
   Headline headline;
   std::vector<Correspondent> correspondents;  // by member
   std::vector<MemberId> prompt_peers;
+  std::vector<MemberId> absent;  // as last told
 
   // In service: from when the start has settled.
   struct Service {

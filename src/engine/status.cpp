@@ -101,6 +101,22 @@ custody::StreamStatus Parts::stream_status(MemberId origin) const {
   return status;
 }
 
+void Parts::tell_of_absent(Instant now) {
+  const std::vector<MemberId> before = std::exchange(absent, multicast.absent_members(now));
+  std::vector<MemberId> gone, back;
+  std::ranges::set_difference(absent, before, std::back_inserter(gone));
+  std::ranges::set_difference(before, absent, std::back_inserter(back));
+  std::erase_if(back,
+                [&](MemberId member) { return member != context.self && !multicast.is_live(member, now); });
+  if (!gone.empty()) {
+    context.warn("absent",
+                 fmt::format("slower than the receiver floor, so the origins no longer wait for: {}",
+                             context.names_of(gone)));
+  }
+  if (!back.empty())
+    context.inform("absent", fmt::format("above the receiver floor again: {}", context.names_of(back)));
+}
+
 std::string Parts::explain(State state) const {
   switch (state) {
     case State::kStarting:

@@ -170,7 +170,7 @@ void Roster::sign(const SigningKey& operator_signing_key) {
 std::optional<RosterFlaw> find_flaw(const Roster& roster) {
   if (roster.members.empty()) return RosterFlaw{nullptr, "the roster needs at least one member"};
   if (!(roster.receiver_floor >= Rate{} && roster.receiver_floor <= kUnlimited)) {
-    return RosterFlaw{nullptr, "the receiver floor must be a rate, or zero for none"};
+    return RosterFlaw{nullptr, "the receiver floor must be a rate, or zero for the default"};
   }
   if (roster.retention < 0s || roster.retention > kRetentionMax || roster.retention % 1ms != 0s)
     return RosterFlaw{nullptr, "the retention must be whole milliseconds, up to ten years"};

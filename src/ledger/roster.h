@@ -68,7 +68,7 @@ struct Roster {
   NetworkId network{};
   std::uint64_t version = 1;
   PublicKey operator_key{};
-  // No receiver slows the network below this. Zero is no floor.
+  // No receiver slows the network below this. Zero is the default: a tenth of what it would carry otherwise.
   Rate receiver_floor;
   // Every member keeps every batch for at least this long. Whole milliseconds.
   Duration retention = kDefaultRetention;

@@ -70,6 +70,7 @@ void Multicast::Parts::on_chunk(const Arrival& arrival, const Chunk& chunk, Inst
 void Multicast::Parts::hand_on_spliced(Instant now) {
   splicer.flush([&](MemberId from, const Spliced& chunk) {
     if (is_answer(chunk.leg)) requester.on_answer(from, chunk, now);
+    if (context.knows(chunk.origin)) planner.on_stream_bytes(chunk.origin, chunk.bytes.size());
     reassembler.on_chunk(from, chunk, now);
   });
 }

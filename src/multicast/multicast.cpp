@@ -128,6 +128,15 @@ Duration Multicast::heartbeat_period() const { return parts_->context.timing.hea
 
 Duration Multicast::round_trip_max() const { return parts_->context.timing.round_trip_max; }
 
+std::vector<MemberId> Multicast::absent_members(Instant now) const {
+  std::vector<MemberId> absent;
+  for (const Peer& peer : parts_->context.peers) {
+    const bool live = peer.id == parts_->context.self() || is_live(peer.id, now);
+    if (live && parts_->planner.floor().is_absent(peer.id)) absent.push_back(peer.id);
+  }
+  return absent;
+}
+
 bool Multicast::is_live(MemberId peer, Instant now) const {
   const Context& context = parts_->context;
   return context.knows(peer) && context.is_live(context.peer(peer), now);

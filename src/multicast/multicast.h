@@ -87,6 +87,8 @@ class Multicast {
   // The largest round trip in the network, as far as it is known.
   Duration round_trip_max() const;
   bool is_live(MemberId peer, Instant now) const;
+  // The live members that take in less than the receiver floor, in order. This node may be among them.
+  std::vector<MemberId> absent_members(Instant now) const;
 
   Status status(Instant now) const;
 

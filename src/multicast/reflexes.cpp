@@ -54,7 +54,7 @@ void Multicast::Parts::judge_backlog(Instant now) {
   const bool overflowing = dropped != std::exchange(bytes_dropped_before, dropped);
   const bool far_behind = requester.backlog_bytes() > context.memory_for_receiving() / 4 &&
                           reassembler.bytes_surely_behind(now) > context.memory_for_receiving() / 16;
-  const bool below_floor = intake < std::min(context.group.receiver_floor, planner.plan().total) * 0.9;
+  const bool below_floor = planner.floor().is_absent(context.self());
   const bool muted = below_floor || (far_behind && (report.muted || overflowing));
   if (std::exchange(report.muted, muted) != muted) heartbeats.hurry_all();
 }
@@ -65,6 +65,7 @@ void Multicast::Parts::invite(Instant now) {
   const Rate intake = links.intake();
   const Rate for_live = std::min(catch_up.for_live(intake, requester.asking(now)), flood.for_live(intake));
   const Rate before = std::exchange(report.intake, for_live);
+  report.reserved = std::min(intake, for_live / CatchUp::kLiveShareMin) - for_live;
   // When our downlink binds and shrinks, its buffer cannot wait for the next heartbeats.
   if (report.intake < before * 0.97 && report.intake < planner.plan().total &&
       now - alarmed > context.timing.heartbeat / 2) {

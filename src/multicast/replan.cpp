@@ -18,7 +18,7 @@ void Multicast::Parts::replan(Instant now) {
   if (whole) describe_self(now);
   planner.solve_rates(now);
   if (whole) {
-    planner.solve_shares(retiring_since.has_value(), now);
+    planner.solve_shares(relay.planned_by_others(now), retiring_since.has_value(), now);
     reassembler.forget_hopeless(now);
     reassembler.shed(now);
     gossip.ask();

@@ -8,6 +8,7 @@ Status Multicast::status(Instant now) const {
   const Plan& plan = parts.planner.plan();
   Status status{.optimum = plan.total,
                 .allowance = plan.allowance,
+                .receiver_floor = parts.planner.floor().rate(),
                 .limit = plan.limit,
                 .limiting_member = plan.limiting_member,
                 .round_trip_max = context.timing.round_trip_max,
@@ -28,6 +29,7 @@ Status Multicast::status(Instant now) const {
         .direct = self || context.is_direct(peer, now),
         .hub = report.terms.has_value(),
         .catching_up = report.catching_up || report.muted,
+        .absent = parts.planner.floor().is_absent(member.id) && (self || context.is_live(peer, now)),
         .silent_for = self ? 0s : now - std::max({peer.reported, peer.heard, parts.started}),
         .round_trip = peer.path.round_trip(),
         .uplink = report.uplink,

@@ -63,6 +63,7 @@ class TestNode {
       : node{settings, group_of(members, kAnn), 1, now},
         reports(members,
                 {.uplink = kLink, .downlink = kLink, .output = kLink, .intake = kLink, .gathering = true}),
+        planned(members),
         paths_(members) {
     for (Report& report : reports) report.terms = RelayTerms{{kLink / members, kLink / members}};
     run(1s);
@@ -97,6 +98,7 @@ class TestNode {
   Instant now = kStart;
   Multicast node;
   std::vector<Report> reports;
+  std::vector<Rate> planned;  // through Ann
   std::vector<Train> trains;
   std::vector<Extract> candidates;
   std::vector<Read> reads;
@@ -109,7 +111,8 @@ class TestNode {
     ++serial_;
     for (std::size_t peer = 1; peer < reports.size(); ++peer)
       hear(member_at(peer),
-           {ControlMessage{.body = encode(Heartbeat{.serial = serial_, .report = reports[peer]})}});
+           {ControlMessage{.body = encode(Heartbeat{
+                               .serial = serial_, .report = reports[peer], .planned = planned[peer]})}});
   }
 
   void receive(Train train) {

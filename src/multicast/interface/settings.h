@@ -39,7 +39,7 @@ struct Group {
   };
   std::vector<Member> members;   // including this node
   std::vector<MemberId> former;  // those who left: what any member holds of their streams, all still get
-  // No receiver slows the network below this; a slower one lags and catches up from the stores.
+  // No receiver slows the network below this. Zero is the default of planning/receiver_floor.h.
   Rate receiver_floor;
   // Called at most once for each peer and group, and only when needed.
   std::function<PairKey(MemberId peer)> pair_key;

@@ -14,6 +14,7 @@ struct MemberStatus {
   bool direct = false;       // datagrams pass both ways between it and this node
   bool hub = false;          // by its own word
   bool catching_up = false;  // by its own word
+  bool absent = false;       // takes in less than the receiver floor, so the origins do not wait for it
   Duration silent_for{};
   Duration round_trip{};  // zero if never measured
   // As the member reports them. Links count whole IP packets; the others count stream bytes.
@@ -45,6 +46,7 @@ struct Status {
   std::vector<MemberStatus> members;  // including this node
   Rate optimum;                       // stream bytes of all origins, on the reported links and demands
   Rate allowance;                     // what this origin may send
+  Rate receiver_floor;                // no receiver holds the origins below this
   Limit limit = Limit::kDemand;       // what holds this origin back
   MemberId limiting_member{};         // for kDownlink
   Duration round_trip_max{};

@@ -18,6 +18,7 @@ void Dispatcher::on_plan(Instant now) {
   grants_.on_plan();
   audit_.poll(now);
   update_grants(now);
+  audit_.on_grants(grants_.granted(), plan_.rate_sure, grants_.shortest_of(plan_.rate_sure), now);
 }
 
 void Dispatcher::update_grants(Instant now) {

@@ -121,6 +121,18 @@ Duration Grants::own_queue(Instant now) const {
   return own_relay_.queue() + own_relay_.doubt(now) + (lacks_keys ? context_.timing.heartbeat : 0s);
 }
 
+std::optional<MemberId> Grants::shortest_of(Rate planned) const {
+  std::optional<MemberId> shortest;
+  Rate most;
+  for (const auto& [id, route] : routes_) {
+    const Rate shortfall = planned * route.share - (route.usable ? route.backlog.rate() : Rate{});
+    if (id == context_.self() || shortfall <= most) continue;
+    most = shortfall;
+    shortest = id;
+  }
+  return shortest;
+}
+
 MemberId Grants::quickest(Instant now) const {
   MemberId best = context_.self();
   Duration soonest = Duration::max();

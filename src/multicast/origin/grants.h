@@ -28,6 +28,8 @@ class Grants {
 
   // The relay through which a chunk would reach the last peer soonest. It may be this node.
   MemberId quickest(Instant now) const;
+  // The other member whose grant is farthest below its share of this rate.
+  std::optional<MemberId> shortest_of(Rate planned) const;
   Rate capacity_of(MemberId relay) const { return routes_.at(relay).capacity; }
   void charge(MemberId relay, double bytes, Instant now) { routes_.at(relay).backlog.charge(bytes, now); }
 

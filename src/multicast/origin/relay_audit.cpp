@@ -9,6 +9,9 @@ constexpr double kFailedOfGuilty = 0.6;
 constexpr double kFailedOfOthersMax = 0.25;
 constexpr double kHandedBackMany = 0.4;
 
+// An origin is starved while it is granted less than this part of its plan.
+constexpr double kStarved = 0.2;
+
 // In largest round trips.
 constexpr int kWaitForComplaints = 5;
 constexpr int kPauseThatEndsASpell = 10;
@@ -90,8 +93,31 @@ void RelayAudit::judge(const Assignment& assignment, Instant now) {
   Peer& relay = context_.peer(assignment.relay);
   relay.misconduct.on_withheld(static_cast<std::uint64_t>(record.failed), now);
   if (claims_room(relay)) relay.misconduct.on_overstated(now);
-  relay.misconduct.unused_until = now + kShunned * context_.timing.round_trip_max;
+  shun(relay.id, kShunned * context_.timing.round_trip_max, now);
   record = {};
+}
+
+void RelayAudit::on_grants(Rate granted, Rate planned, std::optional<MemberId> shortest, Instant now) {
+  const Timing& timing = context_.timing;
+  const Duration passed =
+      std::clamp<Duration>(now - std::min(now, std::exchange(granted_at_, now)), 0s, timing.heartbeat);
+  // Starving counts for more than its absence, so that a pause now and then does not hide it.
+  starved_for_ = granted < planned * kStarved ? starved_for_ + passed
+                                              : std::max<Duration>(starved_for_ - passed / 2, 0s);
+  if (starved_for_ < timing.liveness() + timing.standing_queue() || !shortest) return;
+  context_.peer(*shortest).misconduct.on_overstated(now);
+  // Long enough that all who may be hostile can take their turn, and most of the time is still ours.
+  const auto turns = static_cast<Duration::rep>(context_.group.members.size());
+  shun(*shortest, timing.penalty() + turns * std::exchange(starved_for_, 0s), now);
+}
+
+// Complaints can be false. So no more relays are left out at once than may be hostile.
+void RelayAudit::shun(MemberId relay, Duration span, Instant now) {
+  context_.peer(relay).misconduct.unused_until = now + span;
+  std::erase(shunned_, relay);
+  shunned_.push_back(relay);
+  for (; shunned_.size() > std::max<std::size_t>(1, context_.group.hostile_max()); shunned_.pop_front())
+    context_.peer(shunned_.front()).misconduct.unused_until = now;
 }
 
 }  // namespace tallyrun::multicast

@@ -15,6 +15,9 @@ class RelayAudit {
   // In stream order.
   void on_assigned(MemberId relay, Range range, Instant now);
   void on_request(MemberId from, Range range);
+  // A relay can draw a stream to itself by a fine offer, and then grant it next to nothing. If the origin's
+  // grants stay far below its plan, the relay that falls shortest is to blame.
+  void on_grants(Rate granted, Rate planned, std::optional<MemberId> shortest, Instant now);
   // Judges the assignments whose complaints have had time to come in.
   void poll(Instant now);
 
@@ -43,8 +46,13 @@ class RelayAudit {
   void judge(const Assignment& assignment, Instant now);
   void judge_capacity(const Assignment& assignment, Instant now);
 
+  void shun(MemberId relay, Duration span, Instant now);
+
   Context& context_;
   std::deque<Assignment> recent_;
+  std::deque<MemberId> shunned_;
+  Duration starved_for_{};
+  Instant granted_at_ = kNever;
   std::map<MemberId, Record> records_;
   std::map<MemberId, Shortfall> shortfalls_;
 };

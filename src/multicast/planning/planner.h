@@ -3,7 +3,7 @@
 #pragma once
 
 #include "multicast/members/hubs.h"
-#include "plan/fair_rates.h"
+#include "multicast/planning/receiver_floor.h"
 #include "plan/relay_shares.h"
 
 namespace tallyrun::multicast {
@@ -14,6 +14,7 @@ struct Plan {
   Rate rate_announced;  // as much of it as the relays have had time to hear of
   Rate allowance;       // its fair rate if it wanted more
   Rate ceiling;         // what its own uplink and the downlinks allow, even if relays have room
+  Rate rate_sure;       // as much of rate_announced as no false report can have added to
   Rate intake_least = kUnlimited;
   // Set while this origin should bear its part of the overhead, down to the rate that the others get.
   std::optional<Rate> squeezed_to;
@@ -34,14 +35,16 @@ class Planner {
   Planner(Context& context, Instant now) : context_{context}, election_{context}, started_{now} {}
 
   const Plan& plan() const { return plan_; }
+  const ReceiverFloor& floor() const { return floor_; }
+  void on_stream_bytes(MemberId origin, std::size_t bytes) { floor_.on_stream_bytes(origin, bytes); }
   // Cheap, and for every change in a report that must act at once.
   void solve_rates(Instant now);
   // One step of the iteration that all nodes run together, so once a heartbeat.
-  void solve_shares(bool retiring, Instant now);
+  // `planned_by_others`: what they will send through our relay.
+  void solve_shares(Rate planned_by_others, bool retiring, Instant now);
 
  private:
-  // Keeps every ratio of rates a number, and every stream moving.
-  static constexpr Rate kTrickle{100};
+  static constexpr Rate kTrickle = ReceiverFloor::kTrickle;
 
   // The live members, with this node first.
   struct Network {
@@ -52,6 +55,8 @@ class Planner {
 
   // planner_rates.cpp
   Network live_network(Instant now) const;
+  void apply_floor(Network& network, Instant now);
+  void discount_idle_demands(Network network);
   Rate stream_max(const plan::Site& site) const;
   Rate restrain_hampered(Network& network) const;
   void find_bottlenecks(const Network& network);
@@ -67,10 +72,11 @@ class Planner {
   Duration fan_out_time(Rate capacity) const;
   std::vector<plan::RelayOffer> offers(Instant now) const;
   void choose_relays(const plan::OwnRelay& own, double load, Instant now);
-  void set_terms(Instant now);
+  void set_terms(Rate planned_by_others, Instant now);
 
   Context& context_;
   HubElection election_;
+  ReceiverFloor floor_;
   Instant started_;
   Plan plan_;
   std::size_t copies_ = 1;  // that the network makes of each byte

@@ -18,8 +18,7 @@ Planner::Network Planner::live_network(Instant now) const {
   Network network;
   const auto add = [&](const Peer& peer, const Report& report) {
     network.members.push_back(peer.id);
-    network.sites.push_back(
-        {report.output, std::max(report.intake, context_.group.receiver_floor), report.demand, peer.weight});
+    network.sites.push_back({report.output, report.intake + report.reserved, report.demand, peer.weight});
     const Rate downlink = report.downlink * context_.efficiency();
     if (report.intake < downlink * kIntakeHampered)
       network.hampered.emplace_back(network.sites.size() - 1, downlink);
@@ -37,15 +36,45 @@ void Planner::solve_rates(Instant now) {
   copies_ = std::max<std::size_t>(1, live - 1);
   for (plan::Site& site : network.sites) site.demand = std::min(site.demand, stream_max(site));
 
+  apply_floor(network, now);
   const Rate own_max = restrain_hampered(network);
   find_bottlenecks(network);
   share_out(network);
   find_squeeze(network);
-  find_headroom(std::move(network.sites), own_max);
+  find_headroom(network.sites, own_max);
+  discount_idle_demands(std::move(network));
   if (plan_.squeezed_to) plan_.ceiling = std::min(plan_.ceiling, std::max(*plan_.squeezed_to, plan_.rate));
   hold_back_if_isolated(live, now);
   name_limit();
   plan_.terms.capacity = live == 1 ? kUnlimited : relay_capacity();
+}
+
+// Leaves each site with the downlink that the live streams must fit.
+void Planner::apply_floor(Network& network, Instant now) {
+  floor_.update(network.members, network.sites, plan_.limit == Limit::kDownlink, context_.group,
+                context_.timing, now);
+  for (std::size_t i = 0; i < network.sites.size(); ++i) {
+    const Report& report = i == 0 ? context_.report : context_.peer(network.members[i]).report;
+    network.sites[i].downlink =
+        floor_.is_absent(network.members[i]) ? kUnlimited : std::max(report.intake, floor_.rate());
+  }
+}
+
+// Members that only say that they want a share can take ours down to the floor, and no further.
+void Planner::discount_idle_demands(Network network) {
+  const Rate least = network.sites[0].demand * ReceiverFloor::kPart;
+  if (plan_.rate >= least) return;
+  std::vector<std::pair<Rate, std::size_t>> unshown;
+  for (std::size_t i = 1; i < network.sites.size(); ++i)
+    unshown.emplace_back(network.sites[i].demand - floor_.demand_shown(network.members[i]), i);
+  std::ranges::sort(unshown, std::greater{});
+  unshown.resize(std::min(unshown.size(), context_.group.hostile_max()));
+  for (const auto& [excess, i] : unshown) {
+    if (excess > Rate{}) network.sites[i].demand = floor_.demand_shown(network.members[i]);
+  }
+  plan_.rate = std::clamp(plan::guarded_rates(network.sites)[0], plan_.rate, least);
+  plan_.allowance = std::max(plan_.allowance, plan_.rate);
+  plan_.ceiling = std::max(plan_.ceiling, plan_.rate);
 }
 
 Rate Planner::stream_max(const plan::Site& site) const {

@@ -9,8 +9,6 @@ constexpr double kStepOfOfferedRate = 0.08;
 constexpr double kStepOfLimitedRate = 0.4;
 constexpr double kStepOfTotal = 0.2;
 constexpr double kStepOfBlockLength = 0.05;
-// No origin's word counts for more than this many times our capacity.
-constexpr double kPressureOfOneMax = 4;
 
 }  // namespace
 
@@ -41,7 +39,7 @@ std::vector<plan::RelayOffer> Planner::offers(Instant now) const {
   return offers;
 }
 
-void Planner::solve_shares(bool retiring, Instant now) {
+void Planner::solve_shares(Rate planned_by_others, bool retiring, Instant now) {
   follow_usual_figures();
   const double load = usual_total_ / output_each_;
   plan_.has_room = load < 0.9 && usual_total_ < plan_.intake_least * 0.8;
@@ -57,7 +55,7 @@ void Planner::solve_shares(bool retiring, Instant now) {
   plan_.terms.spare = unready ? Rate{} : own.spare(usual_rate_);
   choose_relays(own, load, now);
 
-  set_terms(now);
+  set_terms(planned_by_others, now);
   if (retiring || !context_.settings.relaying) plan_.terms.spare = {};
   context_.report.terms = is_hub ? std::optional{plan_.terms} : std::nullopt;
 }
@@ -65,6 +63,7 @@ void Planner::solve_shares(bool retiring, Instant now) {
 void Planner::follow_usual_figures() {
   recent_rates_ = {plan_.rate, recent_rates_[0], recent_rates_[1]};
   plan_.rate_announced = *std::min_element(recent_rates_.begin(), recent_rates_.end());
+  plan_.rate_sure = std::min(plan_.rate_announced, floor_.unhindered());
   usual_rate_ +=
       (plan_.rate - usual_rate_) * (plan_.limit == Limit::kDemand ? kStepOfOfferedRate : kStepOfLimitedRate);
   usual_total_ += (plan_.total - usual_total_) * kStepOfTotal;
@@ -89,14 +88,12 @@ void Planner::choose_relays(const plan::OwnRelay& own, double load, Instant now)
   plan_.shares = plan::follow(plan_.shares, std::move(ideal), load);
 }
 
-void Planner::set_terms(Instant now) {
+void Planner::set_terms(Rate planned_by_others, Instant now) {
   RelayTerms& own = plan_.terms;
-  Rate planned = plan_.rate * plan_.share_of(context_.self());
+  const Rate planned = planned_by_others + plan_.rate * plan_.share_of(context_.self());
   std::vector<plan::Seller> sellers;
   for (const Peer& peer : context_.peers) {
-    if (!context_.is_live(peer, now)) continue;
-    planned += std::min(peer.planned, own.capacity * kPressureOfOneMax);
-    if (peer.report.terms) sellers.push_back(*peer.report.terms);
+    if (context_.is_live(peer, now) && peer.report.terms) sellers.push_back(*peer.report.terms);
   }
   own.pressure = planned / own.capacity;
   sellers.push_back(own);

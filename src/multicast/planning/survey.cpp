@@ -26,6 +26,19 @@ void find_neighbours(Context& context, Instant now) {
   }
 }
 
+// The longest of the live members' figures. Those that may be false count up to `plausible(the next
+// longest)`.
+template <typename Figure, typename Plausible>
+Duration longest_credible(const Context& context, Instant now, Figure figure, Plausible plausible) {
+  std::vector<Duration> figures(context.group.hostile_max() + 1);
+  for (const Peer& peer : context.peers) {
+    if (context.is_live(peer, now)) figures.push_back(figure(peer));
+  }
+  const auto honest = figures.begin() + static_cast<std::ptrdiff_t>(context.group.hostile_max());
+  std::ranges::nth_element(figures, honest, std::greater{});
+  return std::min(std::ranges::max(figures), plausible(*honest));
+}
+
 // A hub should reach everyone, and any other member the hubs.
 bool reaches_few(const Context& context, Instant now) {
   const auto expected = std::count_if(context.peers.begin(), context.peers.end(), [&](const Peer& peer) {
@@ -39,11 +52,16 @@ bool reaches_few(const Context& context, Instant now) {
 void survey_network(Context& context, Instant now) {
   find_neighbours(context, now);
   context.reaches_few = reaches_few(context, now);
-  Duration largest = context.report.round_trip_farthest;
+  const Duration own = context.report.round_trip_farthest;
+  // Two members are seldom farther apart than by way of this node.
+  const Duration largest =
+      std::max(own, longest_credible(
+                        context, now, [](const Peer& peer) { return peer.report.round_trip_farthest; },
+                        [&](Duration sure) { return std::max(sure, 2 * own); }));
   Rate link_smallest = std::min(context.report.uplink, context.report.downlink);
   for (const Peer& peer : context.peers) {
     if (!context.is_live(peer, now)) continue;
-    largest = std::max(largest, peer.report.round_trip_farthest);
+
     link_smallest = std::min({link_smallest, peer.report.uplink, peer.report.downlink});
   }
   // Far members are the last to answer, so the largest round trip rises at once and sinks slowly.
@@ -54,12 +72,11 @@ void survey_network(Context& context, Instant now) {
 }
 
 Duration chunk_patience(const Context& context, Instant now) {
-  Duration queue_longest{};
-  for (const Peer& peer : context.peers) {
-    if (!context.is_live(peer, now)) continue;
-    const Duration late = peer.report.terms ? context.timing.grace(peer.report.lateness) : 0s;
-    queue_longest = std::max(queue_longest, peer.relay_queue + late);
-  }
+  const auto wait_at = [&](const Peer& relay) {
+    return relay.relay_queue + (relay.report.terms ? context.timing.grace(relay.report.lateness) : 0s);
+  };
+  const Duration queue_longest = longest_credible(
+      context, now, wait_at, [&](Duration sure) { return sure + 2 * context.timing.round_trip_max; });
   return context.timing.round_trip_max + std::min(queue_longest, 8 * context.timing.round_trip_max);
 }
 

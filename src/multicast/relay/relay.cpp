@@ -55,6 +55,16 @@ Policer::Queue Relay::queue_for_policer() const {
       .room = std::min(memory_free, capacity_.bytes_in(8 * timing.round_trip_max) - length)};
 }
 
+Rate Relay::planned_by_others(Instant now) const {
+  const Rate equal_share = capacity_ / static_cast<double>(context_.group.members.size());
+  Rate planned;
+  for (const Peer& peer : context_.peers) {
+    if (context_.is_live(peer, now))
+      planned += policer_.credible_plan(peer.id, peer.planned, equal_share, now);
+  }
+  return planned;
+}
+
 void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool late) {
   const ByteView bytes = chunk.bytes;
   ReceiveWindow& client = clients_[chunk.origin];

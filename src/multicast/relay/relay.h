@@ -42,6 +42,8 @@ class Relay {
   Duration queue() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
   // Averaged over a few rounds, for origins to steer by.
   Duration queue_told(Instant now) const { return queue_smoothed(now) + doubt(now); }
+  // What the other members plan to send through it, as far as that is credible.
+  Rate planned_by_others(Instant now) const;
   const Policer& policer() const { return policer_; }
   std::size_t memory() const {
     return queued_bytes_ + gone_bytes_ + (queue_.size() + gone_.size()) * kEntryBytes;

@@ -1,0 +1,69 @@
+#include "multicast/planning/receiver_floor.h"
+
+#include <utility>
+
+namespace tallyrun::multicast {
+namespace {
+
+// A stream that is held to the floor shows a tenth of its demand. This allows for twice that.
+constexpr double kDemandPerTraffic = 2 / ReceiverFloor::kPart;
+
+std::vector<Rate> sorted(std::span<const plan::Site> sites, Rate plan::Site::*link) {
+  std::vector<Rate> rates;
+  for (const plan::Site& site : sites) rates.push_back(site.*link);
+  std::ranges::sort(rates);
+  return rates;
+}
+
+// What the links could carry. The `doubted` largest and smallest uplinks count as the next in rank.
+Rate capacity_of(std::span<const plan::Site> sites, std::size_t doubted) {
+  const std::size_t last = sites.size() - 1, trimmed = std::min(doubted, last / 2);
+  const std::vector<Rate> uplinks = sorted(sites, &plan::Site::uplink);
+  Rate sum;
+  for (const Rate uplink : uplinks) sum += std::clamp(uplink, uplinks[trimmed], uplinks[last - trimmed]);
+  const Rate downlink = sorted(sites, &plan::Site::downlink)[std::min(doubted, last)];
+  return std::min(downlink, sum / static_cast<double>(std::max<std::size_t>(1, last)));
+}
+
+}  // namespace
+
+void ReceiverFloor::update(std::span<const MemberId> ids, std::span<const plan::Site> sites, bool held_back,
+                           const Group& group, const Timing& timing, Instant now) {
+  Rate offered = sites[0].demand;
+  for (std::size_t i = 1; i < sites.size(); ++i) {
+    Member& origin = members_[ids[i]];
+    origin.stream.add_since_last(static_cast<double>(std::exchange(origin.bytes, 0)), now);
+    origin.stream_rate = origin.stream.rate(now);
+    offered += std::min(sites[i].demand, demand_shown(ids[i]));
+  }
+  offered_ = held_back ? std::max(offered_, offered) : offered;
+  unhindered_ = std::min(offered_, capacity_of(sites, std::max<std::size_t>(1, group.hostile_max())));
+  const bool is_set = group.receiver_floor > Rate{};
+  rate_ = std::max(is_set ? group.receiver_floor : unhindered_ * kPart, kTrickle);
+  for (std::size_t i = 0; i < sites.size(); ++i) judge(members_[ids[i]], sites[i].downlink, timing, now);
+}
+
+// A slow member becomes absent as soon as a silent one would, and is back as soon once it is faster. If
+// only the load has fallen, it waits longer, or each burst of load would begin at its pace.
+void ReceiverFloor::judge(Member& member, Rate intake, const Timing& timing, Instant now) const {
+  const Rate needed = std::max(std::min(rate_, unhindered_), kTrickle);
+  const bool is_below = intake < needed;
+  if (is_below) member.missed = member.absent ? std::max(member.missed, needed) : needed;
+  if (is_below == member.absent || member.agreed_at == kLongAgo) member.agreed_at = now;
+  const Duration wait = is_below || intake >= member.missed ? timing.liveness() : timing.penalty();
+  if (now - member.agreed_at < wait) return;
+  member.absent = is_below;
+  member.agreed_at = now;
+}
+
+Rate ReceiverFloor::demand_shown(MemberId origin) const {
+  const auto found = members_.find(origin);
+  return found == members_.end() ? Rate{} : found->second.stream_rate * kDemandPerTraffic;
+}
+
+bool ReceiverFloor::is_absent(MemberId member) const {
+  const auto found = members_.find(member);
+  return found != members_.end() && found->second.absent;
+}
+
+}  // namespace tallyrun::multicast
