@@ -1,38 +1,63 @@
 #include "multicast/multicast.h"
 
-#include "multicast/parts.h"
+#include "multicast/demultiplexer.h"
 
 namespace tallyrun::multicast {
 
 Multicast::Multicast(const Settings& settings, Group group, std::uint64_t seed, Instant now)
-    : parts_{std::make_unique<Parts>(settings, seed, now)} {
+    : parts_{std::make_unique<Parts>(settings, seed, now)},
+      controller_{std::make_unique<Controller>(*parts_)},
+      demultiplexer_{std::make_unique<Demultiplexer>(*parts_, *controller_)} {
   set_group(std::move(group), now);
 }
 
 Multicast::~Multicast() = default;
 
-void Multicast::set_group(Group group, Instant now) { parts_->set_group(std::move(group), now); }
+void Multicast::set_group(Group group, Instant now) {
+  parts_->set_group(std::move(group), now);
+  controller_->replan_now(now);
+}
 
-void Multicast::on_datagram(const Arrival& arrival, Instant now) { parts_->on_datagram(arrival, now); }
+void Multicast::on_datagram(const Arrival& arrival, Instant now) {
+  demultiplexer_->on_datagram(arrival, now);
+}
 
 Actions Multicast::poll(Instant now) {
-  parts_->poll(now);
-  return std::exchange(parts_->context.actions, {});
+  Parts& parts = *parts_;
+  controller_->notice_stall(now);
+  demultiplexer_->flush(now);
+  controller_->poll(now);
+  parts.heartbeats.poll(now);
+  parts.router.poll(now);
+  parts.relay.poll(now);
+  parts.dispatcher.poll(now);
+  parts.requester.poll(now);
+  parts.uplink.poll(parts.links.sending_rate(now), now);
+  if (const std::optional<Read> read = parts.respread.poll()) parts.outbox.actions.reads.push_back(*read);
+  controller_->expect_poll(std::max(now, next_deadline()));
+  return std::exchange(parts.outbox.actions, {});
 }
 
 void Multicast::on_sent(Instant began, Instant now) { parts_->links.on_sent(began, now); }
 
-Instant Multicast::next_deadline() const { return parts_->next_deadline(); }
+Instant Multicast::next_deadline() const {
+  const Parts& parts = *parts_;
+  return std::min({demultiplexer_->next_deadline(), controller_->next_deadline(), parts.links.next_deadline(),
+                   parts.heartbeats.next_deadline(), parts.router.next_deadline(),
+                   parts.relay.next_deadline(), parts.dispatcher.next_deadline(),
+                   parts.requester.next_deadline(), parts.uplink.next_deadline()});
+}
 
-// In a large network every node gets a steady trickle. Nobody waits for one that is no hub, and its wait is
-// the last of a batch's way.
+// In a large network every node gets a steady trickle. A hub gathers it only briefly, since others wait for
+// what it relays. Any other member is the last stop, and may wait longer.
 Duration Multicast::gather_time() const {
   const Context& context = parts_->context;
   if (is_small(context)) return {};
 
+  constexpr Duration kEachAtHub = 10us, kEachElsewhere = 80us;  // the trickle grows with the members
+  const bool is_hub = context.report.is_hub();
   const auto members = static_cast<Duration::rep>(context.group.members.size());
-  return context.report.terms ? std::min<Duration>(members * 10us, context.timing.round_trip_max / 15)
-                              : std::min<Duration>(members * 80us, context.timing.round_trip_max / 4);
+  return std::min(members * (is_hub ? kEachAtHub : kEachElsewhere), context.timing.gather_max(is_hub));
 }
 
 Duration Multicast::turn_time() const { return parts_->context.timing.turn; }
@@ -96,17 +121,12 @@ void Multicast::publish(Slice block, Instant now) {
   parts_->dispatcher.publish(offset, std::move(block));
 }
 
-void Multicast::retire(Instant now) {
-  if (parts_->retiring_since) return;
-  parts_->retiring_since = parts_->replan_due = now;
-  parts_->heartbeats.hurry_all();
-}
+void Multicast::retire(Instant now) { controller_->retire(now); }
 
 bool Multicast::retired(Instant now) const {
-  const Parts& parts = *parts_;
-  // Our word has to reach the origins, and their last chunks have to reach us.
-  return parts.retiring_since && now - *parts.retiring_since > parts.context.timing.round_trip_max * 3 / 2 &&
-         !parts.relay.has_train() && parts.dispatcher.memory() == 0;
+  const std::optional<Instant> since = controller_->retiring_since();
+  return since && now - *since > parts_->context.timing.retirement() && !parts_->relay.has_train() &&
+         parts_->dispatcher.memory() == 0;
 }
 
 void Multicast::set_note(MemberId peer, Bytes note, bool urgent) {
@@ -121,7 +141,7 @@ void Multicast::repeat_note(MemberId peer) {
 void Multicast::send_message(MemberId peer, Bytes text) {
   TALLYRUN_CHECK(text.size() <= kMessageBytesMax);
   if (!parts_->context.knows(peer) || peer == parts_->context.self()) return;
-  parts_->messages.emplace_back(peer, std::move(text));
+  parts_->router.send_one_off(peer, std::move(text));
 }
 
 Duration Multicast::heartbeat_period() const { return parts_->context.timing.heartbeat; }
@@ -141,5 +161,7 @@ bool Multicast::is_live(MemberId peer, Instant now) const {
   const Context& context = parts_->context;
   return context.knows(peer) && context.is_live(context.peer(peer), now);
 }
+
+Status Multicast::status(Instant now) const { return status_of(*parts_, now); }
 
 }  // namespace tallyrun::multicast

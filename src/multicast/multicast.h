@@ -17,6 +17,10 @@ namespace tallyrun::multicast {
 inline constexpr std::size_t kNoteBytesMax = 200;
 inline constexpr std::size_t kMessageBytesMax = 1000;
 
+struct Parts;
+class Controller;
+class Demultiplexer;
+
 class Multicast {
  public:
   // `seed` must differ between runs of a node. Every stream, also its own, starts as wanted from offset 0.
@@ -93,8 +97,9 @@ class Multicast {
   Status status(Instant now) const;
 
  private:
-  struct Parts;
   std::unique_ptr<Parts> parts_;
+  std::unique_ptr<Controller> controller_;
+  std::unique_ptr<Demultiplexer> demultiplexer_;
 };
 
 }  // namespace tallyrun::multicast

@@ -2,8 +2,7 @@
 
 namespace tallyrun::multicast {
 
-Status Multicast::status(Instant now) const {
-  const Parts& parts = *parts_;
+Status status_of(const Parts& parts, Instant now) {
   const Context& context = parts.context;
   const Plan& plan = parts.planner.plan();
   Status status{.optimum = plan.total,
@@ -17,7 +16,7 @@ Status Multicast::status(Instant now) const {
                 .memory_bytes = parts.reassembler.memory() + parts.relay.memory() +
                                 parts.dispatcher.memory() + parts.repair_server.memory() +
                                 parts.refetcher.memory(),
-                .counters = context.counters};
+                .counters = parts.outbox.counters};
   for (const Group::Member& member : context.group.members) {
     const Peer& peer = context.peer(member.id);
     const bool self = member.id == context.self();
@@ -38,7 +37,7 @@ Status Multicast::status(Instant now) const {
         .downlink_used = report.downlink_used,
         .demand = report.demand,
         .fair_rate = plan.fair_rates[index_of(member.id)],
-        .relay_share = plan.share_of(member.id),
+        .relay_share = parts.relay_planner.plan().share_of(member.id),
         .relayed_for = peer.planned,
         .path_congested = peer.core.congested(),
         .bytes_behind = gaps.known_end() - gaps.first_missing(),

@@ -1,16 +1,17 @@
 // For tests of a single part: a context in which peers can be given a standing by hand.
 #pragma once
 
-#include "multicast/state/context.h"
+#include "base/random.h"
+#include "multicast/state/conduct.h"
+#include "multicast/state/outbox.h"
 #include "multicast/test_node.h"
 
 namespace tallyrun::multicast {
 
 struct TestContext : Context {
   TestContext(std::size_t members, MemberId self) : TestContext{members, Settings{.self = self}} {}
-  TestContext(std::size_t members, const Settings& chosen) : Context{chosen, index_of(chosen.self) + 1} {
-    group = group_of(members, self());
-    for (const Group::Member& member : group.members) peers.push_back({member.id, true});
+  TestContext(std::size_t members, const Settings& chosen) : Context{chosen} {
+    set_group(group_of(members, self()));
     report.uplink = TestNode::kLink;
   }
 
@@ -28,11 +29,14 @@ struct TestContext : Context {
   // Empties the outbox for one peer. The frames are good until the next call.
   template <typename Kind>
   std::vector<Kind> take(MemberId to) {
-    auto train = outbox.extract(to);
+    auto train = outbox.control.extract(to);
     taken = train ? train.mapped().finish() : Slice{};
     return frames_in<Kind>(taken.view());
   }
 
+  Outbox outbox{settings.datagram_bytes};
+  Conduct conduct{*this, peers};
+  Random random{index_of(self()) + 1};
   Slice taken;
 };
 

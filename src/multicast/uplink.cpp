@@ -20,9 +20,9 @@ void Uplink::poll(Rate rate, Instant now) {
 }
 
 void Uplink::send_control(Instant now) {
-  for (auto& [to, train] : context_.outbox) {
+  for (auto& [to, train] : outbox_.control) {
     if (!context_.knows(to)) continue;
-    const double bytes = send({to, train.finish()}, context_.counters.control_bytes_sent, now);
+    const double bytes = send({to, train.finish()}, outbox_.counters.control_bytes_sent, now);
     // Control may take only half of the rate from data, or too low an estimate would never be corrected.
     if (control_share_.debt(now) <= 0) {
       control_share_.charge(bytes, now);
@@ -30,11 +30,11 @@ void Uplink::send_control(Instant now) {
       pacer_.charge(-bytes, now);
     }
   }
-  context_.outbox.clear();
+  outbox_.control.clear();
 }
 
 bool Uplink::send_data(Instant now) {
-  Counters& counters = context_.counters;
+  Counters& counters = outbox_.counters;
   const bool repairs_waiting = repairs_.has_train();
   if (!repairs_waiting || repair_share_.debt(now) > 0) {
     // A burst of our own takes turns with chunks that have waited long.
@@ -62,12 +62,12 @@ double Uplink::send(Train train, std::uint64_t& counter, Instant now) {
   const std::size_t bytes = train.datagrams.size() + datagrams * settings.datagram_overhead;
   counter += bytes;
   pacer_.charge(static_cast<double>(bytes), now);
-  if (context_.knows(train.to)) context_.actions.trains.push_back(std::move(train));
+  if (context_.knows(train.to)) outbox_.actions.trains.push_back(std::move(train));
   return static_cast<double>(bytes);
 }
 
 Instant Uplink::next_deadline() const {
-  if (!context_.outbox.empty()) return kLongAgo;
+  if (!outbox_.control.empty()) return kLongAgo;
   const Instant work = relay_.has_train() || repairs_.has_train() ? kLongAgo : dispatcher_.train_due();
   return work == kNever ? kNever : std::max(work, pacer_.clear_at() + 1us);
 }

@@ -9,8 +9,8 @@ namespace tallyrun::multicast {
 
 class Uplink {
  public:
-  Uplink(Context& context, Dispatcher& dispatcher, Relay& relay, RepairServer& repairs)
-      : context_{context}, dispatcher_{dispatcher}, relay_{relay}, repairs_{repairs} {}
+  Uplink(const Context& context, Outbox& outbox, Dispatcher& dispatcher, Relay& relay, RepairServer& repairs)
+      : context_{context}, outbox_{outbox}, dispatcher_{dispatcher}, relay_{relay}, repairs_{repairs} {}
 
   void poll(Rate rate, Instant now);
   Instant next_deadline() const;
@@ -21,7 +21,8 @@ class Uplink {
   // Returns what the train costs on the link.
   double send(Train train, std::uint64_t& counter, Instant now);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   Dispatcher& dispatcher_;
   Relay& relay_;
   RepairServer& repairs_;

@@ -15,20 +15,21 @@ double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
   context.timing.uplink_slack = slack;
   context.meet(kBob, kStart);
   const Plan plan;
-  Relay relay{context};
-  Dispatcher dispatcher{context, plan, relay};
-  const Reassembler reassembler{context};
-  RepairServer repairs{context, reassembler};
-  Uplink uplink{context, dispatcher, relay, repairs};
-  relay.on_plan(kRate, true, kStart);
+  Relay relay{context, context.outbox, context.random};
+  RelayPlan relays;
+  Dispatcher dispatcher{context, plan, relays, relay, context.outbox, context.conduct, context.random};
+  const Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  RepairServer repairs{context, reassembler, context.outbox, context.conduct};
+  Uplink uplink{context, context.outbox, dispatcher, relay, repairs};
+  relay.on_plan(kRate, true, false, kStart);
   relay.add_own(0, Slice::adopt(Bytes(2'000'000)), kStart);
 
   const Bytes body(static_cast<std::size_t>(control.bytes_in(step)));
   for (Instant now = kStart; now < kStart + kSpan; now += step) {
-    if (!body.empty()) context.send(kBob, ControlMessage{.body = body});
+    if (!body.empty()) context.outbox.send(kBob, ControlMessage{.body = body});
     uplink.poll(kRate, now);
   }
-  return static_cast<double>(context.counters.fan_out_bytes_sent) / kRate.bytes_in(kSpan);
+  return static_cast<double>(context.outbox.counters.fan_out_bytes_sent) / kRate.bytes_in(kSpan);
 }
 
 TEST(Uplink, GivesDataWhatControlLeaves) {

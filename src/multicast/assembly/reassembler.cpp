@@ -35,7 +35,7 @@ void Reassembler::change(MemberId origin, Instant now, Change apply) {
   const std::size_t share = context_.memory_for_receiving();
   const std::size_t memory_max = share - std::min(share, memory_);
   apply(inflow);
-  inflow.cut_blocks(context_.settings.block_bytes_max, context_.actions.candidates, now, memory_max);
+  inflow.cut_blocks(context_.settings.block_bytes_max, outbox_.actions.candidates, now, memory_max);
   inflow.reserve_buffer(context_.memory_for_receiving() / 16 / streams_.size());
   memory_ += inflow.memory();
   if (was_whole && !inflow.is_whole()) unfinished_.insert(origin);
@@ -46,7 +46,7 @@ template <typename Shed>
 void Reassembler::drop(MemberId origin, Instant now, Shed shed) {
   const std::size_t before = memory_;
   change(origin, now, shed);
-  context_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
+  outbox_.counters.bytes_dropped_for_memory += before - std::min(before, memory_);
 }
 
 // A member that has sent false bytes is heard only when we have asked it for verified ones.
@@ -93,11 +93,11 @@ void Reassembler::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
   Inflow::Taken taken;
   change(chunk.origin, now, [&](Inflow& inflow) {
     taken = inflow.add(chunk, from, room, now + patience_, now);
-    context_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
-    context_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
+    outbox_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
+    outbox_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   });
   if (taken.bytes > 0) stream(chunk.origin).suppliers.on_useful(from, is_answer(chunk.leg), now);
-  if (taken.unasked) ++context_.peer(from).misconduct.bad_repairs;
+  if (taken.unasked) conduct_.of(from).on_false_bytes(/*vouched=*/false);
   if (is_favoured) favoured_bytes_ += taken.bytes;
   if (is_favoured && favoured_bytes_ > stream(chunk.origin).inflow.head_bytes() / kFavouredSteps) {
     favoured_since_ = now;
@@ -213,7 +213,7 @@ void Reassembler::on_claim(MemberId from, MemberId origin, Offset end, Instant n
 void Reassembler::seek(MemberId origin, Offset offset, bool gathering, Instant now) {
   memory_ -= stream(origin).inflow.memory();
   stream(origin) = {new_inflow(origin, offset, now), gathering, now};
-  std::erase_if(context_.actions.candidates,
+  std::erase_if(outbox_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
 }
 
@@ -233,20 +233,20 @@ Inflow::Verdict Reassembler::accept(MemberId origin, Offset end, Instant now) {
 }
 
 void Reassembler::blame(MemberId origin, const Source& source, Instant now) {
-  Misconduct& misconduct = context_.peer(source.from).misconduct;
+  Misconduct& misconduct = conduct_.of(source.from);
   Suppliers& suppliers = stream(origin).suppliers;
-  ++(source.vouched ? misconduct.altered_chunks : misconduct.bad_repairs);
+  misconduct.on_false_bytes(source.vouched);
   (source.vouched ? suppliers.altered : suppliers.passed_on).add(source.from, now);
   // Not all of so many origins can have framed it.
   const auto spoiled = std::ranges::count_if(
       streams_, [&](const Stream& it) { return it.suppliers.altered.contains(source.from, now); });
   if (std::cmp_greater(spoiled, context_.group.hostile_max()))
-    misconduct.unused_until = misconduct.distrusted_until = now + Offenders::kTermFirst;
+    misconduct.distrust_until(now + Offenders::kTermFirst);
 }
 
 void Reassembler::reject(MemberId origin, Instant now) {
   stream(origin).suppliers.sole.reset();
-  std::erase_if(context_.actions.candidates,
+  std::erase_if(outbox_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
   change(origin, now, [&](Inflow& inflow) { inflow.reject(now); });
   gap_due_ = now;
@@ -278,7 +278,7 @@ void Reassembler::offer_favour(MemberId origin, Instant now) {
   const bool had_its_turn = favoured == nullptr || favoured->is_whole() ||
                             favoured->accepted() != favoured_accepted_ ||
                             now - favoured_since_ > context_.timing.liveness();
-  if (!had_its_turn || (favoured_ == origin && !context_.random.chance(0.1))) return;
+  if (!had_its_turn || (favoured_ == origin && !random_.chance(0.1))) return;
   favoured_ = origin;
   favoured_accepted_ = stream(origin).inflow.accepted();
   favoured_since_ = now;

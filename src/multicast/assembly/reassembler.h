@@ -6,9 +6,11 @@
 
 #include <set>
 
+#include "base/random.h"
 #include "multicast/assembly/inflow.h"
 #include "multicast/assembly/suppliers.h"
-#include "multicast/state/context.h"
+#include "multicast/state/conduct.h"
+#include "multicast/state/outbox.h"
 
 namespace tallyrun::multicast {
 
@@ -22,7 +24,8 @@ class Reassembler {
     Suppliers suppliers;
   };
 
-  explicit Reassembler(Context& context) : context_{context} {}
+  Reassembler(const Context& context, Outbox& outbox, Conduct& conduct, Random& random)
+      : context_{context}, outbox_{outbox}, conduct_{conduct}, random_{random} {}
   void on_group(Instant now);
   // How long a chunk may be later than its successors before we ask for it.
   void set_patience(Duration patience, Instant now);
@@ -74,7 +77,10 @@ class Reassembler {
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
   bool is_credible(MemberId from, const Spliced& chunk, Instant now) const;
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Conduct& conduct_;
+  Random& random_;
   std::vector<Stream> streams_;
   std::set<MemberId> unfinished_;
   Duration patience_ = 300ms;

@@ -35,7 +35,7 @@ class SmallReassembler : public testing::Test {
   }
 
   TestContext context{4, {.self = kAnn, .memory_bytes = 3 * kBlockBytes / 2, .block_bytes_max = kBlockBytes}};
-  Reassembler reassembler{context};
+  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
   Instant now = kStart;
   const Bytes block = block_of(kBlockBytes);
 };
@@ -44,12 +44,12 @@ TEST_F(SmallReassembler, FinishesABlockAlthoughAnotherStalledJustBeforeItsEnd) {
   fetch(kBob, kBlockBytes - kChunkBytes);
   now += 2 * context.timing.liveness();
   fetch(kCarol, kBlockBytes);
-  ASSERT_EQ(context.actions.candidates.size(), 1U);
-  EXPECT_EQ(context.actions.candidates[0].origin, kCarol);
+  ASSERT_EQ(context.outbox.actions.candidates.size(), 1U);
+  EXPECT_EQ(context.outbox.actions.candidates[0].origin, kCarol);
 
   reassembler.accept(kCarol, kBlockBytes, now);
   fetch(kBob, kBlockBytes);
-  EXPECT_EQ(context.actions.candidates.size(), 2U);
+  EXPECT_EQ(context.outbox.actions.candidates.size(), 2U);
 }
 
 TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
@@ -62,7 +62,7 @@ TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
 
   for (Offset end = kTinyBytes; end <= kChunks * kChunkBytes; end += kTinyBytes) {
     ASSERT_LE(reassembler.memory(), context.memory_for_receiving());
-    ASSERT_GE(context.actions.candidates.size(), end / kTinyBytes);
+    ASSERT_GE(context.outbox.actions.candidates.size(), end / kTinyBytes);
     reassembler.accept(kBob, end, now);
   }
   EXPECT_EQ(reassembler.memory(), 0U);

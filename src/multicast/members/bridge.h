@@ -1,6 +1,8 @@
-// Members that are no hubs never try the paths between them, though after some cuts only those are left. It
-// shows as two neighbours of which one talks with the majority and the other does not; then both become hubs.
-// When the network is simply cut in two, neighbours agree, and nothing changes.
+// Finds the members that must become hubs to hold a partly cut network together.
+//
+// Two members that are no hubs never talk directly. After some cuts, only such paths are left between the two
+// sides. The sign of that is two neighbours of which one talks with a majority and the other, which is called
+// stranded, does not. Then both become hubs. After a clean cut in two, neighbours agree, and nothing changes.
 #pragma once
 
 #include "multicast/state/context.h"
@@ -20,8 +22,7 @@ class Bridge {
     } else if (disagreed_since_ == kNever) {
       disagreed_since_ = now;
     } else {
-      // Starts, cuts and their healing reach members at different times.
-      needed_ |= now - disagreed_since_ > 3 * context.timing.liveness();
+      needed_ |= now - disagreed_since_ > context.timing.settling();
     }
   }
 
@@ -33,9 +34,9 @@ class Bridge {
   // It has heard of other hubs, but has a path to none. So nobody carries its control messages to members
   // that are no hubs.
   static bool is_lone_hub(const Context& context, Instant now) {
-    const auto is_hub = [&](const Peer& peer) { return peer.report.terms && context.is_live(peer, now); };
+    const auto is_hub = [&](const Peer& peer) { return peer.report.is_hub() && context.is_live(peer, now); };
     const auto leads_to_hub = [&](MemberId id) { return is_hub(context.peer(id)); };
-    return context.report.terms && std::any_of(context.peers.begin(), context.peers.end(), is_hub) &&
+    return context.report.is_hub() && std::any_of(context.peers.begin(), context.peers.end(), is_hub) &&
            std::none_of(context.neighbours.begin(), context.neighbours.end(), leads_to_hub);
   }
 

@@ -14,27 +14,28 @@ void ControlRouter::on_group() {
 
 // A path counts as direct for five heartbeats, though its far end may have restarted and lost the keys.
 bool ControlRouter::is_talking(const Peer& peer, Instant now) const {
-  return now - peer.heard < context_.timing.heartbeat + context_.timing.round_trip_max;
+  return now - peer.heard < context_.timing.news_delay();
 }
 
-// A hub that has fallen silent may be back as none. If all wrote to it, it would have to dial them all.
+// A silent hub may have restarted as an ordinary member. If all wrote to it, it would exchange keys with them
+// all.
 bool ControlRouter::writes_directly(const Peer& peer, Instant now) const {
-  if (context_.report.terms) return true;
+  if (context_.report.is_hub()) return true;
   const bool fell_silent = context_.is_direct(peer, now) && !is_talking(peer, now);
-  return peer.report.terms && context_.is_live(peer, now) && !fell_silent;
+  return peer.report.is_hub() && context_.is_live(peer, now) && !fell_silent;
 }
 
 void ControlRouter::send(MemberId to, ControlMessage::Kind kind, ByteView body, bool urgent, Instant now) {
   const Peer& peer = context_.peer(to);
   const bool directly = writes_directly(peer, now);
   if (directly) {
-    context_.send(to, ControlMessage{.kind = kind, .body = body});
+    outbox_.send(to, ControlMessage{.kind = kind, .body = body});
     hand_over(to);
   }
   if (directly && context_.is_direct(peer, now) && (is_small(context_) || is_talking(peer, now))) return;
   if (const std::optional<MemberId> forwarder = forwarder_to(to, now)) {
-    context_.send(*forwarder, ControlMessage{kind, ControlMessage::Route::kToForwarder, urgent, to,
-                                             tag(context_.self(), to, kind, body), body});
+    outbox_.send(*forwarder, ControlMessage{kind, ControlMessage::Route::kToForwarder, urgent, to,
+                                            tag(context_.self(), to, kind, body), body});
   }
 }
 
@@ -49,32 +50,34 @@ std::optional<MemberId> ControlRouter::first_hub_from(std::size_t start, MemberI
   std::optional<MemberId> new_hub;
   for (std::size_t i = 0; i < neighbours.size(); ++i) {
     const Peer& peer = context_.peer(neighbours[(start + i) % neighbours.size()]);
-    if (!peer.report.terms || !can_carry(peer.id, to, now)) continue;
+    if (!peer.report.is_hub() || !can_carry(peer.id, to, now)) continue;
     if (!peer.report.meeting) return peer.id;
     if (!new_hub) new_hub = peer.id;
   }
   return new_hub;
 }
 
-// Whoever last brought a control message from there, for a hub, or if the addressee does not hear us. Else a
-// member's nearest hub, or anyone who can.
+// A hub prefers whoever last brought a message from the addressee. Another member prefers its nearest hub,
+// unless the addressee does not hear it. Failing those, any hub will do, and for a hub any neighbour.
 std::optional<MemberId> ControlRouter::forwarder_to(MemberId to, Instant now) {
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty()) return std::nullopt;
-  const bool is_hub = context_.report.terms.has_value();
+  const bool is_hub = context_.report.is_hub();
   // Now and then another way, so that no single forwarder can keep two members apart for ever.
-  const bool usual = !context_.random.chance(is_hub ? 0.2 : 0.05);
+  constexpr double kDetourOfHub = 0.2, kDetourOfOther = 0.05, kEven = 0.5;
+  const bool usual = !random_.chance(is_hub ? kDetourOfHub : kDetourOfOther);
   const Peer& addressee = context_.peer(to);
   const bool is_heard = addressee.hears_us && context_.is_live(addressee, now);
   const std::optional<MemberId> known = addresses_[index_of(to)].forwarder;
-  const bool trusts_known = is_hub ? usual : !is_heard && context_.random.chance(0.5);
-  if (known && trusts_known && (is_hub || context_.peer(*known).report.terms) && can_carry(*known, to, now))
+  const bool trusts_known = is_hub ? usual : !is_heard && random_.chance(kEven);
+  if (known && trusts_known && (is_hub || context_.peer(*known).report.is_hub()) &&
+      can_carry(*known, to, now))
     return known;
-  if (!is_hub && (usual || context_.random.chance(0.5))) {
+  if (!is_hub && (usual || random_.chance(kEven))) {
     if (const std::optional<MemberId> nearest = first_hub_from(0, to, now)) return nearest;
   }
-  const std::size_t drawn = context_.random.below(neighbours.size());
-  // Two hubs that are cut off from each other may have only a member in common that is none.
+  const std::size_t drawn = random_.below(neighbours.size());
+  // Two hubs that are cut off from each other may have only an ordinary member in common.
   const bool tries_anyone = is_hub && !usual && !context_.is_live(addressee, now);
   if (const std::optional<MemberId> hub = first_hub_from(drawn, to, now); hub && !tries_anyone) return hub;
   return is_hub && can_carry(neighbours[drawn], to, now) ? std::optional{neighbours[drawn]} : std::nullopt;
@@ -87,7 +90,7 @@ std::uint64_t ControlRouter::tag(MemberId author, MemberId addressee, ControlMes
   if (!key) key = context_.group.pair_key(other);
 
   Bytes covered;
-  covered.reserve(body.size() + 8);
+  covered.reserve(body.size() + sizeof(std::uint64_t));
   Writer out{covered};
   write(out, author);
   out.fixed(static_cast<std::uint8_t>(kind));
@@ -116,7 +119,7 @@ void ControlRouter::carry(MemberId author, const ControlMessage& message, Instan
   const std::size_t size = message.body.size() + kHeaderBytes;
   if (size > context_.settings.datagram_bytes || now - context_.peer(to).heard > context_.timing.liveness())
     return;
-  if (!context_.grants_favour(context_.peer(author), size, now)) return;
+  if (!conduct_.allows_control(author, size, now)) return;
 
   Address& address = addresses_[index_of(to)];
   if (address.held_bytes + size > context_.settings.datagram_bytes) hand_over(to);
@@ -132,13 +135,15 @@ void ControlRouter::hand_over(MemberId to) {
   Address& address = addresses_[index_of(to)];
   for (Held& held : address.held) {
     held.message.body = held.body;
-    context_.send(to, held.message);
+    outbox_.send(to, held.message);
   }
   address.held.clear();
   address.held_bytes = 0;
 }
 
 void ControlRouter::poll(Instant now) {
+  for (const auto& [to, text] : std::exchange(one_offs_, {}))
+    send(to, ControlMessage::Kind::kOneOff, text, true, now);
   for (const MemberId to : urgent_.take_due(context_.timing, now)) hand_over(to);
 }
 

@@ -5,8 +5,10 @@
 // to its nearest hub, which bundles them by addressee with those of its other members.
 #pragma once
 
+#include "base/random.h"
 #include "multicast/members/urgent_queue.h"
-#include "multicast/state/context.h"
+#include "multicast/state/conduct.h"
+#include "multicast/state/outbox.h"
 
 namespace tallyrun::multicast {
 
@@ -18,7 +20,8 @@ class ControlRouter {
     ByteView body;
   };
 
-  explicit ControlRouter(Context& context) : context_{context} {}
+  ControlRouter(const Context& context, Outbox& outbox, Conduct& conduct, Random& random)
+      : context_{context}, outbox_{outbox}, conduct_{conduct}, random_{random} {}
   void on_group();
 
   // Whether control messages to this peer are at least tried directly.
@@ -27,8 +30,11 @@ class ControlRouter {
   // Nothing, if the control message is for someone else or is not authentic.
   std::optional<Delivery> on_message(MemberId from, const ControlMessage& message, Instant now);
 
+  // Sent at the next poll, which knows the time.
+  void send_one_off(MemberId to, Bytes text) { one_offs_.emplace_back(to, std::move(text)); }
+
   void poll(Instant now);
-  Instant next_deadline() const { return urgent_.next_deadline(); }
+  Instant next_deadline() const { return one_offs_.empty() ? urgent_.next_deadline() : kLongAgo; }
 
  private:
   struct Held {
@@ -50,9 +56,13 @@ class ControlRouter {
   void carry(MemberId author, const ControlMessage& message, Instant now);
   void hand_over(MemberId to);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Conduct& conduct_;
+  Random& random_;
   std::vector<Address> addresses_;
   UrgentQueue urgent_;
+  std::vector<std::pair<MemberId, Bytes>> one_offs_;
 };
 
 }  // namespace tallyrun::multicast

@@ -11,7 +11,7 @@ struct Member {
   Member(std::size_t members, MemberId self) : context{members, self} { router.on_group(); }
 
   TestContext context;
-  ControlRouter router{context};
+  ControlRouter router{context, context.outbox, context.conduct, context.random};
 };
 
 // Ann and Carol reach each other only through Bob.
@@ -39,7 +39,7 @@ TEST(ControlRouter, UsesNoForwarderWhereDatagramsPass) {
   network.ann.context.meet(kCarol, kStart);
   network.ann.router.send(kCarol, ControlMessage::Kind::kOneOff, kText, false, kStart);
   EXPECT_EQ(network.ann.context.take<ControlMessage>(kCarol).at(0).route, ControlMessage::Route::kDirect);
-  EXPECT_TRUE(network.ann.context.outbox.empty());
+  EXPECT_TRUE(network.ann.context.outbox.control.empty());
 }
 
 TEST(Forwarder, DeliversInTheAuthorsName) {
@@ -79,7 +79,7 @@ TEST(Forwarder, MustBeAHubIfTheAuthorIsNone) {
   network.carol.context.peer(kBob).report.terms.reset();
   for (int message = 0; message < 10; ++message)
     network.carol.router.send(kAnn, ControlMessage::Kind::kOneOff, kText, false, kStart);
-  EXPECT_TRUE(network.carol.context.outbox.empty());
+  EXPECT_TRUE(network.carol.context.outbox.control.empty());
 }
 
 TEST(Forwarder, IsANewHubOnlyIfThereIsNoOther) {
@@ -124,7 +124,7 @@ TEST(Forwarder, CannotDeliverToAnotherOrBackToTheAuthor) {
 TEST(Forwarder, InALargeNetworkHoldsNoMoreThanADatagramForAnAddressee) {
   Forwarder network{200};
   for (int message = 0; message < 12; ++message) network.hand_to_bob();
-  EXPECT_TRUE(network.bob.context.outbox.empty());
+  EXPECT_TRUE(network.bob.context.outbox.control.empty());
   network.hand_to_bob();
   EXPECT_EQ(network.bob.context.take<ControlMessage>(kCarol).size(), 12);
 }

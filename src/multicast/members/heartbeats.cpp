@@ -17,21 +17,24 @@ bool is_after(std::uint64_t serial, std::uint64_t other) {
 }  // namespace
 
 Duration heartbeat_period(std::size_t members, Rate link_smallest) {
-  constexpr double kBytesEach = 140;
+  constexpr double kBytesEach = 140, kLinkDivisor = 100;
+  // Among many members, the work of handling heartbeats sets the lower bound. The upper one keeps one tiny
+  // link from slowing everyone's reactions.
+  constexpr Duration kLeast = 250ms, kLeastEach = 4ms, kMost = 600ms, kMostEach = 5ms;
   const auto count = static_cast<Duration::rep>(members);
-  const Duration affordable = (link_smallest / 100).time_for(kBytesEach * static_cast<double>(members));
-  // The upper bound keeps one tiny link from slowing everyone's reactions. In a large network it is
-  // what decides, and the forwarders' bundling makes up for it.
-  return std::clamp(affordable, std::max<Duration>(250ms, count * 4ms),
-                    std::max<Duration>(600ms, count * 5ms));
+  const Duration affordable =
+      (link_smallest / kLinkDivisor).time_for(kBytesEach * static_cast<double>(members));
+  return std::clamp(affordable, std::max(kLeast, count * kLeastEach), std::max(kMost, count * kMostEach));
 }
 
-Heartbeats::Heartbeats(Context& context, ControlRouter& router, Compose compose, Instant now)
+Heartbeats::Heartbeats(const Context& context, ControlRouter& router, Outbox& outbox, Random& random,
+                       Compose compose, Instant now)
     : context_{context},
       router_{router},
+      outbox_{outbox},
       compose_{std::move(compose)},
-      run_{static_cast<std::uint32_t>(context.random.next())},
-      turn_{context.random.below(UINT16_MAX)},
+      run_{static_cast<std::uint32_t>(random.next())},
+      turn_{random.below(UINT16_MAX)},
       round_due_{now} {}
 
 void Heartbeats::on_group() { correspondents_.resize(context_.peers.size()); }
@@ -51,8 +54,9 @@ std::optional<std::uint64_t> Heartbeats::Correspondent::serial_heard_in(std::uin
   return left == runs_before.end() ? std::nullopt : std::optional{left->serial_heard};
 }
 
-// Runs have no order, and a forwarder may bring a heartbeat late, or again. So while a peer is heard from, a
-// run that it has left stays left, unless it speaks to us itself and its successor never has.
+// A run is a member's life between two starts. Runs are random numbers with no order, and a forwarder may
+// bring an old heartbeat. So one from a run that a live member has left is stale, unless it comes directly
+// and the newer run was only ever forwarded, which makes the newer one the replay.
 bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const {
   const Correspondent& known = correspondents_[index_of(author.id)];
   const std::optional<std::uint64_t> heard = known.serial_heard_in(heartbeat.run);
@@ -63,40 +67,35 @@ bool Heartbeats::is_stale(const Peer& author, const Heartbeat& heartbeat, bool d
   return context_.is_live(author, now) && (!direct || known.heard_directly);
 }
 
-void Heartbeats::on_new_run(Peer& author, const Heartbeat& heartbeat) {
-  Correspondent& known = correspondents_[index_of(author.id)];
+void Heartbeats::on_new_run(MemberId author, const Heartbeat& heartbeat) {
+  Correspondent& known = correspondents_[index_of(author)];
   if (known.run) {
     known.runs_before.insert(known.runs_before.begin(), {*known.run, known.serial_heard});
     known.runs_before.resize(std::min(known.runs_before.size(), kRunsRemembered));
-    // Its clock and its counts start afresh.
-    author.path = {};
-    author.core = {};
   }
-  if (known.run || is_small(context_) || heartbeat.report.terms) hurry(author.id);
+  if (known.run || is_small(context_) || heartbeat.report.is_hub()) hurry(author);
   known.run = heartbeat.run;
   known.heard_directly = false;
 }
 
-bool Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now) {
+Heartbeats::News Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct,
+                                          Instant now) {
   Correspondent& known = correspondents_[index_of(author)];
-  Peer& peer = context_.peer(author);
-  // One false serial must not silence a member for the rest of its run. Since an old heartbeat may never
-  // count, it is the author that skips ahead.
+  // If we once heard too high a serial under the author's name, we ignore lower ones, and tell the author to
+  // skip
+  // ahead. Here we do the same when told.
   if (heartbeat.serial_awaited != 0 && is_after(heartbeat.serial_awaited, known.serial_sent))
     known.serial_sent = heartbeat.serial_awaited;
-  if (is_stale(peer, heartbeat, direct, now)) {
+  if (is_stale(context_.peer(author), heartbeat, direct, now)) {
     known.serial_awaited = *known.serial_heard_in(heartbeat.run);
-    return false;
+    return News::kStale;
   }
   known.serial_awaited = 0;
-  if (known.run != heartbeat.run) on_new_run(peer, heartbeat);
+  const bool restarted = known.run && known.run != heartbeat.run;
+  if (known.run != heartbeat.run) on_new_run(author, heartbeat);
   known.heard_directly |= direct;
   known.serial_heard = heartbeat.serial;
-  peer.report = heartbeat.report;
-  peer.planned = heartbeat.planned;
-  peer.reported = now;
-  peer.relay_queue = peer.report.terms ? peer.report.terms->queue : 0s;
-  return true;
+  return restarted ? News::kRestarted : News::kFresh;
 }
 
 void Heartbeats::poll(Instant now) {
@@ -114,11 +113,11 @@ void Heartbeats::poll(Instant now) {
   for (const MemberId peer : urgent_.take_due(context_.timing, now)) send(peer, true, now);
 }
 
-// A member that has come back cannot read a hub's first heartbeat, which only makes it dial. It knows of no
-// hub to write to, so a second follows after a quarter of the period.
+// A member that has restarted has no keys, so a hub's first heartbeat only makes it exchange some. It knows
+// of no hub to write to, so a second heartbeat follows after a quarter of the period.
 void Heartbeats::knock_again(MemberId to, Instant now) {
   const bool is_silent = now - context_.peer(to).heard > context_.timing.liveness();
-  if (is_silent && context_.report.terms && !is_small(context_)) send(to, false, now);
+  if (is_silent && context_.report.is_hub() && !is_small(context_)) send(to, false, now);
 }
 
 void Heartbeats::send(MemberId to, bool urgent, Instant now) {
@@ -133,7 +132,7 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   router_.send(to, ControlMessage::Kind::kHeartbeat, encode(heartbeat), urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.
   if (router_.writes_directly(peer, now))
-    context_.send(to, peer.path.probe(!context_.is_direct(peer, now), now));
+    outbox_.send(to, peer.path.probe(!context_.is_direct(peer, now), now));
 }
 
 }  // namespace tallyrun::multicast

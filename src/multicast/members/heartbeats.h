@@ -12,18 +12,19 @@ Duration heartbeat_period(std::size_t members, Rate link_smallest);
 
 class Heartbeats {
  public:
-  // Fills in a heartbeat's fields about streams and plans.
+  // Fills in the fields that differ by addressee.
   using Compose = std::function<void(const Peer& addressee, Heartbeat& heartbeat, Instant now)>;
 
-  Heartbeats(Context& context, ControlRouter& router, Compose compose, Instant now);
+  Heartbeats(const Context& context, ControlRouter& router, Outbox& outbox, Random& random, Compose compose,
+             Instant now);
   void on_group();
 
   void set_note(MemberId peer, Bytes note, bool urgent);
   // For news that should not wait for its turn.
   void hurry(MemberId peer) { urgent_.add(peer); }
   void hurry_all();
-  // Takes in the report. False if the heartbeat is older than one already heard.
-  bool on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
+  enum class News { kStale, kFresh, kRestarted };
+  News on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
 
   void poll(Instant now);
   Instant next_deadline() const { return std::min(round_due_, urgent_.next_deadline()); }
@@ -48,12 +49,13 @@ class Heartbeats {
   };
 
   bool is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const;
-  void on_new_run(Peer& author, const Heartbeat& heartbeat);
+  void on_new_run(MemberId author, const Heartbeat& heartbeat);
   void knock_again(MemberId to, Instant now);
   void send(MemberId to, bool urgent, Instant now);
 
-  Context& context_;
+  const Context& context_;
   ControlRouter& router_;
+  Outbox& outbox_;
   Compose compose_;
   std::uint32_t run_;
   std::vector<Correspondent> correspondents_;

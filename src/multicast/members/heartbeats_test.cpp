@@ -9,12 +9,13 @@ class HeartbeatsOfBob : public testing::Test {
  protected:
   HeartbeatsOfBob() { heartbeats.on_group(); }
 
-  bool direct(std::uint32_t run, std::uint64_t serial) {
-    return heartbeats.on_heartbeat(kBob, {run, serial}, true, now);
+  bool counts(const Heartbeat& heartbeat, bool direct) {
+    if (heartbeats.on_heartbeat(kBob, heartbeat, direct, now) == Heartbeats::News::kStale) return false;
+    context.peer(kBob).on_heartbeat(heartbeat, true, now);
+    return true;
   }
-  bool carried(std::uint32_t run, std::uint64_t serial) {
-    return heartbeats.on_heartbeat(kBob, {run, serial}, false, now);
-  }
+  bool direct(std::uint32_t run, std::uint64_t serial) { return counts({run, serial}, true); }
+  bool carried(std::uint32_t run, std::uint64_t serial) { return counts({run, serial}, false); }
 
   const Heartbeat& next_to_bob() {
     for (int turn = 0; turn < 2; ++turn) heartbeats.poll(now += 1s);
@@ -23,10 +24,14 @@ class HeartbeatsOfBob : public testing::Test {
 
   Instant now = kStart;
   TestContext context{2, kAnn};
-  ControlRouter router{context};
+  ControlRouter router{context, context.outbox, context.conduct, context.random};
   Heartbeat last_sent;
-  Heartbeats heartbeats{context, router,
-                        [this](const Peer&, Heartbeat& heartbeat, Instant) { last_sent = heartbeat; }, now};
+  Heartbeats heartbeats{context,
+                        router,
+                        context.outbox,
+                        context.random,
+                        [this](const Peer&, Heartbeat& heartbeat, Instant) { last_sent = heartbeat; },
+                        now};
 };
 
 TEST_F(HeartbeatsOfBob, StayOldAfterAFalseSerialButBobIsToldWhatToSkip) {
@@ -53,7 +58,7 @@ TEST_F(HeartbeatsOfBob, CountAgainAfterTheHighestSerial) {
 }
 
 TEST_F(HeartbeatsOfBob, MakeOursSkipPastWhatHeAwaits) {
-  EXPECT_TRUE(heartbeats.on_heartbeat(kBob, {.run = 1, .serial = 1, .serial_awaited = 5000}, true, now));
+  EXPECT_TRUE(counts({.run = 1, .serial = 1, .serial_awaited = 5000}, true));
   EXPECT_GT(next_to_bob().serial, 5000);
 }
 
@@ -100,10 +105,15 @@ TEST(Heartbeats, OfAHubAmongManyReachASilentMemberTwiceAPeriod) {
   TestContext context{200, kAnn};
   context.report.terms.emplace();
   context.timing.heartbeat = 1s;
-  ControlRouter router{context};
+  ControlRouter router{context, context.outbox, context.conduct, context.random};
   router.on_group();
   std::map<MemberId, int> sent;
-  Heartbeats heartbeats{context, router, [&](const Peer& to, Heartbeat&, Instant) { ++sent[to.id]; }, kStart};
+  Heartbeats heartbeats{context,
+                        router,
+                        context.outbox,
+                        context.random,
+                        [&](const Peer& to, Heartbeat&, Instant) { ++sent[to.id]; },
+                        kStart};
   heartbeats.on_group();
   context.peer(kBob).heard = kStart;
   for (Instant now = kStart; now < kStart + 3s; now += 10ms) heartbeats.poll(now);

@@ -7,13 +7,29 @@ namespace {
 constexpr double kBusy = 0.6;
 // Or one hub that says it is stranded would make hubs of all its neighbours.
 constexpr std::size_t kHubsBeyondBridging = 192;
+// A member leaves the job to others for as long as it would take to send each so many datagrams, so that
+// large uplinks come first. The wait is drawn from a fifth of that upwards, or all equals would step in at
+// once.
+constexpr int kFanOutsToWait = 100, kWaitDivisorMin = 5;
+constexpr Duration kWaitMin = 4s, kWaitMax = 40s;
+constexpr double kUplinkToHelp = 0.9;  // of the mean: a smaller one would not relieve busy hubs
 
 }  // namespace
+
+// What the hubs should have together: by default 64 times our own uplink.
+Rate HubElection::enough() const {
+  return context_.report.uplink * (static_cast<double>(context_.settings.all_hubs_up_to) * 2 / 3);
+}
+
+// However large they are, some may die or lie: by default six.
+std::size_t HubElection::fewest() const {
+  constexpr std::size_t kMembersPerHub = 16;
+  return std::max<std::size_t>(2, context_.settings.all_hubs_up_to / kMembersPerHub);
+}
 
 bool HubElection::is_hub(Rate load, Instant now) {
   if (is_small(context_)) return hub_ = true;
   bridge_.update(context_, now);
-  context_.report.stranded = bridge_.stranded();
   if (turn_ && now < *turn_) return hub_;
   if (turn_) {
     const Census census = take_census(now);
@@ -21,16 +37,15 @@ bool HubElection::is_hub(Rate load, Instant now) {
     const bool bridges = bridge_.needed() && (hub_ || census.hubs_unstranded < kHubsBeyondBridging);
     hub_ = bridges || (hub_ ? !is_surplus(census, load) : is_needed(census, load, now));
   } else {
-    probation_ends_ =
-        now + context_.timing.liveness() + context_.random.up_to(2 * context_.timing.liveness());
+    probation_ends_ = now + context_.timing.liveness() + random_.up_to(2 * context_.timing.liveness());
   }
 
-  // The slower our fan-out, the longer we leave it to others. Never less than it takes to hear of most.
   const auto fan_out_bytes =
       static_cast<double>(context_.group.members.size() * context_.settings.datagram_bytes);
-  const Duration wait = std::clamp<Duration>(100 * context_.report.uplink.time_for(fan_out_bytes), 4s, 40s);
-  const Duration drawn = wait / 5 + context_.random.up_to(wait);
-  turn_ = hub_ ? now : now + std::max(drawn, context_.timing.heartbeat * 3 / 4);
+  const Duration wait =
+      std::clamp(kFanOutsToWait * context_.report.uplink.time_for(fan_out_bytes), kWaitMin, kWaitMax);
+  const Duration drawn = wait / kWaitDivisorMin + random_.up_to(wait);
+  turn_ = hub_ ? now : now + std::max(drawn, context_.timing.most_heard());
   return hub_;
 }
 
@@ -41,7 +56,7 @@ HubElection::Census HubElection::take_census(Instant now) const {
     const Rate uplink = peer.report.uplink;
     census.live += 1;
     census.of_all += uplink;
-    if (!peer.report.terms) continue;
+    if (!peer.report.is_hub()) continue;
     ++census.hubs;
     census.hubs_reached += context_.is_direct(peer, now) ? 1 : 0;
     census.hubs_unstranded += peer.report.stranded ? 0 : 1;
@@ -54,17 +69,17 @@ HubElection::Census HubElection::take_census(Instant now) const {
 }
 
 bool HubElection::is_needed(const Census& census, Rate load, Instant now) const {
-  // It may hear hubs that do not hear it.
+  // Without neighbours, the hubs that we hear of do not hear us, and are no help.
   if (census.hubs < fewest() || context_.neighbours.empty()) return true;
-  // Behind cuts, the few hubs that it reaches may all lack a path to the member that it does not hear.
+  // After a cut, the few hubs that we reach may all lack a path to a member that we do not hear.
   const bool misses_some = census.live < static_cast<double>(context_.group.members.size());
   if (misses_some && now >= probation_ends_ && census.hubs_reached < fewest()) return true;
   const Rate own = context_.report.uplink;
   const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;
-  // Meeting everybody is dear. While the others manage, that waits until a start is well over: hubs that
-  // come back together then take turns, and one that keeps crashing costs nothing.
+  // A new hub exchanges keys with everybody. While the others manage, a node that has just started waits with
+  // that. So hubs that restart together take turns, and one that keeps crashing costs nothing.
   if (now < probation_ends_ && census.hubs >= 2 * fewest() && !hubs_are_busy) return false;
-  return census.of_hubs < enough() || (hubs_are_busy && own * census.live > census.of_all * 0.9);
+  return census.of_hubs < enough() || (hubs_are_busy && own * census.live > census.of_all * kUplinkToHelp);
 }
 
 // By a wide margin, and counting only larger hubs: equals would each rely on the others, and all step down.

@@ -3,6 +3,7 @@
 // themselves, large uplinks first, until there are enough.
 #pragma once
 
+#include "base/random.h"
 #include "multicast/members/bridge.h"
 
 namespace tallyrun::multicast {
@@ -13,10 +14,11 @@ inline bool is_small(const Context& context) {
 
 class HubElection {
  public:
-  explicit HubElection(Context& context) : context_{context} {}
+  HubElection(const Context& context, Random& random) : context_{context}, random_{random} {}
 
   // `load`: the sum of all streams' planned rates. A hub steps down if larger ones do well without it.
   bool is_hub(Rate load, Instant now);
+  bool is_stranded() const { return bridge_.stranded(); }
   // Just elected, and still exchanging keys. What it relayed now, the rest would miss for a whole heartbeat.
   bool is_meeting(Instant now) const {
     return hub_ && now - elected_ < context_.timing.liveness() &&
@@ -31,17 +33,14 @@ class HubElection {
     Rate of_all, of_hubs, of_larger_hubs;
   };
 
-  // What the hubs should have together: 64 times our own uplink.
-  Rate enough() const {
-    return context_.report.uplink * (static_cast<double>(context_.settings.all_hubs_up_to) * 2 / 3);
-  }
-  // However large they are, one may die or lie: six.
-  std::size_t fewest() const { return std::max<std::size_t>(2, context_.settings.all_hubs_up_to / 16); }
+  Rate enough() const;
+  std::size_t fewest() const;
   Census take_census(Instant now) const;
   bool is_needed(const Census& census, Rate load, Instant now) const;
   bool is_surplus(const Census& census, Rate load) const;
 
-  Context& context_;
+  const Context& context_;
+  Random& random_;
   Bridge bridge_;
   bool hub_ = false;
   Instant elected_ = kLongAgo;

@@ -14,7 +14,7 @@ std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load
   context.timing.heartbeat = 5s;
   context.neighbours = std::move(neighbours);
   context.report.uplink = own_uplink;
-  HubElection election{context};
+  HubElection election{context, context.random};
   for (Instant now = kStart; now < kStart + 5min; now += 1s) {
     for (std::size_t index = 1; index < context.peers.size(); ++index) {
       Peer& peer = context.peers[index];
@@ -32,7 +32,7 @@ std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load
 Duration hesitation(Rate uplink) {
   TestContext context{200, kAnn};
   context.report.uplink = uplink;
-  HubElection election{context};
+  HubElection election{context, context.random};
   Instant now = kStart;
   while (now < kStart + 5min && !election.is_hub(Rate{}, now)) now += 100ms;
   return now - kStart;
@@ -40,7 +40,7 @@ Duration hesitation(Rate uplink) {
 
 TEST(Hubs, AreEverybodyInASmallNetwork) {
   TestContext context{60, kAnn};
-  EXPECT_TRUE(HubElection{context}.is_hub(Rate{}, kStart));
+  EXPECT_TRUE(HubElection(context, context.random).is_hub(Rate{}, kStart));
 }
 
 TEST(Hubs, AreElectedUntilThereAreEnough) {
@@ -71,7 +71,7 @@ TEST(Hubs, GetHelpWhenTheyAreBusyButNotFromSmallUplinks) {
 bool stays_hub(Rate own_uplink, Rate load) {
   TestContext context{200, kAnn};
   context.report.uplink = own_uplink;
-  HubElection election{context};
+  HubElection election{context, context.random};
   Instant now = kStart;
   while (!election.is_hub(Rate{}, now)) now += 1s;
   for (std::size_t index = 1; index <= 150; ++index) {

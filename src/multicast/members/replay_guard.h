@@ -1,5 +1,5 @@
-// Tells a heartbeat that a forwarder brings now from one that it has kept. Each echoes the run and serial of
-// the last that came the other way, so one that was written long ago cannot name a recent one of ours.
+// Tells a fresh forwarded heartbeat from a replayed one. Each heartbeat echoes the run and serial of the last
+// that came the other way, so one that was written long ago cannot name a recent one of ours.
 #pragma once
 
 #include "multicast/state/context.h"

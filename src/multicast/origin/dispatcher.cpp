@@ -5,10 +5,14 @@ namespace {
 
 // A first hop's header is longer than a fan-out's by its sequence number.
 constexpr double kSequenceBytes = 8;
-constexpr int kRelaysTriedMax = 4;
+constexpr int kRelaysTriedMax = 4;  // then the origin sends the chunk to everyone itself
 // A little faster than we admit, so that what waits here drains. More so where no burst is allowed.
-constexpr double kPaceWithBursts = 1.1;
-constexpr double kPaceWithoutBursts = 1.6;
+constexpr double kPaceWithBursts = 1.1, kPaceWithoutBursts = 1.6;
+// A large block may take this part of the narrowest downlink, which other origins' blocks need too.
+constexpr double kDownlinkDivisor = 10;
+// The usual block size is a mean over about thirty blocks. Large ones weigh more, but none outweighs the
+// rest.
+constexpr double kStepOfUsual = 0.03, kStepOfUsualMax = 0.2;
 // So many that a relay can tell one run's sequence numbers from another's.
 constexpr SequenceNumber kFirstSequenceNumbers = SequenceNumber{1} << 34;
 
@@ -18,14 +22,14 @@ void Dispatcher::on_plan(Instant now) {
   grants_.on_plan();
   audit_.poll(now);
   update_grants(now);
-  audit_.on_grants(grants_.granted(), plan_.rate_sure, grants_.shortest_of(plan_.rate_sure), now);
+  audit_.on_grants(grants_.granted(), relays_.rate_sure, grants_.shortest_of(relays_.rate_sure), now);
 }
 
 void Dispatcher::update_grants(Instant now) {
   const Instant kept_from =
       memory() < context_.memory_to_spare() ? now - context_.timing.round_trip_max : kNever;
   for (auto& [id, window] : windows_) window.forget_done(kept_from);
-  grants_.update(windows_, now);
+  grants_.update(windows_, block_bytes_usual_, now);
   rate_ = std::min(grants_.granted(), plan_.ceiling);
   burst_bytes_ = burst_allowed();
   pacer_.set_rate(pace(), 0s, now);
@@ -33,9 +37,9 @@ void Dispatcher::update_grants(Instant now) {
 
 // A block that is long for its stream leaves faster than the stream, as far as relays and downlinks can bear.
 Rate Dispatcher::pace() const {
-  const Rate for_block = Rate::of(context_.block_bytes_usual, context_.timing.round_trip_max / 4);
+  const Rate for_block = Rate::of(block_bytes_usual_, context_.timing.stream_burst());
   return std::max(rate_ * (plan_.downlink_overflows ? kPaceWithoutBursts : kPaceWithBursts),
-                  std::min({for_block, grants_.capacity() / 2, plan_.intake_least / 10}));
+                  std::min({for_block, grants_.capacity() / 2, plan_.intake_least / kDownlinkDivisor}));
 }
 
 // Half of the relay's round. On a small uplink less, or the train would pass for a standing queue.
@@ -51,24 +55,23 @@ double Dispatcher::burst_allowed() const {
   // Never nothing: a caller that polls once a turn could then send only one train in that time.
   if (plan_.downlink_overflows) return rate_.bytes_in(2 * context_.timing.turn);
   // A block leaves at once if the relays can soak it up, and the narrowest downlink's buffer can too.
-  const Duration round_trip_max = context_.timing.round_trip_max;
-  const double soaked_up = std::min(grants_.capacity().bytes_in(round_trip_max / 6),
-                                    plan_.intake_least.bytes_in(round_trip_max / 30));
-  return std::max(rate_.bytes_in(round_trip_max / 4), soaked_up);
+  const Timing& timing = context_.timing;
+  const double soaked_up = std::min(grants_.capacity().bytes_in(timing.relay_burst()),
+                                    plan_.intake_least.bytes_in(timing.downlink_burst()));
+  return std::max(rate_.bytes_in(timing.stream_burst()), soaked_up);
 }
 
 void Dispatcher::publish(Offset offset, Slice block) {
   if (!dispatched_end_) dispatched_end_ = offset;
   const auto size = static_cast<double>(block.size());
-  // A mean in which each block weighs as much as it is large.
-  double& usual = context_.block_bytes_usual;
-  usual += (size - usual) * std::min(0.2, 0.03 * size / std::max(usual, 1.0));
+  double& usual = block_bytes_usual_;
+  usual += (size - usual) * std::min(kStepOfUsualMax, kStepOfUsual * size / std::max(usual, 1.0));
   bytes_fresh_ += block.size();
   fresh_.push_back({offset, std::move(block)});
 }
 
 void Dispatcher::send_again(Piece piece) {
-  context_.counters.rerouted_bytes += piece.bytes.size();
+  outbox_.counters.rerouted_bytes += piece.bytes.size();
   bytes_fresh_ += piece.bytes.size();
   fresh_.push_back(std::move(piece));
 }
@@ -77,24 +80,24 @@ void Dispatcher::take_back(Relay::OwnChunks chunks) {
   for (auto& [offset, bytes] : chunks) returned_.push_back({offset, std::move(bytes), /*relays_tried=*/1});
 }
 
-void Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant now) {
+bool Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant now) {
   const auto window = windows_.find(from);
-  if (window == windows_.end()) return;
+  if (window == windows_.end()) return false;
   window->second.on_receipt(receipt, context_.timing, returned_, now);
-  context_.peer(from).relay_queue = receipt.queue;
+  return true;
 }
 
 void Dispatcher::poll(Instant now) {
   bool grants_stale = now - grants_.updated() > context_.timing.receipt_interval() / 2;
   for (auto& [id, window] : windows_) {
     const Peer& relay = context_.peer(id);
-    if (plan_.has_room && now >= window.hedge_due(relay, context_.timing)) {
+    if (relays_.has_room && now >= window.hedge_due(relay, context_.timing)) {
       window.hedge(returned_, now);
       grants_stale = true;
     }
     if (now < window.check_due(relay, context_.timing)) continue;
-    if (window.check(relay, context_.timing, returned_, now)) ++context_.counters.stalled_relays;
-    if (relay.in_group && window.suspected(relay)) context_.send(id, relay.path.probe(true, now + 1us));
+    if (window.check(relay, context_.timing, returned_, now)) ++outbox_.counters.stalled_relays;
+    if (relay.in_group && window.suspected(relay)) outbox_.send(id, relay.path.probe(true, now + 1us));
     grants_stale = true;
   }
   if (grants_stale) update_grants(now);
@@ -107,7 +110,7 @@ Instant Dispatcher::next_deadline() const {
                     : grants_.updated() + context_.timing.receipt_interval();
   for (const auto& [id, window] : windows_) {
     due = std::min(due, window.check_due(context_.peer(id), context_.timing));
-    if (plan_.has_room) due = std::min(due, window.hedge_due(context_.peer(id), context_.timing));
+    if (relays_.has_room) due = std::min(due, window.hedge_due(context_.peer(id), context_.timing));
   }
   return due;
 }
@@ -129,7 +132,7 @@ Piece Dispatcher::take(std::size_t bytes_max) {
     bytes_fresh_ -= piece.bytes.size();
     if (head.bytes.empty() && dispatched_end_) dispatched_end_ = std::max(*dispatched_end_, head.offset);
   } else {
-    context_.counters.rerouted_bytes += piece.bytes.size();
+    outbox_.counters.rerouted_bytes += piece.bytes.size();
   }
   if (head.bytes.empty()) source.pop_front();
   return piece;
@@ -137,7 +140,7 @@ Piece Dispatcher::take(std::size_t bytes_max) {
 
 std::optional<Train> Dispatcher::next_train(Instant now) {
   while (now >= train_due()) {
-    // Where every relay seems too slow, one piece could go round them for ever, and ahead of all others.
+    // Returned chunks go first, so one that every relay keeps handing back would hold up the whole stream.
     const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
     const MemberId relay = is_shunned ? context_.self() : grants_.quickest(now);
     Piece piece = take(train_bytes(relay));
@@ -154,7 +157,7 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
 Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
   auto found = windows_.find(relay);
   if (found == windows_.end())
-    found = windows_.emplace(relay, SendWindow{context_.random.below(kFirstSequenceNumbers)}).first;
+    found = windows_.emplace(relay, SendWindow{random_.below(kFirstSequenceNumbers)}).first;
   SendWindow& window = found->second;
   TrainBuilder train{context_.settings.datagram_bytes,
                      piece.bytes.size() / context_.settings.datagram_bytes + 2};

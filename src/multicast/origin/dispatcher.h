@@ -9,12 +9,16 @@ namespace tallyrun::multicast {
 
 class Dispatcher {
  public:
-  Dispatcher(Context& context, const Plan& plan, Relay& own_relay)
+  Dispatcher(const Context& context, const Plan& plan, const RelayPlan& relays, Relay& own_relay,
+             Outbox& outbox, Conduct& conduct, Random& random)
       : context_{context},
         plan_{plan},
+        relays_{relays},
         own_relay_{own_relay},
-        grants_{context, plan, own_relay},
-        audit_{context} {}
+        outbox_{outbox},
+        random_{random},
+        grants_{context, plan, relays, own_relay},
+        audit_{context, conduct} {}
 
   void on_plan(Instant now);
   void publish(Offset offset, Slice block);
@@ -22,7 +26,8 @@ class Dispatcher {
   void send_again(Piece piece);
   // What our own relay has given back.
   void take_back(Relay::OwnChunks chunks);
-  void on_receipt(MemberId from, const RelayReceipt& receipt, Instant now);
+  // False if we have never used that relay.
+  bool on_receipt(MemberId from, const RelayReceipt& receipt, Instant now);
   void on_request(MemberId from, Range range) { audit_.on_request(from, range); }
 
   // Notices silent relays, and follows the others' queues.
@@ -35,6 +40,8 @@ class Dispatcher {
   Rate rate() const { return rate_; }
   std::size_t bytes_waiting() const { return bytes_fresh_; }
   std::size_t memory() const;
+  // The size of the block that a byte of our stream is usually in.
+  double block_bytes_usual() const { return block_bytes_usual_; }
   // The end of the last block that is wholly on its way.
   std::optional<Offset> dispatched_end() const { return dispatched_end_; }
 
@@ -46,9 +53,12 @@ class Dispatcher {
   Piece take(std::size_t bytes_max);
   Train first_hop(MemberId relay, Piece piece, Instant now);
 
-  Context& context_;
+  const Context& context_;
   const Plan& plan_;
+  const RelayPlan& relays_;
   Relay& own_relay_;
+  Outbox& outbox_;
+  Random& random_;
   Grants grants_;
   RelayAudit audit_;
 
@@ -60,7 +70,7 @@ class Dispatcher {
   Grants::SendWindows windows_;
   Rate rate_;
   Pacer pacer_;
-  double burst_bytes_ = 0;
+  double burst_bytes_ = 0, block_bytes_usual_ = 0;
 };
 
 }  // namespace tallyrun::multicast

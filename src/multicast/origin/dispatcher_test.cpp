@@ -11,9 +11,9 @@ class OneRelay : public testing::Test {
   OneRelay() {
     context.meet(kBob, kStart);
     context.peer(kBob).report.terms = RelayTerms{{TestNode::kLink, TestNode::kLink}};
-    plan.rate = plan.rate_announced = plan.allowance = plan.ceiling = TestNode::kLink;
-    plan.terms.capacity = Rate{1000};
-    plan.shares = {{kBob, 1}};
+    plan.rate = relays.rate_announced = plan.allowance = plan.ceiling = TestNode::kLink;
+    plan.relay_capacity = Rate{1000};
+    relays.shares = {{kBob, 1}};
     dispatcher.on_plan(kStart);
   }
 
@@ -24,8 +24,9 @@ class OneRelay : public testing::Test {
 
   TestContext context{3, kAnn};
   Plan plan;
-  Relay own_relay{context};
-  Dispatcher dispatcher{context, plan, own_relay};
+  Relay own_relay{context, context.outbox, context.random};
+  RelayPlan relays;
+  Dispatcher dispatcher{context, plan, relays, own_relay, context.outbox, context.conduct, context.random};
 };
 
 // Returned pieces go first, so one that went round for ever would hold up the whole stream.

@@ -3,11 +3,13 @@
 namespace tallyrun::multicast {
 namespace {
 
-constexpr double kBlockBytesLeast = 512;
+constexpr double kBlockBytesLeast = 512;  // below it, the header would be a fifth of the block
 // Blocks of these sizes spend 2% and under 1% on their header and signature.
 constexpr double kBlockBytesFair = 6000;
 constexpr double kBlockBytesThrifty = 16'000;
-constexpr double kBlockBytesAmple = 1'000'000;
+constexpr double kBlockBytesAmple = 1'000'000;  // larger ones save nothing more
+constexpr double kBlockMaxDivisor = 4;          // the last batch of a block may overshoot the size
+constexpr Duration kBacklogClearing = 2s;       // the usual deadline of a submission
 // What headers and headroom leave of a link.
 constexpr double kSqueezed = 0.93;
 
@@ -23,33 +25,32 @@ void Gate::on_admitted(std::size_t bytes, Instant now) {
   waiting_bytes_ -= std::min(waiting_bytes_, bytes);
 }
 
-// A block is as late as its last byte, so it holds only a moment's worth of the stream.
 double Gate::block_bytes_for(Rate rate) const {
-  const Duration round_trip_max = context_.timing.round_trip_max;
-  const auto up_to = [&](double bytes, Duration moment) { return std::min(bytes, rate.bytes_in(moment)); };
-  double wanted = std::max(rate.bytes_in(round_trip_max / 12), up_to(kBlockBytesThrifty, round_trip_max / 6));
-  // Where a downlink is the limit, the relays have room to fan out a longer moment's worth.
-  if (plan_.limit == Limit::kDownlink)
-    wanted = std::max(
-        {wanted, up_to(kBlockBytesThrifty, round_trip_max / 4), up_to(kBlockBytesFair, round_trip_max / 2)});
-  const double most = std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / 4);
+  const Timing& timing = context_.timing;
+  const bool downlink_limits = plan_.limit == Limit::kDownlink;
+  const auto up_to = [&](double bytes, Duration span) { return std::min(bytes, rate.bytes_in(span)); };
+  const double wanted = std::max({rate.bytes_in(timing.block_span()),
+                                  up_to(kBlockBytesThrifty, timing.thrifty_block_span(downlink_limits)),
+                                  downlink_limits ? up_to(kBlockBytesFair, timing.block_span_max()) : 0});
+  const double most =
+      std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / kBlockMaxDivisor);
   return std::max(std::min(wanted, most), kBlockBytesLeast);
 }
 
 Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
-  const Duration round_trip_max = context_.timing.round_trip_max;
+  const Timing& timing = context_.timing;
   const Rate rate = dispatcher_.rate();
   waiting_bytes_ = waiting_bytes;
   asked_ = now;
-  pacer_.set_rate(rate, round_trip_max / 6, now);
+  pacer_.set_rate(rate, timing.admission_credit(), now);
 
   const double block_bytes = block_bytes_for(rate);
-  const bool backed_up =
-      static_cast<double>(dispatcher_.bytes_waiting()) > block_bytes + rate.bytes_in(round_trip_max / 30) ||
-      dispatcher_.memory() > context_.memory_for_sending();
+  const bool backed_up = static_cast<double>(dispatcher_.bytes_waiting()) >
+                             block_bytes + rate.bytes_in(timing.dispatch_backlog()) ||
+                         dispatcher_.memory() > context_.memory_for_sending();
   return {.opens_at = backed_up ? kNever : pacer_.clear_at(),
           .block_bytes = static_cast<std::size_t>(block_bytes),
-          .linger = plan_.contended ? linger() : 0s,
+          .linger = plan_.contended ? timing.linger() : 0s,
           .rate = std::min(rate, plan_.allowance)};
 }
 
@@ -58,9 +59,9 @@ Rate Gate::demand(Instant now) const {
   const std::size_t waiting = now - asked_ < context_.timing.heartbeat ? waiting_bytes_ : 0;
   // A block that is being gathered is no backlog. Relays would keep room for it that nobody fills.
   const Rate offered = offered_.rate(now);
-  const double backlog =
-      static_cast<double>(waiting) - context_.block_bytes_usual - offered.bytes_in(linger());
-  Rate wanted = offered + Rate::of(std::max(backlog, 0.0), 2s);
+  const double backlog = static_cast<double>(waiting) - dispatcher_.block_bytes_usual() -
+                         offered.bytes_in(context_.timing.linger());
+  Rate wanted = offered + Rate::of(std::max(backlog, 0.0), kBacklogClearing);
   if (plan_.squeezed_to)
     wanted = std::min(wanted, std::max(*plan_.squeezed_to, offered_usually_.rate(now) * kSqueezed));
   return std::min(wanted, context_.settings.stream_rate_max);

@@ -1,4 +1,5 @@
-// Admission. Batches wait here, before they are saved, so that every queue after it can stay short.
+// Admission: how fast, and in how large blocks, this origin may save. Batches wait here, before they are
+// saved, so that every queue after it can stay short. The rate is the sum of the grants (grants.h).
 #pragma once
 
 #include "measure/meter.h"
@@ -19,14 +20,13 @@ class Gate {
   Rate demand(Instant now) const;
 
  private:
-  Duration linger() const { return context_.timing.round_trip_max / 5; }
   double block_bytes_for(Rate rate) const;
 
   const Context& context_;
   const Plan& plan_;
   const Dispatcher& dispatcher_;
-  measure::Meter offered_{1s};
-  measure::Meter offered_usually_{4s};
+  measure::Meter offered_{1s};          // a few heartbeats, so that the plan follows a surge
+  measure::Meter offered_usually_{4s};  // without the noise of arrivals
   std::size_t waiting_bytes_ = 0;
   Instant asked_ = kLongAgo;
   Pacer pacer_;

@@ -5,30 +5,31 @@
 namespace tallyrun::multicast {
 namespace {
 
-// Until a relay has heard that we want more, we take only some of what it has left: others do too.
-constexpr double kUnclaimedOfOwn = 0.7;
-constexpr double kUnclaimedOfOthers = 0.1;
-// Even of a full relay, or a stream that starts would have nothing until the next plans.
-constexpr double kUnclaimedMin = 0.05;
-// What is left of that while the relay is not keeping up with it.
-constexpr double kUnclaimedWhileFull = 0.02;
-// A relay with room may have heard of only some of the streams that are just swelling, so what was announced
-// does not buy all of it.
+// A stream that grows is faster than its announcement. Until a relay has heard, we take this part of its
+// unplanned capacity: little of another's, since other origins do the same.
+constexpr double kUnclaimedOfOwn = 0.7, kUnclaimedOfOthers = 0.1;
+// At least this part of any relay, or a stream that starts would have nothing until the next plans; but only
+// the second while the relay is not keeping up.
+constexpr double kUnclaimedMin = 0.05, kUnclaimedWhileFull = 0.02;
+// A relay that reports less pressure may not have heard yet of other streams that are growing too.
 constexpr double kPressureAssumed = 0.8;
 // However long the queue, e^-6 of a grant is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
+// A small relay's queue jumps by a whole datagram's fan-out, so it is judged over several of those.
+constexpr int kStepsToRespond = 3;
 
 }  // namespace
 
 void Grants::on_plan() {
   std::erase_if(routes_, [&](auto& route) {
-    return route.first != context_.self() && plan_.share_of(route.first) == 0;
+    return route.first != context_.self() && relays_.share_of(route.first) == 0;
   });
   routes_[context_.self()].share = 0;
-  for (const plan::RelayShare& share : plan_.shares) routes_[share.relay].share = share.fraction;
+  for (const plan::RelayShare& share : relays_.shares) routes_[share.relay].share = share.fraction;
 }
 
-void Grants::update(const SendWindows& windows, Instant now) {
+void Grants::update(const SendWindows& windows, double block_bytes_usual, Instant now) {
+  block_time_ = std::min(plan_.allowance.time_for(block_bytes_usual), context_.timing.block_time_max());
   granted_ = capacity_ = Rate{};
   for (auto& [id, route] : routes_) {
     const auto found = windows.find(id);
@@ -40,12 +41,12 @@ void Grants::update(const SendWindows& windows, Instant now) {
   Route& direct = routes_[context_.self()];
   direct.usable = true;
   grant(context_.self(), direct, capacity_ > Rate{} ? direct.share : 1,
-        plan_.terms.capacity.bytes_in(own_relay_.queue()), now);
+        plan_.relay_capacity.bytes_in(own_relay_.queue()), now);
   updated_ = now;
 }
 
 bool Grants::is_usable(const Peer& relay, const SendWindow* window, Instant now) const {
-  return context_.is_direct(relay, now) && relay.report.terms && relay.report.terms->spare > Rate{} &&
+  return context_.is_direct(relay, now) && relay.report.is_hub() && relay.report.terms->spare > Rate{} &&
          !(window && window->suspected(relay));
 }
 
@@ -53,14 +54,15 @@ void Grants::grant(MemberId id, Route& route, double share, double bytes_held, I
   const bool is_own = id == context_.self();
   const Peer& peer = context_.peer(id);
   const Report& report = is_own ? context_.report : peer.report;
-  const RelayTerms& terms = is_own ? plan_.terms : *report.terms;
+  RelayTerms terms = is_own ? relays_.terms : *report.terms;
+  if (is_own) terms.capacity = plan_.relay_capacity;  // which may have changed since the last heartbeat
   const double payload = context_.datagram_payload();
   const Duration fan_out =
       report.output.time_for(payload * static_cast<double>(context_.group.members.size()));
   const Standing relay{.is_own = is_own,
                        .terms = terms,
                        .queue = is_own ? own_relay_.queue_told(now) : peer.relay_queue,
-                       .step = std::min(fan_out, 4 * context_.timing.round_trip_max),
+                       .step = std::min(fan_out, context_.timing.fan_out_time_max()),
                        .round_trip = peer.path.round_trip(),
                        .bytes_held = bytes_held};
 
@@ -81,11 +83,12 @@ Duration Grants::queue_target(const Standing& relay) const {
 Rate Grants::planned_part(const Standing& relay, double share) const {
   const RelayTerms& terms = relay.terms;
   const Rate allowed = plan_.allowance * share / std::max(terms.pressure, plan::kPressureMin);
-  const Rate announced = plan_.rate_announced * share / std::max(terms.pressure, kPressureAssumed);
+  const Rate announced = relays_.rate_announced * share / std::max(terms.pressure, kPressureAssumed);
   return std::min({allowed, announced + unclaimed_part(relay, announced), terms.capacity});
 }
 
-// When all origins surge at once, word of the queue comes too late. That our bytes stay out tells us sooner.
+// If all origins grow at once, the receipts tell of the queue too late. So this part also has a window, as in
+// TCP: it shrinks while more of our bytes are unconfirmed than an unqueued relay would hold.
 Rate Grants::unclaimed_part(const Standing& relay, Rate announced) const {
   const double left = (1 - relay.terms.pressure) * (relay.is_own ? kUnclaimedOfOwn : kUnclaimedOfOthers);
   const Rate unclaimed = relay.terms.capacity * std::max(left, kUnclaimedMin);
@@ -96,29 +99,28 @@ Rate Grants::unclaimed_part(const Standing& relay, Rate announced) const {
   return relay.bytes_held < window ? unclaimed : relay.terms.capacity * kUnclaimedWhileFull;
 }
 
-// How a relay's queue scales our grant. In the exponent, the loop's gain does not depend on how far the
-// plan is off; over two round trips, it does not oscillate. A swing that one of our own blocks explains
-// is answered more gently, or the relay would stand idle between large blocks. Twice the target is
-// answered more sharply.
+// The factor by which a relay's queue scales our grant: exp(-excess queue / response time). As an exponent,
+// the loop's gain does not depend on how wrong the plan is, and with a response of two round trips to the
+// relay it does not oscillate. As much of the excess as one of our own blocks would cause counts less, or the
+// relay would idle between large blocks. What exceeds twice the target counts more.
 double Grants::correction(const Standing& relay) const {
-  const Duration round_trip_max = context_.timing.round_trip_max;
-  const Duration block_time =
-      std::min(plan_.allowance.time_for(context_.block_bytes_usual), 2 * round_trip_max);
-  const Duration response = std::max({round_trip_max * 2 / 3, 2 * relay.round_trip, 3 * relay.step});
+  const Timing& timing = context_.timing;
+  const Duration response =
+      std::max({timing.grant_response(), 2 * relay.round_trip, kStepsToRespond * relay.step});
   const Duration excess = relay.queue - queue_target(relay);
-  const Duration explained = std::min(excess, block_time);
+  const Duration explained = std::min(excess, block_time_);
   const Duration unexplained = excess - explained;
   const Duration alarming = std::max<Duration>(unexplained - queue_target(relay), 0s);
-  const double exponent = ratio(explained, response + 2 * block_time) + ratio(unexplained, response) +
-                          ratio(alarming, round_trip_max);
+  const double exponent = ratio(explained, response + 2 * block_time_) + ratio(unexplained, response) +
+                          ratio(alarming, timing.round_trip_max);
   return std::exp(-std::min(kCorrectionMax, exponent));
 }
 
-// Those with whom we have no keys miss what we fan out, until they hear our heartbeat.
+// A member with which we have no keys misses our fan-out, and learns of that only from our next heartbeat.
 Duration Grants::own_queue(Instant now) const {
   const Report& own = context_.report;
-  const bool lacks_keys = own.terms ? own.meeting : plan_.share_of(context_.self()) == 0;
-  return own_relay_.queue() + own_relay_.doubt(now) + (lacks_keys ? context_.timing.heartbeat : 0s);
+  const bool lacks_keys = own.is_hub() ? own.meeting : relays_.share_of(context_.self()) == 0;
+  return own_relay_.queue() + own_relay_.penalty(now) + (lacks_keys ? context_.timing.heartbeat : 0s);
 }
 
 std::optional<MemberId> Grants::shortest_of(Rate planned) const {

@@ -5,8 +5,9 @@
 #pragma once
 
 #include "multicast/origin/send_window.h"
-#include "multicast/planning/planner.h"
+#include "multicast/planning/relay_planner.h"
 #include "multicast/relay/relay.h"
+#include "multicast/wire/pacer.h"
 
 namespace tallyrun::multicast {
 
@@ -14,12 +15,12 @@ class Grants {
  public:
   using SendWindows = std::map<MemberId, SendWindow>;
 
-  Grants(const Context& context, const Plan& plan, const Relay& own_relay)
-      : context_{context}, plan_{plan}, own_relay_{own_relay} {}
+  Grants(const Context& context, const Plan& plan, const RelayPlan& relays, const Relay& own_relay)
+      : context_{context}, plan_{plan}, relays_{relays}, own_relay_{own_relay} {}
 
   // Takes over the plan's relays and shares. They count from the next update.
   void on_plan();
-  void update(const SendWindows& windows, Instant now);
+  void update(const SendWindows& windows, double block_bytes_usual, Instant now);
   Instant updated() const { return updated_; }
 
   // Of the relays that can be used, together.
@@ -44,7 +45,7 @@ class Grants {
   // What we know of a relay just now.
   struct Standing {
     bool is_own;
-    const RelayTerms& terms;
+    RelayTerms terms;
     Duration queue;
     Duration step;  // in which its queue moves: the fan-out of one datagram
     Duration round_trip;
@@ -62,9 +63,11 @@ class Grants {
 
   const Context& context_;
   const Plan& plan_;
+  const RelayPlan& relays_;
   const Relay& own_relay_;
   std::map<MemberId, Route> routes_;
   Rate granted_, capacity_;
+  Duration block_time_{};  // how long one of our usual blocks lasts at our fair rate
   Instant updated_ = kLongAgo;
 };
 

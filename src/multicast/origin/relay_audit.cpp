@@ -12,19 +12,19 @@ constexpr double kHandedBackMany = 0.4;
 // An origin is starved while it is granted less than this part of its plan.
 constexpr double kStarved = 0.2;
 
-// In largest round trips.
-constexpr int kWaitForComplaints = 5;
-constexpr int kPauseThatEndsASpell = 10;
-constexpr int kSpellTolerated = 30;
-constexpr int kShunned = 30;
+constexpr double kRecordKept = 0.9;    // with each assignment, so that a record is of the last ten or so
+constexpr double kShortfallSpan = 20;  // assignments
+constexpr double kPressureOfRoom = 0.5;
 
-bool claims_room(const Peer& relay) { return relay.report.terms && relay.report.terms->pressure < 0.5; }
+bool claims_room(const Peer& relay) {
+  return relay.report.is_hub() && relay.report.terms->pressure < kPressureOfRoom;
+}
 
 }  // namespace
 
 void RelayAudit::Record::add(bool has_failed) {
-  assigned = 0.9 * assigned + 1;
-  failed = 0.9 * failed + (has_failed ? 1 : 0);
+  assigned = kRecordKept * assigned + 1;
+  failed = kRecordKept * failed + (has_failed ? 1 : 0);
 }
 
 std::deque<RelayAudit::Assignment>::iterator RelayAudit::first_within(Range range) {
@@ -54,7 +54,7 @@ void RelayAudit::on_request(MemberId from, Range range) {
 }
 
 void RelayAudit::poll(Instant now) {
-  for (; !recent_.empty() && now - recent_.front().at > kWaitForComplaints * context_.timing.round_trip_max;
+  for (; !recent_.empty() && now - recent_.front().at > context_.timing.complaint_wait();
        recent_.pop_front()) {
     judge(recent_.front(), now);
     judge_capacity(recent_.front(), now);
@@ -64,14 +64,13 @@ void RelayAudit::poll(Instant now) {
 // A stall or a burst of loss hands chunks back too, but only for a moment.
 void RelayAudit::judge_capacity(const Assignment& assignment, Instant now) {
   Shortfall& shortfall = shortfalls_[assignment.relay];
-  shortfall.handed_back += ((assignment.handed_back ? 1 : 0) - shortfall.handed_back) / 20;
-  Peer& relay = context_.peer(assignment.relay);
+  shortfall.handed_back += ((assignment.handed_back ? 1 : 0) - shortfall.handed_back) / kShortfallSpan;
+  const Peer& relay = context_.peer(assignment.relay);
   if (shortfall.handed_back < kHandedBackMany || !claims_room(relay)) return;
-  if (assignment.at - shortfall.until > kPauseThatEndsASpell * context_.timing.round_trip_max)
-    shortfall.since = assignment.at;
+  if (assignment.at - shortfall.until > context_.timing.spell_gap()) shortfall.since = assignment.at;
   shortfall.until = assignment.at;
-  if (shortfall.until - shortfall.since > kSpellTolerated * context_.timing.round_trip_max)
-    relay.misconduct.on_overstated(now);
+  if (shortfall.until - shortfall.since > context_.timing.probation())
+    conduct_.of(relay.id).on_overstated(now);
 }
 
 void RelayAudit::judge(const Assignment& assignment, Instant now) {
@@ -90,10 +89,10 @@ void RelayAudit::judge(const Assignment& assignment, Instant now) {
   }
   if (others.failed >= kFailedOfOthersMax * others.assigned) return;
 
-  Peer& relay = context_.peer(assignment.relay);
-  relay.misconduct.on_withheld(static_cast<std::uint64_t>(record.failed), now);
-  if (claims_room(relay)) relay.misconduct.on_overstated(now);
-  shun(relay.id, kShunned * context_.timing.round_trip_max, now);
+  Misconduct& misconduct = conduct_.of(assignment.relay);
+  misconduct.on_withheld(static_cast<std::uint64_t>(record.failed), now);
+  if (claims_room(context_.peer(assignment.relay))) misconduct.on_overstated(now);
+  shun(assignment.relay, context_.timing.probation(), now);
   record = {};
 }
 
@@ -105,7 +104,7 @@ void RelayAudit::on_grants(Rate granted, Rate planned, std::optional<MemberId> s
   starved_for_ = granted < planned * kStarved ? starved_for_ + passed
                                               : std::max<Duration>(starved_for_ - passed / 2, 0s);
   if (starved_for_ < timing.liveness() + timing.standing_queue() || !shortest) return;
-  context_.peer(*shortest).misconduct.on_overstated(now);
+  conduct_.of(*shortest).on_overstated(now);
   // Long enough that all who may be hostile can take their turn, and most of the time is still ours.
   const auto turns = static_cast<Duration::rep>(context_.group.members.size());
   shun(*shortest, timing.penalty() + turns * std::exchange(starved_for_, 0s), now);
@@ -113,11 +112,11 @@ void RelayAudit::on_grants(Rate granted, Rate planned, std::optional<MemberId> s
 
 // Complaints can be false. So no more relays are left out at once than may be hostile.
 void RelayAudit::shun(MemberId relay, Duration span, Instant now) {
-  context_.peer(relay).misconduct.unused_until = now + span;
+  conduct_.of(relay).shun_until(now + span);
   std::erase(shunned_, relay);
   shunned_.push_back(relay);
   for (; shunned_.size() > std::max<std::size_t>(1, context_.group.hostile_max()); shunned_.pop_front())
-    context_.peer(shunned_.front()).misconduct.unused_until = now;
+    conduct_.of(shunned_.front()).shun_until(now);
 }
 
 }  // namespace tallyrun::multicast

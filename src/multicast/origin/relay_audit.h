@@ -4,13 +4,13 @@
 
 #include <deque>
 
-#include "multicast/state/context.h"
+#include "multicast/state/conduct.h"
 
 namespace tallyrun::multicast {
 
 class RelayAudit {
  public:
-  explicit RelayAudit(Context& context) : context_{context} {}
+  RelayAudit(const Context& context, Conduct& conduct) : context_{context}, conduct_{conduct} {}
 
   // In stream order.
   void on_assigned(MemberId relay, Range range, Instant now);
@@ -30,7 +30,6 @@ class RelayAudit {
     bool failed = false;
     bool handed_back = false;
   };
-  // The last ten or so assignments.
   struct Record {
     double assigned = 0, failed = 0;
     void add(bool has_failed);
@@ -48,7 +47,8 @@ class RelayAudit {
 
   void shun(MemberId relay, Duration span, Instant now);
 
-  Context& context_;
+  const Context& context_;
+  Conduct& conduct_;
   std::deque<Assignment> recent_;
   std::deque<MemberId> shunned_;
   Duration starved_for_{};

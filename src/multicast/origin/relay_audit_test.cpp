@@ -34,7 +34,7 @@ class Audit : public testing::Test {
 
   Instant now = kStart;
   TestContext context{6, kAnn};
-  RelayAudit audit{context};
+  RelayAudit audit{context, context.conduct};
 };
 
 TEST_F(Audit, ShunsTheRelayWhoseChunksSeveralReceiversAskFor) {

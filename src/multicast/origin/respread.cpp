@@ -6,6 +6,8 @@ namespace {
 // Less than this is fetched quickly enough.
 constexpr std::uint64_t kTailBytesMin = 512 << 10;
 constexpr std::size_t kReadBytesMax = 256 << 10;
+constexpr std::size_t kDatagramsOfBulk = 4;  // a smaller request is for an ordinary loss
+constexpr std::size_t kPeersMin = 3;         // among fewer, relays save nothing
 
 }  // namespace
 
@@ -17,9 +19,9 @@ void Respread::on_held(Offset end, Instant now) {
 }
 
 bool Respread::on_request(MemberId from, Range range, Offset own_end, Instant now) {
-  const bool is_bulk = range.size() >= 4 * context_.settings.datagram_bytes;
-  // Relays save nothing among three members, and send nothing to one that is muted.
-  const bool relays_help = context_.neighbours.size() >= 3 && !context_.peer(from).report.muted;
+  const bool is_bulk = range.size() >= kDatagramsOfBulk * context_.settings.datagram_bytes;
+  // Relays send nothing to a member that is muted.
+  const bool relays_help = context_.neighbours.size() >= kPeersMin && !context_.peer(from).report.muted;
   if (!relays_help || range.begin < held_end_) return false;
   const Range tail{std::max(range.begin, respread_end_), own_end};
   const bool stuck = now - held_grew_ > context_.timing.liveness();
@@ -36,15 +38,14 @@ bool Respread::on_request(MemberId from, Range range, Offset own_end, Instant no
   return !range.within(round_).within({sent_end, round_.end}).empty();
 }
 
-void Respread::poll() {
+std::optional<Read> Respread::poll() {
   const std::size_t bytes = std::clamp<std::size_t>(context_.memory_for_sending() / 2, 1, kReadBytesMax);
   if (!running() && dispatcher_.bytes_waiting() == 0) round_ = {};
   if (!running() || reading_ || dispatcher_.bytes_waiting() > bytes / 2 ||
-      dispatcher_.memory() > context_.memory_for_sending() - bytes) {
-    return;
-  }
+      dispatcher_.memory() > context_.memory_for_sending() - bytes)
+    return std::nullopt;
   reading_ = left_.begin;
-  context_.actions.reads.push_back({kReadId, context_.self(), left_.within({0, left_.begin + bytes})});
+  return Read{kReadId, context_.self(), left_.within({0, left_.begin + bytes})};
 }
 
 void Respread::on_read(Slice bytes) {

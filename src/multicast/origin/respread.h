@@ -11,14 +11,15 @@ class Respread {
   // No read of the repair server's has this id.
   static constexpr std::uint64_t kReadId = UINT64_MAX;
 
-  Respread(Context& context, Dispatcher& dispatcher) : context_{context}, dispatcher_{dispatcher} {}
+  Respread(const Context& context, Dispatcher& dispatcher) : context_{context}, dispatcher_{dispatcher} {}
 
   // A member has verified our stream up to `end`.
   void on_held(Offset end, Instant now);
   // For a range of our stream, which is on its way up to `own_end`. True if the asker had better wait.
   bool on_request(MemberId from, Range range, Offset own_end, Instant now);
   void on_read(Slice bytes);
-  void poll();
+  // The next part to read from our log, if the dispatcher is ready for it.
+  [[nodiscard]] std::optional<Read> poll();
   // Our stream has been cut back or moved on.
   void cancel() { left_ = round_ = {}; }
 
@@ -28,7 +29,7 @@ class Respread {
   std::uint64_t bytes_left() const { return left_.size(); }
 
  private:
-  Context& context_;
+  const Context& context_;
   Dispatcher& dispatcher_;
   Offset held_end_ = 0;  // by whoever has the most
   Instant held_grew_ = kLongAgo;

@@ -18,8 +18,9 @@ class Respreading : public testing::Test {
 
   TestContext context{4, kAnn};
   Plan plan;
-  Relay relay{context};
-  Dispatcher dispatcher{context, plan, relay};
+  Relay relay{context, context.outbox, context.random};
+  RelayPlan relays;
+  Dispatcher dispatcher{context, plan, relays, relay, context.outbox, context.conduct, context.random};
   Respread respread{context, dispatcher};
 };
 
@@ -28,9 +29,7 @@ TEST_F(Respreading, BeginsWhenASecondMemberAsksForATailThatNobodyHolds) {
   EXPECT_FALSE(ask(kBob));
   ASSERT_TRUE(ask(kCarol));
 
-  respread.poll();
-  ASSERT_EQ(context.actions.reads.size(), 1U);
-  const Range read = context.actions.reads[0].range;
+  const Range read = respread.poll().value().range;
   respread.on_read(Slice::adopt(Bytes(read.size())));
   EXPECT_EQ(read.begin, 0U);
   EXPECT_EQ(dispatcher.bytes_waiting(), read.size());
@@ -45,7 +44,7 @@ TEST_F(Respreading, LeavesToRepairWhatAMemberHolds) {
 TEST_F(Respreading, EndsOnAFailedReadAndIsNotRepeated) {
   ask(kBob);
   ASSERT_TRUE(ask(kCarol));
-  respread.poll();
+  ASSERT_TRUE(respread.poll());
   respread.on_read({});
 
   EXPECT_FALSE(ask(kBob));

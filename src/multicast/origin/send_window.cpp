@@ -3,8 +3,8 @@
 namespace tallyrun::multicast {
 namespace {
 
-// A relay that keeps talking but never finishes is left to the receivers' repair.
-constexpr int kRoundTripsToForget = 12;
+// The answer time rises at once, and falls with the gain that TCP uses for its round trip.
+constexpr int kAnswerTimeGain = 8;
 
 }  // namespace
 
@@ -30,15 +30,15 @@ void SendWindow::close(Range sequences, Returned* returned) {
 Duration SendWindow::answer_time(const Peer& relay, const Timing& timing) const {
   const Duration round_trip = relay.path.round_trip();
   return std::clamp(answer_time_ - timing.receipt_interval(), round_trip,
-                    round_trip + 2 * timing.round_trip_max);
+                    round_trip + timing.receipt_delay_max());
 }
 
 void SendWindow::on_receipt(const RelayReceipt& receipt, const Timing& timing, Returned& returned,
                             Instant now) {
   if (receipt.seen_end > next_) return;  // meant for an earlier run
   if (timed_ && receipt.seen_end > timed_->first) {
-    const Duration waited = std::min(now - timed_->second, 3 * timing.round_trip_max);
-    answer_time_ = std::max(waited, answer_time_ - (answer_time_ - waited) / 8);
+    const Duration waited = std::min(now - timed_->second, timing.receipt_wait_max());
+    answer_time_ = std::max(waited, answer_time_ - (answer_time_ - waited) / kAnswerTimeGain);
     timed_.reset();
   }
   answered_ = now;
@@ -89,8 +89,8 @@ Instant SendWindow::silence_due(const Peer& relay, const Timing& timing) const {
 
 Instant SendWindow::check_due(const Peer& relay, const Timing& timing) const {
   if (open_.empty()) return kNever;
-  return std::min({unseen_due(relay, timing), silence_due(relay, timing),
-                   open_.front().at + kRoundTripsToForget * timing.round_trip_max});
+  return std::min(
+      {unseen_due(relay, timing), silence_due(relay, timing), open_.front().at + timing.relay_deadline()});
 }
 
 // From the bare round trip: the answer time stays long for a while after any hiccup.
@@ -124,7 +124,7 @@ bool SendWindow::check(const Peer& relay, const Timing& timing, Returned& return
     seen_end_ = next_;
     suspected_ = now;
   }
-  while (!open_.empty() && now >= open_.front().at + kRoundTripsToForget * timing.round_trip_max) {
+  while (!open_.empty() && now >= open_.front().at + timing.relay_deadline()) {
     close({0, first_open() + 1}, nullptr);
   }
   return false;

@@ -9,14 +9,15 @@ namespace tallyrun::multicast {
 
 // `buffer`: what the uplink's is known to hold. A queue on top of the slack must still show in it.
 inline void allow_for_lateness(Timing& timing, Duration buffer, Rate downlink) {
-  constexpr double kTurnBytesMax = 256 << 10;
+  constexpr double kTurnBytesMax = 256 << 10;  // so that a turn's datagrams fit the socket and the cache
+  constexpr int kTurnsPerLateness = 3;
   const Duration lateness = timing.lateness.value();
   const Duration room = std::max<Duration>(buffer - timing.link_queue_tolerated(), 0s);
-  timing.uplink_slack = std::min({lateness / 2, timing.round_trip_max / 25, room});
+  timing.uplink_slack = std::min({lateness / 2, timing.uplink_slack_max(), room});
 
-  const Duration longest = std::min({timing.round_trip_max / 75, 2 * Timing::kTurnMin + timing.uplink_slack,
-                                     downlink.time_for(kTurnBytesMax)});
-  timing.turn = std::max(Timing::kTurnMin, std::min(lateness / 3, longest));
+  const Duration longest = std::min(
+      {timing.turn_max(), 2 * Timing::kTurnMin + timing.uplink_slack, downlink.time_for(kTurnBytesMax)});
+  timing.turn = std::max(Timing::kTurnMin, std::min(lateness / kTurnsPerLateness, longest));
 }
 
 }  // namespace tallyrun::multicast

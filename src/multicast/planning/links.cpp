@@ -1,24 +1,36 @@
 #include "multicast/planning/links.h"
 
-#include "multicast/planning/leeway.h"
-
 namespace tallyrun::multicast {
 namespace {
 
-constexpr std::size_t kProbePeers = 3;
+constexpr std::size_t kProbePeers = 3;  // the fewest among which a majority can outvote one bad path
 constexpr std::size_t kProbePacketBytes = 72;
 constexpr double kProbeRoundBytes = 2 * kProbePeers * kProbePacketBytes;
+constexpr double kTrafficPerProbe = 150;  // so probes cost under a hundredth of the traffic that they watch
+constexpr double kUseWithRoom = 0.85;     // of a downlink that has no queue of its own
+// The estimate climbs only while this part of it is used. Origins fill a downlink less exactly than we our
+// uplink.
+constexpr double kUplinkUseToClimb = 0.8, kDownlinkUseToClimb = 0.65;
+constexpr double kCautiousPart = 0.65;   // of the first, rough reading of an uplink that has collapsed
+constexpr double kOutputDivisorMax = 4;  // control and repairs never take all of the uplink out of the plan
+// From this loss on, relays announce what they have sent, so that receivers ask at once for what they lack.
+constexpr double kLossNoticeable = 2e-5;
+// A chunk and its announcement are both lost with the square of the loss. Above this chance for any member
+// and datagram, about one block in a thousand would be late, and so relays announce twice.
+constexpr double kDoubleLossNoticeable = 5e-5;
 
 }  // namespace
 
-Links::Links(Context& context, Instant now)
+Links::Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant now)
     : context_{context},
+      outbox_{outbox},
+      conduct_{conduct},
       uplink_{context.settings.uplink_hint},
       downlink_{context.settings.downlink_hint},
       probe_due_{now} {}
 
 std::uint64_t Links::bytes_sent() const {
-  const Counters& sent = context_.counters;
+  const Counters& sent = outbox_.counters;
   return sent.control_bytes_sent + sent.first_hop_bytes_sent + sent.fan_out_bytes_sent +
          sent.repair_bytes_sent;
 }
@@ -27,42 +39,41 @@ std::uint64_t Links::bytes_sent() const {
 measure::Capacity::Tuning Links::uplink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
           .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
-          .use_to_climb = 0.8,
+          .use_to_climb = kUplinkUseToClimb,
           .bytes_include_lost = true};
 }
 
 // The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
 measure::Capacity::Tuning Links::downlink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
-          .reaction = context_.timing.heartbeat + context_.timing.round_trip_max,
-          .use_to_climb = 0.65,
+          .reaction = context_.timing.news_delay(),
+          .use_to_climb = kDownlinkUseToClimb,
           .bytes_include_lost = false};
 }
 
-void Links::on_datagram(const Arrival& arrival) {
+void Links::on_datagram(Measured& peer, const Arrival& arrival) {
   const std::size_t bytes = arrival.datagram.size() + context_.settings.datagram_overhead;
-  Peer& peer = context_.peer(arrival.from);
   // What went missing during a silence was lost to a cut, not to a full link.
-  const bool after_cut = arrival.missed > 2 && arrival.at - peer.heard > context_.timing.round_trip_max / 2;
+  const bool after_cut = arrival.missed > 2 && arrival.at - peer.heard > context_.timing.cut_silence();
   const int missed = after_cut ? 0 : arrival.missed;
   peer.heard = std::max(peer.heard, arrival.at);
   if (arrival.missed > 0) peer.missed = peer.heard;
   peer.path.on_datagram(missed);
   downlink_gauge_.on_datagram(arrival.from, bytes, missed);
-  context_.counters.bytes_received += bytes;
+  outbox_.counters.bytes_received += bytes;
   ++datagrams_received_;
   datagrams_lost_ += missed;
 }
 
-void Links::on_probe(Peer& from, const Probe& probe, Instant arrived, Instant now) {
+void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instant arrived, Instant now) {
   const Timing& timing = context_.timing;
-  const measure::Path::News news = from.path.on_probe(probe, arrived);
-  if (probe.wants_echo && context_.grants_favour(from, kProbePacketBytes, now))
-    context_.send(from.id, from.path.probe(false, now));
+  const measure::Path::News news = sender.path.on_probe(probe, arrived);
+  if (probe.wants_echo && conduct_.allows_control(from, kProbePacketBytes, now))
+    outbox_.send(from, sender.path.probe(false, now));
 
-  const auto sample = downlink_gauge_.on_probe(from.id, news.queue_inbound, arrived, timing.probe_interval(),
+  const auto sample = downlink_gauge_.on_probe(from, news.queue_inbound, arrived, timing.probe_interval(),
                                                context_.neighbours.size());
-  if (sample) context_.downlink_queue = sample->queue;
+  if (sample) downlink_queue_ = sample->queue;
   if (now < blind_until_) return;
   if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
 
@@ -71,9 +82,8 @@ void Links::on_probe(Peer& from, const Probe& probe, Instant arrived, Instant no
   result.queue -= std::min(result.queue, send_delays_.of(result.sent));
   uplink_gauge_.on_result(result);
   const bool edges_fine =
-      now - uplink_.congested_at() > timing.round_trip_max && !from.report.downlink_congested;
-  from.core.on_result(result, edges_fine, loss_ambient_,
-                      3 * timing.link_queue_tolerated() + timing.uplink_slack);
+      now - uplink_.congested_at() > timing.round_trip_max && !context_.peer(from).report.downlink_congested;
+  sender.core.on_result(result, edges_fine, loss_ambient_, timing.path_queue_tolerated());
 }
 
 void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
@@ -81,19 +91,19 @@ void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
   wait_least_ = std::min(wait_least_.value_or(waited), waited);
 }
 
-void Links::on_woken(Instant now) { blind_until_ = now + 2 * context_.timing.round_trip_max; }
+void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
 
 void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
-  while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.round_trip_max / 2, now)) {
+  while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
     uplink_buffer_.on_sample(sample->queue, uplink_.overflowed_at());
-    // So much of a queue is of our own making, and says nothing of the link.
+    // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated())
       uplink_clear_until_ = uplink_gauge_.sampled_until();
     if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
   }
-  if (now >= probe_due_) probe(now);
+  if (now >= probe_due_) send_probes(now);
 }
 
 // The nearest peers answer soonest. But if all their downlinks are full, their queues would pass for
@@ -106,7 +116,8 @@ void Links::choose_probe_peers() {
   if (neighbours.empty()) neighbours = context_.neighbours;
   const auto has_room = [&](MemberId id) {
     const Report& report = context_.peer(id).report;
-    return !report.downlink_congested && !report.catching_up && report.downlink_used < report.downlink * 0.85;
+    return !report.downlink_congested && !report.catching_up &&
+           report.downlink_used < report.downlink * kUseWithRoom;
   };
   const auto nearest_end =
       neighbours.begin() + static_cast<std::ptrdiff_t>(std::min(kProbePeers, neighbours.size()));
@@ -115,20 +126,19 @@ void Links::choose_probe_peers() {
   if (roomy >= nearest_end && roomy != neighbours.end()) probe_peers_.back() = *roomy;
 }
 
-void Links::probe(Instant now) {
+void Links::send_probes(Instant now) {
   probe_peer_round_trip_ = {};
   for (const MemberId id : probe_peers_) {
     const Peer& probe_peer = context_.peer(id);
-    context_.send(id, probe_peer.path.probe(true, now));
+    outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
   uplink_gauge_.on_probed(probe_peers_.size(), bytes_sent(), now);
 
-  // Probes cost under a hundredth of the traffic that they watch over.
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
-  probe_interval_ = std::clamp((watched / 150).time_for(kProbeRoundBytes), context_.timing.probe_interval(),
-                               context_.timing.heartbeat);
+  probe_interval_ = std::clamp((watched / kTrafficPerProbe).time_for(kProbeRoundBytes),
+                               context_.timing.probe_interval(), context_.timing.heartbeat);
   probe_due_ = now + probe_interval_;
 }
 
@@ -140,10 +150,11 @@ void Links::judge_host(Instant now) {
                         context_.timing.round_trip_max, now);
 }
 
-// The first reading of a collapse is rough, and what we send next must get through: it is the news of it.
+// Just after an overflow we send less than the estimate, since the receipts that tell origins of it must get
+// through.
 Rate Links::sending_rate(Instant now) const {
   const bool unsure = now - uplink_.last_collapse().overflowed < 2 * uplink_tuning().reaction;
-  return uplink_.rate() * (unsure ? 0.65 : 1);
+  return uplink_.rate() * (unsure ? kCautiousPart : 1);
 }
 
 Rate Links::intake() const {
@@ -152,7 +163,7 @@ Rate Links::intake() const {
 }
 
 void Links::meter_traffic(Instant now) {
-  const Counters& counters = context_.counters;
+  const Counters& counters = outbox_.counters;
   const auto since = [&](std::uint64_t Counters::*counter) {
     return static_cast<double>(counters.*counter - counted_.*counter);
   };
@@ -172,28 +183,27 @@ void Links::meter_loss(Instant now) {
   const std::int64_t lost = std::max<std::int64_t>(0, datagrams_lost_);
   datagrams_lost_ = 0;
   lost_.add_since_last(static_cast<double>(lost), now);
-  context_.counters.datagrams_lost += lost;
+  outbox_.counters.datagrams_lost += lost;
   loss_ambient_ = lost_.rate(now) / (datagrams_.rate(now) + lost_.rate(now) + Rate{1});
 }
 
-void Links::describe(Report& report, Instant now) {
+void Links::take_figures(Instant now) {
   meter_traffic(now);
   meter_loss(now);
   judge_host(now);
-  allow_for_lateness(context_.timing, uplink_buffer_.known(), downlink_.steady());
   choose_probe_peers();
 
-  report.uplink = uplink_.steady();
-  report.downlink = downlink_.steady();
-  report.uplink_used = sent_.rate(now);
-  report.downlink_used = received_.rate(now);
-  report.output = std::max(report.uplink - reserved_.rate(now), report.uplink / 4) * context_.efficiency();
-  report.intake = intake();
-  report.sees_loss = loss_ambient_ > 2e-5;
-  // From here on, a block of twenty datagrams loses one and the word of it, somewhere, once in a thousand.
-  report.sees_heavy_loss =
-      loss_ambient_ * loss_ambient_ * static_cast<double>(context_.group.members.size()) > 5e-5;
-  report.downlink_congested = now - downlink_.congested_at() < 2 * context_.timing.round_trip_max;
+  const Rate uplink = uplink_.steady();
+  const auto members = static_cast<double>(context_.group.members.size());
+  figures_ = {
+      .uplink = uplink,
+      .uplink_used = sent_.rate(now),
+      .downlink = downlink_.steady(),
+      .downlink_used = received_.rate(now),
+      .output = std::max(uplink - reserved_.rate(now), uplink / kOutputDivisorMax) * context_.efficiency(),
+      .sees_loss = loss_ambient_ > kLossNoticeable,
+      .sees_heavy_loss = loss_ambient_ * loss_ambient_ * members > kDoubleLossNoticeable,
+      .downlink_congested = now - downlink_.congested_at() < context_.timing.aftermath()};
 }
 
 }  // namespace tallyrun::multicast

@@ -8,16 +8,25 @@
 #include "measure/meter.h"
 #include "measure/send_delays.h"
 #include "measure/uplink_gauge.h"
-#include "multicast/state/context.h"
+#include "multicast/state/conduct.h"
+#include "multicast/state/outbox.h"
 
 namespace tallyrun::multicast {
 
+// See Report for what each means.
+struct LinkReport {
+  Rate uplink, uplink_used, downlink, downlink_used, output;
+  bool sees_loss = false, sees_heavy_loss = false, downlink_congested = false;
+};
+
 class Links {
  public:
-  Links(Context& context, Instant now);
+  Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant now);
 
-  void on_datagram(const Arrival& arrival);
-  void on_probe(Peer& from, const Probe& probe, Instant arrived, Instant now);
+  void on_datagram(Measured& sender, const Arrival& arrival);
+  // Its clock and its counts start afresh.
+  static void on_restart(Measured& peer) { peer = {peer.heard, peer.missed}; }
+  void on_probe(Measured& sender, MemberId from, const Probe& probe, Instant arrived, Instant now);
   // `waited`: from a block's last byte until it was verified and stored.
   void on_accepted(std::size_t bytes, Duration waited, Instant now);
   void on_sent(Instant began, Instant now) { send_delays_.on_sent(began, now); }
@@ -34,8 +43,11 @@ class Links {
   Instant uplink_clear_until() const { return uplink_clear_until_; }
   // Stream bytes that this node can take in.
   Rate intake() const;
-  // Fills in what the report says of the links.
-  void describe(Report& report, Instant now);
+  Duration downlink_queue() const { return downlink_queue_; }
+  Duration uplink_buffer() const { return uplink_buffer_.known(); }
+  // Once a heartbeat: renews the figures.
+  void take_figures(Instant now);
+  const LinkReport& figures() const { return figures_; }
 
  private:
   measure::Capacity::Tuning uplink_tuning() const;
@@ -44,10 +56,12 @@ class Links {
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
   void choose_probe_peers();
-  void probe(Instant now);
+  void send_probes(Instant now);
   void judge_host(Instant now);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Conduct& conduct_;
   measure::Capacity uplink_, downlink_;
   measure::BufferDepth uplink_buffer_;
   measure::UplinkGauge uplink_gauge_;
@@ -60,7 +74,10 @@ class Links {
   Instant uplink_clear_until_ = kLongAgo;
   Instant blind_until_ = kLongAgo;
 
+  LinkReport figures_;
+  Duration downlink_queue_{};
   Counters counted_;
+  // The rarer an event, the longer it is averaged. What repairs take of the uplink must show soon.
   measure::Meter sent_{1s}, received_{1s}, reserved_{500ms}, datagrams_{5s}, lost_{5s};
   measure::Meter overhead_received_{2s};
   Rate overhead_in_;  // control, and the headers of datagrams that are not full

@@ -16,15 +16,15 @@ class ProbePeers : public testing::Test {
     }
   }
   std::vector<std::size_t> probed() {
-    links.describe(context.report, kStart);
+    links.take_figures(kStart);
     links.poll(kStart);
     std::vector<std::size_t> members;
-    for (const auto& [id, train] : context.outbox) members.push_back(index_of(id));
+    for (const auto& [id, train] : context.outbox.control) members.push_back(index_of(id));
     return members;
   }
 
   TestContext context{7, kAnn};
-  Links links{context, kStart};
+  Links links{context, context.outbox, context.conduct, kStart};
 };
 
 TEST_F(ProbePeers, AreTheNearestThatLieBeyondOurOwnSite) {

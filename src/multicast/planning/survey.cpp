@@ -6,23 +6,21 @@ namespace tallyrun::multicast {
 namespace {
 
 // Among peers that are about as near, each node prefers different ones, so that none gets all the asking.
-void find_neighbours(Context& context, Instant now) {
+void find_neighbours(const Context& context, Survey& survey, Instant now) {
   std::vector<std::pair<Duration, MemberId>> ranked;
   for (const Peer& peer : context.peers) {
     if (!context.is_direct(peer, now)) continue;
-    Random taste{index_of(context.self()) << 16 | index_of(peer.id)};
-    ranked.emplace_back(peer.path.round_trip() + taste.up_to(context.timing.round_trip_max / 50), peer.id);
+    ranked.emplace_back(
+        peer.path.round_trip() + tie_break(context.self(), peer.id, context.timing.equally_near()), peer.id);
   }
   std::sort(ranked.begin(), ranked.end());
-  context.neighbours.clear();
-  context.report.round_trip_farthest = {};
   for (const auto& [rank, id] : ranked) {
-    context.neighbours.push_back(id);
+    survey.neighbours.push_back(id);
     // One slow echo would stretch every member's timers for a minute.
     const measure::Path& path = context.peer(id).path;
     const Duration believed =
         path.settled() ? path.round_trip() : std::min(path.round_trip(), context.timing.round_trip_max);
-    context.report.round_trip_farthest = std::max(context.report.round_trip_farthest, believed);
+    survey.round_trip_farthest = std::max(survey.round_trip_farthest, believed);
   }
 }
 
@@ -40,19 +38,25 @@ Duration longest_credible(const Context& context, Instant now, Figure figure, Pl
 }
 
 // A hub should reach everyone, and any other member the hubs.
-bool reaches_few(const Context& context, Instant now) {
+bool reaches_few(const Context& context, const std::vector<MemberId>& neighbours, Instant now) {
   const auto expected = std::count_if(context.peers.begin(), context.peers.end(), [&](const Peer& peer) {
-    return (context.report.terms || peer.report.terms) && context.is_live(peer, now);
+    return (context.report.is_hub() || peer.report.is_hub()) && context.is_live(peer, now);
   });
-  return !context.neighbours.empty() && 2 * std::ssize(context.neighbours) <= expected;
+  return !neighbours.empty() && 2 * std::ssize(neighbours) <= expected;
 }
 
 }  // namespace
 
-void survey_network(Context& context, Instant now) {
-  find_neighbours(context, now);
-  context.reaches_few = reaches_few(context, now);
-  const Duration own = context.report.round_trip_farthest;
+Duration tie_break(MemberId one, MemberId other, Duration most) {
+  constexpr int kMemberBits = 16;
+  return Random{index_of(one) << kMemberBits | index_of(other)}.up_to(most);
+}
+
+Survey survey_network(const Context& context, Instant now) {
+  Survey survey;
+  find_neighbours(context, survey, now);
+  survey.reaches_few = reaches_few(context, survey.neighbours, now);
+  const Duration own = survey.round_trip_farthest;
   // Two members are seldom farther apart than by way of this node.
   const Duration largest =
       std::max(own, longest_credible(
@@ -60,24 +64,24 @@ void survey_network(Context& context, Instant now) {
                         [&](Duration sure) { return std::max(sure, 2 * own); }));
   Rate link_smallest = std::min(context.report.uplink, context.report.downlink);
   for (const Peer& peer : context.peers) {
-    if (!context.is_live(peer, now)) continue;
-
-    link_smallest = std::min({link_smallest, peer.report.uplink, peer.report.downlink});
+    if (context.is_live(peer, now))
+      link_smallest = std::min({link_smallest, peer.report.uplink, peer.report.downlink});
   }
   // Far members are the last to answer, so the largest round trip rises at once and sinks slowly.
-  Timing& timing = context.timing;
-  timing.round_trip_max = std::clamp(std::max(largest, scaled(timing.round_trip_max, 0.9)),
+  constexpr double kSinking = 0.9;
+  survey.round_trip_max = std::clamp(std::max(largest, scaled(context.timing.round_trip_max, kSinking)),
                                      Timing::kRoundTripMin, Timing::kRoundTripMax);
-  timing.heartbeat = heartbeat_period(context.group.members.size(), link_smallest);
+  survey.heartbeat = heartbeat_period(context.group.members.size(), link_smallest);
+  return survey;
 }
 
 Duration chunk_patience(const Context& context, Instant now) {
   const auto wait_at = [&](const Peer& relay) {
-    return relay.relay_queue + (relay.report.terms ? context.timing.grace(relay.report.lateness) : 0s);
+    return relay.relay_queue + (relay.report.is_hub() ? context.timing.grace(relay.report.lateness) : 0s);
   };
   const Duration queue_longest = longest_credible(
-      context, now, wait_at, [&](Duration sure) { return sure + 2 * context.timing.round_trip_max; });
-  return context.timing.round_trip_max + std::min(queue_longest, 8 * context.timing.round_trip_max);
+      context, now, wait_at, [&](Duration sure) { return sure + context.timing.queue_spread(); });
+  return context.timing.round_trip_max + std::min(queue_longest, context.timing.relay_queue_max());
 }
 
 }  // namespace tallyrun::multicast

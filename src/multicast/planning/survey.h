@@ -5,8 +5,16 @@
 
 namespace tallyrun::multicast {
 
-// Renews the context's neighbours and timing, and the round trip in its report.
-void survey_network(Context& context, Instant now);
+// See Context, Timing and Report for what each means.
+struct Survey {
+  std::vector<MemberId> neighbours;
+  bool reaches_few = false;
+  Duration round_trip_farthest{}, round_trip_max{}, heartbeat{};
+};
+Survey survey_network(const Context& context, Instant now);
+
+// A random duration that is always the same for these two members, to choose among equals.
+Duration tie_break(MemberId one, MemberId other, Duration most);
 
 // How much later than its successors a chunk may come in the normal way.
 Duration chunk_patience(const Context& context, Instant now);

@@ -12,11 +12,10 @@ class Setbacks : public testing::Test {
  protected:
   Setbacks() {
     for (std::size_t peer = 1; peer < 6; ++peer) context.meet(member_at(peer), now);
-    context.relays_for_others = true;
     plan();
   }
 
-  void plan() { relay.on_plan(Rate{50'000}, true, now); }
+  void plan() { relay.on_plan(Rate{50'000}, true, true, now); }
   void hand(SequenceNumber sequence, bool late = false) {
     relay.on_first_hop({Leg::kFirstHop, kBob, sequence * kChunkBytes, bytes, sequence}, now, now, late);
   }
@@ -38,7 +37,7 @@ class Setbacks : public testing::Test {
 
   Instant now = kStart;
   TestContext context{6, kAnn};
-  Relay relay{context};
+  Relay relay{context, context.outbox, context.random};
   const Bytes bytes = Bytes(kChunkBytes);
   std::vector<Slice> trains;
 };

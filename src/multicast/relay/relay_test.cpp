@@ -10,8 +10,8 @@ std::vector<MemberId> receivers(bool meets_everyone) {
   TestContext context{3, kAnn};
   context.meet(kBob, kStart);
   context.peers[2].reported = kStart;
-  Relay relay{context};
-  relay.on_plan(TestNode::kLink, meets_everyone, kStart);
+  Relay relay{context, context.outbox, context.random};
+  relay.on_plan(TestNode::kLink, meets_everyone, false, kStart);
   relay.add_own(0, Slice::adopt(Bytes(100)), kStart);
   std::vector<MemberId> receivers;
   while (const std::optional<Train> train = relay.next_train(kStart)) receivers.push_back(train->to);
@@ -20,7 +20,7 @@ std::vector<MemberId> receivers(bool meets_everyone) {
 
 TEST(Relay, TakesNothingFromOthersUnlessItIsAHub) {
   TestContext context{3, kAnn};
-  Relay relay{context};
+  Relay relay{context, context.outbox, context.random};
   const Bytes bytes(100);
   relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 0}, kStart, kStart);
   EXPECT_FALSE(relay.has_train());
@@ -29,7 +29,7 @@ TEST(Relay, TakesNothingFromOthersUnlessItIsAHub) {
   EXPECT_EQ(receipt.missing.size(), 1);
   EXPECT_GT(receipt.queue, context.timing.relay_queue_target());
 
-  context.relays_for_others = true;
+  relay.on_plan(TestNode::kLink, true, /*for_others=*/true, kStart);
   relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 1}, kStart, kStart);
   EXPECT_TRUE(relay.has_train());
 }

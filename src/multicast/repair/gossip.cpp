@@ -7,7 +7,7 @@ void Gossip::ask() {
   if (neighbours.empty()) return;
   const std::size_t among =
       ++turn_ % 2 == 0 ? std::min<std::size_t>(neighbours.size(), 4) : neighbours.size();
-  context_.send(neighbours[context_.random.below(among)], HoldingsQuery{});
+  outbox_.send(neighbours[random_.below(among)], HoldingsQuery{});
 }
 
 void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
@@ -23,7 +23,7 @@ void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
       holdings.ends.push_back(
           member_at(i) == context_.self() ? own_end : reassembler_.stream(member_at(i)).inflow.accepted());
     }
-    context_.send(from, holdings);
+    outbox_.send(from, holdings);
   }
 }
 

@@ -8,7 +8,8 @@ namespace tallyrun::multicast {
 
 class Gossip {
  public:
-  Gossip(Context& context, Reassembler& reassembler) : context_{context}, reassembler_{reassembler} {}
+  Gossip(const Context& context, Reassembler& reassembler, Outbox& outbox, Random& random)
+      : context_{context}, outbox_{outbox}, random_{random}, reassembler_{reassembler} {}
 
   void ask();
   // `own_end`: how far our own stream is on its way.
@@ -16,7 +17,9 @@ class Gossip {
   void on_holdings(MemberId from, const Holdings& holdings, Instant now);
 
  private:
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
   Reassembler& reassembler_;
   std::size_t turn_ = 0;
   std::map<MemberId, Instant> answered_;

@@ -32,13 +32,13 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
       return suppliers.sole;
     const std::optional<MemberId> likely = origin ? origin : claimant;
     suppliers.sole_useful_at = now;
-    return suppliers.sole = likely && context_.random.chance(0.6) ? likely : anyone();
+    return suppliers.sole = likely && random_.chance(0.6) ? likely : anyone();
   }
   // Now and then somebody else, who may have it by now.
   const bool scarce = now - suppliers.lacked_at < context_.timing.liveness();
   const std::optional<MemberId> supplier = if_direct(suppliers.latest);
   if (scarce && supplier && gap.attempts < 2 && supplier != gap.asked &&
-      (gap.attempts > 0 || context_.random.chance(0.85)))
+      (gap.attempts > 0 || random_.chance(0.85)))
     return supplier;
   // Two neighbours, then those who must have it. Chance again, in case they are wrong.
   switch (gap.attempts % 5) {
@@ -72,7 +72,7 @@ std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Insta
 
 std::optional<MemberId> Holders::anyone() {
   if (context_.neighbours.empty()) return std::nullopt;
-  return context_.neighbours[context_.random.below(context_.neighbours.size())];
+  return context_.neighbours[random_.below(context_.neighbours.size())];
 }
 
 // With few holders to choose from, each is asked for more than its share. It says so if it is busy.

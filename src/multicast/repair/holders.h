@@ -3,6 +3,7 @@
 // as the near ones fill.
 #pragma once
 
+#include "base/random.h"
 #include "multicast/assembly/gaps.h"
 #include "multicast/assembly/suppliers.h"
 #include "multicast/state/context.h"
@@ -20,7 +21,7 @@ class Holders {
     bool verified_only = false;
   };
 
-  explicit Holders(Context& context) : context_{context} {}
+  Holders(const Context& context, Random& random) : context_{context}, random_{random} {}
   void on_group() {
     busy_until_.resize(context_.peers.size(), kLongAgo);
     answered_until_.resize(context_.peers.size(), kLongAgo);
@@ -46,7 +47,8 @@ class Holders {
   std::optional<MemberId> anyone();
   bool is_distrusted(MemberId holder, const Need& need, Instant now) const;
 
-  Context& context_;
+  const Context& context_;
+  Random& random_;
   std::vector<Instant> busy_until_;
   std::vector<Instant> answered_until_;  // when we sent the newest request that it has come to
 };

@@ -30,7 +30,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
       return true;
     });
     if (!job.gaps.empty()) return false;
-    context_.actions.refetched.push_back({job.origin, job.range.begin, Slice::adopt(std::move(job.bytes))});
+    outbox_.actions.refetched.push_back({job.origin, job.range.begin, Slice::adopt(std::move(job.bytes))});
     return true;
   });
 }

@@ -5,7 +5,7 @@
 
 #include "multicast/assembly/gaps.h"
 #include "multicast/repair/holders.h"
-#include "multicast/state/context.h"
+#include "multicast/state/outbox.h"
 
 namespace tallyrun::multicast {
 
@@ -21,7 +21,7 @@ class Refetcher {
     std::uint64_t bytes_fetched = 0;
   };
 
-  explicit Refetcher(Context& context) : context_{context} {}
+  Refetcher(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
 
   void add(MemberId origin, Range range);
   void cancel(MemberId origin, Range range);
@@ -34,7 +34,8 @@ class Refetcher {
   std::size_t memory() const;
 
  private:
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   std::list<Job> running_, waiting_;
 };
 

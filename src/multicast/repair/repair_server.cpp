@@ -33,7 +33,7 @@ bool RepairServer::admits_request(MemberId from, Instant now) {
   constexpr double kRefusalBytes = 16;
   const Rate allowed = std::max(context_.report.uplink / 20, Rate{1000});
   if (requests_.spend(from, context_.group.members.size(), kRefusalBytes, allowed, 1s, now)) return true;
-  context_.peer(from).misconduct.on_excess_request(now);
+  conduct_.of(from).on_excess_request(now);
   return false;
 }
 
@@ -41,18 +41,18 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   const MemberId origin = request.origin;
   if (request.range.empty()) return;
 
-  if (!reassembler_.has_stream(origin)) return context_.send(from, Lack{origin, request.range});
+  if (!reassembler_.has_stream(origin)) return outbox_.send(from, Lack{origin, request.range});
   int& refusals = clients_[from].refusals_in_a_row;
   if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= kRequestBytesMax) {
     refusals = std::max(0, refusals - 2);
     return serve(from, request, room);
   }
-  if (++refusals > kRefusalsTolerated) context_.peer(from).misconduct.on_excess_request(now);
-  context_.send(from, Lack{origin, request.range, /*busy=*/true});
+  if (++refusals > kRefusalsTolerated) conduct_.of(from).on_excess_request(now);
+  outbox_.send(from, Lack{origin, request.range, /*busy=*/true});
 }
 
 void RepairServer::put_off(MemberId from, const Request& request) {
-  context_.send(from, Lack{request.origin, request.range, /*busy=*/true});
+  outbox_.send(from, Lack{request.origin, request.range, /*busy=*/true});
 }
 
 // Every byte of the range is answered: from the store, unverified, or with a Lack.
@@ -60,26 +60,26 @@ void RepairServer::serve(MemberId client, const Request& request, std::size_t by
   const MemberId origin = request.origin;
   const Range range = request.range.within({0, request.range.begin + bytes_max});
   if (range != request.range)
-    context_.send(client, Lack{origin, {range.end, request.range.end}, /*busy=*/true});
+    outbox_.send(client, Lack{origin, {range.end, request.range.end}, /*busy=*/true});
 
   const Inflow& inflow = reassembler_.stream(origin).inflow;
   read(client, origin, range.within({0, inflow.accepted()}));
   Range rest = range.within({inflow.accepted(), range.end});
   if (!request.verified_only) {
     inflow.for_each_held(rest, [&](Offset offset, Slice bytes) {
-      if (offset > rest.begin) context_.send(client, Lack{origin, {rest.begin, offset}});
+      if (offset > rest.begin) outbox_.send(client, Lack{origin, {rest.begin, offset}});
       rest.begin = offset + bytes.size();
       answer(client, {Leg::kUnverifiedRepair, origin, {offset, std::move(bytes)}});
     });
   }
-  if (!rest.empty()) context_.send(client, Lack{origin, rest});
+  if (!rest.empty()) outbox_.send(client, Lack{origin, rest});
 }
 
 void RepairServer::read(MemberId client, MemberId origin, Range range) {
   if (range.empty()) return;
   account(client, static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
   readings_.emplace(next_read_, Reading{client, origin, range});
-  context_.actions.reads.push_back({next_read_++, origin, range});
+  outbox_.actions.reads.push_back({next_read_++, origin, range});
 }
 
 void RepairServer::on_read(std::uint64_t id, Slice bytes) {
@@ -87,7 +87,7 @@ void RepairServer::on_read(std::uint64_t id, Slice bytes) {
   if (found.empty()) return;
   const auto [client, origin, range] = found.mapped();
   account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
-  if (bytes.empty()) return context_.send(client, Lack{origin, range});
+  if (bytes.empty()) return outbox_.send(client, Lack{origin, range});
   TALLYRUN_CHECK(bytes.size() <= range.size());
   read(client, origin, {range.begin + bytes.size(), range.end});
   answer(client, {Leg::kRepair, origin, {range.begin, std::move(bytes)}});

@@ -10,8 +10,8 @@ namespace tallyrun::multicast {
 
 class RepairServer {
  public:
-  RepairServer(Context& context, const Reassembler& reassembler)
-      : context_{context}, reassembler_{reassembler} {}
+  RepairServer(const Context& context, const Reassembler& reassembler, Outbox& outbox, Conduct& conduct)
+      : context_{context}, outbox_{outbox}, conduct_{conduct}, reassembler_{reassembler} {}
 
   // To be asked before anything is done for a request.
   bool admits_request(MemberId from, Instant now);
@@ -50,7 +50,9 @@ class RepairServer {
   void answer(MemberId to, Answer answer);
   void account(MemberId client, std::ptrdiff_t bytes);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Conduct& conduct_;
   const Reassembler& reassembler_;
   std::map<MemberId, Client> clients_;
   std::deque<MemberId> turns_;  // the clients that have answers waiting

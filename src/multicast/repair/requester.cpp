@@ -16,7 +16,7 @@ constexpr std::size_t kDatagramsBeyondVain = 64;
 void Requester::put_off(Gap& gap, bool holder_busy, Instant now) {
   gap.asked.reset();
   // Being busy says nothing of who has the bytes, so it uses up no neighbour's turn, and seldom another's.
-  if (holder_busy && (gap.attempts % 5 <= 2 || context_.random.chance(0.75)))
+  if (holder_busy && (gap.attempts % 5 <= 2 || random_.chance(0.75)))
     gap.attempts = std::max(1, gap.attempts - 1);
   // If two neighbours lack it as well, it is probably still on its way to all of us.
   gap.due = now + (gap.attempts < 2 ? 0s : context_.timing.round_trip_max * std::min(gap.attempts, 12) / 12);
@@ -95,7 +95,7 @@ void Requester::poll(Instant now) {
   std::vector<Want> large = wants(now);
   std::erase_if(large, [&](Want& want) { return !survey(want, now); });
   ask_large(large, now);
-  turn_ = context_.random.below(UINT16_MAX);
+  turn_ = random_.below(UINT16_MAX);
   if (!large.empty()) due_ = std::min(due_, pacer_.clear_at());
   due_ = std::max(due_, now + kScanSpacing);
 }
@@ -169,9 +169,9 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
   pacer_.charge(bytes, now);
   asked_.add(bytes, now);
-  context_.send(*holder, Request{need.origin, range,
-                                 need.verified_only || need.suppliers->passed_on.contains(*holder, now)});
-  ++context_.counters.repair_requests;
+  outbox_.send(*holder, Request{need.origin, range,
+                                need.verified_only || need.suppliers->passed_on.contains(*holder, now)});
+  ++outbox_.counters.repair_requests;
 
   const Instant due = now + patience_with(*holder, gap, now);
   want.gaps->change(range, [&](Gap& asked) {
@@ -200,7 +200,7 @@ Duration Requester::patience_with(MemberId holder, const Gap& gap, Instant now) 
   const Peer& peer = context_.peer(holder);
   // One false probe can make a round trip of any length.
   return std::min(peer.path.round_trip(), 2 * round_trip_max) + context_.timing.grace(peer.report.lateness) +
-         holders_.backlog(holder, now) + std::min(context_.downlink_queue, round_trip_max) +
+         holders_.backlog(holder, now) + std::min(downlink_queue_, round_trip_max) +
          slack * (1 + std::min(gap.attempts, 8) / 2);
 }
 

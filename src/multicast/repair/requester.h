@@ -12,11 +12,19 @@ namespace tallyrun::multicast {
 
 class Requester {
  public:
-  Requester(Context& context, Reassembler& reassembler, Refetcher& refetcher)
-      : context_{context}, reassembler_{reassembler}, refetcher_{refetcher}, holders_{context} {}
+  Requester(const Context& context, Reassembler& reassembler, Refetcher& refetcher, Outbox& outbox,
+            Random& random)
+      : context_{context},
+        outbox_{outbox},
+        random_{random},
+        reassembler_{reassembler},
+        refetcher_{refetcher},
+        holders_{context, random} {}
 
   void on_group() { holders_.on_group(); }
   void set_rate(Rate spare, Instant now) { pacer_.set_rate(spare, context_.timing.round_trip_max / 60, now); }
+  // Answers are late by the queue on our downlink.
+  void set_downlink_queue(Duration queue) { downlink_queue_ = queue; }
   void on_answer(MemberId from, const Spliced& chunk, Instant now);
   void on_lack(MemberId from, const Lack& lack, Instant now);
 
@@ -51,12 +59,15 @@ class Requester {
   bool is_due(const Gap& gap, Instant now) const { return gap.due <= now || holders_.has_passed_over(gap); }
   bool is_small(const Gap& gap) const { return gap.range.size() <= 8 * context_.settings.datagram_bytes; }
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
   Reassembler& reassembler_;
   Refetcher& refetcher_;
   Holders holders_;
   Pacer pacer_;
   measure::Meter asked_{200ms};
+  Duration downlink_queue_{};
   Instant due_ = kNever;
   Instant scanned_ = kLongAgo;
   std::size_t turn_ = 0;

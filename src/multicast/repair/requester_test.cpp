@@ -8,9 +8,9 @@ namespace {
 // A liar's probe can say that, and so can one from before a reboot.
 TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   TestContext context{2, kAnn};
-  Reassembler reassembler{context};
-  Refetcher refetcher{context};
-  Requester requester{context, reassembler, refetcher};
+  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Refetcher refetcher{context, context.outbox};
+  Requester requester{context, reassembler, refetcher, context.outbox, context.random};
   const Instant start = kStart + 1h;
   context.meet(kBob, start, 30min);
   reassembler.on_group(start);
@@ -25,7 +25,7 @@ TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
 
 TEST(Holders, TellsALostAnswerFromASlowOne) {
   TestContext context{2, kAnn};
-  Holders holders{context};
+  Holders holders{context, context.random};
   holders.on_group();
   const Gap gap{.range = {0, 1000}, .attempts = 1, .asked = kBob, .asked_at = kStart};
 

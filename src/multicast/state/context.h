@@ -1,12 +1,8 @@
-// What the parts of the multicast share: the peers, the clock-like constants, and the ways out.
+// What every part of the multicast may read: the settings, the peers, the timing and this node's own report.
+// The parts hold it as const. They return what they decide, or put it into the Outbox.
 #pragma once
 
-#include <map>
-
-#include "base/random.h"
-#include "multicast/interface/events.h"
 #include "multicast/interface/settings.h"
-#include "multicast/interface/status.h"
 #include "multicast/state/peer.h"
 #include "multicast/state/timing.h"
 #include "multicast/wire/train_builder.h"
@@ -14,14 +10,11 @@
 namespace tallyrun::multicast {
 
 struct Context {
-  Context(const Settings& chosen, std::uint64_t seed) : settings{chosen}, random{seed} {}
+  explicit Context(const Settings& chosen) : settings{chosen} {}
 
   const Settings settings;
   Group group;
   Timing timing;
-  Random random;
-  Counters counters;
-  Actions actions;
   // This node's own report, as of the last plan.
   Report report;
 
@@ -31,24 +24,31 @@ struct Context {
   std::vector<MemberId> neighbours;
   // Some, but under half, of the live members with which this node should have a direct path.
   bool reaches_few = false;
-  // It is a hub, and has had time to meet everyone.
-  bool relays_for_others = false;
-  // Control frames, which leave at the next poll, ahead of all data.
-  std::map<MemberId, TrainBuilder> outbox;
-
-  Duration downlink_queue{};
-  // The size of the block that a byte of our own stream is usually in.
-  double block_bytes_usual = 0;
   // The last time that this process did not run.
   Instant stalled_at = kLongAgo;
   Duration stalled_for{};
+
+  void set_group(Group next) {
+    group = std::move(next);
+    for (Peer& known : peers) known.in_group = false;
+    const auto entry = [&](MemberId member) -> Peer& {
+      while (peers.size() <= index_of(member)) peers.push_back({{}, {}, member_at(peers.size())});
+      return peer(member);
+    };
+    entry(self());
+    for (const MemberId member : group.former) entry(member);
+    for (const Group::Member& member : group.members) {
+      entry(member.id).in_group = true;
+      entry(member.id).weight = member.weight;
+    }
+  }
 
   MemberId self() const { return settings.self; }
   bool knows(MemberId member) const { return index_of(member) < peers.size() && peer(member).in_group; }
   Peer& peer(MemberId member) { return peers[index_of(member)]; }
   const Peer& peer(MemberId member) const { return peers[index_of(member)]; }
 
-  // A peer is not to blame for our not listening.
+  // Without the time for which this process did not run, since a peer could not be heard in it.
   Duration waking_time_since(Instant then, Instant now) const {
     return now - then - (then <= stalled_at ? stalled_for : 0s);
   }
@@ -58,20 +58,6 @@ struct Context {
   bool is_direct(const Peer& peer, Instant now) const {
     return peer.in_group &&
            waking_time_since(peer.path.confirmed(), now) < timing.liveness() + timing.heartbeat;
-  }
-
-  void send(MemberId to, const Frame& frame) {
-    outbox.try_emplace(to, settings.datagram_bytes).first->second.add(frame);
-  }
-
-  // Whether to echo a probe or carry a control message for this peer. It gets a tenth of our uplink, or at
-  // least enough for a few control messages to every member in each heartbeat.
-  bool grants_favour(Peer& to, std::size_t bytes, Instant now) const {
-    const Rate for_messages = Rate::of(400 * static_cast<double>(group.members.size()), timing.heartbeat);
-    const bool granted = to.favours.spend(static_cast<double>(bytes),
-                                          std::max(report.uplink / 10, for_messages), timing.liveness(), now);
-    if (!granted) to.misconduct.on_excess_request(now);
-    return granted;
   }
 
   // Stream bytes in a full datagram, and their part of what it costs on a link.

@@ -14,6 +14,10 @@ struct Misconduct {
   // A shunned relay is tried again within half of this.
   static constexpr Duration kSignsLast = 60s;
 
+  void on_malformed() { ++malformed_datagrams; }
+  void distrust_until(Instant end) { unused_until = distrusted_until = end; }
+  void shun_until(Instant end) { unused_until = end; }
+  void on_false_bytes(bool vouched) { ++(vouched ? altered_chunks : bad_repairs); }
   void on_withheld(std::uint64_t chunks, Instant now) {
     withheld_chunks += chunks;
     strained_at = now;

@@ -1,32 +1,44 @@
+// What this node knows about another member. Each piece has one writer, which is handed only that piece.
 #pragma once
 
 #include "measure/core_congestion.h"
 #include "measure/path.h"
 #include "multicast/state/misconduct.h"
-#include "multicast/wire/quota.h"
+#include "multicast/wire/frames.h"
 #include "multicast/wire/report.h"
 
 namespace tallyrun::multicast {
 
-// What every part of the multicast may know about another member.
-struct Peer {
-  MemberId id{};
-  bool in_group = false;
-  double weight = 1;
-
+// What it last said of itself.
+struct Reported {
   Report report;
   Rate planned;  // of its stream, through this node
   Instant reported = kLongAgo;
-  bool hears_us = false;      // as of that report
+  bool hears_us = false;   // as of that report
+  Duration relay_queue{};  // from its last receipt or heartbeat
+
+  void on_heartbeat(const Heartbeat& heartbeat, bool echoes_us, Instant now) {
+    const Report& news = heartbeat.report;
+    *this = {news, heartbeat.planned, now, echoes_us, news.is_hub() ? news.terms->queue : 0s};
+  }
+  void on_receipt(const RelayReceipt& receipt) { relay_queue = receipt.queue; }
+};
+
+// What Links has measured of the way to it.
+struct Measured {
   Instant heard = kLongAgo;   // any datagram straight from it
   Instant missed = kLongAgo;  // when one was last found to be missing
-  // How long its relay queue was at its last receipt or heartbeat.
-  Duration relay_queue{};
-
   measure::Path path;
   measure::CoreCongestion core;
+};
+
+struct Peer : Reported, Measured {
+  // From the group.
+  MemberId id{};
+  bool in_group = false;
+  double weight = 1;
+  // Written through Conduct.
   Misconduct misconduct;
-  Quota favours;
 };
 
 }  // namespace tallyrun::multicast

@@ -1,5 +1,6 @@
-// Every delay that the multicast chooses, as a part of the network's largest round trip. The promise is
-// two round trips, of which distance takes up to one; these share out the other.
+// Every delay that the multicast chooses. The promise is two of the network's largest round trips, of which
+// distance takes up to one; these share out the other. So they are parts of that round trip, and a network
+// of any size behaves alike. docs/control.md shows the loops that they pace.
 #pragma once
 
 #include <algorithm>
@@ -15,41 +16,96 @@ struct Timing {
   static constexpr Duration kRoundTripMax = 1s;
   static constexpr Duration kTurnMin = 1ms;
 
+  // From the survey of the network.
   Duration round_trip_max = 300ms;
   Duration heartbeat = 250ms;
-  measure::Lateness lateness;  // this host's own
-  // How far apart polls are under traffic.
+  // How long datagrams wait in this host.
+  measure::Lateness lateness;
+  // From that lateness: how far apart polls are under traffic, and how much more is sent after a late one.
   Duration turn = kTurnMin;
-  // How much more than usual is sent at once after a late poll. It then waits in the uplink's queue.
   Duration uplink_slack{};
 
-  // Enough work in a relay's queue that its uplink seldom idles between bursts.
-  Duration relay_queue_target() const { return round_trip_max / 4; }
-  // Longer rounds of fan-out make longer trains, which cost fewer system calls.
-  Duration fan_out_round() const { return round_trip_max / 16; }
-  Duration receipt_interval() const { return round_trip_max / 15; }
-  // Silence, beyond the round trip, after which a relay counts as stalled.
-  Duration stall() const { return 3 * receipt_interval() + 20ms; }
-  // Silence after which a second copy is sent, if the network has room. Never less than a time slice.
+  Duration trips(int times, int divisor = 1) const { return round_trip_max * times / divisor; }
+
+  // Links.
+  Duration probe_interval() const { return trips(1, 10); }
+  Duration probe_timeout() const { return trips(1, 2); }  // beyond the probed peers' own round trip
+  Duration reordering() const { return trips(1, 50); }    // how far a path may reorder datagrams
+  Duration link_queue_tolerated() const { return std::max<Duration>(trips(1, 36), 5ms); }  // above jitter
+  // A path crosses two edges, and may have as much again.
+  Duration path_queue_tolerated() const { return 3 * link_queue_tolerated() + uplink_slack; }
+  Duration cut_silence() const { return trips(1, 2); }  // loss after such a silence was a cut, not a queue
+  Duration aftermath() const { return trips(2); }  // for which a stall or a queue still shows in the probes
+  Duration uplink_slack_max() const { return trips(1, 25); }
+  Duration turn_max() const { return trips(1, 75); }
+  Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 15 : 4); }  // only a hub is waited for
+
+  // Admission. A block is as late as its last byte, so it holds only a moment of the stream. A slow stream's
+  // blocks span more, to save on headers, and more again where a downlink is the limit and relays have room.
+  Duration block_span() const { return trips(1, 12); }
+  Duration thrifty_block_span(bool downlink_limits) const { return trips(1, downlink_limits ? 4 : 6); }
+  Duration block_span_max() const { return trips(1, 2); }
+  Duration linger() const { return trips(1, 5); }  // of a batch, waiting for others to share a block
+  Duration admission_credit() const { return trips(1, 6); }   // the unused time that may be made up for
+  Duration dispatch_backlog() const { return trips(1, 30); }  // beyond one block; more closes the gate
+
+  // Dispatch and grants. A burst may be this long for the stream, for all relays, or for the narrowest
+  // downlink.
+  Duration stream_burst() const { return trips(1, 4); }
+  Duration relay_burst() const { return trips(1, 6); }
+  Duration downlink_burst() const { return trips(1, 30); }
+  Duration receipt_interval() const { return trips(1, 15); }
+  Duration grant_response() const { return trips(2, 3); }  // the excess queue that cuts a grant to 1/e
+  Duration block_time_max() const { return trips(2); }     // a longer block could not keep the promise anyway
+  Duration fan_out_time_max() const { return trips(4); }   // of one datagram; keeps a tiny relay comparable
+  Duration relay_softness() const { return trips(1, 12); }  // a relay that is slower by this gets 1/e as much
+
+  // An origin's patience with a relay. A second copy is sent after `hedge`, which is never less than a time
+  // slice, and the relay counts as stalled after three lost receipts. Both are beyond the round trip to it.
   Duration hedge() const { return receipt_interval() + std::max<Duration>(receipt_interval() / 2, 10ms); }
-  // What an answer may take on top, from a host that is late by this much. Taking a busy host for a
-  // stalled one, and sending again, would make it busier.
+  Duration stall() const { return 3 * receipt_interval() + 20ms; }
+  // On top, for a host that is late by this much. Sending again to a busy host would make it busier.
   Duration grace(Duration peers_lateness) const {
-    return std::min(lateness.value() + 2 * peers_lateness, 4 * round_trip_max);
+    return std::min(lateness.value() + 2 * peers_lateness, trips(4));
   }
   // By then an origin has sent another way what it gave us to relay.
-  Duration given_up() const { return 2 * stall() + std::min(2 * lateness.value(), 4 * round_trip_max); }
-  Duration reordering() const { return round_trip_max / 50; }
-  Duration probe_interval() const { return round_trip_max / 10; }
-  Duration link_queue_tolerated() const { return std::max<Duration>(round_trip_max / 36, 5ms); }
-  Duration relay_softness() const { return round_trip_max / 12; }
+  Duration given_up() const { return 2 * stall() + std::min(2 * lateness.value(), trips(4)); }
+  Duration receipt_wait_max() const { return trips(3); }   // one longer wait is believed only this far
+  Duration receipt_delay_max() const { return trips(2); }  // and all of them, beyond the round trip
+  Duration relay_deadline() const { return trips(12); }    // then the receivers' repair takes over
+  Duration complaint_wait() const { return trips(5); }     // until receivers have asked the origin itself
+  Duration spell_gap() const { return trips(10); }         // without chunks handed back, ends a spell of them
+  Duration probation() const { return trips(30); }  // how long such a spell may last, and a relay is shunned
+
+  // Relaying.
+  Duration relay_queue_target() const { return trips(1, 4); }  // enough that the uplink seldom idles
+  Duration relay_queue_max() const { return trips(8); }        // beyond it, chunks are refused
+  Duration queue_spread() const { return trips(2); }  // how much longer one honest queue may be than most
+  Duration relay_queue_smoothing() const { return trips(1, 6); }  // a few rounds
+  Duration fan_out_round() const { return trips(1, 16); }         // longer rounds cost fewer system calls
+  Duration relay_overdue() const { return trips(1, 2); }  // then a round takes turns with our own first hops
+  Duration head_start() const { return trips(2, 3); }     // of a chunk that is on its second way
+  Duration shedding_queue() const { return relay_queue_target() * 6 / 5; }  // the most, just after a collapse
+  Duration collapse_penalty() const { return trips(6, 5); }  // outlasts the round trip to the farthest origin
+  Duration collapse_losses() const { return trips(4); }      // until receivers' reports would tell of them
+  Duration retirement() const { return trips(3, 2); }  // our word reaches the origins, their last chunks us
+
+  // Members.
+  Duration news_delay() const { return heartbeat + round_trip_max; }    // until all have acted on a report
+  Duration liveness() const { return 4 * heartbeat + round_trip_max; }  // three heartbeats may be lost
+  Duration most_heard() const { return heartbeat * 3 / 4; }  // by then, most members' heartbeats have come
+  Duration settling() const { return 3 * liveness(); }  // until all have noticed a start, a cut or its end
+  Duration price_discovery() const { return heartbeat + news_delay(); }  // to hear the prices and set ours
+  Duration first_meetings() const { return trips(6); }  // two key exchanges with the farthest member
+  Duration equally_near() const { return trips(1, 50); }
+  Duration rate_news_batching() const { return heartbeat / 20; }  // so that one solution serves many reports
+
   // Between batches of what cannot wait for a heartbeat. It does not grow with a large network's long ones.
   Duration haste() const { return std::min<Duration>(heartbeat / 10, 60ms); }
   // A queue that stays long for this long is no burst: every origin has heard of it, and could have answered.
   Duration standing_queue() const { return 6 * round_trip_max; }
   // How long a member that ignores such news is treated as if it still did.
   Duration penalty() const { return 10 * standing_queue(); }
-  Duration liveness() const { return 4 * heartbeat + round_trip_max; }
 };
 
 }  // namespace tallyrun::multicast

@@ -35,6 +35,9 @@ struct Report {
   bool sees_loss = false;
   bool downlink_congested = false;
   bool sees_heavy_loss = false;  // so much that word of a lost datagram is too often lost as well
+
+  // Hubs, and only they, offer to relay.
+  bool is_hub() const { return terms.has_value(); }
 };
 
 struct Heartbeat {

@@ -1,7 +1,6 @@
-// How much this origin may send.
-#include <numeric>
-
 #include "multicast/planning/planner.h"
+
+#include <numeric>
 
 namespace tallyrun::multicast {
 namespace {
@@ -11,6 +10,11 @@ constexpr double kUplinkFull = 0.97;
 constexpr double kDownlinkTight = 0.9;
 // A member that takes in less than this part of its downlink is catching up, or its host is slow.
 constexpr double kIntakeHampered = 0.8;
+constexpr double kAll = 0.99;  // allows for the rounding of rates in reports
+// An isolated origin uses one part in this many of its uplink, for all the copies that it may have to send
+// itself.
+constexpr std::size_t kIsolatedDivisor = 4;
+constexpr std::size_t kNeighboursEnough = 16;  // in a larger network, one more changes the plan little
 
 }  // namespace
 
@@ -30,13 +34,14 @@ Planner::Network Planner::live_network(Instant now) const {
   return network;
 }
 
-void Planner::solve_rates(Instant now) {
+void Planner::solve(Instant now) {
   Network network = live_network(now);
   const std::size_t live = network.sites.size();
-  copies_ = std::max<std::size_t>(1, live - 1);
+  plan_.copies = std::max<std::size_t>(1, live - 1);
   for (plan::Site& site : network.sites) site.demand = std::min(site.demand, stream_max(site));
 
   apply_floor(network, now);
+  plan_.unhindered = floor_.unhindered();
   const Rate own_max = restrain_hampered(network);
   find_bottlenecks(network);
   share_out(network);
@@ -46,7 +51,7 @@ void Planner::solve_rates(Instant now) {
   if (plan_.squeezed_to) plan_.ceiling = std::min(plan_.ceiling, std::max(*plan_.squeezed_to, plan_.rate));
   hold_back_if_isolated(live, now);
   name_limit();
-  plan_.terms.capacity = live == 1 ? kUnlimited : relay_capacity();
+  plan_.relay_capacity = live == 1 ? kUnlimited : relay_capacity();
 }
 
 // Leaves each site with the downlink that the live streams must fit.
@@ -78,11 +83,12 @@ void Planner::discount_idle_demands(Network network) {
 }
 
 Rate Planner::stream_max(const plan::Site& site) const {
-  return context_.settings.relaying ? site.uplink : site.uplink / static_cast<double>(copies_);
+  return context_.settings.relaying ? site.uplink : site.uplink / static_cast<double>(plan_.copies);
 }
 
-// The others slow down for a hampered member. If its own stream grew into the uplinks that they leave, it
-// would take both its host's time and the room for its repairs. Returns the most that we ourselves may send.
+// The others slow down for a hampered member, which leaves room on the uplinks. Its own stream must not grow
+// into that room, since it needs it for repairs. So it keeps the rate that it would have if it were healthy.
+// Returns the most that we ourselves may send.
 Rate Planner::restrain_hampered(Network& network) const {
   const Rate own_max = std::min(stream_max(network.sites[0]), context_.settings.stream_rate_max);
   if (network.hampered.empty()) return own_max;
@@ -99,7 +105,7 @@ Rate Planner::restrain_hampered(Network& network) const {
 void Planner::find_bottlenecks(const Network& network) {
   Rate output_total;
   for (const plan::Site& site : network.sites) output_total += site.uplink;
-  output_each_ = std::max(output_total / static_cast<double>(copies_), kTrickle);
+  plan_.output_each = std::max(output_total / static_cast<double>(plan_.copies), kTrickle);
 
   plan_.intake_least = kUnlimited;
   for (std::size_t i = 1; i < network.sites.size(); ++i) {
@@ -117,8 +123,10 @@ void Planner::share_out(const Network& network) {
   plan_.rate = fair[0];
 }
 
-// Where several downlinks are full, their own members' streams come first, and the rest share a small
-// difference of large numbers. If those members got all they ask for, the rest would bear all the overhead.
+// A member does not download its own stream. So where several downlinks are full, the optimum gives those
+// members all that they ask for, and the other origins share what is left. Headers and headroom would then
+// all come out of that small rest. So a member with a full downlink gives up that part too, down to the
+// others' rate.
 void Planner::find_squeeze(const Network& network) {
   const auto rate_of = [&](std::size_t i) { return plan_.fair_rates[index_of(network.members[i])]; };
   const auto load_of = [&](std::size_t i) { return (plan_.total - rate_of(i)) / network.sites[i].downlink; };
@@ -129,9 +137,9 @@ void Planner::find_squeeze(const Network& network) {
   std::optional<Rate> level;
   for (std::size_t i = 1; i < network.sites.size(); ++i) {
     const plan::Site& site = network.sites[i];
-    if (load_of(i) > 0.99) {
+    if (load_of(i) > kAll) {
       another_is_full = true;
-    } else if (rate_of(i) < site.demand * 0.99 && site.weight > 0) {
+    } else if (rate_of(i) < site.demand * kAll && site.weight > 0) {
       level = std::max(level.value_or(kTrickle), rate_of(i) * (network.sites[0].weight / site.weight));
     }
   }
@@ -147,17 +155,18 @@ void Planner::find_headroom(std::vector<plan::Site> sites, Rate own_max) {
   if (context_.group.members.size() == 1) plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;
 }
 
-// Starting, or cut off. What we admit now, we may have to send to each of the others ourselves, on top of the
-// live stream.
+// While this node is starting or cut off, it admits little. Later it may have to send all of that to each of
+// the others itself, on top of its live stream.
 void Planner::hold_back_if_isolated(std::size_t live, Instant now) {
   const std::size_t others = context_.group.members.size() - 1;
   // The far members' keys come last, and in a small network each of them is much of the plan.
-  const bool starting = now - started_ < 6 * context_.timing.round_trip_max &&
-                        context_.neighbours.size() < std::min<std::size_t>(others, 16);
+  const bool starting = now - started_ < context_.timing.first_meetings() &&
+                        context_.neighbours.size() < std::min(others, kNeighboursEnough);
   if (2 * live > others + 1 && !starting) return;
 
-  isolated_ = now;
-  const Rate affordable = std::max(context_.report.output / static_cast<double>(4 * others), kTrickle);
+  plan_.isolated_at = now;
+  const Rate affordable =
+      std::max(context_.report.output / static_cast<double>(kIsolatedDivisor * others), kTrickle);
   plan_.ceiling = std::min(plan_.ceiling, affordable);
   plan_.allowance = std::min(plan_.allowance, plan_.ceiling);
 }
@@ -165,20 +174,20 @@ void Planner::hold_back_if_isolated(std::size_t live, Instant now) {
 // Each byte of our own stream takes one copy of our uplink, whoever makes the other copies.
 Rate Planner::relay_capacity() const {
   const Rate output = context_.report.output;
-  const auto copies = static_cast<double>(copies_);
-  const bool relays = context_.settings.relaying && copies_ > 1;
+  const auto copies = static_cast<double>(plan_.copies);
+  const bool relays = context_.settings.relaying && plan_.copies > 1;
   return std::max(relays ? (output - plan_.rate) / (copies - 1) : output / copies, kTrickle);
 }
 
 void Planner::name_limit() {
   const Report& own = context_.report;
-  const bool uplinks_full = plan_.total > output_each_ * kUplinkFull;
+  const bool uplinks_full = plan_.total > plan_.output_each * kUplinkFull;
   const bool downlink_tight = plan_.total > plan_.intake_least * kDownlinkTight;
   plan_.downlink_overflows = downlink_tight && context_.peer(plan_.limiting_member).report.sees_loss;
   plan_.contended = uplinks_full || downlink_tight;
   if (plan_.allowance >= own.demand) {
     plan_.limit = Limit::kDemand;
-  } else if (plan_.allowance >= context_.settings.stream_rate_max * 0.99) {
+  } else if (plan_.allowance >= context_.settings.stream_rate_max * kAll) {
     plan_.limit = Limit::kOperator;
   } else if (plan_.allowance >= own.output * kUplinkFull || !context_.settings.relaying) {
     plan_.limit = Limit::kOwnUplink;

@@ -1,0 +1,118 @@
+#include "multicast/relay/fan_out.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr std::size_t kAnnouncedMax = 40;  // so that a round's announcements take under half a datagram
+constexpr std::size_t kFewDivisor = 4;     // up to a quarter of the receivers are few
+
+}  // namespace
+
+void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
+  receivers_.clear();
+  std::size_t seeing_loss = 0, seeing_heavy_loss = 0, flooded = 0;
+  const auto add = [&](const Peer& peer) {
+    if (!context_.is_live(peer, now) || peer.report.muted) return;
+    receivers_.push_back(peer.id);
+    seeing_loss += peer.report.sees_loss ? 1 : 0;
+    seeing_heavy_loss += peer.report.sees_heavy_loss ? 1 : 0;
+    flooded += peer.report.flooded ? 1 : 0;
+  };
+  std::vector<bool> is_neighbour(context_.peers.size());
+  for (const MemberId id : context_.neighbours) is_neighbour[index_of(id)] = true;
+  for (const Peer& peer : context_.peers) {
+    if (meets_everyone && !is_neighbour[index_of(peer.id)]) add(peer);
+  }
+  std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
+                [&](MemberId id) { add(context_.peer(id)); });
+  announcing_ = seeing_loss > 0 || losing;
+  announcing_twice_ = kFewDivisor * seeing_heavy_loss > receivers_.size();
+  // Only while there are enough others for them to fetch it from.
+  sparing_flooded_ = kFewDivisor * flooded <= receivers_.size();
+}
+
+void FanOut::begin_round(std::deque<QueuedChunk>& queue, std::size_t queued_bytes, double bytes) {
+  const std::size_t datagrams = context_.datagrams_for(bytes);
+  TrainBuilder train{context_.settings.datagram_bytes,
+                     std::min(datagrams, queued_bytes / context_.settings.datagram_bytes + 2)};
+  round_.announced =
+      std::exchange(to_announce_again_, announcing_twice_ ? to_announce_ : std::vector<Sent>{});
+  round_.announced.insert(round_.announced.end(), to_announce_.begin(), to_announce_.end());
+  to_announce_.clear();
+  announcement_due_ = kNever;
+  for (const Sent& sent : round_.announced) train.add(sent);
+  while (!queue.empty() && (round_.chunks.empty() || train.datagrams_full() < datagrams))
+    pack(queue, train, datagrams);
+  round_.train = train.finish();
+  round_.receivers = receivers_;
+  turn_ = 0;
+}
+
+// Moves as much of the queue's head into the round as fits a train of this many datagrams.
+void FanOut::pack(std::deque<QueuedChunk>& queue, TrainBuilder& train, std::size_t datagrams) {
+  QueuedChunk& head = queue.front();
+  std::size_t added = 0;
+  do {
+    added +=
+        train.add_some({Leg::kFanOut, head.origin, head.offset + added, head.bytes.view().subspan(added)});
+  } while (added < head.bytes.size() && train.datagrams_full() < datagrams);
+  if (added == head.bytes.size()) {
+    round_.chunks.push_back(std::move(head));
+    queue.pop_front();
+  } else {
+    round_.chunks.push_back({head.origin, head.offset, head.bytes.part(0, added), head.at});
+    head.offset += added;
+    head.bytes = head.bytes.after(added);
+  }
+}
+
+std::vector<QueuedChunk> FanOut::abandon_round() {
+  turn_ = round_.receivers.size();
+  return std::exchange(round_.chunks, {});
+}
+
+std::vector<QueuedChunk> FanOut::end_round(Instant now) {
+  for (const QueuedChunk& entry : round_.chunks) {
+    if (announcing_) announce({entry.origin, {entry.offset, entry.offset + entry.bytes.size()}});
+  }
+  if (!to_announce_.empty() || !to_announce_again_.empty())
+    announcement_due_ = now + 2 * context_.timing.fan_out_round();
+  return std::exchange(round_.chunks, {});
+}
+
+void FanOut::announce(const Sent& sent) {
+  if (!to_announce_.empty() && to_announce_.back().origin == sent.origin &&
+      to_announce_.back().range.end == sent.range.begin) {
+    to_announce_.back().range.end = sent.range.end;
+  } else if (to_announce_.size() < kAnnouncedMax) {
+    to_announce_.push_back(sent);
+  }
+}
+
+// Behind a flooded downlink or a congested path, a receiver is only told of a round, and fetches it nearby.
+bool FanOut::is_told_only(const Peer& receiver) {
+  return (receiver.report.flooded && sparing_flooded_) ||
+         (receiver.core.congested() && !random_.chance(receiver.core.part_to_send()));
+}
+
+// Most receivers get the round's own train. An origin is spared its own bytes.
+Train FanOut::next_train() {
+  const Peer& receiver = context_.peer(round_.receivers[turn_++]);
+  const bool told_only = is_told_only(receiver);
+  const auto is_its_own = [&](const QueuedChunk& entry) { return entry.origin == receiver.id; };
+  if (!told_only && std::none_of(round_.chunks.begin(), round_.chunks.end(), is_its_own))
+    return {receiver.id, round_.train};
+
+  TrainBuilder train{context_.settings.datagram_bytes};
+  for (const Sent& sent : round_.announced) {
+    if (sent.origin != receiver.id) train.add(sent);
+  }
+  for (const QueuedChunk& entry : round_.chunks) {
+    const Chunk chunk{Leg::kFanOut, entry.origin, entry.offset, entry.bytes.view()};
+    if (is_its_own(entry)) continue;
+    told_only ? train.add(Sent{chunk.origin, chunk.range()}) : train.add_all(chunk);
+  }
+  return {receiver.id, train.finish()};
+}
+
+}  // namespace tallyrun::multicast

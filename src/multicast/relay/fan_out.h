@@ -1,0 +1,69 @@
+// Sends a relay's queue to every receiver, in rounds. A round packs the head of the queue into full datagrams
+// once, and sends that same train to each receiver, the farthest first.
+//
+// Where datagrams get lost, a round also announces what the last one sent. A receiver then knows at once that
+// a gap is a loss, and not a chunk on a slower way.
+#pragma once
+
+#include <deque>
+
+#include "base/random.h"
+#include "multicast/interface/events.h"
+#include "multicast/state/context.h"
+
+namespace tallyrun::multicast {
+
+struct QueuedChunk {
+  MemberId origin{};
+  Offset offset = 0;
+  Slice bytes;
+  Instant at;                              // when it was queued, and later when it left
+  std::optional<SequenceNumber> sequence;  // to be reported once these bytes are out
+  bool late = false;
+};
+
+class FanOut {
+ public:
+  FanOut(const Context& context, Random& random) : context_{context}, random_{random} {}
+
+  // Unless `meets_everyone`, it keeps to the neighbours, and the others fetch from them: a key exchange with
+  // each would cost far more. `losing`: our own uplink has lately dropped datagrams.
+  void choose_receivers(bool meets_everyone, bool losing, Instant now);
+
+  // Takes about `bytes` from the queue, which holds `queued_bytes`.
+  void begin_round(std::deque<QueuedChunk>& queue, std::size_t queued_bytes, double bytes);
+  bool is_in_round() const { return turn_ < round_.receivers.size(); }
+  // For the next receiver in the round. It may be empty.
+  Train next_train();
+  // Both return the round's chunks.
+  std::vector<QueuedChunk> end_round(Instant now);
+  std::vector<QueuedChunk> abandon_round();
+
+  std::vector<QueuedChunk>& chunks() { return round_.chunks; }
+  Instant queued_at() const { return round_.chunks.empty() ? kNever : round_.chunks.front().at; }
+  // If no other round has begun by then, an empty one is needed to announce the last.
+  Instant announcement_due() const { return announcement_due_; }
+
+ private:
+  struct Round {
+    std::vector<QueuedChunk> chunks;
+    std::vector<Sent> announced;
+    Slice train;
+    std::vector<MemberId> receivers;
+  };
+
+  void pack(std::deque<QueuedChunk>& queue, TrainBuilder& train, std::size_t datagrams);
+  void announce(const Sent& sent);
+  bool is_told_only(const Peer& receiver);
+
+  const Context& context_;
+  Random& random_;
+  std::vector<MemberId> receivers_;
+  bool announcing_ = false, announcing_twice_ = false, sparing_flooded_ = false;
+  Round round_;
+  std::size_t turn_ = 0;
+  std::vector<Sent> to_announce_, to_announce_again_;
+  Instant announcement_due_ = kNever;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,24 @@
+// What the parts hand out: frames for peers, actions for the caller, and counts for monitoring.
+#pragma once
+
+#include <map>
+
+#include "multicast/interface/events.h"
+#include "multicast/interface/status.h"
+#include "multicast/wire/train_builder.h"
+
+namespace tallyrun::multicast {
+
+struct Outbox {
+  // Control frames leave at the next poll, ahead of all data.
+  void send(MemberId to, const Frame& frame) {
+    control.try_emplace(to, datagram_bytes).first->second.add(frame);
+  }
+
+  const std::size_t datagram_bytes;
+  std::map<MemberId, TrainBuilder> control;
+  Actions actions;
+  Counters counters;
+};
+
+}  // namespace tallyrun::multicast
