@@ -86,6 +86,9 @@ void Faults::damage(MemberId member, Disks disks) {
   for (Disk* disk : disks_of(member, disks)) {
     const std::string what = disk->damage(dice_);
     world_.trace.say(Detail::kFaults, "    {}", what);
+    for (const std::string path : {"origin/record-checkpoints.0", "origin/record-checkpoints.1"}) {
+      if (what.find(path) != std::string::npos) world_.oracle.record(member).damaged_checkpoints.insert(path);
+    }
     if (what.find("origin/record") != std::string::npos)
       world_.oracle.record(member).forgot_at = world_.timeline.now();
   }

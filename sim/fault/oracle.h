@@ -23,6 +23,7 @@ struct Record {
   std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of it
   std::shared_ptr<const ledger::Roster> rewound_roster;  // which it had when that copy was made
+  std::set<std::string> damaged_checkpoints;             // which of the two files that hold its own
   Moment waived_at = kNone;
   std::set<MemberId> waived;       // alive, at any time
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody

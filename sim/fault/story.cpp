@@ -99,6 +99,7 @@ class Story {
       std::vector<MemberId> dead = status.waiting_for;
       std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
       if (is_overdue) waive_holders_of_ruins(member, status);
+      if (is_overdue) replace_log_without_checkpoint(member, status);
       if (!dead.empty() && (status.state == custody::State::kRecovering || lacks_witnesses(member)))
         faults_.waive(member, dead);
     }
@@ -196,6 +197,19 @@ class Story {
     if (holders.empty()) return;
     world_.trace.count("limit: the only copy of a tail was damaged");
     faults_.waive(origin, holders);
+  }
+
+  // An origin that has lost both copies of a checkpoint that no peer has asks for an empty disk.
+  void replace_log_without_checkpoint(MemberId origin, const custody::Status& status) {
+    const auto has_it = [&](MemberId peer) {
+      return peer != origin &&
+             world_.oracle.record(peer).trimmed_until[origin] >= stream_in(status, origin).retained.begin;
+    };
+    if (!status.detail.starts_with("its checkpoint is lost") ||
+        world_.oracle.record(origin).damaged_checkpoints.size() < 2 || std::ranges::any_of(running(), has_it))
+      return;
+    world_.trace.count("limit: every copy of a checkpoint was lost");
+    faults_.wipe(origin, Disks::kOriginLog, 100ms);
   }
 
   // A member that has lost its memory, or doubted it, is no witness of another's start.
