@@ -220,6 +220,7 @@ void Faults::harm(MemberId member, Disks disks) {
 void Faults::replace(MemberId member, Disks disks) {
   harm(member, disks);
   ++replacements_[member];
+  if (disks != Disks::kOriginLog) world_.oracle.record(member).needs_wiping = false;
   if (disks != Disks::kReplicas) world_.oracle.record(member).forgot_at = world_.timeline.now();
 }
 

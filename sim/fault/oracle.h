@@ -34,6 +34,7 @@ struct Record {
   bool has_met_lies = false;    // sent or was sent garbage, or a replay of what was meant for another
   bool was_misled = false;      // then doubted a disk that had come to no harm
   bool has_complained = false;  // with a notice of severity error
+  bool needs_wiping = false;    // its replicas, by an alarm, since they were last replaced
   bool was_named = false;       // for misconduct, in an honest member's status
   std::set<MemberId> unheard;   // by its own word, when it last settled
   std::map<MemberId, Moment> unheard_at;  // the last time that it settled without each

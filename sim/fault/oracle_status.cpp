@@ -11,6 +11,12 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
     world_.trace.count("limit: a lie made a node doubt its disk");
   }
   if (notice.topic == "fork") on_fork_reported(member, notice.text);
+  for (const Machine& other : world_.machines) {
+    const bool is_named = other.id() == member
+                              ? notice.text.ends_with("the replicas should be wiped")
+                              : notice.text.starts_with(fmt::format("{} holds another history", other.id()));
+    record(other.id()).needs_wiping |= is_named;
+  }
   if (notice.topic == "start") on_settled(member, notice.text);
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }

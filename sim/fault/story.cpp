@@ -95,6 +95,9 @@ class Story {
       if (serves && producer.is_done() && is_behind_its_chain(producer.origin())) producer.produce(1, 0s);
     }
     for (const MemberId member : running()) {
+      if (is_overdue) wipe_if_astray(member);
+    }
+    for (const MemberId member : running()) {
       const custody::Status status = world_.machine(member).status().custody;
       std::vector<MemberId> dead = status.waiting_for;
       std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
@@ -197,6 +200,21 @@ class Story {
     if (holders.empty()) return;
     world_.trace.count("limit: the only copy of a tail was damaged");
     faults_.waive(origin, holders);
+  }
+
+  // No fork can be proven with a block whose height its origin has trimmed. An alarm names the holder
+  // instead.
+  void wipe_if_astray(MemberId member) {
+    const auto is_unprovable = [&](const Entry* entry) {
+      const Stream& stream = world_.chronicle.stream(entry->origin());
+      return stream.may_fork && !stream.has(*entry) && entry->height() <= stream.chain.size() &&
+             stream.chain[entry->height() - 1]->trimmed;
+    };
+    if (!world_.oracle.record(member).needs_wiping ||
+        std::ranges::none_of(world_.machine(member).replicas().blocks(), is_unprovable))
+      return;
+    world_.trace.count("limit: a fork at a trimmed height");
+    faults_.wipe(member, Disks::kReplicas, 100ms);
   }
 
   // An origin that has lost both copies of a checkpoint that no peer has asks for an empty disk.
