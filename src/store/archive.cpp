@@ -4,6 +4,8 @@
 
 #include "base/try.h"
 #include "store/blocks.h"
+#include "store/compactor.h"
+#include "store/opener.h"
 #include "store/records.h"
 
 namespace tallyrun::store {
@@ -12,7 +14,7 @@ namespace {
 constexpr std::size_t kNameBytesMax = 80;
 constexpr std::size_t kValueBytesMax = 16 << 20;
 
-Log::Options options_of(const Settings& settings, Store store) {
+LogOptions options_of(const Settings& settings, Store store) {
   const bool origin = store == Store::kOrigin;
   const std::size_t origin_cache_bytes = settings.cache_bytes / 2;
   return {.directory = origin ? settings.origin_directory : settings.replica_directory,
@@ -56,9 +58,9 @@ absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const 
         "the origin log and the replica store each need a directory of their own");
   }
   auto parts = std::make_unique<Parts>(files, settings);
-  const absl::StatusOr<Findings> origin = parts->origin.open();
+  const absl::StatusOr<Findings> origin = open_log(parts->origin);
   TALLYRUN_TRY(origin);
-  const absl::StatusOr<Findings> replicas = parts->replicas.open();
+  const absl::StatusOr<Findings> replicas = open_log(parts->replicas);
   TALLYRUN_TRY(replicas);
   parts->opening = {*origin, *replicas};
   TALLYRUN_TRY(parts->origin_records.load(Access::kWrite, parts->opening.origin.warnings));
@@ -71,36 +73,37 @@ Archive::~Archive() = default;
 
 const Opening& Archive::opening() const { return parts_->opening; }
 Store Archive::store_of(MemberId origin) const { return parts_->log(origin).options().store; }
-Extent Archive::extent(MemberId origin) const { return parts_->log(origin).extent(origin); }
+Extent Archive::extent(MemberId origin) const { return parts_->log(origin).catalog.extent(origin); }
 
 std::vector<MemberId> Archive::origins() const {
-  std::vector<MemberId> origins = parts_->replicas.origins();
-  for (const MemberId own : parts_->origin.origins()) origins.push_back(own);
+  std::vector<MemberId> origins = parts_->replicas.catalog.origins();
+  for (const MemberId own : parts_->origin.catalog.origins()) origins.push_back(own);
   std::sort(origins.begin(), origins.end());
   return origins;
 }
 
 absl::Status Archive::append(std::span<const ledger::HashedBlock> blocks) {
-  return blocks.empty() ? absl::OkStatus() : parts_->log(blocks.front().header.origin).append(blocks);
+  return blocks.empty() ? absl::OkStatus()
+                        : parts_->log(blocks.front().header.origin).appender.append(blocks);
 }
 
-absl::Status Archive::sync(Store store) { return parts_->log(store).sync(); }
+absl::Status Archive::sync(Store store) { return parts_->log(store).committer.sync(); }
 
 absl::Status Archive::cut(MemberId origin, const ledger::Tip& tip) {
-  return parts_->log(origin).cut(origin, tip, Log::Keep::kBefore);
+  return parts_->log(origin).committer.cut(origin, tip, Keep::kBefore);
 }
 
 absl::Status Archive::reset(MemberId origin, const ledger::Tip& tip) {
-  return parts_->log(origin).cut(origin, tip, Log::Keep::kNothing);
+  return parts_->log(origin).committer.cut(origin, tip, Keep::kNothing);
 }
 
-void Archive::trim(MemberId origin, const ledger::Tip& tip) { parts_->log(origin).trim(origin, tip); }
+void Archive::trim(MemberId origin, const ledger::Tip& tip) { parts_->log(origin).catalog.trim(origin, tip); }
 
-absl::Status Archive::compact(std::size_t bytes) { return parts_->replicas.compact(bytes); }
+absl::Status Archive::compact(std::size_t bytes) { return store::compact(parts_->replicas, bytes); }
 
 absl::Status Archive::plan_spares() {
-  TALLYRUN_TRY(parts_->origin.plan_spares());
-  return parts_->replicas.plan_spares();
+  TALLYRUN_TRY(parts_->origin.committer.plan_spares());
+  return parts_->replicas.committer.plan_spares();
 }
 
 absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {
@@ -126,8 +129,8 @@ absl::StatusOr<ledger::Tip> Archive::tip_at(MemberId origin, Offset offset) {
 }
 
 std::vector<Damage> Archive::damage() const {
-  std::vector<Damage> damage = parts_->origin.damage();
-  for (const Damage& replica : parts_->replicas.damage()) damage.push_back(replica);
+  std::vector<Damage> damage = parts_->origin.catalog.damage();
+  for (const Damage& replica : parts_->replicas.catalog.damage()) damage.push_back(replica);
   return damage;
 }
 
@@ -136,20 +139,20 @@ absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes) {
 }
 
 void Archive::scrub(std::size_t bytes) {
-  parts_->origin.scrub(bytes);
-  parts_->replicas.scrub(bytes);
+  parts_->origin.reader.scrub(bytes);
+  parts_->replicas.reader.scrub(bytes);
 }
 
 absl::Status Archive::put(std::string_view name, ByteView value, Store store) {
   TALLYRUN_TRY(check_record(name, value));
   TALLYRUN_TRY(failure(store));
-  return parts_->log(store).latch().note(parts_->records(store).put(name, value));
+  return parts_->log(store).directory.latch.note(parts_->records(store).put(name, value));
 }
 
 absl::Status Archive::reserve(std::string_view name, std::size_t value_bytes, Store store) {
   TALLYRUN_TRY(check_record(name, {}));
   TALLYRUN_TRY(failure(store));
-  return parts_->log(store).latch().note(
+  return parts_->log(store).directory.latch.note(
       parts_->records(store).reserve(name, std::min(value_bytes, kValueBytesMax)));
 }
 
@@ -157,6 +160,6 @@ absl::StatusOr<Bytes> Archive::get(std::string_view name, Store store) const {
   return parts_->records(store).get(name);
 }
 Usage Archive::usage(Store store) const { return parts_->log(store).usage(); }
-absl::Status Archive::failure(Store store) const { return parts_->log(store).latch().status(); }
+absl::Status Archive::failure(Store store) const { return parts_->log(store).directory.latch.status(); }
 
 }  // namespace tallyrun::store

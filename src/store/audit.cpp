@@ -4,6 +4,7 @@
 
 #include "base/try.h"
 #include "store/blocks.h"
+#include "store/opener.h"
 #include "store/records.h"
 
 namespace tallyrun::store {
@@ -17,7 +18,7 @@ class StreamAuditor {
       : log_{log}, origin_{origin}, member_{roster.find_present_or_former(origin)}, audit_{audit} {}
 
   absl::Status run() {
-    const Extent extent = log_.extent(origin_);
+    const Extent extent = log_.catalog.extent(origin_);
     if (!member_) complain("its origin is not in the roster");
     tip_ = extent.begin;
     for (Offset offset = extent.begin.offset; offset < extent.end.offset;) {
@@ -53,7 +54,7 @@ class StreamAuditor {
   Offset skip_damage(Offset offset) {
     end_chain();
     // What follows may be damaged too, and only a read will tell.
-    for (const Damage& damage : log_.damage()) {
+    for (const Damage& damage : log_.catalog.damage()) {
       if (damage.origin != origin_ || offset < damage.range.begin || offset >= damage.range.end) continue;
       complain(fmt::format("bytes {} to {} are damaged or missing", offset, damage.range.end));
       return damage.range.end;
@@ -116,7 +117,7 @@ absl::Status audit_records(FileSystem& files, const std::string& directory, Audi
 
 absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, const ledger::Roster& roster) {
   Log log{files, {.directory = directory, .access = Access::kRead}};
-  const absl::StatusOr<Findings> findings = log.open();
+  const absl::StatusOr<Findings> findings = open_log(log);
   TALLYRUN_TRY(findings);
   Audit audit{.owner = log.options().owner, .store = log.options().store, .notes = findings->warnings};
   if (audit.owner.network != roster.network) {
@@ -126,7 +127,7 @@ absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, con
     audit.notes.push_back(fmt::format("{} bytes at the tail are torn or left over, and were never confirmed",
                                       findings->torn_bytes));
   }
-  for (const MemberId origin : log.origins()) {
+  for (const MemberId origin : log.catalog.origins()) {
     TALLYRUN_TRY(StreamAuditor(log, origin, roster, audit).run());
     audit.streams += 1;
   }

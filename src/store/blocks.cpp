@@ -14,7 +14,7 @@ struct Wanted {
 };
 
 absl::StatusOr<Wanted> wanted_before(Log& log, MemberId origin, Offset offset) {
-  const Extent extent = log.extent(origin);
+  const Extent extent = log.catalog.extent(origin);
   for (const ledger::Tip& tip : {extent.end, extent.durable}) {
     if (tip.offset == offset) return Wanted{tip.height, tip.hash};
   }
@@ -48,13 +48,13 @@ absl::StatusOr<Slice> read_bytes(Log& log, MemberId origin, Range range) {
   if (range.empty()) return Slice{};
   std::vector<Slice> parts;
   std::size_t size = 0;
-  TALLYRUN_TRY(log.walk(origin, &Place::offset, range.begin, Log::Cache::kFill,
-                        [&](const Entry& entry, Record record) {
-                          const Range part = range.within({entry.begin.offset, entry.end().offset});
-                          parts.push_back(record.block.part(part.begin - entry.begin.offset, part.size()));
-                          size += part.size();
-                          return part.end < range.end;
-                        }));
+  TALLYRUN_TRY(log.reader.walk(
+      origin, &Place::offset, range.begin, BlockReader::Cache::kFill, [&](const Entry& entry, Record record) {
+        const Range part = range.within({entry.begin.offset, entry.end().offset});
+        parts.push_back(record.block.part(part.begin - entry.begin.offset, part.size()));
+        size += part.size();
+        return part.end < range.end;
+      }));
   if (parts.size() <= 1) return parts.empty() ? Slice{} : parts.front();
   return Slice::build(size, [&](MutableByteView to) {
     std::uint8_t* next = to.data();
@@ -67,13 +67,14 @@ absl::StatusOr<std::vector<StoredBlock>> read_blocks(Log& log, MemberId origin, 
   std::vector<StoredBlock> blocks;
   std::size_t size = 0;
   absl::Status malformed;
-  TALLYRUN_TRY(log.walk(origin, scale, from, Log::Cache::kUse, [&](const Entry& entry, Record record) {
-    absl::StatusOr<ledger::Block> block = ledger::parse_block(std::move(record.block));
-    malformed = block.status();
-    if (!block.ok()) return false;
-    blocks.push_back({*std::move(block), entry.begin.offset, record.hash});
-    return (size += entry.length) < bytes_max;
-  }));
+  TALLYRUN_TRY(
+      log.reader.walk(origin, scale, from, BlockReader::Cache::kUse, [&](const Entry& entry, Record record) {
+        absl::StatusOr<ledger::Block> block = ledger::parse_block(std::move(record.block));
+        malformed = block.status();
+        if (!block.ok()) return false;
+        blocks.push_back({*std::move(block), entry.begin.offset, record.hash});
+        return (size += entry.length) < bytes_max;
+      }));
   if (blocks.empty() && !malformed.ok()) return absl::DataLossError(malformed.message());
   return blocks;
 }
@@ -86,7 +87,7 @@ absl::StatusOr<StoredBlock> read_block(Log& log, MemberId origin, Scale scale, s
 }
 
 absl::StatusOr<ledger::Tip> tip_at(Log& log, MemberId origin, Offset offset) {
-  const Extent extent = log.extent(origin);
+  const Extent extent = log.catalog.extent(origin);
   if (offset < extent.begin.offset) return absl::OutOfRangeError("that part of the stream is trimmed");
   for (const ledger::Tip& tip : {extent.begin, extent.end, extent.durable}) {
     if (tip.offset == offset) return tip;
@@ -106,9 +107,9 @@ absl::StatusOr<ledger::Tip> tip_at(Log& log, MemberId origin, Offset offset) {
 // A signature would prove only that the origin once signed a block, perhaps one that was fenced off since.
 // The hash in the next block proves that it is the very block that was lost.
 absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes) {
-  const std::uint64_t history = log.history();
+  const std::uint64_t history = log.catalog.history();
   const Offset end = offset + bytes.size();
-  const std::vector<Damage> damage = log.damage();
+  const std::vector<Damage> damage = log.catalog.damage();
   const auto hole = std::find_if(damage.begin(), damage.end(), [&](const Damage& candidate) {
     return candidate.origin == origin && candidate.range.end == end;
   });
@@ -128,7 +129,7 @@ absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes) 
   }
   if (blocks.empty()) return absl::InvalidArgumentError("these are not the bytes that were lost");
   std::reverse(blocks.begin(), blocks.end());
-  return log.restore(begin, blocks, history);
+  return log.appender.restore(begin, blocks, history);
 }
 
 }  // namespace tallyrun::store

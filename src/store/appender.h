@@ -1,0 +1,43 @@
+// Writes blocks to the end of the active segment, and begins another when that is full. Any thread may call;
+// they take turns. Nothing that it writes is durable until the Committer has synced it.
+#pragma once
+
+#include "store/block_cache.h"
+#include "store/catalog.h"
+#include "store/directory.h"
+
+namespace tallyrun::store {
+
+class Appender {
+ public:
+  // While one is held, nothing is appended.
+  using Pause = std::unique_lock<std::mutex>;
+
+  Appender(Directory& directory, Catalog& catalog, BlockCache& cache, Spares& spares)
+      : directory_{directory}, catalog_{catalog}, cache_{cache}, spares_{spares} {}
+
+  absl::Status append(std::span<const ledger::HashedBlock> blocks);
+  // Blocks that the chain proves to have been at `offset` and after, while the catalog's history was
+  // `history`.
+  absl::Status restore(Offset offset, std::span<const ledger::HashedBlock> blocks, std::uint64_t history);
+
+  Pause pause() { return Pause{mutex_}; }
+  Pause try_to_pause() { return Pause{mutex_, std::try_to_lock}; }
+  // Ends a segment with its table. These two need a Pause.
+  absl::Status seal(const std::shared_ptr<Segment>& segment);
+  absl::Status seal_active();
+
+ private:
+  absl::Status write(std::span<const Outgoing> blocks, const ledger::Tip* end);
+  bool is_full(const Segment& active) const;
+  absl::Status make_room();
+
+  Directory& directory_;
+  Catalog& catalog_;
+  BlockCache& cache_;
+  Spares& spares_;
+  std::mutex mutex_;
+  std::size_t active_records_ = 0;
+};
+
+}  // namespace tallyrun::store

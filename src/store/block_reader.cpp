@@ -1,0 +1,121 @@
+#include "store/block_reader.h"
+
+#include <fmt/format.h>
+
+#include "store/checksum.h"
+
+namespace tallyrun::store {
+namespace {
+
+absl::Status damaged(MemberId origin) {
+  return absl::DataLossError(fmt::format(
+      "that part of stream {} is damaged here, and not yet mended from a peer", index_of(origin)));
+}
+
+absl::Status trimmed(MemberId origin, const Extent& extent) {
+  return absl::OutOfRangeError(fmt::format("stream {} is trimmed; the first batch that is kept is {}",
+                                           index_of(origin), extent.begin.next_sequence));
+}
+
+}  // namespace
+
+// The origin log shows nothing that a power loss could take back.
+const ledger::Tip& BlockReader::readable_end(const Extent& extent) const {
+  return directory_.options.store == Store::kOrigin ? extent.durable : extent.end;
+}
+
+absl::Status BlockReader::open_file(Lookup& lookup) const {
+  if (lookup.file) return absl::OkStatus();
+  absl::StatusOr<std::shared_ptr<const SegmentFile>> file =
+      directory_.open_segment(lookup.run->segment->number, Access::kRead);
+  lookup.file = file.value_or(nullptr);
+  return file.status();
+}
+
+absl::Status BlockReader::load_entries(Lookup& lookup) {
+  Run& run = *lookup.run;
+  if (!run.entries.empty()) return absl::OkStatus();
+  const absl::Status read = [&]() -> absl::Status {
+    TALLYRUN_TRY(open_file(lookup));
+    absl::StatusOr<std::vector<Entry>> entries =
+        lookup.file->read_entries(run.table_position, run.table_count);
+    TALLYRUN_TRY(entries);
+    run.entries = *std::move(entries);
+    return checksum(bytes_of(run.entries)) == run.table_checksum ? absl::OkStatus() : damaged(lookup.origin);
+  }();
+  return read.ok() ? read : note_failed_read(read, lookup, run.begin, run.end);
+}
+
+absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& entry, Cache cache) {
+  const BlockCache::Key key{lookup.run->segment->number, entry.position};
+  if (cache != Cache::kBypass) {
+    if (std::optional<Record> cached = cache_.get(key)) return *std::move(cached);
+  }
+  const absl::Status opened = open_file(lookup);
+  absl::StatusOr<Record> record = opened.ok() ? lookup.file->read_record(entry) : opened;
+  if (!record.ok()) return note_failed_read(record.status(), lookup, entry.begin, entry.end());
+  if (cache == Cache::kFill) cache_.put(key, *record);
+  return record;
+}
+
+absl::Status BlockReader::note_failed_read(const absl::Status& read, const Lookup& lookup, const Place& begin,
+                                           const Place& end) {
+  if (!is_damage(read)) return absl::UnavailableError(read.message());
+  catalog_.on_damage(lookup, begin, end);
+  return damaged(lookup.origin);
+}
+
+absl::Status BlockReader::walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache,
+                               const Visit& visit) {
+  std::optional<std::uint64_t> history;  // of the blocks visited so far
+  const auto stop = [&](const absl::Status& status) { return history ? absl::OkStatus() : status; };
+  while (true) {
+    Lookup lookup = catalog_.look_up(origin, scale, from);
+    if (from < Place::at(lookup.extent.begin).*scale) return stop(trimmed(origin, lookup.extent));
+    const Place end = Place::at(readable_end(lookup.extent));
+    if (from >= end.*scale) return absl::OkStatus();
+    if (!lookup.run) return stop(damaged(origin));
+    if (history && history != lookup.history) return absl::OkStatus();
+    if (const absl::Status loaded = load_entries(lookup); !loaded.ok()) return stop(loaded);
+    for (const Entry& entry : lookup.run->entries) {
+      if (!lookup.run->has(entry) || entry.end().*scale <= from) continue;
+      if (entry.end().offset > end.offset) return absl::OkStatus();
+      absl::StatusOr<Record> record = load_record(lookup, entry, cache);
+      if (!record.ok()) return stop(record.status());
+      if (!visit(entry, *std::move(record))) return absl::OkStatus();
+      history = lookup.history;
+      from = entry.end().*scale;
+    }
+    if (from < lookup.run->end.*scale) return absl::OkStatus();
+  }
+}
+
+Offset BlockReader::check(MemberId origin, Range range) {
+  while (!range.empty()) {
+    const Offset begin = range.begin = catalog_.first_intact(origin, range.begin);
+    if (range.empty()) break;
+    const absl::Status status =
+        walk(origin, &Place::offset, begin, Cache::kBypass, [&](const Entry& entry, Record) {
+          range.begin = entry.end().offset;
+          return !range.empty();
+        });
+    if (range.begin == begin && !absl::IsDataLoss(status)) break;
+  }
+  return range.begin;
+}
+
+void BlockReader::scrub(std::size_t bytes) {
+  const std::lock_guard scrubbing{scrub_mutex_};
+  for (const MemberId origin : catalog_.origins()) {
+    if (origin < scrubbed_.first) continue;
+    const Extent extent = catalog_.extent(origin);
+    const Offset begin = std::max(origin == scrubbed_.first ? scrubbed_.second : 0, extent.begin.offset);
+    if (begin >= extent.durable.offset) continue;
+    const std::uint64_t size = std::min<std::uint64_t>(bytes, extent.durable.offset - begin);
+    scrubbed_ = {origin, check(origin, {begin, begin + size})};
+    if ((bytes -= size) == 0) return;
+  }
+  scrubbed_ = {};
+}
+
+}  // namespace tallyrun::store

@@ -1,0 +1,42 @@
+// Reads a log's blocks, and reports to the catalog those that turn out to be damaged. Any thread may call.
+#pragma once
+
+#include "store/block_cache.h"
+#include "store/catalog.h"
+#include "store/directory.h"
+
+namespace tallyrun::store {
+
+class BlockReader {
+ public:
+  enum class Cache { kUse, kFill, kBypass };
+  using Visit = std::function<bool(const Entry&, Record)>;
+
+  BlockReader(const Directory& directory, Catalog& catalog, BlockCache& cache)
+      : directory_{directory}, catalog_{catalog}, cache_{cache} {}
+
+  // Visits blocks from the one that has `from`, for as long as `visit` says so. Fails only if it visits none.
+  absl::Status walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache, const Visit& visit);
+  // Reads from the disk the blocks that touch `range`, and says how far it came.
+  Offset check(MemberId origin, Range range);
+  // Checks the next `bytes`, going round all streams.
+  void scrub(std::size_t bytes);
+
+ private:
+  using Lookup = Catalog::Lookup;
+
+  const ledger::Tip& readable_end(const Extent& extent) const;
+  absl::Status open_file(Lookup& lookup) const;
+  absl::Status load_entries(Lookup& lookup);
+  absl::StatusOr<Record> load_record(Lookup& lookup, const Entry& entry, Cache cache);
+  absl::Status note_failed_read(const absl::Status& read, const Lookup& lookup, const Place& begin,
+                                const Place& end);
+
+  const Directory& directory_;
+  Catalog& catalog_;
+  BlockCache& cache_;
+  std::mutex scrub_mutex_;
+  std::pair<MemberId, Offset> scrubbed_{};
+};
+
+}  // namespace tallyrun::store

@@ -1,0 +1,111 @@
+// What a log knows in memory: its segments, where each stream's blocks lie in them, and what the next commit
+// must write. Any thread may call. Each call is atomic, and none touches the disk.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <set>
+
+#include "base/member_map.h"
+#include "store/manifest.h"
+#include "store/spares.h"
+#include "store/stream_index.h"
+
+namespace tallyrun::store {
+
+// What is left of a stream that is cut.
+enum class Keep { kBefore, kNothing };
+
+class Catalog {
+ public:
+  // One run as it was at one instant, so that the disk can be read without a lock.
+  struct Lookup {
+    MemberId origin{};
+    Extent extent;
+    std::optional<Run> run;
+    std::shared_ptr<const SegmentFile> file;  // null if the segment is closed
+    std::uint64_t history = 0;
+  };
+  // All that one sync does, decided at one instant. Appends go on while it is carried out.
+  struct Commit {
+    std::vector<std::shared_ptr<const SegmentFile>> unsynced;
+    bool names_changed = false;
+    Manifest manifest;  // without what only the Directory knows
+    bool needs_all_copies = false;
+    std::vector<Spares::Unused> unused_segments;
+  };
+  using Ranges = std::vector<std::pair<MemberId, Range>>;
+
+  // Asking.
+
+  Extent extent(MemberId origin) const;
+  std::vector<MemberId> origins() const;
+  std::vector<Damage> damage() const;
+  Usage usage() const;  // without the free bytes
+  // Changes with every cut.
+  std::uint64_t history() const;
+  Manifest manifest() const;
+  Lookup look_up(MemberId origin, Scale scale, std::uint64_t value) const;
+  Offset first_intact(MemberId origin, Offset from) const;
+  // What is not trimmed of the streams in these segments.
+  Ranges ranges_in(const std::set<std::uint64_t>& segments) const;
+  // A segment that is at least half waste. The active one counts only from `active_bytes_min` on.
+  std::optional<std::uint64_t> sparsest_segment(std::uint64_t active_bytes_min) const;
+
+  // Opening.
+
+  void load(const Manifest& manifest);
+  void add_segment(const std::shared_ptr<Segment>& segment);
+  // A block that a scan has found. With `end`, it lies past the manifest, and its stream now ends there.
+  void add_block(const Entry& entry, const std::shared_ptr<Segment>& segment, const ledger::Tip* end);
+  // The blocks that lie behind the ends of `orphaned` are void. All the rest is durable.
+  void finish_opening(const std::set<MemberId>& orphaned);
+
+  // Writing. Only the Appender calls these, or somebody who has paused it.
+
+  std::shared_ptr<Segment> active() const;
+  std::uint64_t next_segment() const;
+  void begin_segment(std::shared_ptr<const SegmentFile> file);
+  void end_segment();
+  // Ends the active segment if it has this size and all its blocks are trimmed.
+  void end_segment_if_unused(std::uint64_t bytes_min);
+  // They were written to the active segment. With `end`, they extend their stream to there.
+  void on_written(std::span<const Outgoing> blocks, const ledger::Tip* end);
+  Table table_of(const std::shared_ptr<Segment>& segment) const;
+  // From now on the `valid` entries are read from the table, and not kept in memory.
+  void index_table(const std::shared_ptr<Segment>& segment, const Table& table,
+                   const std::function<bool(const Entry&)>& valid);
+  void on_sealed(const std::shared_ptr<Segment>& segment, const Table& table, std::uint64_t size);
+  void cut(MemberId origin, const ledger::Tip& tip, Keep keep);
+
+  // The rest.
+
+  void trim(MemberId origin, const ledger::Tip& tip);
+  // The blocks from `begin` to `end` of that run cannot be read.
+  void on_damage(const Lookup& lookup, const Place& begin, const Place& end);
+  // Nothing if nothing has changed.
+  std::optional<Commit> prepare_commit();
+  void on_commit_ended(const Commit& commit, bool succeeded);
+  std::uint64_t take_bytes_written();
+
+ private:
+  // These need the lock.
+  Manifest make_manifest() const;
+  std::vector<Damage> find_damage() const;
+
+  mutable std::mutex mutex_;
+  MemberMap<StreamIndex> streams_;
+  std::map<std::uint64_t, std::shared_ptr<Segment>> segments_;
+  Segment* active_ = nullptr;
+  std::uint64_t next_segment_ = 1;
+  std::vector<Cut> cuts_;
+  std::uint64_t history_ = 0;
+  std::uint64_t bytes_written_ = 0;
+  bool changed_ = false;
+  bool names_changed_ = false;
+  // The change must outlive the newest copy of the manifest, because the segments do not tell of it.
+  bool needs_all_copies_ = false;
+  mutable bool maybe_damaged_ = true;
+};
+
+}  // namespace tallyrun::store

@@ -1,0 +1,78 @@
+#include "store/committer.h"
+
+namespace tallyrun::store {
+namespace {
+
+// A power loss may tear one copy while another is damaged.
+constexpr unsigned kManifestCopies = 3;
+
+}  // namespace
+
+Committer::Committer(Directory& directory, Catalog& catalog, Appender& appender, Spares& spares)
+    : directory_{directory},
+      catalog_{catalog},
+      appender_{appender},
+      spares_{spares},
+      manifest_file_{directory.files, directory.options.directory, "manifest", kManifestCopies} {}
+
+absl::Status Committer::sync() {
+  const std::lock_guard syncing{mutex_};
+  // Or a full disk could stay full, although everything on it is trimmed.
+  if (const Appender::Pause pause = appender_.try_to_pause())
+    catalog_.end_segment_if_unused(directory_.options.segment_bytes / 4);
+  return commit();
+}
+
+absl::Status Committer::cut(MemberId origin, const ledger::Tip& tip, Keep keep) {
+  const std::lock_guard syncing{mutex_};
+  const Appender::Pause pause = appender_.pause();
+  Latch& latch = directory_.latch;
+  TALLYRUN_TRY(latch.status());
+  const Extent before = catalog_.extent(origin);
+  if (keep == Keep::kBefore && tip == before.end) return commit();
+  if (keep == Keep::kBefore && (tip.offset < before.begin.offset || tip.offset >= before.end.offset)) {
+    return absl::OutOfRangeError("cannot cut a stream outside its extent");
+  }
+  // Once the cut is made here it must reach the disk, so a full disk has to say no before.
+  TALLYRUN_TRY(latch.note(manifest_file_.reserve(encode(catalog_.manifest()).size() + Manifest::kGrowthMax)));
+  TALLYRUN_TRY(latch.note(appender_.seal_active()));
+  catalog_.cut(origin, tip, keep);
+  return latch.note(fatal(commit()));
+}
+
+absl::Status Committer::plan_spares() {
+  constexpr std::uint64_t kPlansAhead = 8;
+  const std::lock_guard syncing{mutex_};
+  return spares_.set_bytes_wanted(
+      std::min(kPlansAhead * catalog_.take_bytes_written(), directory_.free_bytes() / 4));
+}
+
+Bytes Committer::encode(Manifest manifest) const {
+  manifest.owner = directory_.options.owner;
+  manifest.store = directory_.options.store;
+  manifest.salt = directory_.salt;
+  return store::encode(manifest);
+}
+
+absl::Status Committer::commit() {
+  TALLYRUN_TRY(directory_.latch.status());
+  const std::optional<Catalog::Commit> commit = catalog_.prepare_commit();
+  if (!commit) return absl::OkStatus();
+  const absl::Status status = directory_.latch.note(carry_out(*commit));
+  catalog_.on_commit_ended(*commit, status.ok());
+  return status;
+}
+
+// The order is the whole argument: the manifest promises only what is durable, and a segment goes only
+// when no copy of the manifest needs it.
+absl::Status Committer::carry_out(const Catalog::Commit& commit) {
+  for (const auto& segment : commit.unsynced) TALLYRUN_TRY(fatal(segment->file().sync()));
+  if (commit.names_changed)
+    TALLYRUN_TRY(fatal(directory_.files.sync_directory(directory_.options.directory)));
+  const Bytes manifest = encode(commit.manifest);
+  TALLYRUN_TRY(commit.needs_all_copies ? manifest_file_.write_all(manifest)
+                                       : manifest_file_.write_one(manifest));
+  return spares_.retire(commit.unused_segments);
+}
+
+}  // namespace tallyrun::store

@@ -1,0 +1,33 @@
+// Makes a log durable: syncs its segments, writes its manifest, and removes the segments that nothing needs.
+// Any thread may call; they take turns, and appends go on meanwhile.
+#pragma once
+
+#include "store/appender.h"
+#include "store/mirror.h"
+
+namespace tallyrun::store {
+
+class Committer {
+ public:
+  Committer(Directory& directory, Catalog& catalog, Appender& appender, Spares& spares);
+
+  absl::StatusOr<Mirror::Found> read_manifest() { return manifest_file_.read(); }
+  absl::Status sync();
+  absl::Status cut(MemberId origin, const ledger::Tip& tip, Keep keep);
+  // Keeps as many spare files as the last period's writing suggests.
+  absl::Status plan_spares();
+
+ private:
+  Bytes encode(Manifest manifest) const;
+  absl::Status commit();
+  absl::Status carry_out(const Catalog::Commit& commit);
+
+  Directory& directory_;
+  Catalog& catalog_;
+  Appender& appender_;
+  Spares& spares_;
+  std::mutex mutex_;  // taken before the appender's
+  Mirror manifest_file_;
+};
+
+}  // namespace tallyrun::store
