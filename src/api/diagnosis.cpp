@@ -115,13 +115,16 @@ Answer why_refused(const v1::NodeStatus& status) {
 
 }  // namespace
 
+bool is_healthy(const v1::NodeStatus& status) { return status.ready() && status.catching_up_on().empty(); }
+
 Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& status) {
   const bool self = member.id() == status.member();
   if (member.forked()) return Condition::kForked;
   if (!self && !member.live()) return Condition::kSilent;
   if (member.absent()) return Condition::kAbsent;
   if (member.catching_up()) return Condition::kCatchingUp;
-  if (static_cast<double>(member.bytes_behind()) > bytes_excused(member.fair_rate(), status)) {
+  if (static_cast<double>(member.bytes_behind()) > bytes_excused(member.fair_rate(), status) ||
+      std::ranges::count(status.catching_up_on(), member.id()) > 0) {
     return Condition::kBehind;
   }
   if (member.altered_chunks() > 0 || member.malformed_datagrams() > 0) return Condition::kSuspect;
@@ -150,7 +153,7 @@ std::array<Answer, 4> diagnose(const v1::NodeStatus& status) {
           why_refused(status)};
 }
 
-double goodput_between(const v1::NodeStatus& before, const v1::NodeStatus& after) {
+Throughput throughput_between(const v1::NodeStatus& before, const v1::NodeStatus& after) {
   const auto total = [](const v1::NodeStatus& status) {
     double bytes = 0;
     for (const char* name : {"bytes_saved", "stream_bytes_received"}) {
@@ -159,7 +162,9 @@ double goodput_between(const v1::NodeStatus& before, const v1::NodeStatus& after
     return bytes;
   };
   const double seconds = after.uptime_seconds() - before.uptime_seconds();
-  return seconds > 0 ? std::max(0.0, total(after) - total(before)) / seconds : 0;
+  const double arrivals = seconds > 0 ? std::max(0.0, total(after) - total(before)) / seconds : 0;
+  const double goodput = std::min(arrivals, after.optimum_rate());
+  return {goodput, arrivals - goodput};
 }
 
 }  // namespace tallyrun::api

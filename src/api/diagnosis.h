@@ -27,6 +27,9 @@ Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& sta
 Concern concern_of(Condition condition);
 std::string_view name_of(Condition condition);
 
+// It saves, and has caught up with the others since it started.
+bool is_healthy(const v1::NodeStatus& status);
+
 struct Answer {
   std::string_view question;
   std::string text;
@@ -36,7 +39,11 @@ struct Answer {
 // Is everyone current? What limits us now? Who is slow? Why was my batch refused?
 std::array<Answer, 4> diagnose(const v1::NodeStatus& status);
 
-// Stream bytes a second that this node saved or received between two statuses.
-double goodput_between(const v1::NodeStatus& before, const v1::NodeStatus& after);
+// Stream bytes a second that this node saved or received between two statuses. Streams cannot grow faster
+// than the optimum, so what arrives beyond it was saved earlier: it clears a backlog, and is no goodput.
+struct Throughput {
+  double goodput = 0, backlog = 0;
+};
+Throughput throughput_between(const v1::NodeStatus& before, const v1::NodeStatus& after);
 
 }  // namespace tallyrun::api

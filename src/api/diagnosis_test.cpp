@@ -31,6 +31,22 @@ TEST_F(Diagnosis, FindsNothingWrongWithAHealthyNetwork) {
   EXPECT_EQ(answer(0), "Yes, all 6 members.");
 }
 
+TEST_F(Diagnosis, ANodeThatIsCatchingUpIsNotHealthy) {
+  EXPECT_TRUE(is_healthy(status_));
+  status_.add_catching_up_on(2);
+  EXPECT_FALSE(is_healthy(status_));
+  EXPECT_EQ(answer(0), "No. This node is behind on: lima.");
+}
+
+TEST_F(Diagnosis, WhatArrivesBeyondTheOptimumIsBacklog) {
+  v1::NodeStatus after = status_;
+  after.set_uptime_seconds(2);
+  after.set_optimum_rate(100);
+  (*after.mutable_counters())["stream_bytes_received"] = 500;
+  EXPECT_EQ(throughput_between(status_, after).goodput, 100);
+  EXPECT_EQ(throughput_between(status_, after).backlog, 150);
+}
+
 TEST_F(Diagnosis, NamesWhoIsNotCurrentWorstFirst) {
   member(1).set_catching_up(true);
   member(2).set_live(false);

@@ -3,6 +3,7 @@
 #include <civetweb.h>
 #include <fmt/core.h>
 
+#include "api/diagnosis.h"
 #include "api/metrics.h"
 #include "api/page.h"
 
@@ -24,7 +25,7 @@ Response respond(const Observer& observer, std::string_view method, std::string_
   if (!status) return {503, "the node's engine does not answer\n"};
   if (path == "/livez") return {200, "alive\n"};
   if (path == "/readyz")
-    return {status->ready() ? 200 : 503, status->state() + "\n" + status->detail() + "\n"};
+    return {is_healthy(*status) ? 200 : 503, status->state() + "\n" + status->detail() + "\n"};
   if (path == "/metrics") return {200, to_metrics(*status), "text/plain; version=0.0.4"};
   if (path == "/status.json") return {200, page_data(*status, observer.history()), "application/json"};
   return {404, "try /, /metrics, /livez, /readyz or /status.json\n"};

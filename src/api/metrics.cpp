@@ -57,6 +57,8 @@ void add_node(Metrics& metrics, const v1::NodeStatus& status) {
   metrics.add("node_info", "Whose node this is, and its state.", 1,
               {{"name", status.member_name()}, {"state", status.state()}});
   metrics.add("ready", "Whether the node can save batches.", status.ready());
+  metrics.add("catching_up_streams", "Streams with which the node has not caught up since it started.",
+              status.catching_up_on_size());
   metrics.add("uptime_seconds", "Time since the node started.", status.uptime_seconds());
   metrics.add("roster_version", "The roster in force.", status.roster_version());
   metrics.add("multicast_memory_bytes", "Queues and partial blocks.", status.multicast_memory_bytes());

@@ -15,7 +15,7 @@ std::optional<double> mean_between(const v1::Histogram& before, const v1::Histog
 
 Sample sample_between(const v1::NodeStatus& before, const v1::NodeStatus& after) {
   Sample sample{.uptime_seconds = after.uptime_seconds(),
-                .goodput = goodput_between(before, after),
+                .goodput = throughput_between(before, after).goodput,
                 .optimum = after.optimum_rate(),
                 .save_seconds = mean_between(before.save_seconds(), after.save_seconds()),
                 .confirm_seconds = mean_between(before.confirm_seconds(), after.confirm_seconds()),

@@ -71,7 +71,8 @@ void fill(v1::NodeStatus& message, const multicast::Status& status) {
 
 void fill(v1::NodeStatus& message, const custody::Status& status) {
   message.set_ready(status.state == custody::State::kServing);
-  message.set_state(std::string{custody::name_of(status.state)});
+  const bool catching_up = message.ready() && !status.catching_up_on.empty();
+  message.set_state(catching_up ? "catching_up" : std::string{custody::name_of(status.state)});
   message.set_detail(status.detail);
   message.set_incarnation(status.incarnation);
   message.set_roster_version(status.roster_version);
@@ -86,6 +87,11 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
   if (status.full_in) message.set_full_in_seconds(to_seconds(*status.full_in));
   for (const MemberId member : status.waiting_for) message.add_waiting_for(index_of(member));
   for (const MemberId member : status.pinned_by) message.add_pinned_by(index_of(member));
+  for (const MemberId member : status.catching_up_on) message.add_catching_up_on(index_of(member));
+  if (status.beyond_end) {
+    message.mutable_beyond_end()->set_first(status.beyond_end->first);
+    message.mutable_beyond_end()->set_last(status.beyond_end->last);
+  }
   fill(message, status.counters);
 }
 
@@ -124,6 +130,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   message.set_next_sequence(stream.next_sequence);
   message.set_fenced(stream.fenced);
   message.set_forked(stream.forked);
+  message.set_handed_over(stream.handed_over);
   message.set_damaged_bytes(stream.damaged_bytes);
   message.set_own_bytes_unheld(stream.own_bytes_unheld);
   message.set_own_bytes_unconsumed(stream.own_bytes_unconsumed);
@@ -133,7 +140,7 @@ void add_members(v1::NodeStatus& message, const engine::Status& status, const le
                  bool brief) {
   std::map<MemberId, v1::MemberStatus*> listed;
   for (const multicast::MemberStatus& member : status.multicast.members) {
-    if (brief && member.relay_share == 0) continue;
+    if ((brief && member.relay_share == 0) || roster.find(member.id) == nullptr) continue;
     v1::MemberStatus& added = *(listed[member.id] = message.add_members());
     added.set_id(index_of(member.id));
     added.set_name(roster.name_of(member.id));
@@ -151,7 +158,7 @@ void add_members(v1::NodeStatus& message, const engine::Status& status, const le
     if (found == listed.end()) continue;
     fill(*found->second, stream);
     const ledger::Member* member = roster.find(stream.origin);
-    if (member == nullptr || member->keys_at(0).size() > 1)
+    if (member == nullptr || member->leaving || member->keys_at(0).size() > 1)
       *found->second->mutable_tip() = rpc::to_message(stream.tip);
   }
 }

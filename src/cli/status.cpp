@@ -71,11 +71,15 @@ std::string former_members_text(const v1::NodeStatus& status) {
 }
 
 std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& status, std::size_t rows_max) {
-  std::string text = fmt::format(
-      "{}: {}, up {}, roster {}\ngoodput {} of an optimum of {}\n\n", status.member_name(),
-      tinted(status.state(), status.ready() ? api::Concern::kNone : api::Concern::kAlarm),
-      api::time_text(status.uptime_seconds()), status.roster_version(),
-      api::rate_text(api::goodput_between(before, status)), api::rate_text(status.optimum_rate()));
+  const auto [goodput, backlog] = api::throughput_between(before, status);
+  const api::Concern concern = api::is_healthy(status) ? api::Concern::kNone
+                               : status.ready()        ? api::Concern::kWarning
+                                                       : api::Concern::kAlarm;
+  std::string text =
+      fmt::format("{}: {}, up {}, roster {}\ngoodput {} of an optimum of {}{}\n\n", status.member_name(),
+                  tinted(status.state(), concern), api::time_text(status.uptime_seconds()),
+                  status.roster_version(), api::rate_text(goodput), api::rate_text(status.optimum_rate()),
+                  backlog > 0 ? fmt::format(", and {} of backlog", api::rate_text(backlog)) : "");
   for (const api::Answer& answer : api::diagnose(status)) {
     text += fmt::format("{:<26} {}\n", answer.question, tinted(answer.text, answer.concern));
   }
@@ -109,7 +113,7 @@ absl::Status wait_until_ready(const Options& options, const client::Node& node) 
   const Instant deadline = Instant::clock::now() + from_seconds(options.wait_seconds);
   for (;; std::this_thread::sleep_for(100ms)) {
     const absl::StatusOr<v1::NodeStatus> status = node.status(/*brief=*/true);
-    if (status.ok() && status->ready()) return absl::OkStatus();
+    if (status.ok() && api::is_healthy(*status)) return absl::OkStatus();
     if (Instant::clock::now() < deadline) continue;
     if (!status.ok()) return options.target.explain(status.status());
     return absl::UnavailableError(fmt::format("not ready ({}): {}", status->state(), status->detail()));
@@ -142,7 +146,8 @@ void add_status(Commands& commands) {
   auto [command, options] =
       commands.add("status", "Show who is current, who is slow, and what limits a node", run_status);
   command
-      .add_option("--wait", options.wait_seconds, "First wait until it can save; fail after so many seconds")
+      .add_option("--wait", options.wait_seconds,
+                  "First wait until it saves and has caught up; fail after so many seconds")
       ->check(CLI::Range(0.0, 86400.0));
   command.add_flag("--watch", options.watch, "Again every second");
   command.add_flag("--json", options.json, "All that the node knows, as one JSON object");

@@ -17,9 +17,9 @@ void expect_round_trip_and_no_prefix(const Value& value, std::optional<Value> (*
 }
 
 TEST(Note, SurvivesEncoding) {
-  expect_round_trip_and_no_prefix(
-      Note{1, 2, 3, 4, Claim{5, 6, true}, true, true, 7, 8, 9, 10, 11, Answer{12, {13, 14}, 15, true, 16}},
-      parse_note);
+  expect_round_trip_and_no_prefix(Note{1, 2, 3, 4, 17, true, Claim{5, 6, true}, true, true, 7, 8, 9, 10, 11,
+                                       Answer{12, {13, 14}, 15, true, 16}},
+                                  parse_note);
 }
 
 TEST(Note, IsSmallAfterAnHourOfService) {

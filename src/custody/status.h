@@ -14,12 +14,21 @@ enum class State {
   kRecovering,  // its disk is empty, old or damaged: hearing every member, and fetching its own stream
   kServing,
   kNoMajority,  // out of touch with a majority: delivers, but does not save
+  kDiskSlow,    // its own syncs take so long that it cannot keep its lease
   kDiskFull,
   kDiskFailed,  // until a restart
-  kHalted,      // its own stream has forked, or it has left the roster
+  kHalted,      // its own stream has forked
+  kLeaving,     // by the roster: it saves no more, and hands over what it has saved
+  kRemoved,     // from the roster
   kStopping,
 };
 std::string_view name_of(State state);
+
+struct Sequences {
+  ledger::Sequence first = 0, last = 0;
+
+  bool operator==(const Sequences&) const = default;
+};
 
 struct StreamStatus {
   MemberId origin{};
@@ -31,6 +40,7 @@ struct StreamStatus {
   Offset synced = 0;
   bool fenced = false;  // its origin has restarted, and not yet said where it goes on
   bool forked = false;
+  bool handed_over = false;         // its origin is leaving, and this is all of it
   std::uint64_t damaged_bytes = 0;  // being fetched again
   // What this member lacks, and what its named consumers have not passed, of the stream of this node.
   std::uint64_t own_bytes_unheld = 0, own_bytes_unconsumed = 0;
@@ -57,8 +67,10 @@ struct Counters {
 
 struct Status {
   State state = State::kStarting;
-  std::string detail;                 // a sentence on why, and on what would help
-  std::vector<MemberId> waiting_for;  // whose answers or bytes the start lacks
+  std::string detail;                    // a sentence on why, and on what would help
+  std::vector<MemberId> waiting_for;     // whose answers or bytes the start lacks
+  std::vector<MemberId> catching_up_on;  // streams of which it may lack batches that it once delivered
+  std::optional<Sequences> beyond_end;   // of a removed node: saved here, and never to be delivered
   ledger::Incarnation incarnation = 0;
   std::uint64_t roster_version = 0;
   std::size_t waiting_batches = 0, waiting_bytes = 0;

@@ -20,12 +20,12 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
 
   const auto configured = host.roster;
   host.roster = custody::Rosters::newest(**archive, configured);
-  if (host.roster->find(self) == nullptr) {
+  if (host.roster->find_present_or_former(self) == nullptr) {
     return absl::FailedPreconditionError(
         fmt::format("this member is not in roster version {}", host.roster->version));
   }
   auto parts = std::make_unique<Parts>(settings, std::move(host), *std::move(archive), now);
-  if (parts->context.signing_key() == nullptr) {
+  if (parts->context.signing_key() == nullptr && parts->state(now) != custody::State::kRemoved) {
     return absl::FailedPreconditionError("the roster lists none of this node's keys");
   }
   parts->announced_roster = configured;
@@ -144,6 +144,8 @@ void Engine::retire(Instant now) {
 bool Engine::retired(Instant now) const {
   return parts_->retiring && parts_->saver.idle() && parts_->multicast.retired(now);
 }
+
+bool Engine::is_catching_up(Instant now) const { return !parts_->catching_up_on(now).empty(); }
 
 custody::State Engine::state(Instant now) const { return parts_->state(now); }
 

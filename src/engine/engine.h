@@ -110,6 +110,8 @@ class Engine {
   bool retired(Instant now) const;
 
   custody::State state(Instant now) const;
+  // It is still fetching what others had saved when it started, and may once have delivered.
+  bool is_catching_up(Instant now) const;
   // Takes time in proportion to the number of members.
   Status status(Instant now) const;
 

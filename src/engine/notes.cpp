@@ -9,12 +9,19 @@ void Parts::on_note(MemberId peer, const custody::Note& note, Instant now) {
   clearance.on_heard_of(peer, note.checkpoint, peer, now);
   jumps.on_note(peer, note);
   startup.on_note(peer, note, now);
+  handover.on_note(peer, note, service && note.promised == startup.incarnation() && !note.answer);
+  // A note that does not know of this start may be older than what was delivered before it.
+  if (note.saved && note.promised == startup.incarnation()) {
+    catch_up.on_announced(peer, *note.saved, now);
+    follow_catch_up(peer);
+  }
   if (service) on_report(peer, note, now);
 
   Correspondent& correspondent = correspondents[index_of(peer)];
   // A counter that this node never reached renews no lease, and only a settled claim takes it back.
   const bool needs_claim = note.answer || note.counter_synced > keeper.latest().counter;
   correspondent.settled_on = needs_claim ? 0 : note.promised;
+  correspondent.claims = note.claim.has_value();
   correspondent.wants_prompt = note.prompt;
   // A start waits for promises. Only a client waits for blocks to be synced.
   correspondent.wants_sync = note.hurry && !note.claim;
@@ -104,14 +111,17 @@ custody::Note Parts::note_for(MemberId peer) const {
       .counter = headline.counter,
       .consumers = consumers.count(),
       .checkpoint = checkpoints.of(context.self).tip.height,
+      .final = headline.final,
       .hurry = headline.hurry,
       .prompt = std::find(prompt_peers.begin(), prompt_peers.end(), peer) != prompt_peers.end(),
       .held = extent.durable.next_sequence,
       .received = std::max(extent.durable.next_sequence, extent.end.next_sequence)};
   // Until it has settled, this node cannot tell whether it has lost consumers.
   note.consumed = service ? std::min(note.held, consumers.passed(peer)) : 0;
-  if (!service || correspondents[index_of(peer)].settled_on != startup.incarnation())
+  const Correspondent& correspondent = correspondents[index_of(peer)];
+  if (!service || correspondent.settled_on != startup.incarnation() || !catch_up.has_heard(peer))
     note.claim = headline.claim;
+  if (service && (correspondent.claims || note.final)) note.saved = saver.saved().next_sequence;
   fences.describe(peer, note);
   if (note.answer) note.answer->checkpoint = checkpoints.of(peer).tip.height;
   return note;
@@ -151,7 +161,9 @@ void Parts::post_headline(Instant now) {
   const Headline next{.roster_version = context.roster->version,
                       .counter = keeper.stored().counter,
                       .claim = startup.claim(),
-                      .hurry = !founding && (lease_is_short || now - awaited_at < periods.background())};
+                      .hurry = !founding && (lease_is_short || now - awaited_at < periods.background()),
+                      .final = service && state(now) == custody::State::kLeaving && saver.idle() &&
+                               handover.is_done(saver.saved().next_sequence)};
   if (next == headline) return;
   headline = next;
   for (const MemberId peer : context.peers) post_note(peer, headline.hurry);

@@ -3,10 +3,12 @@
 namespace tallyrun::engine {
 namespace {
 
-multicast::Group group_of(const ledger::Roster& roster, const custody::Context* context) {
+multicast::Group group_of(const ledger::Roster& roster, MemberId self, const custody::Context* context) {
   multicast::Group group{.receiver_floor = roster.receiver_floor};
   for (const ledger::Member& member : roster.members) group.members.push_back({member.id, member.weight});
-  for (const ledger::Member& member : roster.former_members) group.former.push_back(member.id);
+  // A removed node still calls on the members, which is how it hears of newer rosters.
+  for (const ledger::Member& member : roster.former_members)
+    member.id == self ? group.members.push_back({self, member.weight}) : group.former.push_back(member.id);
   group.pair_key = [context](MemberId peer) {
     const ledger::SigningKey* key = context->signing_key();
     const ledger::Member* member = context->roster->find(peer);
@@ -22,7 +24,8 @@ multicast::Group group_of(const ledger::Roster& roster, const custody::Context* 
 
 Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive> opened, Instant now)
     : archive{std::move(opened)},
-      multicast{settings.multicast, group_of(*host.roster, &context), host.seed, now},
+      multicast{settings.multicast, group_of(*host.roster, settings.multicast.self, &context), host.seed,
+                now},
       context{.settings = settings.custody,
               .self = settings.multicast.self,
               .network = host.roster->network,
@@ -45,12 +48,11 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
 }
 
 void Parts::follow_roster(Instant now) {
-  // A node that has left is told nothing more, and needs to know of nobody.
-  if (context.roster->find(context.self) != nullptr)
-    multicast.set_group(group_of(*context.roster, &context), now);
+  multicast.set_group(group_of(*context.roster, context.self, &context), now);
   correspondents.resize(std::max(correspondents.size(), context.id_limit()));
   receiver.follow_roster(now);
   fences.follow_roster(now);
+  for (const MemberId origin : context.origins) follow_catch_up(origin);
   for (const ledger::Member& former : context.roster->former_members) follow_end(former, now);
 }
 
@@ -58,6 +60,10 @@ void Parts::follow_roster(Instant now) {
 void Parts::follow_end(const ledger::Member& former, Instant now) {
   feed.set_end(former.id, former.end ? std::optional{ledger::Position::at(former.end->tip)} : std::nullopt);
   if (!former.end) return;
+  if (former.id == context.self) {
+    if (removals.beyond_end()) context.alarm("roster", status(now).detail);
+    return;
+  }
   if (former.end->trimmed) checkpoints.add({former.id, former.end->tip}, now);
   if (archive->extent(former.id).end.offset <= former.end->tip.offset) return;
   context.alarm("roster", fmt::format("the roster ends the stream of {} before batches that this node holds; "
@@ -88,6 +94,7 @@ void Parts::tick(Instant now) {
   context.periods = {multicast.heartbeat_period(), multicast.round_trip_max()};
   tick_at = now + context.periods.heartbeat;
   receiver.tick(now);
+  catch_up.tick(now);
   mender.tick(now);
   parcels.tick(now);
   rosters.tick();
@@ -96,7 +103,7 @@ void Parts::tick(Instant now) {
   ages.tick(now);
   clearance.tick(service.has_value(), now);
   jumps.tick(now);
-  if (service && state(now) != custody::State::kHalted) trimmer.tick(now);
+  if (service && door(now).closed != custody::Reason::kHalted) trimmer.tick(now);
   if (now >= choose_at) choose_prompt_peers(now);
   tell_of_absent(now);
   post_notes();
@@ -137,8 +144,16 @@ void Parts::carry_out(multicast::Actions& actions, Instant now) {
   for (const auto& [peer, text] : actions.messages) {
     const std::optional<custody::Letter> letter = custody::parse_letter(text);
     if (letter && context.is_peer(peer)) on_letter(peer, *letter, now);
+    if (letter && !context.is_peer(peer)) on_former_members_letter(peer, *letter);
     if (!letter) ++context.counters.malformed_messages;
   }
+  for (const MemberId former : actions.former_members_heard) removals.on_heard_from(former, now);
+}
+
+// It may have the rosters, and nothing else.
+void Parts::on_former_members_letter(MemberId former, const custody::Letter& letter) {
+  const auto* want = std::get_if<custody::Want>(&letter);
+  if (want != nullptr && !want->subject) rosters.on_want(former, *want);
 }
 
 void Parts::serve(const multicast::Read& read) {
@@ -168,6 +183,8 @@ void Parts::on_letter(MemberId peer, const custody::Letter& letter, Instant now)
   } else if (const auto* fork = std::get_if<custody::Fork>(&letter)) {
     if (!keeper.latest().forks.contains(fork->one.origin) && fork->is_proven(*context.roster))
       on_fork(*fork, now);
+  } else if (const auto* removal = std::get_if<custody::Removal>(&letter)) {
+    rosters.on_heard_of(removal->roster_version, peer, now);
   } else if (const auto* want = std::get_if<custody::Want>(&letter)) {
     want->subject ? checkpoints.on_want(peer, *want) : rosters.on_want(peer, *want);
   } else if (const auto* piece = std::get_if<custody::Piece>(&letter)) {
@@ -187,9 +204,16 @@ void Parts::on_checkpoint(ByteView document, Instant now) {
 void Parts::on_growth(MemberId origin, const ledger::Tip& end) {
   if (origin == context.self) return;
   feed.offer(origin, end.next_sequence);
+  catch_up.on_held(origin, end.next_sequence);
+  follow_catch_up(origin);
   if (index_of(origin) >= correspondents.size()) return;
   hurry_sync_for(origin);
   if (correspondents[index_of(origin)].wants_prompt) post_note(origin, true);
+}
+
+// A node that has never run has delivered nothing.
+void Parts::follow_catch_up(MemberId origin) {
+  feed.set_behind(origin, !first_start && !catch_up.is_current(origin));
 }
 
 // This node holds `fork.one`. If that is its own block on an old disk, the fork need not be a real one.

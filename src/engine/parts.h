@@ -2,7 +2,10 @@
 #pragma once
 
 #include "custody/checking/mender.h"
+#include "custody/delivering/catch_up.h"
 #include "custody/keeping/disks.h"
+#include "custody/leaving/handover.h"
+#include "custody/leaving/removals.h"
 #include "custody/saving/intake.h"
 #include "custody/starting/lease.h"
 #include "custody/starting/reminders.h"
@@ -25,9 +28,11 @@ struct Parts {
   void keep_lease(Instant now);
   void carry_out(multicast::Actions& actions, Instant now);
   void serve(const multicast::Read& read);
+  void on_former_members_letter(MemberId former, const custody::Letter& letter);
   void on_letter(MemberId peer, const custody::Letter& letter, Instant now);
   void on_checkpoint(ByteView document, Instant now);
   void on_growth(MemberId origin, const ledger::Tip& end);
+  void follow_catch_up(MemberId origin);
   void on_contradiction(const custody::Fork& fork, Instant now);
   void on_fork(const custody::Fork& fork, Instant now);
   void halt(MemberId origin, Instant now);
@@ -56,13 +61,15 @@ struct Parts {
   custody::Intake::Door door(Instant now) const;
   custody::Status status(Instant now) const;
   custody::StreamStatus stream_status(MemberId origin) const;
-  std::string explain(custody::State state) const;
   void tell_of_absent(Instant now);
+  std::vector<MemberId> catching_up_on(Instant now) const;
+  std::string explain(const custody::Status& status, Instant now) const;
 
   std::unique_ptr<store::Archive> archive;
   multicast::Multicast multicast;
   custody::Context context;
   custody::Feed feed{*archive};
+  custody::CatchUp catch_up;
   custody::RetryState retries{0};
   custody::Keeper keeper{context, [this](const custody::Memory& before) { on_stored(before); }};
   custody::Disks disks{context, [this](Instant) { post_notes(); }};
@@ -87,6 +94,8 @@ struct Parts {
   custody::Startup startup{context, keeper, receiver, checkpoints, consumers, witness, retries};
   custody::Reminders reminders;
   custody::Lease lease;
+  custody::Handover handover{context};
+  custody::Removals removals{context};
   custody::Spread spread{context, retries};
   custody::Trimmer trimmer{context, keeper, saver, spread, consumers, checkpoints};
 
@@ -94,7 +103,7 @@ struct Parts {
   struct Headline {
     std::uint64_t roster_version = 0, counter = 0;
     std::optional<custody::Claim> claim;
-    bool hurry = false;
+    bool hurry = false, final = false;
 
     bool operator==(const Headline&) const = default;
   };
@@ -102,7 +111,7 @@ struct Parts {
     Bytes note;  // the last that was posted
     bool sent_at_once = false;
     ledger::Incarnation settled_on = 0;
-    bool heard = false, hurried = false, wants_sync = false, wants_prompt = false;
+    bool heard = false, claims = false, hurried = false, wants_sync = false, wants_prompt = false;
   };
   Headline headline;
   std::vector<Correspondent> correspondents;  // by member

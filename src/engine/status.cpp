@@ -6,14 +6,17 @@ using custody::Reason;
 using custody::State;
 
 State Parts::state(Instant now) const {
-  if (keeper.latest().forks.contains(context.self) || context.roster->find(context.self) == nullptr) {
-    return State::kHalted;
-  }
+  const ledger::Member* self = context.roster->find(context.self);
+  if (self == nullptr) return State::kRemoved;
+  if (keeper.latest().forks.contains(context.self)) return State::kHalted;
   if (saver.failed() || disks.origin_failed()) return State::kDiskFailed;
   if (retiring) return State::kStopping;
   if (!service) return keeper.latest().recovering ? State::kRecovering : State::kStarting;
+  if (self->leaving) return State::kLeaving;
   if (saver.disk_full(now) || disks.is_nearly_full()) return State::kDiskFull;
   if (now - renewal().at <= context.periods.lease()) return State::kServing;
+  // A rise of the counter waits for the write before it and then for its own, and may take half the lease.
+  if (2 * keeper.write_time(now) > context.periods.lease() / 2) return State::kDiskSlow;
   return service->was_leased ? State::kNoMajority : State::kStarting;
 }
 
@@ -27,6 +30,8 @@ custody::Intake::Door Parts::door(Instant now) const {
         return Reason::kRecovering;
       case State::kNoMajority:
         return Reason::kNoMajority;
+      case State::kDiskSlow:
+        return Reason::kDiskSlow;
       case State::kDiskFull:
         return Reason::kDiskFull;
       case State::kDiskFailed:
@@ -34,6 +39,8 @@ custody::Intake::Door Parts::door(Instant now) const {
       case State::kStopping:
         return Reason::kStopping;
       case State::kHalted:
+      case State::kLeaving:
+      case State::kRemoved:
         break;
     }
     return Reason::kHalted;
@@ -43,13 +50,15 @@ custody::Intake::Door Parts::door(Instant now) const {
 
 custody::Status Parts::status(Instant now) const {
   custody::Status status{.state = state(now),
+                         .catching_up_on = catching_up_on(now),
+                         .beyond_end = removals.beyond_end(),
                          .incarnation = startup.incarnation(),
                          .roster_version = context.roster->version,
                          .waiting_batches = intake.room().size(),
                          .waiting_bytes = intake.room().bytes(),
                          .last_refusal = intake.last_refusal(),
                          .counters = context.counters};
-  status.detail = explain(status.state);
+  status.detail = explain(status, now);
   if (!service && status.state <= State::kRecovering) startup.report(status, now);
   disks.report(status);
   if (service) {
@@ -85,7 +94,8 @@ custody::StreamStatus Parts::stream_status(MemberId origin) const {
                                .tip = extent.end,
                                .synced = extent.durable.offset,
                                .fenced = !own && memory.promised != 0 && !memory.settled,
-                               .forked = keeper.latest().forks.contains(origin)};
+                               .forked = keeper.latest().forks.contains(origin),
+                               .handed_over = own ? headline.final : handover.holds_all_of(origin)};
   if (!context.is_peer(origin) || !service) return status;
 
   // Notes count batches, so these go by the mean size of a retained one.
@@ -117,20 +127,43 @@ void Parts::tell_of_absent(Instant now) {
     context.inform("absent", fmt::format("above the receiver floor again: {}", context.names_of(back)));
 }
 
-std::string Parts::explain(State state) const {
-  switch (state) {
+std::vector<MemberId> Parts::catching_up_on(Instant now) const {
+  return catch_up.under_way(now - context.periods.lease());
+}
+
+std::string Parts::explain(const custody::Status& status, Instant now) const {
+  switch (status.state) {
+    case State::kServing:
+      if (status.catching_up_on.empty()) return "";
+      return "it saves, but has not yet caught up with " + context.names_of(status.catching_up_on);
     case State::kStarting:
       return "waiting for a majority to store this start";
     case State::kNoMajority:
       return "fewer than half of the other members have answered lately, so saving is not safe";
+    case State::kDiskSlow:
+      return fmt::format("a sync of the origin log's disk takes {:.1f} s, too long for saving to be safe",
+                         to_seconds(keeper.write_time(now)));
     case State::kDiskFull:
       return "the origin log's disk is full; see who pins the log, or make room";
     case State::kDiskFailed:
       return "the origin log's disk has failed; repair or replace it, and restart the node";
     case State::kHalted:
-      return context.roster->find(context.self) == nullptr
-                 ? "this member has left the roster"
-                 : "this member's stream has forked; it can go on only as a new member";
+      return "this member's stream has forked; it can go on only as a new member";
+    case State::kLeaving:
+      return headline.final
+                 ? "this member is leaving, and has handed over all that it saved; it can be removed"
+                 : "this member is leaving, and is still handing over what it saved";
+    case State::kRemoved:
+      if (const auto lost = status.beyond_end) {
+        return fmt::format(
+            "this member was removed, and its stream is closed; its batches {} to {} lie beyond the end, and "
+            "will not be delivered",
+            lost->first, lost->last);
+      }
+      return context.end_of(context.self) != nullptr
+                 ? "this member was removed, and its stream is closed after all that it saved"
+                 : "this member was removed; until its stream is closed, its last batches may or may not be "
+                   "delivered";
     default:
       return "";
   }

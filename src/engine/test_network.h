@@ -34,11 +34,16 @@ inline ledger::Member test_member(std::size_t index) {
 class TestNetwork {
  public:
   struct Node final : custody::Workers {
-    void run(custody::Lane, custody::Job job) override { post(job()); }
+    void run(custody::Lane lane, custody::Job job) override {
+      syncs_hang&& lane == custody::Lane::kSync ? hanging.push_back(job()) : post(job());
+    }
     void post(custody::Completion completion) override { completions.push_back(std::move(completion)); }
 
     store::MemoryFileSystem disk;
     std::deque<custody::Completion> completions;
+    // As a slow disk: syncs take effect, but the node is not told until the test moves them to `completions`.
+    bool syncs_hang = false;
+    std::deque<custody::Completion> hanging;
     std::unique_ptr<Engine> engine;
     std::string log;
     bool keeps_holds = false;  // as a client that does not read its receipts

@@ -19,6 +19,7 @@ void Multicast::set_group(Group group, Instant now) {
 }
 
 void Multicast::on_datagram(const Arrival& arrival, Instant now) {
+  if (parts_->former_members.contains(arrival.from)) return parts_->former_members.on_datagram(arrival);
   demultiplexer_->on_datagram(arrival, now);
 }
 
@@ -29,6 +30,7 @@ Actions Multicast::poll(Instant now) {
   controller_->poll(now);
   parts.heartbeats.poll(now);
   parts.router.poll(now);
+  parts.former_members.poll(parts.outbox.actions, now);
   parts.relay.poll(now);
   parts.dispatcher.poll(now);
   parts.requester.poll(now);
@@ -44,8 +46,9 @@ Instant Multicast::next_deadline() const {
   const Parts& parts = *parts_;
   return std::min({demultiplexer_->next_deadline(), controller_->next_deadline(), parts.links.next_deadline(),
                    parts.heartbeats.next_deadline(), parts.router.next_deadline(),
-                   parts.relay.next_deadline(), parts.dispatcher.next_deadline(),
-                   parts.requester.next_deadline(), parts.uplink.next_deadline()});
+                   parts.former_members.next_deadline(), parts.relay.next_deadline(),
+                   parts.dispatcher.next_deadline(), parts.requester.next_deadline(),
+                   parts.uplink.next_deadline()});
 }
 
 // In a large network every node gets a steady trickle. A hub gathers it only briefly, since others wait for
@@ -140,6 +143,7 @@ void Multicast::repeat_note(MemberId peer) {
 
 void Multicast::send_message(MemberId peer, Bytes text) {
   TALLYRUN_CHECK(text.size() <= kMessageBytesMax);
+  if (parts_->former_members.contains(peer)) return parts_->former_members.send(peer, std::move(text));
   if (!parts_->context.knows(peer) || peer == parts_->context.self()) return;
   parts_->router.send_one_off(peer, std::move(text));
 }

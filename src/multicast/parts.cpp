@@ -28,6 +28,7 @@ Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
 
 void Parts::set_group(Group group, Instant now) {
   context.set_group(std::move(group));
+  former_members.set_group(context.group);
   router.on_group();
   replay_guard.on_group();
   heartbeats.on_group();

@@ -5,6 +5,7 @@
 //   Links (measure) -> Heartbeats (tell everyone) -> Planner, RelayPlanner -> Gate, Dispatcher, Relay
 #pragma once
 
+#include "multicast/members/former_members.h"
 #include "multicast/members/heartbeats.h"
 #include "multicast/members/replay_guard.h"
 #include "multicast/origin/gate.h"
@@ -31,6 +32,7 @@ struct Parts {
 
   Links links{context, outbox, conduct, started};
   ControlRouter router{context, outbox, conduct, random};
+  FormerMembers former_members{context.settings.datagram_bytes};
   ReplayGuard replay_guard{context};
   Heartbeats heartbeats;
   Planner planner{context, started};

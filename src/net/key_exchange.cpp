@@ -24,6 +24,18 @@ void block_broken_pipes() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+// A removed member must be able to hear of its removal, and of where its stream was closed. So keys are
+// exchanged with it until that stream is trimmed. The protocol gives it the rosters, and takes nothing from
+// it.
+std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& roster, MemberId self) {
+  auto all = std::make_shared<ledger::Roster>(roster);
+  for (const ledger::Member& former : roster.former_members) {
+    if (former.id == self || !former.end || !former.end->trimmed) all->members.push_back(former);
+  }
+  all->sort();
+  return all;
+}
+
 }  // namespace
 
 KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain)
@@ -68,6 +80,7 @@ void KeyExchange::dial(MemberId peer) {
 }
 
 void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
+  roster = with_former_members(*roster, self_);
   for (const ledger::Member& before : tls_ ? tls_->roster().members : std::span<const ledger::Member>{}) {
     const ledger::Member* const after = roster->find(before.id);
     if (after == nullptr) keyring_.dismiss(before.id);

@@ -81,7 +81,8 @@ struct Transport::Parts {
 absl::StatusOr<std::unique_ptr<Transport>> Transport::open(const Settings& settings,
                                                            std::shared_ptr<const ledger::Roster> roster,
                                                            const ledger::SigningKey& key) {
-  const absl::StatusOr<Endpoint> local = local_endpoint(settings.listen, *roster->find(settings.self));
+  const absl::StatusOr<Endpoint> local =
+      local_endpoint(settings.listen, *roster->find_present_or_former(settings.self));
   if (!local.ok()) return local.status();
   absl::StatusOr<std::unique_ptr<UdpSocket>> socket = UdpSocket::bind(*local, settings.socket_buffer_bytes);
   if (!socket.ok()) return socket.status();

@@ -196,7 +196,7 @@ TEST_P(TransportTest, RefusesAnotherNetworkAndTheWrongMember) {
   EXPECT_TRUE(complains_of(0, 2, "it belongs to another network"));
 }
 
-TEST_P(TransportTest, FollowsANewAddressAndStopsHearingAFormerMember) {
+TEST_P(TransportTest, FollowsANewAddressAndStopsHearingAMemberThatIsNotListed) {
   start(0), start(1);
   ASSERT_TRUE(reaches(0, 1));
   roster_.members[1].address = fmt::format("127.0.0.1:{}", ports_[3]);
@@ -212,6 +212,18 @@ TEST_P(TransportTest, FollowsANewAddressAndStopsHearingAFormerMember) {
     send(1, 0, "still here"), receive(0, heard);
     return nodes_[0]->counters().datagrams_unreadable > before;
   }));
+}
+
+TEST_P(TransportTest, ExchangesKeysWithARemovedMemberUntilItsStreamIsTrimmed) {
+  start(1);
+  roster_.former_members.push_back(roster_.members[1]);
+  roster_.members.erase(roster_.members.begin() + 1);
+  start(0);
+  EXPECT_TRUE(reaches(1, 0) && reaches(0, 1));
+
+  roster_.former_members[0].end = ledger::StreamEnd{.trimmed = true};
+  start(0), start(1);
+  EXPECT_TRUE(complains_of(1, 0, "its key is not in the roster"));
 }
 
 TEST_P(TransportTest, HearsAReplayedDatagramOnce) {

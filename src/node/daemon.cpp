@@ -41,7 +41,7 @@ absl::StatusOr<std::unique_ptr<Daemon>> Daemon::start(const Config& config, Log&
   const std::shared_ptr<const ledger::Roster> roster = daemon->engine_->roster();
   log.write(LogLevel::kInfo, "started",
             fmt::format("{}, one of {} members in roster {}; API on {}; {} MB of memory",
-                        roster->find(daemon->identity_.self)->name, roster->members.size(), roster->version,
+                        roster->name_of(daemon->identity_.self), roster->members.size(), roster->version,
                         config.api_listen, daemon->budget_.total_bytes / 1'000'000));
   daemon->loop_.emplace(*daemon->engine_, *daemon->transport_, daemon->lanes_, daemon->mailbox_,
                         std::bind_front(&Daemon::after_poll, daemon.get()));
@@ -88,9 +88,9 @@ absl::Status Daemon::open_transport() {
   const std::shared_ptr<const ledger::Roster> roster = engine_->roster();
   const ledger::SigningKey* const key = key_in_force(identity_.keys, *roster, identity_.self);
   if (key == nullptr) {
-    return absl::FailedPreconditionError(fmt::format(
-        "roster {} has removed this member or replaced the key in {}; set member.key to the new key",
-        roster->version, config_.key.string()));
+    return absl::FailedPreconditionError(
+        fmt::format("roster {} has replaced the key in {}; set member.key to the new key", roster->version,
+                    config_.key.string()));
   }
   auto transport = net::Transport::open(
       {.self = identity_.self,

@@ -34,7 +34,7 @@ Finding examine_key(const Config& config, const Identity& identity) {
             fmt::format("anybody can read it; run chmod 600 {}", exposed.front().string())};
   }
   return {Verdict::kFine, "key",
-          fmt::format("{}, one of {} members in roster {}", identity.roster->find(identity.self)->name,
+          fmt::format("{}, one of {} members in roster {}", identity.roster->name_of(identity.self),
                       identity.roster->members.size(), identity.roster->version)};
 }
 

@@ -6,6 +6,15 @@
 #include "ledger/roster_file.h"
 
 namespace tallyrun::node {
+namespace {
+
+// A removed member's node still starts, to say what became of its batches.
+const ledger::Member* holder_of(const ledger::PublicKey& key, const ledger::Roster& roster) {
+  const auto former = std::ranges::find(roster.former_members, key, &ledger::Member::key);
+  return former != roster.former_members.end() ? &*former : roster.find(key);
+}
+
+}  // namespace
 
 absl::StatusOr<Identity> load_identity(const Config& config) {
   absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(config.roster);
@@ -17,7 +26,7 @@ absl::StatusOr<Identity> load_identity(const Config& config) {
     const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(file);
     TALLYRUN_TRY(key);
     identity.keys.push_back(*key);
-    if (member == nullptr) member = identity.roster->find(key->public_key());
+    if (member == nullptr) member = holder_of(key->public_key(), *identity.roster);
   }
   if (member == nullptr) {
     return absl::FailedPreconditionError(fmt::format(
@@ -42,7 +51,7 @@ std::vector<std::filesystem::path> exposed_secrets(const Config& config) {
 
 const ledger::SigningKey* key_in_force(std::span<const ledger::SigningKey> keys, const ledger::Roster& roster,
                                        MemberId self) {
-  const ledger::Member* const member = roster.find(self);
+  const ledger::Member* const member = roster.find_present_or_former(self);
   for (const ledger::SigningKey& key : keys) {
     if (member != nullptr && key.public_key() == member->key()) return &key;
   }

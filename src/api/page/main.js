@@ -14,7 +14,7 @@ function render({ status, answers, conditions, history }) {
   status.members.forEach((member, index) => (member.condition = conditions[index]));
   document.title = `${status.member_name} · Tallyrun`;
   show("name", status.member_name);
-  showState(status.state, status.ready ? 0 : 2);
+  showState(status.state, !status.ready ? 2 : status.state === "serving" ? 0 : 1);
   show("facts", `${status.members.length} members · roster ${status.roster_version} · up ${time(status.uptime_seconds)}`);
   show("answers", answers.map(({ question, text, concern }) =>
     html("article", { class: "card" }, html("h2", { class: `dot concern-${concern}` }, question), html("p", {}, text))));

@@ -190,8 +190,9 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
       return absl::UnavailableError(batch + " is here, but not offered yet");
     }
     const std::lock_guard lock{mutex_};
-    return recovered_ ? absl::NotFoundError(batch + " is not here yet")
-                      : absl::UnavailableError("the node has not recovered yet");
+    if (!recovered_ || (index_of(origin) < streams_.size() && stream_of(origin).behind))
+      return absl::UnavailableError(batch + ": cannot say yet, the node has not caught up since it started");
+    return absl::NotFoundError(batch + " is not here yet");
   }
   absl::StatusOr<std::vector<store::StoredBlock>> blocks = archive_.read_batches(origin, sequence, 1);
   if (absl::IsOutOfRange(blocks.status())) return absl::OutOfRangeError(batch + " is trimmed");
@@ -230,6 +231,11 @@ void Feed::set_end(MemberId origin, std::optional<ledger::Position> end) {
 void Feed::set_recovered(bool recovered) {
   const std::lock_guard lock{mutex_};
   recovered_ = recovered;
+}
+
+void Feed::set_behind(MemberId origin, bool behind) {
+  const std::lock_guard lock{mutex_};
+  stream_of(origin).behind = behind;
 }
 
 void Feed::wake_subscribers() {

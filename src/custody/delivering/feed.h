@@ -25,6 +25,9 @@ class Feed final : public Delivery {
   // No batch is offered from `end` on, and a subscriber that gets there is told so.
   void set_end(MemberId origin, std::optional<ledger::Position> end);
   void set_recovered(bool recovered);
+  // While the node may lack batches of that stream that it once delivered, it cannot say that one is not
+  // there.
+  void set_behind(MemberId origin, bool behind);
   // Once for all the changes above, or a subscriber would get a response for each.
   void wake_subscribers();
   ledger::Sequence offered(MemberId origin) const;
@@ -35,6 +38,7 @@ class Feed final : public Delivery {
     ledger::Sequence next = 0;
     bool forked = false, unmended = false;
     std::optional<std::string> invalid;
+    bool behind = false;
     std::optional<ledger::Position> end;
 
     ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }

@@ -36,11 +36,15 @@ void Keeper::distrust(Instant now) {
   for (PeerMemory& peer : memory.peers) peer.forgotten = true;
 }
 
-Instant Keeper::next_deadline() const { return writing_ ? kNever : std::max(due_, not_before_); }
+Duration Keeper::write_time(Instant now) const {
+  return std::max(last_write_time_, now - writing_since_.value_or(now));
+}
+
+Instant Keeper::next_deadline() const { return writing_since_ ? kNever : std::max(due_, not_before_); }
 
 void Keeper::poll(Instant now) {
   if (now < next_deadline()) return;
-  writing_ = true;
+  writing_since_ = now;
   due_ = kNever;
   not_before_ = now + context_.periods.hurried();
   latest_.log_end = context_.archive.extent(context_.self).durable.offset;
@@ -53,7 +57,7 @@ void Keeper::poll(Instant now) {
 }
 
 void Keeper::on_written(Memory memory, const absl::Status& status, Instant now) {
-  writing_ = false;
+  last_write_time_ = now - *std::exchange(writing_since_, std::nullopt);
   const bool failed_before = std::exchange(failing_, !status.ok());
   if (status.ok()) return on_stored_(std::exchange(stored_, std::move(memory)));
   if (!failed_before)

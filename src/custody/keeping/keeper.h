@@ -26,6 +26,9 @@ class Keeper {
   // The disk is not what it was: nothing that it says of others can be relied on.
   void distrust(Instant now);
 
+  // How long the last write took or, if that is longer, the one under way has taken.
+  Duration write_time(Instant now) const;
+
   void poll(Instant now);
   Instant next_deadline() const;
 
@@ -37,7 +40,9 @@ class Keeper {
   Memory latest_, stored_;
   Instant due_ = kNever;
   Instant not_before_ = kLongAgo;
-  bool writing_ = false, failing_ = false;
+  std::optional<Instant> writing_since_;
+  Duration last_write_time_{};
+  bool failing_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -5,7 +5,8 @@ namespace tallyrun::custody {
 namespace {
 
 bool is_lasting(std::optional<Reason> reason) {
-  return reason && reason != Reason::kRecovering && reason != Reason::kNoMajority;
+  return reason && reason != Reason::kRecovering && reason != Reason::kNoMajority &&
+         reason != Reason::kDiskSlow;
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ Meaning meaning_of(Reason reason) {
       return {kResourceExhausted, "queue_full", "too many batches are waiting for the network"};
     case Reason::kDiskFull:
       return {kResourceExhausted, "disk_full", "the origin log's disk is full"};
+    case Reason::kDiskSlow:
+      return {kResourceExhausted, "disk_slow", "the origin log's disk takes too long to sync"};
     case Reason::kNoMajority:
       return {kResourceExhausted, "no_majority", "the node is out of touch with a majority of the members"};
     case Reason::kRecovering:
@@ -44,7 +46,8 @@ Meaning meaning_of(Reason reason) {
     case Reason::kHalted:
       break;
   }
-  return {kFailedPrecondition, "halted", "this node's stream has forked, or the node has left the roster"};
+  return {kFailedPrecondition, "halted",
+          "this node's stream has forked, or the member is leaving or has left"};
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ enum class Reason {
   kNetworkBusy,  // the deadline came before the network had room
   kQueueFull,
   kDiskFull,
+  kDiskSlow,
   kNoMajority,  // too few members are in touch for saving to be safe
   // UNAVAILABLE, with a hint. No refusal: whether the batch is saved is unknown, so send it again.
   kRecovering,
@@ -32,7 +33,7 @@ enum class Reason {
   // PERMISSION_DENIED
   kUnknownProducer,
   kBadSignature,
-  // FAILED_PRECONDITION: this node's stream has forked, or the node has left the roster.
+  // FAILED_PRECONDITION: this node's stream has forked, or the member is leaving the roster or has left it.
   kHalted,
 };
 inline constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::kHalted) + 1;

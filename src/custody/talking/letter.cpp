@@ -1,4 +1,5 @@
 // letter    = 0 inquiry | 1 testimony | 2 seal seal | 3 want | 4 piece | 5 confirms | 6 query | 7 reply
+//             | 8 roster_version
 // inquiry   = origin height mark:8
 // testimony = inquiry synced checkpoint promised (0 | 1 if it agrees | 2 seal)
 // want      = subject from
@@ -114,6 +115,7 @@ void write(Writer& writer, const Confirmations& confirmations) {
 void write(Writer& writer, const GapQuery& query) { write_by_origin(writer, query.gaps); }
 
 void write(Writer& writer, const GapReply& reply) { write_by_origin(writer, reply.answers); }
+void write(Writer& writer, const Removal& removal) { writer.varint(removal.roster_version); }
 
 Letter read_letter(Reader& reader) {
   switch (reader.varint(std::variant_size_v<Letter> - 1)) {
@@ -132,8 +134,10 @@ Letter read_letter(Reader& reader) {
                            reader.varint(1) == 1};
     case 6:
       return GapQuery{read_by_origin(reader, GapQuery::kStreamsMax, read_number)};
-    default:
+    case 7:
       return GapReply{read_by_origin(reader, GapReply::kStreamsMax, read_gap_answer)};
+    default:
+      return Removal{reader.varint()};
   }
 }
 

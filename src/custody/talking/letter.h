@@ -85,7 +85,15 @@ struct GapReply {
   bool operator==(const GapReply&) const = default;
 };
 
-using Letter = std::variant<Inquiry, Testimony, Fork, Want, Piece, Confirmations, GapQuery, GapReply>;
+// To a former member: "You are no longer in the roster, which now has this version."
+struct Removal {
+  std::uint64_t roster_version = 0;
+
+  bool operator==(const Removal&) const = default;
+};
+
+using Letter =
+    std::variant<Inquiry, Testimony, Fork, Want, Piece, Confirmations, GapQuery, GapReply, Removal>;
 
 Bytes encode(const Letter& letter);
 std::optional<Letter> parse_letter(ByteView bytes);

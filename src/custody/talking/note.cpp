@@ -1,5 +1,5 @@
 // note   = flags:1 roster_version counter consumers checkpoint
-//          promised counter_synced held (held - consumed) (received - held) [claim] [answer]
+//          promised counter_synced held (held - consumed) (received - held) [saved] [claim] [answer]
 // claim  = incarnation adopted
 // answer = end height mark:8 checkpoint consumers
 // Fields without a size are varints. Later versions may append fields.
@@ -8,13 +8,23 @@
 namespace tallyrun::custody {
 namespace {
 
-enum Flag : std::uint8_t { kClaim = 1, kSettled = 2, kAnswer = 4, kIntact = 8, kHurry = 16, kPrompt = 32 };
+enum Flag : std::uint8_t {
+  kClaim = 1,
+  kSettled = 2,
+  kAnswer = 4,
+  kIntact = 8,
+  kHurry = 16,
+  kPrompt = 32,
+  kFinal = 64,
+  kSaved = 128
+};
 
 std::uint8_t flags_of(const Note& note) {
   const auto flag = [](bool set, Flag value) { return set ? int{value} : 0; };
   return flag(note.claim.has_value(), kClaim) | flag(note.claim && note.claim->settled, kSettled) |
          flag(note.answer.has_value(), kAnswer) | flag(note.answer && note.answer->intact, kIntact) |
-         flag(note.hurry, kHurry) | flag(note.prompt, kPrompt);
+         flag(note.hurry, kHurry) | flag(note.prompt, kPrompt) | flag(note.final, kFinal) |
+         flag(note.saved.has_value(), kSaved);
 }
 
 }  // namespace
@@ -30,6 +40,7 @@ Bytes encode(const Note& note) {
         note.counter_synced, note.held, note.held - note.consumed, note.received - note.held}) {
     writer.varint(field);
   }
+  if (note.saved) writer.varint(*note.saved);
   if (note.claim) {
     writer.varint(note.claim->incarnation);
     writer.varint(note.claim->adopted);
@@ -51,6 +62,7 @@ std::optional<Note> parse_note(ByteView bytes) {
             .counter = reader.varint(),
             .consumers = static_cast<std::uint32_t>(reader.varint(UINT16_MAX)),
             .checkpoint = reader.varint(),
+            .final = (flags & kFinal) != 0,
             .hurry = (flags & kHurry) != 0,
             .prompt = (flags & kPrompt) != 0,
             .promised = reader.varint(),
@@ -58,6 +70,7 @@ std::optional<Note> parse_note(ByteView bytes) {
             .held = reader.varint()};
   note.consumed = note.held - reader.varint(note.held);
   note.received = note.held + reader.varint(UINT64_MAX - note.held);
+  if ((flags & kSaved) != 0) note.saved = reader.varint();
   if ((flags & kClaim) != 0) note.claim = Claim{reader.varint(), reader.varint(), (flags & kSettled) != 0};
   if ((flags & kAnswer) != 0) {
     note.answer = Answer{.end = reader.varint(),

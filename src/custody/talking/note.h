@@ -44,6 +44,9 @@ struct Note {
   std::uint64_t counter = 0;
   std::uint32_t consumers = 0;
   std::uint64_t checkpoint = 0;  // the height of its latest
+  // The first sequence that it has not saved. Only in service, and in reply to a claim or with `final`.
+  std::optional<ledger::Sequence> saved;
+  bool final = false;  // it is leaving, and will save no more
   std::optional<Claim> claim;
   bool hurry = false;   // somebody waits: sync and reply at once
   bool prompt = false;  // say at once when more of its stream has been received

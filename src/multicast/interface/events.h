@@ -50,6 +50,8 @@ struct Actions {
   std::vector<Read> reads;
   std::vector<Message> notes;
   std::vector<Message> messages;
+  // They are still running. Only one-off messages pass between them and this node.
+  std::vector<MemberId> former_members_heard;
 };
 
 // What an origin may add to its stream.

@@ -1,0 +1,35 @@
+// A planned removal. Once the roster marks a member as leaving, it saves no more. When a majority holds all
+// that it has saved, its notes say that its stream is final. The roster that then removes it can end the
+// stream exactly there, so no saved batch is lost.
+#pragma once
+
+#include "custody/context.h"
+#include "custody/talking/note.h"
+
+namespace tallyrun::custody {
+
+class Handover {
+ public:
+  explicit Handover(const Context& context) : context_{context} {}
+
+  // `settled`: on this node's present incarnation. Until then, what the peer holds may be of another history.
+  void on_note(MemberId peer, const Note& note, bool settled);
+
+  bool is_leaving(MemberId member) const;
+  // Whether this node, which saves no more and has saved the batches before `next`, may call that final.
+  bool is_done(ledger::Sequence next) const;
+  // Whether that peer has called its stream final, and this node has synced all of it.
+  bool holds_all_of(MemberId peer) const;
+
+ private:
+  struct Peer {
+    std::uint64_t roster_version = 0;
+    ledger::Sequence held = 0;                   // of this node's stream
+    std::optional<ledger::Sequence> final_next;  // of its own
+  };
+
+  const Context& context_;
+  std::vector<Peer> peers_;  // by member
+};
+
+}  // namespace tallyrun::custody

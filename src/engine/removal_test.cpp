@@ -1,0 +1,125 @@
+// m3 is removed while it is alive and saving.
+#include <gmock/gmock.h>
+
+#include "custody/periods.h"
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::Reason;
+using custody::State;
+using testing::HasSubstr;
+
+class Removal : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.save(3, 1, "a");
+    ASSERT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a"}));
+  }
+
+  void apply_at(std::size_t member) {
+    ASSERT_TRUE(network[member].set_roster(network.enact(next), network.now).ok());
+  }
+  void remove() {
+    next.former_members.push_back(next.members.back());
+    next.former_members.back().leaving = false;
+    next.members.pop_back();
+  }
+  void close_at(std::size_t holder) {
+    next.former_members[0].end = {network.status(holder).streams.at(3).tip};
+  }
+  bool is_handed_over_to(std::size_t holder) { return network.status(holder).streams.at(3).handed_over; }
+
+  TestNetwork network{4};
+  ledger::Roster next = *network.roster;
+};
+
+TEST_F(Removal, StopsTheMemberAtItsFirstContactLongBeforeItsLeaseEnds) {
+  network.isolate({3});
+  remove();
+  apply_at(0);
+  network.run(1s);
+  ASSERT_EQ(network.state(3), State::kServing);
+
+  network.heal();
+  network.run(500ms);
+  EXPECT_EQ(network.state(3), State::kRemoved);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kHalted);
+}
+
+TEST_F(Removal, StopsAMemberThatHearsNobodyWithinALease) {
+  network.isolate({3});
+  remove();
+  apply_at(0);
+  network.run(custody::Periods{.round_trip = 100ms}.lease());
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kNoMajority);
+}
+
+TEST_F(Removal, ReachesAMemberThatRestartsWithItsOldRoster) {
+  network.kill(3);
+  remove();
+  apply_at(0);
+  network.run(10s);
+  network.start(3);
+  EXPECT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
+}
+
+TEST_F(Removal, TheExpelledMemberListsItsBatchesBeyondTheEndAlsoAfterARestart) {
+  network.isolate({3});
+  for (const std::uint64_t number : {2, 3}) network.save(3, number, "stranded");
+  remove();
+  apply_at(0);
+  network.run(2s);
+  network.heal();
+  network.run(5s);
+  EXPECT_EQ(network.status(3).beyond_end, std::nullopt) << "the stream is not closed yet";
+  EXPECT_EQ(network.read(0, 3).value(), Payloads{"a"}) << "nothing is taken from a former member";
+
+  close_at(0);
+  apply_at(0);
+  ASSERT_TRUE(network.run_until([&] { return network.status(3).beyond_end.has_value(); }));
+  EXPECT_EQ(network.status(3).beyond_end, (custody::Sequences{2, 3}));
+  EXPECT_THAT(network.node(3).log, HasSubstr("batches 2 to 3 lie beyond the end"));
+
+  network.run(1s);
+  network.kill(3);
+  network.start(3);
+  EXPECT_EQ(network.state(3), State::kRemoved);
+  EXPECT_EQ(network.status(3).beyond_end, (custody::Sequences{2, 3}));
+}
+
+TEST_F(Removal, APlannedOneLosesNoSavedBatch) {
+  network.isolate({3});
+  next.members.back().leaving = true;
+  apply_at(0);
+  network.save(3, 2, "b");
+  network.run(2s);
+  EXPECT_FALSE(is_handed_over_to(0));
+
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return is_handed_over_to(0); }));
+  EXPECT_EQ(network.state(3), State::kLeaving);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 3, "c")), Reason::kHalted);
+
+  remove();
+  close_at(0);
+  apply_at(0);
+  ASSERT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
+  EXPECT_EQ(network.status(3).beyond_end, std::nullopt);
+  for (const std::size_t reader : {0, 1, 2}) EXPECT_EQ(network.status(reader).streams.at(3).next_offered, 3);
+}
+
+TEST_F(Removal, AStreamThatOnlyAMinorityHoldsIsNotHandedOver) {
+  network.isolate({0, 3});
+  network.save(3, 2, "b");
+  next.members.back().leaving = true;
+  apply_at(0);
+  network.run(20s);
+  EXPECT_EQ(network.state(3), State::kLeaving);
+  EXPECT_FALSE(is_handed_over_to(0));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
