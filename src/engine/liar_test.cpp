@@ -277,6 +277,15 @@ TEST_F(Liar, IsNamedIfAStartWaitsForItsRoster) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+// Once status named only the absent member, whom the start could well do without.
+TEST_F(Liar, IsNamedIfAStartWaitsForItWhileAnotherIsAway) {
+  answer_claims([](Note& note) { note.roster_version = 99; });
+  network.kill(3);
+  restart(0);
+  network.run(20s);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
+}
+
 TEST_F(Liar, IsNamedIfAStartWaitsForItsCheckpoint) {
   answer_claims([](Note& note) { note.answer->checkpoint = 99; });
   restart(0);

@@ -25,7 +25,10 @@ bool Startup::report_hindrance(const Survey::Tally& tally, Status& status, Insta
 }
 
 void Startup::report(Status& status, Instant now) const {
-  const Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
+  Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
+  // The start would go on without the absent by now, so it is something else that holds it up.
+  if (!keeper_.latest().recovering && now - majority_since_.value_or(now) >= context_.periods.lease())
+    tally.absent.clear();
   if (report_hindrance(tally, status, now)) return;
   status.waiting_for = tally.absent;
   if (!tally.absent.empty()) {
