@@ -7,6 +7,18 @@
 
 namespace tallyrun::multicast {
 
+std::uint64_t tag_of(MemberId author, ControlMessage::Kind kind, ByteView body, const PairKey& key) {
+  Bytes covered;
+  covered.reserve(body.size() + sizeof(std::uint64_t));
+  Writer out{covered};
+  write(out, author);
+  out.fixed(static_cast<std::uint8_t>(kind));
+  out.bytes(body);
+  std::array<std::uint8_t, crypto_shorthash_BYTES> hash{};
+  crypto_shorthash(hash.data(), covered.data(), covered.size(), key.data());
+  return std::bit_cast<std::uint64_t>(hash);
+}
+
 void ControlRouter::on_group() {
   addresses_.resize(context_.peers.size());
   for (Address& address : addresses_) address.key.reset();
@@ -88,16 +100,7 @@ std::uint64_t ControlRouter::tag(MemberId author, MemberId addressee, ControlMes
   const MemberId other = author == context_.self() ? addressee : author;
   std::optional<PairKey>& key = addresses_[index_of(other)].key;
   if (!key) key = context_.group.pair_key(other);
-
-  Bytes covered;
-  covered.reserve(body.size() + sizeof(std::uint64_t));
-  Writer out{covered};
-  write(out, author);
-  out.fixed(static_cast<std::uint8_t>(kind));
-  out.bytes(body);
-  std::array<std::uint8_t, crypto_shorthash_BYTES> hash{};
-  crypto_shorthash(hash.data(), covered.data(), covered.size(), key->data());
-  return std::bit_cast<std::uint64_t>(hash);
+  return tag_of(author, kind, body, *key);
 }
 
 std::optional<ControlRouter::Delivery> ControlRouter::on_message(MemberId from, const ControlMessage& message,

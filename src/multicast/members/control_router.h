@@ -12,6 +12,9 @@
 
 namespace tallyrun::multicast {
 
+// Shows the addressee that no forwarder has altered the message. `key` is that of the two ends.
+std::uint64_t tag_of(MemberId author, ControlMessage::Kind kind, ByteView body, const PairKey& key);
+
 class ControlRouter {
  public:
   struct Delivery {
