@@ -17,7 +17,7 @@ std::vector<Bytes> examples() {
           encode(Letter{Testimony{.instead = seal}}),
           encode(Letter{Fork{seal, seal}}),
           encode(Letter{Want{member_at(1), 900}}),
-          encode(Letter{Confirmations{{{member_at(1), 2}}, true}}),
+          encode(Letter{Confirmations{{{member_at(1), {2, 1}}}, true}}),
           encode(Letter{GapQuery{{{member_at(1), 2}}}}),
           encode(Letter{GapReply{{{member_at(1), {2, GapReply::Finding::kTrimmed}}}}}),
           encode(Letter{Piece{.version = 2, .size = 3, .bytes = {1, 2, 3}}}),

@@ -39,7 +39,7 @@ TEST(Letter, SurvivesEncoding) {
   const Inquiry inquiry{kOrigin, {1, 2}};
   for (const Letter& letter : std::vector<Letter>{
            inquiry, Testimony{inquiry, true, {}, 3, 4, 5}, Testimony{inquiry, false, kFork.one, 3, 4, 5},
-           kFork, Want{{}, 1}, Piece{kOrigin, 1, 2, 3, {4, 5}}, Confirmations{{{kOrigin, 1}}, true},
+           kFork, Want{{}, 1}, Piece{kOrigin, 1, 2, 3, {4, 5}}, Confirmations{{{kOrigin, {1, 2}}}, true},
            GapQuery{{{kOrigin, 1}}}, GapReply{{{kOrigin, {1, GapReply::Finding::kTrimmed, {2}}}}}}) {
     expect_round_trip_and_no_prefix(letter, parse_letter);
   }
@@ -53,6 +53,7 @@ TEST(Memory, SurvivesEncoding) {
   memory.uptime = 11h;
   memory.replay_from = {kOrigin, {12, 13, 14}, {15}};
   memory.waypoints.push_back({memory.replay_from, 16s});
+  memory.recovered_at = 1h;
   memory.snapshots.push_back({17s, {18, 19}});
   memory.replicas_in_doubt = {kOrigin};
   expect_round_trip_and_no_prefix(memory, parse_memory);

@@ -134,6 +134,19 @@ TEST_F(Trimming, ARewoundMemberJumpsButCarriesNoReaderOverTheGap) {
   EXPECT_TRUE(absl::IsOutOfRange(network.read(2, 0, after_a).status()));
 }
 
+TEST(WipedMember, DoesNotKeepOldBlocksForAWholeRetentionMore) {
+  TestNetwork network{3};
+  network.set_retention(60s);
+  network.start_all();
+  network.save(0, 1, "a");
+  network.run(50s);
+  network.wipe(2);
+  network.start(2);
+  ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  network.run(30s);
+  EXPECT_EQ(network.status(2).streams[0].first_sequence, 2);
+}
+
 TEST(FullDisk, OfAReplicaEndsInRefusalsAndNothingIsTrimmedEarly) {
   TestNetwork network{3};
   network.set_retention(1s);

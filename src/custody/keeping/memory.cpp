@@ -1,5 +1,5 @@
 // memory   = incarnation counter log_end recovering consumers_lost count peer* count consumer* count fork*
-//            uptime count (length checkpoint uptime)* length checkpoint count snapshot* count origin*
+//            uptime count (length checkpoint uptime)* length checkpoint uptime count snapshot* count origin*
 // snapshot = uptime count height*
 // peer     = promised limit settled counter consumers forgotten
 // consumer = length name length cursor scope rewound
@@ -70,6 +70,7 @@ Bytes encode(const Memory& memory) {
     writer.varint(waypoint.uptime.count());
   }
   writer.sized_bytes(ledger::encode(memory.replay_from));
+  writer.varint(memory.recovered_at.count());
   writer.varint(memory.snapshots.size());
   for (const Snapshot& snapshot : memory.snapshots) {
     writer.varint(snapshot.uptime.count());
@@ -103,6 +104,7 @@ std::optional<Memory> parse_memory(ByteView bytes) {
     memory.waypoints.push_back({read_checkpoint(reader), read_uptime(reader)});
   }
   memory.replay_from = read_checkpoint(reader);
+  memory.recovered_at = read_uptime(reader);
   for (auto left = read_count(reader); left > 0 && reader.ok(); --left)
     memory.snapshots.push_back(read_snapshot(reader));
   for (auto left = read_count(reader); left > 0 && reader.ok(); --left)

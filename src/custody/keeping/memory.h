@@ -66,6 +66,7 @@ struct Memory {
   Duration uptime{};
   std::vector<Waypoint> waypoints;
   ledger::Checkpoint replay_from;        // unsigned: a start need not read the log before it
+  Duration recovered_at{};               // the uptime at the end of the last recovery
   std::vector<Snapshot> snapshots;       // the oldest first
   std::set<MemberId> replicas_in_doubt;  // streams of which this node may once have had more
 

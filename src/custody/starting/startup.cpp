@@ -226,6 +226,7 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
     consumers_.on_recovered(tally.consumers, now);
     memory.waypoints.clear();
     memory.replay_from = {};
+    memory.recovered_at = memory.uptime;
   }
   for (const MemberId peer : context_.peers) memory.set_peer(peer, memory.peer(peer));
   memory.recovering = false;

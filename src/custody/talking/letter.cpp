@@ -4,7 +4,7 @@
 // testimony = inquiry synced checkpoint promised (0 | 1 if it agrees | 2 seal)
 // want      = subject from
 // piece     = subject version size from length bytes
-// confirms  = count (origin height)* wants_reply
+// confirms  = count (origin confirmed trimmed)* wants_reply
 // query     = count (origin offset)*
 // reply     = count (origin offset (0 not trimmed | 1 cannot say | 2 checkpoint_digest:32))*
 // Fields without a size are varints. A subject is 0 for the roster, or 1 + a checkpoint's origin.
@@ -74,6 +74,13 @@ void write(Writer& writer, std::uint64_t number) { writer.varint(number); }
 
 std::uint64_t read_number(Reader& reader) { return reader.varint(); }
 
+void write(Writer& writer, const Confirmations::Heights& heights) {
+  writer.varint(heights.confirmed);
+  writer.varint(heights.trimmed);
+}
+
+Confirmations::Heights read_heights(Reader& reader) { return {reader.varint(), reader.varint()}; }
+
 void write(Writer& writer, const GapReply::Answer& answer) {
   writer.varint(answer.from);
   writer.varint(static_cast<std::uint64_t>(answer.finding));
@@ -130,7 +137,7 @@ Letter read_letter(Reader& reader) {
     case 4:
       return read_piece(reader);
     case 5:
-      return Confirmations{read_by_origin(reader, Confirmations::kStreamsMax, read_number),
+      return Confirmations{read_by_origin(reader, Confirmations::kStreamsMax, read_heights),
                            reader.varint(1) == 1};
     case 6:
       return GapQuery{read_by_origin(reader, GapQuery::kStreamsMax, read_number)};

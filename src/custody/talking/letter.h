@@ -48,9 +48,15 @@ struct Piece {
 
 // "As far as I am concerned, these streams may be trimmed up to these heights."
 struct Confirmations {
-  static constexpr std::size_t kStreamsMax = 64;
+  static constexpr std::size_t kStreamsMax = 40;
 
-  std::map<MemberId, std::uint64_t> heights;
+  struct Heights {
+    std::uint64_t confirmed = 0;
+    std::uint64_t trimmed = 0;  // by the sender itself
+
+    bool operator==(const Heights&) const = default;
+  };
+  std::map<MemberId, Heights> heights;
   bool wants_reply = false;  // with the recipient's heights of the same streams
 
   bool operator==(const Confirmations&) const = default;

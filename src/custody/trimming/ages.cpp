@@ -35,6 +35,10 @@ bool Ages::is_past_retention(MemberId origin, std::uint64_t height) const {
          memory.uptime - memory.snapshots.front().uptime >= context_.roster->retention;
 }
 
+bool Ages::has_short_memory() const {
+  return keeper_.latest().uptime - keeper_.latest().recovered_at < context_.roster->retention;
+}
+
 std::uint64_t Ages::height_reached(MemberId origin) const {
   const std::vector<Snapshot>& snapshots = keeper_.latest().snapshots;
   return snapshots.empty() ? 0 : snapshots.back().height_of(origin);

@@ -16,6 +16,8 @@ class Ages {
 
   // Whether the block of this height was synced here at least the roster's retention ago.
   bool is_past_retention(MemberId origin, std::uint64_t height) const;
+  // Whether the node is new or has recovered within the retention. It may then have fetched old blocks.
+  bool has_short_memory() const;
   // The greatest height that this node remembers having synced.
   std::uint64_t height_reached(MemberId origin) const;
 

@@ -22,8 +22,9 @@ Clearance::Clearance(Context& context, const Keeper& keeper, const Consumers& co
       on_mismatch_{std::move(on_mismatch)} {}
 
 // The origin has given its word by signing.
-bool Clearance::Pending::lacks(MemberId peer) const {
-  return peer != checkpoint.origin && !(index_of(peer) < confirmed_by.size() && confirmed_by[index_of(peer)]);
+Clearance::Word Clearance::Pending::word_of(MemberId peer) const {
+  if (peer == checkpoint.origin) return Word::kTrimmed;
+  return index_of(peer) < words.size() ? words[index_of(peer)] : Word::kNone;
 }
 
 ledger::Tip Clearance::proposed(MemberId origin) const {
@@ -121,12 +122,20 @@ void Clearance::tick(bool in_service, Instant now) {
   if (in_service) ask_for_confirmations();
 }
 
+// The third rule.
+bool Clearance::is_old_enough(const Pending& pending) const {
+  if (ages_.is_past_retention(pending.checkpoint.origin, pending.checkpoint.tip.height)) return true;
+  const auto has_trimmed = [&](MemberId peer) { return pending.word_of(peer) == Word::kTrimmed; };
+  return ages_.has_short_memory() &&
+         std::cmp_greater_equal(std::count_if(context_.peers.begin(), context_.peers.end(), has_trimmed),
+                                context_.weak_quorum());
+}
+
 void Clearance::clear_if_due(Pending& pending, Instant now) {
-  const ledger::Checkpoint& checkpoint = pending.checkpoint;
-  if (!is_ready(pending) || !ages_.is_past_retention(checkpoint.origin, checkpoint.tip.height)) return;
-  const auto is_lacking = [&](MemberId peer) { return pending.lacks(peer); };
+  if (!is_ready(pending) || !is_old_enough(pending)) return;
+  const auto is_lacking = [&](MemberId peer) { return pending.word_of(peer) == Word::kNone; };
   if (std::none_of(context_.peers.begin(), context_.peers.end(), is_lacking))
-    return checkpoints_.add(checkpoint, now);
+    return checkpoints_.add(pending.checkpoint, now);
   pending.due_since = pending.due_since.value_or(now);
   if (now - *pending.due_since < context_.periods.lease()) return;
   std::copy_if(context_.peers.begin(), context_.peers.end(), std::inserter(pinned_by_, pinned_by_.end()),
@@ -134,12 +143,14 @@ void Clearance::clear_if_due(Pending& pending, Instant now) {
 }
 
 void Clearance::ask_for_confirmations() {
-  std::vector<const Pending*> highest_ready;
+  // Of each stream the highest checkpoint that is ready, and the word that it needs from every peer.
+  std::vector<std::pair<const Pending*, Word>> wanted;
   std::size_t period = kTicksBetweenAsking;
   for (const auto& [origin, queue] : pending_) {
     const auto ready = std::find_if(queue.rbegin(), queue.rend(), [&](auto& it) { return is_ready(it); });
     if (ready == queue.rend()) continue;
-    highest_ready.push_back(&*ready);
+    const bool needs_ages = ages_.has_short_memory() && !is_old_enough(*ready);
+    wanted.emplace_back(&*ready, needs_ages ? Word::kTrimmed : Word::kConfirmed);
     const Offset begin = context_.archive.extent(origin).begin.offset;
     if (ready->checkpoint.tip.offset >= begin + Periods::kAmpleBytes) period = kTicksBetweenAskingInHaste;
   }
@@ -147,8 +158,8 @@ void Clearance::ask_for_confirmations() {
   for (const MemberId peer : context_.peers) {
     if ((ticks_ + index_of(peer)) % period != 0) continue;
     std::vector<MemberId> origins;
-    for (const Pending* pending : highest_ready) {
-      if (pending->lacks(peer)) origins.push_back(pending->checkpoint.origin);
+    for (const auto& [pending, word] : wanted) {
+      if (pending->word_of(peer) < word) origins.push_back(pending->checkpoint.origin);
     }
     send(peer, origins, true);
   }
@@ -156,13 +167,15 @@ void Clearance::ask_for_confirmations() {
 
 void Clearance::on_confirmations(MemberId peer, const Confirmations& confirmations) {
   std::vector<MemberId> origins;
-  for (const auto& [origin, height] : confirmations.heights) {
+  for (const auto& [origin, heights] : confirmations.heights) {
     origins.push_back(origin);
     const auto queue = pending_.find(origin);
     if (queue == pending_.end()) continue;
     for (Pending& pending : queue->second) {
-      pending.confirmed_by.resize(context_.id_limit());
-      if (pending.checkpoint.tip.height <= height) pending.confirmed_by[index_of(peer)] = true;
+      const std::uint64_t height = pending.checkpoint.tip.height;
+      pending.words.resize(context_.id_limit());
+      if (height <= heights.confirmed)
+        pending.words[index_of(peer)] = height <= heights.trimmed ? Word::kTrimmed : Word::kConfirmed;
     }
   }
   if (confirmations.wants_reply) send(peer, origins, false);
@@ -171,7 +184,7 @@ void Clearance::on_confirmations(MemberId peer, const Confirmations& confirmatio
 void Clearance::send(MemberId peer, std::span<const MemberId> origins, bool wants_reply) {
   Confirmations letter{.wants_reply = wants_reply};
   for (const MemberId origin : origins) {
-    letter.heights[origin] = height_confirmed(origin);
+    letter.heights[origin] = {height_confirmed(origin), checkpoints_.of(origin).tip.height};
     if (letter.heights.size() < Confirmations::kStreamsMax && origin != origins.back()) continue;
     context_.multicast.send_message(peer, encode(letter));
     letter.heights.clear();

@@ -12,6 +12,9 @@ namespace tallyrun::custody {
 //      have passed them, and
 //   3. this node has held the blocks before it for the roster's retention.
 //
+// A new or wiped node fetches blocks that are old already, and would need twice the disk to keep them for a
+// whole retention more. So for that long it also takes the word of a weak quorum that they have trimmed them.
+//
 // The second rule also keeps forks provable. No member trims at a height that another has not reached, so any
 // two always share a height for which each still has the origin's signature: on a block, or in a checkpoint.
 //
@@ -37,15 +40,16 @@ class Clearance {
 
  private:
   enum class Place { kUnknown, kComparing, kOnChain, kOffChain };
+  enum class Word : std::uint8_t { kNone, kConfirmed, kTrimmed };
   struct Pending {
     ledger::Checkpoint checkpoint;
     Instant fetched_at;
     ledger::Incarnation fetched_in = 0;  // the origin's latest at that time
     Place place = Place::kUnknown;
-    std::vector<bool> confirmed_by;  // by member
+    std::vector<Word> words;  // by member
     std::optional<Instant> due_since;
 
-    bool lacks(MemberId peer) const;
+    Word word_of(MemberId peer) const;
   };
 
   bool is_obsolete(const Pending& pending, Instant now) const;
@@ -54,6 +58,7 @@ class Clearance {
   bool can_spare(MemberId origin, const ledger::Tip& tip) const;
   bool is_ready(const Pending& pending) const;
   std::uint64_t height_confirmed(MemberId origin) const;
+  bool is_old_enough(const Pending& pending) const;
   void clear_if_due(Pending& pending, Instant now);
   void ask_for_confirmations();
   void send(MemberId peer, std::span<const MemberId> origins, bool wants_reply);

@@ -121,7 +121,7 @@ std::vector<MemberId> Jumps::sources(MemberId origin, const Gap& gap, Instant no
   const auto words = [&](const std::vector<MemberId>& members) {
     return members.size() - std::count(members.begin(), members.end(), origin) + context_.is_peer(origin);
   };
-  std::size_t needed = std::max<std::size_t>(2, (context_.roster->members.size() - 1) / 3 + 1);
+  std::size_t needed = context_.weak_quorum();
   if (is_beyond_recovery(origin, gap, now)) {
     std::size_t most = 0;
     for (const auto& [checkpoint, members] : holders) most = std::max(most, words(members));
