@@ -32,6 +32,7 @@ before any code. To begin, read the first three.
 | [Shared segments](segments-and-index.md) | How are a thousand streams stored and found? |
 | [Retries, when most numbers are never saved](retries-with-gaps.md) | How is a repeat known, in bounded space? |
 | [Where a removed member's stream ends](removed-members.md) | Who may say that a stream, or a key, is over? |
+| [An origin only proposes a trim](who-may-trim.md) | What keeps a false checkpoint from erasing a stream, or hiding a fork? |
 | [The short rewind cannot be closed](short-rewinds.md) | Can a node always tell that its disk is old? |
 
 ## The process

@@ -116,7 +116,7 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("congested", "Whether the path to it is congested.", member.path_congested());
   add("forked", "Whether it has signed two histories.", member.forked());
   add("awaited", "Whether this node's start waits for it.", among(status.waiting_for()));
-  add("pins_log", "Whether it keeps the origin log from being trimmed.", among(status.pinned_by()));
+  add("pins_log", "Whether it keeps this node from trimming.", among(status.pinned_by()));
   add("overstates_capacity", "Whether it has lately carried less than it claims.",
       member.overstates_capacity());
   add("strained", "Whether it has lately relayed poorly or asked too much.", member.strained());

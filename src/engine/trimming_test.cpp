@@ -147,6 +147,30 @@ TEST(WipedMember, DoesNotKeepOldBlocksForAWholeRetentionMore) {
   EXPECT_EQ(network.status(2).streams[0].first_sequence, 2);
 }
 
+// The newcomer fetches what the old disk has. Neither may then take the other for an intact member.
+TEST(NewMember, AndARewoundOneGetPastWhatTheOriginHasTrimmed) {
+  TestNetwork network{2};
+  network.set_retention(1s);
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].synced > 0; }));
+  const auto image = network.node(1).disk.snapshot();
+  network.save(0, 2, "b");
+  for (std::size_t node = 0; node < 2; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 3));
+
+  network.rewind(1, *image);
+  network.kill(0);
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(2));
+  network.roster = network.enact(next);
+  network.add_node();
+  for (const std::size_t node : {1, 2}) network.start(node);
+  ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  network.start(0);
+  network.save(0, 3, "c");
+  EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"c"}, {3}));
+}
+
 TEST(FullDisk, OfAReplicaEndsInRefusalsAndNothingIsTrimmedEarly) {
   TestNetwork network{3};
   network.set_retention(1s);

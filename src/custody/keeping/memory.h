@@ -68,7 +68,7 @@ struct Memory {
   ledger::Checkpoint replay_from;        // unsigned: a start need not read the log before it
   Duration recovered_at{};               // the uptime at the end of the last recovery
   std::vector<Snapshot> snapshots;       // the oldest first
-  std::set<MemberId> replicas_in_doubt;  // streams of which this node may once have had more
+  std::set<MemberId> replicas_in_doubt;  // streams that may have been trimmed beyond this node's copy
 
   PeerMemory peer(MemberId member) const {
     return index_of(member) < peers.size() ? peers[index_of(member)] : PeerMemory{.forgotten = recovering};

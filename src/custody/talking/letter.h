@@ -76,7 +76,7 @@ struct GapReply {
 
   enum class Finding {
     kNotTrimmed,  // the sender holds the gap, or would have had to confirm its trimming and has not
-    kCannotSay,   // the sender has lost data of that stream too
+    kCannotSay,   // the sender is new, or has lost data of that stream too
     kTrimmed,
   };
   struct Answer {

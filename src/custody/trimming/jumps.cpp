@@ -8,17 +8,21 @@ Jumps::Jumps(Context& context, Keeper& keeper, const Ages& ages, const Clearance
              Checkpoints& checkpoints)
     : context_{context}, keeper_{keeper}, ages_{ages}, clearance_{clearance}, checkpoints_{checkpoints} {}
 
-// A node whose memory is old or gone cannot tell how much of each stream it once had.
-void Jumps::poll() {
+// A node whose memory is old or gone cannot tell how much of each stream it once had. One that has joined a
+// running network cannot tell how much was trimmed before it came. It has no counter until it first settles.
+bool Jumps::doubts_all_replicas() const {
   const Memory& memory = keeper_.latest();
-  if (memory.recovering && memory.replicas_in_doubt.size() < context_.origins.size())
+  return memory.recovering || (memory.counter == 0 && context_.roster->version > 1);
+}
+
+void Jumps::poll() {
+  if (doubts_all_replicas() && keeper_.latest().replicas_in_doubt.size() < context_.origins.size())
     keeper_.change(kNever).replicas_in_doubt.insert(context_.origins.begin(), context_.origins.end());
 }
 
 // The doubt ends when the origin, in service, says that it has trimmed nothing that this node lacks.
 void Jumps::on_note(MemberId peer, const Note& note) {
-  const Memory& memory = keeper_.latest();
-  if (memory.recovering || note.claim || !memory.replicas_in_doubt.contains(peer)) return;
+  if (doubts_all_replicas() || note.claim || !keeper_.latest().replicas_in_doubt.contains(peer)) return;
   if (note.checkpoint <= context_.archive.extent(peer).durable.height)
     keeper_.change(kNever).replicas_in_doubt.erase(peer);
 }
@@ -39,10 +43,9 @@ std::optional<Offset> Jumps::first_missing(MemberId origin) const {
   return first;
 }
 
-bool Jumps::has_lost_data(MemberId origin) const {
+bool Jumps::may_have_missed(MemberId origin) const {
   const store::Extent extent = context_.archive.extent(origin);
-  const Memory& memory = keeper_.latest();
-  return memory.recovering || memory.replicas_in_doubt.contains(origin) ||
+  return doubts_all_replicas() || keeper_.latest().replicas_in_doubt.contains(origin) ||
          extent.end.height < ages_.height_reached(origin) ||
          checkpoints_.of(origin).tip.offset < extent.begin.offset ||
          std::any_of(damage_.begin(), damage_.end(), [&](const auto& it) { return it.origin == origin; });
@@ -57,7 +60,7 @@ GapReply::Answer Jumps::answer(MemberId origin, Offset from) const {
   };
   const bool holds = extent.begin.offset <= from && from < extent.end.offset &&
                      std::none_of(damage_.begin(), damage_.end(), covers_gap);
-  const bool cannot_say = !holds && has_lost_data(origin);
+  const bool cannot_say = !holds && may_have_missed(origin);
   return {from, cannot_say ? Finding::kCannotSay : Finding::kNotTrimmed};
 }
 
@@ -134,13 +137,11 @@ std::vector<MemberId> Jumps::sources(MemberId origin, const Gap& gap, Instant no
   return sources;
 }
 
-// The second rule. A node that knows of its loss does without members that have been silent for a lease, as
-// long as it hears a majority. One that only never had the stream waits for them: they may have been sent it.
+// The second rule. It does without members that have been silent for a lease, as long as a majority is heard.
 bool Jumps::is_beyond_recovery(MemberId origin, const Gap& gap, Instant now) const {
-  const bool has_lost = has_lost_data(origin);
-  if (!has_lost && context_.archive.extent(origin).end.height > 0) return false;
-  const bool may_do_without = has_lost && now - gap.found_at >= context_.periods.lease() &&
-                              gap.answers.size() >= context_.majority_peers();
+  if (!may_have_missed(origin)) return false;
+  const bool may_do_without =
+      now - gap.found_at >= context_.periods.lease() && gap.answers.size() >= context_.majority_peers();
   return std::all_of(context_.peers.begin(), context_.peers.end(), [&](MemberId peer) {
     const auto found = gap.answers.find(peer);
     if (found == gap.answers.end()) return may_do_without && !context_.multicast.is_live(peer, now);
@@ -172,7 +173,7 @@ void Jumps::on_checkpoint(const ledger::Checkpoint& checkpoint, Instant now) {
     gaps_.erase(found);
     return;
   }
-  if (end.height > 0 && !has_lost_data(origin)) {
+  if (end.height > 0 && !may_have_missed(origin)) {
     context_.alarm("jump",
                    fmt::format("the others have trimmed the stream of {} before batch {}, but this node "
                                "knows of no loss: what it delivered before batch {} cannot be compared "

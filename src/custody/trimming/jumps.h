@@ -11,8 +11,8 @@ namespace tallyrun::custody {
 // every member what it knows of the gap. It jumps to a checkpoint if
 //   - more members than may be faulty, and at least two, stand for that very checkpoint: the origin by its
 //     signature, and the others by having trimmed there; or
-//   - too few intact members are left for that. The node itself has lost data of the stream or never had any,
-//     and every other member has lost data of it too, or has trimmed the gap.
+//   - too few intact members are left for that. The node itself is new or has lost data of the stream, and
+//     every other member says the same of itself or has trimmed the gap.
 class Jumps {
  public:
   Jumps(Context& context, Keeper& keeper, const Ages& ages, const Clearance& clearance,
@@ -34,7 +34,9 @@ class Jumps {
   };
 
   std::optional<Offset> first_missing(MemberId origin) const;
-  bool has_lost_data(MemberId origin) const;
+  bool doubts_all_replicas() const;
+  // Whether this node may lack a part of the stream that was rightly trimmed.
+  bool may_have_missed(MemberId origin) const;
   GapReply::Answer answer(MemberId origin, Offset from) const;
   void open_gaps(Instant now);
   void ask(MemberId peer);
