@@ -56,6 +56,8 @@ missed data, and fewer words suffice only if every member that is heard has eith
 - *A node that holds nothing of a stream has nothing to lose.* But then an origin can begin its stream at a different point for each member.
   It also failed the other way, in seed 9970: a newcomer fetched two blocks from a rewound member, so held something, and from then on each
   of the two kept the other from jumping. Now it is being new that counts, until the node has once been level with that origin.
+- *A node knows when it has lost data.* Not after a [short rewind](short-rewinds.md). In seed 20830, a network of two, the rewound member
+  waited for ever. Such a node now gives in under the same rule, but only once its own retention and consumers let it drop all that it holds.
 - *A member confirms the checkpoints that it has.* One that was away never gets the last checkpoint of a dead origin, and held up
   everybody for ever. It now confirms all that it has synced, if its consumers have read it.
 - *A pending checkpoint is harmless.* In seed 1428 both members lost their disks, and a checkpoint that one had just fetched outlived the

@@ -212,6 +212,7 @@ TEST_F(FalseCheckpoint, CannotBeginAStreamInTheMiddle) {
   announce(kHonest, checkpoint_after(extend({}, {"never sent"})));
   network.run(30s);
   expect_kept(kHonest, {});
+  EXPECT_THAT(network.node(0).log, testing::HasSubstr("m4 has signed a checkpoint past byte 0"));
 }
 
 TEST_F(FalseCheckpoint, DoesNotShortenTheRetentionAlsoAcrossRestarts) {

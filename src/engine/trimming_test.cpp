@@ -147,6 +147,30 @@ TEST(WipedMember, DoesNotKeepOldBlocksForAWholeRetentionMore) {
   EXPECT_EQ(network.status(2).streams[0].first_sequence, 2);
 }
 
+// m1 syncs a batch and is rewound before its counter rises again, so nothing gives the old disk away.
+TEST(UnnoticedRewind, InANetworkOfTwoGetsPastWhatTheOriginHasTrimmedAndSaysSo) {
+  TestNetwork network{2};
+  network.set_retention(1ms);
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
+  network.run(10s);
+  const auto image = network.node(1).disk.snapshot();
+  bool is_held = false;
+  const ledger::Receipt receipt = network.save(0, 2, "b");
+  network[0].await(
+      receipt, custody::Level::kHeldByMajority, network.now + 10s,
+      [&](const absl::Status& status) { is_held = status.ok(); }, network.now);
+  ASSERT_TRUE(network.run_until([&] { return is_held; }));
+  network.rewind(1, *image);
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 3));
+  network.start(1);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 3, "c");
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"c"}, {3}));
+  EXPECT_THAT(network.node(1).log, testing::HasSubstr("knows of no loss"));
+}
+
 // The newcomer fetches what the old disk has. Neither may then take the other for an intact member.
 TEST(NewMember, AndARewoundOneGetPastWhatTheOriginHasTrimmed) {
   TestNetwork network{2};

@@ -91,6 +91,11 @@ bool Clearance::can_spare(MemberId origin, const ledger::Tip& tip) const {
          consumers_.passed(origin) >= tip.next_sequence && !keeper_.latest().forks.contains(origin);
 }
 
+bool Clearance::has_nothing_to_keep(MemberId origin) const {
+  const ledger::Tip end = context_.archive.extent(origin).end;
+  return can_spare(origin, end) && (end.height == 0 || ages_.is_past_retention(origin, end.height));
+}
+
 // The first rule.
 bool Clearance::is_ready(const Pending& pending) const {
   return pending.place == Place::kOnChain && can_spare(pending.checkpoint.origin, pending.checkpoint.tip);

@@ -8,11 +8,13 @@ Jumps::Jumps(Context& context, Keeper& keeper, const Ages& ages, const Clearance
              Checkpoints& checkpoints)
     : context_{context}, keeper_{keeper}, ages_{ages}, clearance_{clearance}, checkpoints_{checkpoints} {}
 
-// A node whose memory is old or gone cannot tell how much of each stream it once had. One that has joined a
-// running network cannot tell how much was trimmed before it came. It has no counter until it first settles.
+// A node whose memory is old or gone cannot tell how much of each stream it once had. Nor can one whose own
+// stream has forked, since no start of it finds out whether its disk is old. One that has joined a running
+// network cannot tell how much was trimmed before it came; it has no counter until it first settles.
 bool Jumps::doubts_all_replicas() const {
   const Memory& memory = keeper_.latest();
-  return memory.recovering || (memory.counter == 0 && context_.roster->version > 1);
+  return memory.recovering || memory.forks.contains(context_.self) ||
+         (memory.counter == 0 && context_.roster->version > 1);
 }
 
 void Jumps::poll() {
@@ -85,7 +87,10 @@ void Jumps::tick(Instant now) {
   // Asking that leads nowhere ends after a while, so that other streams get their turn.
   std::erase_if(gaps_, [&](const auto& entry) {
     const auto& [origin, gap] = entry;
-    return first_missing(origin) != gap.from || now - gap.found_at > 2 * context_.periods.lease();
+    if (first_missing(origin) != gap.from) return true;
+    const bool is_overdue = now - gap.found_at > 2 * context_.periods.lease();
+    if (is_overdue) complain(origin, gap);
+    return is_overdue;
   });
   for (const auto& [origin, gap] : gaps_) {
     // By lot, since a liar may name a checkpoint and never hand it over.
@@ -97,6 +102,19 @@ void Jumps::tick(Instant now) {
   if (gaps_.empty()) return;
   ask_at_ = now + context_.periods.exchange();
   for (const MemberId peer : context_.peers) ask(peer);
+}
+
+void Jumps::complain(MemberId origin, const Gap& gap) {
+  std::vector<MemberId> others = context_.peers;
+  std::erase_if(others, [&](MemberId peer) {
+    const auto found = gap.answers.find(peer);
+    return found != gap.answers.end() && found->second.finding != Finding::kNotTrimmed;
+  });
+  context_.warn("jump",
+                fmt::format("{} has signed a checkpoint past byte {} of its stream, which this node lacks, "
+                            "but too few members have trimmed there{}{}",
+                            context_.name_of(origin), gap.from,
+                            others.empty() ? "" : "; not so, or silent: ", context_.names_of(others)));
 }
 
 void Jumps::open_gaps(Instant now) {
@@ -137,11 +155,13 @@ std::vector<MemberId> Jumps::sources(MemberId origin, const Gap& gap, Instant no
   return sources;
 }
 
-// The second rule. It does without members that have been silent for a lease, as long as a majority is heard.
+// The second rule. A short rewind can go unnoticed, so a node that knows of no loss gives in too, once that
+// drops nothing early. Only one that does know does without members that have been silent for a lease.
 bool Jumps::is_beyond_recovery(MemberId origin, const Gap& gap, Instant now) const {
-  if (!may_have_missed(origin)) return false;
-  const bool may_do_without =
-      now - gap.found_at >= context_.periods.lease() && gap.answers.size() >= context_.majority_peers();
+  const bool knows = may_have_missed(origin);
+  if (!knows && !clearance_.has_nothing_to_keep(origin)) return false;
+  const bool may_do_without = knows && now - gap.found_at >= context_.periods.lease() &&
+                              gap.answers.size() >= context_.majority_peers();
   return std::all_of(context_.peers.begin(), context_.peers.end(), [&](MemberId peer) {
     const auto found = gap.answers.find(peer);
     if (found == gap.answers.end()) return may_do_without && !context_.multicast.is_live(peer, now);

@@ -11,8 +11,8 @@ namespace tallyrun::custody {
 // every member what it knows of the gap. It jumps to a checkpoint if
 //   - more members than may be faulty, and at least two, stand for that very checkpoint: the origin by its
 //     signature, and the others by having trimmed there; or
-//   - too few intact members are left for that. The node itself is new or has lost data of the stream, and
-//     every other member says the same of itself or has trimmed the gap.
+//   - too few intact members are left for that: every other one has trimmed the gap, or is new, or has lost
+//     data of the stream. The node itself must be new, or have lost data, or have nothing left to keep.
 class Jumps {
  public:
   Jumps(Context& context, Keeper& keeper, const Ages& ages, const Clearance& clearance,
@@ -38,6 +38,7 @@ class Jumps {
   // Whether this node may lack a part of the stream that was rightly trimmed.
   bool may_have_missed(MemberId origin) const;
   GapReply::Answer answer(MemberId origin, Offset from) const;
+  void complain(MemberId origin, const Gap& gap);
   void open_gaps(Instant now);
   void ask(MemberId peer);
   std::vector<MemberId> sources(MemberId origin, const Gap& gap, Instant now) const;
