@@ -9,7 +9,7 @@ CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
 .PHONY: all packages test-packages configure everything demo test package sim audit-tools audit planted-bugs bench nats plots
-.PHONY: soak calibrate clean
+.PHONY: soak calibrate model clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -74,6 +74,10 @@ calibrate: test-packages configure
 
 planted-bugs: checkers packages
 	@tools/plant-bugs $(BUILD) $(JOBS)
+
+# The rules of votes and certificates, under SPIN.
+model: checkers
+	@JOBS=$(JOBS) model/check
 
 clean:
 	rm -rf $(BUILD)

@@ -22,6 +22,20 @@ Only the last was built.
 
 The operator can be wrong. So blocks past the end are hidden, not deleted, their holder raises an alarm, and the end can be moved.
 
+## Telling the removed member
+
+Peers used to drop a removed member's keys at once. So it never got the roster that removed it, and went on saving for the rest of its lease:
+163 receipts under load, for batches that nobody would deliver.
+
+- **A peer's word is not enough** to stop it, or any member could stop any other. It needs the signed roster.
+- **Pushing the roster** at it would take no protocol, but a thousand peers would each send it 150 kB. So peers only say which version there is,
+  and it fetches that from one of them, as any member does.
+- The price is that keys are still exchanged with it, until its stream is trimmed. It gets rosters at 64 kB/s, and nothing else.
+
+That shortens the loss to a few round trips, but cannot end it: the roster takes effect at the peers first. So a planned removal has a step before
+it. The roster marks the member as *leaving*, it stops, and its notes call the stream final once a majority holds it. We did not let the member
+stop on its own word alone, since a lost disk would make it forget; a roster comes back with the recovery.
+
 ## Retired keys are the same question
 
 A key that was replaced had to stay good at any height, because the roster did not say where it ended. `roster retire-keys` takes a
