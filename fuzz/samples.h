@@ -19,6 +19,7 @@ inline ledger::Roster sample_roster() {
                      {key_of(0).public_key()},
                      {{{}, "desk", key_of(2).public_key()}}},
                     {member_at(1), "lima", "[::1]:7400", 2.5, {key_of(1).public_key()}}};
+  roster.governance = {{{"board", key_of(3).public_key()}}, 1, 1};
   roster.sign(key_of(3));
   return roster;
 }

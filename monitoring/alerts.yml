@@ -22,6 +22,18 @@ groups:
         annotations:
           summary: "{{ $labels.member }} has signed two histories, and its stream is halted."
 
+      - alert: TallyrunRosterConflict
+        expr: tallyrun_roster_conflict == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has seen two signed rosters that conflict; the governors must overrule one."
+
+      - alert: TallyrunRosterChanged
+        expr: changes(tallyrun_roster_version[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The roster of {{ $labels.instance }} has changed; its log says how, under roster_changed."
+
       - alert: TallyrunDiskFilling
         expr: tallyrun_store_full_in_seconds < 4 * 3600
         for: 10m

@@ -41,3 +41,25 @@ tests:
           - exp_labels: {severity: warning, instance: a, member: oslo}
             exp_annotations:
               summary: "oslo is slower than the receiver floor, so a does not wait for it."
+
+  - name: a new roster is announced at once, and a conflict for as long as it lasts
+    interval: 1m
+    input_series:
+      - {series: 'tallyrun_roster_version{instance="a"}', values: 4x5 5x60}
+      - {series: 'tallyrun_roster_conflict{instance="a"}', values: 0x5 1x60}
+    alert_rule_test:
+      - {alertname: TallyrunRosterChanged, eval_time: 5m, exp_alerts: []}
+      - {alertname: TallyrunRosterConflict, eval_time: 5m, exp_alerts: []}
+      - alertname: TallyrunRosterChanged
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "The roster of a has changed; its log says how, under roster_changed."
+      - {alertname: TallyrunRosterChanged, eval_time: 60m, exp_alerts: []}
+      - alertname: TallyrunRosterConflict
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: "a has seen two signed rosters that conflict; the governors must overrule one."

@@ -5,7 +5,9 @@
 #include <deque>
 #include <fstream>
 
+#include "ledger/hex.h"
 #include "net/free_ports.h"
+#include "node/proposal.h"
 #include "node/text_file.h"
 #include "tests/load.h"
 
@@ -28,11 +30,22 @@ TEST(Joining, MembersFoundANetworkWithoutSharingSecrets) {
             .exit_code,
         0);
   }
-  ASSERT_EQ(tallyrun({"keygen", root / "operator.key"}).exit_code, 0);
-  ASSERT_EQ(tallyrun({"roster", "create", root / "east/entry.toml", root / "west/entry.toml", "--roster",
-                      root / "roster.toml", "--operator-key", root / "operator.key"})
-                .exit_code,
+  const auto roster = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), "roster");
+    arguments.insert(arguments.end(),
+                     {"--roster", root / "roster.toml", "--proposal", root / "proposal.toml"});
+    return tallyrun(arguments).exit_code;
+  };
+  const auto governor = [&](const std::string& name) {
+    return "--governor=" + name + "=" + tallyrun({"keygen", root / name}).output.substr(0, 64);
+  };
+  ASSERT_EQ(roster({"create", root / "east/entry.toml", root / "west/entry.toml", governor("ada"),
+                    governor("ben"), governor("cy")}),
             0);
+  ASSERT_EQ(roster({"sign", "--key", root / "ada"}), 0);
+  ASSERT_NE(roster({"apply"}), 0);
+  ASSERT_EQ(roster({"sign", "--key", root / "cy"}), 0);
+  ASSERT_EQ(roster({"apply"}), 0);
 
   std::deque<node::Process> nodes;
   for (const std::string& name : names) {
@@ -48,22 +61,30 @@ TEST(Joining, MembersFoundANetworkWithoutSharingSecrets) {
   EXPECT_EQ(east.await(receipt.value(), v1::LEVEL_DELIVERED_TO_ALL), absl::OkStatus());
 }
 
-TEST(Joining, ATamperedRosterIsRefusedUntilTheOperatorSignsItKnowingly) {
+TEST(Joining, ATamperedRosterIsRefusedUntilTheGovernorsSignItKnowingly) {
   Network network{2};
   ASSERT_TRUE(network.start_all());
-  std::string text = node::read_text_file(network.edited_roster()).value();
-  text.replace(text.find("node1"), 5, "other");
-  text.replace(text.find("version = 1"), 11, "version = 2");
-  std::ofstream{network.edited_roster()} << text;
-
-  EXPECT_THAT(std::string{network.api(0).apply_roster(text).status().message()}, HasSubstr("signature"));
-  EXPECT_THAT(network.edit_roster({"set", "node0", "--weight", "2"}).output, HasSubstr("signature"));
-  EXPECT_THAT(tallyrun({"roster", "sign", "--roster", network.edited_roster(), "--operator-key",
-                        network.member(0).config.key})
-                  .output,
-              HasSubstr("is not the operator key"));
-  EXPECT_EQ(network.edit_roster({"sign"}).exit_code, 0);
+  const auto tamper = [](const std::filesystem::path& file) {
+    std::string text = node::read_text_file(file).value();
+    std::ofstream{file} << text.insert(text.find("address = "), "weight = 9\n");
+    return text;
+  };
+  ASSERT_EQ(network.roster({"propose"}).exit_code, 0);
+  ASSERT_EQ(network.roster({"sign", "--key", network.governor_key(2)}).exit_code, 0);
+  const std::string digest = ledger::to_hex(node::read_proposal(network.proposal())->digest());
+  EXPECT_THAT(std::string{network.api(0).apply_roster(tamper(network.proposal())).status().message()},
+              HasSubstr("signature"));
+  EXPECT_THAT(network.roster({"review"}).output,
+              AllOf(HasSubstr("node0 gains weight: 9"), HasSubstr("2 more governors")));
+  EXPECT_NE(network.roster({"sign", "--key", network.governor_key(0), "--digest", digest}).exit_code, 0);
+  EXPECT_THAT(network.roster({"sign", "--key", network.member(0).producer_key}).output,
+              HasSubstr("neither a governor's key"));
+  EXPECT_EQ(network.enact_proposal().exit_code, 0);
   EXPECT_TRUE(network.publish_roster(0));
+
+  std::string text = node::read_text_file(network.edited_roster()).value();
+  std::ofstream{network.edited_roster()} << text.replace(text.find("weight = 9"), 10, "weight = 8");
+  EXPECT_THAT(network.edit_roster({"set", "node1", "--weight", "2"}).output, HasSubstr("signature"));
 }
 
 TEST(Joining, AMemberCannotSlipAWeightIntoItsEntry) {

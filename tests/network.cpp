@@ -4,7 +4,9 @@
 
 #include <thread>
 
+#include "ledger/governance.h"
 #include "ledger/roster_file.h"
+#include "node/proposal.h"
 #include "node/text_file.h"
 
 namespace tallyrun::tests {
@@ -87,10 +89,24 @@ void Network::configure(std::size_t index, const std::function<void(node::Config
   TALLYRUN_CHECK(node::write_text_file(changed.config_file, node::to_toml(changed.config)).ok());
 }
 
-Ran Network::edit_roster(std::vector<std::string> arguments) {
+Ran Network::roster(std::vector<std::string> arguments) const {
   arguments.insert(arguments.begin(), "roster");
-  arguments.insert(arguments.end(), {"--roster", edited_roster(), "--operator-key", layout_.operator_key});
+  arguments.insert(arguments.end(), {"--roster", edited_roster(), "--proposal", proposal()});
   return tallyrun(arguments);
+}
+
+Ran Network::enact_proposal() const {
+  for (const std::string& name : ledger::approval_of(node::read_proposal(proposal()).value()).members_missing)
+    EXPECT_EQ(roster({"sign", "--key", directory() / name / "member.key"}).exit_code, 0);
+  for (const std::size_t governor : {0, 1}) {
+    if (Ran ran = roster({"sign", "--key", governor_key(governor)}); ran.exit_code != 0) return ran;
+  }
+  return roster({"apply", "--offline"});
+}
+
+Ran Network::edit_roster(std::vector<std::string> arguments) {
+  const Ran proposed = roster(std::move(arguments));
+  return proposed.exit_code == 0 ? enact_proposal() : proposed;
 }
 
 bool Network::publish_roster(std::size_t through) {

@@ -43,11 +43,19 @@ class Network {
 
   // Rewrites the file; a running node does not notice.
   void configure(std::size_t index, const std::function<void(node::Config&)>& change);
-  // Runs `tallyrun roster ...` as the operator, on a copy of the roster that no node reads.
+  // Runs `tallyrun roster ...` on a copy of the roster that no node reads.
+  Ran roster(std::vector<std::string> arguments) const;
+  // Has the members concerned and two of the three governors sign, and makes the proposal that copy.
+  Ran enact_proposal() const;
+  // Both of these.
   Ran edit_roster(std::vector<std::string> arguments);
   // Hands that copy to one node, and waits until all that are running have it.
   [[nodiscard]] bool publish_roster(std::size_t through);
   std::filesystem::path edited_roster() const { return directory() / "edited.toml"; }
+  std::filesystem::path proposal() const { return directory() / "proposal.toml"; }
+  const std::filesystem::path& governor_key(std::size_t index) const {
+    return layout_.governor_keys.at(index);
+  }
   // Takes in a member that was made in the directory of that name. Returns its index.
   std::size_t adopt(const std::string& name);
 

@@ -140,12 +140,12 @@ TEST_F(RosterChange, ANewWeightComesBySighupAndReachesAMemberThatWasAway) {
 }
 
 TEST_F(RosterChange, AMemberRotatesItsKeyAndItsOldBlocksStayVerifiable) {
-  const std::filesystem::path next_key = network_.directory() / "node1" / "next.key";
-  const std::string public_key = make_key(next_key);
-  network_.configure(1, [&](node::Config& config) { config.next_key = next_key; });
-  network_.process(1).signal(SIGHUP);
-  ASSERT_TRUE(eventually([&] { return network_.log(1).find("event=reloaded") != std::string::npos; }));
-  ASSERT_TRUE(change({"set", "node1", "--key", public_key}));
+  const std::string config = network_.member(1).config_file;
+  ASSERT_EQ(
+      tallyrun({"member", "rotate-key", "--config", config, "--proposal", network_.proposal()}).exit_code, 0);
+  EXPECT_NE(tallyrun({"member", "finish-rotation", "--config", config}).exit_code, 0);
+  ASSERT_EQ(network_.enact_proposal().exit_code, 0);
+  ASSERT_TRUE(network_.publish_roster(0));
   ASSERT_TRUE(load_->flows());
   ASSERT_TRUE(change({"retire-keys", "node1", "--node", network_.member(0).config.api_listen}));
   ASSERT_TRUE(load_->flows());
@@ -159,10 +159,7 @@ TEST_F(RosterChange, AMemberRotatesItsKeyAndItsOldBlocksStayVerifiable) {
   load_->subscribe_at(2);
   ASSERT_TRUE(load_->flows());
 
-  network_.configure(1, [&](node::Config& config) {
-    config.key = std::exchange(config.next_key, {});
-    config.roster = network_.edited_roster();
-  });
+  ASSERT_EQ(tallyrun({"member", "finish-rotation", "--config", config}).exit_code, 0);
   EXPECT_EQ(network_.stop(1, SIGTERM), 0);
   network_.start(1);
   ASSERT_TRUE(load_->flows());

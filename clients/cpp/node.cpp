@@ -119,4 +119,8 @@ absl::StatusOr<std::uint64_t> Node::apply_roster(const std::string& roster_toml)
   return response->version();
 }
 
+absl::StatusOr<v1::GetRosterResponse> Node::roster() const {
+  return call(channel_, timeout_, &v1::Operation::Stub::GetRoster, v1::GetRosterRequest{});
+}
+
 }  // namespace tallyrun::client

@@ -40,6 +40,7 @@ class Node {
   absl::Status waive(const std::vector<MemberId>& members) const;
   // Returns the roster's version.
   absl::StatusOr<std::uint64_t> apply_roster(const std::string& roster_toml) const;
+  absl::StatusOr<v1::GetRosterResponse> roster() const;
 
   Duration timeout() const { return timeout_; }
   // For the generated stubs. It takes the largest batches, and reconnects within a quarter of a second.

@@ -3,13 +3,16 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
+#include "ledger/governance.h"
+#include "ledger/roster_chain.h"
 
 namespace tallyrun::sim::fault {
 
 Registry::Registry(Dice dice, std::size_t founders, Duration retention)
-    : dice_{dice}, operator_key_{draw_key()} {
+    : dice_{dice}, governor_key_{draw_key()} {
   for (std::size_t index = 0; index < kProducersOfMember; ++index) producer_keys_.push_back(draw_key());
-  ledger::Roster roster{.network = Reader{dice_.bytes(16)}.array<16>(), .version = 0, .retention = retention};
+  ledger::Roster roster{.network = Reader{dice_.bytes(16)}.array<16>(), .retention = retention};
+  roster.governance = ledger::with_default_quorums({{"governor", governor_key_.public_key()}});
   for (std::size_t index = 0; index < founders; ++index) roster.members.push_back(enrol(member_at(index)));
   issue(std::move(roster));
 }
@@ -19,13 +22,13 @@ const ledger::SigningKey& Registry::producer_key(ledger::ProducerId producer) co
 }
 
 void Registry::admit(MemberId member) {
-  ledger::Roster roster = *roster_;
+  ledger::Roster roster = ledger::child_of(roster_);
   roster.members.push_back(enrol(member));
   issue(std::move(roster));
 }
 
 void Registry::dismiss(MemberId member) {
-  ledger::Roster roster = *roster_;
+  ledger::Roster roster = ledger::child_of(roster_);
   roster.former_members.push_back(*roster.find(member));
   std::erase(roster.members, roster.former_members.back());
   issue(std::move(roster));
@@ -34,10 +37,11 @@ void Registry::dismiss(MemberId member) {
 void Registry::rotate_key(MemberId member) {
   std::vector<ledger::SigningKey>& keys = keys_.at(member);
   keys.insert(keys.begin(), draw_key());
-  ledger::Roster roster = *roster_;
+  ledger::Roster roster = ledger::child_of(roster_);
   for (ledger::Member& entry : roster.members) {
     if (entry.id == member) entry.keys.insert(entry.keys.begin(), keys.front().public_key());
   }
+  roster.sign(keys[1]);
   issue(std::move(roster));
 }
 
@@ -57,9 +61,8 @@ ledger::Member Registry::enrol(MemberId member) {
 }
 
 void Registry::issue(ledger::Roster roster) {
-  ++roster.version;
-  roster.sign(operator_key_);
-  TALLYRUN_CHECK(ledger::check(roster).ok());
+  roster.sign(governor_key_);
+  TALLYRUN_CHECK(ledger::check_step(roster).ok());
   roster_ = std::make_shared<const ledger::Roster>(std::move(roster));
 }
 

@@ -1,4 +1,4 @@
-// The network's operator: everybody's keys, and the newest roster.
+// The network's one governor: everybody's keys, and the newest roster.
 #pragma once
 
 #include <map>
@@ -32,7 +32,7 @@ class Registry {
   void issue(ledger::Roster roster);
 
   Dice dice_;
-  ledger::SigningKey operator_key_;
+  ledger::SigningKey governor_key_;
   std::vector<ledger::SigningKey> producer_keys_;  // the same at every member, since keys are slow to make
   std::map<MemberId, std::vector<ledger::SigningKey>> keys_;
   std::shared_ptr<const ledger::Roster> roster_;

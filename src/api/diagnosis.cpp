@@ -42,6 +42,8 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
   if (status.replicas_unwritable())
     add(answer, Concern::kAlarm,
         "This node cannot store the others' streams: that disk is full or has failed.");
+  if (status.roster_conflict())
+    add(answer, Concern::kAlarm, "Two signed rosters CONFLICT; the governors must overrule one.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kSilent, "Silent");
   name_group(answer, groups, Condition::kAbsent, "Absent, for being too slow to wait for");

@@ -61,6 +61,7 @@ void add_node(Metrics& metrics, const v1::NodeStatus& status) {
               status.catching_up_on_size());
   metrics.add("uptime_seconds", "Time since the node started.", status.uptime_seconds());
   metrics.add("roster_version", "The roster in force.", status.roster_version());
+  metrics.add("roster_conflict", "Whether a signed roster contradicts it.", status.roster_conflict());
   metrics.add("multicast_memory_bytes", "Queues and partial blocks.", status.multicast_memory_bytes());
   for (const auto& [name, value] : status.counters()) {
     metrics.add(name + "_total", "A running total; see docs/monitoring.md.", value);

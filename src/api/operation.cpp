@@ -30,6 +30,15 @@ void apply_roster(Backend& backend, Call& call, const v1::ApplyRosterRequest& re
   });
 }
 
+void get_roster(Backend& backend, Call& call) {
+  backend.ask([reply = Reply{call}](engine::Engine& engine, Instant) {
+    v1::GetRosterResponse response;
+    response.set_roster_toml(ledger::to_toml(*engine.roster()));
+    if (const auto rival = engine.rival_roster()) response.set_rival_toml(ledger::to_toml(*rival));
+    reply(response);
+  });
+}
+
 }  // namespace
 
 void add_operation(Router& router, Backend& backend) {
@@ -40,6 +49,8 @@ void add_operation(Router& router, Backend& backend) {
   router.add<v1::ApplyRosterRequest>(
       {service, "ApplyRoster", Role::kOperator, ThreadGroup::kCalls, 4, 4 << 20},
       [&](Call& call, const auto& request) { apply_roster(backend, call, request); });
+  router.add<v1::GetRosterRequest>({service, "GetRoster", Role::kOperator, ThreadGroup::kCalls, 4},
+                                   [&](Call& call, const auto&) { get_roster(backend, call); });
 }
 
 }  // namespace tallyrun::api

@@ -76,6 +76,7 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
   message.set_detail(status.detail);
   message.set_incarnation(status.incarnation);
   message.set_roster_version(status.roster_version);
+  message.set_roster_conflict(status.roster_conflict);
   message.set_waiting_batches(status.waiting_batches);
   message.set_waiting_bytes(status.waiting_bytes);
   message.set_origin_log_bytes(status.origin_log_bytes);

@@ -1,12 +1,15 @@
 #include <fmt/core.h>
 
 #include "base/try.h"
-#include "cli/commands.h"
+#include "cli/governing.h"
+#include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
 #include "net/address.h"
 #include "node/identity.h"
 #include "node/layout.h"
+#include "node/roster_edits.h"
 #include "node/text_file.h"
+#include "store/file_system.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -29,27 +32,85 @@ absl::Status create(const CreateOptions& options) {
   TALLYRUN_TRY(entry);
   TALLYRUN_TRY(node::write_text_file(home / "entry.toml", ledger::to_toml(*entry)));
   fmt::print(
-      "Send {} to the network's operator; it holds no secret.\nSave the roster that comes back as {}.\n",
-      (home / "entry.toml").string(), (home / "roster.toml").string());
+      "Send {} to the network's governors; it holds no secret.\nGive the roster that comes back to `tallyrun "
+      "member format --roster`.\n",
+      (home / "entry.toml").string());
   return absl::OkStatus();
 }
 
-struct FormatOptions {
-  std::string config;
+struct Options {
+  std::filesystem::path config;
+  std::filesystem::path roster;  // for `format`
+  std::filesystem::path proposal = node::RosterFiles{}.proposal;
 };
 
-absl::Status format(const FormatOptions& options) {
+absl::Status format(const Options& options) {
   const absl::StatusOr<node::Config> config = node::load_config(options.config);
   TALLYRUN_TRY(config);
+  if (!options.roster.empty()) {
+    const absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(options.roster);
+    TALLYRUN_TRY(roster);
+    TALLYRUN_TRY(node::update_roster_file(config->roster, *roster));
+  }
   const absl::StatusOr<node::Identity> identity = node::load_identity(*config);
   TALLYRUN_TRY(identity);
   return node::format_stores(*config, identity->roster->network, identity->self);
 }
 
+// A next key that is there already is used again: a proposal that names it may be on its way.
+absl::Status rotate_key(const Options& options) {
+  const absl::StatusOr<node::Config> config = node::load_config(options.config);
+  TALLYRUN_TRY(config);
+  const absl::StatusOr<node::Identity> identity = node::load_identity(*config);
+  TALLYRUN_TRY(identity);
+  const ledger::SigningKey& present = identity->keys.front();
+  if (node::key_in_force(identity->keys, *identity->roster, identity->self) != &present) {
+    return absl::FailedPreconditionError(
+        config->key.string() +
+        " is not the key in force; if a rotation is under way, run `member finish-rotation`");
+  }
+  const bool has_next = identity->keys.size() > 1;
+  const ledger::SigningKey next = has_next ? identity->keys.back() : ledger::SigningKey::generate();
+  if (!has_next) TALLYRUN_TRY(ledger::write_key_file(node::next_key_file(*config), next));
+
+  // Never a draft that somebody else began: the member would sign all that is in it.
+  ledger::Roster draft = ledger::child_of(identity->roster);
+  TALLYRUN_TRY(node::change_member(draft, draft.name_of(identity->self), {.key = next.public_key()}));
+  draft.sign(present);
+  const absl::StatusOr<ledger::Roster> other = node::read_proposal(options.proposal);
+  if (other.ok() && other->parent == draft.parent && other->digest() != draft.digest())
+    return absl::AlreadyExistsError(options.proposal.string() +
+                                    " holds another proposal; name a new file with --proposal");
+  return propose(options.proposal, std::move(draft));
+}
+
+absl::Status finish_rotation(const Options& options) {
+  const absl::StatusOr<node::Config> config = node::load_config(options.config);
+  TALLYRUN_TRY(config);
+  const absl::StatusOr<node::Identity> identity = node::load_identity(*config);
+  TALLYRUN_TRY(identity);
+  const std::filesystem::path next_file = node::next_key_file(*config);
+  if (identity->keys.size() < 2) return absl::FailedPreconditionError("there is no " + next_file.string());
+  if (node::key_in_force(identity->keys, *identity->roster, identity->self) != &identity->keys.back()) {
+    return absl::FailedPreconditionError(
+        fmt::format("roster {} does not name the next key; the proposal must be applied first",
+                    identity->roster->version));
+  }
+  // The roster first: after a lost disk, the file is all by which the node knows its own key.
+  TALLYRUN_TRY(node::update_roster_file(config->roster, *identity->roster));
+  store::FileSystem& files = store::posix_file_system();
+  TALLYRUN_TRY(files.rename(next_file, config->key));
+  TALLYRUN_TRY(files.sync_directory(std::filesystem::absolute(config->key).parent_path()));
+  fmt::print("{} is now the new key; back it up. Then propose `tallyrun roster retire-keys {}`.\n",
+             config->key.string(), identity->roster->name_of(identity->self));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void add_member(Commands& commands) {
-  CLI::App& group = commands.add_group("member", "Prepare one member, without sharing its secrets");
+  CLI::App& group =
+      commands.add_group("member", "Prepare one member or rotate its key, without sharing its secrets");
   {
     auto [command, options] =
         commands.add(group, "create", "Make its keys, configuration and public entry", create);
@@ -64,10 +125,23 @@ void add_member(Commands& commands) {
     auto [command, options] =
         commands.add(group, "format", "Mark its data directories as a newcomer's", format);
     command.add_option("--config", options.config, "Its configuration file")->required();
+    command.add_option("--roster", options.roster,
+                       "The signed roster, to be saved where the configuration says");
     command.footer(
         "Only for a member that has never run: its first start then needs a majority, not everyone.\n"
         "NEVER use it after losing a disk. Start on the empty directory, "
         "and the node recovers from its peers.");
+  }
+  {
+    auto [command, options] =
+        commands.add(group, "rotate-key", "Make its next key, and propose it", rotate_key);
+    command.add_option("--config", options.config, "Its configuration file")->required();
+    command.add_option("--proposal", options.proposal, "The proposal file")->capture_default_str();
+  }
+  {
+    auto [command, options] = commands.add(group, "finish-rotation",
+                                           "Destroy its old key, once the next is in force", finish_rotation);
+    command.add_option("--config", options.config, "Its configuration file")->required();
   }
 }
 

@@ -1,11 +1,15 @@
+// The commands that write or extend a proposal.
 #include <fmt/core.h>
 
 #include "base/try.h"
-#include "cli/commands.h"
+#include "cli/governing.h"
 #include "cli/local_network.h"
 #include "cli/target.h"
+#include "ledger/governance.h"
 #include "ledger/hex.h"
+#include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
+#include "node/overruling.h"
 #include "node/roster_edits.h"
 #include "node/text_file.h"
 #include "rpc/convert.h"
@@ -16,9 +20,9 @@ namespace {
 using ledger::Roster;
 
 struct Options {
-  std::string roster = "roster.toml";
-  std::string operator_key = "operator.key";
-  std::vector<std::string> entries;
+  node::RosterFiles files;
+  std::vector<std::string> entries, governors, rivals;
+  std::optional<std::uint32_t> quorum, recovery_quorum;
   std::string member;
   std::string producer;
   std::optional<std::string> address;
@@ -29,30 +33,15 @@ struct Options {
   Target target;
 };
 
-absl::Status sign_and_write(Roster roster, const Options& options) {
-  const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(options.operator_key);
-  TALLYRUN_TRY(key);
-  if (roster.version > 0 && roster.operator_key != key->public_key()) {
-    return absl::PermissionDeniedError(
-        fmt::format("{} is not the operator key of {}", options.operator_key, options.roster));
-  }
-  ++roster.version;
-  roster.sign(*key);
-  TALLYRUN_TRY(ledger::check(roster));
-  TALLYRUN_TRY(node::write_text_file(options.roster, ledger::to_toml(roster)));
-  fmt::print("{} is now version {}, with {} members.\n", options.roster, roster.version,
-             roster.members.size());
-  return absl::OkStatus();
-}
-
-// Insists on the old signature, so that nobody's tampering is signed along with the change.
 template <absl::Status (*kChange)(Roster&, const Options&)>
 absl::Status edit(const Options& options) {
-  absl::StatusOr<Roster> roster = ledger::read_roster_file(options.roster);
-  TALLYRUN_TRY(roster);
-  TALLYRUN_TRY(kChange(*roster, options));
-  return sign_and_write(*std::move(roster), options);
+  absl::StatusOr<Roster> draft = node::open_draft(options.files);
+  TALLYRUN_TRY(draft);
+  TALLYRUN_TRY(kChange(*draft, options));
+  return propose(options.files.proposal, *std::move(draft));
 }
+
+absl::Status change_nothing(Roster&, const Options&) { return absl::OkStatus(); }
 
 absl::Status add(Roster& roster, const Options& options) {
   for (const std::string& file : options.entries) {
@@ -79,9 +68,10 @@ absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Op
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = node->status();
   if (!status.ok()) return options.target.explain(status.status());
-  if (status->roster_version() != roster.version || !status->ready()) {
+  const std::uint64_t version = roster.parent.roster ? roster.parent.roster->version : 0;
+  if (status->roster_version() != version || !status->ready()) {
     return absl::FailedPreconditionError(
-        fmt::format("the node must be ready, and have roster {}; apply that first", roster.version));
+        fmt::format("the node must be ready, and have roster {}; apply that first", version));
   }
   for (const v1::MemberStatus& other : status->members()) {
     if (other.id() == status->member() ? !other.catching_up() : other.live()) continue;
@@ -127,30 +117,62 @@ absl::Status revoke_producer(Roster& roster, const Options& options) {
   return node::revoke_producer(roster, options.member, options.producer);
 }
 
-absl::Status create(const Options& options) {
-  if (std::error_code ignored; std::filesystem::exists(options.roster, ignored)) {
-    return absl::AlreadyExistsError(fmt::format("{} exists already; use `roster add`", options.roster));
-  }
-  Roster roster{.network = ledger::new_network_id(), .version = 0};
-  TALLYRUN_TRY(add(roster, options));
-  return sign_and_write(std::move(roster), options);
-}
-
-absl::Status sign(const Options& options) {
-  absl::StatusOr<Roster> roster = ledger::read_roster_file(options.roster, ledger::SignatureCheck::kIgnore);
-  TALLYRUN_TRY(roster);
-  return sign_and_write(*std::move(roster), options);
-}
-
-absl::Status apply(const Options& options) {
-  const absl::StatusOr<std::string> text = node::read_text_file(options.roster);
-  TALLYRUN_TRY(text);
-  const absl::StatusOr<client::Node> node = options.target.connect();
-  TALLYRUN_TRY(node);
-  const absl::StatusOr<std::uint64_t> version = node->apply_roster(*text);
-  if (!version.ok()) return options.target.explain(version.status());
-  fmt::print("The node has roster {}, and passes it on.\n", *version);
+absl::Status declare_key_lost(Roster& roster, const Options& options) {
+  const ledger::Member* const member = roster.find_present_or_former(options.member);
+  if (member == nullptr) return absl::NotFoundError("the roster has no member " + options.member);
+  roster.lost_keys.insert(member->id);
   return absl::OkStatus();
+}
+
+absl::Status set_governors(Roster& roster, const Options& options) {
+  std::vector<ledger::Governor> governors;
+  for (const std::string& text : options.governors) {
+    const std::size_t equals = text.find('=');
+    const auto key = ledger::from_hex<ledger::PublicKey>(text.substr(equals + 1));
+    if (equals == text.npos || !key)
+      return absl::InvalidArgumentError(
+          "a governor is NAME=KEY, with the 64 digits that `tallyrun keygen` printed");
+    governors.push_back({text.substr(0, equals), *key});
+  }
+  ledger::Governance& governance = roster.governance;
+  if (!governors.empty()) governance = ledger::with_default_quorums(std::move(governors));
+  governance.quorum = options.quorum.value_or(governance.quorum);
+  governance.recovery_quorum = options.recovery_quorum.value_or(governance.recovery_quorum);
+  return absl::OkStatus();
+}
+
+absl::Status create(const Options& options) {
+  for (const std::filesystem::path& file : {options.files.roster, options.files.proposal}) {
+    if (std::error_code ignored; std::filesystem::exists(file, ignored))
+      return absl::AlreadyExistsError(fmt::format("{} exists already; use `roster add`", file.string()));
+  }
+  Roster roster{.network = ledger::new_network_id()};
+  TALLYRUN_TRY(set_governors(roster, options));
+  TALLYRUN_TRY(add(roster, options));
+  return propose(options.files.proposal, std::move(roster));
+}
+
+// It begins afresh, since the proposal under way may be the very one that is stuck.
+absl::Status overrule(const Options& options) {
+  const absl::StatusOr<Roster> present = ledger::read_roster_file(options.files.roster);
+  TALLYRUN_TRY(present);
+  Roster draft = ledger::child_of(std::make_shared<const Roster>(*present));
+  std::vector<Roster> rivals;
+  for (const std::string& file : options.rivals) {
+    const absl::StatusOr<Roster> rival = node::read_proposal(file);
+    TALLYRUN_TRY(rival);
+    if (!ledger::common_ancestor(*rival, draft))
+      return absl::InvalidArgumentError(file + " is another network's");
+    node::skip_past(draft, *rival);
+    // Of a proposal that lacks signatures, only its history can have come into force.
+    rivals.push_back(ledger::check_step(*rival).ok() || !rival->parent.roster ? *rival
+                                                                              : *rival->parent.roster);
+  }
+  for (const Roster& rival : rivals) {
+    if (ledger::standing_of(rival, *present) != ledger::Standing::kKnown)
+      TALLYRUN_TRY(node::carry_over(draft, rival));
+  }
+  return propose(options.files.proposal, std::move(draft));
 }
 
 std::string check_public_key(const std::string& text) {
@@ -161,14 +183,15 @@ std::string check_public_key(const std::string& text) {
 }  // namespace
 
 void add_roster(Commands& commands) {
-  CLI::App& group = commands.add_group("roster", "Assemble and change the roster, as the network's operator");
-  group.footer("Each change raises the version and signs; `apply` then puts it in force.");
+  CLI::App& group =
+      commands.add_group("roster", "Found a network, and propose, sign and apply changes to its roster");
+  group.footer(
+      "Each change is added to a proposal. The governors `review` and `sign` that, and `apply` puts it in "
+      "force.");
   const auto offer = [&](const std::string& name, const std::string& summary,
                          absl::Status (*run)(const Options&)) {
     const auto added = commands.add(group, name, summary, run);
-    added.command.add_option("--roster", added.options.roster, "The roster file")->capture_default_str();
-    added.command.add_option("--operator-key", added.options.operator_key, "The operator's key file")
-        ->capture_default_str();
+    add_file_flags(added.command, added.options.files);
     return added;
   };
   const auto offer_for_member = [&](auto... description) {
@@ -177,9 +200,16 @@ void add_roster(Commands& commands) {
     return added;
   };
 
-  for (const auto& [command, options] : {offer("create", "Found a network from its members' entries", create),
-                                         offer("add", "Add members", edit<add>)}) {
+  const auto founding = offer("create", "Propose a network's first roster", create);
+  for (const auto& [command, options] : {founding, offer("add", "Add members", edit<add>)})
     command.add_option("entries", options.entries, "Files that `member create` made")->required();
+  for (const auto& [command, options] :
+       {founding, offer("set-governors", "Change the governors or their quorums", edit<set_governors>)}) {
+    command.add_option("--governor", options.governors, "NAME=KEY, once for each of them")
+        ->allow_extra_args(false);
+    command.add_option("--quorum", options.quorum, "How many must sign; by default just over half");
+    command.add_option("--recovery-quorum", options.recovery_quorum,
+                       "How many for a lost key, a conflict or other governors; by default over two thirds");
   }
   offer_for_member("remove", "Remove a member for good", edit<remove>);
   {
@@ -216,12 +246,14 @@ void add_roster(Commands& commands) {
         offer("set-retention", "Change how long every member keeps a batch", edit<set_retention>);
     add_retention(command, "retention", options.retention)->required();
   }
-  offer("sign", "Sign a roster that was edited by hand", sign);
-
-  auto [command, options] =
-      commands.add(group, "apply", "Give the roster to one node, from where it spreads", apply);
-  command.add_option("--roster", options.roster, "The roster file")->capture_default_str();
-  options.target.add_flags(command);
+  offer_for_member("lost-key", "Let the recovery quorum sign in place of a member", edit<declare_key_lost>);
+  offer("propose", "Begin a proposal that is to be edited by hand", edit<change_nothing>);
+  {
+    auto [command, options] =
+        offer("overrule", "Settle a conflict, or replace a proposal that is stuck", overrule);
+    command.add_option("rivals", options.rivals, "The rosters or proposals that are to lose")->required();
+  }
+  add_governing(commands, group);
 }
 
 }  // namespace tallyrun::cli

@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "ledger/roster_file.h"
+#include "node/identity.h"
 #include "store/audit.h"
 
 namespace tallyrun::cli {
@@ -64,12 +65,14 @@ nlohmann::json to_json(const std::string& directory, const store::Audit& audit) 
 absl::Status run_verify(const VerifyOptions& options) {
   const absl::StatusOr<std::set<std::string>> stores = find_stores(options.directory);
   TALLYRUN_TRY(stores);
-  const absl::StatusOr<ledger::Roster> roster = find_roster(options);
-  TALLYRUN_TRY(roster);
+  const absl::StatusOr<ledger::Roster> file = find_roster(options);
+  TALLYRUN_TRY(file);
+  const auto in_file = std::make_shared<const ledger::Roster>(*file);
 
   nlohmann::json reports = nlohmann::json::array();
   std::size_t failed = 0;
   for (const std::string& directory : *stores) {
+    const auto roster = node::roster_in_force(in_file, {directory});
     const absl::StatusOr<store::Audit> outcome = store::audit(store::posix_file_system(), directory, *roster);
     const store::Audit audit =
         outcome.value_or(store::Audit{.problems = {std::string{outcome.status().message()}}});
@@ -89,8 +92,10 @@ void add_verify(Commands& commands) {
       commands.add("verify", "Audit a stopped node's checksums, hash chains and signatures", run_verify);
   command.add_option("directory", options.directory, "A store, or any directory above stores")->required();
   command.add_option("--roster", options.roster,
-                     "The roster; by default roster.toml in or above the directory");
+                     "Any of the network's rosters; by default roster.toml in or above the directory");
   command.add_flag("--json", options.json, "Print JSON");
+  command.footer(
+      "Each store is checked against the newer rosters that it holds, if they descend from that one.");
 }
 
 }  // namespace tallyrun::cli

@@ -39,8 +39,9 @@ TEST(Letter, SurvivesEncoding) {
   const Inquiry inquiry{kOrigin, {1, 2}};
   for (const Letter& letter : std::vector<Letter>{
            inquiry, Testimony{inquiry, true, {}, 3, 4, 5}, Testimony{inquiry, false, kFork.one, 3, 4, 5},
-           kFork, Want{{}, 1}, Piece{kOrigin, 1, 2, 3, {4, 5}}, Confirmations{{{kOrigin, {1, 2}}}, true},
-           GapQuery{{{kOrigin, 1}}}, GapReply{{{kOrigin, {1, GapReply::Finding::kTrimmed, {2}}}}}}) {
+           kFork, Want{{}, 1, 2}, RosterDigest{3, {4}}, Piece{kOrigin, 1, 2, 3, {4, 5}},
+           Confirmations{{{kOrigin, {1, 2}}}, true}, GapQuery{{{kOrigin, 1}}},
+           GapReply{{{kOrigin, {1, GapReply::Finding::kTrimmed, {2}}}}}}) {
     expect_round_trip_and_no_prefix(letter, parse_letter);
   }
 }

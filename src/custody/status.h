@@ -73,6 +73,7 @@ struct Status {
   std::optional<Sequences> beyond_end;   // of a removed node: saved here, and never to be delivered
   ledger::Incarnation incarnation = 0;
   std::uint64_t roster_version = 0;
+  bool roster_conflict = false;  // a validly signed roster contradicts the one in force
   std::size_t waiting_batches = 0, waiting_bytes = 0;
   std::optional<Reason> last_refusal;
 
@@ -84,6 +85,9 @@ struct Status {
   std::vector<StreamStatus> streams;  // by rising id: of this node, its peers, and former members
   Counters counters;
 };
+
+// The topic of notices that say what a roster changed. The log keeps every one.
+inline constexpr std::string_view kRosterChanged = "roster_changed";
 
 // A line for the log.
 struct Notice {

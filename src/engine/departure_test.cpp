@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "engine/test_network.h"
+#include "ledger/roster_codec.h"
 
 namespace tallyrun::engine {
 namespace {

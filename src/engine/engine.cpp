@@ -19,7 +19,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
   TALLYRUN_TRY(archive);
 
   const auto configured = host.roster;
-  host.roster = custody::Rosters::newest(**archive, configured);
+  host.roster = custody::Rosters::in_force(configured, **archive);
   if (host.roster->find_present_or_former(self) == nullptr) {
     return absl::FailedPreconditionError(
         fmt::format("this member is not in roster version {}", host.roster->version));
@@ -28,6 +28,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
   if (parts->context.signing_key() == nullptr && parts->state(now) != custody::State::kRemoved) {
     return absl::FailedPreconditionError("the roster lists none of this node's keys");
   }
+  parts->rosters.begin(configured);
   parts->announced_roster = configured;
   return std::unique_ptr<Engine>{new Engine{std::move(parts)}};
 }
@@ -129,6 +130,8 @@ absl::Status Engine::set_roster(std::shared_ptr<const ledger::Roster> roster, In
 }
 
 std::shared_ptr<const ledger::Roster> Engine::roster() const { return parts_->context.roster; }
+
+std::shared_ptr<const ledger::Roster> Engine::rival_roster() const { return parts_->rosters.rival(); }
 
 void Engine::add_key(const ledger::SigningKey& key, Instant now) {
   parts_->context.keys.push_back(key);

@@ -27,7 +27,7 @@ struct Host {
   custody::Workers& workers;
   // The member's present key, and during a rotation also its next or last: the roster says which signs.
   std::vector<ledger::SigningKey> keys;
-  // A newer one that the node has stored takes its place.
+  // Checked already. One that the node has stored takes its place, unless this one is newer.
   std::shared_ptr<const ledger::Roster> roster;
   std::uint64_t seed = 0;  // must differ between runs
 };
@@ -100,9 +100,12 @@ class Engine {
   // Lets this recovery go on without these members. If one holds more of this node's stream than all the
   // others, and is not back before the next batch is saved, the stream forks.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
-  // Takes a newer roster, stores it and spreads it.
+  // Checks every step up to a newer roster, stores it and spreads it. FAILED_PRECONDITION: it is outdated.
+  // ABORTED: it conflicts with the one in force.
   absl::Status set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now);
   std::shared_ptr<const ledger::Roster> roster() const;
+  // One that conflicts with it, until either is overruled; otherwise null.
+  std::shared_ptr<const ledger::Roster> rival_roster() const;
   // Adds to Host::keys, ahead of a roster that names it.
   void add_key(const ledger::SigningKey& key, Instant now);
   // Before a planned stop: admits no more, and hands over relay duty. True once nothing is left to do.

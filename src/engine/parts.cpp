@@ -97,7 +97,7 @@ void Parts::tick(Instant now) {
   catch_up.tick(now);
   mender.tick(now);
   parcels.tick(now);
-  rosters.tick();
+  rosters.tick(now);
 
   witness.tick(now);
   ages.tick(now);
@@ -185,6 +185,8 @@ void Parts::on_letter(MemberId peer, const custody::Letter& letter, Instant now)
       on_fork(*fork, now);
   } else if (const auto* removal = std::get_if<custody::Removal>(&letter)) {
     rosters.on_heard_of(removal->roster_version, peer, now);
+  } else if (const auto* held = std::get_if<custody::RosterDigest>(&letter)) {
+    rosters.on_digest(peer, *held, now);
   } else if (const auto* want = std::get_if<custody::Want>(&letter)) {
     want->subject ? checkpoints.on_want(peer, *want) : rosters.on_want(peer, *want);
   } else if (const auto* piece = std::get_if<custody::Piece>(&letter)) {

@@ -1,4 +1,7 @@
+#include <gmock/gmock.h>
+
 #include "engine/test_network.h"
+#include "ledger/roster_chain.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -7,13 +10,8 @@ class RosterChange : public testing::Test {
  protected:
   void SetUp() override { network.start_all(); }
 
-  std::shared_ptr<const ledger::Roster> signed_next(std::size_t operator_number = 0) {
-    ++next.version;
-    next.sign(test_key(operator_number, kOperatorKey));
-    return std::make_shared<const ledger::Roster>(next);
-  }
   void apply_at(std::size_t node, const Members& then_known_to) {
-    ASSERT_TRUE(network[node].set_roster(signed_next(), network.now).ok());
+    ASSERT_TRUE(network[node].set_roster(network.enact(next), network.now).ok());
     for (const std::size_t member : then_known_to) {
       ASSERT_TRUE(network.run_until([&] { return *network[member].roster() == next; }));
     }
@@ -37,25 +35,93 @@ TEST_F(RosterChange, SpreadsInManyLettersAlsoToAMemberThatWasAwayAndIsStored) {
   EXPECT_EQ(*network[2].roster(), next);
 }
 
-TEST_F(RosterChange, NeedsTheOperatorsSignature) {
-  EXPECT_FALSE(network[0].set_roster(signed_next(/*operator_number=*/1), network.now).ok());
+TEST_F(RosterChange, NeedsTheGovernorsSignature) {
+  ledger::Roster forged = ledger::child_of(network.roster);
+  forged.governance.governors[0].key = test_key(1, kGovernorKey).public_key();
+  forged.sign(test_key(1, kGovernorKey));
+  EXPECT_FALSE(network[0].set_roster(std::make_shared<ledger::Roster>(forged), network.now).ok());
 }
 
-TEST_F(RosterChange, ToAnotherOperatorTakesEachMembersOwnFileAndARestart) {
-  apply_at(0, {1, 2});
-  const ledger::Roster under_the_old = next;
-  network.roster = signed_next(/*operator_number=*/1);
-  for (std::size_t member = 0; member < 3; ++member) {
-    EXPECT_EQ(*network[member].roster(), under_the_old);
-    network.kill(member);
-    network.start(member);
-    ASSERT_TRUE(network.run_until_serving(member));
-    network.save(member, 1, "a");
-    EXPECT_TRUE(network.run_until_read({0, 1, 2}, member, {"a"}));
+TEST_F(RosterChange, ReachesAMemberThatIsFarBehindStepByStepFromOneThatJoinedLater) {
+  network.kill(2);
+  for (const double weight : {2, 3, 1}) {
+    next.members[1].weight = weight;
+    network.enact(next);
   }
-  EXPECT_FALSE(network[0].set_roster(signed_next(/*operator_number=*/0), network.now).ok());
-  EXPECT_TRUE(network[0].set_roster(signed_next(/*operator_number=*/1), network.now).ok());
+  network.kill(0);
+  network.wipe(1);
+  const auto first = std::exchange(network.roster, network.enact(next));
+  network.start(1);
+  network.roster = first;
+  network.start(2);
+  ASSERT_TRUE(network.run_until([&] { return *network[2].roster() == next; }));
+  EXPECT_THAT(network.node(2).log,
+              testing::ContainsRegex("version 2.*version 3.*weight from 2.* to 3.*version 4.*version 5"));
 }
+
+TEST_F(RosterChange, IsRefusedIfAnEarlierStepLacksAMembersSignature) {
+  ledger::Roster theft = ledger::child_of(network.roster);
+  theft.members[1].keys = {test_key(1, kNextKey).public_key()};
+  theft.sign(test_key(0, kGovernorKey));
+  ledger::Roster cover = ledger::child_of(std::make_shared<ledger::Roster>(theft));
+  cover.sign(test_key(0, kGovernorKey));
+  const auto offered = std::make_shared<const ledger::Roster>(cover);
+  EXPECT_FALSE(network[2].set_roster(offered, network.now).ok());
+
+  // A member that follows it all the same convinces nobody.
+  network.kill(0);
+  network.roster = offered;
+  network.start(0);
+  ASSERT_TRUE(network.run_until(
+      [&] { return network.node(2).log.find("m0 sent a bad roster") != std::string::npos; }));
+  EXPECT_EQ(network[2].roster()->version, 1);
+}
+
+// Two successors of the first roster come into force on the two sides of a partition.
+class RosterConflict : public RosterChange, public testing::WithParamInterface<int> {
+ protected:
+  bool all_have(bool conflict) {
+    return network.run_until([&] {
+      return std::ranges::all_of(
+          Members{0, 1, 2}, [&](std::size_t it) { return network.status(it).roster_conflict == conflict; });
+    });
+  }
+  static std::shared_ptr<const ledger::Roster> signed_child(std::shared_ptr<const ledger::Roster> parent,
+                                                            int skip = 0) {
+    ledger::Roster child = ledger::child_of(std::move(parent));
+    child.version += skip;
+    child.sign(test_key(0, kGovernorKey));
+    return std::make_shared<const ledger::Roster>(child);
+  }
+};
+
+TEST_P(RosterConflict, IsLoudEverywhereAlsoAfterARestartUntilItIsOverruled) {
+  network.isolate({2});
+  next.members[0].producers[0].revoked_in = 2;
+  apply_at(0, {1});
+  auto stale = network.roster;
+  for (int step = 0; step < GetParam(); ++step) stale = signed_child(stale);
+  ASSERT_TRUE(network[2].set_roster(stale, network.now).ok());
+  network.heal();
+  ASSERT_TRUE(all_have(true));
+  network.kill(1);
+  network.start(1);
+  ASSERT_TRUE(all_have(true));
+  EXPECT_EQ(*network[0].roster(), next);
+  EXPECT_EQ(*network[1].roster(), next);
+
+  const auto settled = signed_child(network[0].roster(), GetParam());
+  ASSERT_TRUE(network[0].set_roster(settled, network.now).ok());
+  ASSERT_TRUE(all_have(false));
+  for (const std::size_t member : {0, 1, 2}) {
+    EXPECT_EQ(*network[member].roster(), *settled);
+    ASSERT_TRUE(network.run_until_serving(member));
+  }
+  network.save(2, 1, "a");
+  EXPECT_TRUE(network.run_until_read({0, 1}, 2, {"a"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(LengthOfTheOtherBranch, RosterConflict, testing::Values(1, 3));
 
 TEST_F(RosterChange, ANewMemberReadsAndIsRead) {
   network.save(0, 1, "a");

@@ -54,6 +54,7 @@ custody::Status Parts::status(Instant now) const {
                          .beyond_end = removals.beyond_end(),
                          .incarnation = startup.incarnation(),
                          .roster_version = context.roster->version,
+                         .roster_conflict = rosters.rival() != nullptr,
                          .waiting_batches = intake.room().size(),
                          .waiting_bytes = intake.room().bytes(),
                          .last_refusal = intake.last_refusal(),

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "engine/engine.h"
+#include "ledger/governance.h"
 #include "multicast/multicast.h"
 #include "store/memory_file_system.h"
 
@@ -21,7 +22,7 @@ using Reply = std::shared_ptr<std::optional<custody::Outcome>>;
 inline ledger::SigningKey test_key(std::size_t number, std::uint8_t purpose = 0) {
   return ledger::SigningKey{ledger::Seed{static_cast<std::uint8_t>(number), purpose, 1}};
 }
-inline constexpr std::uint8_t kProducerKey = 1, kOperatorKey = 2, kNextKey = 3;
+inline constexpr std::uint8_t kProducerKey = 1, kGovernorKey = 2, kNextKey = 3;
 
 inline ledger::Member test_member(std::size_t index) {
   return {.id = member_at(index),
@@ -65,25 +66,31 @@ class TestNetwork {
   explicit TestNetwork(std::size_t size) {
     ledger::Roster first{.network = {7}};
     for (std::size_t index = 0; index < size; ++index) first.members.push_back(test_member(index));
-    first.sign(test_key(0, kOperatorKey));
-    roster = std::make_shared<const ledger::Roster>(first);
+    first.governance = ledger::with_default_quorums({{"governor", test_key(0, kGovernorKey).public_key()}});
+    roster = enact(first);
     while (nodes_.size() < size) add_node();
   }
 
   // Makes `next` the signed successor of the roster that was enacted last. Gives it to no node.
   std::shared_ptr<const ledger::Roster> enact(ledger::Roster& next) {
-    ++next.version;
-    next.sign(test_key(0, kOperatorKey));
-    return std::make_shared<const ledger::Roster>(next);
+    next.version = enacted_ ? enacted_->version + 1 : 1;
+    next.parent = {enacted_ ? enacted_->digest() : ledger::Digest{}, enacted_};
+    next.signatures.clear();
+    next.sign(test_key(0, kGovernorKey));
+    for (const std::string& name : ledger::approval_of(next).members_missing) {
+      const ledger::Member& member = *enacted_->find_present_or_former(name);
+      const ledger::SigningKey first = test_key(index_of(member.id));
+      next.sign(member.key() == first.public_key() ? first : test_key(index_of(member.id), kNextKey));
+    }
+    return enacted_ = std::make_shared<const ledger::Roster>(next);
   }
 
   // For the nodes that start from now on. It takes a new version, unless no node has seen this one.
   void set_retention(Duration retention) {
     ledger::Roster next = *roster;
     next.retention = retention;
-    if (seed_ > 0) ++next.version;
-    next.sign(test_key(0, kOperatorKey));
-    roster = std::make_shared<const ledger::Roster>(next);
+    if (seed_ == 0) enacted_ = nullptr;
+    roster = enact(next);
   }
 
   void add_node() {
@@ -248,6 +255,7 @@ class TestNetwork {
     }
   }
 
+  std::shared_ptr<const ledger::Roster> enacted_;
   std::deque<Node> nodes_;
   std::deque<Flight> flights_;
   std::set<std::size_t> side_;

@@ -1,4 +1,4 @@
-// Ed25519 keys, for members, producers and the operator alike. Only digests are ever signed.
+// Ed25519 keys, for members, producers and governors alike. Only digests are ever signed.
 #pragma once
 
 #include <filesystem>

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <set>
 
+#include "ledger/roster_codec.h"
+
 namespace tallyrun::ledger {
 namespace {
 
@@ -57,49 +59,23 @@ std::optional<std::string> flaw_of(const Member& member) {
   return std::nullopt;
 }
 
-// An id names a stream, so one that was forgotten could be given to another.
-absl::Status check_history(const Roster& present, const Roster& next) {
-  for (const auto* list : {&present.members, &present.former_members}) {
-    for (const Member& member : *list) {
-      const bool has_left = list == &present.former_members;
-      if (next.find_present_or_former(member.id) && !(has_left && next.find(member.id))) continue;
-      return absl::InvalidArgumentError(
-          fmt::format("\"{}\" must stay listed under id {}, as a former member once it has left; to come "
-                      "back it needs a new id",
-                      member.name, index_of(member.id)));
-    }
+std::optional<std::string> flaw_of(const Governance& governance) {
+  std::set<std::string_view> names;
+  std::set<PublicKey> keys;
+  for (const auto& [name, key] : governance.governors) {
+    if (name.empty() || !is_plain(name, "-_.", 64))
+      return "a governor needs a name of 1 to 64 letters, digits, '-', '_' or '.'";
+    if (!names.insert(name).second || !keys.insert(key).second)
+      return fmt::format("governor \"{}\" needs a name and a key of its own", name);
   }
-  return absl::OkStatus();
-}
-
-// What an entry says about the versions up to `version`.
-auto past_of(const Producer* producer, std::uint64_t version) {
-  using Past = std::tuple<PublicKey, std::uint64_t, std::uint64_t>;
-  if (producer == nullptr || producer->added_in > version) return Past{};
-  return Past{producer->key, producer->added_in,
-              std::min(producer->revoked_in.value_or(UINT64_MAX), version + 1)};
-}
-
-// Otherwise members would judge one block differently, depending on which roster they have.
-absl::Status check_producers(const Member& present, const Member& next, std::uint64_t version) {
-  for (const Member* listing : {&present, &next}) {
-    for (const Producer& producer : listing->producers) {
-      if (past_of(present.find(producer.id), version) == past_of(next.find(producer.id), version)) continue;
-      return absl::InvalidArgumentError(
-          fmt::format("producer {} of \"{}\" must keep its key and its past; add or revoke one only in a "
-                      "version above {}",
-                      static_cast<std::uint32_t>(producer.id), present.name, version));
-    }
-  }
-  return absl::OkStatus();
-}
-
-absl::Status check_producers(const Roster& present, const Roster& next) {
-  for (const auto* list : {&present.members, &present.former_members}) {
-    for (const Member& member : *list)
-      TALLYRUN_TRY(check_producers(member, *next.find_present_or_former(member.id), present.version));
-  }
-  return absl::OkStatus();
+  const std::size_t count = governance.governors.size();
+  if (count == 0) return "the roster needs at least one governor";
+  if (governance.quorum <= count / 2 || governance.quorum > count)
+    return fmt::format("the quorum must be over half of the governors: from {} to {}", count / 2 + 1, count);
+  const std::size_t least = std::min<std::size_t>(governance.quorum + 1, count);
+  if (governance.recovery_quorum < least || governance.recovery_quorum > count)
+    return fmt::format("the recovery quorum must be from {} to {}", least, count);
+  return std::nullopt;
 }
 
 }  // namespace
@@ -112,6 +88,11 @@ std::vector<PublicKey> Member::keys_at(std::uint64_t height) const {
     if (height <= retired.last_height) good.push_back(retired.key);
   }
   return good;
+}
+
+const Governor* Governance::find(const PublicKey& key) const {
+  const auto found = std::ranges::find(governors, key, &Governor::key);
+  return found == governors.end() ? nullptr : &*found;
 }
 
 const Member* Roster::find(MemberId id) const { return find_by_id(members, id); }
@@ -135,6 +116,20 @@ const Member* Roster::find_present_or_former(MemberId id) const {
   return present ? present : find_by_id(former_members, id);
 }
 
+const Member* Roster::find_present_or_former(std::string_view name) const {
+  if (const Member* present = find(name)) return present;
+  const auto former = std::ranges::find(former_members.rbegin(), former_members.rend(), name, &Member::name);
+  return former == former_members.rend() ? nullptr : &*former;
+}
+
+std::vector<const Member*> Roster::everybody() const {
+  std::vector<const Member*> all;
+  for (const auto* list : {&members, &former_members}) {
+    for (const Member& member : *list) all.push_back(&member);
+  }
+  return all;
+}
+
 std::span<const PublicKey> Roster::keys_of(MemberId id) const {
   const Member* member = find_present_or_former(id);
   if (!member) return {};
@@ -154,6 +149,21 @@ MemberId Roster::next_member_id() const {
   return member_at(next);
 }
 
+std::vector<const Roster*> Roster::chain() const {
+  std::vector<const Roster*> steps;
+  for (const Roster* step = this; step != nullptr; step = step->parent.roster.get()) steps.push_back(step);
+  std::ranges::reverse(steps);
+  return steps;
+}
+
+bool Roster::descends_from(const Digest& ancestor) const {
+  return std::ranges::any_of(chain(), [&](const Roster* step) { return step->parent.digest == ancestor; });
+}
+
+Digest Roster::digest() const {
+  return Hasher{"tallyrun roster v2", network}.bytes(encode_contents(*this)).finish();
+}
+
 void Roster::sort() {
   for (auto* list : {&members, &former_members}) {
     sort_by_id(*list);
@@ -161,19 +171,26 @@ void Roster::sort() {
   }
 }
 
-void Roster::sign(const SigningKey& operator_signing_key) {
+void Roster::sign(const SigningKey& key) {
   sort();
-  operator_key = operator_signing_key.public_key();
-  signature = operator_signing_key.sign(digest());
+  signatures[key.public_key()] = key.sign(digest());
 }
 
 std::optional<RosterFlaw> find_flaw(const Roster& roster) {
-  if (roster.members.empty()) return RosterFlaw{nullptr, "the roster needs at least one member"};
+  if (std::optional<std::string> flaw = flaw_of(roster.governance)) return RosterFlaw{nullptr, *flaw};
   if (!(roster.receiver_floor >= Rate{} && roster.receiver_floor <= kUnlimited)) {
     return RosterFlaw{nullptr, "the receiver floor must be a rate, or zero for the default"};
   }
   if (roster.retention < 0s || roster.retention > kRetentionMax || roster.retention % 1ms != 0s)
     return RosterFlaw{nullptr, "the retention must be whole milliseconds, up to ten years"};
+  for (const MemberId id : roster.lost_keys) {
+    if (!roster.find_present_or_former(id)) return RosterFlaw{nullptr, "lost_keys must hold members' ids"};
+  }
+  return find_flaw_in_members(roster);
+}
+
+std::optional<RosterFlaw> find_flaw_in_members(const Roster& roster) {
+  if (roster.members.empty()) return RosterFlaw{nullptr, "the roster needs at least one member"};
   std::set<MemberId> ids;
   std::set<std::string_view> names;
   std::set<PublicKey> keys;
@@ -198,27 +215,6 @@ std::optional<RosterFlaw> find_flaw(const Roster& roster) {
 absl::Status check_contents(const Roster& roster) {
   const std::optional<RosterFlaw> flaw = find_flaw(roster);
   return flaw ? absl::InvalidArgumentError(flaw->text) : absl::OkStatus();
-}
-
-absl::Status check(const Roster& roster) {
-  TALLYRUN_TRY(check_contents(roster));
-  if (verify(roster.operator_key, roster.digest(), roster.signature)) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      "the operator's signature does not match the roster; after an edit, the operator must sign it again");
-}
-
-absl::Status check_successor(const Roster& present, const Roster& next) {
-  if (next.network != present.network) return absl::InvalidArgumentError("the roster is another network's");
-  if (next.operator_key != present.operator_key) {
-    return absl::InvalidArgumentError("the roster is not signed with this network's operator key");
-  }
-  if (next.version <= present.version) {
-    return absl::FailedPreconditionError(
-        fmt::format("the roster has version {}; it needs one above {}", next.version, present.version));
-  }
-  TALLYRUN_TRY(check(next));
-  TALLYRUN_TRY(check_history(present, next));
-  return check_producers(present, next);
 }
 
 }  // namespace tallyrun::ledger

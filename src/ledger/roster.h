@@ -1,6 +1,8 @@
-// Who belongs to a network, as its operator signed it. Share it as a std::shared_ptr<const Roster>.
+// Who belongs to a network, as its governors signed it. Share it as a std::shared_ptr<const Roster>.
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,7 +36,7 @@ struct RetiredKey {
   bool operator==(const RetiredKey&) const = default;
 };
 
-// The operator's word on where a former member's stream ends.
+// The governors' word on where a former member's stream ends.
 struct StreamEnd {
   Tip tip;
   bool trimmed = false;  // it also serves as the last checkpoint, which the member can no longer sign
@@ -64,10 +66,37 @@ struct Member {
 inline constexpr Duration kDefaultRetention = 24h;
 inline constexpr Duration kRetentionMax = 24h * 3650;
 
+struct Governor {
+  std::string name;
+  PublicKey key{};
+
+  bool operator==(const Governor&) const = default;
+};
+
+// Who may sign the next roster. ledger/governance.h has the rules.
+struct Governance {
+  std::vector<Governor> governors;
+  std::uint32_t quorum = 0;  // over half of them, so that any two quorums share a governor
+  // Larger, if there are governors to spare: for a lost key, a conflict, or a change of the governance.
+  std::uint32_t recovery_quorum = 0;
+
+  const Governor* find(const PublicKey& key) const;
+  bool operator==(const Governance&) const = default;
+};
+
 struct Roster {
+  // The roster before, and through it the whole chain. The first has none, and a digest of zeros.
+  struct Parent {
+    Digest digest{};
+    std::shared_ptr<const Roster> roster;
+
+    bool operator==(const Parent& other) const { return digest == other.digest; }
+  };
+
   NetworkId network{};
   std::uint64_t version = 1;
-  PublicKey operator_key{};
+  Parent parent;
+  Governance governance;
   // No receiver slows the network below this. Zero is the default: a tenth of what it would carry otherwise.
   Rate receiver_floor;
   // Every member keeps every batch for at least this long. Whole milliseconds.
@@ -75,22 +104,32 @@ struct Roster {
   std::vector<Member> members;  // by rising id
   // Those who left: their ids stay taken, and their streams verifiable.
   std::vector<Member> former_members;
-  Signature signature{};
+  // Members who cannot sign this version, although it gives them a new key or producer.
+  std::set<MemberId> lost_keys;
+  std::map<PublicKey, Signature> signatures;  // each of the digest
 
   // Among the present members; null if there is none.
   const Member* find(MemberId id) const;
   const Member* find(std::string_view name) const;
   const Member* find(const PublicKey& key) const;  // by any of its keys
   const Member* find_present_or_former(MemberId id) const;
+  const Member* find_present_or_former(std::string_view name) const;  // the last to have had that name
+  std::vector<const Member*> everybody() const;                       // the present, then the former
   // Of a present or former member, without the retired ones; empty for a stranger.
   std::span<const PublicKey> keys_of(MemberId id) const;
   std::string name_of(MemberId id) const;  // "member 7" for a stranger
   MemberId next_member_id() const;
 
-  Digest digest() const;
-  void sort();  // members and producers, by id
-  // Sorts, sets operator_key, and signs.
-  void sign(const SigningKey& operator_signing_key);
+  std::vector<const Roster*> chain() const;  // from the first roster to this one
+  bool descends_from(const Digest& ancestor) const;
+  // Such a roster overrules every branch that has not got as far as its version.
+  bool skips_versions() const { return parent.roster && version > parent.roster->version + 1; }
+
+  Digest digest() const;  // of all but the signatures
+  void sort();            // members and producers, by id
+  // Sorts, and adds a signature.
+  void sign(const SigningKey& key);
+  bool is_signed_by(const PublicKey& key) const { return signatures.contains(key); }
   bool operator==(const Roster&) const = default;
 };
 
@@ -99,18 +138,9 @@ struct RosterFlaw {
   std::string text;
 };
 std::optional<RosterFlaw> find_flaw(const Roster& roster);
+std::optional<RosterFlaw> find_flaw_in_members(const Roster& roster);
 
-// Ids, names and keys are unique, weights positive, and so on. Ignores the signature.
+// Ids, names and keys are unique, weights positive, and so on. Ignores the parent and the signatures.
 absl::Status check_contents(const Roster& roster);
-// The contents, and the signature by the roster's own operator key.
-absl::Status check(const Roster& roster);
-// Whether `next` may replace `present`: it passes check, has the same network and operator, is newer,
-// neither forgets a member nor brings a former one back, and leaves the producers' past as it is.
-absl::Status check_successor(const Roster& present, const Roster& next);
-
-// The canonical form, for the wire and the disk. Parsing includes check.
-inline constexpr std::string_view kRosterMagic = "TRR1";
-Bytes encode(const Roster& roster);
-absl::StatusOr<Roster> parse_roster(ByteView bytes);
 
 }  // namespace tallyrun::ledger

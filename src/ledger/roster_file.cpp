@@ -3,6 +3,9 @@
 #include <fstream>
 #include <sstream>
 
+#include "absl/strings/escaping.h"
+#include "ledger/roster_chain.h"
+#include "ledger/roster_codec.h"
 #include "ledger/toml_fields.h"
 
 namespace tallyrun::ledger {
@@ -97,6 +100,31 @@ Member read_member(const toml::table& table, absl::Status& status) {
   return member;
 }
 
+Governance read_governance(TomlFields& fields, absl::Status& status) {
+  Governance governance{
+      .quorum = static_cast<std::uint32_t>(fields.integer("quorum", UINT32_MAX)),
+      .recovery_quorum = static_cast<std::uint32_t>(fields.integer("recovery_quorum", UINT32_MAX))};
+  for (const toml::table* table : fields.tables("governor")) {
+    TomlFields governor{*table, {"name", "key"}, status};
+    governance.governors.push_back({governor.text("name"), governor.hex<PublicKey>("key")});
+  }
+  return governance;
+}
+
+// Checks every step of the history.
+Roster::Parent read_parent(TomlFields& fields, absl::Status& status) {
+  Roster::Parent parent{fields.has("parent") ? fields.hex<Digest>("parent") : Digest{}};
+  const toml::table* const history = fields.table("history");
+  if (!history) return parent;
+  std::string bytes;
+  absl::Base64Unescape(TomlFields{*history, {"base64"}, status}.text("base64"), &bytes);  // empty if it fails
+  const absl::StatusOr<std::shared_ptr<const Roster>> chain = parse_roster(as_bytes(bytes));
+  if (chain.ok()) parent.roster = *chain;
+  if (!chain.ok())
+    status.Update(error_at(history->source(), "in the history: " + std::string{chain.status().message()}));
+  return parent;
+}
+
 // toml++ bounds how deeply values nest, but recurses once for each dot of a key, and any client may send it
 // text.
 absl::Status check_depth(std::string_view text, std::string_view file_name) {
@@ -133,9 +161,7 @@ const toml::source_region& place_of(const Member* member, const toml::table& fil
   return place->source();
 }
 
-absl::Status sort_and_check(Roster& roster, const toml::table& file) {
-  roster.sort();
-  const std::optional<RosterFlaw> flaw = find_flaw(roster);
+absl::Status locate(const std::optional<RosterFlaw>& flaw, const toml::table& file) {
   return flaw ? error_at(place_of(flaw->member, file), flaw->text) : absl::OkStatus();
 }
 
@@ -143,18 +169,39 @@ absl::Status sort_and_check(Roster& roster, const toml::table& file) {
 
 std::string to_toml(const Member& member) { return to_toml(member, "member"); }
 
-std::string to_toml(const Roster& roster) {
-  std::string text = fmt::format(
-      "# After any change, raise the version and have the operator sign it again.\n"
-      "network = \"{}\"\nversion = {}\noperator_key = \"{}\"\nsignature = \"{}\"\n",
-      to_hex(roster.network), roster.version, to_hex(roster.operator_key), to_hex(roster.signature));
+std::string settings_to_toml(const Roster& roster) {
+  const Governance& governance = roster.governance;
+  std::string text =
+      fmt::format("quorum = {}\nrecovery_quorum = {}\n", governance.quorum, governance.recovery_quorum);
   if (roster.receiver_floor > Rate{}) {
     const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
     text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
   }
   text += fmt::format("retention_ms = {}\n", roster.retention / 1ms);
+  for (const auto& [name, key] : governance.governors)
+    text += fmt::format("\n[[governor]]\nname = {}\nkey = \"{}\"\n", in_quotes(name), to_hex(key));
+  return text;
+}
+
+std::string to_toml(const Roster& roster) {
+  std::string text = fmt::format(
+      "# Any edit voids the signatures. Begin a change with `tallyrun roster propose`.\n"
+      "network = \"{}\"\nversion = {}\n",
+      to_hex(roster.network), roster.version);
+  if (roster.parent.roster) text += fmt::format("parent = \"{}\"\n", to_hex(roster.parent.digest));
+  std::vector<std::size_t> lost;
+  for (const MemberId id : roster.lost_keys) lost.push_back(index_of(id));
+  if (!lost.empty()) text += fmt::format("lost_keys = [{}]\n", fmt::join(lost, ", "));
+  text += settings_to_toml(roster);
   for (const Member& member : roster.members) text += '\n' + to_toml(member, "member");
   for (const Member& member : roster.former_members) text += '\n' + to_toml(member, "former_member");
+  for (const auto& [key, signature] : roster.signatures)
+    text += fmt::format("\n[[signature]]\nkey = \"{}\"\nvalue = \"{}\"\n", to_hex(key), to_hex(signature));
+  if (roster.parent.roster) {
+    text += fmt::format(
+        "\n# Every earlier roster; `tallyrun roster log` shows them.\n[history]\nbase64 = \"{}\"\n",
+        absl::Base64Escape(std::string{as_text(encode(*roster.parent.roster))}));
+  }
   return text;
 }
 
@@ -163,15 +210,21 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
   const absl::StatusOr<toml::table> file = parse_toml(text, file_name);
   if (!file.ok()) return file.status();
   absl::Status status;
-  TomlFields fields{*file,
-                    {"network", "version", "operator_key", "signature", "receiver_floor_mbit_s",
-                     "retention_ms", "member", "former_member"},
-                    status};
+  TomlFields fields{
+      *file,
+      {"network", "version", "parent", "lost_keys", "quorum", "recovery_quorum", "receiver_floor_mbit_s",
+       "retention_ms", "governor", "member", "former_member", "signature", "history"},
+      status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
-                .operator_key = fields.hex<PublicKey>("operator_key")};
-  const bool required = signature == SignatureCheck::kRequire;
-  if (required || fields.has("signature")) roster.signature = fields.hex<Signature>("signature");
+                .parent = read_parent(fields, status),
+                .governance = read_governance(fields, status)};
+  for (const toml::node* id : fields.list("lost_keys"))
+    roster.lost_keys.insert(member_at(id->value_or<std::uint16_t>(UINT16_MAX)));
+  for (const toml::table* table : fields.tables("signature")) {
+    TomlFields entry{*table, {"key", "value"}, status};
+    roster.signatures[entry.hex<PublicKey>("key")] = entry.hex<Signature>("value");
+  }
   if (fields.has("receiver_floor_mbit_s")) {
     const Rate floor = Rate::megabits(fields.number("receiver_floor_mbit_s"));
     roster.receiver_floor = {std::round(floor.bytes_per_second)};
@@ -184,9 +237,10 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
     roster.former_members.push_back(read_member(*table, status));
   }
   TALLYRUN_TRY(status);
-  TALLYRUN_TRY(sort_and_check(roster, *file));
-  if (required) status = check(roster);
-  if (!status.ok()) return error_at(file->get("signature")->source(), std::string{status.message()});
+  roster.sort();
+  TALLYRUN_TRY(locate(find_flaw(roster), *file));
+  if (signature == SignatureCheck::kRequire) status = check_step(roster);
+  if (!status.ok()) return error_at(file->get("version")->source(), std::string{status.message()});
   return roster;
 }
 
@@ -199,7 +253,8 @@ absl::StatusOr<Member> parse_member_toml(std::string_view text, std::string_view
     return error_at(file->source(), "a member's entry must hold exactly one [[member]]");
   Roster alone{.members = {read_member(*tables.front(), status)}};
   TALLYRUN_TRY(status);
-  TALLYRUN_TRY(sort_and_check(alone, *file));
+  alone.sort();
+  TALLYRUN_TRY(locate(find_flaw_in_members(alone), *file));
   return alone.members.front();
 }
 
@@ -210,8 +265,8 @@ absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path, Signa
   contents << file.rdbuf();
   const std::string text = std::move(contents).str();
   if (!text.starts_with(kRosterMagic)) return parse_roster_toml(text, path.string(), signature);
-  absl::StatusOr<Roster> roster = parse_roster(as_bytes(text));
-  if (roster.ok()) return roster;
+  const absl::StatusOr<std::shared_ptr<const Roster>> roster = parse_roster(as_bytes(text));
+  if (roster.ok()) return **roster;
   return absl::InvalidArgumentError(
       fmt::format("{}: {}", path.string(), std::string{roster.status().message()}));
 }

@@ -7,17 +7,20 @@
 
 namespace tallyrun::ledger {
 
-// An edited roster is read with kIgnore, in order to sign it.
+// A proposal is read with kIgnore. Its history is checked all the same.
 enum class SignatureCheck { kRequire, kIgnore };
 
+// With its whole history, so that the file can be checked by itself.
 std::string to_toml(const Roster& roster);
+// Only what holds for the whole network: the governors, the retention and so on.
+std::string settings_to_toml(const Roster& roster);
 absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view file_name,
                                          SignatureCheck signature = SignatureCheck::kRequire);
 // Takes the TOML or the canonical form, which loads much faster.
 absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path,
                                         SignatureCheck signature = SignatureCheck::kRequire);
 
-// A member's public entry: one [[member]] table, which it hands to the operator.
+// A member's public entry: one [[member]] table, which it hands to the governors.
 std::string to_toml(const Member& member);
 absl::StatusOr<Member> parse_member_toml(std::string_view text, std::string_view file_name);
 

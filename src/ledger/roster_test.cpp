@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "ledger/governance.h"
+#include "ledger/roster_chain.h"
+#include "ledger/roster_codec.h"
 #include "ledger/roster_file.h"
 
 namespace tallyrun::ledger {
@@ -7,12 +10,12 @@ namespace {
 
 using testing::HasSubstr;
 
-const SigningKey kOperator{Seed{1}};
+const SigningKey kGovernor{Seed{1}};
 
 PublicKey key_for(const std::string& name) { return {sha256(as_bytes(name))}; }
 
 Roster roster_of(std::size_t members) {
-  Roster roster{.network = {5}};
+  Roster roster{.network = {5}, .governance = with_default_quorums({{"board", kGovernor.public_key()}})};
   while (roster.members.size() < members) {
     const std::string name = "site-" + std::to_string(roster.members.size());
     roster.members.push_back({roster.next_member_id(),
@@ -22,7 +25,7 @@ Roster roster_of(std::size_t members) {
                               {key_for(name)},
                               {{ProducerId{1}, "ledger", key_for(name + "/1")}}});
   }
-  roster.sign(kOperator);
+  roster.sign(kGovernor);
   return roster;
 }
 
@@ -41,9 +44,9 @@ TEST(Roster, SurvivesBothFormsWithEveryField) {
   roster.members[1].producers.push_back({ProducerId{0}, "", key_for("revoked"), 2, 3});
   roster.former_members.push_back(roster.members.back());
   roster.members.pop_back();
-  roster.sign(kOperator);
+  roster.sign(kGovernor);
 
-  EXPECT_EQ(parse_roster(encode(roster)).value(), roster);
+  EXPECT_EQ(*parse_roster(encode(roster)).value(), roster);
   EXPECT_EQ(parse_roster_toml(to_toml(roster), "").value(), roster);
   EXPECT_EQ(parse_member_toml(to_toml(roster.members[1]), "").value(), roster.members[1]);
   EXPECT_EQ(roster.find(MemberId{2}), nullptr);
@@ -58,14 +61,14 @@ TEST(Roster, SignsAndKeepsWhereKeysAndStreamsEnd) {
   EXPECT_FALSE(check_contents(roster).ok());
   roster.former_members.push_back(roster.members.back());
   roster.members.pop_back();
-  roster.sign(kOperator);
+  roster.sign(kGovernor);
 
-  EXPECT_EQ(parse_roster(encode(roster)).value(), roster);
+  EXPECT_EQ(*parse_roster(encode(roster)).value(), roster);
   EXPECT_EQ(parse_roster_toml(to_toml(roster), "").value(), roster);
   EXPECT_EQ(roster.members[0].keys_at(7).size(), 3);
   EXPECT_THAT(roster.members[0].keys_at(8), testing::ElementsAre(key_for("site-0"), key_for("older")));
   ++roster.former_members[0].end->tip.height;
-  EXPECT_FALSE(check(roster).ok());
+  EXPECT_FALSE(check_step(roster).ok());
 }
 
 TEST(Roster, OfAThousandIsSmall) {
@@ -81,55 +84,6 @@ TEST(Roster, IsRefusedWithAnyByteChanged) {
     changed[at] ^= 1;
     EXPECT_FALSE(parse_roster(changed).ok()) << at;
   }
-}
-
-TEST(Roster, IsReplacedOnlyByANewerOneFromItsOperator) {
-  const Roster present = roster_of(2);
-  Roster next = roster_of(3);
-  EXPECT_FALSE(check_successor(present, next).ok());
-  next.version = 2;
-  next.sign(SigningKey{Seed{2}});
-  EXPECT_FALSE(check_successor(present, next).ok());
-  next.sign(kOperator);
-  EXPECT_TRUE(check_successor(present, next).ok());
-}
-
-TEST(Roster, KeepsEveryIdTakenAndNoMemberComesBack) {
-  const auto succeeds = [](const Roster& present, Roster next) {
-    next.version = present.version + 1;
-    next.sign(kOperator);
-    return check_successor(present, next).ok();
-  };
-  const Roster three = roster_of(3);
-  Roster two = roster_of(2);
-  EXPECT_FALSE(succeeds(three, two));
-  two.former_members.push_back(three.members.back());
-  EXPECT_TRUE(succeeds(three, two));
-  EXPECT_FALSE(succeeds(two, three));
-  EXPECT_FALSE(succeeds(two, roster_of(2)));
-}
-
-TEST(Roster, ChangesNothingAboutWhoCouldSignUnderEarlierVersions) {
-  Roster present = roster_of(1);
-  present.version = 5;
-  present.members[0].producers = {{ProducerId{0}, "", key_for("good")},
-                                  {ProducerId{1}, "", key_for("bad"), 2, 4}};
-  present.sign(kOperator);
-  const auto succeeds = [&](auto edit) {
-    Roster next = present;
-    edit(next.members[0].producers);
-    next.version = 7;
-    next.sign(kOperator);
-    return check_successor(present, next).ok();
-  };
-  using Producers = std::vector<Producer>;
-  EXPECT_TRUE(succeeds([](Producers& all) { all[0].revoked_in = 6; }));
-  EXPECT_TRUE(succeeds([](Producers& all) { all.push_back({ProducerId{2}, "", key_for("new"), 6}); }));
-  EXPECT_FALSE(succeeds([](Producers& all) { all[0].revoked_in = 5; }));
-  EXPECT_FALSE(succeeds([](Producers& all) { all.push_back({ProducerId{2}, "", key_for("new"), 5}); }));
-  EXPECT_FALSE(succeeds([](Producers& all) { all[0].key = key_for("new"); }));
-  EXPECT_FALSE(succeeds([](Producers& all) { all[1].revoked_in.reset(); }));
-  EXPECT_FALSE(succeeds([](Producers& all) { all.pop_back(); }));
 }
 
 TEST(RosterFile, RefusesAnIdAfterWhichThereIsNoNext) {
@@ -149,14 +103,16 @@ TEST(RosterFile, ThatNestsWithoutEndDoesNotExhaustTheStack) {
 
 TEST(RosterFile, ErrorsNameTheLineAndTheRemedy) {
   EXPECT_THAT(complaint_about("address", "adress"),
-              HasSubstr("roster.toml:22: unknown key \"adress\"; the keys"));
+              HasSubstr("roster.toml:26: unknown key \"adress\"; the keys"));
   EXPECT_THAT(complaint_about("version = 1", "version = \"1\""),
               HasSubstr(":3: \"version\" must be a whole"));
-  EXPECT_THAT(complaint_about("version = 1", "version = 2"), HasSubstr(":5: the operator's signature"));
+  EXPECT_THAT(complaint_about("version = 1", "version = 2"), HasSubstr(":3: the roster has version 2"));
   EXPECT_THAT(complaint_about("\"site-1\"", "\"site-0\""),
-              HasSubstr(":19: member \"site-0\" needs a name of its"));
-  EXPECT_THAT(complaint_about("key = \"", "key = \"0"), HasSubstr(":28: \"key\" must be 64 hexadecimal"));
-  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:19: "));
+              HasSubstr(":23: member \"site-0\" needs a name of its"));
+  EXPECT_THAT(complaint_about("\"ledger\"\nkey = \"", "\"ledger\"\nkey = \"0"),
+              HasSubstr(":32: \"key\" must be 64 hexadecimal"));
+  EXPECT_THAT(complaint_about("site-1.example", "other"), HasSubstr(":3: a signature does not match"));
+  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:23: "));
 }
 
 }  // namespace

@@ -20,7 +20,6 @@ using Names = std::set<std::string, std::less<>>;
 
 struct Config {
   std::filesystem::path key;
-  std::filesystem::path next_key;  // during a rotation
   std::filesystem::path roster;
 
   std::string listen;  // empty: every address, on the roster's port

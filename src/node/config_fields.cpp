@@ -122,7 +122,6 @@ std::span<const ConfigField> config_fields() {
       R"(a list of one or more certificates' common names, such as ["ledger"])";
   static const ConfigField kFields[] = {
       field<PathKind>("member", "key", &Config::key, kFile),
-      field<PathKind>("member", "next_key", &Config::next_key, kFile),
       field<PathKind>("member", "roster", &Config::roster, kFile),
       field<AddressKind<false>>("network", "listen", &Config::listen, kAddress),
       field<RateKind>("network", "uplink", &Config::uplink, kRate),

@@ -77,7 +77,8 @@ absl::Status Daemon::open_engine() {
                                   .store = {.origin_directory = config_.origin_log,
                                             .replica_directory = config_.replicas,
                                             .cache_bytes = budget_.store_cache_bytes}};
-  const engine::Host host{store::posix_file_system(), lanes_, identity_.keys, identity_.roster, draw_seed()};
+  const engine::Host host{store::posix_file_system(), lanes_, identity_.keys, identity_.roster_in_file,
+                          draw_seed()};
   auto engine = engine::Engine::open(settings, host, std::chrono::steady_clock::now());
   TALLYRUN_TRY(engine);
   engine_ = *std::move(engine);
@@ -130,23 +131,23 @@ void Daemon::reload(Identity identity) {
     if (identity.self != identity_.self) {
       return log_.write(LogLevel::kError, "reload_failed", "the key is another member's");
     }
-    for (const ledger::SigningKey& key : identity.keys) {
-      const auto is_same = [&](const ledger::SigningKey& held) {
-        return held.public_key() == key.public_key();
-      };
-      if (std::any_of(identity_.keys.begin(), identity_.keys.end(), is_same)) continue;
-      identity_.keys.push_back(key);
-      engine_->add_key(key, now);
-      update_transport();
-    }
-    const bool is_news =
-        identity.roster->version >= engine_->roster()->version && *identity.roster != *engine_->roster();
-    const absl::Status taken = is_news ? engine_->set_roster(identity.roster, now) : absl::OkStatus();
-    if (!taken.ok()) return log_.write(LogLevel::kError, "reload_failed", std::string{taken.message()});
-    log_.write(
-        LogLevel::kInfo, "reloaded",
-        fmt::format("{} keys; the file has roster {}", identity_.keys.size(), identity.roster->version));
+    add_keys(identity.keys, now);
+    follow_roster(now);
+    const absl::Status taken = engine_->set_roster(identity.roster_in_file, now);
+    if (!taken.ok() && !absl::IsFailedPrecondition(taken))  // a file may lag behind
+      return log_.write(LogLevel::kError, "reload_failed", std::string{taken.message()});
+    log_.write(LogLevel::kInfo, "reloaded",
+               fmt::format("{} keys; the file has roster {}", identity_.keys.size(),
+                           identity.roster_in_file->version));
   });
+}
+
+void Daemon::add_keys(const std::vector<ledger::SigningKey>& keys, Instant now) {
+  for (const ledger::SigningKey& key : keys) {
+    if (std::ranges::count(identity_.keys, key.public_key(), &ledger::SigningKey::public_key) > 0) continue;
+    identity_.keys.push_back(key);
+    engine_->add_key(key, now);
+  }
 }
 
 void Daemon::retire() {
@@ -162,19 +163,28 @@ void Daemon::retire() {
 }
 
 void Daemon::after_poll(const engine::Output& output, Instant now) {
-  for (const custody::Notice& notice : output.notices)
-    log_.write(level_of(notice.severity), notice.topic, notice.text, now);
-  if (output.roster) update_transport();
+  for (const custody::Notice& notice : output.notices) {
+    if (notice.topic == custody::kRosterChanged) {
+      log_.record(level_of(notice.severity), notice.topic, notice.text);
+    } else {
+      log_.write(level_of(notice.severity), notice.topic, notice.text, now);
+    }
+  }
+  if (output.roster) follow_roster(now);
   if (retiring_ && engine_->retired(now)) std::exchange(retiring_, std::nullopt)->set_value();
 }
 
-void Daemon::update_transport() {
+void Daemon::follow_roster(Instant now) {
   const std::shared_ptr<const ledger::Roster> roster = engine_->roster();
+  if (key_in_force(identity_.keys, *roster, identity_.self) == nullptr) {
+    if (const auto keys = read_keys(config_); keys.ok()) add_keys(*keys, now);
+  }
   const ledger::SigningKey* const key = key_in_force(identity_.keys, *roster, identity_.self);
   transport_->set_roster(roster, key != nullptr ? *key : identity_.keys.front());
   if (key == nullptr && roster->find(identity_.self) != nullptr) {
     log_.write(LogLevel::kError, "key_missing",
-               "the roster names a new key; set member.next_key and send SIGHUP");
+               fmt::format("the roster names a new key; put it in {} and send SIGHUP",
+                           next_key_file(config_).string()));
   }
   if (net::datagram_overhead(*roster) > datagram_overhead_) {
     log_.write(LogLevel::kWarning, "restart_advised",

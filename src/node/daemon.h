@@ -29,7 +29,8 @@ class Daemon {
 
   // On the engine's thread.
   void after_poll(const engine::Output& output, Instant now);
-  void update_transport();
+  void add_keys(const std::vector<ledger::SigningKey>& keys, Instant now);
+  void follow_roster(Instant now);
 
   const Config config_;
   const Budget budget_;

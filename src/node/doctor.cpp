@@ -6,6 +6,7 @@
 #include <sys/vfs.h>
 
 #include "absl/cleanup/cleanup.h"
+#include "ledger/roster_chain.h"
 #include "net/probe.h"
 #include "net/udp_socket.h"
 #include "node/budget.h"
@@ -25,7 +26,23 @@ Finding failure(std::string subject, const absl::Status& status) {
   return {Verdict::kFailure, std::move(subject), std::string{status.message()}};
 }
 
+Finding examine_roster(const Config& config, const Identity& identity) {
+  const std::string fact = fmt::format("version {} is in force", identity.roster->version);
+  const std::string file = config.roster.string();
+  if (identity.roster->digest() == identity.roster_in_file->digest()) return {Verdict::kFine, "roster", fact};
+  if (ledger::standing_of(*identity.roster_in_file, *identity.roster) == ledger::Standing::kConflict) {
+    return {Verdict::kFailure, "roster",
+            fmt::format("{}, and {} conflicts with it; tell the governors", fact, file)};
+  }
+  return {Verdict::kWarning, "roster",
+          fmt::format("{}, but after a lost disk the node would start from version {} in {}; update that "
+                      "with `tallyrun roster fetch`",
+                      fact, identity.roster_in_file->version, file)};
+}
+
 Finding examine_key(const Config& config, const Identity& identity) {
+  if (identity.roster->find(identity.self) == nullptr)
+    return {Verdict::kFailure, "key", "the roster has removed this member"};
   if (key_in_force(identity.keys, *identity.roster, identity.self) == nullptr) {
     return {Verdict::kFailure, "key", "the roster names a newer key; set member.key to it"};
   }
@@ -128,10 +145,13 @@ std::vector<Finding> examine(const Path& config_file) {
       {Verdict::kFine, "configuration",
        fmt::format("{} MB of memory, {} threads for sealing and hashing", budget.total_bytes / 1'000'000,
                    budget.threads)},
+      examine_roster(*config, *identity),
       examine_key(*config, *identity),
       examine_disk("origin log", config->origin_log, own_stream, identity->roster->retention),
       examine_disk("replicas", config->replicas, config->downlink, identity->roster->retention),
       examine_socket_buffers(budget.socket_buffer_bytes)};
+
+  if (identity->roster->find(identity->self) == nullptr) return findings;
 
   std::vector<std::optional<Finding>> paths(members.size());
   in_parallel(members.size(), [&](std::size_t i) {

@@ -3,44 +3,60 @@
 #include <fmt/core.h>
 
 #include "base/try.h"
+#include "custody/talking/rosters.h"
 #include "ledger/roster_file.h"
+#include "store/records.h"
 
 namespace tallyrun::node {
-namespace {
-
-// A removed member's node still starts, to say what became of its batches.
-const ledger::Member* holder_of(const ledger::PublicKey& key, const ledger::Roster& roster) {
-  const auto former = std::ranges::find(roster.former_members, key, &ledger::Member::key);
-  return former != roster.former_members.end() ? &*former : roster.find(key);
-}
-
-}  // namespace
 
 absl::StatusOr<Identity> load_identity(const Config& config) {
-  absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(config.roster);
-  TALLYRUN_TRY(roster);
-  Identity identity{.roster = std::make_shared<const ledger::Roster>(*std::move(roster))};
-  const ledger::Member* member = nullptr;
-  for (const std::filesystem::path& file : {config.key, config.next_key}) {
-    if (file.empty()) continue;
-    const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(file);
-    TALLYRUN_TRY(key);
-    identity.keys.push_back(*key);
-    if (member == nullptr) member = holder_of(key->public_key(), *identity.roster);
+  absl::StatusOr<ledger::Roster> file = ledger::read_roster_file(config.roster);
+  TALLYRUN_TRY(file);
+  const absl::StatusOr<std::vector<ledger::SigningKey>> keys = read_keys(config);
+  TALLYRUN_TRY(keys);
+  const auto in_file = std::make_shared<const ledger::Roster>(*std::move(file));
+  const auto roster = roster_in_force(in_file, {config.origin_log, config.replicas});
+  // A removed member's node still starts, to say what became of its batches.
+  for (const ledger::SigningKey& key : *keys) {
+    for (const ledger::Member* member : roster->everybody()) {
+      if (std::ranges::count(member->keys, key.public_key()) > 0)
+        return Identity{member->id, *keys, roster, in_file};
+    }
   }
-  if (member == nullptr) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the key in {} belongs to no member of {}; name this member's key, or get the present roster",
-        config.key.string(), config.roster.string()));
+  return absl::FailedPreconditionError(
+      fmt::format("the key in {} belongs to no member of roster {}; name this member's key, or put the "
+                  "present roster in {}",
+                  config.key.string(), roster->version, config.roster.string()));
+}
+
+std::shared_ptr<const ledger::Roster> roster_in_force(const std::shared_ptr<const ledger::Roster>& in_file,
+                                                      const std::vector<std::filesystem::path>& stores) {
+  std::vector<Bytes> chains;
+  for (const std::filesystem::path& directory : stores) {
+    store::Records records{store::posix_file_system(), directory};
+    std::vector<std::string> warnings;
+    if (records.load(store::Access::kRead, warnings).ok())
+      chains.push_back(records.get(custody::Rosters::kRecord).value_or(Bytes{}));
   }
-  identity.self = member->id;
-  return identity;
+  return custody::Rosters::in_force(in_file, chains);
+}
+
+std::filesystem::path next_key_file(const Config& config) { return config.key.string() + ".next"; }
+
+absl::StatusOr<std::vector<ledger::SigningKey>> read_keys(const Config& config) {
+  // The next one first: the end of a rotation may rename it meanwhile.
+  const absl::StatusOr<ledger::SigningKey> next = ledger::read_key_file(next_key_file(config));
+  const absl::StatusOr<ledger::SigningKey> present = ledger::read_key_file(config.key);
+  TALLYRUN_TRY(present);
+  if (absl::IsNotFound(next.status())) return std::vector{*present};
+  TALLYRUN_TRY(next);
+  return std::vector{*present, *next};
 }
 
 std::vector<std::filesystem::path> exposed_secrets(const Config& config) {
   using std::filesystem::perms;
   std::vector<std::filesystem::path> exposed;
-  for (const std::filesystem::path& file : {config.key, config.next_key, config.tls_key}) {
+  for (const std::filesystem::path& file : {config.key, next_key_file(config), config.tls_key}) {
     std::error_code error;
     const perms granted = std::filesystem::status(file, error).permissions();
     if (!error && (granted & (perms::others_read | perms::others_write)) != perms::none)

@@ -4,6 +4,8 @@
 
 #include "base/try.h"
 #include "engine/engine.h"
+#include "ledger/governance.h"
+#include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
 #include "net/free_ports.h"
 #include "node/in_parallel.h"
@@ -18,6 +20,25 @@ absl::StatusOr<LaidOutMember> read_member(const Path& home, MemberId id) {
   const absl::StatusOr<Config> config = load_config(home / "node.toml");
   TALLYRUN_TRY(config);
   return LaidOutMember{id, home / "node.toml", home / "producer.key", *config};
+}
+
+Layout layout_in(const Path& root) {
+  const Path governors = root / "governors";
+  return {root / "roster.toml", {governors / "a.key", governors / "b.key", governors / "c.key"}};
+}
+
+// Makes the governors, and has them sign.
+absl::Status found(ledger::Roster& roster, const std::vector<Path>& key_files) {
+  std::vector<ledger::SigningKey> keys;
+  std::vector<ledger::Governor> governors;
+  for (const Path& file : key_files) {
+    TALLYRUN_TRY(store::posix_file_system().make_directory(file.parent_path()));
+    TALLYRUN_TRY(ledger::write_key_file(file, keys.emplace_back(ledger::SigningKey::generate())));
+    governors.push_back({file.stem(), keys.back().public_key()});
+  }
+  roster.governance = ledger::with_default_quorums(std::move(governors));
+  for (const ledger::SigningKey& key : keys) roster.sign(key);
+  return ledger::check_step(roster);
 }
 
 }  // namespace
@@ -54,8 +75,9 @@ absl::Status format_stores(const Config& config, const ledger::NetworkId& networ
 absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<MemberPlan>& members,
                                        Duration retention) {
   const Path root = std::filesystem::absolute(directory);
-  Layout layout{root / "roster.toml", root / "operator.key", std::vector<LaidOutMember>(members.size())};
-  if (std::error_code ignored; std::filesystem::exists(layout.operator_key, ignored)) {
+  Layout layout = layout_in(root);
+  layout.members.resize(members.size());
+  if (std::error_code ignored; std::filesystem::exists(layout.roster, ignored)) {
     return absl::AlreadyExistsError(
         fmt::format("{} holds a network already; choose another directory", root.string()));
   }
@@ -79,17 +101,14 @@ absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<
   in_parallel(members.size(), [&](std::size_t i) { outcomes[i] = lay_out(i); });
   for (const absl::Status& outcome : outcomes) TALLYRUN_TRY(outcome);
 
-  const auto operator_key = ledger::SigningKey::generate();
-  roster.sign(operator_key);
-  TALLYRUN_TRY(ledger::check(roster));
+  TALLYRUN_TRY(found(roster, layout.governor_keys));
   TALLYRUN_TRY(write_text_file(layout.roster, ledger::to_toml(roster)));
-  TALLYRUN_TRY(ledger::write_key_file(layout.operator_key, operator_key));
   return layout;
 }
 
 absl::StatusOr<Layout> read_layout(const Path& directory) {
   const Path root = std::filesystem::absolute(directory);
-  Layout layout{root / "roster.toml", root / "operator.key"};
+  Layout layout = layout_in(root);
   const absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(layout.roster);
   TALLYRUN_TRY(roster);
   for (const ledger::Member& listed : roster->members) {

@@ -1,6 +1,6 @@
 // Lays out a whole network in one directory, with everybody's secrets: for trials, tests and the lab.
 //
-//   operator.key  roster.toml
+//   roster.toml  governors/a.key  governors/b.key  governors/c.key
 //   NAME/node.toml  NAME/member.key  NAME/producer.key  NAME/data/origin/  NAME/data/replicas/
 #pragma once
 
@@ -28,7 +28,7 @@ struct LaidOutMember {
 
 struct Layout {
   std::filesystem::path roster;
-  std::filesystem::path operator_key;
+  std::vector<std::filesystem::path> governor_keys;  // any two are a quorum
   std::vector<LaidOutMember> members;
 };
 

@@ -16,7 +16,15 @@ void Log::write(LogLevel level, std::string_view event, std::string_view text, I
     return;
   }
   allowance.spent_until = std::max(allowance.spent_until, now) + kPeriod;
-  const std::uint64_t suppressed = std::exchange(allowance.suppressed, 0);
+  print(level, event, text, std::exchange(allowance.suppressed, 0));
+}
+
+void Log::record(LogLevel level, std::string_view event, std::string_view text) {
+  const std::lock_guard lock{mutex_};
+  print(level, event, text, 0);
+}
+
+void Log::print(LogLevel level, std::string_view event, std::string_view text, std::uint64_t suppressed) {
   out_ << fmt::format("time={} level={} event={} text=\"{}\"{}\n",
                       absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone()),
                       name_of(level), event, absl::Utf8SafeCEscape(std::string{text}),

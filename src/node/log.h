@@ -22,11 +22,16 @@ class Log {
   void write(LogLevel level, std::string_view event, std::string_view text,
              Instant now = std::chrono::steady_clock::now());
 
+  // For what must be on record, and cannot come in floods: neither the level nor an allowance applies.
+  void record(LogLevel level, std::string_view event, std::string_view text);
+
  private:
   struct Allowance {
     Instant spent_until = kLongAgo;
     std::uint64_t suppressed = 0;
   };
+
+  void print(LogLevel level, std::string_view event, std::string_view text, std::uint64_t suppressed);
 
   const LogLevel level_;
   std::ostream& out_;

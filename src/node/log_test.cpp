@@ -23,5 +23,12 @@ TEST(Log, AFloodOfOneEventIsCountedAndHidesNoOther) {
   EXPECT_EQ(std::count(text.begin(), text.end(), '\n'), Log::kBurst + 2);
 }
 
+TEST(Log, KeepsEveryRecordWhateverItsLevel) {
+  std::ostringstream out;
+  Log log{LogLevel::kError, out};
+  for (int i = 0; i < 2 * Log::kBurst; ++i) log.record(LogLevel::kWarning, "roster_changed", "text");
+  EXPECT_EQ(std::ranges::count(out.str(), '\n'), 2 * Log::kBurst);
+}
+
 }  // namespace
 }  // namespace tallyrun::node

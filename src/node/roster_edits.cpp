@@ -80,7 +80,7 @@ absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::
         fmt::format(R"({} has a producer "{}" already; choose another name)", member, name));
   }
   const std::uint32_t number = producers.empty() ? 0 : static_cast<std::uint32_t>(producers.back().id) + 1;
-  producers.push_back({ledger::ProducerId{number}, std::move(name), key, roster.version + 1});
+  producers.push_back({ledger::ProducerId{number}, std::move(name), key, roster.version});
   return absl::OkStatus();
 }
 
@@ -89,7 +89,7 @@ absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, st
   TALLYRUN_TRY(found);
   const auto producer = find_named((*found)->producers, "producer", name);
   TALLYRUN_TRY(producer);
-  if (!(*producer)->revoked_in) (*producer)->revoked_in = roster.version + 1;
+  if (!(*producer)->revoked_in) (*producer)->revoked_in = roster.version;
   return absl::OkStatus();
 }
 

@@ -1,4 +1,4 @@
-// The changes that an operator makes to a roster. None of them raises the version or signs.
+// Changes to a draft of the next roster, which has its new version already. None of them signs.
 #pragma once
 
 #include "ledger/roster.h"

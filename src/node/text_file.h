@@ -8,7 +8,7 @@
 namespace tallyrun::node {
 
 absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path);
-// Readers see the old text or the new, never a part, also after a power loss: the operator's roster may be
+// Readers see the old text or the new, never a part, also after a power loss: a signed roster may be
 // the only copy of its version. Makes the directory if need be.
 absl::Status write_text_file(const std::filesystem::path& path, std::string_view text);
 

@@ -79,7 +79,8 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
                                                    {"Delivery/ListConsumers", "reader"},
                                                    {"Delivery/RemoveConsumer", "operator"},
                                                    {"Operation/WaiveMembers", "operator"},
-                                                   {"Operation/ApplyRoster", "operator"}};
+                                                   {"Operation/ApplyRoster", "operator"},
+                                                   {"Operation/GetRoster", "operator"}};
   for (const std::string name : {"submitter", "reader", "operator", "guest"}) {
     const client::Node node = client_named(name);
     for (const auto& [method, role] : role_of) {

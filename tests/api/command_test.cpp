@@ -97,10 +97,10 @@ TEST(KeygenCommand, SyncsTheKeyAndItsNameBeforeItShowsThePublicHalf) {
 TEST(RosterCommand, SyncsTheNewRosterBeforeItReplacesTheOld) {
   const Network network{1};
   const Ran ran = shell(
-      fmt::format("cd {} && ASAN_OPTIONS=detect_leaks=0 strace -qq -e trace=/sync,/rename {} roster sign",
+      fmt::format("cd {} && ASAN_OPTIONS=detect_leaks=0 strace -qq -e trace=/sync,/rename {} roster propose",
                   network.directory().string(), TALLYRUN_PROGRAM));
   EXPECT_EQ(ran.exit_code, 0);
-  EXPECT_THAT(ran.output, testing::ContainsRegex("sync.*rename.*sync.*is now version 2"));
+  EXPECT_THAT(ran.output, testing::ContainsRegex("sync.*rename.*sync.*Version 2"));
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ import tempfile
 import local_run
 from checking.verdict import check_folder
 from faults import changes, episodes, wires
-from founding import found, invite
+from founding import found, invite, sign
 from journal import Journal
 
 SKIPPED = 77
@@ -53,6 +53,7 @@ def found_network(options):
 
 def invite_guest(options):
     invite(options.build / "bin/tallyrun", options.folder, options.member, options.host, options.data)
+    sign(options.build / "bin/tallyrun", options.folder)
 
 
 def check(options):

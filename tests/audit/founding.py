@@ -9,6 +9,7 @@ API_NAME = "audit"  # This certificate serves every node, and has every role.
 ROLES = ("submitter", "reader", "operator", "nobody")  # Each has a certificate of that name.
 GUESTS = 2  # Members that join and leave during a run.
 PRODUCERS = ("hasty", "careful")
+GOVERNORS = ("ada", "ben", "cy")
 RETENTION_S = 15  # Short, so that trimming goes on during the faults.
 LINK_MBIT_S = 40
 
@@ -54,6 +55,13 @@ def add_producers(program, folder, name):
         run_in(folder, program, "roster", "add-producer", name, producer, "--key", public)
 
 
+def sign(program, folder):
+    """Has two governors sign the proposal, each by itself, and makes it the roster's file."""
+    for name in GOVERNORS[:2]:
+        run_in(folder, program, "roster", "sign", "--key", f"{name}.key")
+    run_in(folder, program, "roster", "apply", "--offline")
+
+
 def certify(folder, file, name, other_names):
     run_in(
         folder,
@@ -70,11 +78,12 @@ def found(program, folder, hosts, data="disk/data"):
     names = [f"member{member}" for member in range(len(hosts))]
     for name, host in zip(names, hosts):
         create_member(program, folder, name, host, data)
-    run_in(folder, program, "keygen", "operator.key")
-    run_in(folder, program, "roster", "create", *(f"{name}/entry.toml" for name in names))
+    governors = [f"--governor={name}={run_in(folder, program, 'keygen', f'{name}.key')}" for name in GOVERNORS]
+    run_in(folder, program, "roster", "create", *governors, *(f"{name}/entry.toml" for name in names))
     run_in(folder, program, "roster", "set-retention", f"{RETENTION_S} s")
     for name in names:
         add_producers(program, folder, name)
+    sign(program, folder)
     addresses = (("IP:" if host[0].isdigit() else "DNS:") + host for host in (API_NAME, "127.0.0.1", *hosts))
     certify(folder, "api", API_NAME, ",".join(addresses))
     for role in ROLES:  # Only the common name may count, so each also claims the name that has every role.
@@ -84,7 +93,7 @@ def found(program, folder, hosts, data="disk/data"):
 
 
 def invite(program, folder, member, host, data="disk/data"):
-    """Adds a guest to the roster's file."""
+    """Proposes a guest."""
     name = f"member{member}"
     create_member(program, folder, name, host, data)
     run_in(folder, program, "roster", "add", f"{name}/entry.toml")

@@ -86,8 +86,9 @@ class Packages(unittest.TestCase):
         config.write_text(sample.replace("127.0.0.1:7401", listen[1]).replace("127.0.0.1:7402", listen[2]))
         run(self.program, "roster", "remove", "node0", cwd=peer.home.parent)
         run(self.program, "roster", "add", home / "entry.toml", cwd=peer.home.parent)
-        (home / "roster.toml").write_text((peer.home.parent / "roster.toml").read_text())
-        run(self.program, "member", "format", "--config", config)
+        run(self.program, "roster", "sign", "--key", "governors/a.key", "governors/b.key", cwd=peer.home.parent)
+        run(self.program, "roster", "apply", "--offline", cwd=peer.home.parent)
+        run(self.program, "member", "format", "--config", config, "--roster", peer.home.parent / "roster.toml")
 
         (command,) = self.unit_values("ExecStart")
         command = [f"{self.root}{word}" if word.startswith("/") else word for word in command.split()]

@@ -1,8 +1,8 @@
 // letter    = 0 inquiry | 1 testimony | 2 seal seal | 3 want | 4 piece | 5 confirms | 6 query | 7 reply
-//             | 8 roster_version
+//             | 8 roster_version | 9 roster_version digest:32
 // inquiry   = origin height mark:8
 // testimony = inquiry synced checkpoint promised (0 | 1 if it agrees | 2 seal)
-// want      = subject from
+// want      = subject from since
 // piece     = subject version size from length bytes
 // confirms  = count (origin confirmed trimmed)* wants_reply
 // query     = count (origin offset)*
@@ -55,6 +55,7 @@ Subject read_subject(Reader& reader) {
 void write(Writer& writer, const Want& want) {
   write_subject(writer, want.subject);
   writer.varint(want.from);
+  writer.varint(want.since);
 }
 
 void write(Writer& writer, const Piece& piece) {
@@ -124,6 +125,11 @@ void write(Writer& writer, const GapQuery& query) { write_by_origin(writer, quer
 void write(Writer& writer, const GapReply& reply) { write_by_origin(writer, reply.answers); }
 void write(Writer& writer, const Removal& removal) { writer.varint(removal.roster_version); }
 
+void write(Writer& writer, const RosterDigest& roster) {
+  writer.varint(roster.version);
+  writer.bytes(roster.digest);
+}
+
 Letter read_letter(Reader& reader) {
   switch (reader.varint(std::variant_size_v<Letter> - 1)) {
     case 0:
@@ -133,7 +139,7 @@ Letter read_letter(Reader& reader) {
     case 2:
       return read_fork(reader);
     case 3:
-      return Want{read_subject(reader), reader.varint()};
+      return Want{read_subject(reader), reader.varint(), reader.varint()};
     case 4:
       return read_piece(reader);
     case 5:
@@ -143,8 +149,10 @@ Letter read_letter(Reader& reader) {
       return GapQuery{read_by_origin(reader, GapQuery::kStreamsMax, read_number)};
     case 7:
       return GapReply{read_by_origin(reader, GapReply::kStreamsMax, read_gap_answer)};
-    default:
+    case 8:
       return Removal{reader.varint()};
+    default:
+      return RosterDigest{reader.varint(), reader.array<sizeof(ledger::Digest)>()};
   }
 }
 

@@ -34,6 +34,7 @@ using Subject = std::optional<MemberId>;
 struct Want {
   Subject subject;
   std::uint64_t from = 0;
+  std::uint64_t since = 0;  // of the chain of rosters, only the versions above this
 
   bool operator==(const Want&) const = default;
 };
@@ -98,8 +99,16 @@ struct Removal {
   bool operator==(const Removal&) const = default;
 };
 
-using Letter =
-    std::variant<Inquiry, Testimony, Fork, Want, Piece, Confirmations, GapQuery, GapReply, Removal>;
+// "This is the roster that I follow."
+struct RosterDigest {
+  std::uint64_t version = 0;
+  ledger::Digest digest{};
+
+  bool operator==(const RosterDigest&) const = default;
+};
+
+using Letter = std::variant<Inquiry, Testimony, Fork, Want, Piece, Confirmations, GapQuery, GapReply, Removal,
+                            RosterDigest>;
 
 Bytes encode(const Letter& letter);
 std::optional<Letter> parse_letter(ByteView bytes);

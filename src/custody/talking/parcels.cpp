@@ -11,26 +11,28 @@ constexpr int kSilencesMax = 3;
 
 }  // namespace
 
-bool Parcels::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now) {
+bool Parcels::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now,
+                    std::uint64_t since) {
   const auto running = transfers_.lower_bound({subject, MemberId{}});
   const bool is_new = running == transfers_.end() || running->first.first != subject;
   if (is_new) {
-    begin({subject, holder}, size_max, now);
+    begin({subject, holder}, {size_max, since}, now);
   } else if (!transfers_.contains({subject, holder})) {
-    bystanders_.try_emplace(subject, Bystanders{now}).first->second.size_max[holder] = size_max;
+    bystanders_.try_emplace(subject, Bystanders{now}).first->second.offers[holder] = {size_max, since};
   }
   return is_new;
 }
 
-void Parcels::begin(Source source, std::size_t size_max, Instant now) {
-  const auto [transfer, is_new] = transfers_.try_emplace(source, Transfer{size_max});
+void Parcels::begin(Source source, const Transfer& fresh, Instant now) {
+  const auto [transfer, is_new] = transfers_.try_emplace(source, fresh);
   if (is_new) ask(source, transfer->second, now);
 }
 
 void Parcels::ask(Source source, Transfer& transfer, Instant now) {
   transfer.asked_until = transfer.bytes.size() + kWindowBytes;
   transfer.asked_at = now;
-  context_.multicast.send_message(source.second, encode(Want{source.first, transfer.bytes.size()}));
+  context_.multicast.send_message(source.second,
+                                  encode(Want{source.first, transfer.bytes.size(), transfer.since}));
 }
 
 // A liar could send for ever, or always be the first to offer. So one of the others is drawn by lot.

@@ -13,7 +13,7 @@ class Parcels {
   explicit Parcels(Context& context) : context_{context} {}
 
   // False while that subject is being fetched. If that takes long, this holder may be asked as well.
-  bool fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now);
+  bool fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now, std::uint64_t since = 0);
   void serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document);
   // The whole document, with its last piece.
   std::optional<Bytes> on_piece(MemberId peer, const Piece& piece, Instant now);
@@ -22,20 +22,21 @@ class Parcels {
  private:
   struct Transfer {
     std::size_t size_max = 0;
+    std::uint64_t since = 0;  // as in Want
     std::uint64_t version = 0;
     Bytes bytes;
     std::size_t asked_until = 0;
     Instant asked_at;
     int silences = 0;
   };
-  // Those who offered a subject while another was sending it, and how large it may be.
+  // Those who offered a subject while another was sending it, and what to ask of each.
   struct Bystanders {
     Instant since;
-    std::map<MemberId, std::size_t> size_max;
+    std::map<MemberId, Transfer> offers;
   };
   using Source = std::pair<Subject, MemberId>;
 
-  void begin(Source source, std::size_t size_max, Instant now);
+  void begin(Source source, const Transfer& fresh, Instant now);
   void ask(Source source, Transfer& transfer, Instant now);
   void call_on_bystanders(Instant now);
 

@@ -1,68 +1,181 @@
 #include "custody/talking/rosters.h"
 
 #include "base/try.h"
+#include "ledger/hex.h"
+#include "ledger/roster_chain.h"
+#include "ledger/roster_changes.h"
+#include "ledger/roster_codec.h"
 
 namespace tallyrun::custody {
 namespace {
 
-constexpr std::string_view kRecord = "roster";
-constexpr std::size_t kRosterBytesMax = 4 << 20;
+using ledger::Standing;
+
+constexpr std::size_t kFetchBytesMax = 4 << 20;
+constexpr std::array kStores{store::Store::kOrigin, store::Store::kReplicas};
+
+std::vector<Bytes> records_in(const store::Archive& archive) {
+  std::vector<Bytes> records;
+  for (const store::Store store : kStores)
+    records.push_back(archive.get(Rosters::kRecord, store).value_or(Bytes{}));
+  return records;
+}
+
+// Null if none is a chain of the configured network.
+Rosters::Shared newest_stored(const Rosters::Shared& configured, std::span<const Bytes> records) {
+  Rosters::Shared newest;
+  for (const Bytes& record : records) {
+    const absl::StatusOr<Rosters::Shared> stored = ledger::parse_roster(record, newest ? newest : configured);
+    if (!stored.ok() || ledger::standing_of(**stored, *configured) == Standing::kForeign) continue;
+    if (!newest || ledger::standing_of(**stored, *newest) == Standing::kNewer) newest = *stored;
+  }
+  return newest;
+}
 
 }  // namespace
 
-Rosters::Shared Rosters::newest(const store::Archive& archive, Shared configured) {
-  const absl::StatusOr<Bytes> record = archive.get(kRecord);
-  if (!record.ok()) return configured;
-  absl::StatusOr<ledger::Roster> stored = ledger::parse_roster(*record);
-  if (!stored.ok() || !ledger::check_successor(*configured, *stored).ok()) return configured;
-  return std::make_shared<const ledger::Roster>(*std::move(stored));
+Rosters::Shared Rosters::in_force(const Shared& configured, std::span<const Bytes> records) {
+  const Shared stored = newest_stored(configured, records);
+  return !stored || ledger::standing_of(*configured, *stored) == Standing::kNewer ? configured : stored;
+}
+
+Rosters::Shared Rosters::in_force(const Shared& configured, const store::Archive& archive) {
+  return in_force(configured, records_in(archive));
+}
+
+void Rosters::begin(const Shared& configured) {
+  const std::vector<Bytes> records = records_in(context_.archive);
+  if (const Shared stored = newest_stored(configured, records)) log_changes(*stored);
+  if (ledger::standing_of(*configured, *context_.roster) == Standing::kConflict)
+    report_conflict(configured).IgnoreError();
+  encode_chain();
+  for (std::size_t i = 0; i < kStores.size(); ++i) {
+    if (records[i] != chain_) unstored_.insert(kStores[i]);
+  }
+  store_chain();
 }
 
 absl::Status Rosters::adopt(Shared roster, Instant now) {
-  if (*roster == *context_.roster) return absl::OkStatus();
-  TALLYRUN_TRY(ledger::check_successor(*context_.roster, *roster));
+  const Shared before = context_.roster;
+  if (roster->digest() == digest_) return absl::OkStatus();
+  TALLYRUN_TRY(ledger::check_chain(*roster, *before));
+  switch (ledger::standing_of(*roster, *before)) {
+    case Standing::kForeign:
+      return absl::InvalidArgumentError("the roster does not descend from this network's first");
+    case Standing::kKnown:
+      return absl::FailedPreconditionError(
+          fmt::format("roster {} is outdated; version {} is in force", roster->version, before->version));
+    case Standing::kConflict:
+      return report_conflict(std::move(roster));
+    case Standing::kNewer:
+      break;
+  }
   context_.use(std::move(roster));
-  context_.inform("roster", fmt::format("version {} is in force, with {} members", context_.roster->version,
-                                        context_.roster->members.size()));
-  encoded_.clear();
-  asked_at_.clear();
-  unstored_ = true;
-  tick();
+  log_changes(*before);
+  if (rival_ && ledger::standing_of(*rival_, *context_.roster) == Standing::kKnown) {
+    rival_ = nullptr;
+    context_.inform("roster", "the conflict is resolved");
+  }
+  holders_.clear();
+  encode_chain();
+  unstored_ = {kStores.begin(), kStores.end()};
+  store_chain();
   on_change_(now);
   return absl::OkStatus();
 }
 
+// Step by step, so that a change that the next version took back is on record too.
+void Rosters::log_changes(const ledger::Roster& before) {
+  const ledger::Roster* const shared = ledger::common_ancestor(before, *context_.roster);
+  if (shared->version != before.version) {
+    context_.warn(kRosterChanged,
+                  fmt::format("the rosters after {} that this node followed are overruled", shared->version));
+  }
+  for (const ledger::Roster* step : context_.roster->chain()) {
+    if (step->version > shared->version) context_.warn(kRosterChanged, ledger::describe_step(*step));
+  }
+}
+
+absl::Status Rosters::report_conflict(Shared rival) {
+  const std::string text = fmt::format(
+      "two validly signed rosters part ways after version {}: this node keeps version {} ({:.16}), and the "
+      "other is version {} ({:.16}); the governors must settle it with `tallyrun roster overrule`",
+      ledger::common_ancestor(*rival, *context_.roster)->version, context_.roster->version,
+      ledger::to_hex(context_.roster->digest()), rival->version, ledger::to_hex(rival->digest()));
+  if (!rival_ || rival->version > rival_->version) {
+    rival_ = std::move(rival);
+    context_.alarm("roster_conflict", text);
+  }
+  return absl::AbortedError(text);
+}
+
 void Rosters::on_heard_of(std::uint64_t version, MemberId holder, Instant now) {
-  if (version <= context_.roster->version) return;
-  Instant& asked_at = asked_at_.try_emplace(holder, kLongAgo).first->second;
-  if (now - asked_at > context_.periods.lease() && parcels_.fetch({}, holder, kRosterBytesMax, now))
+  if (version > context_.roster->version) fetch(holder, now);
+}
+
+void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) {
+  if (held.version > context_.roster->version || held.digest == digest_) return;
+  if (context_.roster->descends_from(held.digest)) return;
+  if (rival_ && (rival_->descends_from(held.digest) || rival_->digest() == held.digest)) return;
+  holders_[holder].diverges = true;
+  fetch(holder, now);
+}
+
+void Rosters::fetch(MemberId holder, Instant now) {
+  auto& [asked_at, diverges] = holders_[holder];
+  if (now - asked_at <= context_.periods.lease()) return;
+  if (parcels_.fetch({}, holder, kFetchBytesMax, now, diverges ? 0 : context_.roster->version))
     asked_at = now;
 }
 
 void Rosters::on_want(MemberId peer, const Want& want) {
-  if (encoded_.empty()) encoded_ = ledger::encode(*context_.roster);
-  parcels_.serve(peer, want, context_.roster->version, encoded_);
+  const auto first = step_offsets_.upper_bound(want.since);
+  if (first == step_offsets_.end()) return;
+  parcels_.serve(peer, want, context_.roster->version, ByteView{chain_}.subspan(first->second));
 }
 
 void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
-  absl::StatusOr<ledger::Roster> roster = ledger::parse_roster(document);
-  if (roster.ok() && roster->version <= context_.roster->version) return;
-  const absl::Status status =
-      roster.ok() ? adopt(std::make_shared<const ledger::Roster>(*std::move(roster)), now) : roster.status();
-  if (status.ok()) return;
+  const absl::StatusOr<Shared> roster = ledger::parse_roster(document, context_.roster);
+  if (absl::IsNotFound(roster.status()) && !holders_[holder].diverges) {
+    holders_[holder] = {.diverges = true};
+    return fetch(holder, now);
+  }
+  const absl::Status status = roster.ok() ? adopt(*roster, now) : roster.status();
+  if (status.ok() || absl::IsFailedPrecondition(status) || absl::IsAborted(status)) return;
   ++context_.counters.malformed_messages;
   context_.warn("roster",
                 fmt::format("{} sent a bad roster: {}", context_.name_of(holder), status.ToString()));
 }
 
-void Rosters::tick() {
-  if (!std::exchange(unstored_, false)) return;
-  context_.run(
-      Lane::kSync,
-      [&archive = context_.archive, roster = context_.roster] {
-        return archive.put(kRecord, ledger::encode(*roster));
-      },
-      [this](const absl::Status& status, Instant) { unstored_ |= absl::IsResourceExhausted(status); });
+// A note has room only for the version. The digest goes to one peer at a time.
+void Rosters::tick(Instant now) {
+  store_chain();
+  if (now < tell_at_) return;
+  tell_at_ = now + context_.periods.background();
+  if (const std::optional<MemberId> peer = context_.random_live_peer(now))
+    context_.multicast.send_message(*peer, encode(RosterDigest{context_.roster->version, digest_}));
+}
+
+void Rosters::encode_chain() {
+  digest_ = context_.roster->digest();
+  chain_.clear();
+  step_offsets_.clear();
+  for (const ledger::Roster* step : context_.roster->chain()) {
+    step_offsets_[step->version] = chain_.size();
+    Writer{chain_}.bytes(ledger::encode_step(*step));
+  }
+}
+
+// On the lane that appends to that store, so that no block reaches a disk before the roster that verifies it.
+void Rosters::store_chain() {
+  for (const store::Store store : std::exchange(unstored_, {})) {
+    context_.run(
+        store == store::Store::kOrigin ? Lane::kOriginLog : Lane::kReplicas,
+        [&archive = context_.archive, chain = chain_, store] { return archive.put(kRecord, chain, store); },
+        [this, store](const absl::Status& status, Instant) {
+          if (absl::IsResourceExhausted(status)) unstored_.insert(store);
+        });
+  }
 }
 
 }  // namespace tallyrun::custody

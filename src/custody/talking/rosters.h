@@ -1,35 +1,66 @@
 #pragma once
 
+#include <set>
+
 #include "custody/talking/parcels.h"
 
 namespace tallyrun::custody {
 
-// Fetches, checks and stores newer rosters, and hands on the present one.
+// Keeps the chain of rosters: fetches newer versions, checks every step, stores them and hands them on.
+// It also notices a chain that contradicts this one.
 class Rosters {
  public:
   using Shared = std::shared_ptr<const ledger::Roster>;
 
-  // The stored roster, if it is a successor of the configured one.
-  static Shared newest(const store::Archive& archive, Shared configured);
+  // The record that holds the chain, in both stores.
+  static constexpr std::string_view kRecord = "roster";
+
+  // The roster that a node with this file and these stored records follows. The file says which network it
+  // is; after that, a stored chain gives way only to one that continues or overrules it.
+  static Shared in_force(const Shared& configured, std::span<const Bytes> records);
+  static Shared in_force(const Shared& configured, const store::Archive& archive);
 
   Rosters(Context& context, Parcels& parcels, std::function<void(Instant now)> on_change)
       : context_{context}, parcels_{parcels}, on_change_{std::move(on_change)} {}
 
-  // Offering the present roster again is no error.
+  // At the start: logs what the file changes, or that it conflicts with the stored chain.
+  void begin(const Shared& configured);
+  // Offering the present roster again is no error. FAILED_PRECONDITION: it is outdated. ABORTED: a conflict.
   absl::Status adopt(Shared roster, Instant now);
+  // A validly signed roster that contradicts the one in force, until one of them is overruled. Else null.
+  const Shared& rival() const { return rival_; }
+
   void on_heard_of(std::uint64_t version, MemberId holder, Instant now);
+  void on_digest(MemberId holder, const RosterDigest& held, Instant now);
   void on_want(MemberId peer, const Want& want);
   void on_fetched(MemberId holder, ByteView document, Instant now);
-  void tick();
+  void tick(Instant now);
 
  private:
+  struct Holder {
+    // So that a member who boasts of a roster that it lacks does not keep a real one out.
+    Instant asked_at = kLongAgo;
+    bool diverges = false;  // its chain is not a continuation of ours, so all of it is needed
+  };
+
+  void fetch(MemberId holder, Instant now);
+  void log_changes(const ledger::Roster& before);
+  absl::Status report_conflict(Shared rival);
+  void encode_chain();
+  void store_chain();
+
   Context& context_;
   Parcels& parcels_;
   std::function<void(Instant now)> on_change_;
-  Bytes encoded_;  // once somebody has asked for it
-  bool unstored_ = false;
-  // So that a member who boasts of a roster that it lacks does not keep a real one out.
-  std::map<MemberId, Instant> asked_at_;
+  Shared rival_;
+  std::map<MemberId, Holder> holders_;
+  Instant tell_at_ = kLongAgo;
+
+  // Of the roster in force.
+  ledger::Digest digest_{};
+  Bytes chain_;
+  std::map<std::uint64_t, std::size_t> step_offsets_;  // by version
+  std::set<store::Store> unstored_;
 };
 
 }  // namespace tallyrun::custody

@@ -1,10 +1,10 @@
-"""The network's operator, who changes the roster by the steps of docs/membership.md."""
+"""The network's governors and operators, who change the roster by the steps of docs/membership.md."""
 
-import signal
+import subprocess
 import time
 import tomllib
 
-from founding import invite, run_in
+from founding import invite, run_in, sign
 
 
 class Operator:
@@ -23,7 +23,8 @@ class Operator:
             print(f"member{host.member} refuses {arguments}:", host.ask("roster", *arguments).stderr)
 
     def apply(self, change, origin, *absent):
-        """Gives the file to one node, and waits until all have it."""
+        """Signs the proposal, gives it to one node, and waits until all have it."""
+        sign(self._program, self._folder)
         began = time.time()
         version = tomllib.loads((self._folder / "roster.toml").read_text())["version"]
         present = self._stage.others(*absent)
@@ -57,14 +58,9 @@ class Operator:
 
     def rotate_key(self, member):
         host, home = self._stage.hosts[member], self._folder / f"member{member}"
-        public = self._run("keygen", home / "next.key")
-        usual = (home / "node.toml").read_text()
-        (home / "node.toml").write_text(usual.replace("[member]\n", '[member]\nnext_key = "next.key"\n'))
-        host.send(signal.SIGHUP)
-        time.sleep(1)
-        self._run("roster", "set", home.name, "--key", public)
+        self._run("member", "rotate-key", "--config", home / "node.toml")
         self.apply("key", member)
-        (home / "next.key").replace(home / "member.key")
-        (home / "node.toml").write_text(usual)
+        finish = (self._program, "member", "finish-rotation", "--config", home / "node.toml")
+        self._stage.wait_until(lambda: subprocess.run(finish, capture_output=True).returncode == 0)
         self._insist(host, "retire-keys", home.name)
         self.apply("retire", member)

@@ -21,6 +21,7 @@ REQUESTS = {
     "Monitoring/GetStatus": monitoring_pb2.GetStatusRequest(),
     "Operation/WaiveMembers": operation_pb2.WaiveMembersRequest(members=[NO_MEMBER]),
     "Operation/ApplyRoster": operation_pb2.ApplyRosterRequest(roster_toml="no roster"),
+    "Operation/GetRoster": operation_pb2.GetRosterRequest(),
 }
 
 

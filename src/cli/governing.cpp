@@ -1,0 +1,203 @@
+#include "cli/governing.h"
+
+#include <fmt/format.h>
+
+#include "cli/target.h"
+#include "ledger/governance.h"
+#include "ledger/hex.h"
+#include "ledger/roster_chain.h"
+#include "ledger/roster_changes.h"
+#include "ledger/roster_file.h"
+#include "node/signing_log.h"
+#include "node/text_file.h"
+
+namespace tallyrun::cli {
+namespace {
+
+using ledger::Roster;
+using Path = std::filesystem::path;
+
+// Half of a digest is still too much to forge.
+constexpr std::size_t kDigitsMin = 32;
+
+struct Options {
+  node::RosterFiles files;
+  std::vector<Path> keys, copies;
+  std::optional<std::string> digest;
+  bool offline = false;
+  Target target;
+};
+
+void print_review(const Roster& proposal) {
+  const Roster* const parent = proposal.parent.roster.get();
+  fmt::print("Version {} of network {}{}:\n", proposal.version, ledger::to_hex(proposal.network),
+             parent ? fmt::format(", after version {} ({:.16})", parent->version,
+                                  ledger::to_hex(proposal.parent.digest))
+                    : "");
+  const std::vector<std::string> changes = ledger::describe_changes(parent ? *parent : Roster{}, proposal);
+  for (const std::string& change : changes) fmt::print("  {}\n", change);
+  if (changes.empty()) fmt::print("  no change\n");
+
+  const ledger::Approval approval = ledger::approval_of(proposal);
+  if (!approval.reason.empty())
+    fmt::print("It needs the RECOVERY QUORUM of {}, since {}.\n", approval.quorum, approval.reason);
+  fmt::print("Digest: {}\n", ledger::to_hex(proposal.digest()));
+  if (!approval.governors_signed.empty())
+    fmt::print("Signed by {}. ", fmt::join(approval.governors_signed, ", "));
+  fmt::print("{}\n", approval.is_complete()
+                         ? "It is ready for `tallyrun roster apply`."
+                         : fmt::format("It still needs the signature of {}.", approval.shortfall()));
+}
+
+absl::Status review(const Options& options) {
+  const absl::StatusOr<Roster> proposal = node::read_proposal(options.files.proposal);
+  if (proposal.ok()) print_review(*proposal);
+  return proposal.status();
+}
+
+absl::Status sign_with(const Path& key_file, Roster& proposal) {
+  const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(key_file);
+  TALLYRUN_TRY(key);
+  if (!ledger::may_sign(proposal, key->public_key()))
+    return absl::PermissionDeniedError(key_file.string() + " is neither a governor's key nor a member's");
+  const Roster& governing = proposal.parent.roster ? *proposal.parent.roster : proposal;
+  if (governing.governance.find(key->public_key())) {
+    // Governors sign last, so that they spend their one signature only on what they can complete.
+    Roster signed_too = proposal;
+    signed_too.sign(*key);
+    if (const auto missing = ledger::approval_of(signed_too).members_missing; !missing.empty()) {
+      return absl::FailedPreconditionError(
+          fmt::format("it gives {} a new key or producer, so that member must sign first; if it cannot, see "
+                      "`tallyrun roster lost-key`",
+                      fmt::join(missing, " and ")));
+    }
+    TALLYRUN_TRY(node::log_signing(key_file, proposal));
+  }
+  proposal.sign(*key);
+  return absl::OkStatus();
+}
+
+absl::Status sign(const Options& options) {
+  absl::StatusOr<Roster> proposal = node::read_proposal(options.files.proposal);
+  TALLYRUN_TRY(proposal);
+  if (options.digest && (options.digest->size() < kDigitsMin ||
+                         !ledger::to_hex(proposal->digest()).starts_with(*options.digest))) {
+    return absl::FailedPreconditionError(
+        fmt::format("that is not the digest of {}, or not {} digits of it; review it again",
+                    options.files.proposal.string(), kDigitsMin));
+  }
+  for (const Path& key : options.keys) TALLYRUN_TRY(sign_with(key, *proposal));
+  return propose(options.files.proposal, *std::move(proposal));
+}
+
+absl::Status merge(const Options& options) {
+  absl::StatusOr<Roster> proposal = node::read_proposal(options.files.proposal);
+  TALLYRUN_TRY(proposal);
+  for (const Path& file : options.copies) {
+    absl::StatusOr<Roster> copy = node::read_proposal(file);
+    TALLYRUN_TRY(copy);
+    if (copy->digest() != proposal->digest())
+      return absl::InvalidArgumentError(file.string() + " is another proposal than " +
+                                        options.files.proposal.string());
+    proposal->signatures.merge(copy->signatures);
+  }
+  return propose(options.files.proposal, *std::move(proposal));
+}
+
+absl::Status hand_to_node(const Target& target, const Roster& roster) {
+  const absl::StatusOr<client::Node> node = target.connect();
+  TALLYRUN_TRY(node);
+  TALLYRUN_TRY(target.explain(node->apply_roster(ledger::to_toml(roster)).status()));
+  fmt::print("The node has roster {}, and passes it on.\n", roster.version);
+  return absl::OkStatus();
+}
+
+absl::Status apply(const Options& options) {
+  const auto& [roster_file, proposal_file] = options.files;
+  std::error_code ignored;
+  const bool is_proposed = std::filesystem::exists(proposal_file, ignored);
+  const absl::StatusOr<Roster> roster = ledger::read_roster_file(is_proposed ? proposal_file : roster_file);
+  TALLYRUN_TRY(roster);
+  const bool is_founding = roster->parent.roster == nullptr;
+  if (!options.offline && !is_founding) TALLYRUN_TRY(hand_to_node(options.target, *roster));
+  if (!is_proposed) return absl::OkStatus();
+  TALLYRUN_TRY(node::update_roster_file(roster_file, *roster));
+  if (!std::filesystem::equivalent(proposal_file, roster_file, ignored))
+    std::filesystem::remove(proposal_file, ignored);
+  fmt::print("{} has version {}, with {} members.\n", roster_file.string(), roster->version,
+             roster->members.size());
+  return absl::OkStatus();
+}
+
+absl::Status fetch(const Options& options) {
+  const absl::StatusOr<client::Node> node = options.target.connect();
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::GetRosterResponse> answer = node->roster();
+  if (!answer.ok()) return options.target.explain(answer.status());
+  const absl::StatusOr<Roster> roster = ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
+  TALLYRUN_TRY(roster);
+  if (!answer->rival_toml().empty()) {
+    const Path rival = options.files.roster.parent_path() / "rival.toml";
+    TALLYRUN_TRY(node::write_text_file(rival, answer->rival_toml()));
+    fmt::print("CONFLICT: the node has also seen another signed roster, which is now in {}.\n",
+               rival.string());
+  }
+  TALLYRUN_TRY(node::update_roster_file(options.files.roster, *roster));
+  fmt::print("The node has roster {}; {} is up to date.\n", roster->version, options.files.roster.string());
+  return absl::OkStatus();
+}
+
+absl::Status log(const Options& options) {
+  const absl::StatusOr<Roster> roster = ledger::read_roster_file(options.files.roster);
+  TALLYRUN_TRY(roster);
+  for (const Roster* step : roster->chain()) fmt::print("{}\n", ledger::describe_step(*step));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status propose(const Path& file, Roster proposal) {
+  proposal.sort();
+  TALLYRUN_TRY(node::write_proposal(file, proposal));
+  print_review(proposal);
+  return absl::OkStatus();
+}
+
+void add_file_flags(CLI::App& command, node::RosterFiles& files) {
+  command.add_option("--roster", files.roster, "The roster file")->capture_default_str();
+  command.add_option("--proposal", files.proposal, "The proposal file")->capture_default_str();
+}
+
+void add_governing(Commands& commands, CLI::App& group) {
+  const auto offer = [&](const std::string& name, const std::string& summary,
+                         absl::Status (*run)(const Options&)) {
+    const auto added = commands.add(group, name, summary, run);
+    add_file_flags(added.command, added.options.files);
+    return added;
+  };
+  offer("review", "Show what the proposal changes, and who must still sign", review);
+  {
+    auto [command, options] = offer("sign", "Sign the proposal, as a governor or a member", sign);
+    command.add_option("--key", options.keys, "The signer's key file")->required();
+    command.add_option("--digest", options.digest,
+                       "Sign only if it still has the digest that `review` showed");
+  }
+  {
+    auto [command, options] = offer("merge", "Collect signatures from copies of the proposal", merge);
+    command.add_option("copies", options.copies, "Copies that were signed apart")->required();
+  }
+  {
+    auto [command, options] =
+        offer("apply", "Give the signed proposal to one node, from where it spreads", apply);
+    command.add_flag("--offline", options.offline, "Only make it the roster file");
+    command.footer("The proposal then becomes the roster file. Without a proposal, that file is given.");
+    options.target.add_flags(command);
+  }
+  {
+    auto [command, options] = offer("fetch", "Bring the roster file up to date from a node", fetch);
+    options.target.add_flags(command);
+  }
+  offer("log", "Check every version of the roster file, and show what it changed", log);
+}
+
+}  // namespace tallyrun::cli

@@ -1,0 +1,106 @@
+#include "ledger/governance.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tallyrun::ledger {
+namespace {
+
+// Whether a key could sign a block that it could not sign before, or takes the present key's place.
+bool widens_keys(const Member& before, const Member& after) {
+  const auto could_sign = [&](const PublicKey& key, std::uint64_t height) {
+    return std::ranges::count(before.keys_at(height), key) > 0;
+  };
+  return after.key() != before.key() ||
+         !std::ranges::all_of(after.keys,
+                              [&](const PublicKey& key) { return could_sign(key, UINT64_MAX); }) ||
+         !std::ranges::all_of(after.retired_keys,
+                              [&](const RetiredKey& it) { return could_sign(it.key, it.last_height); });
+}
+
+bool adds_producer(const Member& before, const Member& after) {
+  return std::ranges::any_of(after.producers, [&](const Producer& it) { return !before.find(it.id); });
+}
+
+// The members of `parent` in whose name `roster` lets somebody new sign. A newcomer that takes a name does
+// that too, since people know members by their names.
+std::vector<const Member*> members_concerned(const Roster& parent, const Roster& roster) {
+  std::vector<const Member*> concerned;
+  for (const Member* after : roster.everybody()) {
+    const Member* before = parent.find_present_or_former(after->id);
+    if (before && !widens_keys(*before, *after) && !adds_producer(*before, *after)) continue;
+    if (!before) before = parent.find_present_or_former(after->name);
+    if (before) concerned.push_back(before);
+  }
+  return concerned;
+}
+
+std::string reason_for_recovery(const Roster& parent, const Roster& roster) {
+  if (!roster.lost_keys.empty()) return "it declares a member's key lost";
+  // Otherwise an ordinary quorum could appoint a recovery quorum of its own.
+  if (roster.governance != parent.governance) return "it changes the governors or their quorums";
+  return roster.skips_versions() ? "it overrules other rosters" : "";
+}
+
+std::vector<std::string> governors_who_signed(const Governance& governance, const Roster& roster) {
+  std::vector<std::string> names;
+  for (const Governor& governor : governance.governors) {
+    if (roster.is_signed_by(governor.key)) names.push_back(governor.name);
+  }
+  return names;
+}
+
+bool all_have_signed(const std::vector<Member>& members, const Roster& roster) {
+  return std::ranges::all_of(members, [&](const Member& it) { return roster.is_signed_by(it.key()); });
+}
+
+}  // namespace
+
+Governance with_default_quorums(std::vector<Governor> governors) {
+  const auto count = static_cast<std::uint32_t>(governors.size());
+  const std::uint32_t quorum = count / 2 + 1;
+  return {std::move(governors), quorum, std::min(count, std::max(quorum + 1, 2 * count / 3 + 1))};
+}
+
+std::string Approval::shortfall() const {
+  std::vector<std::string> parts;
+  if (!unanimous && governors_signed.size() < quorum) {
+    const std::size_t missing = quorum - governors_signed.size();
+    parts.push_back(fmt::format("{} more governor{}", missing, missing == 1 ? "" : "s"));
+  }
+  for (const std::string& member : members_missing) parts.push_back("member " + member);
+  return fmt::format("{}", fmt::join(parts, " and "));
+}
+
+Approval approval_of(const Roster& roster) {
+  const Roster* const parent = roster.parent.roster.get();
+  const Governance& governance = parent ? parent->governance : roster.governance;
+  Approval approval{.quorum = governance.quorum,
+                    .governors_signed = governors_who_signed(governance, roster)};
+  if (!parent) return approval;
+
+  approval.reason = reason_for_recovery(*parent, roster);
+  if (!approval.reason.empty()) approval.quorum = governance.recovery_quorum;
+  approval.unanimous = all_have_signed(parent->members, roster);
+  for (const Member* member : members_concerned(*parent, roster)) {
+    if (!roster.is_signed_by(member->key()) && !roster.lost_keys.contains(member->id))
+      approval.members_missing.push_back(member->name);
+  }
+  return approval;
+}
+
+bool has_recovery_quorum_of(const Roster& other, const Roster& roster) {
+  return governors_who_signed(other.governance, roster).size() >= other.governance.recovery_quorum ||
+         all_have_signed(other.members, roster);
+}
+
+bool may_sign(const Roster& roster, const PublicKey& key) {
+  if (roster.governance.find(key)) return true;
+  const Roster* const parent = roster.parent.roster.get();
+  return parent &&
+         (parent->governance.find(key) ||
+          std::ranges::any_of(parent->everybody(), [&](const Member* it) { return it->key() == key; }));
+}
+
+}  // namespace tallyrun::ledger

@@ -1,0 +1,34 @@
+// Whose signatures a roster needs. The governors are those of its parent; the first roster's are its own.
+#pragma once
+
+#include "ledger/roster.h"
+
+namespace tallyrun::ledger {
+
+// The least majority, and for recovery over two thirds.
+Governance with_default_quorums(std::vector<Governor> governors);
+
+// What a roster needs, and what its signatures amount to so far.
+struct Approval {
+  std::uint32_t quorum = 0;  // of governors
+  std::string reason;        // why that is the recovery quorum; empty if it is the ordinary one
+  std::vector<std::string> governors_signed;
+  // Every member has signed. That stands in for the governors, in case too many of their keys are lost.
+  bool unanimous = false;
+  std::vector<std::string> members_missing;  // in whose name it lets somebody new sign
+
+  bool is_complete() const {
+    return members_missing.empty() && (unanimous || governors_signed.size() >= quorum);
+  }
+  std::string shortfall() const;  // "1 more governor and member east"
+};
+
+// These two look only at whose signatures are listed; check_step verifies them.
+Approval approval_of(const Roster& roster);
+// Whether `roster` has the recovery quorum of another branch's governors, or all of its members.
+bool has_recovery_quorum_of(const Roster& other, const Roster& roster);
+// A governor before or after the change, or a member before it. Strangers' signatures are refused, or
+// whoever passes a roster on could pad it without bound.
+bool may_sign(const Roster& roster, const PublicKey& key);
+
+}  // namespace tallyrun::ledger

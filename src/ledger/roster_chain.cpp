@@ -1,0 +1,160 @@
+#include "ledger/roster_chain.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ledger/governance.h"
+
+namespace tallyrun::ledger {
+namespace {
+
+// So that no roster can take a version that leaves no room to overrule it.
+constexpr std::uint64_t kSkipMax = 1 << 16;
+
+// What an entry says about the versions up to `version`.
+auto past_of(const Producer* producer, std::uint64_t version) {
+  using Past = std::tuple<PublicKey, std::uint64_t, std::uint64_t>;
+  if (producer == nullptr || producer->added_in > version) return Past{};
+  return Past{producer->key, producer->added_in,
+              std::min(producer->revoked_in.value_or(UINT64_MAX), version + 1)};
+}
+
+// Whether all that was valid under `before` up to `version` is valid under `after`.
+bool covers(const Producer* after, const Producer* before, std::uint64_t version) {
+  if (before == nullptr || before->added_in > version) return true;
+  return after != nullptr && after->key == before->key && after->added_in <= before->added_in &&
+         after->revoked_in.value_or(UINT64_MAX) >=
+             std::min(before->revoked_in.value_or(UINT64_MAX), version + 1);
+}
+
+// Otherwise members would judge one block differently, depending on which roster they have. After a conflict
+// they have done so already, and a roster that overrules may allow whatever either side allowed.
+absl::Status check_producers(const Member& before, const Member& after, const Roster& roster) {
+  const std::uint64_t version = roster.parent.roster->version;
+  for (const Member* listing : {&before, &after}) {
+    for (const Producer& producer : listing->producers) {
+      const Producer *was = before.find(producer.id), *is = after.find(producer.id);
+      const bool keeps_key = !was || (is && is->key == was->key);
+      if (keeps_key && (roster.skips_versions() ? covers(is, was, version)
+                                                : past_of(was, version) == past_of(is, version)))
+        continue;
+      return absl::InvalidArgumentError(
+          fmt::format("producer {} of \"{}\" must keep its key and its past; add or revoke one only in a "
+                      "version above {}",
+                      static_cast<std::uint32_t>(producer.id), before.name, version));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_link(const Roster& roster) {
+  const Roster* const parent = roster.parent.roster.get();
+  if (roster.parent.digest != (parent ? parent->digest() : Digest{}))
+    return absl::InvalidArgumentError("the roster's parent is not the last one of its history");
+  if (parent && roster.network != parent->network)
+    return absl::InvalidArgumentError("the roster is another network's than its parent");
+  const std::uint64_t least = parent ? parent->version + 1 : 1;
+  if (roster.version >= least && roster.version <= least + (parent ? kSkipMax : 0)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("the roster has version {}; it needs {}", roster.version, least));
+}
+
+bool overrules(const Roster& winner, const Roster& loser) {
+  return std::ranges::any_of(winner.chain(), [&](const Roster* step) {
+    return step->skips_versions() && step->version > loser.version && has_recovery_quorum_of(loser, *step) &&
+           check_keeps_revocations(loser, *step).ok();
+  });
+}
+
+}  // namespace
+
+Roster child_of(std::shared_ptr<const Roster> parent) {
+  Roster child = *parent;
+  ++child.version;
+  child.lost_keys.clear();
+  child.signatures.clear();
+  child.parent = {parent->digest(), std::move(parent)};
+  return child;
+}
+
+absl::Status check_keeps_revocations(const Roster& branch, const Roster& next) {
+  for (const Member* before : branch.everybody()) {
+    const Member* const after = next.find_present_or_former(before->id);
+    // An id names a stream, so one that was forgotten could be given to another.
+    if (!after || (!branch.find(before->id) && next.find(before->id))) {
+      return absl::InvalidArgumentError(
+          fmt::format("\"{}\" must stay listed under id {}, as a former member once it has left; to come "
+                      "back it needs a new id",
+                      before->name, index_of(before->id)));
+    }
+    if (after->key() != before->key() && std::ranges::count(before->keys_at(0), after->key()) > 0)
+      return absl::InvalidArgumentError(fmt::format("\"{}\" cannot go back to an older key", before->name));
+    for (const Producer& was : before->producers) {
+      const Producer* const is = after->find(was.id);
+      if (was.revoked_in <= branch.version && was.revoked_in && is && is->key == was.key &&
+          is->may_sign_under(next.version)) {
+        return absl::InvalidArgumentError(
+            fmt::format(R"(producer "{}" of "{}" must stay revoked)", was.name, before->name));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_proposal(const Roster& roster) {
+  TALLYRUN_TRY(check_contents(roster));
+  TALLYRUN_TRY(check_link(roster));
+  const Roster* const parent = roster.parent.roster.get();
+  if (!parent) return absl::OkStatus();
+  TALLYRUN_TRY(check_keeps_revocations(*parent, roster));
+  for (const Member* before : parent->everybody()) {
+    const Member& after = *roster.find_present_or_former(before->id);
+    if (after.name != before->name)
+      return absl::InvalidArgumentError(fmt::format("\"{}\" must keep its name", before->name));
+    TALLYRUN_TRY(check_producers(*before, after, roster));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_step(const Roster& roster) {
+  TALLYRUN_TRY(check_proposal(roster));
+  const Digest digest = roster.digest();
+  for (const auto& [key, signature] : roster.signatures) {
+    if (may_sign(roster, key) && verify(key, digest, signature)) continue;
+    return absl::InvalidArgumentError(fmt::format(
+        "a signature does not match roster {}; after an edit, everybody must sign again", roster.version));
+  }
+  const Approval approval = approval_of(roster);
+  if (approval.is_complete()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("roster {} still needs the signature of {}", roster.version, approval.shortfall()));
+}
+
+absl::Status check_chain(const Roster& roster, const Roster& trusted) {
+  const Roster* const shared = common_ancestor(roster, trusted);
+  for (const Roster* step : roster.chain()) {
+    if (!shared || step == &roster || step->version > shared->version) TALLYRUN_TRY(check_step(*step));
+  }
+  return absl::OkStatus();
+}
+
+const Roster* common_ancestor(const Roster& one, const Roster& other) {
+  using Link = std::pair<const Roster*, Digest>;
+  Link a{&one, one.digest()}, b{&other, other.digest()};
+  while (a.first && b.first && a.second != b.second) {
+    Link& higher = a.first->version >= b.first->version ? a : b;
+    higher = {higher.first->parent.roster.get(), higher.first->parent.digest};
+  }
+  return b.first ? a.first : nullptr;
+}
+
+Standing standing_of(const Roster& offered, const Roster& present) {
+  const Roster* const shared = common_ancestor(offered, present);
+  if (!shared) return Standing::kForeign;
+  if (shared->version == offered.version || overrules(present, offered)) return Standing::kKnown;
+  if (shared->version == present.version || overrules(offered, present)) return Standing::kNewer;
+  return Standing::kConflict;
+}
+
+}  // namespace tallyrun::ledger

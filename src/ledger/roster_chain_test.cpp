@@ -1,0 +1,259 @@
+#include "ledger/roster_chain.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/governance.h"
+#include "ledger/roster_changes.h"
+#include "ledger/roster_codec.h"
+#include "ledger/roster_file.h"
+
+namespace tallyrun::ledger {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+using Shared = std::shared_ptr<const Roster>;
+using Edit = std::function<void(Roster&)>;
+using Signers = std::vector<std::string>;
+
+SigningKey key_of(const std::string& name) { return SigningKey{sha256(as_bytes(name))}; }
+PublicKey public_key(const std::string& name) { return key_of(name).public_key(); }
+
+Member member(std::size_t id, const std::string& name, const std::string& key) {
+  return {member_at(id),     name,
+          "host:7400",       1,
+          {public_key(key)}, {{ProducerId{0}, "desk", public_key(key + "/0")}}};
+}
+
+Shared signed_by(Roster roster, const Signers& signers) {
+  for (const std::string& signer : signers) roster.sign(key_of(signer));
+  return std::make_shared<const Roster>(std::move(roster));
+}
+
+const Signers kQuorum{"a", "b", "c"}, kRecoveryQuorum{"a", "b", "c", "d"};
+
+Shared founded(std::size_t members = 3) {
+  std::vector<Governor> governors;
+  for (const char* name : {"a", "b", "c", "d", "e"}) governors.push_back({name, public_key(name)});
+  Roster roster{.network = {5}, .governance = with_default_quorums(governors)};
+  for (std::size_t id = 0; id < members; ++id)
+    roster.members.push_back(member(id, "m" + std::to_string(id), "m" + std::to_string(id)));
+  return signed_by(roster, kQuorum);
+}
+
+Shared child(const Shared& parent, const Edit& edit, const Signers& signers = kQuorum) {
+  Roster roster = child_of(parent);
+  edit(roster);
+  return signed_by(roster, signers);
+}
+
+// Judged as a peer would judge it, from its bytes.
+bool passes(const Shared& parent, const Edit& edit, const Signers& signers = kQuorum) {
+  return parse_roster(encode(*child(parent, edit, signers))).ok();
+}
+
+void reweigh(Roster& roster) { roster.members[0].weight += 1; }
+void rotate(Roster& roster) {
+  roster.members[0].keys.insert(roster.members[0].keys.begin(), public_key("next"));
+}
+void retire(Roster& roster) {
+  roster.members[0].retired_keys = {{roster.members[0].keys.back(), 7}};
+  roster.members[0].keys.pop_back();
+}
+void revoke(Roster& roster) { roster.members[0].producers[0].revoked_in = roster.version; }
+void remove_last(Roster& roster) {
+  roster.former_members.push_back(roster.members.back());
+  roster.members.pop_back();
+}
+
+TEST(Governance, NeedsOverHalfOfTheGovernors) {
+  const Shared first = founded();
+  EXPECT_TRUE(passes(first, reweigh, {"a", "c", "e"}));
+  EXPECT_FALSE(passes(first, reweigh, {"a", "b"}));
+  EXPECT_FALSE(passes(first, reweigh, {"a", "b", "m0"}));
+  EXPECT_FALSE(passes(first, reweigh, {"a", "b", "c", "stranger"}));
+  EXPECT_FALSE(passes(
+      first, [](Roster& it) { it.governance.quorum = 2; }, kRecoveryQuorum));
+  EXPECT_FALSE(passes(
+      first, [](Roster& it) { it.governance.recovery_quorum = 3; }, kRecoveryQuorum));
+  EXPECT_FALSE(passes(
+      first, [](Roster& it) { it.governance.governors[1].key = public_key("a"); }, kRecoveryQuorum));
+}
+
+TEST(Governance, LetsNobodyNewSignInAMembersNameWithoutThatMember) {
+  const Shared first = founded();
+  const std::vector<Edit> edits{
+      rotate, [](Roster& it) { it.members[0].keys.push_back(public_key("thief")); },
+      [](Roster& it) {
+        it.members[0].retired_keys = {{public_key("thief"), 1000}};
+      },
+      [](Roster& it) {
+        it.members[0].producers.push_back({ProducerId{1}, "", public_key("thief"), 2});
+      },
+      [](Roster& it) {
+        it.former_members = {it.members[0]};
+        it.members[0] = member(3, "m0", "thief");
+      }};
+  for (const Edit& edit : edits) {
+    EXPECT_FALSE(passes(first, edit, {"a", "b", "c", "d", "e", "m1"}));
+    EXPECT_TRUE(passes(first, edit, {"a", "b", "c", "m0"}));
+  }
+  EXPECT_FALSE(passes(first, [](Roster& it) { std::swap(it.members[0].name, it.members[1].name); }));
+
+  const Shared retired = child(child(first, rotate, {"a", "b", "c", "m0"}), retire);
+  const Edit raise = [](Roster& it) { ++it.members[0].retired_keys[0].last_height; };
+  EXPECT_FALSE(passes(retired, raise, {"a", "b", "c", "m0"}));
+  EXPECT_TRUE(passes(retired, raise, {"a", "b", "c", "next"}));
+}
+
+TEST(Governance, RevokesAndRemovesWithoutTheMember) {
+  const Shared first = founded();
+  EXPECT_TRUE(passes(first, revoke));
+  EXPECT_TRUE(passes(first, remove_last));
+  EXPECT_TRUE(passes(child(first, rotate, {"a", "b", "c", "m0"}), retire));
+}
+
+TEST(Governance, ReplacesALostKeyOnlyOpenlyAndWithTheRecoveryQuorum) {
+  const Shared first = founded();
+  const auto replace = [](MemberId declared) {
+    return [=](Roster& it) {
+      rotate(it);
+      it.lost_keys = {declared};
+    };
+  };
+  EXPECT_FALSE(passes(first, replace(MemberId{0}), kQuorum));
+  EXPECT_FALSE(passes(first, replace(MemberId{1}), kRecoveryQuorum));
+  EXPECT_TRUE(passes(first, replace(MemberId{0}), kRecoveryQuorum));
+}
+
+TEST(Governance, ChangesOnlyByTheRecoveryQuorumOrByAllMembers) {
+  const Shared first = founded();
+  const Edit appoint = [](Roster& it) { it.governance = with_default_quorums({{"z", public_key("z")}}); };
+  EXPECT_FALSE(passes(first, appoint, {"a", "b", "c", "z"}));
+  EXPECT_FALSE(passes(first, appoint, {"m0", "m1", "z"}));
+  EXPECT_TRUE(passes(first, appoint, {"m0", "m1", "m2"}));
+  const Shared second = child(first, appoint, kRecoveryQuorum);
+  EXPECT_FALSE(passes(second, reweigh, kRecoveryQuorum));
+  EXPECT_TRUE(passes(second, reweigh, {"z"}));
+}
+
+TEST(RosterChain, IsRefusedIfAnyStepIs) {
+  const Shared first = founded();
+  const Shared hidden = child(child(first, rotate), reweigh);
+  EXPECT_TRUE(check_step(*hidden).ok());
+  EXPECT_FALSE(check_chain(*hidden, *first).ok());
+  EXPECT_FALSE(parse_roster(encode(*hidden), first).ok());
+  EXPECT_THAT(std::string{parse_roster_toml(to_toml(*hidden), "").status().message()},
+              HasSubstr("member m0"));
+}
+
+TEST(RosterChain, BindsEachRosterToItsParent) {
+  const Shared first = founded();
+  Roster grafted = *child(child(first, reweigh), reweigh);
+  grafted.parent.roster = child(first, [](Roster&) {});
+  EXPECT_FALSE(check_step(grafted).ok());
+  EXPECT_FALSE(parse_roster(encode(grafted)).ok());
+}
+
+TEST(RosterChain, TravelsAsTheStepsThatTheReaderLacks) {
+  const Shared first = founded(1000), second = child(first, remove_last), third = child(second, revoke);
+  EXPECT_LT(encode_step(*third).size(), 600);
+  EXPECT_EQ(*parse_roster(encode_step(*third), second).value(), *third);
+  EXPECT_TRUE(absl::IsNotFound(parse_roster(encode_step(*third), first).status()));
+  EXPECT_EQ(*parse_roster_toml(to_toml(*third), "").value().parent.roster, *second);
+}
+
+TEST(RosterChain, KeepsEveryIdTakenAndNoMemberComesBack) {
+  const Shared first = founded(), second = child(first, remove_last);
+  EXPECT_FALSE(passes(first, [](Roster& it) { it.members[2].id = MemberId{3}; }, {"a", "b", "c", "m2"}));
+  EXPECT_FALSE(check_step(*child(second, [](Roster& it) { it.former_members.clear(); })).ok());
+  EXPECT_FALSE(
+      passes(second, [](Roster& it) { it.members.push_back(std::exchange(it.former_members, {})[0]); }));
+}
+
+TEST(RosterChain, ChangesNothingAboutWhoCouldSignUnderEarlierVersions) {
+  using Producers = std::vector<Producer>;
+  const Signers signers{"a", "b", "c", "m0"};
+  const Shared added = child(
+      founded(),
+      [](Roster& it) {
+        it.members[0].producers.push_back({ProducerId{1}, "", public_key("bad"), 2});
+      },
+      signers);
+  const Shared third = child(added, [](Roster& it) { it.members[0].producers[1].revoked_in = 3; });
+  const auto succeeds = [&](auto edit) {
+    return passes(
+        third, [&](Roster& it) { edit(it.members[0].producers); }, signers);
+  };
+  EXPECT_TRUE(succeeds([](Producers& all) { all[0].revoked_in = 4; }));
+  EXPECT_TRUE(succeeds([](Producers& all) { all.push_back({ProducerId{2}, "", public_key("new"), 4}); }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all[0].revoked_in = 3; }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all.push_back({ProducerId{2}, "", public_key("new"), 3}); }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all[0].key = public_key("new"); }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all[1].revoked_in.reset(); }));
+  EXPECT_FALSE(succeeds([](Producers& all) { all.pop_back(); }));
+}
+
+TEST(RosterConflict, IsNotWonByTheLongerBranch) {
+  const Shared first = founded(), revoked = child(first, revoke), stale = child(first, reweigh);
+  EXPECT_EQ(standing_of(*revoked, *first), Standing::kNewer);
+  EXPECT_EQ(standing_of(*first, *revoked), Standing::kKnown);
+  EXPECT_EQ(standing_of(*child(first, revoke, {"c", "d", "e"}), *revoked), Standing::kKnown);
+  EXPECT_EQ(standing_of(*stale, *revoked), Standing::kConflict);
+  EXPECT_EQ(standing_of(*child(stale, reweigh, kRecoveryQuorum), *revoked), Standing::kConflict);
+  EXPECT_EQ(standing_of(*founded(4), *first), Standing::kForeign);
+}
+
+TEST(RosterConflict, IsSettledByTheRecoveryQuorumWithoutUndoingARevocation) {
+  const Shared first = founded(), revoked = child(first, revoke), stale = child(first, reweigh);
+  const Edit skip = [](Roster& it) { ++it.version; };
+  EXPECT_FALSE(passes(stale, skip, kQuorum));
+  EXPECT_EQ(standing_of(*child(stale, skip, kRecoveryQuorum), *revoked), Standing::kConflict);
+
+  const Shared settled = child(revoked, skip, kRecoveryQuorum);
+  EXPECT_TRUE(check_chain(*settled, *stale).ok());
+  EXPECT_EQ(standing_of(*settled, *stale), Standing::kNewer);
+  EXPECT_EQ(standing_of(*child(settled, reweigh), *stale), Standing::kNewer);
+  EXPECT_EQ(standing_of(*stale, *settled), Standing::kKnown);
+  EXPECT_EQ(standing_of(*settled, *child(child(stale, reweigh), reweigh)), Standing::kConflict);
+}
+
+TEST(RosterConflict, CannotBeWonByFormerGovernors) {
+  const Shared first = founded();
+  const Shared present = child(
+      first,
+      [](Roster& it) {
+        it.governance = with_default_quorums({{"z", public_key("z")}});
+      },
+      kRecoveryQuorum);
+  const Shared comeback = child(
+      first, [](Roster& it) { it.version = 100; }, kRecoveryQuorum);
+  EXPECT_EQ(standing_of(*comeback, *present), Standing::kConflict);
+}
+
+TEST(RosterChanges, NameEveryField) {
+  const Shared first = founded();
+  const Shared second = child(first, [](Roster& it) {
+    it.retention = 5s;
+    it.governance.governors.pop_back();
+    it.lost_keys = {MemberId{0}};
+    rotate(it);
+    it.members[1].address = "elsewhere:1";
+    it.members[1].leaving = true;
+    it.members[1].producers[0].revoked_in = 2;
+    remove_last(it);
+    it.members.push_back(member(3, "new", "new"));
+  });
+  EXPECT_THAT(
+      describe_changes(*first, *second),
+      ElementsAre(StartsWith("the network drops governor e"),
+                  "the network changes retention_ms from 86400000 to 5000",
+                  StartsWith("m0 is declared to have LOST ITS KEY"), StartsWith("m0 changes key from "),
+                  StartsWith("m0 gains older_keys"), "m1 changes address from host:7400 to elsewhere:1",
+                  "m1 gains leaving: true", "m1 producer 0 desk gains revoked_in: 2",
+                  StartsWith("new joins: (address host:7400"), "m2 is removed"));
+}
+
+}  // namespace
+}  // namespace tallyrun::ledger

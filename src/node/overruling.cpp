@@ -1,0 +1,71 @@
+#include "node/overruling.h"
+
+#include <algorithm>
+
+#include "ledger/roster_chain.h"
+
+namespace tallyrun::node {
+namespace {
+
+using ledger::Member;
+
+bool lists(const Member& member, const ledger::PublicKey& key) {
+  return std::ranges::count(member.keys_at(0), key) > 0;
+}
+
+void carry_keys(Member& ours, const Member& theirs) {
+  const bool they_rotated = theirs.key() != ours.key() && lists(theirs, ours.key());
+  for (const ledger::PublicKey& key : theirs.keys) {
+    if (!lists(ours, key))
+      ours.keys.insert(they_rotated && key == theirs.key() ? ours.keys.begin() : ours.keys.end(), key);
+  }
+  for (const ledger::RetiredKey& retired : theirs.retired_keys) {
+    if (std::erase(ours.keys, retired.key) > 0 || !lists(ours, retired.key))
+      ours.retired_keys.push_back(retired);
+  }
+}
+
+// What either side took for valid stays so. What either side revoked signs nothing from `version` on.
+void carry_producers(Member& ours, const Member& theirs, std::uint64_t version) {
+  for (const ledger::Producer& their : theirs.producers) {
+    const auto our = std::ranges::find(ours.producers, their.id, &ledger::Producer::id);
+    if (our == ours.producers.end()) {
+      ours.producers.push_back(their);
+    } else if (our->key == their.key) {
+      our->added_in = std::min(our->added_in, their.added_in);
+      if (our->revoked_in || their.revoked_in)
+        our->revoked_in = std::max(our->revoked_in.value_or(version), their.revoked_in.value_or(version));
+    }
+  }
+}
+
+}  // namespace
+
+void skip_past(ledger::Roster& draft, const ledger::Roster& rival) {
+  draft.version = std::max({draft.version, draft.parent.roster->version + 2, rival.version + 1});
+}
+
+absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
+  std::map<MemberId, Member> all;
+  std::set<MemberId> former;
+  for (const Member* member : draft.everybody()) all[member->id] = *member;
+  for (const Member& member : draft.former_members) former.insert(member.id);
+  for (const Member* theirs : rival.everybody()) {
+    Member& ours = all.try_emplace(theirs->id, *theirs).first->second;
+    // If each branch gave the id to another newcomer, it names two streams, and nobody can go on with it.
+    const bool is_another = ours.name != theirs->name;
+    if (is_another || !rival.find(theirs->id)) former.insert(theirs->id);
+    if (is_another) continue;
+    carry_keys(ours, *theirs);
+    carry_producers(ours, *theirs, draft.version);
+    if (!ours.end) ours.end = theirs->end;
+  }
+  draft.members.clear();
+  draft.former_members.clear();
+  for (const auto& [id, member] : all)
+    (former.contains(id) ? draft.former_members : draft.members).push_back(member);
+  draft.sort();
+  return ledger::check_keeps_revocations(rival, draft);
+}
+
+}  // namespace tallyrun::node

@@ -1,0 +1,85 @@
+#include "node/overruling.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/governance.h"
+#include "ledger/roster_chain.h"
+#include "node/roster_edits.h"
+
+namespace tallyrun::node {
+namespace {
+
+using ledger::Roster;
+using Shared = std::shared_ptr<const Roster>;
+using Edit = std::function<absl::Status(Roster&)>;
+
+ledger::SigningKey key_of(const std::string& name) {
+  return ledger::SigningKey{ledger::sha256(as_bytes(name))};
+}
+
+absl::Status join(Roster& roster, const std::string& name) {
+  return add_member(roster, {.name = name,
+                             .address = "host:1",
+                             .keys = {key_of(name).public_key()},
+                             .producers = {{.name = "desk", .key = key_of(name + "/desk").public_key()}}});
+}
+
+// The only governor is a recovery quorum, so it need not ask the members.
+Shared enact(Roster roster) {
+  for (const std::string& name : ledger::approval_of(roster).members_missing)
+    roster.lost_keys.insert(roster.find_present_or_former(name)->id);
+  roster.sign(key_of("governor"));
+  EXPECT_EQ(ledger::check_step(roster), absl::OkStatus());
+  return std::make_shared<const Roster>(std::move(roster));
+}
+
+Shared edited(const Shared& parent, const Edit& edit) {
+  Roster draft = ledger::child_of(parent);
+  EXPECT_EQ(edit(draft), absl::OkStatus());
+  return enact(std::move(draft));
+}
+
+TEST(Overruling, SettlesAConflictBetweenAnyTwoChangesAndKeepsWhatEitherRevoked) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+  const Shared founded = enact(first);
+  const auto rotate = [](Roster& it, const char* key) {
+    return change_member(it, "east", {.key = key_of(key).public_key()});
+  };
+  const std::vector<Edit> edits{
+      [](Roster& it) { return change_member(it, "east", {.weight = 2}); },
+      [](Roster& it) { return remove_member(it, "east"); },
+      [](Roster& it) { return revoke_producer(it, "east", "desk"); },
+      [](Roster& it) { return add_producer(it, "east", "one", key_of("one").public_key()); },
+      [](Roster& it) { return add_producer(it, "east", "two", key_of("two").public_key()); },
+      [](Roster& it) { return join(it, "north"); },
+      [](Roster& it) { return join(it, "south"); },
+      [&](Roster& it) { return rotate(it, "next"); },
+      [&](Roster& it) {
+        return rotate(it, "other").ok() ? retire_keys(it, "east", 5) : absl::UnknownError("");
+      }};
+  for (std::size_t i = 0; i < edits.size(); ++i) {
+    for (std::size_t j = 0; j < edits.size(); ++j) {
+      if (i == j) continue;
+      SCOPED_TRACE(testing::Message() << i << " overrules " << j);
+      const Shared ours = edited(founded, edits[i]), theirs = edited(founded, edits[j]);
+      const Shared settled = edited(ours, [&](Roster& draft) {
+        skip_past(draft, *theirs);
+        return carry_over(draft, *theirs);
+      });
+      EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
+      const ledger::Member& east = *settled->find_present_or_former(MemberId{0});
+      for (const Shared& side : {ours, theirs}) {
+        const ledger::Member& was = *side->find_present_or_former(MemberId{0});
+        EXPECT_TRUE(east.producers[0].may_sign_under(2) || !was.producers[0].may_sign_under(2));
+        EXPECT_TRUE(!east.producers[0].may_sign_under(settled->version) ||
+                    was.producers[0].may_sign_under(2));
+        EXPECT_THAT(east.keys_at(0), testing::IsSupersetOf(was.keys_at(0)));
+        EXPECT_THAT(east.retired_keys, testing::IsSupersetOf(was.retired_keys));
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::node

@@ -1,0 +1,26 @@
+// The files with which governors work. A proposal is a roster file that may still lack signatures.
+#pragma once
+
+#include <filesystem>
+
+#include "ledger/roster.h"
+
+namespace tallyrun::node {
+
+struct RosterFiles {
+  std::filesystem::path roster = "roster.toml";
+  std::filesystem::path proposal = "proposal.toml";
+};
+
+// Signatures that an edit has voided are dropped.
+absl::StatusOr<ledger::Roster> read_proposal(const std::filesystem::path& file);
+absl::Status write_proposal(const std::filesystem::path& file, ledger::Roster proposal);
+
+// What a change is made to, without signatures: the proposal under way, or else a new child of the roster.
+// Refuses a proposal that was begun from another roster.
+absl::StatusOr<ledger::Roster> open_draft(const RosterFiles& files);
+
+// Brings a roster file up to date. Never goes back, and refuses to replace one that conflicts.
+absl::Status update_roster_file(const std::filesystem::path& file, const ledger::Roster& roster);
+
+}  // namespace tallyrun::node

@@ -1,0 +1,176 @@
+// Who can change a roster, and what happens when two rosters disagree.
+#include <csignal>
+
+#include "ledger/roster_file.h"
+#include "node/proposal.h"
+#include "node/text_file.h"
+#include "tests/under_load.h"
+
+namespace tallyrun::tests {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+#define ASSERT_RAN(command)                    \
+  do {                                         \
+    const Ran ran = command;                   \
+    ASSERT_EQ(ran.exit_code, 0) << ran.output; \
+  } while (false)
+
+class Governance : public UnderLoad {
+ protected:
+  fs::path file(const std::string& name) const { return network_.directory() / name; }
+  std::string make_key(const fs::path& path) { return tallyrun({"keygen", path}).output.substr(0, 64); }
+  Ran sign(std::size_t governor) {
+    return network_.roster({"sign", "--key", network_.governor_key(governor)});
+  }
+  Ran at(std::size_t member, const std::string& command) {
+    return network_.roster({command, "--node", network_.member(member).config.api_listen});
+  }
+  // As a dishonest governor would, without the command's checks.
+  std::string force(ledger::Roster roster, std::initializer_list<std::size_t> governors) {
+    for (const std::size_t governor : governors)
+      roster.sign(*ledger::read_key_file(network_.governor_key(governor)));
+    return ledger::to_toml(roster);
+  }
+  bool all_have(std::uint64_t version, bool conflict = false) {
+    return eventually([&] {
+      for (std::size_t member = 0; member < network_.size(); ++member) {
+        const v1::NodeStatus status = network_.api(member).status().value_or(v1::NodeStatus{});
+        if (status.roster_version() != version || status.roster_conflict() != conflict) return false;
+      }
+      return true;
+    });
+  }
+  void expect_all_logged(const std::string& pattern) {
+    for (std::size_t member = 0; member < network_.size(); ++member) {
+      EXPECT_TRUE(eventually([&] { return testing::Value(network_.log(member), ContainsRegex(pattern)); }))
+          << member;
+    }
+  }
+};
+
+TEST_F(Governance, GovernorsSignApartAndEveryNodeLogsTheChange) {
+  ASSERT_RAN(network_.roster({"set", "node1", "--weight", "2"}));
+  fs::copy_file(network_.proposal(), file("copy.toml"));
+  ASSERT_RAN(sign(0));
+  EXPECT_THAT(at(0, "apply").output, HasSubstr("1 more governor"));
+  EXPECT_FALSE(network_.api(0).apply_roster(*node::read_text_file(network_.proposal())).ok());
+
+  ASSERT_RAN(
+      tallyrun({"roster", "sign", "--proposal", file("copy.toml"), "--key", network_.governor_key(2)}));
+  ASSERT_RAN(network_.roster({"merge", file("copy.toml")}));
+  ASSERT_RAN(at(0, "apply"));
+  ASSERT_TRUE(all_have(2));
+  expect_all_logged("event=roster_changed[^\n]*signed by a, c: node1 gains weight: 2");
+  EXPECT_THAT(network_.roster({"log"}).output, HasSubstr("node1 gains weight: 2"));
+}
+
+TEST_F(Governance, NobodyIsImpersonatedAndALostKeyTakesTheRecoveryQuorum) {
+  ASSERT_RAN(network_.roster({"set", "node3", "--key", make_key(file("new.key"))}));
+  EXPECT_THAT(sign(0).output, HasSubstr("that member must sign first"));
+  const absl::Status forced =
+      network_.api(0).apply_roster(force(*node::read_proposal(network_.proposal()), {0, 1, 2})).status();
+  EXPECT_THAT(std::string{forced.message()}, HasSubstr("signature of member node3"));
+
+  network_.stop(3, SIGKILL);
+  fs::rename(file("new.key"), network_.member(3).config.key);
+  EXPECT_THAT(network_.roster({"lost-key", "node3"}).output, HasSubstr("RECOVERY QUORUM of 3"));
+  ASSERT_RAN(sign(0));
+  ASSERT_RAN(sign(1));
+  EXPECT_FALSE(network_.api(0).apply_roster(*node::read_text_file(network_.proposal())).ok());
+  ASSERT_RAN(sign(2));
+  ASSERT_RAN(at(0, "apply"));
+  network_.configure(3, [&](node::Config& config) { config.roster = network_.edited_roster(); });
+  network_.start(3);
+  expect_all_logged("event=roster_changed[^\n]*node3 is declared to have LOST ITS KEY");
+  ASSERT_TRUE(load_->flows());
+}
+
+TEST_F(Governance, AStaleEditUndoesNoRevocationAndItsConflictIsOverruled) {
+  const std::string second = make_key(file("second.key"));
+  ASSERT_RAN(network_.edit_roster({"add-producer", "node2", "second", "--key", second}));
+  ASSERT_TRUE(network_.publish_roster(0));
+  fs::copy_file(network_.edited_roster(), file("stale.toml"));
+  const auto stale = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), "roster");
+    arguments.insert(arguments.end(), {"--roster", file("stale.toml"), "--proposal", file("other.toml")});
+    return tallyrun(arguments);
+  };
+
+  // An honest governor signs one successor of a roster.
+  network_.stop(3, SIGKILL);
+  ASSERT_RAN(network_.edit_roster({"revoke-producer", "node2", "second"}));
+  ASSERT_TRUE(network_.publish_roster(0));
+  ASSERT_RAN(stale({"set", "node1", "--weight", "2"}));
+  EXPECT_THAT(stale({"sign", "--key", network_.governor_key(1)}).output, HasSubstr("another successor"));
+
+  // A dishonest one signs two, and the node that was away starts from the other.
+  ASSERT_TRUE(
+      node::write_text_file(file("stale.toml"), force(*node::read_proposal(file("other.toml")), {1, 2}))
+          .ok());
+  network_.configure(3, [&](node::Config& config) { config.roster = file("stale.toml"); });
+  network_.start(3);
+  ASSERT_TRUE(all_have(3, /*conflict=*/true));
+  expect_all_logged("level=error event=roster_conflict");
+  EXPECT_THAT(tallyrun({"status", "--config", network_.member(0).config_file}).output, HasSubstr("CONFLICT"));
+  EXPECT_TRUE(
+      absl::IsAborted(network_.api(2).apply_roster(*node::read_text_file(file("stale.toml"))).status()));
+  ASSERT_TRUE(load_->flows());
+
+  EXPECT_THAT(at(0, "fetch").output, HasSubstr("CONFLICT"));
+  ASSERT_RAN(network_.roster({"overrule", file("rival.toml")}));
+  for (const std::size_t governor : {0, 1, 2}) ASSERT_RAN(sign(governor));
+  ASSERT_RAN(at(1, "apply"));
+  ASSERT_TRUE(all_have(5));
+  const auto revoked = client::Producer::open(network_.api(2), *ledger::read_key_file(file("second.key")));
+  EXPECT_TRUE(!revoked.ok() || absl::IsPermissionDenied((*revoked)->save("too late").status()));
+
+  // Its file still holds the roster that lost.
+  network_.stop(3, SIGKILL);
+  network_.start(3);
+  ASSERT_TRUE(all_have(5));
+  ASSERT_TRUE(load_->flows());
+}
+
+TEST_F(Governance, AProposalThatIsStuckIsOverruled) {
+  ASSERT_RAN(network_.roster({"set", "node1", "--weight", "2"}));
+  ASSERT_RAN(sign(0));
+  fs::copy_file(network_.proposal(), file("stuck.toml"));
+  ASSERT_RAN(network_.roster({"set", "node1", "--weight", "3"}));
+  EXPECT_NE(sign(0).exit_code, 0);
+
+  ASSERT_RAN(network_.roster({"overrule", file("stuck.toml")}));
+  for (const std::size_t governor : {0, 1, 2}) ASSERT_RAN(sign(governor));
+  ASSERT_RAN(at(0, "apply"));
+  ASSERT_TRUE(all_have(3));
+  EXPECT_TRUE(absl::IsFailedPrecondition(
+      network_.api(0).apply_roster(force(*node::read_proposal(file("stuck.toml")), {1})).status()));
+}
+
+TEST_F(Governance, VerifyAndDoctorFollowTheRosterInForce) {
+  const std::string config = network_.member(1).config_file;
+  ASSERT_RAN(tallyrun({"member", "rotate-key", "--config", config, "--proposal", network_.proposal()}));
+  ASSERT_RAN(network_.enact_proposal());
+  ASSERT_TRUE(network_.publish_roster(0));
+  ASSERT_TRUE(load_->flows());
+
+  for (const std::size_t member : {0, 1}) {
+    const Ran doctor = tallyrun({"doctor", "--config", network_.member(member).config_file});
+    EXPECT_EQ(doctor.exit_code, 0) << doctor.output;
+    EXPECT_THAT(doctor.output, AllOf(HasSubstr("version 2 is in force"), HasSubstr("roster fetch")));
+
+    network_.stop(member, SIGKILL);
+    for (const fs::path& store :
+         {network_.member(member).config.origin_log, network_.member(member).config.replicas})
+      ASSERT_RAN(tallyrun({"verify", store}));
+    network_.start(member);
+    ASSERT_TRUE(load_->flows());
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::tests
