@@ -79,7 +79,7 @@ TEST_F(Liar, CannotKeepAnothersCheckpointFromAWipedNode) {
   network.kill(4);
   network.start(4);
   network.save(0, 1, "a");
-  ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
+  for (const std::size_t member : {0, 1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(member, 0, 2));
   liar = &network.turn_liar(4);
   network.node(4).on_liar_polled = [this](const multicast::Actions&) {
     write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .checkpoint = 99});
