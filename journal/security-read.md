@@ -23,7 +23,7 @@ has a member that says whatever a test likes. The first eight were shown by a te
 | a member | hold up a start without being named, so that nobody knew whom to waive | status names it | `Liar.IsNamedIf…` |
 | a member | use up the reads with which forks are found, and have any number of proofs checked | a ration for each peer | `Liar.CannotUseUpTheAnswers…` |
 | a client | make the node take 488 MB with a cursor of empty positions | a size limit for each call | `Hostile.ARequestOfMillions…` |
-| the operator | by a slip, free a member's id or bring a former member back | such a roster is refused | `Roster.KeepsEveryIdTaken…` |
+| the operator | by a slip, free a member's id or bring a former member back | such a roster is refused | `RosterChain.KeepsEveryIdTaken…` |
 | a member | sign a checkpoint at an offset that no frame can carry, so that others' reports of what they hold became malformed | refused | `Liar.CannotMakeANodeJump…` |
 | a member | cost 9,000 signature checks with 1 MiB of unsigned blocks | the run is searched by halves | `VerifyRun.FindsWhere…` |
 | a local user | read a key file that was opened up by mistake, with only `doctor` to say so | a warning at each start, for the TLS key too | `Secrets.…` |
@@ -67,6 +67,6 @@ Such a relay is still avoided for a while, which is right whatever the cause.
 - **Relays do not police an origin's share.** A member that ignores its share can as well flood the others' downlinks itself, so a rule in the
   relay would close nothing, and would refuse honest bursts.
 - **Roles need TLS, and clients of one role have no fair shares.** On plain loopback a client has no identity.
-- **The operator's key cannot be changed in service.** Each member can change it in its file (`RosterChange.ToAnotherOperator…`). After
+- **The operator's key cannot be changed in service.** Each member can change it in its file (`Governance.ChangesOnlyByTheRecoveryQuorum…`). After
   a theft that is the only sound way, since the thief could sign a handover too.
 - **HTTP does not check the host name.** Probes and scrapers come under names that the node does not know.

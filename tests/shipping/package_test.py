@@ -134,7 +134,7 @@ class Packages(unittest.TestCase):
         for command in self.complete(""):
             self.assertIn(f"tallyrun {command}", text)
         self.assertRegex(text, r"tallyrun roster add-producer member producer\s+Let another key")
-        self.assertRegex(text, r"--operator-key.*\s+The operator's key file")
+        self.assertRegex(text, r"--proposal.*\s+The proposal file")
 
     def complete(self, line):
         script = self.root / "usr/share/bash-completion/completions/tallyrun"
