@@ -14,7 +14,7 @@ Jumps::Jumps(Context& context, Keeper& keeper, const Ages& ages, const Clearance
 bool Jumps::doubts_all_replicas() const {
   const Memory& memory = keeper_.latest();
   return memory.recovering || memory.forks.contains(context_.self) ||
-         (memory.counter == 0 && context_.roster->version > 1);
+         (memory.counter == 0 && !context_.roster->chain().front()->find(context_.self));
 }
 
 void Jumps::poll() {
