@@ -1,12 +1,12 @@
 #include "ledger/checkpoint.h"
-#include "custody/saving/saved_numbers.h"
 #include "fuzz/samples.h"
 #include "fuzz/target.h"
+#include "ledger/saved_numbers.h"
 
 namespace tallyrun::fuzz {
 
 std::vector<Bytes> examples() {
-  custody::SavedNumbers numbers;
+  ledger::SavedNumbers numbers;
   for (const std::uint64_t sequence : {1, 2, 7}) numbers.add({ledger::ProducerId{3}, sequence});
   ledger::Checkpoint checkpoint{member_at(0), sample_blocks(1).front().tip_after({}), numbers.encode()};
   checkpoint.sign(kNetwork, key_of(0));
@@ -15,8 +15,8 @@ std::vector<Bytes> examples() {
 
 void check(ByteView input) {
   check_round_trip(input, ledger::parse_checkpoint);
-  if (std::optional<custody::SavedNumbers> numbers = custody::SavedNumbers::parse(input)) {
-    TALLYRUN_CHECK(custody::SavedNumbers::parse(numbers->encode()).has_value());
+  if (std::optional<ledger::SavedNumbers> numbers = ledger::SavedNumbers::parse(input)) {
+    TALLYRUN_CHECK(ledger::SavedNumbers::parse(numbers->encode()).has_value());
   }
 }
 

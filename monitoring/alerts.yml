@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: "{{ $labels.member }} has signed two histories, and its stream is halted."
 
+      - alert: TallyrunStreamInvalid
+        expr: tallyrun_member_invalid == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.member }} has signed a block that is not valid; its node may be stolen."
+
       - alert: TallyrunRosterConflict
         expr: tallyrun_roster_conflict == 1
         labels: {severity: critical}

@@ -98,7 +98,9 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   const v1::Refusal& refusal = outcome.refusal();
   // The key's last user had batches under way when we asked for its last number. Ours can never be saved
   // under this one, so it may safely take another. "Already saved" can be of ours only if it was in doubt.
-  if (refusal.reason() == "conflict" || (refusal.reason() == "already_saved" && !entry.in_doubt)) {
+  // Nor can a number ever be saved that too many others have overtaken.
+  if (refusal.reason() == "conflict" || refusal.reason() == "overtaken" ||
+      (refusal.reason() == "already_saved" && !entry.in_doubt)) {
     entry.in_doubt = false;
     return enqueue(std::move(entry));
   }

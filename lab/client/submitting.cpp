@@ -130,7 +130,7 @@ class Submitting final : public Channel {
     const absl::Status status{static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
     if (absl::IsUnavailable(status)) return producer_.unsure(serial, sighting().at);
     if (absl::IsAlreadyExists(status)) return producer_.saved(serial, 0, kSequenceForgotten, sighting());
-    if (!absl::IsResourceExhausted(status)) {
+    if (!absl::IsResourceExhausted(status) && !absl::IsAborted(status)) {
       producer_.complain(sighting().at,
                          fmt::format("rejected the good batch {}: {}", serial, status.ToString()));
     }

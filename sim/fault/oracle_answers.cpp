@@ -1,3 +1,4 @@
+#include "ledger/saved_numbers.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -34,8 +35,12 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       true_answer = entry != nullptr;
       break;
     case absl::StatusCode::kOutOfRange:
-      // Only the 32 highest runs of a producer's numbers are remembered for ever.
-      true_answer = stream.block_of(ledger::Sequence{32}) != nullptr;
+      // Only the highest runs of a producer's numbers are remembered for ever.
+      true_answer = stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr;
+      break;
+    case absl::StatusCode::kAborted:
+      true_answer =
+          entry == nullptr && stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr;
       break;
     case absl::StatusCode::kInvalidArgument:
       true_answer = !saved && (entry || submission.has_rival);

@@ -116,7 +116,7 @@ const Entry& Saboteur::twin_of(const Entry& entry) {
   }
   ledger::HashedBlock block =
       ledger::seal_block(author, entry.parent ? twin_of(*entry.parent).tip : ledger::Tip{}, batches,
-                         world_.registry.keys_of(author.origin).back());
+                         world_.registry.keys_of(author.origin).back(), entry.block.header.terms);
   Entry* twin = world_.chronicle.find_block(block.bytes.view());
   if (!twin) twin = world_.chronicle.add(std::move(block));
   twin->synced_by.insert(author.origin);

@@ -45,6 +45,7 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
   if (status.roster_conflict())
     add(answer, Concern::kAlarm, "Two signed rosters CONFLICT; the governors must overrule one.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
+  name_group(answer, groups, Condition::kInvalid, "Stopped at a block that is not valid");
   name_group(answer, groups, Condition::kSilent, "Silent");
   name_group(answer, groups, Condition::kAbsent, "Absent, for being too slow to wait for");
   name_group(answer, groups, Condition::kCatchingUp, "Catching up");
@@ -122,6 +123,7 @@ bool is_healthy(const v1::NodeStatus& status) { return status.ready() && status.
 Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& status) {
   const bool self = member.id() == status.member();
   if (member.forked()) return Condition::kForked;
+  if (member.invalid()) return Condition::kInvalid;
   if (!self && !member.live()) return Condition::kSilent;
   if (member.absent()) return Condition::kAbsent;
   if (member.catching_up()) return Condition::kCatchingUp;
@@ -142,8 +144,8 @@ Concern concern_of(Condition condition) {
 }
 
 std::string_view name_of(Condition condition) {
-  constexpr std::array kNames{"current", "indirect",    "congested", "strained", "suspect",
-                              "behind",  "catching up", "absent",    "silent",   "forked"};
+  constexpr std::array kNames{"current",     "indirect", "congested", "strained", "suspect", "behind",
+                              "catching up", "absent",   "silent",    "invalid",  "forked"};
   return kNames[static_cast<std::size_t>(condition)];
 }
 

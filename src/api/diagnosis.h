@@ -19,6 +19,7 @@ enum class Condition {
   kCatchingUp,
   kAbsent,
   kSilent,
+  kInvalid,
   kForked
 };
 enum class Concern { kNone, kWarning, kAlarm };

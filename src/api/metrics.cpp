@@ -116,6 +116,7 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("policed", "Whether it has lately handed this relay more than its share.", member.policed());
   add("congested", "Whether the path to it is congested.", member.path_congested());
   add("forked", "Whether it has signed two histories.", member.forked());
+  add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
   add("awaited", "Whether this node's start waits for it.", among(status.waiting_for()));
   add("pins_log", "Whether it keeps this node from trimming.", among(status.pinned_by()));
   add("overstates_capacity", "Whether it has lately carried less than it claims.",

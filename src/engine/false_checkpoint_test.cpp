@@ -19,6 +19,7 @@ const Members kHonest{0, 1, 2, 3};
 struct History {
   std::vector<ledger::HashedBlock> blocks;
   ledger::Tip tip;
+  ledger::StreamState state{.roster_version = 1};
 };
 
 class FalseCheckpoint : public testing::Test {
@@ -38,7 +39,9 @@ class FalseCheckpoint : public testing::Test {
       const ledger::HashedBatch batch = sign_batch(
           id, kLiar, network.batch(4, history.tip.next_sequence, payload), test_key(4, kProducerKey));
       const std::span batches{&batch, payload.empty() ? 0U : 1U};
-      history.blocks.push_back(seal_block({id, kLiar, incarnation}, history.tip, batches, test_key(4)));
+      if (!batches.empty()) history.state.numbers.add(number_of(batch.batch));
+      history.blocks.push_back(
+          seal_block({id, kLiar, incarnation}, history.tip, batches, test_key(4), history.state.terms()));
       history.tip = history.blocks.back().tip_after(history.tip);
     }
     return history;
@@ -59,7 +62,10 @@ class FalseCheckpoint : public testing::Test {
   }
 
   ledger::Checkpoint checkpoint_after(const History& history) {
-    return sign({.origin = kLiar, .tip = history.tip, .seal = history.blocks.back().seal()});
+    return sign({.origin = kLiar,
+                 .tip = history.tip,
+                 .producers = history.state.numbers.encode(),
+                 .seal = history.blocks.back().seal()});
   }
   ledger::Checkpoint sign(ledger::Checkpoint checkpoint) {
     checkpoint.sign(network.roster->network, test_key(4));
@@ -189,6 +195,18 @@ TEST_F(FalseCheckpoint, CountsOnlyIfItIsSignedAndMatchesItsSeal) {
   }
   announce(kHonest, checkpoint_after(history));
   EXPECT_TRUE(network.run_until_trimmed(0, 4, 2));
+}
+
+// A node that began there would take a repeat of that batch, which all others refuse.
+TEST_F(FalseCheckpoint, CannotLeaveOutANumberThatIsUsed) {
+  begin(1s);
+  const History history = extend({}, {"a"});
+  hand(kHonest, history);
+  ledger::Checkpoint forgetful = checkpoint_after(history);
+  forgetful.producers.clear();
+  announce(kHonest, sign(forgetful));
+  network.run(30s);
+  expect_kept(kHonest, {"a"});
 }
 
 TEST_F(FalseCheckpoint, BeyondTheEndMovesNobody) {

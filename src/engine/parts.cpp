@@ -95,6 +95,7 @@ void Parts::tick(Instant now) {
   tick_at = now + context.periods.heartbeat;
   receiver.tick(now);
   catch_up.tick(now);
+  states.tick(now);
   mender.tick(now);
   parcels.tick(now);
   rosters.tick(now);

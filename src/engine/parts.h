@@ -58,6 +58,7 @@ struct Parts {
 
   // status.cpp
   custody::State state(Instant now) const;
+  bool lacks_own_roster() const { return saver.roster_version() > context.roster->version; }
   custody::Intake::Door door(Instant now) const;
   custody::Status status(Instant now) const;
   custody::StreamStatus stream_status(MemberId origin) const;
@@ -75,7 +76,9 @@ struct Parts {
   custody::Disks disks{context, [this](Instant) { post_notes(); }};
   custody::Saver saver{context, retries};
   custody::Intake intake{context, retries, saver};
-  custody::Receiver receiver{context,
+  custody::StreamStates states{context, [this](MemberId origin) { return checkpoints.of(origin); },
+                               [this](MemberId origin, Instant now) { receiver.restart(origin, now); }};
+  custody::Receiver receiver{context, states, feed,
                              [this](MemberId origin, const ledger::Tip& end) { on_growth(origin, end); }};
   custody::Mender mender{context, feed};
   custody::Consumers consumers{context, keeper};

@@ -13,6 +13,7 @@ State Parts::state(Instant now) const {
   if (retiring) return State::kStopping;
   if (!service) return keeper.latest().recovering ? State::kRecovering : State::kStarting;
   if (self->leaving) return State::kLeaving;
+  if (lacks_own_roster()) return State::kStarting;
   if (saver.disk_full(now) || disks.is_nearly_full()) return State::kDiskFull;
   if (now - renewal().at <= context.periods.lease()) return State::kServing;
   // A rise of the counter waits for the write before it and then for its own, and may take half the lease.
@@ -45,7 +46,7 @@ custody::Intake::Door Parts::door(Instant now) const {
     }
     return Reason::kHalted;
   };
-  return {.recovered = service.has_value(), .closed = closed()};
+  return {.recovered = service && !lacks_own_roster(), .closed = closed()};
 }
 
 custody::Status Parts::status(Instant now) const {
@@ -96,7 +97,8 @@ custody::StreamStatus Parts::stream_status(MemberId origin) const {
                                .synced = extent.durable.offset,
                                .fenced = !own && memory.promised != 0 && !memory.settled,
                                .forked = keeper.latest().forks.contains(origin),
-                               .handed_over = own ? headline.final : handover.holds_all_of(origin)};
+                               .handed_over = own ? headline.final : handover.holds_all_of(origin),
+                               .invalid = receiver.flaw(origin).has_value()};
   if (!context.is_peer(origin) || !service) return status;
 
   // Notes count batches, so these go by the mean size of a retained one.
@@ -138,7 +140,9 @@ std::string Parts::explain(const custody::Status& status, Instant now) const {
       if (status.catching_up_on.empty()) return "";
       return "it saves, but has not yet caught up with " + context.names_of(status.catching_up_on);
     case State::kStarting:
-      return "waiting for a majority to store this start";
+      return lacks_own_roster() ? fmt::format("waiting for roster {}, which this member's stream names",
+                                              saver.roster_version())
+                                : "waiting for a majority to store this start";
     case State::kNoMajority:
       return "fewer than half of the other members have answered lately, so saving is not safe";
     case State::kDiskSlow:

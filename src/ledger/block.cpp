@@ -1,6 +1,6 @@
-// block  = length:u32 origin incarnation height first_sequence batch_count previous:32 batch* signature:64
-// batch  = producer producer_sequence signature:64 payload_length payload
-// Fields without a size are varints. `length` counts the whole block.
+// block  = length:u32 origin incarnation height first_sequence batch_count previous:32 terms batch*
+// signature:64 terms  = roster_version numbers:32 batch  = producer producer_sequence signature:64
+// payload_length payload Fields without a size are varints. `length` counts the whole block.
 #include "ledger/block.h"
 
 namespace tallyrun::ledger {
@@ -15,6 +15,8 @@ void write_header(Writer& writer, const BlockHeader& header) {
   writer.varint(header.first_sequence);
   writer.varint(header.batch_count);
   writer.bytes(header.previous);
+  writer.varint(header.terms.roster_version);
+  writer.bytes(header.terms.numbers);
 }
 
 BlockHeader read_header(Reader& reader) {
@@ -23,7 +25,8 @@ BlockHeader read_header(Reader& reader) {
           .height = reader.varint(INT64_MAX),
           .first_sequence = reader.varint(INT64_MAX),
           .batch_count = reader.varint(UINT32_MAX),
-          .previous = reader.array<sizeof(Digest)>()};
+          .previous = reader.array<sizeof(Digest)>(),
+          .terms = {reader.varint(INT64_MAX), reader.array<sizeof(Digest)>()}};
 }
 
 void write_batch(Writer& writer, const Batch& batch) {
@@ -113,13 +116,14 @@ HashedBlock hash_block(const NetworkId& network, Block parsed) {
 }
 
 HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
-                       const SigningKey& key) {
+                       const SigningKey& key, const Terms& terms) {
   const auto bytes = std::make_shared<Bytes>(encode({.origin = author.origin,
                                                      .incarnation = author.incarnation,
                                                      .height = tip.height + 1,
                                                      .first_sequence = tip.next_sequence,
                                                      .batch_count = batches.size(),
-                                                     .previous = tip.hash},
+                                                     .previous = tip.hash,
+                                                     .terms = terms},
                                                     batches));
   absl::StatusOr<Block> parsed = parse_block({bytes, *bytes});
   TALLYRUN_CHECK(parsed.ok());

@@ -12,8 +12,8 @@
 
 namespace tallyrun::ledger {
 
-// The most that a block adds to its batches. Usually it is 110.
-inline constexpr std::size_t kBlockOverheadMax = 144;
+// The most that a block adds to its batches. Usually it is 143.
+inline constexpr std::size_t kBlockOverheadMax = 192;
 
 // What this batch adds to a block, payload included.
 std::size_t encoded_size(const Batch& batch);
@@ -25,6 +25,7 @@ struct BlockHeader {
   Sequence first_sequence = 0;
   std::uint64_t batch_count = 0;  // may be zero
   Digest previous{};
+  Terms terms;
 
   Sequence next_sequence() const { return first_sequence + batch_count; }
   bool follows(const Tip& tip) const {
@@ -50,7 +51,9 @@ struct HashedBlock : Block {
   Digest content{};             // of all but the origin's signature
   Digest hash{};                // content and signature
 
-  Seal seal() const { return {header.origin, header.incarnation, header.height, content, signature}; }
+  Seal seal() const {
+    return {header.origin, header.incarnation, header.height, content, signature, header.terms};
+  }
   [[nodiscard]] bool signed_by(std::span<const PublicKey> origin_keys) const;
   // The tip after this block, which must follow `before`.
   Tip tip_after(const Tip& before) const;
@@ -68,6 +71,6 @@ struct Author {
 
 // The block that follows `tip`. Copies each payload once, and hashes none.
 HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
-                       const SigningKey& key);
+                       const SigningKey& key, const Terms& terms = {});
 
 }  // namespace tallyrun::ledger

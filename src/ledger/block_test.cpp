@@ -61,7 +61,7 @@ TEST(Block, WithoutBatchesKeepsTheSequenceAndTheMark) {
 }
 
 TEST(Block, StaysWithinItsOverhead) {
-  EXPECT_LE(seal_block(kAuthor, {.height = 1 << 20, .next_sequence = 1 << 27}, {}, kKey).bytes.size(), 112);
+  EXPECT_LE(seal_block(kAuthor, {.height = 1 << 20, .next_sequence = 1 << 27}, {}, kKey).bytes.size(), 145);
   const Author largest{{}, MemberId{UINT16_MAX}, UINT64_MAX};
   EXPECT_LE(
       seal_block(largest, {.height = INT64_MAX - 1, .next_sequence = INT64_MAX}, {}, kKey).bytes.size() + 4,

@@ -25,6 +25,13 @@ bool Checkpoint::is_consistent(const NetworkId& network) const {
          tip.mark == mark_of(tip.hash);
 }
 
+std::optional<StreamState> Checkpoint::state(const NetworkId& network) const {
+  std::optional<SavedNumbers> numbers = SavedNumbers::parse(producers);
+  if (!numbers || seal.hash(network) != tip.hash || numbers->digest() != seal.terms.numbers)
+    return std::nullopt;
+  return StreamState{seal.terms.roster_version, *std::move(numbers)};
+}
+
 void Checkpoint::sign(const NetworkId& network, const SigningKey& key) {
   signature = key.sign(digest(network));
 }

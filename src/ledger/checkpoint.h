@@ -2,6 +2,7 @@
 
 #include "ledger/seal.h"
 #include "ledger/tip.h"
+#include "ledger/validity.h"
 
 namespace tallyrun::ledger {
 
@@ -21,13 +22,15 @@ struct Checkpoint {
   // Whether the seal proves the tip's height, hash and mark. A cursor with that mark has then read the very
   // block that the stream goes on from. An honest origin saves no block without batches, so it always does.
   [[nodiscard]] bool is_consistent(const NetworkId& network) const;
+  // The state of the stream at `tip`. Nothing unless the tip's hash proves it, through the seal.
+  std::optional<StreamState> state(const NetworkId& network) const;
   void sign(const NetworkId& network, const SigningKey& key);
   [[nodiscard]] bool signed_by(const NetworkId& network, std::span<const PublicKey> origin_keys) const;
   bool operator==(const Checkpoint&) const = default;
 };
 
-// About 230 bytes, besides `producers`.
-inline constexpr std::size_t kCheckpointOverheadMax = 272;
+// About 260 bytes, besides `producers`.
+inline constexpr std::size_t kCheckpointOverheadMax = 320;
 Bytes encode(const Checkpoint& checkpoint);
 absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes);
 

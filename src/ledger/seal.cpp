@@ -8,6 +8,8 @@ Digest Seal::digest(const NetworkId& network) const {
       .fixed(incarnation)
       .fixed(height)
       .bytes(content)
+      .fixed(terms.roster_version)
+      .bytes(terms.numbers)
       .finish();
 }
 
@@ -25,6 +27,8 @@ void write_seal(Writer& writer, const Seal& seal) {
   writer.varint(seal.height);
   writer.bytes(seal.content);
   writer.bytes(seal.signature);
+  writer.varint(seal.terms.roster_version);
+  writer.bytes(seal.terms.numbers);
 }
 
 Seal read_seal(Reader& reader) {
@@ -32,7 +36,8 @@ Seal read_seal(Reader& reader) {
           .incarnation = reader.varint(),
           .height = reader.varint(),
           .content = reader.array<sizeof(Digest)>(),
-          .signature = reader.array<sizeof(Signature)>()};
+          .signature = reader.array<sizeof(Signature)>(),
+          .terms = {reader.varint(), reader.array<sizeof(Digest)>()}};
 }
 
 }  // namespace tallyrun::ledger

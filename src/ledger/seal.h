@@ -5,6 +5,14 @@
 
 namespace tallyrun::ledger {
 
+// What a block says of its stream, up to and with its own batches. See validity.h.
+struct Terms {
+  std::uint64_t roster_version = 0;  // under which its producers are judged
+  Digest numbers{};                  // of the SavedNumbers
+
+  bool operator==(const Terms&) const = default;
+};
+
 // An origin's signature on one block, which can be checked without that block. Two seals of one height
 // with different contents prove that the origin signed two histories.
 struct Seal {
@@ -13,6 +21,7 @@ struct Seal {
   std::uint64_t height = 0;
   Digest content{};
   Signature signature{};
+  Terms terms;  // so that the block's hash also proves the numbers in a checkpoint
 
   // What the origin signs.
   Digest digest(const NetworkId& network) const;
@@ -22,7 +31,7 @@ struct Seal {
   bool operator==(const Seal&) const = default;
 };
 
-// About 110 bytes.
+// About 140 bytes.
 void write_seal(Writer& writer, const Seal& seal);
 Seal read_seal(Reader& reader);
 

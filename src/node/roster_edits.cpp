@@ -43,6 +43,9 @@ absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger:
     if (member.id != former) continue;
     if (member.end && end.tip.offset < member.end->tip.offset)
       return absl::FailedPreconditionError("the stream is closed at a later point already; ask another node");
+    // A node that began at the trimmed end lacks the state against which later blocks are judged.
+    if (member.end && member.end->trimmed && !end.trimmed)
+      return absl::FailedPreconditionError("the stream is trimmed already; close it again only with --trim");
     member.end = end;
     return absl::OkStatus();
   }

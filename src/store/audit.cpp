@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/try.h"
+#include "ledger/validity.h"
 #include "store/blocks.h"
 #include "store/opener.h"
 #include "store/records.h"
@@ -15,7 +16,11 @@ constexpr std::size_t kProblemsMax = 100;
 class StreamAuditor {
  public:
   StreamAuditor(Log& log, MemberId origin, const ledger::Roster& roster, Audit& audit)
-      : log_{log}, origin_{origin}, member_{roster.find_present_or_former(origin)}, audit_{audit} {}
+      : log_{log},
+        origin_{origin},
+        member_{roster.find_present_or_former(origin)},
+        roster_version_{roster.version},
+        audit_{audit} {}
 
   absl::Status run() {
     const Extent extent = log_.catalog.extent(origin_);
@@ -35,9 +40,9 @@ class StreamAuditor {
     }
     if (tip_ && tip_->hash != extent.end.hash) complain("it does not end as the manifest says");
     end_chain();
-    if (unknown_producers_ > 0) {
-      audit_.notes.push_back(fmt::format("{}: {} batches are by producers that the roster does not list",
-                                         name(), unknown_producers_));
+    if (version_max_ > roster_version_) {
+      complain(fmt::format("it names roster {}, so its producers cannot be checked with roster {}",
+                           version_max_, roster_version_));
     }
     return absl::OkStatus();
   }
@@ -71,18 +76,29 @@ class StreamAuditor {
       complain(fmt::format("block {} does not follow the one before", height));
       end_chain();
     }
-    for (std::size_t index = 0; member_ && index < block.batches.size(); ++index) {
-      const ledger::Producer* producer = member_->find(block.batches[index].producer);
-      unknown_producers_ += !producer;
-      if (producer && !ledger::verify(producer->key, block.digests[index], block.batches[index].signature)) {
-        complain(fmt::format("batch {} is not signed by its producer", block.header.first_sequence + index));
-      }
-    }
+    check_validity(block);
     tip_ = block.tip_after(tip_.value_or(ledger::Tip{}));
     last_seal_ = block.seal();
     audit_.blocks += 1;
     audit_.batches += block.batches.size();
     audit_.bytes += block.bytes.size();
+  }
+
+  // The numbers before a trimmed beginning are not known here, so only repeats among these blocks are found.
+  void check_validity(const ledger::HashedBlock& block) {
+    const std::uint64_t version = block.header.terms.roster_version;
+    if (version < version_max_)
+      complain(fmt::format("block {} goes back to roster {}", block.header.height, version));
+    version_max_ = std::max(version_max_, version);
+    for (std::size_t index = 0; index < block.batches.size(); ++index) {
+      if (member_ && version <= roster_version_) {
+        if (const ledger::BlockFlaw flaw = ledger::check_producer(block, index, *member_)) complain(*flaw);
+      }
+      const ledger::Number number = ledger::number_of(block.batches[index]);
+      if (numbers_.find(number) == ledger::Known::kSaved)
+        complain(fmt::format("batch {} repeats a number", block.header.first_sequence + index));
+      numbers_.add(number);
+    }
   }
 
   // The last signature of an unbroken chain vouches for all of it.
@@ -98,10 +114,12 @@ class StreamAuditor {
   Log& log_;
   MemberId origin_;
   const ledger::Member* member_;
+  std::uint64_t roster_version_;
   Audit& audit_;
   std::optional<ledger::Tip> tip_;
   std::optional<ledger::Seal> last_seal_;
-  std::uint64_t unknown_producers_ = 0;
+  std::uint64_t version_max_ = 0;  // that its blocks name
+  ledger::SavedNumbers numbers_;
 };
 
 absl::Status audit_records(FileSystem& files, const std::string& directory, Audit& audit) {

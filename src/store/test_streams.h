@@ -33,7 +33,8 @@ struct TestStream {
       batches.push_back(
           sign_batch(kNetwork, origin, {.producer_sequence = sequence, .payload = payload}, key));
     }
-    blocks.push_back(ledger::seal_block({kNetwork, origin, incarnation}, tips.back(), batches, key));
+    blocks.push_back(ledger::seal_block({kNetwork, origin, incarnation}, tips.back(), batches, key,
+                                        {.roster_version = 1}));
     tips.push_back(blocks.back().tip_after(tips.back()));
     Writer{bytes}.bytes(blocks.back().bytes.view());
     return blocks.back();

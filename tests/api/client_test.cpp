@@ -2,6 +2,9 @@
 #include <future>
 #include <thread>
 
+#include "ledger/roster_file.h"
+#include "ledger/validity.h"
+#include "store/archive.h"
 #include "tests/api/fixture.h"
 
 namespace tallyrun::tests {
@@ -69,6 +72,54 @@ TEST_F(Client, SavesAndReadsEachBatchOnceWhileItsNodesAreKilledUnderLoad) {
   }
   const std::vector<std::string> saved = load.finish();
   EXPECT_TRUE(read.get() == saved);
+}
+
+// What a thief with the node's key, but no producer's, can write into its empty origin log.
+void invent_a_payment(const node::LaidOutMember& stolen, const ledger::NetworkId& network,
+                      ledger::Incarnation incarnation) {
+  const ledger::SigningKey key = must(ledger::read_key_file(stolen.config.key));
+  const ledger::HashedBatch invented = sign_batch(
+      network, stolen.id, {.producer_sequence = 1, .payload = Slice::adopt(std::string{"invented"})}, key);
+  ledger::StreamState state{.roster_version = 1};
+  state.numbers.add(number_of(invented.batch));
+  const auto archive = must(store::Archive::open(
+      store::posix_file_system(), {{network, stolen.id}, stolen.config.origin_log, stolen.config.replicas}));
+  ASSERT_TRUE(
+      archive->append(seal_block({network, stolen.id, incarnation}, {}, {&invented, 1}, key, state.terms()))
+          .ok());
+  ASSERT_TRUE(archive->sync(store::Store::kOrigin).ok());
+}
+
+TEST_F(Client, IsWarnedOfAStolenNodesInventionAndReadsTheOthersOnUnderLoad) {
+  start_network(3);
+  std::atomic<int> warnings = 0;
+  client::Subscriber subscriber{client(1), {}, [&](const v1::StreamFault& fault) {
+                                  EXPECT_EQ(fault.origin(), index_of(member(2).id));
+                                  EXPECT_EQ(fault.kind(), v1::StreamFault::KIND_INVALID);
+                                  ++warnings;
+                                }};
+  auto read = std::async(std::launch::async, [&] { return read_to_the_end(subscriber); });
+  Load load{producer(0)};
+  const ledger::Incarnation incarnation = must(client(2).status()).incarnation();
+  kill(2);
+  invent_a_payment(member(2), must(ledger::read_roster_file(directory() / "roster.toml")).network,
+                   incarnation);
+  EXPECT_THAT(shell(TALLYRUN_PROGRAM " verify " + member(2).config.origin_log.string()).output,
+              testing::HasSubstr("batch 1 is not signed by its producer"));
+  start(2);
+  EXPECT_TRUE(eventually([&] { return warnings > 0; }));
+
+  kill(1);
+  start(1);
+  EXPECT_TRUE(load.wait_for_receipts(2000));
+  const std::vector<std::string> saved = load.finish();
+  EXPECT_TRUE(read.get() == saved);
+  EXPECT_EQ(warnings, 1);
+  EXPECT_FALSE(client(1).fetch(member(2).id, 1).ok());
+  EXPECT_TRUE(eventually([&] {
+    return command(1, "status").output.find("Stopped at a block that is not valid: node2") !=
+           std::string::npos;
+  }));
 }
 
 // To gRPC, a stopped node looks like a machine without power: silent, with its connection open.

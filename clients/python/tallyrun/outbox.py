@@ -103,8 +103,8 @@ class Outbox:
         reason = refusal.reason
         if reason == "already_saved" and (entry.pinned or entry.in_doubt):
             return AlreadySaved(reason, refusal.message)
-        if reason in ("conflict", "already_saved"):
-            # The key's last user still had batches under way. This one can never be saved under that number.
+        if reason in ("conflict", "already_saved", "overtaken"):
+            # This one can never be saved under that number: the key's last user took it, or it is too far behind.
             entry.in_doubt = False
             return Refused(reason, refusal.message) if entry.pinned else self.add(entry)
 

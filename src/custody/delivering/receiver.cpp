@@ -1,7 +1,6 @@
 #include "custody/delivering/receiver.h"
 
 #include "base/try.h"
-#include "custody/delivering/verify.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -20,7 +19,9 @@ void Receiver::follow_roster(Instant now) {
     Stream& stream = at(origin);
     const ledger::StreamEnd* closed = context_.end_of(origin);
     const Offset end = closed != nullptr ? closed->tip.offset : UINT64_MAX;
-    if (stream.known && stream.end == end) continue;
+    const bool has_roster = stream.awaited_roster != 0 && stream.awaited_roster <= context_.roster->version;
+    if (stream.known && stream.end == end && !has_roster) continue;
+    stream.awaited_roster = 0;
     stream.open |= !std::exchange(stream.known, true);
     stream.end = end;
     restart(origin, now);
@@ -33,7 +34,7 @@ void Receiver::on_candidates(std::vector<multicast::Extract> candidates) {
   for (auto next = candidates.begin(); next != candidates.end();) {
     const MemberId origin = next->origin;
     Stream& stream = at(origin);
-    const bool wanted = stream.open && !stream.paused && stream.verdict == Verdict::kNone;
+    const bool wanted = stream.open && stream.can_judge && !stream.paused && stream.verdict == Verdict::kNone;
     std::vector<multicast::Extract> run;
     for (std::size_t bytes = 0; next != candidates.end() && next->origin == origin && bytes < kRunBytesMax;
          ++next) {
@@ -54,9 +55,9 @@ void Receiver::check(MemberId origin, std::vector<multicast::Extract> run) {
       [roster = context_.roster, origin, run = std::move(run)] {
         std::vector<Slice> blocks;
         for (const multicast::Extract& candidate : run) blocks.push_back(candidate.settled());
-        return verify_run(roster->network, *roster->find_present_or_former(origin), blocks);
+        return check_run(*roster, origin, blocks);
       },
-      [this, origin, id](std::vector<ledger::HashedBlock> verified, Instant now) {
+      [this, origin, id](CheckedRun verified, Instant now) {
         std::list<Check>& checks = at(origin).checks;
         const auto check =
             std::find_if(checks.begin(), checks.end(), [&](const Check& it) { return it.id == id; });
@@ -71,7 +72,7 @@ void Receiver::take_checked(MemberId origin, Instant now) {
   std::vector<ledger::HashedBlock> blocks;
   Verdict verdict = Verdict::kNone;
   while (verdict == Verdict::kNone && !stream.checks.empty() && stream.checks.front().verified) {
-    verdict = take(stream, stream.checks.front(), blocks);
+    verdict = take(origin, stream.checks.front(), blocks);
     stream.checks.pop_front();
   }
   if (!blocks.empty()) append(origin, std::move(blocks));
@@ -79,8 +80,9 @@ void Receiver::take_checked(MemberId origin, Instant now) {
   interrupt(origin, ++stream.failures % kRejectsInARow == 0 ? Verdict::kPause : verdict, now);
 }
 
-Receiver::Verdict Receiver::take(Stream& stream, Check& check, std::vector<ledger::HashedBlock>& taken) {
-  std::vector<ledger::HashedBlock>& blocks = *check.verified;
+Receiver::Verdict Receiver::take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken) {
+  Stream& stream = at(origin);
+  auto& [blocks, sound, flaw] = *check.verified;
   // An incarnation adopts all that it builds on.
   const bool adopted = !blocks.empty() && blocks.back().header.incarnation >= stream.gate.incarnation;
   std::size_t count = 0;
@@ -88,6 +90,15 @@ Receiver::Verdict Receiver::take(Stream& stream, Check& check, std::vector<ledge
     const ledger::Tip tip = blocks[count].tip_after(stream.taken);
     if ((!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end) {
       ++context_.counters.blocks_fenced;
+      return Verdict::kPause;
+    }
+    if (count == sound && !flaw) {
+      await_roster(origin, blocks[count].header.terms.roster_version);
+      return Verdict::kPause;
+    }
+    set_flaw(origin, count == sound ? flaw : states_.advance(blocks[count], tip));
+    if (stream.flaw) {
+      ++context_.counters.blocks_rejected;
       return Verdict::kPause;
     }
     stream.taken = tip;
@@ -98,6 +109,24 @@ Receiver::Verdict Receiver::take(Stream& stream, Check& check, std::vector<ledge
   if (count == check.candidates) return Verdict::kNone;
   ++context_.counters.blocks_rejected;
   return Verdict::kReject;
+}
+
+void Receiver::await_roster(MemberId origin, std::uint64_t version) {
+  // A hostile origin could name another version each time.
+  if (std::exchange(at(origin).awaited_roster, version) != 0) return;
+  context_.warn("roster", fmt::format("the stream of {} waits for roster {}, which its next block names",
+                                      context_.name_of(origin), version));
+}
+
+void Receiver::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
+  if (at(origin).flaw.has_value() == flaw.has_value()) return;
+  at(origin).flaw = std::move(flaw);
+  if (!at(origin).flaw) return feed_.set_invalid(origin, std::nullopt);
+  const std::string text =
+      fmt::format("{} has signed a block that is not valid, and its stream stops before it: {}",
+                  context_.name_of(origin), *at(origin).flaw);
+  context_.alarm("invalid", text);
+  feed_.set_invalid(origin, text);
 }
 
 void Receiver::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) {
@@ -181,13 +210,15 @@ void Receiver::conclude(MemberId origin, Instant now) {
   const Verdict verdict = std::exchange(stream.verdict, Verdict::kNone);
   stream.taken = context_.archive.extent(origin).end;
   stream.expected = stream.taken.offset;
-  if (verdict == Verdict::kReject) return context_.multicast.reject(origin, now);
+  // Blocks that waited for the state would take the memory that mending its damage may need.
+  stream.can_judge = stream.open && !is_complete(origin) && states_.prepare(origin, stream.taken);
+  if (verdict == Verdict::kReject && stream.can_judge) return context_.multicast.reject(origin, now);
   stream.paused = verdict == Verdict::kPause;
   // Each try costs the network all that is gathered before the verdict.
   if (stream.paused)
     stream.resume_at = now + context_.periods.heartbeat * ((1 << std::min(stream.pauses++, 4)) - 1);
   context_.multicast.seek(origin, stream.taken.offset, now);
-  if (stream.paused || !stream.open || is_complete(origin)) context_.multicast.suspend(origin);
+  if (stream.paused || !stream.can_judge) context_.multicast.suspend(origin);
   on_growth_(origin, stream.taken);
 }
 

@@ -2,11 +2,14 @@
 
 #include <list>
 
-#include "custody/context.h"
+#include "custody/delivering/feed.h"
+#include "custody/delivering/stream_states.h"
+#include "custody/delivering/verify.h"
 
 namespace tallyrun::custody {
 
 // Turns the multicast's candidates into stored blocks: verified in parallel, appended in order.
+// A block that is not valid is never stored: its stream stops there until a valid one comes in its place.
 // A node that recovers receives its own stream like any other.
 class Receiver {
  public:
@@ -19,7 +22,8 @@ class Receiver {
   };
   using OnGrowth = std::function<void(MemberId origin, const ledger::Tip& end)>;
 
-  Receiver(Context& context, OnGrowth on_growth) : context_{context}, on_growth_{std::move(on_growth)} {}
+  Receiver(Context& context, StreamStates& states, Feed& feed, OnGrowth on_growth)
+      : context_{context}, states_{states}, feed_{feed}, on_growth_{std::move(on_growth)} {}
 
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
@@ -42,6 +46,8 @@ class Receiver {
   bool idle(MemberId origin) const { return at(origin).writes == 0; }
   // Whether what comes next in the stream has been rejected or fenced off.
   bool stuck(MemberId origin) const { return at(origin).failures > 0; }
+  // What was wrong with the block that the origin signed to come next.
+  const ledger::BlockFlaw& flaw(MemberId origin) const { return at(origin).flaw; }
   // Whether it has all of a closed stream.
   bool is_complete(MemberId origin) const { return at(origin).taken.offset >= at(origin).end; }
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
@@ -50,7 +56,7 @@ class Receiver {
   struct Check {
     std::uint64_t id = 0;
     std::size_t candidates = 0;
-    std::optional<std::vector<ledger::HashedBlock>> verified;
+    std::optional<CheckedRun> verified;
   };
   // What the multicast is told once the writes in progress have ended. A later one overrides an earlier.
   enum class Verdict { kNone, kReject, kSeek, kPause };
@@ -60,7 +66,8 @@ class Receiver {
   };
   struct Stream {
     bool known = false, open = false, paused = false;
-    int pauses = 0;  // since a block was last stored
+    bool can_judge = false;  // more blocks are wanted, and the state that they must follow is known
+    int pauses = 0;          // since a block was last stored
     Instant resume_at;
     Gate gate;
     Offset end = UINT64_MAX;  // by the roster
@@ -71,6 +78,8 @@ class Receiver {
     int writes = 0;
     bool last_write_failed = false;
     int failures = 0;  // since a block was last taken
+    ledger::BlockFlaw flaw;
+    std::uint64_t awaited_roster = 0;  // which its next block names
     Verdict verdict = Verdict::kNone;
     std::optional<Jump> jump;
   };
@@ -81,7 +90,9 @@ class Receiver {
 
   void check(MemberId origin, std::vector<multicast::Extract> run);
   void take_checked(MemberId origin, Instant now);
-  Verdict take(Stream& stream, Check& check, std::vector<ledger::HashedBlock>& taken);
+  Verdict take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken);
+  void await_roster(MemberId origin, std::uint64_t version);
+  void set_flaw(MemberId origin, ledger::BlockFlaw flaw);
   void append(MemberId origin, std::vector<ledger::HashedBlock> blocks);
   void on_written(MemberId origin, const absl::Status& status, Instant now);
   void interrupt(MemberId origin, Verdict verdict, Instant now);
@@ -89,6 +100,8 @@ class Receiver {
   void write_jump(MemberId origin, const Jump& jump);
 
   Context& context_;
+  StreamStates& states_;
+  Feed& feed_;
   OnGrowth on_growth_;
   std::vector<Stream> streams_;
   std::uint64_t next_check_ = 0;

@@ -21,4 +21,17 @@ std::vector<ledger::HashedBlock> verify_run(const ledger::NetworkId& network, co
   return blocks;
 }
 
+CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<const Slice> candidates) {
+  const ledger::Member& member = *roster.find_present_or_former(origin);
+  CheckedRun run{verify_run(roster.network, member, candidates)};
+  for (const ledger::HashedBlock& block : run.blocks) {
+    if (block.header.terms.roster_version > roster.version) break;
+    for (std::size_t index = 0; index < block.batches.size() && !run.flaw; ++index)
+      run.flaw = ledger::check_producer(block, index, member);
+    if (run.flaw) break;
+    ++run.sound;
+  }
+  return run;
+}
+
 }  // namespace tallyrun::custody

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "ledger/block.h"
-#include "ledger/roster.h"
+#include "ledger/validity.h"
 
 namespace tallyrun::custody {
 
@@ -9,5 +8,15 @@ namespace tallyrun::custody {
 // one signature check. Whether the first follows what the node holds is left to the caller.
 std::vector<ledger::HashedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
                                             std::span<const Slice> candidates);
+
+// Blocks that their origin has signed. It is all that can be found out without the stream's state.
+struct CheckedRun {
+  std::vector<ledger::HashedBlock> blocks;
+  // So many of them, from the first, have their producers' signatures.
+  std::size_t sound = 0;
+  // What is wrong with the next. Nothing if it names a later roster, and so cannot be judged yet.
+  ledger::BlockFlaw flaw;
+};
+CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<const Slice> candidates);
 
 }  // namespace tallyrun::custody

@@ -51,9 +51,7 @@ void Intake::sort(Submission submission) {
   turn_away(std::move(submission), Reason::kQueueFull);
 }
 
-bool Intake::is_taken(Number number) const {
-  return saver_.is_saving(number) || retries_.find(number) != Known::kNeverSaved;
-}
+bool Intake::is_taken(ledger::Number number) const { return !saver_.is_free(number); }
 
 const ledger::Producer* Intake::producer_of(const ledger::Batch& batch) const {
   const ledger::Member* member = context_.roster->find_present_or_former(context_.self);
@@ -94,7 +92,7 @@ void Intake::check_retry(Submission submission) {
 
 void Intake::answer_retry(Submission submission) {
   constexpr std::size_t kAttemptsMax = 16;
-  const Number number = submission.number();
+  const ledger::Number number = submission.number();
   if (const ledger::Receipt* receipt = retries_.receipt_of(number)) {
     if (receipt->digest != submission.digest) return refuse(std::move(submission), Reason::kConflict);
     ++context_.counters.retries_answered;
@@ -109,10 +107,14 @@ void Intake::answer_retry(Submission submission) {
   }
   // A receipt names its history. A bare "already saved" would be true of only one side of a fork.
   if (door_.closed == Reason::kHalted) return refuse(std::move(submission), Reason::kHalted);
-  const Known known = retries_.find(number);
-  refuse(std::move(submission), known == Known::kSaved       ? Reason::kAlreadySaved
-                                : known == Known::kForgotten ? Reason::kTooOld
-                                                             : Reason::kUnchecked);
+  const ledger::Known known = retries_.find(number);
+  // Overtaken only by what is saved, for a write may yet fail.
+  if (known == ledger::Known::kNeverSaved && !saver_.is_saving(number) &&
+      retries_.numbers().find(number) == ledger::Known::kForgotten)
+    return refuse(std::move(submission), Reason::kOvertaken);
+  refuse(std::move(submission), known == ledger::Known::kSaved       ? Reason::kAlreadySaved
+                                : known == ledger::Known::kForgotten ? Reason::kTooOld
+                                                                     : Reason::kUnchecked);
 }
 
 // For want of room or of safety, which says nothing against the batch: it may even be saved already.

@@ -37,7 +37,7 @@ class Intake {
   };
 
   void sort(Submission submission);
-  bool is_taken(Number number) const;
+  bool is_taken(ledger::Number number) const;
   const ledger::Producer* producer_of(const ledger::Batch& batch) const;
   bool may_submit(const ledger::Batch& batch) const;
   bool has_room_for(const Submission& submission) const;

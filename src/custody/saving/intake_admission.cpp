@@ -106,6 +106,8 @@ void Intake::draft(std::size_t block_bytes, Instant now) {
     Submission submission = room_.leave(room_.first());
     if (is_taken(submission.number())) {
       answer_retry(std::move(submission));
+    } else if (!may_submit(submission.batch)) {
+      refuse(std::move(submission), Reason::kUnknownProducer);  // revoked since it was checked
     } else {
       saver_.add(std::move(submission));
       bytes += size;

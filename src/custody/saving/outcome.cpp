@@ -35,6 +35,9 @@ Meaning meaning_of(Reason reason) {
               "a batch of this number is saved, but its receipt is forgotten"};
     case Reason::kTooOld:
       return {kOutOfRange, "too_old", "the producer's sequence is too old to tell whether it was saved"};
+    case Reason::kOvertaken:
+      return {kAborted, "overtaken",
+              "the number was never saved, but is too old now; sign the batch under a new one"};
     case Reason::kBadSize:
       return {kInvalidArgument, "bad_size", "the payload is empty or too large"};
     case Reason::kConflict:

@@ -27,6 +27,8 @@ enum class Reason {
   kAlreadySaved,
   // OUT_OF_RANGE: the number is too old to tell whether it was saved. This attempt saved nothing.
   kTooOld,
+  // ABORTED: no batch of this number is saved, and none ever can be, for too many gaps lie above it.
+  kOvertaken,
   // INVALID_ARGUMENT
   kBadSize,
   kConflict,  // another batch is saved under this number

@@ -6,12 +6,12 @@ std::vector<RetryState::Entry> RetryState::entries_of(const ledger::HashedBlock&
   std::vector<Entry> entries;
   entries.reserve(block.batches.size());
   for (std::size_t index = 0; index < block.batches.size(); ++index) {
-    entries.push_back({number_of(block.batches[index]), block.receipt(index)});
+    entries.push_back({ledger::number_of(block.batches[index]), block.receipt(index)});
   }
   return entries;
 }
 
-RetryState::RetryState(std::size_t receipts_max, SavedNumbers before)
+RetryState::RetryState(std::size_t receipts_max, ledger::SavedNumbers before)
     : receipts_max_{receipts_max}, earlier_{before}, all_{std::move(before)} {}
 
 void RetryState::add(const Entry& entry) {
@@ -25,11 +25,11 @@ void RetryState::add(const Entry& entry) {
   latest_.pop_front();
 }
 
-Known RetryState::find(Number number) const {
-  return index_.contains(number) ? Known::kSaved : earlier_.find(number);
+ledger::Known RetryState::find(ledger::Number number) const {
+  return index_.contains(number) ? ledger::Known::kSaved : earlier_.find(number);
 }
 
-const ledger::Receipt* RetryState::receipt_of(Number number) const {
+const ledger::Receipt* RetryState::receipt_of(ledger::Number number) const {
   const auto found = index_.find(number);
   return found == index_.end() ? nullptr : receipt_at(found->second);
 }

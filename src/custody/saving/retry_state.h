@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "absl/container/flat_hash_map.h"
-#include "custody/saving/saved_numbers.h"
 #include "ledger/block.h"
+#include "ledger/saved_numbers.h"
 
 namespace tallyrun::custody {
 
@@ -13,7 +13,7 @@ namespace tallyrun::custody {
 class RetryState {
  public:
   struct Entry {
-    Number number;
+    ledger::Number number;
     ledger::Receipt receipt;
   };
   // An entry, and its place in the index.
@@ -21,23 +21,24 @@ class RetryState {
 
   static std::vector<Entry> entries_of(const ledger::HashedBlock& block);
 
-  explicit RetryState(std::size_t receipts_max, SavedNumbers before = {});
+  explicit RetryState(std::size_t receipts_max, ledger::SavedNumbers before = {});
 
   // In the order of the stream, without gaps.
   void add(const Entry& entry);
 
-  Known find(Number number) const;
+  ledger::Known find(ledger::Number number) const;
   // Null unless the batch is among the latest.
-  const ledger::Receipt* receipt_of(Number number) const;
+  const ledger::Receipt* receipt_of(ledger::Number number) const;
   const ledger::Receipt* receipt_at(ledger::Sequence sequence) const;
-  const SavedNumbers& numbers() const { return all_; }
+  // As every member has them. They forget sooner than `find` does, and what they forget may not be saved.
+  const ledger::SavedNumbers& numbers() const { return all_; }
 
  private:
   std::size_t receipts_max_;
   std::deque<Entry> latest_;
-  absl::flat_hash_map<Number, ledger::Sequence> index_;
-  SavedNumbers earlier_;  // all but the latest, so that these do not use up its runs
-  SavedNumbers all_;
+  absl::flat_hash_map<ledger::Number, ledger::Sequence> index_;
+  ledger::SavedNumbers earlier_;  // all but the latest, so that these do not use up its runs
+  ledger::SavedNumbers all_;
 };
 
 }  // namespace tallyrun::custody

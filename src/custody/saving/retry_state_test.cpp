@@ -12,21 +12,21 @@ namespace {
 constexpr ledger::ProducerId kProducer{4};
 
 TEST(SavedNumbers, NeverForgetsAProducerThatLeavesNoGaps) {
-  SavedNumbers numbers;
+  ledger::SavedNumbers numbers;
   for (std::uint64_t sequence = 1; sequence <= 10'000; ++sequence) numbers.add({kProducer, sequence});
-  EXPECT_EQ(numbers.find({kProducer, 1}), Known::kSaved);
-  EXPECT_EQ(numbers.find({kProducer, 10'001}), Known::kNeverSaved);
+  EXPECT_EQ(numbers.find({kProducer, 1}), ledger::Known::kSaved);
+  EXPECT_EQ(numbers.find({kProducer, 10'001}), ledger::Known::kNeverSaved);
   EXPECT_LE(numbers.encode().size(), 8);
 }
 
 TEST(SavedNumbers, TakesTheLowestAndTheHighestNumber) {
-  SavedNumbers numbers;
+  ledger::SavedNumbers numbers;
   for (const std::uint64_t sequence : {UINT64_MAX, std::uint64_t{0}, UINT64_MAX - 1})
     numbers.add({kProducer, sequence});
-  EXPECT_EQ(numbers.find({kProducer, 0}), Known::kSaved);
-  EXPECT_EQ(numbers.find({kProducer, 1}), Known::kNeverSaved);
+  EXPECT_EQ(numbers.find({kProducer, 0}), ledger::Known::kSaved);
+  EXPECT_EQ(numbers.find({kProducer, 1}), ledger::Known::kNeverSaved);
   EXPECT_EQ(numbers.highest(kProducer), UINT64_MAX);
-  EXPECT_EQ(SavedNumbers::parse(numbers.encode()), numbers);
+  EXPECT_EQ(ledger::SavedNumbers::parse(numbers.encode()), numbers);
 }
 
 // Against a set, with gaps and numbers out of order, and going on from a checkpoint now and then.
@@ -37,19 +37,20 @@ TEST(RetryState, MayForgetButIsNeverWrong) {
   std::set<std::uint64_t> saved;
   std::size_t forgotten = 0;
   for (std::uint64_t step = 0; step < 20'000; ++step) {
-    const Number number{kProducer, step / 2 + random.below(random.chance(0.9) ? 40 : 4000)};
-    const Number asked{kProducer, random.below(step + 1)};
-    const Known known = state.find(asked);
-    forgotten += known == Known::kForgotten ? 1 : 0;
-    ASSERT_NE(known, saved.contains(asked.second) ? Known::kNeverSaved : Known::kSaved);
+    const ledger::Number number{kProducer, step / 2 + random.below(random.chance(0.9) ? 40 : 4000)};
+    const ledger::Number asked{kProducer, random.below(step + 1)};
+    const ledger::Known known = state.find(asked);
+    forgotten += known == ledger::Known::kForgotten ? 1 : 0;
+    ASSERT_NE(known, saved.contains(asked.second) ? ledger::Known::kNeverSaved : ledger::Known::kSaved);
 
-    if (state.find(number) != Known::kNeverSaved) continue;
+    if (state.find(number) != ledger::Known::kNeverSaved) continue;
     ASSERT_TRUE(saved.insert(number.second).second);
     state.add({number, {.sequence = saved.size()}});
     ASSERT_EQ(state.receipt_of(number)->sequence, saved.size());
     ASSERT_EQ(state.receipt_at(saved.size() - kReceipts), nullptr);
-    ASSERT_LE(state.numbers().encode().size(), SavedNumbers::kProducerBytesMax);
-    if (random.chance(0.005)) state = RetryState{kReceipts, *SavedNumbers::parse(state.numbers().encode())};
+    ASSERT_LE(state.numbers().encode().size(), ledger::SavedNumbers::kProducerBytesMax);
+    if (random.chance(0.005))
+      state = RetryState{kReceipts, *ledger::SavedNumbers::parse(state.numbers().encode())};
   }
   EXPECT_GT(forgotten, 0);
 }
@@ -58,7 +59,7 @@ TEST(RetryState, KnowsEveryGapAmongItsReceipts) {
   RetryState state{1000};
   for (std::uint64_t sequence = 1; sequence <= 1000; ++sequence)
     state.add({{kProducer, 6 * sequence}, {.sequence = sequence}});
-  EXPECT_EQ(state.find({kProducer, 7}), Known::kNeverSaved);
+  EXPECT_EQ(state.find({kProducer, 7}), ledger::Known::kNeverSaved);
   EXPECT_EQ(state.receipt_of({kProducer, 6})->sequence, 1);
 }
 

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kReceiptPatience = 500ms;
 
 constexpr Duration kRoomPatience = 5ms;
-constexpr std::size_t kBlockOverheadUsual = 112;
+constexpr std::size_t kBlockOverheadUsual = 145;
 
 }  // namespace
 
@@ -17,12 +17,15 @@ void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const
   saved_ = tip;
   seal_ = seal;
   published_ = tip.next_sequence;
+  forget_drafts();
 }
 
+void Saver::forget_drafts() { drafted_ = {seal_.terms.roster_version, retries_.numbers()}; }
+
 void Saver::add(Submission submission) {
-  TALLYRUN_CHECK(submission.digest && retries_.find(submission.number()) == Known::kNeverSaved);
+  TALLYRUN_CHECK(submission.digest && drafted_.numbers.add(submission.number()));
   open_block_.push_back({submission.batch, *submission.digest});
-  const Number number = submission.number();
+  const ledger::Number number = submission.number();
   TALLYRUN_CHECK(saving_.try_emplace(number, std::move(submission)).second);
 }
 
@@ -30,13 +33,15 @@ std::size_t Saver::close_block() {
   if (open_block_.empty()) return 0;
   std::size_t bytes = kBlockOverheadUsual;
   for (const ledger::HashedBatch& hashed : open_block_) bytes += ledger::encoded_size(hashed.batch);
-  next_commit_.drafts.push_back(std::exchange(open_block_, {}));
+  drafted_.roster_version =
+      std::max(drafted_.roster_version, version_to_name(*context_.roster, context_.self));
+  next_commit_.drafts.push_back({std::exchange(open_block_, {}), drafted_.terms()});
   next_commit_.bytes += bytes;
   backlog_bytes_ += bytes;
   return bytes;
 }
 
-Submission* Saver::find_saving(Number number) {
+Submission* Saver::find_saving(ledger::Number number) {
   const auto found = saving_.find(number);
   return found == saving_.end() || failed_ ? nullptr : &found->second;
 }
@@ -75,8 +80,9 @@ void Saver::write() {
        key = key != nullptr ? *key : context_.keys.front(), tip = saved_,
        commit = std::move(commit)]() mutable {
         Written written{.bytes = commit.bytes};
-        for (const std::vector<ledger::HashedBatch>& draft : commit.drafts) {
-          tip = written.blocks.emplace_back(ledger::seal_block(author, tip, draft, key)).tip_after(tip);
+        for (const auto& [batches, terms] : commit.drafts) {
+          tip = written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms))
+                    .tip_after(tip);
         }
         written.appended = archive.append(written.blocks);
         if (written.appended.ok()) written.synced = archive.sync(store::Store::kOrigin);
@@ -137,12 +143,14 @@ void Saver::give_up(const Written& written, Instant now) {
   context_.alarm("disk", fmt::format("cannot save: {}", cause.ToString()));
 
   // In the order of their numbers, since a hash table's differs from run to run.
-  std::map<Number, Submission*> ordered;
+  std::map<ledger::Number, Submission*> ordered;
   for (auto& [number, submission] : saving_) ordered[number] = &submission;
   for (const auto& [number, submission] : ordered)
     submission->answer(Refusal{reason, context_.periods.background()});
   context_.counters.refusals.at(static_cast<std::size_t>(reason)) += saving_.size();
-  if (!failed_) saving_.clear();
+  if (failed_) return;
+  saving_.clear();
+  forget_drafts();
 }
 
 ForwardingHold Saver::hold_until_dropped(ledger::Sequence next_sequence) {

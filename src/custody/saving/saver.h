@@ -18,7 +18,13 @@ class Saver {
 
   // The log ends at `tip` with the block of `seal`, and the retry state has caught up with it.
   void begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal);
-  // Takes a checked batch for the next block. Its number must be free.
+  // Whether the other members would take a batch of this number next.
+  bool is_free(ledger::Number number) const {
+    return drafted_.numbers.find(number) == ledger::Known::kNeverSaved;
+  }
+  // The version that the log names. Nothing may be added under an older roster.
+  std::uint64_t roster_version() const { return drafted_.roster_version; }
+  // Takes a checked batch for the next block. Its number must be free, and its producer in force.
   void add(Submission submission);
   // Ends that block, and returns about how large it will be.
   std::size_t close_block();
@@ -26,9 +32,9 @@ class Saver {
   Instant next_deadline() const;
 
   // Whether a batch of this number is on its way to the disk, or was when the disk failed.
-  bool is_saving(Number number) const { return saving_.contains(number); }
+  bool is_saving(ledger::Number number) const { return saving_.contains(number); }
   // Null if there is none. A retry may join it.
-  Submission* find_saving(Number number);
+  Submission* find_saving(ledger::Number number);
 
   const ledger::Tip& saved() const { return saved_; }
   // Of all that is saved, and not signed.
@@ -44,8 +50,12 @@ class Saver {
   bool failed() const { return failed_; }
 
  private:
+  struct Draft {
+    std::vector<ledger::HashedBatch> batches;
+    ledger::Terms terms;
+  };
   struct Commit {
-    std::vector<std::vector<ledger::HashedBatch>> drafts;
+    std::vector<Draft> drafts;
     std::size_t bytes = 0;
   };
   struct Written {
@@ -60,6 +70,7 @@ class Saver {
     Instant publish_at;
   };
 
+  void forget_drafts();
   void write();
   void sync_again();
   void on_written(Written written, Instant now);
@@ -72,8 +83,9 @@ class Saver {
   ledger::Incarnation incarnation_ = 0;
   ledger::Tip saved_;
   ledger::Seal seal_;
+  ledger::StreamState drafted_;     // after all that was added
   ledger::Sequence published_ = 0;  // the first that is not
-  absl::node_hash_map<Number, Submission> saving_;
+  absl::node_hash_map<ledger::Number, Submission> saving_;
   std::vector<ledger::HashedBatch> open_block_;
   Commit next_commit_;
   std::optional<Written> unsynced_;  // appended, but the disk was too full for the sync

@@ -2,7 +2,7 @@
 
 #include "absl/container/inlined_vector.h"
 #include "custody/saving/outcome.h"
-#include "custody/saving/saved_numbers.h"
+#include "ledger/saved_numbers.h"
 
 namespace tallyrun::custody {
 
@@ -17,7 +17,7 @@ struct Submission {
   Instant deadline;
   absl::InlinedVector<OnOutcome, 1> callbacks;
 
-  Number number() const { return number_of(batch); }
+  ledger::Number number() const { return ledger::number_of(batch); }
   std::size_t memory_bytes() const { return batch.payload.size() + callbacks.size() * kBytesPerAttempt; }
 
   void join(Submission retry) {

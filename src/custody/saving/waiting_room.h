@@ -40,7 +40,7 @@ class WaitingRoom {
 
  private:
   // With part of the signature, so that a forgery under the same number does not hide a twin.
-  using Likeness = std::pair<Number, std::uint64_t>;
+  using Likeness = std::pair<ledger::Number, std::uint64_t>;
   static Likeness likeness_of(const ledger::Batch& batch);
   std::optional<Ticket> twin_of(const ledger::Batch& batch) const;
 

@@ -5,7 +5,7 @@ namespace tallyrun::custody {
 bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant now) {
   if (reading_ || now < retry_at_) return false;
   if (!reached_ || *reached_ < checkpoint.tip.offset) {
-    std::optional<SavedNumbers> before = SavedNumbers::parse(checkpoint.producers);
+    std::optional<ledger::SavedNumbers> before = ledger::SavedNumbers::parse(checkpoint.producers);
     TALLYRUN_CHECK(before.has_value());  // this node made it, or checked it when it came
     retries_ = RetryState{context_.settings.retry_bytes() / RetryState::kBytesPerReceipt, *std::move(before)};
     reached_ = checkpoint.tip.offset;

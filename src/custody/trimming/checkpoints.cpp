@@ -2,8 +2,6 @@
 // trimmed without one. It is (length checkpoint)*.
 #include "custody/trimming/checkpoints.h"
 
-#include "custody/saving/saved_numbers.h"
-
 namespace tallyrun::custody {
 namespace {
 
@@ -80,12 +78,12 @@ void Checkpoints::on_heard_of(MemberId origin, std::uint64_t height, MemberId ho
 
 void Checkpoints::fetch(MemberId origin, MemberId holder, Instant now) {
   // With room for producers that only a newer roster lists.
-  parcels_.fetch(origin, holder, size_max(origin) + 8 * SavedNumbers::kProducerBytesMax, now);
+  parcels_.fetch(origin, holder, size_max(origin) + 8 * ledger::SavedNumbers::kProducerBytesMax, now);
 }
 
 std::size_t Checkpoints::size_max(MemberId origin) const {
   const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
-  return ledger::kCheckpointOverheadMax + producers * SavedNumbers::kProducerBytesMax;
+  return ledger::kCheckpointOverheadMax + producers * ledger::SavedNumbers::kProducerBytesMax;
 }
 
 // Even a signed one may be nonsense, if its origin is hostile or a key was stolen.
@@ -93,8 +91,7 @@ bool Checkpoints::is_sound(const ledger::Checkpoint& checkpoint) const {
   const ledger::Member* origin = context_.roster->find_present_or_former(checkpoint.origin);
   if (origin == nullptr) return false;
   const std::vector<ledger::PublicKey> keys = origin->keys_at(checkpoint.tip.height);
-  return checkpoint.is_consistent(context_.network) &&
-         SavedNumbers::parse(checkpoint.producers).has_value() &&
+  return checkpoint.is_consistent(context_.network) && checkpoint.state(context_.network).has_value() &&
          checkpoint.signed_by(context_.network, keys) && checkpoint.seal.signed_by(context_.network, keys);
 }
 

@@ -11,6 +11,7 @@ REASONS = {
     "UNAVAILABLE": {"recovering", "disk_failed", "stopping", "unchecked"},
     "ALREADY_EXISTS": {"already_saved"},
     "OUT_OF_RANGE": {"too_old"},
+    "ABORTED": {"overtaken"},
     "INVALID_ARGUMENT": {"bad_size", "conflict"},
     "PERMISSION_DENIED": {"unknown_producer", "bad_signature"},
 }
@@ -63,6 +64,8 @@ def refusals_are_true(record, expect):
             expect(taken or may_have_gone_with_a_disk(record, attempt), "not so", attempt)
         elif reason == "too_old":
             expect(not attempt.get("gapless"), "too old, though it left no gaps", attempt)
+        elif reason == "overtaken":
+            expect(not attempt.get("gapless") and not sequence, "overtaken, though gapless or saved", attempt)
         else:
             was_saved = is_saved and sequence <= record.saved[origin].by(attempt["began"])
             never_taken = all(map(is_refusal, record.attempts[origin, batch]))

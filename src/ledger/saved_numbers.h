@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/codec.h"
+#include "ledger/batch.h"
+
+namespace tallyrun::ledger {
+
+// What a producer calls a batch.
+using Number = std::pair<ProducerId, std::uint64_t>;
+
+inline Number number_of(const Batch& batch) { return {batch.producer, batch.producer_sequence}; }
+
+enum class Known { kNeverSaved, kSaved, kForgotten };
+
+// Which numbers a stream has used, in bounded space. Refusals leave gaps in a producer's sequence, so a
+// high-water mark would not do. Each producer keeps its highest runs of consecutive numbers, and all below
+// them is forgotten. A producer that leaves no gaps has one run for ever.
+//
+// Every member keeps this of every stream, to refuse repeats. So how it forgets is part of the format.
+class SavedNumbers {
+ public:
+  static constexpr std::size_t kRunsMax = 256;
+  static constexpr std::size_t kProducerBytesMax = 20 * (kRunsMax + 1);
+
+  // False, and nothing changes, unless the number was never saved.
+  bool add(Number number);
+  Known find(Number number) const;
+  std::optional<std::uint64_t> highest(ProducerId producer) const;
+
+  Bytes encode() const;
+  static std::optional<SavedNumbers> parse(ByteView bytes);
+  // Hashes again only the producers that have changed. Not for two threads at once.
+  Digest digest() const;
+  bool operator==(const SavedNumbers&) const = default;
+
+ private:
+  struct Run {
+    std::uint64_t first = 0, last = 0;
+    bool operator==(const Run&) const = default;
+  };
+  struct Producer {
+    std::uint64_t forgotten_below = 0;
+    std::vector<Run> runs;  // rising, apart, and never none
+    mutable std::optional<Digest> digest;
+
+    void write(Writer& writer, ProducerId id) const;
+    bool operator==(const Producer& other) const {
+      return forgotten_below == other.forgotten_below && runs == other.runs;
+    }
+  };
+
+  std::map<ProducerId, Producer> producers_;
+};
+
+}  // namespace tallyrun::ledger

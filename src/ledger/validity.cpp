@@ -1,0 +1,44 @@
+#include "ledger/validity.h"
+
+#include <fmt/format.h>
+
+namespace tallyrun::ledger {
+
+BlockFlaw check_producer(const HashedBlock& block, std::size_t index, const Member& origin) {
+  const std::uint64_t version = block.header.terms.roster_version;
+  const Batch& batch = block.batches[index];
+  const Sequence sequence = block.header.first_sequence + index;
+  const Producer* producer = origin.find(batch.producer);
+  if (producer == nullptr || !producer->may_sign_under(version))
+    return fmt::format("batch {} is by a producer that may not sign under roster {}", sequence, version);
+  if (verify(producer->key, block.digests[index], batch.signature)) return std::nullopt;
+  return fmt::format("batch {} is not signed by its producer", sequence);
+}
+
+std::uint64_t version_to_name(const Roster& roster, MemberId origin) {
+  std::uint64_t version = 0;
+  for (const Producer& producer : roster.find_present_or_former(origin)->producers) {
+    for (const std::uint64_t change : {producer.added_in, producer.revoked_in.value_or(0)}) {
+      if (change <= roster.version) version = std::max(version, change);
+    }
+  }
+  return version;
+}
+
+BlockFlaw StreamState::advance(const Block& block) {
+  const BlockHeader& header = block.header;
+  if (header.terms.roster_version < roster_version) {
+    return fmt::format("block {} goes back from roster {} to {}", header.height, roster_version,
+                       header.terms.roster_version);
+  }
+  roster_version = header.terms.roster_version;
+  for (std::size_t index = 0; index < block.batches.size(); ++index) {
+    if (numbers.add(number_of(block.batches[index]))) continue;
+    return fmt::format("batch {} has its producer's number {}, which is used already or too old to tell",
+                       header.first_sequence + index, block.batches[index].producer_sequence);
+  }
+  if (numbers.digest() == header.terms.numbers) return std::nullopt;
+  return fmt::format("block {} misstates which numbers are used", header.height);
+}
+
+}  // namespace tallyrun::ledger
