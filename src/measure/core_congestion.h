@@ -9,7 +9,7 @@ namespace tallyrun::measure {
 class CoreCongestion {
  public:
   // `loss_ambient`: what paths lose anyway. Random loss is not congestion.
-  void on_result(const ProbeResult& result, bool edges_fine, double loss_ambient, Duration queue_tolerated) {
+  void on_result(const EchoedProbe& result, bool edges_fine, double loss_ambient, Duration queue_tolerated) {
     queue_ = std::min(queue_, result.queue);
     received_ += result.received;
     lost_ += result.lost;

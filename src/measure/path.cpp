@@ -54,7 +54,7 @@ Path::News Path::on_probe(const Probe& probe, Instant arrived) {
   return news;
 }
 
-std::optional<ProbeResult> Path::on_echo(const Probe::Echo& echo, Tick replied, Instant arrived) {
+std::optional<EchoedProbe> Path::on_echo(const Probe::Echo& echo, Tick replied, Instant arrived) {
   const Duration age = between(echo.sent, tick_of(arrived));
   const Duration held = between(echo.arrived, replied);
   const bool repeated =
@@ -64,7 +64,7 @@ std::optional<ProbeResult> Path::on_echo(const Probe::Echo& echo, Tick replied, 
   confirmed_ = arrived - age;
   ++echoes_;
   round_trip_.add(std::max<Duration>(age - held, 1us), arrived);
-  ProbeResult result{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
+  EchoedProbe result{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
   // Drift cancels out of a round trip, and neither way has queued for longer than both together.
   const Duration queues = std::max<Duration>(age - held - round_trip_.value(), 0s) + kTimestampNoise;
   inbound_.bound(queues, arrived);

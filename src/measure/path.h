@@ -28,7 +28,7 @@ struct Probe {
 };
 
 // How one of our probes fared, and the datagrams since the probe before.
-struct ProbeResult {
+struct EchoedProbe {
   Instant sent;
   Duration queue;  // delay above the least ever seen on this way
   double received = 0;
@@ -39,7 +39,7 @@ class Path {
  public:
   struct News {
     Duration queue_inbound;
-    std::optional<ProbeResult> outbound;
+    std::optional<EchoedProbe> outbound;
   };
 
   Probe probe(bool wants_echo, Instant now) const;
@@ -69,7 +69,7 @@ class Path {
     Instant bounded_at_ = kLongAgo;
   };
 
-  std::optional<ProbeResult> on_echo(const Probe::Echo& echo, Tick replied, Instant arrived);
+  std::optional<EchoedProbe> on_echo(const Probe::Echo& echo, Tick replied, Instant arrived);
 
   OneWay inbound_, outbound_;
   RecentMinimum round_trip_;

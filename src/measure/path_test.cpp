@@ -90,7 +90,7 @@ TEST(Path, TellsWhatArrivedAndWasLostSinceTheProbeBefore) {
   ends.far.on_datagram(5);
   ends.exchange(10ms, 10ms);
   for (const int missed : {0, 3, -1, 0}) ends.far.on_datagram(missed);
-  const ProbeResult result = ends.exchange(10ms, 10ms).outbound.value();
+  const EchoedProbe result = ends.exchange(10ms, 10ms).outbound.value();
   EXPECT_EQ(result.received, 4);
   EXPECT_EQ(result.lost, 2);
 }

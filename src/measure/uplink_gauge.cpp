@@ -8,7 +8,7 @@ void UplinkGauge::on_probed(std::size_t probe_peers, std::uint64_t bytes_sent, I
   open_.push_back({now, bytes_sent, probe_peers});
 }
 
-void UplinkGauge::on_result(const ProbeResult& result) {
+void UplinkGauge::on_result(const EchoedProbe& result) {
   for (Round& round : open_) {
     if (std::chrono::abs(round.sent - result.sent) > kTickError) continue;
     ++round.answered;

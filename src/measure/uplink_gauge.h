@@ -13,7 +13,7 @@ class UplinkGauge {
  public:
   // `bytes_sent`: on the uplink in all, up to these probes.
   void on_probed(std::size_t probe_peers, std::uint64_t bytes_sent, Instant now);
-  void on_result(const ProbeResult& result);
+  void on_result(const EchoedProbe& result);
   // The next round that every probe peer has answered, or that has waited for `patience`.
   std::optional<LinkSample> poll(Duration patience, Instant now);
   // Gives up on answers that an overflowing uplink has dropped, or they would hold up the news of it.

@@ -17,7 +17,8 @@ void Controller::renew_report(Instant now) {
   const LinkReport& links = parts_.links.figures();
   const RelayPlan& relaying = parts_.relay_planner.plan();
   RelayTerms terms = relaying.terms;
-  terms.queue = parts_.relay.queue_told(now);
+  terms.queue = parts_.relay.queue_smoothed(now);
+  terms.penalty = parts_.relay.penalty(now);
   parts_.context.report = {.uplink = links.uplink,
                            .uplink_used = links.uplink_used,
                            .downlink = links.downlink,
@@ -77,7 +78,7 @@ void Controller::replan(Instant now) {
 }
 
 void Controller::survey(Instant now) {
-  Survey found = survey_network(context_, now);
+  NetworkSurvey found = survey_network(context_, now);
   Context& context = parts_.context;
   const bool was_alone = std::exchange(context.neighbours, std::move(found.neighbours)).empty();
   context.reaches_few = found.reaches_few;

@@ -111,6 +111,7 @@ TEST(FalseReports, CannotHoldAnOriginBelowATenth) {
       {"endless demand", {[](Report& it) { it.output = it.demand = kHuge; }}},
       {"a tiny relay with much to spare", {attract, [](Report& it) { it.terms->capacity = kOffered / 100; }}},
       {"a relay under pressure", {attract, [](Report& it) { it.terms->pressure = 1e6; }}},
+      {"a relay with a large penalty", {attract, [](Report& it) { it.terms->penalty = 60s; }}},
       {"a relay with a long queue", {attract, [](Report& it) { it.terms->queue = 60s; }}},
       {"far away and late", {[](Report& it) { it.round_trip_farthest = it.lateness = 60s; }}}};
   for (const auto& [name, parts] : lies) {

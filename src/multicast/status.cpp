@@ -12,7 +12,7 @@ Status status_of(const Parts& parts, Instant now) {
                 .limiting_member = plan.limiting_member,
                 .round_trip_max = context.timing.round_trip_max,
                 .heartbeat_period = context.timing.heartbeat,
-                .relay_queue = parts.relay.queue_told(now),
+                .relay_queue = parts.relay.queue_smoothed(now),
                 .memory_bytes = parts.reassembler.memory() + parts.relay.memory() +
                                 parts.dispatcher.memory() + parts.repair_server.memory() +
                                 parts.refetcher.memory(),

@@ -35,7 +35,7 @@ struct Read {
 // What a peer gave to set_note or send_message. It is authentic, even if another member carried it,
 // but it may be lost, repeated or late. Within one run of the sender, notes never go back in time,
 // unless a hostile forwarder replays other runs in between.
-struct Message {
+struct PeerMessage {
   MemberId from{};
   Bytes text;
 };
@@ -48,8 +48,8 @@ struct Actions {
   // Answers to Multicast::refetch.
   std::vector<Extract> refetched;
   std::vector<Read> reads;
-  std::vector<Message> notes;
-  std::vector<Message> messages;
+  std::vector<PeerMessage> notes;
+  std::vector<PeerMessage> messages;
   // They are still running. Only one-off messages pass between them and this node.
   std::vector<MemberId> former_members_heard;
 };

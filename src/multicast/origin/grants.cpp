@@ -18,6 +18,8 @@ constexpr double kCorrectionMax = 6;
 // A small relay's queue jumps by a whole datagram's fan-out, so it is judged over several of those.
 constexpr int kStepsToRespond = 3;
 
+Duration queue_at(const Peer& relay) { return relay.relay_queue + relay.relay_penalty; }
+
 }  // namespace
 
 void Grants::on_plan() {
@@ -59,12 +61,13 @@ void Grants::grant(MemberId id, Route& route, double share, double bytes_held, I
   const double payload = context_.datagram_payload();
   const Duration fan_out =
       report.output.time_for(payload * static_cast<double>(context_.group.members.size()));
-  const Standing relay{.is_own = is_own,
-                       .terms = terms,
-                       .queue = is_own ? own_relay_.queue_told(now) : peer.relay_queue,
-                       .step = std::min(fan_out, context_.timing.fan_out_time_max()),
-                       .round_trip = peer.path.round_trip(),
-                       .bytes_held = bytes_held};
+  const Standing relay{
+      .is_own = is_own,
+      .terms = terms,
+      .queue = is_own ? own_relay_.queue_smoothed(now) + own_relay_.penalty(now) : queue_at(peer),
+      .step = std::min(fan_out, context_.timing.fan_out_time_max()),
+      .round_trip = peer.path.round_trip(),
+      .bytes_held = bytes_held};
 
   route.capacity = terms.capacity;
   route.distance =
@@ -140,7 +143,7 @@ MemberId Grants::quickest(Instant now) const {
   Duration soonest = Duration::max();
   for (const auto& [id, route] : routes_) {
     if (!route.usable) continue;
-    const Duration queue = id == context_.self() ? own_queue(now) : context_.peer(id).relay_queue;
+    const Duration queue = id == context_.self() ? own_queue(now) : queue_at(context_.peer(id));
     const Duration arrival = route.backlog.rate().time_for(route.backlog.debt(now)) + queue + route.distance;
     if (arrival >= soonest) continue;
     soonest = arrival;

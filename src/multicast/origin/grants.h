@@ -46,8 +46,8 @@ class Grants {
   struct Standing {
     bool is_own;
     RelayTerms terms;
-    Duration queue;
-    Duration step;  // in which its queue moves: the fan-out of one datagram
+    Duration queue;  // with its penalty
+    Duration step;   // in which its queue moves: the fan-out of one datagram
     Duration round_trip;
     double bytes_held;  // of ours, by the relay or on their way to it
   };

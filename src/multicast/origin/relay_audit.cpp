@@ -107,7 +107,7 @@ void RelayAudit::on_grants(Rate granted, Rate planned, std::optional<MemberId> s
   conduct_.of(*shortest).on_overstated(now);
   // Long enough that all who may be hostile can take their turn, and most of the time is still ours.
   const auto turns = static_cast<Duration::rep>(context_.group.members.size());
-  shun(*shortest, timing.penalty() + turns * std::exchange(starved_for_, 0s), now);
+  shun(*shortest, timing.sanction() + turns * std::exchange(starved_for_, 0s), now);
 }
 
 // Complaints can be false. So no more relays are left out at once than may be hostile.

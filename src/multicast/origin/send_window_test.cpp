@@ -27,7 +27,7 @@ class Receipts : public testing::Test {
   }
   void report_after(Duration span) {
     relay.heard = now += span;
-    window.on_receipt(client.receipt(0s, timing, now), timing, returned, now);
+    window.on_receipt(client.receipt(timing, now), timing, returned, now);
   }
   std::vector<Offset> offsets_returned() const {
     std::vector<Offset> offsets;
@@ -74,7 +74,7 @@ TEST_F(Receipts, FreeChunksOnlyOnceTheyAreFannedOut) {
 TEST_F(Receipts, ReturnALostChunkOnceEvenIfTheFirstWordOfItIsLost) {
   take({0, 2, 3});
   finish({0, 2, 3});
-  client.receipt(0s, timing, now += 20ms);
+  client.receipt(timing, now += 20ms);
   report_after(20ms);
   report_after(20ms);
   EXPECT_EQ(offsets_returned(), std::vector<Offset>{10});
@@ -150,7 +150,7 @@ TEST_F(Receipts, ForAnotherRunOfTheOriginAreIgnored) {
 
 TEST_F(Receipts, FitADatagramWhateverIsMissing) {
   for (SequenceNumber chunk = 0; chunk < 10'000; chunk += 2) take({chunk});
-  EXPECT_LT(datagram_of({client.receipt(0s, timing, now + 1s)}).size(), 500);
+  EXPECT_LT(datagram_of({client.receipt(timing, now + 1s)}).size(), 500);
 }
 
 }  // namespace

@@ -78,7 +78,7 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
   if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
 
   if (!news.outbound) return;
-  measure::ProbeResult result = *news.outbound;
+  measure::EchoedProbe result = *news.outbound;
   result.queue -= std::min(result.queue, send_delays_.of(result.sent));
   uplink_gauge_.on_result(result);
   const bool edges_fine =

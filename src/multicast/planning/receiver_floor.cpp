@@ -50,7 +50,7 @@ void ReceiverFloor::judge(Member& member, Rate intake, const Timing& timing, Ins
   const bool is_below = intake < needed;
   if (is_below) member.missed = member.absent ? std::max(member.missed, needed) : needed;
   if (is_below == member.absent || member.agreed_at == kLongAgo) member.agreed_at = now;
-  const Duration wait = is_below || intake >= member.missed ? timing.liveness() : timing.penalty();
+  const Duration wait = is_below || intake >= member.missed ? timing.liveness() : timing.sanction();
   if (now - member.agreed_at < wait) return;
   member.absent = is_below;
   member.agreed_at = now;

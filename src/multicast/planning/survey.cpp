@@ -6,7 +6,7 @@ namespace tallyrun::multicast {
 namespace {
 
 // Among peers that are about as near, each node prefers different ones, so that none gets all the asking.
-void find_neighbours(const Context& context, Survey& survey, Instant now) {
+void find_neighbours(const Context& context, NetworkSurvey& survey, Instant now) {
   std::vector<std::pair<Duration, MemberId>> ranked;
   for (const Peer& peer : context.peers) {
     if (!context.is_direct(peer, now)) continue;
@@ -52,8 +52,8 @@ Duration tie_break(MemberId one, MemberId other, Duration most) {
   return Random{index_of(one) << kMemberBits | index_of(other)}.up_to(most);
 }
 
-Survey survey_network(const Context& context, Instant now) {
-  Survey survey;
+NetworkSurvey survey_network(const Context& context, Instant now) {
+  NetworkSurvey survey;
   find_neighbours(context, survey, now);
   survey.reaches_few = reaches_few(context, survey.neighbours, now);
   const Duration own = survey.round_trip_farthest;

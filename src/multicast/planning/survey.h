@@ -6,12 +6,12 @@
 namespace tallyrun::multicast {
 
 // See Context, Timing and Report for what each means.
-struct Survey {
+struct NetworkSurvey {
   std::vector<MemberId> neighbours;
   bool reaches_few = false;
   Duration round_trip_farthest{}, round_trip_max{}, heartbeat{};
 };
-Survey survey_network(const Context& context, Instant now);
+NetworkSurvey survey_network(const Context& context, Instant now);
 
 // A random duration that is always the same for these two members, to choose among equals.
 Duration tie_break(MemberId one, MemberId other, Duration most);

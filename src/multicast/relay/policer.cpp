@@ -18,8 +18,8 @@ bool Policer::admits(MemberId id, const Queue& queue, const Timing& timing, Inst
   if (queue.length <= kLong * queue.target) short_at_ = now;
   const bool holds_too_much = client.held * static_cast<double>(holders_) > queue.target;
   const bool holds_most = client.held * static_cast<double>(holders_) >= queue.length;
-  const Duration tolerated = now < client.policed_until + timing.penalty() ? 0s : timing.standing_queue();
-  if (holds_most && now - short_at_ > tolerated) client.policed_until = now + timing.penalty();
+  const Duration tolerated = now < client.policed_until + timing.sanction() ? 0s : timing.standing_queue();
+  if (holds_most && now - short_at_ > tolerated) client.policed_until = now + timing.sanction();
   if (now < client.policed_until && holds_too_much) return false;
   return client.held < kHeldPerRoom * queue.room;
 }

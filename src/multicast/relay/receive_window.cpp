@@ -72,9 +72,9 @@ void ReceiveWindow::abandon() {
   receipts_owed_ = kMentions;
 }
 
-RelayReceipt ReceiveWindow::receipt(Duration queue, const Timing& timing, Instant now) {
+RelayReceipt ReceiveWindow::receipt(const Timing& timing, Instant now) {
   if (held_ == 0) done_end_ = seen_end_;
-  RelayReceipt receipt{.seen_end = seen_end_, .done_end = done_end_, .queue = queue};
+  RelayReceipt receipt{.seen_end = seen_end_, .done_end = done_end_};
   for (Missing& missing : missing_) {
     if (now - missing.since < timing.reordering()) {
       receipt.done_end = std::min(receipt.done_end, missing.sequences.begin);

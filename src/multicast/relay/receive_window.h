@@ -20,7 +20,7 @@ class ReceiveWindow {
 
   // Receipts go on while work is held, since silence means a stall.
   Instant receipt_due() const { return held_ > 0 || receipts_owed_ > 0 ? receipt_due_ : kNever; }
-  RelayReceipt receipt(Duration queue, const Timing& timing, Instant now);
+  RelayReceipt receipt(const Timing& timing, Instant now);
 
  private:
   struct Missing {

@@ -118,10 +118,16 @@ void Relay::poll(Instant now) {
   if (now >= fan_out_.announcement_due() && !has_train()) begin_round(now);
   if (now < receipts_due_) return;
   receipts_due_ = kNever;
-  // Or the origin would hand what we refuse straight back to us.
-  const Duration queue = for_others_ ? queue_told(now) : context_.timing.round_trip_max;
+  const Duration queue = queue_smoothed(now);
+  // A node that does not relay for others says so, or they would hand what it refuses straight back.
+  const Duration penalty_told = for_others_ ? penalty(now) : context_.timing.round_trip_max;
   for (auto& [origin, client] : clients_) {
-    if (client.receipt_due() <= now) outbox_.send(origin, client.receipt(queue, context_.timing, now));
+    if (client.receipt_due() <= now) {
+      RelayReceipt receipt = client.receipt(context_.timing, now);
+      receipt.queue = queue;
+      receipt.penalty = penalty_told;
+      outbox_.send(origin, receipt);
+    }
     receipts_due_ = std::min(receipts_due_, client.receipt_due());
   }
 }

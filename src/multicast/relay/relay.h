@@ -27,7 +27,7 @@ class Relay {
   // `dropping` on. Returns this node's own part of that.
   using OwnChunks = std::vector<std::pair<Offset, Slice>>;
   OwnChunks on_collapse(std::optional<Instant> dropping, Instant now);
-  // For a moment after a collapse it counts as slower by this much, so that origins look elsewhere.
+  // For a moment after a collapse, origins should count it as slower by this much, and look elsewhere.
   Duration penalty(Instant now) const;
 
   bool has_train() const { return !queue_.empty() || fan_out_.is_in_round(); }
@@ -38,7 +38,7 @@ class Relay {
 
   Duration queue() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
   // Averaged over a few rounds, for origins to steer by.
-  Duration queue_told(Instant now) const { return queue_smoothed(now) + penalty(now); }
+  Duration queue_smoothed(Instant now) const;
   // What the other members plan to send through it, as far as that is credible.
   Rate planned_by_others(Instant now) const;
   const Policer& policer() const { return policer_; }
@@ -50,7 +50,6 @@ class Relay {
   static constexpr std::size_t kEntryBytes = 128;  // what an entry costs besides its bytes
   using Entry = QueuedChunk;
 
-  Duration queue_smoothed(Instant now) const;
   void enqueue(Entry entry, Instant now);
   void change_queue(std::ptrdiff_t bytes, Instant now);
   void dequeue(const Entry& entry, Instant now);

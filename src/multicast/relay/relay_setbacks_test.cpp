@@ -75,7 +75,8 @@ TEST_F(Setbacks, ACollapseWithoutLossGivesBackOnlyWhatWouldWaitTooLong) {
   relay.on_collapse(std::nullopt, now);
   const RelayReceipt told = receipt();
   EXPECT_EQ(told.missing, (std::vector<Range>{{4, 10}}));
-  EXPECT_GT(told.queue, context.timing.round_trip_max);
+  EXPECT_GT(told.penalty, context.timing.round_trip_max);
+  EXPECT_LT(told.queue, context.timing.round_trip_max);
 }
 
 TEST_F(Setbacks, AFloodedReceiverIsOnlyToldUnlessManyAre) {

@@ -27,7 +27,7 @@ TEST(Relay, TakesNothingFromOthersUnlessItIsAHub) {
   relay.poll(kStart);
   const RelayReceipt receipt = context.take<RelayReceipt>(kBob).at(0);
   EXPECT_EQ(receipt.missing.size(), 1);
-  EXPECT_GT(receipt.queue, context.timing.relay_queue_target());
+  EXPECT_GT(receipt.penalty, context.timing.relay_queue_target());
 
   relay.on_plan(TestNode::kLink, true, /*for_others=*/true, kStart);
   relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 1}, kStart, kStart);

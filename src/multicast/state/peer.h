@@ -14,14 +14,18 @@ struct Reported {
   Report report;
   Rate planned;  // of its stream, through this node
   Instant reported = kLongAgo;
-  bool hears_us = false;   // as of that report
-  Duration relay_queue{};  // from its last receipt or heartbeat
+  bool hears_us = false;  // as of that report
+  // From its last receipt or heartbeat. Origins steer by the sum; receivers wait only for the queue.
+  Duration relay_queue{}, relay_penalty{};
 
   void on_heartbeat(const Heartbeat& heartbeat, bool echoes_us, Instant now) {
-    const Report& news = heartbeat.report;
-    *this = {news, heartbeat.planned, now, echoes_us, news.is_hub() ? news.terms->queue : 0s};
+    const RelayTerms terms = heartbeat.report.terms.value_or(RelayTerms{});
+    *this = {heartbeat.report, heartbeat.planned, now, echoes_us, terms.queue, terms.penalty};
   }
-  void on_receipt(const RelayReceipt& receipt) { relay_queue = receipt.queue; }
+  void on_receipt(const RelayReceipt& receipt) {
+    relay_queue = receipt.queue;
+    relay_penalty = receipt.penalty;
+  }
 };
 
 // What Links has measured of the way to it.

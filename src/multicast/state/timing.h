@@ -103,9 +103,9 @@ struct Timing {
   // Between batches of what cannot wait for a heartbeat. It does not grow with a large network's long ones.
   Duration haste() const { return std::min<Duration>(heartbeat / 10, 60ms); }
   // A queue that stays long for this long is no burst: every origin has heard of it, and could have answered.
-  Duration standing_queue() const { return 6 * round_trip_max; }
+  Duration standing_queue() const { return trips(6); }
   // How long a member that ignores such news is treated as if it still did.
-  Duration penalty() const { return 10 * standing_queue(); }
+  Duration sanction() const { return 10 * standing_queue(); }
 };
 
 }  // namespace tallyrun::multicast

@@ -53,6 +53,7 @@ struct FrameWriter {
     byte(kRelayReceipt);
     write(out, Range{receipt.done_end, receipt.seen_end});
     write(out, receipt.queue);
+    write(out, receipt.penalty);
     out.varint(receipt.missing.size());
     for (const Range sequences : receipt.missing) write(out, sequences);
   }
@@ -95,7 +96,8 @@ Chunk read_chunk(Reader& in, Leg leg) {
 
 RelayReceipt read_receipt(Reader& in) {
   const Range open = read_range(in);
-  RelayReceipt receipt{.seen_end = open.end, .done_end = open.begin, .queue = read_duration(in)};
+  RelayReceipt receipt{
+      .seen_end = open.end, .done_end = open.begin, .queue = read_duration(in), .penalty = read_duration(in)};
   receipt.missing.resize(in.varint(kListMax));
   for (Range& sequences : receipt.missing) sequences = read_range(in);
   return receipt;

@@ -43,7 +43,8 @@ struct RelayReceipt {
   SequenceNumber seen_end = 0;
   SequenceNumber done_end = 0;
   std::vector<Range> missing;  // sequences that it will not fan out: lost, refused or stale
-  Duration queue{};
+  Duration queue{};            // as measured
+  Duration penalty{};          // what origins should add to that, because the relay wants less work
 };
 
 // A larger request is refused.

@@ -21,10 +21,12 @@ void write(Writer& out, const RelayTerms& terms) {
   write_quantity(out, terms.pressure * kPressureScale);
   multicast::write(out, terms.price);
   multicast::write(out, terms.queue);
+  multicast::write(out, terms.penalty);
 }
 
 RelayTerms read_terms(Reader& in) {
   return {{read_rate(in), read_rate(in), read_quantity(in) / kPressureScale, read_duration(in)},
+          read_duration(in),
           read_duration(in)};
 }
 

@@ -11,7 +11,7 @@ namespace tallyrun::multicast {
 
 // On what terms a member relays.
 struct RelayTerms : plan::Seller {
-  Duration queue{};
+  Duration queue{}, penalty{};  // as in a RelayReceipt
 };
 
 struct Report {

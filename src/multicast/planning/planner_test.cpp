@@ -1,0 +1,110 @@
+#include "multicast/planning/planner.h"
+
+#include "multicast/planning/relay_planner.h"
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Rate kLink = Rate::megabytes(12);
+
+// Ann and three others. Each can send and take in 12 MB/s, and wants to send all that it can.
+class Planning : public testing::Test {
+ protected:
+  Planning() {
+    for (const MemberId peer : {kBob, kCarol, kDave}) context.meet(peer, kStart);
+    for (const MemberId member : {kAnn, kBob, kCarol, kDave}) {
+      report_of(member) = {.downlink = kLink,
+                           .output = kLink,
+                           .intake = kLink * 2,
+                           .demand = kLink,
+                           .terms = RelayTerms{{kLink / 3, kLink / 6, 1}}};
+    }
+  }
+
+  Report& report_of(MemberId member) { return member == kAnn ? context.report : context.peer(member).report; }
+  const Plan& plan() {
+    planner.solve(kStart);
+    return planner.plan();
+  }
+  const RelayPlan& relays(bool retiring = false) {
+    plan();
+    relay_planner.solve(Rate{}, 0, retiring, kStart);
+    return relay_planner.plan();
+  }
+  static double megabytes(Rate rate) { return rate / Rate::megabytes(1); }
+
+  TestContext context{4, kAnn};
+  Planner planner{context, kStart - 1min};
+  RelayPlanner relay_planner{context, planner.plan(), context.random};
+};
+
+TEST_F(Planning, SharesTheUplinksEquallyWhenAllWantMore) {
+  EXPECT_NEAR(megabytes(plan().total), 4 * 12 / 3, 0.01);
+  EXPECT_NEAR(megabytes(plan().rate), 4, 0.01);
+  EXPECT_EQ(plan().limit, Limit::kUplinks);
+  EXPECT_TRUE(plan().contended);
+}
+
+TEST_F(Planning, GivesAHeavierOriginMore) {
+  context.peer(kAnn).weight = 5;
+  EXPECT_NEAR(megabytes(plan().rate), 16 * 5 / 8, 0.01);
+}
+
+TEST_F(Planning, AllowsAQuietOriginItsFairRateWithoutPlanningForIt) {
+  report_of(kAnn).demand = Rate::megabytes(1);
+  EXPECT_NEAR(megabytes(plan().rate), 1, 0.01);
+  EXPECT_NEAR(megabytes(plan().allowance), 4, 0.01);
+  EXPECT_EQ(plan().limit, Limit::kDemand);
+}
+
+TEST_F(Planning, AnUplinkThatFallsByTwoThirdsCostsAllOriginsAlikeAndItsOwnerRelaysLess) {
+  EXPECT_NEAR(megabytes(plan().relay_capacity), 4, 0.01);
+  report_of(kAnn).output = kLink / 3;
+  EXPECT_NEAR(megabytes(plan().rate), 40.0 / 3 / 4, 0.01);
+  EXPECT_NEAR(plan().fair_rates[index_of(kBob)] / plan().rate, 1, 0.01);
+  EXPECT_NEAR(megabytes(plan().relay_capacity), (4 - 40.0 / 12) / 2, 0.01);
+}
+
+TEST_F(Planning, NamesTheMemberWhoseDownlinkIsTheLimit) {
+  report_of(kCarol).downlink = report_of(kCarol).intake = Rate::megabytes(3);
+  report_of(kCarol).demand = Rate{};
+  EXPECT_NEAR(megabytes(plan().total), 3, 0.01);
+  EXPECT_EQ(plan().limit, Limit::kDownlink);
+  EXPECT_EQ(plan().limiting_member, kCarol);
+  EXPECT_FALSE(plan().downlink_overflows);
+  report_of(kCarol).sees_loss = true;
+  EXPECT_TRUE(plan().downlink_overflows);
+}
+
+TEST_F(Planning, PlansWithoutAMemberThatHasFallenSilent) {
+  report_of(kDave).intake = Rate::megabytes(3);
+  context.peer(kDave).reported = kStart - context.timing.liveness();
+  EXPECT_NEAR(megabytes(plan().total), 3 * 12 / 2, 0.01);
+  EXPECT_EQ(plan().fair_rates[index_of(kDave)], Rate{});
+}
+
+TEST_F(Planning, WithoutAMajorityAdmitsOnlyWhatItCouldSendToEveryoneItself) {
+  context.peer(kCarol).reported = context.peer(kDave).reported = kLongAgo;
+  EXPECT_LT(plan().ceiling, kLink / 3);
+  EXPECT_LE(plan().allowance, plan().ceiling);
+}
+
+TEST_F(Planning, PrefersTheCheaperRelayAndLeavesOutAShunnedOne) {
+  report_of(kCarol).terms->price = 4 * context.timing.relay_softness();
+  context.conduct.of(kDave).shun_until(kStart + 1s);
+  const RelayPlan& chosen = relays();
+  EXPECT_GT(chosen.share_of(kBob), chosen.share_of(kCarol));
+  EXPECT_EQ(chosen.share_of(kDave), 0);
+  EXPECT_NEAR(chosen.share_of(kAnn) + chosen.share_of(kBob) + chosen.share_of(kCarol), 1, 1e-9);
+}
+
+TEST_F(Planning, OffersNoRelayingWhileMutedOrRetiring) {
+  EXPECT_GT(relays().terms.spare, Rate{});
+  EXPECT_EQ(relays(/*retiring=*/true).terms.spare, Rate{});
+  context.report.muted = true;
+  EXPECT_EQ(relays().terms.spare, Rate{});
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast
