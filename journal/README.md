@@ -13,6 +13,7 @@ before any code. To begin, read the first three.
 | [A stream is bytes](streams-of-bytes.md) | What must the multicast know of blocks? |
 | [Reading a link's capacity off its queue](measuring-capacity.md) | How fast may a node send, when nobody says? |
 | [Prices instead of a global plan](relay-prices.md) | How are relays shared out without agreement? |
+| [Making the control system predictable](control-owners.md) | Who may write what, and what did tidying change? |
 | [When a link collapses](collapsing-links.md) | How are the batches in flight saved from being late? |
 | [Networks that nobody tuned for](unseen-workloads.md) | Where do the promises of speed fail? |
 | [Near relays](relay-choice.md) | Which relay gets the next chunk? |

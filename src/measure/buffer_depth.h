@@ -20,7 +20,8 @@ class BufferDepth {
   Duration known() const { return known_; }
 
  private:
-  std::array<Duration, 3> queues_{};
+  static constexpr std::size_t kSamplesToStand = 3;
+  std::array<Duration, kSamplesToStand> queues_{};
   Duration known_{};
   Instant overflowed_at_ = kLongAgo;
 };

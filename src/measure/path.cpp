@@ -65,7 +65,9 @@ std::optional<EchoedProbe> Path::on_echo(const Probe::Echo& echo, Tick replied, 
   ++echoes_;
   round_trip_.add(std::max<Duration>(age - held, 1us), arrived);
   EchoedProbe result{confirmed_, outbound_.queue(echo.sent, echo.arrived, arrived)};
-  // Drift cancels out of a round trip, and neither way has queued for longer than both together.
+  // The clocks' drift adds to one way and takes from the other, so the round trip is free of it. Neither way
+  // can
+  // have queued for longer than the round trip did.
   const Duration queues = std::max<Duration>(age - held - round_trip_.value(), 0s) + kTimestampNoise;
   inbound_.bound(queues, arrived);
   outbound_.bound(queues, arrived);
@@ -73,7 +75,9 @@ std::optional<EchoedProbe> Path::on_echo(const Probe::Echo& echo, Tick replied, 
     result.received = growth(last_echo_->received, echo.received);
     result.lost = growth(lost_most_, echo.lost);
   }
-  // A probe that overtakes datagrams has them counted as lost, until they come. Only a new high is news.
+  // If a probe overtakes datagrams, the peer counts them as lost until they come, and its count then falls
+  // again.
+  // So only a count above the highest so far shows a new loss.
   const bool counts_afresh = !last_echo_ || growth(echo.received, last_echo_->received) > 0;
   if (counts_afresh || result.lost > 0) lost_most_ = echo.lost;
   last_echo_ = echo;

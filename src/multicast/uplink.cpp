@@ -23,7 +23,9 @@ void Uplink::send_control(Instant now) {
   for (auto& [to, train] : outbox_.control) {
     if (!context_.knows(to)) continue;
     const double bytes = send({to, train.finish()}, outbox_.counters.control_bytes_sent, now);
-    // Control may take only half of the rate from data, or too low an estimate would never be corrected.
+    // Control counts against at most half of the rate. If it could stop all data, too low an estimate of the
+    // link
+    // would never be tested, and never rise.
     if (control_share_.debt(now) <= 0) {
       control_share_.charge(bytes, now);
     } else {
@@ -69,6 +71,7 @@ double Uplink::send(Train train, std::uint64_t& counter, Instant now) {
 Instant Uplink::next_deadline() const {
   if (!outbox_.control.empty()) return kLongAgo;
   const Instant work = relay_.has_train() || repairs_.has_train() ? kLongAgo : dispatcher_.train_due();
+  // A little later, since rounding could leave a trace of debt at the very moment.
   return work == kNever ? kNever : std::max(work, pacer_.clear_at() + 1us);
 }
 

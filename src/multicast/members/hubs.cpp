@@ -5,7 +5,8 @@ namespace {
 
 // The part of the hubs' uplinks beyond which they need help.
 constexpr double kBusy = 0.6;
-// Or one hub that says it is stranded would make hubs of all its neighbours.
+// With this many, no more become hubs as bridges. Otherwise one hub that falsely says it is stranded could
+// make hubs of all its neighbours.
 constexpr std::size_t kHubsBeyondBridging = 192;
 // A member leaves the job to others for as long as it would take to send each so many datagrams, so that
 // large uplinks come first. The wait is drawn from a fifth of that upwards, or all equals would step in at
@@ -82,7 +83,8 @@ bool HubElection::is_needed(const Census& census, Rate load, Instant now) const 
   return census.of_hubs < enough() || (hubs_are_busy && own * census.live > census.of_all * kUplinkToHelp);
 }
 
-// By a wide margin, and counting only larger hubs: equals would each rely on the others, and all step down.
+// A hub steps down only by a wide margin, and counts only larger hubs. Equals would each rely on the others,
+// and all step down together.
 bool HubElection::is_surplus(const Census& census, Rate load) const {
   return census.larger_hubs >= 2 * fewest() && census.of_larger_hubs > enough() * 2 &&
          load * census.live < census.of_larger_hubs * (kBusy / 2);

@@ -19,7 +19,7 @@ class HubElection {
   // `load`: the sum of all streams' planned rates. A hub steps down if larger ones do well without it.
   bool is_hub(Rate load, Instant now);
   bool is_stranded() const { return bridge_.stranded(); }
-  // Just elected, and still exchanging keys. What it relayed now, the rest would miss for a whole heartbeat.
+  // Just elected, and still exchanging keys. It must not relay yet, since it would not reach everybody.
   bool is_meeting(Instant now) const {
     return hub_ && now - elected_ < context_.timing.liveness() &&
            context_.neighbours.size() + 1 < context_.group.members.size();

@@ -17,7 +17,9 @@ void ReplayGuard::on_sending(MemberId to, Heartbeat& heartbeat, Instant now) {
     pair.oldest = std::exchange(pair.next_oldest, pair.last);
     pair.aged_at = now;
   }
-  // Never twice in a row, or a stream of replays would make all that we say look old.
+  // A doubted heartbeat is never echoed twice in a row. Otherwise a stream of replays would make all of ours
+  // echo
+  // old ones, and so look like replays too.
   pair.echoed_doubt = pair.doubted && !pair.echoed_doubt;
   heartbeat.echo = pair.echoed_doubt ? *std::exchange(pair.doubted, std::nullopt) : pair.counted;
 }

@@ -42,7 +42,8 @@ Rate Dispatcher::pace() const {
                   std::min({for_block, grants_.capacity() / 2, plan_.intake_least / kDownlinkDivisor}));
 }
 
-// Half of the relay's round. On a small uplink less, or the train would pass for a standing queue.
+// One train fills half of the relay's round. On a small uplink of ours it is shorter, or our probes would
+// take it for a standing queue.
 std::size_t Dispatcher::train_bytes(MemberId relay) const {
   const Timing& timing = context_.timing;
   const double bytes = std::min(grants_.capacity_of(relay).bytes_in(timing.fan_out_round() / 2),
@@ -52,7 +53,7 @@ std::size_t Dispatcher::train_bytes(MemberId relay) const {
 }
 
 double Dispatcher::burst_allowed() const {
-  // Never nothing: a caller that polls once a turn could then send only one train in that time.
+  // Even then a little is allowed, or a caller that polls once a turn could send only one train in each.
   if (plan_.downlink_overflows) return rate_.bytes_in(2 * context_.timing.turn);
   // A block leaves at once if the relays can soak it up, and the narrowest downlink's buffer can too.
   const Timing& timing = context_.timing;
@@ -97,6 +98,7 @@ void Dispatcher::poll(Instant now) {
     }
     if (now < window.check_due(relay, context_.timing)) continue;
     if (window.check(relay, context_.timing, returned_, now)) ++outbox_.counters.stalled_relays;
+    // An echo clears the suspicion only if its probe is the younger of the two.
     if (relay.in_group && window.suspected(relay)) outbox_.send(id, relay.path.probe(true, now + 1us));
     grants_stale = true;
   }

@@ -1,4 +1,4 @@
-// Finds a relay that signs for chunks and then withholds or spoils them. No receiver can tell who had a
+// Finds a relay that confirms chunks and then withholds or spoils them. No receiver can tell who had a
 // chunk that never came, but in the end they all ask the origin for it, and the origin knows.
 #pragma once
 

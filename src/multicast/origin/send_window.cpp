@@ -93,7 +93,7 @@ Instant SendWindow::check_due(const Peer& relay, const Timing& timing) const {
       {unseen_due(relay, timing), silence_due(relay, timing), open_.front().at + timing.relay_deadline()});
 }
 
-// From the bare round trip: the answer time stays long for a while after any hiccup.
+// This counts from the bare round trip, and not from the answer time, which stays long after any hiccup.
 Instant SendWindow::hedge_due(const Peer& relay, const Timing& timing) const {
   if (open_.empty() || hedged_end_ == next_) return kNever;
   return std::max(relay.heard, open_.front().at + relay.path.round_trip()) + timing.hedge() +

@@ -106,8 +106,8 @@ void Links::poll(Instant now) {
   if (now >= probe_due_) send_probes(now);
 }
 
-// The nearest peers answer soonest. But if all their downlinks are full, their queues would pass for
-// ours, so then one is chosen for having room.
+// The nearest peers answer soonest. But if all their downlinks are full, we would take those queues for one
+// on our uplink. So one of the three must have room on its downlink.
 void Links::choose_probe_peers() {
   // A peer on our own site may be reached without the uplink, and would never see its queue.
   constexpr Duration kSameSite = 1500us;

@@ -146,7 +146,8 @@ void Planner::find_squeeze(const Network& network) {
   if (another_is_full) plan_.squeezed_to = level;
 }
 
-// Solves twice more: as if we wanted all that we can send, and then as if the others' uplinks had no end.
+// The allowance is our rate if we wanted all that we can send. The ceiling is the same, but with unlimited
+// uplinks at the others: the relays' queues enforce that limit better than the plan can.
 void Planner::find_headroom(std::vector<plan::Site> sites, Rate own_max) {
   sites[0].demand = own_max;
   plan_.allowance = std::max(plan::guarded_rates(sites)[0], kTrickle);

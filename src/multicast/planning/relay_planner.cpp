@@ -10,6 +10,7 @@ constexpr double kStepOfOfferedRate = 0.08;
 constexpr double kStepOfLimitedRate = 0.4;
 constexpr double kStepOfTotal = 0.2;
 constexpr double kStepOfBlockLength = 0.05;
+constexpr double kBlockLengthMax = 2;  // in round trips; one huge block should not weigh for long
 // Below these loads, second copies cannot fill the uplinks or the narrowest downlink.
 constexpr double kUplinksWithRoom = 0.9, kDownlinkWithRoom = 0.8;
 
@@ -68,7 +69,7 @@ void RelayPlanner::follow_usual_figures(double block_bytes_usual) {
   usual_total_ += (rates_.total - usual_total_) * kStepOfTotal;
   const double block_length =
       ratio(rates_.allowance.time_for(block_bytes_usual), context_.timing.round_trip_max);
-  usual_block_length_ += (std::min(block_length, 2.0) - usual_block_length_) * kStepOfBlockLength;
+  usual_block_length_ += (std::min(block_length, kBlockLengthMax) - usual_block_length_) * kStepOfBlockLength;
 }
 
 void RelayPlanner::choose_relays(const plan::OwnRelay& own, double load, Instant now) {

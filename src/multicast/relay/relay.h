@@ -21,7 +21,7 @@ class Relay {
   void on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool late = false);
   void add_own(Offset offset, Slice bytes, Instant now, bool late = false);
 
-  // After a stall the origins have sent their chunks another way, and a second copy would be a storm.
+  // After a stall of this process. The origins have sent their chunks another way, so ours are dropped.
   void on_woken(Instant now);
   // The uplink has collapsed. Gives back what would now wait too long, and all that was sent from
   // `dropping` on. Returns this node's own part of that.

@@ -72,15 +72,16 @@ struct Context {
     return static_cast<std::size_t>(std::clamp(bytes / datagram_payload(), 1.0, most));
   }
 
-  // One block may come on top of the memory limit, so that one of any size gets through. This is what is left
-  // of that allowance beside what the parts have beyond their shares, and all that mending has.
+  // One block may come on top of the memory limit, so that a block of any size gets through. This is what is
+  // left
+  // of that allowance, after what the parts hold beyond their shares and what the refetcher holds.
   std::function<std::size_t()> allowance_left;
-  // The memory limit, shared out.
+  // The memory limit, shared out. Receiving holds all streams until they are verified, so it gets most.
   std::size_t memory_for_receiving() const { return settings.memory_bytes / 16 * 11; }
   std::size_t memory_for_relaying() const { return settings.memory_bytes / 8; }
   std::size_t memory_for_repairs() const { return settings.memory_bytes / 16; }
   std::size_t memory_for_sending() const { return settings.memory_bytes / 8; }
-  // Of one request. The rest of a larger one is refused.
+  // Of one request, so that four can be served at once. The rest of a larger one is refused.
   std::size_t answer_bytes_max() const { return std::max(memory_for_repairs() / 4, settings.datagram_bytes); }
   // Sending and relaying keep what has left, in case it must go again, while they hold less than this.
   std::size_t memory_to_spare() const { return std::min<std::size_t>(settings.memory_bytes / 16, 16 << 20); }

@@ -1,7 +1,6 @@
 // What this node holds against another member.
-//
-// Altered chunks and malformed datagrams are proof. The rest are only signs: an honest member on a narrow
-// path or a busy host shows them too. So those make it count as strained, and only for as long as they recur.
+// Altered chunks and malformed datagrams are proof. The rest are only signs, which an honest member on a
+// narrow path or a busy host shows too. They mark it as strained, and only for as long as they recur.
 #pragma once
 
 #include <cstdint>

@@ -89,7 +89,7 @@ Chunk read_chunk(Reader& in, Leg leg) {
   const SequenceNumber sequence = leg == Leg::kFirstHop ? in.varint(kOffsetMax) : 0;
   const Chunk chunk{leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()),
                     sequence};
-  // Or a relay that cuts it in two would itself send a malformed frame.
+  // A relay that cut such a chunk in two would itself send an offset that is too large.
   if (chunk.range().end > kOffsetMax) in.fail();
   return chunk;
 }
