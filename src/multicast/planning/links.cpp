@@ -44,9 +44,10 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
 }
 
 // The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
+// But a muted member gets only what it asks for, and so changes the load within one round trip.
 measure::Capacity::Tuning Links::downlink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
-          .reaction = context_.timing.news_delay(),
+          .reaction = context_.report.muted ? context_.timing.round_trip_max : context_.timing.news_delay(),
           .use_to_climb = kDownlinkUseToClimb,
           .bytes_include_lost = false};
 }
