@@ -24,7 +24,7 @@ tidying: the parts still share one random generator, since a generator for each 
 
 The report is now built whole, in one function, whenever something in it may have changed. Parts that read the node's own state read that report.
 
-## Two changes of behaviour
+## Three changes of behaviour
 
 All figures are from the flow simulator: the share of the optimum, and the p99 in ms.
 
@@ -36,7 +36,7 @@ We expected a clear gain without it. It was mostly a draw, and one run was worse
 | `eight`, 5 ms buffers, seeds 1 to 3 | 0.857, 0.854, 0.859 | 0.857, 0.842, 0.862 |
 | `eight`, 10 ms buffers | 0.926, 0.927, 0.924 | the same |
 | `eight` with faults, 10 ms buffers, loss and jitter | 0.744, 0.734, 0.710 | 0.756, 0.752, 0.753 |
-| `five-continents`, 10 ms buffers, 15 s | F10A | F10B |
+| `five-continents`, 10 ms buffers, 15 s | 0.939, p99 376 | the same |
 | the same at a tenth of the rates | 0.825, p99 3,445 | 0.814, p99 3,551 |
 | `narrow-downlink`, 10 ms buffers, a tenth of the rates | 0.766, p99 467 | 0.790, p99 490 |
 
@@ -50,7 +50,14 @@ each, and only origins add them up. We expected lower latency after a collapse, 
 | `eight` with faults: share | 0.785, 0.638, 0.787, 0.789, 0.712 | 0.788, 0.776, 0.787, 0.769, 0.784 |
 | `five-continents`, an uplink falls from 200 to 60 Mbit/s | 0.940, p99 374, worst 567 | 0.942, p99 366, worst 609 |
 
+**A muted member finds a restored downlink sooner.** Those two bytes made `Promises.HoldForTheOthersWhileOneDownlinkIsBelowTheFloor` fail: a member
+whose downlink returned from 0.4 to 60 Mbit/s had not caught up when the run ended. The bytes had only changed the draws; before them, three of
+eight seeds failed too. The estimate's growth is bounded for each reaction, and a downlink's reaction was always taken as a heartbeat and a round trip.
+A muted member pulls all that it gets, so its reaction is one round trip. The latest batch now takes 28 to 34 s over eight seeds, against 35 s to more than the
+run. Doing the same for every member that is catching up gave 26 to 33 s, but moved the results of other networks both ways, so we left it out.
+
 ## What it cost
 
 Lines. A named number with its reason, a class with its own header, and a comment that an outsider can read are all longer than what they replaced.
-SIZE
+The three folders went from 8,291 lines to about 9,400. About 500 of the new lines are the
+[limits on slow and greedy members](../docs/guarantees.md#slow-and-greedy-members), which came at the same time.
