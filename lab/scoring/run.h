@@ -52,7 +52,8 @@ struct Run {
   std::size_t sites() const { return scenario.sites.size(); }
   Period scored() const { return {scenario.warmup, scenario.load_end()}; }
   std::span<const Batch> of(std::size_t origin) const {
-    return std::ranges::equal_range(batches, origin, {}, &Batch::origin);
+    return {std::ranges::lower_bound(batches, origin, {}, &Batch::origin),
+            std::ranges::upper_bound(batches, origin, {}, &Batch::origin)};
   }
   std::span<const Batch> due_in(std::size_t origin, Period period) const {
     const std::span<const Batch> all = of(origin);
