@@ -57,6 +57,10 @@ void Load::write(Writer& writer, std::uint64_t seed) {
                             [this, &writer, digest = ledger::sha256(as_bytes(payload))](const auto& receipt) {
                               const std::lock_guard lock{mutex_};
                               --writer.unanswered;
+                              if (writer.may_halt && absl::IsFailedPrecondition(receipt.status())) {
+                                writer.stopping = true;
+                                return;
+                              }
                               ASSERT_EQ(receipt.status(), absl::OkStatus()) << "at node" << writer.member;
                               ++writer.saved;
                               EXPECT_EQ(receipt->origin, member_at(writer.member));
@@ -90,6 +94,11 @@ void Load::stop_producing_at(std::size_t member) {
     };
     EXPECT_TRUE(eventually_locked(is_answered)) << "node" << member << " leaves batches unanswered";
   }
+}
+
+void Load::produce_until_halted_at(std::size_t member) {
+  const std::lock_guard lock{mutex_};
+  for (Writer& writer : writers_) writer.may_halt |= writer.member == member;
 }
 
 void Load::stop_subscribing_at(std::size_t member) {

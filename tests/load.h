@@ -20,6 +20,8 @@ class Load {
   void subscribe_at(std::size_t member);
   // Waits until every batch of that member's producers is answered, and offers no more.
   void stop_producing_at(std::size_t member);
+  // That member is about to leave. Its producers go on until it says that it has halted.
+  void produce_until_halted_at(std::size_t member);
   // What it has read so far is still checked.
   void stop_subscribing_at(std::size_t member);
 
@@ -38,7 +40,7 @@ class Load {
     std::size_t member = 0;
     std::size_t unanswered = 0;
     std::size_t saved = 0;
-    bool stopping = false;
+    bool stopping = false, may_halt = false;
     std::unique_ptr<client::Producer> producer;
     std::jthread thread;
   };

@@ -60,6 +60,38 @@ TEST_F(RosterChange, ARemovedMemberGetsNothingMoreAndItsStreamStaysReadable) {
   EXPECT_TRUE(network_.api(1).fetch(MemberId{3}, ledger::kFirstSequence).ok());
 }
 
+TEST_F(RosterChange, AMemberLeavesWhileItSavesAndNoBatchWithAReceiptIsLost) {
+  const std::vector<std::string> release{"release", "node3", "--node", network_.member(0).config.api_listen};
+  EXPECT_THAT(network_.edit_roster(release).output, testing::HasSubstr("has not handed over"));
+  load_->produce_until_halted_at(3);
+  load_->stop_subscribing_at(3);
+  ASSERT_TRUE(change({"leave", "node3"}));
+  ASSERT_TRUE(eventually([&] { return network_.api(0).status()->members(3).handed_over(); }));
+  ASSERT_TRUE(change(release));
+
+  const auto status = [&] { return network_.api(3).status().value_or(v1::NodeStatus{}); };
+  EXPECT_TRUE(eventually([&] { return status().state() == "removed"; }));
+  EXPECT_FALSE(status().has_beyond_end());
+  ASSERT_TRUE(load_->flows());
+}
+
+TEST_F(RosterChange, AMemberThatWasExpelledWhileItWasDownIsToldAtItsNextStart) {
+  load_->stop_producing_at(3);
+  ASSERT_TRUE(load_->flows());
+  load_->stop_subscribing_at(3);
+  network_.stop(3, SIGKILL);
+  ASSERT_TRUE(change({"remove", "node3"}));
+  // The second time, it starts as a former member.
+  for (int start = 0; start < 2; ++start) {
+    network_.start(3);
+    EXPECT_TRUE(eventually([&] {
+      return tallyrun({"status", "--node", network_.member(3).config.api_listen})
+          .output.starts_with("node3: removed");
+    }));
+    EXPECT_EQ(network_.stop(3, SIGTERM), 0);
+  }
+}
+
 TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWhereItWasClosed) {
   for (const std::size_t member : {2, 3}) load_->stop_producing_at(member);
   ASSERT_TRUE(load_->flows());

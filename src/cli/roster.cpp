@@ -59,20 +59,34 @@ std::optional<ledger::PublicKey> key_in(const Options& options) {
 }
 
 absl::Status remove(Roster& roster, const Options& options) {
-  return node::remove_member(roster, options.member);
+  TALLYRUN_TRY(node::remove_member(roster, options.member));
+  fmt::print("This expels {}: its last batches may never be delivered. If it is alive, use `roster leave`.\n",
+             options.member);
+  return absl::OkStatus();
 }
 
-// The member's stream, as a node has it. Under an older roster it might still grow unnoticed.
-absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Options& options) {
+absl::Status leave(Roster& roster, const Options& options) {
+  return node::mark_leaving(roster, options.member);
+}
+
+// Under an older roster, a stream might still grow unnoticed.
+absl::StatusOr<v1::NodeStatus> ask_current_node(const Roster& roster, const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
-  const absl::StatusOr<v1::NodeStatus> status = node->status();
+  absl::StatusOr<v1::NodeStatus> status = node->status();
   if (!status.ok()) return options.target.explain(status.status());
   const std::uint64_t version = roster.parent.roster ? roster.parent.roster->version : 0;
   if (status->roster_version() != version || !status->ready()) {
     return absl::FailedPreconditionError(
         fmt::format("the node must be ready, and have roster {}; apply that first", version));
   }
+  return status;
+}
+
+// The member's stream, at a node that has all of it that any member has.
+absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Options& options) {
+  const absl::StatusOr<v1::NodeStatus> status = ask_current_node(roster, options);
+  TALLYRUN_TRY(status);
   for (const v1::MemberStatus& other : status->members()) {
     if (other.id() == status->member() ? !other.catching_up() : other.live()) continue;
     return absl::FailedPreconditionError(
@@ -83,15 +97,32 @@ absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Op
   return **member;
 }
 
+absl::Status close_at(const v1::MemberStatus& stream, Roster& roster, bool trim) {
+  const absl::StatusOr<ledger::Tip> tip = stream.has_tip() ? rpc::from_message(stream.tip()) : ledger::Tip{};
+  TALLYRUN_TRY(tip);
+  TALLYRUN_TRY(node::close_stream(roster, member_at(stream.id()), {*tip, trim}));
+  fmt::print("The stream of {} ends after {} batches.\n", stream.name(), tip->next_sequence - 1);
+  return absl::OkStatus();
+}
+
 absl::Status close(Roster& roster, const Options& options) {
   const absl::StatusOr<v1::MemberStatus> stream = ask_about_stream(roster, options);
   TALLYRUN_TRY(stream);
-  const absl::StatusOr<ledger::Tip> tip =
-      stream->has_tip() ? rpc::from_message(stream->tip()) : ledger::Tip{};
-  TALLYRUN_TRY(tip);
-  TALLYRUN_TRY(node::close_stream(roster, member_at(stream->id()), {*tip, options.trim}));
-  fmt::print("The stream of {} ends after {} batches.\n", stream->name(), tip->next_sequence - 1);
-  return absl::OkStatus();
+  return close_at(*stream, roster, options.trim);
+}
+
+absl::Status release(Roster& roster, const Options& options) {
+  const absl::StatusOr<v1::NodeStatus> status = ask_current_node(roster, options);
+  TALLYRUN_TRY(status);
+  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
+  TALLYRUN_TRY(stream);
+  if (!(*stream)->handed_over()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} has not handed over its stream to this node yet; apply `roster leave` first, and see its status",
+        options.member));
+  }
+  TALLYRUN_TRY(node::remove_member(roster, options.member));
+  return close_at(**stream, roster, /*trim=*/false);
 }
 
 absl::Status retire_keys(Roster& roster, const Options& options) {
@@ -211,7 +242,13 @@ void add_roster(Commands& commands) {
     command.add_option("--recovery-quorum", options.recovery_quorum,
                        "How many for a lost key, a conflict or other governors; by default over two thirds");
   }
-  offer_for_member("remove", "Remove a member for good", edit<remove>);
+  offer_for_member("leave", "Let a member stop saving, and hand over its stream", edit<leave>);
+  {
+    auto [command, options] = offer_for_member(
+        "release", "Remove a member that has handed over, and end its stream there", edit<release>);
+    options.target.add_flags(command);
+  }
+  offer_for_member("remove", "Expel a member at once", edit<remove>);
   {
     auto [command, options] =
         offer_for_member("close", "End a removed member's stream where a node's copy ends", edit<close>);

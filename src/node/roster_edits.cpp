@@ -30,9 +30,17 @@ absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
   return absl::OkStatus();
 }
 
+absl::Status mark_leaving(ledger::Roster& roster, std::string_view name) {
+  const auto member = find_named(roster.members, "member", name);
+  TALLYRUN_TRY(member);
+  (*member)->leaving = true;
+  return absl::OkStatus();
+}
+
 absl::Status remove_member(ledger::Roster& roster, std::string_view name) {
   const auto member = find_named(roster.members, "member", name);
   TALLYRUN_TRY(member);
+  (*member)->leaving = false;
   roster.former_members.push_back(**member);
   std::erase(roster.members, roster.former_members.back());
   return absl::OkStatus();
