@@ -34,6 +34,7 @@ before any code. To begin, read the first three.
 | [Retries, when most numbers are never saved](retries-with-gaps.md) | How is a repeat known, in bounded space? |
 | [Where a removed member's stream ends](removed-members.md) | Who may say that a stream, or a key, is over? |
 | [An origin only proposes a trim](who-may-trim.md) | What keeps a false checkpoint from erasing a stream, or hiding a fork? |
+| [Who may change the roster](governing-the-roster.md) | What stops one key from impersonating a bank, or two rosters from coexisting? |
 | [The short rewind cannot be closed](short-rewinds.md) | Can a node always tell that its disk is old? |
 | [What a model found in the rules for votes](modelling-votes.md) | Do certificates survive lost disks and new voters? |
 

@@ -67,6 +67,5 @@ Such a relay is still avoided for a while, which is right whatever the cause.
 - **Relays do not police an origin's share.** A member that ignores its share can as well flood the others' downlinks itself, so a rule in the
   relay would close nothing, and would refuse honest bursts.
 - **Roles need TLS, and clients of one role have no fair shares.** On plain loopback a client has no identity.
-- **The operator's key cannot be changed in service.** Each member can change it in its file (`Governance.ChangesOnlyByTheRecoveryQuorum…`). After
-  a theft that is the only sound way, since the thief could sign a handover too.
+- **The operator's key could not be changed in service**, since a thief could have signed a handover too. [Governors](governing-the-roster.md) have since replaced that key.
 - **HTTP does not check the host name.** Probes and scrapers come under names that the node does not know.

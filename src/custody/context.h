@@ -35,7 +35,7 @@ struct Context {
   // Members' ids are below this, so it is the size of a table by member.
   std::size_t id_limit() const { return index_of(roster->next_member_id()); }
   bool is_peer(MemberId member) const { return member != self && roster->find(member) != nullptr; }
-  // Null unless the operator has closed that stream.
+  // Null unless the governors have closed that stream.
   const ledger::StreamEnd* end_of(MemberId origin) const;
   // How many peers make a majority together with this node.
   std::size_t majority_peers() const { return (peers.size() + 1) / 2; }

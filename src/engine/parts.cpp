@@ -56,7 +56,7 @@ void Parts::follow_roster(Instant now) {
   for (const ledger::Member& former : context.roster->former_members) follow_end(former, now);
 }
 
-// What lies past the end stays on the disk, so that the operator can still move the end.
+// What lies past the end stays on the disk, so that the governors can still move the end.
 void Parts::follow_end(const ledger::Member& former, Instant now) {
   feed.set_end(former.id, former.end ? std::optional{ledger::Position::at(former.end->tip)} : std::nullopt);
   if (!former.end) return;
@@ -67,7 +67,7 @@ void Parts::follow_end(const ledger::Member& former, Instant now) {
   if (former.end->trimmed) checkpoints.add({former.id, former.end->tip}, now);
   if (archive->extent(former.id).end.offset <= former.end->tip.offset) return;
   context.alarm("roster", fmt::format("the roster ends the stream of {} before batches that this node holds; "
-                                      "the operator should close it again, at this node",
+                                      "the governors should close it again, at this node",
                                       former.name));
 }
 
