@@ -1,4 +1,6 @@
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/try.h"
 #include "cli/governing.h"
@@ -57,6 +59,16 @@ absl::Status format(const Options& options) {
   return node::format_stores(*config, identity->roster->network, identity->self);
 }
 
+// With the present key's owner, so that the node can read it also if root runs the command.
+absl::Status write_next_key(const node::Config& config, const ledger::SigningKey& key) {
+  const std::filesystem::path file = node::next_key_file(config);
+  TALLYRUN_TRY(ledger::write_key_file(file, key));
+  struct stat present {};
+  if (stat(config.key.c_str(), &present) == 0 && chown(file.c_str(), present.st_uid, -1) == 0)
+    return absl::OkStatus();
+  return absl::ErrnoToStatus(errno, "cannot give the node's user " + file.string());
+}
+
 // A next key that is there already is used again: a proposal that names it may be on its way.
 absl::Status rotate_key(const Options& options) {
   const absl::StatusOr<node::Config> config = node::load_config(options.config);
@@ -71,7 +83,7 @@ absl::Status rotate_key(const Options& options) {
   }
   const bool has_next = identity->keys.size() > 1;
   const ledger::SigningKey next = has_next ? identity->keys.back() : ledger::SigningKey::generate();
-  if (!has_next) TALLYRUN_TRY(ledger::write_key_file(node::next_key_file(*config), next));
+  if (!has_next) TALLYRUN_TRY(write_next_key(*config, next));
 
   // Never a draft that somebody else began: the member would sign all that is in it.
   ledger::Roster draft = ledger::child_of(identity->roster);

@@ -48,9 +48,7 @@ absl::StatusOr<std::vector<ledger::SigningKey>> read_keys(const Config& config) 
   const absl::StatusOr<ledger::SigningKey> next = ledger::read_key_file(next_key_file(config));
   const absl::StatusOr<ledger::SigningKey> present = ledger::read_key_file(config.key);
   TALLYRUN_TRY(present);
-  if (absl::IsNotFound(next.status())) return std::vector{*present};
-  TALLYRUN_TRY(next);
-  return std::vector{*present, *next};
+  return next.ok() ? std::vector{*present, *next} : std::vector{*present};
 }
 
 std::vector<std::filesystem::path> exposed_secrets(const Config& config) {

@@ -22,7 +22,8 @@ std::shared_ptr<const ledger::Roster> roster_in_force(const std::shared_ptr<cons
 
 // During a rotation the next key lies beside the present one. A node uses it as soon as the roster names it.
 std::filesystem::path next_key_file(const Config& config);
-// The present key and, if there is one, the next.
+// The present key and, if it can be read, the next: a rotation that broke off must not keep a node from
+// starting.
 absl::StatusOr<std::vector<ledger::SigningKey>> read_keys(const Config& config);
 
 // The configuration's secret files that every user of the machine may read or write.

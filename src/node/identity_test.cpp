@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "node/temporary_directory.h"
+#include "node/text_file.h"
 
 namespace tallyrun::node {
 namespace {
@@ -17,6 +18,14 @@ TEST(Secrets, AreWrittenForTheirOwnerAloneAndReportedOnceTheyAreNot) {
   EXPECT_THAT(exposed_secrets(config), testing::IsEmpty());
   fs::permissions(config.tls_key, fs::perms::others_read, fs::perm_options::add);
   EXPECT_THAT(exposed_secrets(config), testing::ElementsAre(config.tls_key));
+}
+
+TEST(NextKey, ThatWasLeftUnfinishedIsIgnored) {
+  const TemporaryDirectory directory;
+  const Config config{.key = directory.path() / "member.key"};
+  ASSERT_TRUE(ledger::write_key_file(config.key, ledger::SigningKey::generate()).ok());
+  ASSERT_TRUE(write_text_file(next_key_file(config), "").ok());
+  EXPECT_EQ(read_keys(config).value().size(), 1);
 }
 
 }  // namespace
