@@ -24,7 +24,7 @@ has a member that says whatever a test likes. The first eight were shown by a te
 | a member | use up the reads with which forks are found, and have any number of proofs checked | a ration for each peer | `Liar.CannotUseUpTheAnswers…` |
 | a client | make the node take 488 MB with a cursor of empty positions | a size limit for each call | `Hostile.ARequestOfMillions…` |
 | the operator | by a slip, free a member's id or bring a former member back | such a roster is refused | `RosterChain.KeepsEveryIdTaken…` |
-| a member | sign a checkpoint at an offset that no frame can carry, so that others' reports of what they hold became malformed | refused | `Liar.CannotMakeANodeJump…` |
+| a member | sign a checkpoint at an offset that no frame can carry, so that others' reports of what they hold became malformed | refused | `FalseCheckpoint.BeyondTheEndMovesNobody` |
 | a member | cost 9,000 signature checks with 1 MiB of unsigned blocks | the run is searched by halves | `VerifyRun.FindsWhere…` |
 | a local user | read a key file that was opened up by mistake, with only `doctor` to say so | a warning at each start, for the TLS key too | `Secrets.…` |
 
