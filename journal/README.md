@@ -32,6 +32,8 @@ before any code. To begin, read the first three.
 | [A save takes two syncs](torn-or-damaged.md) | Was a bad last record torn, or damaged? |
 | [Shared segments](segments-and-index.md) | How are a thousand streams stored and found? |
 | [Retries, when most numbers are never saved](retries-with-gaps.md) | How is a repeat known, in bounded space? |
+| [A stolen node must not invent payments](valid-batches.md) | How do all members judge a batch alike, and what does it cost? |
+| [One stream's trouble](stream-faults.md) | How is a reader told, without stopping it? |
 | [Where a removed member's stream ends](removed-members.md) | Who may say that a stream, or a key, is over? |
 | [An origin only proposes a trim](who-may-trim.md) | What keeps a false checkpoint from erasing a stream, or hiding a fork? |
 | [Who may change the roster](governing-the-roster.md) | What stops one key from impersonating a bank, or two rosters from coexisting? |

@@ -159,6 +159,16 @@ TEST_F(Client, TakesAnotherNumberWhenItsOwnIsTaken) {
   EXPECT_EQ(must(sender->save("ours")).sequence, 2);
 }
 
+TEST_F(Client, TakesAnotherNumberWhenItsOwnIsOvertaken) {
+  start_network(1);
+  const auto sender = producer(0);
+  constexpr std::uint64_t kRuns = ledger::SavedNumbers::kRunsMax + 1;
+  for (std::uint64_t run = 1; run <= kRuns; ++run)
+    ASSERT_TRUE(submit(0, signed_request(0, 2 * run, "x")).ok());
+  ASSERT_TRUE(absl::IsAborted(submit(0, signed_request(0, 1, "late")).status()));
+  EXPECT_EQ(must(sender->save("ours")).sequence, kRuns + 1);
+}
+
 // The node then says only that the number is saved, which would be false of this payload.
 TEST_F(Client, TakesAnotherNumberAlsoWhenTheOtherBatchsReceiptIsForgotten) {
   start_network(1, [](node::Config& config) { config.memory_bytes = node::kMemoryBytesMin; });

@@ -76,6 +76,15 @@ class Saving(ClientTest):
         self.assert_stream_is(peer, payloads, futures)
         self.assertEqual(origin.node.status().members[0].next_sequence, len(payloads) + 1)
 
+    def test_a_number_that_is_overtaken_is_replaced_unless_the_caller_chose_it(self):
+        (member,) = start(lay_out(self, 1))
+        late, ahead = self.producer(member), self.producer(member)
+        for future in [ahead.submit(b"x", sequence=2 * run) for run in range(1, 258)]:
+            future.result(PATIENCE)
+        with self.assertRaisesRegex(Refused, "overtaken"):
+            ahead.submit(b"chosen", sequence=1).result(PATIENCE)
+        self.assertEqual(late.submit(b"ours").result(PATIENCE).sequence, 258)
+
     def test_a_new_producer_goes_on_after_the_last_number(self):
         (member,) = start(lay_out(self, 1))
         futures = []
