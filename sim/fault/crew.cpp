@@ -2,15 +2,15 @@
 
 namespace tallyrun::sim::fault {
 
-using custody::Lane;
+using custody::Executor;
 
-void Crew::run(Lane lane, custody::Job job) {
+void Crew::run(Executor executor, custody::Job job) {
   if (stopped_) return;
-  auto& workers = lanes_.at(static_cast<std::size_t>(lane));
-  const bool parallel = lane == Lane::kReads || lane == Lane::kCompute;
+  auto& workers = executors_.at(static_cast<std::size_t>(executor));
+  const bool parallel = executor == Executor::kReads || executor == Executor::kCompute;
   Worker& worker = parallel ? dice_.pick(workers) : workers.front();
   worker.jobs.push_back(std::move(job));
-  if (!worker.busy) work(worker, lane == Lane::kCompute ? pace_.processor : pace_.disk);
+  if (!worker.busy) work(worker, executor == Executor::kCompute ? pace_.processor : pace_.disk);
 }
 
 void Crew::work(Worker& worker, Duration usual) {
@@ -41,7 +41,7 @@ void Crew::post(custody::Completion completion) {
 
 void Crew::stop() {
   stopped_ = true;
-  lanes_ = {};
+  executors_ = {};
   completions_.clear();
 }
 

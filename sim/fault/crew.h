@@ -6,7 +6,7 @@
 #include <deque>
 #include <memory>
 
-#include "custody/workers.h"
+#include "custody/interface/workers.h"
 #include "sim/fault/dice.h"
 #include "sim/fault/timeline.h"
 
@@ -24,13 +24,13 @@ class Crew final : public custody::Workers {
 
   Crew(Schedule schedule, Dice dice, Pace pace) : schedule_{std::move(schedule)}, dice_{dice}, pace_{pace} {}
 
-  void run(custody::Lane lane, custody::Job job) override;
+  void run(custody::Executor executor, custody::Job job) override;
   void post(custody::Completion completion) override;
   // Drops all that has not run, and all that comes later.
   void stop();
 
  private:
-  // A serial lane has one worker, and a parallel lane several.
+  // A serial executor has one worker, and a parallel executor several.
   struct Worker {
     std::deque<custody::Job> jobs;
     bool busy = false;
@@ -42,7 +42,7 @@ class Crew final : public custody::Workers {
   Schedule schedule_;
   Dice dice_;
   Pace pace_;
-  std::array<std::array<Worker, kWorkersInLane>, kLanes> lanes_;
+  std::array<std::array<Worker, kWorkersInLane>, kLanes> executors_;
   std::deque<custody::Completion> completions_;
   bool stopped_ = false;
 };

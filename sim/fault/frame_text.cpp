@@ -32,7 +32,7 @@ struct Describer {
     const std::string route =
         message.route == ControlMessage::Route::kDirect ? "" : fmt::format("[{}]", message.far_end);
     if (message.kind == ControlMessage::Kind::kOneOff)
-      return fmt::format(" letter{}({})", route, ledger::to_hex(message.body));
+      return fmt::format(" message{}({})", route, ledger::to_hex(message.body));
     const std::optional<Heartbeat> heartbeat = decode_heartbeat(message.body);
     return fmt::format(" heartbeat{}({})", route, heartbeat ? ledger::to_hex(heartbeat->note) : "malformed");
   }

@@ -3,7 +3,7 @@
 // excuses.
 #pragma once
 
-#include "custody/delivering/delivery.h"
+#include "custody/interface/delivery.h"
 #include "engine/engine.h"
 #include "sim/fault/chronicle.h"
 #include "sim/fault/network.h"

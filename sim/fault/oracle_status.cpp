@@ -1,4 +1,4 @@
-#include "custody/periods.h"
+#include "custody/state/periods.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -34,7 +34,7 @@ bool Oracle::has_just_outlasted_its_disk(const ledger::Signature& signature) {
   });
 }
 
-// A recording or a late letter can outlast every disk that held a block. An alarm is true if it sets such a
+// A recording or a late message can outlast every disk that held a block. An alarm is true if it sets such a
 // block, whose signature has just come that way, against one with which its origin replaced it.
 void Oracle::on_fork_reported(MemberId member, std::string_view text) {
   const auto name = [](const Entry& entry) {

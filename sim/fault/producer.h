@@ -2,7 +2,7 @@
 // Now and then it gives up on a refused batch, repeats an old one, or misbehaves.
 #pragma once
 
-#include "custody/saving/outcome.h"
+#include "custody/interface/outcome.h"
 #include "sim/fault/chronicle.h"
 #include "sim/fault/dice.h"
 

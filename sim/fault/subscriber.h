@@ -1,8 +1,8 @@
 // A member's ledger: reads every stream, and resumes from its cursor after any interruption.
 #pragma once
 
-#include "custody/delivering/delivery.h"
-#include "custody/status.h"
+#include "custody/interface/delivery.h"
+#include "custody/interface/status.h"
 #include "sim/fault/chronicle.h"
 #include "sim/fault/dice.h"
 

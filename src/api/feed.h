@@ -5,7 +5,7 @@
 
 #include "api/budget.h"
 #include "api/call.h"
-#include "custody/delivering/delivery.h"
+#include "custody/interface/delivery.h"
 
 namespace tallyrun::api {
 

@@ -4,7 +4,7 @@
 
 #include <grpcpp/support/byte_buffer.h>
 
-#include "custody/delivering/delivery.h"
+#include "custody/interface/delivery.h"
 
 namespace tallyrun::api {
 

@@ -1,3 +1,3 @@
 tallyrun_library(custody
-  GROUPS saving delivering starting trimming checking talking keeping leaving
-  USES multicast store absl::any_invocable absl::btree absl::flat_hash_map absl::inlined_vector)
+  LAYERS interface state talking keeping saving delivering trimming checking starting leaving
+  USES streams store absl::any_invocable absl::btree absl::flat_hash_map absl::inlined_vector)

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "custody/keeping/memory.h"
-#include "custody/talking/letter.h"
+#include "custody/talking/message.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -35,14 +35,14 @@ TEST(Note, IsSmallAfterAnHourOfService) {
   EXPECT_LE(encode(note).size(), 18);
 }
 
-TEST(Letter, SurvivesEncoding) {
-  const Inquiry inquiry{kOrigin, {1, 2}};
-  for (const Letter& letter : std::vector<Letter>{
-           inquiry, Testimony{inquiry, true, {}, 3, 4, 5}, Testimony{inquiry, false, kFork.one, 3, 4, 5},
-           kFork, Want{{}, 1, 2}, RosterDigest{3, {4}}, Piece{kOrigin, 1, 2, 3, {4, 5}},
+TEST(Message, SurvivesEncoding) {
+  const ChainQuery query{kOrigin, {1, 2}};
+  for (const Message& message : std::vector<Message>{
+           query, ChainReply{query, true, {}, 3, 4, 5}, ChainReply{query, false, kFork.one, 3, 4, 5}, kFork,
+           FragmentRequest{{}, 1, 2}, RosterDigest{3, {4}}, Fragment{kOrigin, 1, 2, 3, {4, 5}},
            Confirmations{{{kOrigin, {1, 2}}}, true}, GapQuery{{{kOrigin, 1}}},
            GapReply{{{kOrigin, {1, GapReply::Finding::kTrimmed, {2}}}}}}) {
-    expect_round_trip_and_no_prefix(letter, parse_letter);
+    expect_round_trip_and_no_prefix(message, parse_message);
   }
 }
 

@@ -1,1 +1,1 @@
-tallyrun_library(engine USES custody)
+tallyrun_library(engine USES custody multicast)

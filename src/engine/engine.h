@@ -5,10 +5,10 @@
 // it again at next_deadline.
 #pragma once
 
-#include "custody/delivering/delivery.h"
-#include "custody/settings.h"
-#include "custody/status.h"
-#include "custody/workers.h"
+#include "custody/interface/delivery.h"
+#include "custody/interface/settings.h"
+#include "custody/interface/status.h"
+#include "custody/interface/workers.h"
 #include "ledger/roster.h"
 #include "multicast/multicast.h"
 #include "store/archive.h"

@@ -1,7 +1,7 @@
 // m4 holds its own keys, and signs whatever blocks and checkpoints of its own stream do the others most harm.
 #include <gmock/gmock.h>
 
-#include "custody/talking/letter.h"
+#include "custody/talking/message.h"
 #include "engine/test_network.h"
 #include "ledger/checkpoint.h"
 #include "multicast/wire/frames.h"
@@ -9,7 +9,7 @@
 namespace tallyrun::engine {
 namespace {
 
-using custody::Letter;
+using custody::Message;
 using testing::ElementsAre;
 
 constexpr MemberId kLiar = member_at(4);
@@ -82,15 +82,16 @@ class FalseCheckpoint : public testing::Test {
   // Hands out what it has announced, and says that it has trimmed there.
   void answer(const multicast::Actions& actions) {
     for (const auto& [peer, text] : actions.messages) {
-      const Letter letter = custody::parse_letter(text).value();
+      const Message message = custody::parse_message(text).value();
       if (!announced.contains(peer)) continue;
       const ledger::Checkpoint& checkpoint = announced[peer];
-      if (std::holds_alternative<custody::Want>(letter)) {
+      if (std::holds_alternative<custody::FragmentRequest>(message)) {
         const Bytes document = encode(checkpoint);
         liar->send_message(
-            peer, encode(custody::Piece{kLiar, checkpoint.tip.height, document.size(), 0, document}));
+            peer, encode(custody::Fragment{kLiar, checkpoint.tip.height, document.size(), 0, document}));
       }
-      if (const auto* query = std::get_if<custody::GapQuery>(&letter); query && query->gaps.contains(kLiar)) {
+      if (const auto* query = std::get_if<custody::GapQuery>(&message);
+          query && query->gaps.contains(kLiar)) {
         const custody::GapReply::Answer trimmed{query->gaps.at(kLiar), custody::GapReply::Finding::kTrimmed,
                                                 checkpoint.digest(network.roster->network)};
         liar->send_message(peer, encode(custody::GapReply{{{kLiar, trimmed}}}));

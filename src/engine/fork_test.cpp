@@ -242,7 +242,7 @@ TEST(RemovedHolder, DoesNotHaltAStreamThroughAMemberWhoseRosterIsLate) {
   ledger::Roster next = *network.roster;
   next.former_members.push_back(next.members.back());
   next.members.pop_back();
-  // Its letters are lost, since they are longer than any heartbeat.
+  // Its messages are lost, since they are longer than any heartbeat.
   for (std::uint8_t id = 1; id < 30; ++id) {
     next.members[0].producers.push_back(
         {ledger::ProducerId{id}, "p" + std::to_string(id), test_key(id, 9).public_key(), 2});

@@ -1,7 +1,7 @@
 // m4 holds its own key, and says what does the others most harm.
 #include <gmock/gmock.h>
 
-#include "custody/talking/letter.h"
+#include "custody/talking/message.h"
 #include "engine/test_network.h"
 #include "ledger/checkpoint.h"
 #include "multicast/wire/frames.h"
@@ -10,7 +10,7 @@
 namespace tallyrun::engine {
 namespace {
 
-using custody::Letter;
+using custody::Message;
 using custody::Note;
 using testing::ElementsAre;
 
@@ -25,16 +25,16 @@ class Liar : public testing::Test {
   }
 
   void tell(std::size_t member, const Note& note) { liar->set_note(member_at(member), encode(note), true); }
-  void write(MemberId member, const Letter& letter) { liar->send_message(member, encode(letter)); }
+  void write(MemberId member, const Message& message) { liar->send_message(member, encode(message)); }
 
-  // Sends one full piece at a time, of a document that would take an hour.
+  // Sends one full fragment at a time, of a document that would take an hour.
   void drip(const multicast::Actions& actions) {
     for (const auto& [peer, text] : actions.messages) {
-      const Letter letter = custody::parse_letter(text).value();
-      const auto* want = std::get_if<custody::Want>(&letter);
-      if (want == nullptr || network.now < dripped_at[peer] + 500ms) continue;
+      const Message message = custody::parse_message(text).value();
+      const auto* request = std::get_if<custody::FragmentRequest>(&message);
+      if (request == nullptr || network.now < dripped_at[peer] + 500ms) continue;
       dripped_at[peer] = network.now;
-      write(peer, custody::Piece{want->subject, 99, 4'000'000, want->from, Bytes(960)});
+      write(peer, custody::Fragment{request->subject, 99, 4'000'000, request->from, Bytes(960)});
     }
   }
 
@@ -82,7 +82,7 @@ TEST_F(Liar, CannotKeepAnothersCheckpointFromAWipedNode) {
   for (const std::size_t member : {0, 1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(member, 0, 2));
   liar = &network.turn_liar(4);
   network.node(4).on_liar_polled = [this](const multicast::Actions&) {
-    write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .checkpoint = 99});
+    write(member_at(1), custody::ChainReply{.query = {member_at(0)}, .checkpoint = 99});
   };
   network.wipe(1);
   network.isolate({1, 4});
@@ -153,8 +153,8 @@ TEST_F(Liar, CannotMakeANodeTakeAnUnreadableCheckpointOfItsOwn) {
   forged.sign(network.roster->network, test_key(0));
   const Bytes document = encode(forged);
   network.node(4).on_liar_polled = [&](const multicast::Actions&) {
-    write(member_at(0), custody::Testimony{.inquiry = {member_at(0)}, .checkpoint = tip.height});
-    write(member_at(0), custody::Piece{member_at(0), tip.height, document.size(), 0, document});
+    write(member_at(0), custody::ChainReply{.query = {member_at(0)}, .checkpoint = tip.height});
+    write(member_at(0), custody::Fragment{member_at(0), tip.height, document.size(), 0, document});
   };
   restart(0);
   ASSERT_TRUE(network.run_until_serving(0));
@@ -199,7 +199,7 @@ TEST_F(Thief, CannotExtendTheStream) {
 
 TEST_F(Thief, CannotHaltTheStream) {
   write(member_at(1), custody::Fork{forge({}, 1).seal(), forge({}, 2).seal()});
-  write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .instead = forge({}, 1).seal()});
+  write(member_at(1), custody::ChainReply{.query = {member_at(0)}, .instead = forge({}, 1).seal()});
   network.run(5s);
   EXPECT_FALSE(network.status(1).streams[0].forked);
 }
@@ -307,17 +307,17 @@ TEST_F(Liar, IsNamedIfItOutbidsEveryClaim) {
 TEST_F(Liar, CannotUseUpTheAnswersThatOthersNeed) {
   multicast::Multicast& asker = network.turn_liar(3);
   network.node(4).on_liar_polled = [this](const multicast::Actions&) {
-    for (int count = 0; count < 40; ++count) write(member_at(0), custody::Inquiry{member_at(1)});
+    for (int count = 0; count < 40; ++count) write(member_at(0), custody::ChainQuery{member_at(1)});
   };
   std::size_t answers = 0;
   network.node(3).on_liar_polled = [&](const multicast::Actions& actions) {
     for (const auto& [peer, text] : actions.messages) {
-      answers += std::holds_alternative<custody::Testimony>(custody::parse_letter(text).value());
+      answers += std::holds_alternative<custody::ChainReply>(custody::parse_message(text).value());
     }
   };
   for (int count = 0; count < 10; ++count) {
     network.run(330ms);
-    asker.send_message(member_at(0), encode(Letter{custody::Inquiry{member_at(1)}}));
+    asker.send_message(member_at(0), encode(Message{custody::ChainQuery{member_at(1)}}));
   }
   network.run(1s);
   EXPECT_EQ(answers, 10);
@@ -344,7 +344,7 @@ TEST_F(Liar, CannotMakeAMemberGiveUpMoreThanADamagedEndByRepeatingItself) {
   const ledger::HashedBlock other = seal_block({network.roster->network, member_at(0), 1}, {.height = 4},
                                                std::span{&batch, 1}, test_key(0));
   for (int count = 0; count < 2; ++count)
-    write(member_at(1), custody::Testimony{.inquiry = {member_at(0)}, .instead = other.seal()});
+    write(member_at(1), custody::ChainReply{.query = {member_at(0)}, .instead = other.seal()});
   network.run(1s);
   ASSERT_THAT(network.node(1).log, testing::HasSubstr("is not in a peer's history"));
   EXPECT_GT(network.status(1).streams[0].next_sequence, 1);

@@ -77,7 +77,7 @@ bool Parts::is_astray(const custody::Answer& answer) const {
 void Parts::inquire_of(MemberId peer, const custody::Answer& answer, Instant now) {
   if (now < service->inquire_at) return;
   service->inquire_at = now + context.periods.hurried();
-  witness.inquire(context.self, peer, answer.landmark.height);
+  fork_detector.inquire(context.self, peer, answer.landmark.height);
 }
 
 void Parts::complain(MemberId peer, std::string_view what, Instant now) {

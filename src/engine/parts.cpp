@@ -30,7 +30,7 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
               .self = settings.multicast.self,
               .network = host.roster->network,
               .archive = *archive,
-              .multicast = multicast,
+              .carrier = multicast,
               .workers = host.workers,
               .random = Random{~host.seed},
               .keys = std::move(host.keys),
@@ -50,7 +50,7 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
 void Parts::follow_roster(Instant now) {
   multicast.set_group(group_of(*context.roster, context.self, &context), now);
   correspondents.resize(std::max(correspondents.size(), context.id_limit()));
-  receiver.follow_roster(now);
+  replicator.follow_roster(now);
   fences.follow_roster(now);
   for (const MemberId origin : context.origins) follow_catch_up(origin);
   for (const ledger::Member& former : context.roster->former_members) follow_end(former, now);
@@ -93,14 +93,14 @@ void Parts::advance(Instant now) {
 void Parts::tick(Instant now) {
   context.periods = {multicast.heartbeat_period(), multicast.round_trip_max()};
   tick_at = now + context.periods.heartbeat;
-  receiver.tick(now);
+  replicator.tick(now);
   catch_up.tick(now);
   states.tick(now);
   mender.tick(now);
-  parcels.tick(now);
+  downloads.tick(now);
   rosters.tick(now);
 
-  witness.tick(now);
+  fork_detector.tick(now);
   ages.tick(now);
   clearance.tick(service.has_value(), now);
   jumps.tick(now);
@@ -134,7 +134,7 @@ Instant Parts::next_deadline() const {
 
 // Candidates come first, because a note may void them.
 void Parts::carry_out(multicast::Actions& actions, Instant now) {
-  receiver.on_candidates(std::move(actions.candidates));
+  replicator.on_candidates(std::move(actions.candidates));
   for (multicast::Extract& extract : actions.refetched) mender.on_refetched(std::move(extract));
   for (const multicast::Read& read : actions.reads) serve(read);
   for (const auto& [peer, text] : actions.notes) {
@@ -143,57 +143,58 @@ void Parts::carry_out(multicast::Actions& actions, Instant now) {
     if (!note && !text.empty()) ++context.counters.malformed_messages;
   }
   for (const auto& [peer, text] : actions.messages) {
-    const std::optional<custody::Letter> letter = custody::parse_letter(text);
-    if (letter && context.is_peer(peer)) on_letter(peer, *letter, now);
-    if (letter && !context.is_peer(peer)) on_former_members_letter(peer, *letter);
-    if (!letter) ++context.counters.malformed_messages;
+    const std::optional<custody::Message> message = custody::parse_message(text);
+    if (message && context.is_peer(peer)) on_message(peer, *message, now);
+    if (message && !context.is_peer(peer)) on_former_members_message(peer, *message);
+    if (!message) ++context.counters.malformed_messages;
   }
   for (const MemberId former : actions.former_members_heard) removals.on_heard_from(former, now);
 }
 
 // It may have the rosters, and nothing else.
-void Parts::on_former_members_letter(MemberId former, const custody::Letter& letter) {
-  const auto* want = std::get_if<custody::Want>(&letter);
-  if (want != nullptr && !want->subject) rosters.on_want(former, *want);
+void Parts::on_former_members_message(MemberId former, const custody::Message& message) {
+  const auto* request = std::get_if<custody::FragmentRequest>(&message);
+  if (request != nullptr && !request->subject) rosters.on_fragment_request(former, *request);
 }
 
 void Parts::serve(const multicast::Read& read) {
   context.run(
-      custody::Lane::kReads,
+      custody::Executor::kReads,
       [this, read] { return archive->read_bytes(read.origin, read.range).value_or(Slice{}); },
       [this, id = read.id](Slice bytes, Instant now) { multicast.on_read(id, std::move(bytes), now); });
 }
 
-void Parts::on_letter(MemberId peer, const custody::Letter& letter, Instant now) {
-  const bool is_parcel =
-      std::holds_alternative<custody::Want>(letter) || std::holds_alternative<custody::Piece>(letter);
-  if (!is_parcel && !witness.has_time_for(peer)) return;
-  if (const auto* inquiry = std::get_if<custody::Inquiry>(&letter)) {
+void Parts::on_message(MemberId peer, const custody::Message& message, Instant now) {
+  const bool is_download = std::holds_alternative<custody::FragmentRequest>(message) ||
+                           std::holds_alternative<custody::Fragment>(message);
+  if (!is_download && !fork_detector.has_time_for(peer)) return;
+  if (const auto* query = std::get_if<custody::ChainQuery>(&message)) {
     // Until it has settled, this node cannot vouch for its own log.
-    if (inquiry->origin != context.self || service) witness.on_inquiry(peer, *inquiry);
-  } else if (const auto* testimony = std::get_if<custody::Testimony>(&letter)) {
-    witness.on_testimony(peer, *testimony, now);
-    if (context.roster->find_present_or_former(testimony->inquiry.origin))
-      clearance.on_heard_of(testimony->inquiry.origin, testimony->checkpoint, peer, now);
-  } else if (const auto* confirmations = std::get_if<custody::Confirmations>(&letter)) {
+    if (query->origin != context.self || service) fork_detector.on_chain_query(peer, *query);
+  } else if (const auto* reply = std::get_if<custody::ChainReply>(&message)) {
+    fork_detector.on_chain_reply(peer, *reply, now);
+    if (context.roster->find_present_or_former(reply->query.origin))
+      clearance.on_heard_of(reply->query.origin, reply->checkpoint, peer, now);
+  } else if (const auto* confirmations = std::get_if<custody::Confirmations>(&message)) {
     if (service) clearance.on_confirmations(peer, *confirmations);
-  } else if (const auto* query = std::get_if<custody::GapQuery>(&letter)) {
+  } else if (const auto* query = std::get_if<custody::GapQuery>(&message)) {
     jumps.on_query(peer, *query);
-  } else if (const auto* reply = std::get_if<custody::GapReply>(&letter)) {
+  } else if (const auto* reply = std::get_if<custody::GapReply>(&message)) {
     jumps.on_reply(peer, *reply);
-  } else if (const auto* fork = std::get_if<custody::Fork>(&letter)) {
+  } else if (const auto* fork = std::get_if<custody::Fork>(&message)) {
     if (!keeper.latest().forks.contains(fork->one.origin) && fork->is_proven(*context.roster))
       on_fork(*fork, now);
-  } else if (const auto* removal = std::get_if<custody::Removal>(&letter)) {
+  } else if (const auto* removal = std::get_if<custody::Removal>(&message)) {
     rosters.on_heard_of(removal->roster_version, peer, now);
-  } else if (const auto* held = std::get_if<custody::RosterDigest>(&letter)) {
+  } else if (const auto* held = std::get_if<custody::RosterDigest>(&message)) {
     rosters.on_digest(peer, *held, now);
-  } else if (const auto* want = std::get_if<custody::Want>(&letter)) {
-    want->subject ? checkpoints.on_want(peer, *want) : rosters.on_want(peer, *want);
-  } else if (const auto* piece = std::get_if<custody::Piece>(&letter)) {
-    const std::optional<Bytes> document = parcels.on_piece(peer, *piece, now);
+  } else if (const auto* request = std::get_if<custody::FragmentRequest>(&message)) {
+    request->subject ? checkpoints.on_fragment_request(peer, *request)
+                     : rosters.on_fragment_request(peer, *request);
+  } else if (const auto* fragment = std::get_if<custody::Fragment>(&message)) {
+    const std::optional<Bytes> document = downloads.on_fragment(peer, *fragment, now);
     if (!document) return;
-    piece->subject ? on_checkpoint(*document, now) : rosters.on_fetched(peer, *document, now);
+    fragment->subject ? on_checkpoint(*document, now) : rosters.on_fetched(peer, *document, now);
   }
 }
 
@@ -240,7 +241,7 @@ void Parts::halt(MemberId origin, Instant now) {
                   context.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.height,
                   fork.other.incarnation));
   feed.mark_forked(origin);
-  if (context.roster->find_present_or_former(origin) != nullptr) receiver.set_open(origin, false, now);
+  if (context.roster->find_present_or_former(origin) != nullptr) replicator.set_open(origin, false, now);
 }
 
 }  // namespace tallyrun::engine

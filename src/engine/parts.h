@@ -28,8 +28,8 @@ struct Parts {
   void keep_lease(Instant now);
   void carry_out(multicast::Actions& actions, Instant now);
   void serve(const multicast::Read& read);
-  void on_former_members_letter(MemberId former, const custody::Letter& letter);
-  void on_letter(MemberId peer, const custody::Letter& letter, Instant now);
+  void on_former_members_message(MemberId former, const custody::Message& message);
+  void on_message(MemberId peer, const custody::Message& message, Instant now);
   void on_checkpoint(ByteView document, Instant now);
   void on_growth(MemberId origin, const ledger::Tip& end);
   void follow_catch_up(MemberId origin);
@@ -77,24 +77,24 @@ struct Parts {
   custody::Saver saver{context, retries};
   custody::Intake intake{context, retries, saver};
   custody::StreamStates states{context, [this](MemberId origin) { return checkpoints.of(origin); },
-                               [this](MemberId origin, Instant now) { receiver.restart(origin, now); }};
-  custody::Receiver receiver{context, states, feed,
-                             [this](MemberId origin, const ledger::Tip& end) { on_growth(origin, end); }};
+                               [this](MemberId origin, Instant now) { replicator.restart(origin, now); }};
+  custody::Replicator replicator{context, states, feed,
+                                 [this](MemberId origin, const ledger::Tip& end) { on_growth(origin, end); }};
   custody::Mender mender{context, feed};
   custody::Consumers consumers{context, keeper};
-  custody::Fences fences{context, keeper, receiver};
-  custody::Parcels parcels{context};
-  custody::Rosters rosters{context, parcels, [this](Instant now) { follow_roster(now); }};
+  custody::Fences fences{context, keeper, replicator};
+  custody::Downloads downloads{context};
+  custody::Rosters rosters{context, downloads, [this](Instant now) { follow_roster(now); }};
   custody::OnFork on_evidence = [this](const custody::Fork& fork, Instant now) {
     on_contradiction(fork, now);
   };
-  custody::OnMismatch on_mismatch = [this](const ledger::Seal& seal) { witness.examine(seal); };
-  custody::Checkpoints checkpoints{context, parcels, receiver, consumers, on_mismatch};
+  custody::OnMismatch on_mismatch = [this](const ledger::Seal& seal) { fork_detector.examine(seal); };
+  custody::Checkpoints checkpoints{context, downloads, replicator, consumers, on_mismatch};
   custody::Ages ages{context, keeper};
   custody::Clearance clearance{context, keeper, consumers, ages, checkpoints, on_mismatch};
   custody::Jumps jumps{context, keeper, ages, clearance, checkpoints};
-  custody::Witness witness{context, keeper, receiver, fences, checkpoints, on_evidence};
-  custody::Startup startup{context, keeper, receiver, checkpoints, consumers, witness, retries};
+  custody::ForkDetector fork_detector{context, keeper, replicator, fences, checkpoints, on_evidence};
+  custody::Startup startup{context, keeper, replicator, checkpoints, consumers, fork_detector, retries};
   custody::Reminders reminders;
   custody::Lease lease;
   custody::Handover handover{context};

@@ -1,7 +1,7 @@
 // m3 is removed while it is alive and saving.
 #include <gmock/gmock.h>
 
-#include "custody/periods.h"
+#include "custody/state/periods.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {

@@ -21,7 +21,7 @@ class RosterChange : public testing::Test {
   ledger::Roster next = *network.roster;
 };
 
-TEST_F(RosterChange, SpreadsInManyLettersAlsoToAMemberThatWasAwayAndIsStored) {
+TEST_F(RosterChange, SpreadsInManyMessagesAlsoToAMemberThatWasAwayAndIsStored) {
   for (std::uint8_t id = 1; id < 250; ++id) {
     next.members[0].producers.push_back(
         {ledger::ProducerId{id}, "p" + std::to_string(id), test_key(id, 9).public_key(), 2});

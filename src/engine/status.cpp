@@ -75,7 +75,7 @@ custody::Status Parts::status(Instant now) const {
     const MemberId origin = member_at(index);
     if (!context.roster->find_present_or_former(origin)) continue;
     status.streams.push_back(stream_status(origin));
-    status.replicas_unwritable |= origin != context.self && receiver.cannot_store(origin);
+    status.replicas_unwritable |= origin != context.self && replicator.cannot_store(origin);
     if (damaged_bytes.contains(origin)) status.streams.back().damaged_bytes = damaged_bytes[origin];
   }
   return status;
@@ -98,7 +98,7 @@ custody::StreamStatus Parts::stream_status(MemberId origin) const {
                                .fenced = !own && memory.promised != 0 && !memory.settled,
                                .forked = keeper.latest().forks.contains(origin),
                                .handed_over = own ? headline.final : handover.holds_all_of(origin),
-                               .invalid = receiver.flaw(origin).has_value()};
+                               .invalid = replicator.flaw(origin).has_value()};
   if (!context.is_peer(origin) || !service) return status;
 
   // Notes count batches, so these go by the mean size of a retained one.

@@ -35,8 +35,8 @@ inline ledger::Member test_member(std::size_t index) {
 class TestNetwork {
  public:
   struct Node final : custody::Workers {
-    void run(custody::Lane lane, custody::Job job) override {
-      syncs_hang&& lane == custody::Lane::kSync ? hanging.push_back(job()) : post(job());
+    void run(custody::Executor executor, custody::Job job) override {
+      syncs_hang&& executor == custody::Executor::kSync ? hanging.push_back(job()) : post(job());
     }
     void post(custody::Completion completion) override { completions.push_back(std::move(completion)); }
 

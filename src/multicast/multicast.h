@@ -15,17 +15,16 @@
 namespace tallyrun::multicast {
 
 inline constexpr std::size_t kNoteBytesMax = 200;
-inline constexpr std::size_t kMessageBytesMax = 1000;
 
 struct Parts;
 class Controller;
 class Demultiplexer;
 
-class Multicast {
+class Multicast final : public streams::Carrier {
  public:
   // `seed` must differ between runs of a node. Every stream, also its own, starts as wanted from offset 0.
   Multicast(const Settings& settings, Group group, std::uint64_t seed, Instant now);
-  ~Multicast();
+  ~Multicast() override;
 
   void set_group(Group group, Instant now);
   void on_datagram(const Arrival& arrival, Instant now);
@@ -38,59 +37,38 @@ class Multicast {
   // How far apart polls may be while datagrams keep coming, whatever the deadline.
   Duration turn_time() const;
 
-  // Receiving.
+  // What custody calls; carrier.h says what each does.
+  void seek(MemberId origin, Offset offset, Instant now) override;
+  void suspend(MemberId origin) override;
+  void accept(MemberId origin, Offset end, Instant now) override;
+  void reject(MemberId origin, Instant now) override;
+  void refetch(MemberId origin, Range range, Instant now) override;
+  void cancel_refetch(MemberId origin, Range range) override;
+  std::uint64_t bytes_refetched(MemberId origin, Range range) const override;
+  void on_offered(std::size_t bytes, Instant now) override;
+  Admission admission(std::size_t waiting_bytes, Instant now) override;
+  void on_admitted(std::size_t bytes, Instant now) override;
+  void publish(Slice block, Instant now) override;
+  bool has_room_to_publish(std::size_t bytes) const override;
+  void send_message(MemberId peer, Bytes text) override;
+  bool is_live(MemberId peer, Instant now) const override;
 
-  // Everything before `offset` is held (or trimmed) and nothing after it: forgets all unaccepted bytes
-  // and candidates, and goes on from there. For a start, a jump to a checkpoint, or a fence.
-  void seek(MemberId origin, Offset offset, Instant now);
-  // Stops gathering a stream until the next seek. What was accepted is still served.
-  void suspend(MemberId origin);
-  // The stream is verified and readable up to `end`. Until then its bytes count as memory here, so a
-  // slow disk or CPU turns into a smaller downlink.
-  void accept(MemberId origin, Offset end, Instant now);
-  // The first unaccepted candidate is not what the origin signed. Voids it and all later ones, fetches
-  // it again from members who vouch for it, and then names whoever altered it.
-  void reject(MemberId origin, Instant now);
-  // Fetches already accepted bytes again (at most block_bytes_max), to mend a store. Tries for ever, and
-  // answers once in Actions::refetched. If they prove wrong, call again: another holder is asked.
-  void refetch(MemberId origin, Range range, Instant now);
-  void cancel_refetch(MemberId origin, Range range);
-  // How much of such a range has come so far.
-  std::uint64_t bytes_refetched(MemberId origin, Range range) const;
   // The range that a Read asked for, a prefix of it, or nothing if it is trimmed or damaged.
   void on_read(std::uint64_t id, Slice bytes, Instant now);
 
-  // Sending.
-
-  // Bytes that clients offered, whether or not they will be admitted.
-  void on_offered(std::size_t bytes, Instant now);
-  // `waiting_bytes`: offered, and neither admitted nor refused yet.
-  Admission admission(std::size_t waiting_bytes, Instant now);
-  // A block of this size was sealed. Counts against the admission at once, before its sync.
-  void on_admitted(std::size_t bytes, Instant now);
-  // Forwards a block that is durable and acknowledged. It must begin where this node's own stream was
-  // last sought to, accepted or published; from then on that stream is no longer gathered from peers.
-  void publish(Slice block, Instant now);
-  // Whether publishing a block of this size now keeps within the memory limit. If not, it soon will.
-  bool has_room_to_publish(std::size_t bytes) const;
   // Before a planned stop: asks origins to use other relays. True once nothing is left to hand on.
   void retire(Instant now);
   bool retired(Instant now) const;
 
-  // Talking to one peer, directly or through a third member.
-
-  // The note goes out with every heartbeat to that peer until it is replaced; if `urgent`, also at once.
-  // Keep it to a few dozen bytes: all pairs exchange one.
+  // The note goes out with every heartbeat to that peer, directly or through a third member, until it is
+  // replaced; if `urgent`, also at once. Keep it to a few dozen bytes: all pairs exchange one.
   void set_note(MemberId peer, Bytes note, bool urgent);
   // Sends the note at once, although it has been sent before.
   void repeat_note(MemberId peer);
-  // Sent once, best effort.
-  void send_message(MemberId peer, Bytes text);
   // A quarter of a second in a small network, and several seconds among a thousand members.
   Duration heartbeat_period() const;
   // The largest round trip in the network, as far as it is known.
   Duration round_trip_max() const;
-  bool is_live(MemberId peer, Instant now) const;
   // The live members that take in less than the receiver floor, in order. This node may be among them.
   std::vector<MemberId> absent_members(Instant now) const;
 

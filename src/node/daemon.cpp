@@ -43,7 +43,7 @@ absl::StatusOr<std::unique_ptr<Daemon>> Daemon::start(const Config& config, Log&
             fmt::format("{}, one of {} members in roster {}; API on {}; {} MB of memory",
                         roster->name_of(daemon->identity_.self), roster->members.size(), roster->version,
                         config.api_listen, daemon->budget_.total_bytes / 1'000'000));
-  daemon->loop_.emplace(*daemon->engine_, *daemon->transport_, daemon->lanes_, daemon->mailbox_,
+  daemon->loop_.emplace(*daemon->engine_, *daemon->transport_, daemon->executors_, daemon->mailbox_,
                         std::bind_front(&Daemon::after_poll, daemon.get()));
   return daemon;
 }
@@ -54,12 +54,12 @@ Daemon::Daemon(const Config& config, Identity identity, Log& log)
       log_{log},
       identity_{std::move(identity)},
       datagram_overhead_{net::datagram_overhead(*identity_.roster)},
-      lanes_{budget_.threads, mailbox_} {}
+      executors_{budget_.threads, mailbox_} {}
 
 Daemon::~Daemon() {
   api_ = nullptr;
   loop_.reset();
-  lanes_.stop();
+  executors_.stop();
   while (!mailbox_.take().empty()) continue;
 }
 
@@ -77,7 +77,7 @@ absl::Status Daemon::open_engine() {
                                   .store = {.origin_directory = config_.origin_log,
                                             .replica_directory = config_.replicas,
                                             .cache_bytes = budget_.store_cache_bytes}};
-  const engine::Host host{store::posix_file_system(), lanes_, identity_.keys, identity_.roster_in_file,
+  const engine::Host host{store::posix_file_system(), executors_, identity_.keys, identity_.roster_in_file,
                           draw_seed()};
   auto engine = engine::Engine::open(settings, host, std::chrono::steady_clock::now());
   TALLYRUN_TRY(engine);
@@ -120,7 +120,7 @@ absl::Status Daemon::open_api() {
                                  .memory_bytes = budget_.api_bytes,
                                  .delivery_threads = (budget_.threads + 3) / 4,
                                  .transport_counters = &transport_->counters()},
-                                *engine_, lanes_);
+                                *engine_, executors_);
   TALLYRUN_TRY(api);
   api_ = *std::move(api);
   return absl::OkStatus();

@@ -40,7 +40,7 @@ class Daemon {
   std::optional<std::promise<void>> retiring_;
 
   Mailbox mailbox_;
-  Lanes lanes_;
+  Executors executors_;
   std::unique_ptr<engine::Engine> engine_;
   std::unique_ptr<net::Transport> transport_;
   std::unique_ptr<api::Server> api_;

@@ -12,11 +12,11 @@ Instant clock_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Loop::Loop(engine::Engine& engine, net::Transport& transport, Lanes& lanes, Mailbox& mailbox,
+Loop::Loop(engine::Engine& engine, net::Transport& transport, Executors& executors, Mailbox& mailbox,
            AfterPoll after_poll)
     : engine_{engine},
       transport_{transport},
-      lanes_{lanes},
+      executors_{executors},
       mailbox_{mailbox},
       after_poll_{std::move(after_poll)},
       thread_{[this](const std::stop_token& stop) { run(stop); }} {}
@@ -39,7 +39,7 @@ void Loop::run(const std::stop_token& stop) {
     const engine::Output output = engine_.poll(now);
     transport_.send(output.trains, now);
     if (!output.trains.empty()) engine_.on_sent(began, clock_now());
-    lanes_.end_turn(/*spare_time=*/std::max(engine_.turn_time() / 2, gathering_.span() / 8));
+    executors_.end_turn(/*spare_time=*/std::max(engine_.turn_time() / 2, gathering_.span() / 8));
     after_poll_(output, now);
 
     if (received.more_waiting) continue;

@@ -3,8 +3,8 @@
 
 #include "engine/engine.h"
 #include "net/transport.h"
+#include "node/executors.h"
 #include "node/gathering.h"
-#include "node/lanes.h"
 
 namespace tallyrun::node {
 
@@ -13,7 +13,7 @@ class Loop {
   // Given each poll's output, after its trains have been sent.
   using AfterPoll = std::function<void(const engine::Output&, Instant now)>;
 
-  Loop(engine::Engine& engine, net::Transport& transport, Lanes& lanes, Mailbox& mailbox,
+  Loop(engine::Engine& engine, net::Transport& transport, Executors& executors, Mailbox& mailbox,
        AfterPoll after_poll);
   ~Loop();
 
@@ -24,7 +24,7 @@ class Loop {
 
   engine::Engine& engine_;
   net::Transport& transport_;
-  Lanes& lanes_;
+  Executors& executors_;
   Mailbox& mailbox_;
   const AfterPoll after_poll_;
   Gathering gathering_;

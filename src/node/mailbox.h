@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "custody/workers.h"
+#include "custody/interface/workers.h"
 
 namespace tallyrun::node {
 

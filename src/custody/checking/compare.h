@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/checking/fork.h"
+#include "custody/talking/fork.h"
 #include "custody/talking/note.h"
 #include "store/archive.h"
 

@@ -29,7 +29,7 @@ void Mender::tick(Instant now) {
                      fmt::format("no member has yet supplied the damaged bytes {} to {} of the stream of {}",
                                  repair.wanted.begin, repair.wanted.end, context_.name_of(origin)));
     }
-    context_.multicast.cancel_refetch(origin, repair.wanted);
+    context_.carrier.cancel_refetch(origin, repair.wanted);
     feed_.set_unmended(origin, wanted);
     next = repairs_.erase(next);
   }
@@ -48,7 +48,7 @@ void Mender::tick(Instant now) {
 // Only whole blocks can be kept, so on a slow path giving up would mean never to finish.
 bool Mender::deserves_time(MemberId origin, Repair& repair, Instant now) {
   if (now < repair.complain_at) return true;
-  const std::uint64_t fetched = context_.multicast.bytes_refetched(origin, repair.wanted);
+  const std::uint64_t fetched = context_.carrier.bytes_refetched(origin, repair.wanted);
   repair.complain_at = now + context_.periods.lease();
   return fetched >= std::exchange(repair.bytes_fetched, fetched) + kFirstStepBytes;
 }
@@ -59,17 +59,17 @@ void Mender::fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant
   repair.bytes_fetched = 0;
   repair.complain_at =
       now + context_.periods.lease() * static_cast<int>(1 + repair.wanted.size() / kStepBytes);
-  context_.multicast.refetch(origin, repair.wanted, now);
+  context_.carrier.refetch(origin, repair.wanted, now);
 }
 
-void Mender::on_refetched(multicast::Extract extract) {
+void Mender::on_refetched(streams::Extract extract) {
   const MemberId origin = extract.origin;
   const auto repair = repairs_.find(origin);
   const Range range{extract.offset, extract.offset + extract.bytes.size()};
   if (repair == repairs_.end() || repair->second.writing || repair->second.wanted != range) return;
   repair->second.writing = true;
   context_.run(
-      Lane::kSync,
+      Executor::kSync,
       [&archive = context_.archive, extract = std::move(extract)] {
         return archive.mend(extract.origin, extract.offset, extract.bytes);
       },

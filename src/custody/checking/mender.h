@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "custody/context.h"
 #include "custody/delivering/feed.h"
+#include "custody/state/context.h"
 
 namespace tallyrun::custody {
 
@@ -14,7 +14,7 @@ class Mender {
   Mender(Context& context, Feed& feed) : context_{context}, feed_{feed} {}
 
   void tick(Instant now);
-  void on_refetched(multicast::Extract extract);
+  void on_refetched(streams::Extract extract);
 
  private:
   struct Repair {

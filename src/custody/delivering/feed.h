@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "custody/delivering/delivery.h"
+#include "custody/interface/delivery.h"
 #include "store/archive.h"
 
 namespace tallyrun::custody {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/delivering/delivery.h"
+#include "custody/interface/delivery.h"
 #include "store/archive.h"
 
 namespace tallyrun::custody {

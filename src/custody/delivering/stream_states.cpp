@@ -65,7 +65,7 @@ void StreamStates::rebuild(MemberId origin, std::optional<Replayed> from) {
   }
   stream.replaying = true;
   context_.run(
-      Lane::kReads,
+      Executor::kReads,
       [&archive = context_.archive, origin, bases = std::move(bases), from = std::move(from),
        end = stream.end->offset]() mutable {
         if (!from) from = find_base(archive, origin, std::move(bases));
@@ -147,7 +147,7 @@ void StreamStates::store_snapshots() {
   storing_ = true;
   unstored_bytes_ = 0;
   context_.run(
-      Lane::kSync,
+      Executor::kSync,
       [&archive = context_.archive, record = std::move(record)] {
         return archive.put(kRecord, record, store::Store::kReplicas);
       },

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "custody/context.h"
+#include "custody/state/context.h"
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::custody {

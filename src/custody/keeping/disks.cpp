@@ -25,7 +25,7 @@ void Disks::poll(Instant now) {
       std::max<std::size_t>(256 << 10, replicas_.usage.used_bytes / (24h / context_.periods.background()));
 
   context_.run(
-      Lane::kSync,
+      Executor::kSync,
       [&archive = context_.archive, full_round, scrub_bytes] {
         archive.sync(Store::kReplicas).IgnoreError();  // a failure shows in the gauge
         if (full_round) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/context.h"
+#include "custody/state/context.h"
 
 namespace tallyrun::custody {
 

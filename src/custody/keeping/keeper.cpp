@@ -49,7 +49,7 @@ void Keeper::poll(Instant now) {
   not_before_ = now + context_.periods.hurried();
   latest_.log_end = context_.archive.extent(context_.self).durable.offset;
   context_.run(
-      Lane::kSync,
+      Executor::kSync,
       [&archive = context_.archive, record = encode(latest_)] { return archive.put(kRecord, record); },
       [this, memory = latest_](const absl::Status& status, Instant then) mutable {
         on_written(std::move(memory), status, then);

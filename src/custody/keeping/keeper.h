@@ -1,7 +1,7 @@
 #pragma once
 
-#include "custody/context.h"
 #include "custody/keeping/memory.h"
+#include "custody/state/context.h"
 
 namespace tallyrun::custody {
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "custody/checking/fork.h"
-#include "custody/delivering/delivery.h"
+#include "custody/interface/delivery.h"
+#include "custody/talking/fork.h"
 #include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
 

@@ -3,7 +3,7 @@
 // stream exactly there, so no saved batch is lost.
 #pragma once
 
-#include "custody/context.h"
+#include "custody/state/context.h"
 #include "custody/talking/note.h"
 
 namespace tallyrun::custody {

@@ -1,6 +1,6 @@
 #include "custody/leaving/removals.h"
 
-#include "custody/talking/letter.h"
+#include "custody/talking/message.h"
 
 namespace tallyrun::custody {
 
@@ -8,7 +8,7 @@ void Removals::on_heard_from(MemberId former, Instant now) {
   Instant& told_at = told_at_.try_emplace(former, kLongAgo).first->second;
   if (now - told_at < context_.periods.heartbeat) return;
   told_at = now;
-  context_.multicast.send_message(former, encode(Removal{context_.roster->version}));
+  context_.carrier.send_message(former, encode(Removal{context_.roster->version}));
 }
 
 std::optional<Sequences> Removals::beyond_end() const {

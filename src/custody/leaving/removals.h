@@ -3,7 +3,7 @@
 // closed.
 #pragma once
 
-#include "custody/context.h"
+#include "custody/state/context.h"
 
 namespace tallyrun::custody {
 

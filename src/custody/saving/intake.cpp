@@ -34,7 +34,7 @@ void Intake::submit(Submission submission, Instant now) {
   if (size == 0 || size > context_.settings.payload_bytes_max) {
     return refuse(std::move(submission), Reason::kBadSize);
   }
-  context_.multicast.on_offered(ledger::encoded_size(submission.batch), now);
+  context_.carrier.on_offered(ledger::encoded_size(submission.batch), now);
   sort(std::move(submission));
 }
 
@@ -79,7 +79,7 @@ void Intake::check_retry(Submission submission) {
   retry_bytes_ += bytes;
   Unchecked unchecked{submission.batch, producer_of(submission.batch)->key};
   context_.run(
-      Lane::kCompute,
+      Executor::kCompute,
       [&context = context_, unchecked = std::move(unchecked)] { return unchecked.digest_if_signed(context); },
       [this, bytes, submission = std::move(submission)](std::optional<ledger::Digest> digest,
                                                         Instant) mutable {

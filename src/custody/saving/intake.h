@@ -28,7 +28,7 @@ class Intake {
   std::optional<Reason> last_refusal() const { return last_refusal_; }
 
  private:
-  using Ticket = WaitingRoom::Ticket;
+  using Id = WaitingRoom::Id;
   struct Unchecked {
     ledger::Batch batch;
     ledger::PublicKey key;
@@ -44,9 +44,9 @@ class Intake {
 
   void check_retry(Submission submission);
   void answer_retry(Submission submission);
-  void call_up(const multicast::Admission& admission, Instant now);
-  void check(std::vector<Ticket> tickets);
-  Instant draft_at(const multicast::Admission& admission);
+  void call_up(const streams::Admission& admission, Instant now);
+  void check(std::vector<Id> ids);
+  Instant draft_at(const streams::Admission& admission);
   void draft(std::size_t block_bytes, Instant now);
 
   void turn_away(Submission submission, Reason reason);

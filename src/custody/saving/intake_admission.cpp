@@ -19,7 +19,7 @@ void Intake::poll(Instant now) {
   }
   draft_at_ = kNever;
   while (!door_.closed) {
-    const multicast::Admission admission = context_.multicast.admission(room_.bytes(), now);
+    const streams::Admission admission = context_.carrier.admission(room_.bytes(), now);
     rate_ = admission.rate;
     call_up(admission, now);
     draft_at_ = draft_at(admission);
@@ -34,24 +34,24 @@ Instant Intake::next_deadline() const {
 
 // Keeps the next two blocks checked. Under overload the head of the queue is always about to expire, so
 // a batch that would not last until its turn is refused now, unchecked, provided that a later one would.
-void Intake::call_up(const multicast::Admission& admission, Instant now) {
+void Intake::call_up(const streams::Admission& admission, Instant now) {
   const auto ahead = static_cast<double>(2 * admission.block_bytes) + admission.rate.bytes_in(kCheckTime);
   const Instant opens_at = admission.opens_at == kNever ? now : std::max(admission.opens_at, now);
-  std::vector<Ticket> job;
+  std::vector<Id> job;
   std::size_t job_bytes = 0;
-  while (const std::optional<Ticket> ticket = room_.first_uncalled()) {
+  while (const std::optional<Id> id = room_.first_uncalled()) {
     const auto called = static_cast<double>(room_.called_bytes());
     if (called > ahead) break;
     const Instant turn = opens_at + admission.rate.time_for(called) + kCheckTime;
-    const Submission& submission = *room_.find(*ticket);
+    const Submission& submission = *room_.find(*id);
     if (!may_submit(submission.batch)) {
-      turn_away(room_.leave(*ticket), Reason::kUnknownProducer);
+      turn_away(room_.leave(*id), Reason::kUnknownProducer);
     } else if (room_.bytes() > 2 * ahead && submission.deadline < turn &&
                room_.find(room_.last())->deadline >= turn) {
-      turn_away(room_.leave(*ticket), Reason::kNetworkBusy);
+      turn_away(room_.leave(*id), Reason::kNetworkBusy);
     } else {
-      room_.call(*ticket);
-      job.push_back(*ticket);
+      room_.call(*id);
+      job.push_back(*id);
       job_bytes += submission.batch.payload.size();
     }
     if (job.size() >= kJobBatchesMax || job_bytes >= kJobBytesMax) {
@@ -62,32 +62,32 @@ void Intake::call_up(const multicast::Admission& admission, Instant now) {
   if (!job.empty()) check(std::move(job));
 }
 
-void Intake::check(std::vector<Ticket> tickets) {
+void Intake::check(std::vector<Id> ids) {
   using Digests = std::vector<std::optional<ledger::Digest>>;
   std::vector<Unchecked> batches;
-  for (const Ticket ticket : tickets) {
-    const ledger::Batch& batch = room_.find(ticket)->batch;
+  for (const Id id : ids) {
+    const ledger::Batch& batch = room_.find(id)->batch;
     batches.push_back({batch, producer_of(batch)->key});
   }
   context_.run(
-      Lane::kCompute,
+      Executor::kCompute,
       [&context = context_, batches = std::move(batches)] {
         Digests digests;
         for (const Unchecked& unchecked : batches) digests.push_back(unchecked.digest_if_signed(context));
         return digests;
       },
-      [this, tickets = std::move(tickets)](const Digests& digests, Instant) {
-        for (std::size_t index = 0; index < tickets.size(); ++index) {
-          Submission* submission = room_.find(tickets[index]);
+      [this, ids = std::move(ids)](const Digests& digests, Instant) {
+        for (std::size_t index = 0; index < ids.size(); ++index) {
+          Submission* submission = room_.find(ids[index]);
           if (submission == nullptr) continue;
           submission->digest = digests[index];
-          if (!submission->digest) refuse(room_.leave(tickets[index]), Reason::kBadSignature);
+          if (!submission->digest) refuse(room_.leave(ids[index]), Reason::kBadSignature);
         }
       });
 }
 
 // A block that is not full waits for company, and for the sync in progress, which it could not share anyway.
-Instant Intake::draft_at(const multicast::Admission& admission) {
+Instant Intake::draft_at(const streams::Admission& admission) {
   if (room_.empty() || saver_.backlog_bytes() > context_.settings.saving_bytes()) return kNever;
   const Submission& first = *room_.find(room_.first());
   if (!first.digest) return kNever;
@@ -113,7 +113,7 @@ void Intake::draft(std::size_t block_bytes, Instant now) {
       bytes += size;
     }
   }
-  if (bytes > 0) context_.multicast.on_admitted(saver_.close_block(), now);
+  if (bytes > 0) context_.carrier.on_admitted(saver_.close_block(), now);
 }
 
 }  // namespace tallyrun::custody

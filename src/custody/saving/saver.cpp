@@ -49,9 +49,9 @@ Submission* Saver::find_saving(ledger::Number number) {
 void Saver::poll(Instant now) {
   while (!acknowledged_.empty() && acknowledged_.front().publish_at <= now) {
     Acknowledged& commit = acknowledged_.front();
-    for (; !commit.blocks.empty() && context_.multicast.has_room_to_publish(commit.blocks.front().size());
+    for (; !commit.blocks.empty() && context_.carrier.has_room_to_publish(commit.blocks.front().size());
          commit.blocks.pop_front()) {
-      context_.multicast.publish(std::move(commit.blocks.front()), now);
+      context_.carrier.publish(std::move(commit.blocks.front()), now);
     }
     if (!commit.blocks.empty()) {
       commit.publish_at = now + kRoomPatience;
@@ -75,7 +75,7 @@ void Saver::write() {
   const ledger::SigningKey* key = context_.signing_key();
   syncing_ = true;
   context_.run(
-      Lane::kOriginLog,
+      Executor::kOriginLog,
       [&archive = context_.archive, author = ledger::Author{context_.network, context_.self, incarnation_},
        key = key != nullptr ? *key : context_.keys.front(), tip = saved_,
        commit = std::move(commit)]() mutable {
@@ -93,7 +93,7 @@ void Saver::write() {
 
 void Saver::sync_again() {
   context_.run(
-      Lane::kOriginLog,
+      Executor::kOriginLog,
       [&archive = context_.archive, written = *std::exchange(unsynced_, std::nullopt)]() mutable {
         written.synced = archive.sync(store::Store::kOrigin);
         return std::move(written);

@@ -3,9 +3,9 @@
 #include <deque>
 
 #include "absl/container/node_hash_map.h"
-#include "custody/context.h"
 #include "custody/saving/retry_state.h"
 #include "custody/saving/submission.h"
+#include "custody/state/context.h"
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::custody {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "absl/container/inlined_vector.h"
-#include "custody/saving/outcome.h"
+#include "custody/interface/outcome.h"
 #include "ledger/saved_numbers.h"
 
 namespace tallyrun::custody {

@@ -8,7 +8,7 @@ WaitingRoom::Likeness WaitingRoom::likeness_of(const ledger::Batch& batch) {
   return {number_of(batch), Reader{batch.signature}.fixed<std::uint64_t>()};
 }
 
-std::optional<WaitingRoom::Ticket> WaitingRoom::twin_of(const ledger::Batch& batch) const {
+std::optional<WaitingRoom::Id> WaitingRoom::twin_of(const ledger::Batch& batch) const {
   const auto found = by_likeness_.find(likeness_of(batch));
   if (found == by_likeness_.end()) return std::nullopt;
   const ledger::Batch& other = waiting_.at(found->second).batch;
@@ -19,50 +19,50 @@ std::optional<WaitingRoom::Ticket> WaitingRoom::twin_of(const ledger::Batch& bat
 }
 
 void WaitingRoom::enter(Submission submission) {
-  if (const std::optional<Ticket> ticket = twin_of(submission.batch)) {
-    Submission& twin = waiting_.at(*ticket);
+  if (const std::optional<Id> id = twin_of(submission.batch)) {
+    Submission& twin = waiting_.at(*id);
     memory_bytes_ += submission.callbacks.size() * Submission::kBytesPerAttempt;
-    deadlines_.erase({twin.deadline, *ticket});
+    deadlines_.erase({twin.deadline, *id});
     twin.join(std::move(submission));
-    deadlines_.insert({twin.deadline, *ticket});
+    deadlines_.insert({twin.deadline, *id});
     return;
   }
-  const Ticket ticket = next_ticket_++;
+  const Id id = next_id_++;
   memory_bytes_ += submission.memory_bytes();
   bytes_ += ledger::encoded_size(submission.batch);
-  deadlines_.insert({submission.deadline, ticket});
-  by_likeness_.try_emplace(likeness_of(submission.batch), ticket);
-  waiting_.emplace_hint(waiting_.end(), ticket, std::move(submission));
+  deadlines_.insert({submission.deadline, id});
+  by_likeness_.try_emplace(likeness_of(submission.batch), id);
+  waiting_.emplace_hint(waiting_.end(), id, std::move(submission));
 }
 
-Submission WaitingRoom::leave(Ticket ticket) {
-  auto node = waiting_.extract(ticket);
+Submission WaitingRoom::leave(Id id) {
+  auto node = waiting_.extract(id);
   TALLYRUN_CHECK(!node.empty());
   Submission submission = std::move(node.mapped());
   const std::size_t size = ledger::encoded_size(submission.batch);
   memory_bytes_ -= submission.memory_bytes();
   bytes_ -= size;
-  if (ticket < called_below_) called_bytes_ -= size;
-  deadlines_.erase({submission.deadline, ticket});
+  if (id < called_below_) called_bytes_ -= size;
+  deadlines_.erase({submission.deadline, id});
   const auto indexed = by_likeness_.find(likeness_of(submission.batch));
-  if (indexed != by_likeness_.end() && indexed->second == ticket) by_likeness_.erase(indexed);
+  if (indexed != by_likeness_.end() && indexed->second == id) by_likeness_.erase(indexed);
   return submission;
 }
 
-Submission* WaitingRoom::find(Ticket ticket) {
-  const auto found = waiting_.find(ticket);
+Submission* WaitingRoom::find(Id id) {
+  const auto found = waiting_.find(id);
   return found == waiting_.end() ? nullptr : &found->second;
 }
 
-std::optional<WaitingRoom::Ticket> WaitingRoom::first_uncalled() const {
+std::optional<WaitingRoom::Id> WaitingRoom::first_uncalled() const {
   const auto found = waiting_.lower_bound(called_below_);
   if (found == waiting_.end()) return std::nullopt;
   return found->first;
 }
 
-void WaitingRoom::call(Ticket ticket) {
-  called_bytes_ += ledger::encoded_size(waiting_.at(ticket).batch);
-  called_below_ = ticket + 1;
+void WaitingRoom::call(Id id) {
+  called_bytes_ += ledger::encoded_size(waiting_.at(id).batch);
+  called_below_ = id + 1;
 }
 
 }  // namespace tallyrun::custody

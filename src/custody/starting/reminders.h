@@ -2,7 +2,7 @@
 // the sender's keys is lost, and among a thousand members the next heartbeat is seconds away.
 #pragma once
 
-#include "custody/periods.h"
+#include "custody/state/periods.h"
 
 namespace tallyrun::custody {
 

@@ -15,7 +15,7 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
 
   reading_ = true;
   context_.run(
-      Lane::kOriginLog, [&context = context_, from = *reached_] { return read(context, from); },
+      Executor::kOriginLog, [&context = context_, from = *reached_] { return read(context, from); },
       [this](const Stretch& stretch, Instant then) {
         reading_ = false;
         if (!reached_) return;

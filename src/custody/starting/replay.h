@@ -1,7 +1,7 @@
 #pragma once
 
-#include "custody/context.h"
 #include "custody/saving/retry_state.h"
+#include "custody/state/context.h"
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::custody {

@@ -13,14 +13,14 @@ constexpr ledger::Incarnation kLeap = ledger::Incarnation{1} << (kRandomBits + 1
 
 }  // namespace
 
-Startup::Startup(Context& context, Keeper& keeper, Receiver& receiver, Checkpoints& checkpoints,
-                 Consumers& consumers, Witness& witness, RetryState& retries)
+Startup::Startup(Context& context, Keeper& keeper, Replicator& replicator, Checkpoints& checkpoints,
+                 Consumers& consumers, ForkDetector& fork_detector, RetryState& retries)
     : context_{context},
       keeper_{keeper},
-      receiver_{receiver},
+      replicator_{replicator},
       checkpoints_{checkpoints},
       consumers_{consumers},
-      witness_{witness},
+      fork_detector_{fork_detector},
       replay_{context, retries} {}
 
 void Startup::begin(Instant now) {
@@ -70,9 +70,9 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
 bool Startup::believes(MemberId peer, const Note& note) {
   const Memory& stored = keeper_.stored();
   const auto is_counted = [&](MemberId other) { return !survey_.is_waived(other); };
-  return credence_.believes(peer, std::max(note.promised, note.counter_synced),
-                            std::max(stored.incarnation, stored.counter),
-                            std::count_if(context_.peers.begin(), context_.peers.end(), is_counted));
+  return plausibility_.believes(peer, std::max(note.promised, note.counter_synced),
+                                std::max(stored.incarnation, stored.counter),
+                                std::count_if(context_.peers.begin(), context_.peers.end(), is_counted));
 }
 
 void Startup::distrust(MemberId peer, Instant now) {
@@ -87,11 +87,11 @@ void Startup::distrust(MemberId peer, Instant now) {
 // An old copy of the disk may end in blocks that were never forwarded, and that a later start did without.
 bool Startup::yield_to_peers(Instant now) {
   if (phase_ != Phase::kSurveying || !keeper_.latest().recovering) return false;
-  if (!receiver_.idle(context_.self)) return true;
+  if (!replicator_.idle(context_.self)) return true;
   if (std::exchange(yielded_, true)) return false;
   context_.warn("recovery",
                 "the old disk ends in blocks that the stream went on without: fetching the log anew");
-  receiver_.jump(context_.self, checkpoints_.of(context_.self).tip, now);
+  replicator_.jump(context_.self, checkpoints_.of(context_.self).tip, now);
   replay_.forget();
   survey_.forget();
   adopted_ = 0;
@@ -100,7 +100,7 @@ bool Startup::yield_to_peers(Instant now) {
 
 void Startup::waive(MemberId peer, Instant now) {
   survey_.waive(peer);
-  if (context_.multicast.is_live(peer, now)) overruled_.insert(peer);
+  if (context_.carrier.is_live(peer, now)) overruled_.insert(peer);
   survey_at_ = now;
   if (phase_ == Phase::kSurveying && keeper_.latest().recovering && !std::exchange(leapt_, true))
     bid_above(incarnation() + kLeap, now);
@@ -123,7 +123,7 @@ void Startup::survey(Instant now) {
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
   if (overdue) adopted_ = std::max(adopted_, tally.end);
-  if (!receiver_.idle(context_.self)) return;
+  if (!replicator_.idle(context_.self)) return;
   confirm(tally, now);
   if (!has_latest_checkpoint(tally)) return;
   if (!tally.unconfirmed.empty()) return;
@@ -140,8 +140,8 @@ void Startup::survey(Instant now) {
 
 // Of any incarnation, but no further than a peer has answered for.
 void Startup::fetch_own_stream(Offset until, Instant now) {
-  receiver_.set_gate(context_.self, {UINT64_MAX, until}, now);
-  receiver_.set_open(context_.self, end().offset < until, now);
+  replicator_.set_gate(context_.self, {UINT64_MAX, until}, now);
+  replicator_.set_open(context_.self, end().offset < until, now);
 }
 
 // It must be stored, and lie on this node's log.
@@ -162,12 +162,12 @@ const ledger::Checkpoint& Startup::replay_from() const {
 }
 
 // Checks that the peers' ends and the checkpoint lie on this node's log. Where one does not, or not yet, an
-// inquiry will bring proof if the two histories differ.
+// query will bring proof if the two histories differ.
 void Startup::confirm(const Survey::Tally& tally, Instant now) {
   if (!tally.unconfirmed.empty() && now >= inquire_at_) {
     const auto drawn = static_cast<std::ptrdiff_t>(context_.random.below(tally.unconfirmed.size()));
     const auto& [peer, landmark] = *std::next(tally.unconfirmed.begin(), drawn);
-    witness_.inquire(context_.self, peer, std::min(landmark.height, end().height));
+    fork_detector_.inquire(context_.self, peer, std::min(landmark.height, end().height));
     inquire_at_ = now + context_.periods.heartbeat;
   }
   const Landmark checkpoint = Landmark::at(checkpoints_.of(context_.self).tip);
@@ -177,7 +177,7 @@ void Startup::confirm(const Survey::Tally& tally, Instant now) {
   for (const auto& [peer, landmark] : tally.unconfirmed) findings[landmark];
   confirming_ = true;
   context_.run(
-      Lane::kOriginLog,
+      Executor::kOriginLog,
       [&context = context_, findings = std::move(findings)]() mutable {
         for (auto& [landmark, finding] : findings) finding = compare(context.archive, context.self, landmark);
         return std::move(findings);
@@ -201,7 +201,7 @@ bool Startup::has_heard_enough(const Survey::Tally& tally, Instant now) {
     majority_since_.reset();
     return false;
   }
-  const auto is_live = [&](MemberId peer) { return context_.multicast.is_live(peer, now); };
+  const auto is_live = [&](MemberId peer) { return context_.carrier.is_live(peer, now); };
   if (std::any_of(tally.absent.begin(), tally.absent.end(), is_live)) grace = context_.periods.lease();
   majority_since_ = majority_since_.value_or(now);
   return now - *majority_since_ >= *grace;
@@ -219,7 +219,7 @@ bool Startup::has_roster_spread(const Survey::Tally& tally, Instant now) {
 }
 
 void Startup::settle(const Survey::Tally& tally, Instant now) {
-  receiver_.set_open(context_.self, false, now);
+  replicator_.set_open(context_.self, false, now);
   checkpoints_.recover_own(false);
   Memory& memory = keeper_.change(now);
   if (memory.recovering) {

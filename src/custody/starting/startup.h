@@ -1,7 +1,7 @@
 #pragma once
 
-#include "custody/checking/witness.h"
-#include "custody/starting/credence.h"
+#include "custody/checking/fork_detector.h"
+#include "custody/starting/plausibility.h"
 #include "custody/starting/replay.h"
 #include "custody/starting/survey.h"
 
@@ -14,8 +14,8 @@ namespace tallyrun::custody {
 // fetches the longest tail. Then it rebuilds the retry state, and settles.
 class Startup {
  public:
-  Startup(Context& context, Keeper& keeper, Receiver& receiver, Checkpoints& checkpoints,
-          Consumers& consumers, Witness& witness, RetryState& retries);
+  Startup(Context& context, Keeper& keeper, Replicator& replicator, Checkpoints& checkpoints,
+          Consumers& consumers, ForkDetector& fork_detector, RetryState& retries);
 
   // Also for a second time, provided that nothing has been saved since the first.
   void begin(Instant now);
@@ -59,13 +59,13 @@ class Startup {
 
   Context& context_;
   Keeper& keeper_;
-  Receiver& receiver_;
+  Replicator& replicator_;
   Checkpoints& checkpoints_;
   Consumers& consumers_;
-  Witness& witness_;
+  ForkDetector& fork_detector_;
   Replay replay_;
   Survey survey_;
-  Credence credence_;
+  PlausibilityBound plausibility_;
   std::map<MemberId, int> outbids_;
   std::set<MemberId> overruled_;
   Phase phase_ = Phase::kSurveying;

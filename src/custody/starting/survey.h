@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "custody/periods.h"
+#include "custody/state/periods.h"
 #include "custody/talking/note.h"
 
 namespace tallyrun::custody {

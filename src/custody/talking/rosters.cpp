@@ -124,14 +124,14 @@ void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) 
 void Rosters::fetch(MemberId holder, Instant now) {
   auto& [asked_at, diverges] = holders_[holder];
   if (now - asked_at <= context_.periods.lease()) return;
-  if (parcels_.fetch({}, holder, kFetchBytesMax, now, diverges ? 0 : context_.roster->version))
+  if (downloads_.fetch({}, holder, kFetchBytesMax, now, diverges ? 0 : context_.roster->version))
     asked_at = now;
 }
 
-void Rosters::on_want(MemberId peer, const Want& want) {
-  const auto first = step_offsets_.upper_bound(want.since);
+void Rosters::on_fragment_request(MemberId peer, const FragmentRequest& request) {
+  const auto first = step_offsets_.upper_bound(request.since);
   if (first == step_offsets_.end()) return;
-  parcels_.serve(peer, want, context_.roster->version, ByteView{chain_}.subspan(first->second));
+  downloads_.serve(peer, request, context_.roster->version, ByteView{chain_}.subspan(first->second));
 }
 
 void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
@@ -153,7 +153,7 @@ void Rosters::tick(Instant now) {
   if (now < tell_at_) return;
   tell_at_ = now + context_.periods.background();
   if (const std::optional<MemberId> peer = context_.random_live_peer(now))
-    context_.multicast.send_message(*peer, encode(RosterDigest{context_.roster->version, digest_}));
+    context_.carrier.send_message(*peer, encode(RosterDigest{context_.roster->version, digest_}));
 }
 
 void Rosters::encode_chain() {
@@ -166,11 +166,12 @@ void Rosters::encode_chain() {
   }
 }
 
-// On the lane that appends to that store, so that no block reaches a disk before the roster that verifies it.
+// On the executor that appends to that store, so that no block reaches a disk before the roster that verifies
+// it.
 void Rosters::store_chain() {
   for (const store::Store store : std::exchange(unstored_, {})) {
     context_.run(
-        store == store::Store::kOrigin ? Lane::kOriginLog : Lane::kReplicas,
+        store == store::Store::kOrigin ? Executor::kOriginLog : Executor::kReplicas,
         [&archive = context_.archive, chain = chain_, store] { return archive.put(kRecord, chain, store); },
         [this, store](const absl::Status& status, Instant) {
           if (absl::IsResourceExhausted(status)) unstored_.insert(store);

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "custody/talking/parcels.h"
+#include "custody/talking/downloads.h"
 
 namespace tallyrun::custody {
 
@@ -20,8 +20,8 @@ class Rosters {
   static Shared in_force(const Shared& configured, std::span<const Bytes> records);
   static Shared in_force(const Shared& configured, const store::Archive& archive);
 
-  Rosters(Context& context, Parcels& parcels, std::function<void(Instant now)> on_change)
-      : context_{context}, parcels_{parcels}, on_change_{std::move(on_change)} {}
+  Rosters(Context& context, Downloads& downloads, std::function<void(Instant now)> on_change)
+      : context_{context}, downloads_{downloads}, on_change_{std::move(on_change)} {}
 
   // At the start: logs what the file changes, or that it conflicts with the stored chain.
   void begin(const Shared& configured);
@@ -32,7 +32,7 @@ class Rosters {
 
   void on_heard_of(std::uint64_t version, MemberId holder, Instant now);
   void on_digest(MemberId holder, const RosterDigest& held, Instant now);
-  void on_want(MemberId peer, const Want& want);
+  void on_fragment_request(MemberId peer, const FragmentRequest& request);
   void on_fetched(MemberId holder, ByteView document, Instant now);
   void tick(Instant now);
 
@@ -50,7 +50,7 @@ class Rosters {
   void store_chain();
 
   Context& context_;
-  Parcels& parcels_;
+  Downloads& downloads_;
   std::function<void(Instant now)> on_change_;
   Shared rival_;
   std::map<MemberId, Holder> holders_;

@@ -29,11 +29,11 @@ void set_room_aside(store::Archive& archive, std::size_t record_bytes_max) {
 
 }  // namespace
 
-Checkpoints::Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers,
-                         OnMismatch on_mismatch)
+Checkpoints::Checkpoints(Context& context, Downloads& downloads, Replicator& replicator,
+                         const Consumers& consumers, OnMismatch on_mismatch)
     : context_{context},
-      parcels_{parcels},
-      receiver_{receiver},
+      downloads_{downloads},
+      replicator_{replicator},
       consumers_{consumers},
       on_mismatch_{std::move(on_mismatch)} {
   for (const Store store : {Store::kOrigin, Store::kReplicas}) {
@@ -78,7 +78,7 @@ void Checkpoints::on_heard_of(MemberId origin, std::uint64_t height, MemberId ho
 
 void Checkpoints::fetch(MemberId origin, MemberId holder, Instant now) {
   // With room for producers that only a newer roster lists.
-  parcels_.fetch(origin, holder, size_max(origin) + 8 * ledger::SavedNumbers::kProducerBytesMax, now);
+  downloads_.fetch(origin, holder, size_max(origin) + 8 * ledger::SavedNumbers::kProducerBytesMax, now);
 }
 
 std::size_t Checkpoints::size_max(MemberId origin) const {
@@ -95,10 +95,10 @@ bool Checkpoints::is_sound(const ledger::Checkpoint& checkpoint) const {
          checkpoint.signed_by(context_.network, keys) && checkpoint.seal.signed_by(context_.network, keys);
 }
 
-void Checkpoints::on_want(MemberId peer, const Want& want) {
-  const ledger::Checkpoint& checkpoint = of(*want.subject);
+void Checkpoints::on_fragment_request(MemberId peer, const FragmentRequest& request) {
+  const ledger::Checkpoint& checkpoint = of(*request.subject);
   if (checkpoint.tip.height > 0)
-    parcels_.serve(peer, want, checkpoint.tip.height, ledger::encode(checkpoint));
+    downloads_.serve(peer, request, checkpoint.tip.height, ledger::encode(checkpoint));
 }
 
 std::optional<ledger::Checkpoint> Checkpoints::on_fetched(ByteView document, Instant now) {
@@ -117,8 +117,8 @@ void Checkpoints::jump_if_behind(MemberId origin, Instant now) {
   const ledger::Tip end = context_.archive.extent(origin).end;
   const bool ahead =
       tip.offset > end.offset && tip.height > end.height && tip.next_sequence >= end.next_sequence;
-  if (ahead && receiver_.idle(origin) && context_.roster->find_present_or_former(origin) != nullptr)
-    receiver_.jump(origin, tip, now);
+  if (ahead && replicator_.idle(origin) && context_.roster->find_present_or_former(origin) != nullptr)
+    replicator_.jump(origin, tip, now);
 }
 
 void Checkpoints::poll(Instant now) {
@@ -127,7 +127,7 @@ void Checkpoints::poll(Instant now) {
   for (const Store store : {Store::kOrigin, Store::kReplicas}) {
     ++rounds_;
     context_.run(
-        Lane::kSync,
+        Executor::kSync,
         [&archive = context_.archive, round = plan(store)]() mutable {
           carry_out(round, archive);
           return std::move(round);

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "custody/delivering/receiver.h"
-#include "custody/talking/parcels.h"
+#include "custody/delivering/replicator.h"
+#include "custody/talking/downloads.h"
 #include "custody/trimming/consumers.h"
 #include "ledger/checkpoint.h"
 
@@ -15,7 +15,7 @@ using OnMismatch = std::function<void(const ledger::Seal& seal)>;
 // whoever asks, so that a stream outlives its origin and an origin outlives its disk.
 class Checkpoints {
  public:
-  Checkpoints(Context& context, Parcels& parcels, Receiver& receiver, const Consumers& consumers,
+  Checkpoints(Context& context, Downloads& downloads, Replicator& replicator, const Consumers& consumers,
               OnMismatch on_mismatch);
 
   // The latest that is stored, or that of the stream's beginning. Nothing is done with one before.
@@ -30,7 +30,7 @@ class Checkpoints {
   // `holder` has a checkpoint of this height.
   void on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now);
   void fetch(MemberId origin, MemberId holder, Instant now);
-  void on_want(MemberId peer, const Want& want);
+  void on_fragment_request(MemberId peer, const FragmentRequest& request);
   // Returns it if it is another's, and sound. It is not accepted yet.
   std::optional<ledger::Checkpoint> on_fetched(ByteView document, Instant now);
   void poll(Instant now);
@@ -54,8 +54,8 @@ class Checkpoints {
   void finish(const Round& round, Instant now);
 
   Context& context_;
-  Parcels& parcels_;
-  Receiver& receiver_;
+  Downloads& downloads_;
+  Replicator& replicator_;
   const Consumers& consumers_;
   OnMismatch on_mismatch_;
   std::map<MemberId, ledger::Checkpoint> stored_, unstored_;

@@ -60,7 +60,7 @@ void Clearance::compare_with_chain(Pending& pending) {
   if (pending.place != Place::kUnknown || (tip.offset > end.offset && tip.height > end.height)) return;
   pending.place = Place::kComparing;
   context_.run(
-      Lane::kReads,
+      Executor::kReads,
       [&archive = context_.archive, origin = pending.checkpoint.origin, offset = tip.offset] {
         return archive.tip_at(origin, offset);
       },
@@ -187,12 +187,12 @@ void Clearance::on_confirmations(MemberId peer, const Confirmations& confirmatio
 }
 
 void Clearance::send(MemberId peer, std::span<const MemberId> origins, bool wants_reply) {
-  Confirmations letter{.wants_reply = wants_reply};
+  Confirmations message{.wants_reply = wants_reply};
   for (const MemberId origin : origins) {
-    letter.heights[origin] = {height_confirmed(origin), checkpoints_.of(origin).tip.height};
-    if (letter.heights.size() < Confirmations::kStreamsMax && origin != origins.back()) continue;
-    context_.multicast.send_message(peer, encode(letter));
-    letter.heights.clear();
+    message.heights[origin] = {height_confirmed(origin), checkpoints_.of(origin).tip.height};
+    if (message.heights.size() < Confirmations::kStreamsMax && origin != origins.back()) continue;
+    context_.carrier.send_message(peer, encode(message));
+    message.heights.clear();
   }
 }
 

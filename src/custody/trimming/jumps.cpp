@@ -71,7 +71,7 @@ void Jumps::on_query(MemberId peer, const GapQuery& query) {
   for (const auto& [origin, from] : query.gaps) {
     reply.answers[origin] = answer(origin, from);
     if (reply.answers.size() == GapReply::kStreamsMax || origin == query.gaps.rbegin()->first)
-      context_.multicast.send_message(peer, encode(std::exchange(reply, {})));
+      context_.carrier.send_message(peer, encode(std::exchange(reply, {})));
   }
 }
 
@@ -129,7 +129,7 @@ void Jumps::open_gaps(Instant now) {
 void Jumps::ask(MemberId peer) {
   GapQuery query;
   for (const auto& [origin, gap] : gaps_) query.gaps[origin] = gap.from;
-  context_.multicast.send_message(peer, encode(query));
+  context_.carrier.send_message(peer, encode(query));
 }
 
 // The members that have trimmed at a checkpoint to which this node may jump.
@@ -164,7 +164,7 @@ bool Jumps::is_beyond_recovery(MemberId origin, const Gap& gap, Instant now) con
                               gap.answers.size() >= context_.majority_peers();
   return std::all_of(context_.peers.begin(), context_.peers.end(), [&](MemberId peer) {
     const auto found = gap.answers.find(peer);
-    if (found == gap.answers.end()) return may_do_without && !context_.multicast.is_live(peer, now);
+    if (found == gap.answers.end()) return may_do_without && !context_.carrier.is_live(peer, now);
     return found->second.finding != Finding::kNotTrimmed;
   });
 }

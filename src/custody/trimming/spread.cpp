@@ -49,7 +49,7 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline
   if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))
     return on_match(match(receipt, *saved), {});
   context_.run(
-      Lane::kReads, [&context = context_, receipt] { return match_in_log(context, receipt); },
+      Executor::kReads, [&context = context_, receipt] { return match_in_log(context, receipt); },
       std::move(on_match));
 }
 

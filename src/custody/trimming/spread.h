@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "custody/context.h"
 #include "custody/saving/retry_state.h"
+#include "custody/state/context.h"
 #include "custody/talking/note.h"
 
 namespace tallyrun::custody {

@@ -2,7 +2,7 @@
 // each of its datagrams.
 #pragma once
 
-#include "multicast/interface/scattered.h"
+#include "multicast/interface/events.h"
 #include "multicast/wire/train_builder.h"
 
 namespace tallyrun::multicast {

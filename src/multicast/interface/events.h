@@ -7,23 +7,15 @@
 #include "base/datagram.h"
 #include "base/ids.h"
 #include "base/rate.h"
-#include "multicast/interface/reassembly_buffer.h"
+#include "streams/carrier.h"
 
 namespace tallyrun::multicast {
 
-// Bytes of a stream that nobody has verified yet.
-struct Extract {
-  MemberId origin{};
-  Offset offset = 0;
-  Slice bytes;
-  std::shared_ptr<ReassemblyBuffer> buffer;  // may be null
-
-  // From any thread. If Arrivals had a storage, only the size of `bytes` may be used until then.
-  const Slice& settled() const {
-    if (buffer) buffer->settle();
-    return bytes;
-  }
-};
+using streams::Admission;
+using streams::Extract;
+using streams::kMessageBytesMax;
+using streams::ReassemblyBuffer;
+using streams::Scattered;
 
 // Asks for stored bytes of a stream, for a peer. To be answered with Multicast::on_read, always.
 struct Read {
@@ -52,18 +44,6 @@ struct Actions {
   std::vector<PeerMessage> messages;
   // They are still running. Only one-off messages pass between them and this node.
   std::vector<MemberId> former_members_heard;
-};
-
-// What an origin may add to its stream.
-struct Admission {
-  // When the next block may be sealed. kNever: ask again after the next event.
-  Instant opens_at;
-  // Stop adding batches at this size. A first batch may be of any size.
-  std::size_t block_bytes = 0;
-  // While less than `block_bytes` waits, let the oldest batch wait this long for company.
-  Duration linger{};
-  // The rate to expect, for retry hints and for judging who cannot make a deadline.
-  Rate rate;
 };
 
 }  // namespace tallyrun::multicast

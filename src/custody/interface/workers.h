@@ -1,4 +1,4 @@
-// Where slow work runs. The daemon gives the lanes threads; the simulator gives them delays.
+// Where slow work runs. The daemon gives the executors threads; the simulator gives them delays.
 #pragma once
 
 #include "absl/functional/any_invocable.h"
@@ -6,8 +6,9 @@
 
 namespace tallyrun::custody {
 
-// Jobs of a serial lane run one at a time, and complete, in the order given. Lanes may share a thread.
-enum class Lane {
+// Jobs of a serial executor run one at a time, and complete, in the order given. Executors may share a
+// thread.
+enum class Executor {
   kOriginLog,  // serial: seals, appends and syncs this node's own blocks
   kReplicas,   // serial: appends others' blocks, and syncs only after a jump
   kSync,       // serial: syncs in the background, trims
@@ -25,7 +26,7 @@ class Workers {
   virtual ~Workers() = default;
 
   // From the engine's thread. The job may run inside this call, but its completion never does.
-  virtual void run(Lane lane, Job job) = 0;
+  virtual void run(Executor executor, Job job) = 0;
   // From any thread. Never runs the completion inside this call.
   virtual void post(Completion completion) = 0;
 };

@@ -1,4 +1,4 @@
-#include "custody/starting/fences.h"
+#include "custody/delivering/fences.h"
 
 namespace tallyrun::custody {
 
@@ -6,7 +6,7 @@ void Fences::follow_roster(Instant now) {
   peers_.resize(std::max(peers_.size(), context_.id_limit()), {now, now});
   for (const MemberId peer : context_.origins) {
     const PeerMemory memory = keeper_.latest().peer(peer);
-    receiver_.set_gate(peer, {memory.promised, memory.limit}, now);
+    replicator_.set_gate(peer, {memory.promised, memory.limit}, now);
   }
 }
 
@@ -25,7 +25,7 @@ void Fences::on_note(MemberId peer, const Note& note, Instant now) {
     memory.consumers = note.consumers;
     memory.forgotten = false;
   }
-  receiver_.set_gate(peer, {memory.promised, memory.limit}, now);
+  replicator_.set_gate(peer, {memory.promised, memory.limit}, now);
   if (memory == before) return;
   const Periods& periods = context_.periods;
   keeper_.change(now + (note.claim ? periods.heartbeat : periods.background())).set_peer(peer, memory);
@@ -38,14 +38,14 @@ bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, I
   if (claim.incarnation < memory.promised && !outlasted) return false;
 
   if (claim.incarnation != memory.promised) {
-    if (memory.promised != 0) receiver_.restart(peer, now);
+    if (memory.promised != 0) replicator_.restart(peer, now);
     memory.promised = claim.incarnation;
     memory.settled = false;
   }
   // A note from before the origin settled may come after one from its previous run, and so pass for new.
   if (claim.settled || !memory.settled) memory.limit = claim.adopted;
-  const bool within = receiver_.taken(peer).offset <= claim.adopted ||
-                      receiver_.incarnation(peer) == claim.incarnation ||
+  const bool within = replicator_.taken(peer).offset <= claim.adopted ||
+                      replicator_.incarnation(peer) == claim.incarnation ||
                       at(peer).confirmed == claim.incarnation;
   memory.settled |= claim.settled && within;
   at(peer).wants_claim = false;
@@ -56,23 +56,23 @@ bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, I
 // An origin that dies while starting must not keep its stream from evening out. So once it is silent, the
 // gate opens to what another member has synced: that member's own answer covers it. The origin, for its
 // part, counts no answer that is half as old as that silence.
-void Fences::on_testimony(MemberId witness, const Testimony& testimony, Instant now) {
-  const MemberId origin = testimony.inquiry.origin;
+void Fences::on_chain_reply(MemberId fork_detector, const ChainReply& reply, Instant now) {
+  const MemberId origin = reply.query.origin;
   if (origin == context_.self) return;
   PeerMemory memory = keeper_.latest().peer(origin);
-  if (witness == origin && testimony.agrees && at(origin).in_doubt) at(origin).confirmed = memory.promised;
-  if (testimony.synced <= std::max(memory.limit, receiver_.taken(origin).offset)) return;
+  if (fork_detector == origin && reply.agrees && at(origin).in_doubt) at(origin).confirmed = memory.promised;
+  if (reply.synced <= std::max(memory.limit, replicator_.taken(origin).offset)) return;
   // The claim may have been false, and must not fence the stream off until its origin's next start.
-  at(origin).wants_claim |= receiver_.stuck(origin);
+  at(origin).wants_claim |= replicator_.stuck(origin);
   if (!is_silent(origin, now)) return;
-  if (memory.settled && testimony.promised <= memory.promised) {
+  if (memory.settled && reply.promised <= memory.promised) {
     // It may have settled without that member. This node then answers it anew, in case it comes back.
     // But under a roster that this node lacks, that member may have left, and rightly have been left out.
-    if (!receiver_.stuck(origin) || at(origin).roster_version > context_.roster->version) return;
+    if (!replicator_.stuck(origin) || at(origin).roster_version > context_.roster->version) return;
     memory.settled = false;
     keeper_.change(now).set_peer(origin, memory);
   }
-  receiver_.set_gate(origin, {memory.promised, testimony.synced}, now);
+  replicator_.set_gate(origin, {memory.promised, reply.synced}, now);
 }
 
 void Fences::describe(MemberId peer, Note& note) const {
@@ -80,7 +80,7 @@ void Fences::describe(MemberId peer, Note& note) const {
   note.promised = stored.promised;
   note.counter_synced = stored.counter;
   if (stored.settled && !at(peer).wants_claim) return;
-  const ledger::Tip& tip = receiver_.taken(peer);
+  const ledger::Tip& tip = replicator_.taken(peer);
   note.answer = Answer{.end = tip.offset,
                        .landmark = Landmark::at(tip),
                        .intact = !keeper_.latest().peer(peer).forgotten && !stored.forgotten,

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "custody/delivering/receiver.h"
+#include "custody/delivering/replicator.h"
 #include "custody/keeping/keeper.h"
-#include "custody/talking/letter.h"
+#include "custody/talking/message.h"
 
 namespace tallyrun::custody {
 
@@ -10,12 +10,12 @@ namespace tallyrun::custody {
 // to take no more of the old ones than the new one adopts. Only a synced promise is answered.
 class Fences {
  public:
-  Fences(Context& context, Keeper& keeper, Receiver& receiver)
-      : context_{context}, keeper_{keeper}, receiver_{receiver} {}
+  Fences(Context& context, Keeper& keeper, Replicator& replicator)
+      : context_{context}, keeper_{keeper}, replicator_{replicator} {}
 
   void follow_roster(Instant now);
   void on_note(MemberId peer, const Note& note, Instant now);
-  void on_testimony(MemberId witness, const Testimony& testimony, Instant now);
+  void on_chain_reply(MemberId fork_detector, const ChainReply& reply, Instant now);
 
   // Fills in `promised`, `counter_synced` and, but for its checkpoint, `answer`.
   void describe(MemberId peer, Note& note) const;
@@ -39,7 +39,7 @@ class Fences {
 
   Context& context_;
   Keeper& keeper_;
-  Receiver& receiver_;
+  Replicator& replicator_;
   std::vector<Peer> peers_;
 };
 

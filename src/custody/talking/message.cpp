@@ -1,46 +1,46 @@
-// letter    = 0 inquiry | 1 testimony | 2 seal seal | 3 want | 4 piece | 5 confirms | 6 query | 7 reply
+// message    = 0 query | 1 reply | 2 seal seal | 3 want | 4 fragment | 5 confirms | 6 query | 7 reply
 //             | 8 roster_version | 9 roster_version digest:32
-// inquiry   = origin height mark:8
-// testimony = inquiry synced checkpoint promised (0 | 1 if it agrees | 2 seal)
+// query   = origin height mark:8
+// reply = query synced checkpoint promised (0 | 1 if it agrees | 2 seal)
 // want      = subject from since
-// piece     = subject version size from length bytes
+// fragment     = subject version size from length bytes
 // confirms  = count (origin confirmed trimmed)* wants_reply
 // query     = count (origin offset)*
 // reply     = count (origin offset (0 not trimmed | 1 cannot say | 2 checkpoint_digest:32))*
 // Fields without a size are varints. A subject is 0 for the roster, or 1 + a checkpoint's origin.
-#include "custody/talking/letter.h"
+#include "custody/talking/message.h"
 
 namespace tallyrun::custody {
 namespace {
 
-void write(Writer& writer, const Inquiry& inquiry) {
-  writer.varint(index_of(inquiry.origin));
-  writer.varint(inquiry.landmark.height);
-  writer.fixed(inquiry.landmark.mark);
+void write(Writer& writer, const ChainQuery& query) {
+  writer.varint(index_of(query.origin));
+  writer.varint(query.landmark.height);
+  writer.fixed(query.landmark.mark);
 }
 
-Inquiry read_inquiry(Reader& reader) {
+ChainQuery read_chain_query(Reader& reader) {
   return {member_at(reader.varint(UINT16_MAX)), {reader.varint(), reader.fixed<ledger::Mark>()}};
 }
 
-void write(Writer& writer, const Testimony& testimony) {
-  write(writer, testimony.inquiry);
-  writer.varint(testimony.synced);
-  writer.varint(testimony.checkpoint);
-  writer.varint(testimony.promised);
-  writer.varint(testimony.instead ? 2 : testimony.agrees ? 1 : 0);
-  if (testimony.instead) ledger::write_seal(writer, *testimony.instead);
+void write(Writer& writer, const ChainReply& reply) {
+  write(writer, reply.query);
+  writer.varint(reply.synced);
+  writer.varint(reply.checkpoint);
+  writer.varint(reply.promised);
+  writer.varint(reply.instead ? 2 : reply.agrees ? 1 : 0);
+  if (reply.instead) ledger::write_seal(writer, *reply.instead);
 }
 
-Testimony read_testimony(Reader& reader) {
-  Testimony testimony{.inquiry = read_inquiry(reader),
-                      .synced = reader.varint(),
-                      .checkpoint = reader.varint(),
-                      .promised = reader.varint()};
+ChainReply read_chain_reply(Reader& reader) {
+  ChainReply reply{.query = read_chain_query(reader),
+                   .synced = reader.varint(),
+                   .checkpoint = reader.varint(),
+                   .promised = reader.varint()};
   const std::uint64_t finding = reader.varint(2);
-  testimony.agrees = finding == 1;
-  if (finding == 2) testimony.instead = ledger::read_seal(reader);
-  return testimony;
+  reply.agrees = finding == 1;
+  if (finding == 2) reply.instead = ledger::read_seal(reader);
+  return reply;
 }
 
 void write(Writer& writer, const Fork& fork) { write_fork(writer, fork); }
@@ -52,23 +52,23 @@ Subject read_subject(Reader& reader) {
   return code == 0 ? Subject{} : member_at(code - 1);
 }
 
-void write(Writer& writer, const Want& want) {
-  write_subject(writer, want.subject);
-  writer.varint(want.from);
-  writer.varint(want.since);
+void write(Writer& writer, const FragmentRequest& request) {
+  write_subject(writer, request.subject);
+  writer.varint(request.from);
+  writer.varint(request.since);
 }
 
-void write(Writer& writer, const Piece& piece) {
-  write_subject(writer, piece.subject);
-  for (const std::uint64_t field : {piece.version, piece.size, piece.from}) writer.varint(field);
-  writer.sized_bytes(piece.bytes);
+void write(Writer& writer, const Fragment& fragment) {
+  write_subject(writer, fragment.subject);
+  for (const std::uint64_t field : {fragment.version, fragment.size, fragment.from}) writer.varint(field);
+  writer.sized_bytes(fragment.bytes);
 }
 
-Piece read_piece(Reader& reader) {
-  Piece piece{read_subject(reader), reader.varint(), reader.varint(), reader.varint()};
+Fragment read_fragment(Reader& reader) {
+  Fragment fragment{read_subject(reader), reader.varint(), reader.varint(), reader.varint()};
   const ByteView bytes = reader.sized_bytes();
-  piece.bytes.assign(bytes.begin(), bytes.end());
-  return piece;
+  fragment.bytes.assign(bytes.begin(), bytes.end());
+  return fragment;
 }
 
 void write(Writer& writer, std::uint64_t number) { writer.varint(number); }
@@ -130,18 +130,18 @@ void write(Writer& writer, const RosterDigest& roster) {
   writer.bytes(roster.digest);
 }
 
-Letter read_letter(Reader& reader) {
-  switch (reader.varint(std::variant_size_v<Letter> - 1)) {
+Message read_message(Reader& reader) {
+  switch (reader.varint(std::variant_size_v<Message> - 1)) {
     case 0:
-      return read_inquiry(reader);
+      return read_chain_query(reader);
     case 1:
-      return read_testimony(reader);
+      return read_chain_reply(reader);
     case 2:
       return read_fork(reader);
     case 3:
-      return Want{read_subject(reader), reader.varint(), reader.varint()};
+      return FragmentRequest{read_subject(reader), reader.varint(), reader.varint()};
     case 4:
-      return read_piece(reader);
+      return read_fragment(reader);
     case 5:
       return Confirmations{read_by_origin(reader, Confirmations::kStreamsMax, read_heights),
                            reader.varint(1) == 1};
@@ -158,19 +158,19 @@ Letter read_letter(Reader& reader) {
 
 }  // namespace
 
-Bytes encode(const Letter& letter) {
+Bytes encode(const Message& message) {
   Bytes bytes;
   Writer writer{bytes};
-  writer.varint(letter.index());
-  std::visit([&](const auto& contents) { write(writer, contents); }, letter);
+  writer.varint(message.index());
+  std::visit([&](const auto& contents) { write(writer, contents); }, message);
   return bytes;
 }
 
-std::optional<Letter> parse_letter(ByteView bytes) {
+std::optional<Message> parse_message(ByteView bytes) {
   Reader reader{bytes};
-  Letter letter = read_letter(reader);
+  Message message = read_message(reader);
   if (!reader.done()) return std::nullopt;
-  return letter;
+  return message;
 }
 
 }  // namespace tallyrun::custody

@@ -26,8 +26,8 @@ struct Periods {
   Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
   // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s.
   Duration lease() const { return 2 * (2 * background() + exchange()); }
-  // Between checkpoints, each of which costs a letter to every member: 4 s or more, and five minutes among
-  // a thousand members. With ample bytes between them, the letters need only the time to arrive.
+  // Between checkpoints, each of which costs a message to every member: 4 s or more, and five minutes among
+  // a thousand members. With ample bytes between them, the messages need only the time to arrive.
   Duration checkpoint(Duration retention, std::uint64_t stream_bytes = 0) const {
     const Duration affordable = heartbeat * std::max<Duration::rep>(16, heartbeat / 80ms);
     return std::max(stream_bytes < kAmpleBytes ? affordable : exchange(), retention / kStepsInRetention);

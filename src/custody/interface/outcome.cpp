@@ -1,4 +1,4 @@
-#include "custody/saving/outcome.h"
+#include "custody/interface/outcome.h"
 
 namespace tallyrun::custody {
 namespace {

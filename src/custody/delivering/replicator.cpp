@@ -1,4 +1,4 @@
-#include "custody/delivering/receiver.h"
+#include "custody/delivering/replicator.h"
 
 #include "base/try.h"
 
@@ -12,7 +12,7 @@ constexpr int kRejectsInARow = 4;
 
 }  // namespace
 
-void Receiver::follow_roster(Instant now) {
+void Replicator::follow_roster(Instant now) {
   streams_.resize(std::max(streams_.size(), context_.id_limit()));
   if (!std::exchange(at(context_.self).known, true)) restart(context_.self, now);
   for (const MemberId origin : context_.origins) {
@@ -28,14 +28,14 @@ void Receiver::follow_roster(Instant now) {
   }
 }
 
-void Receiver::on_candidates(std::vector<multicast::Extract> candidates) {
+void Replicator::on_candidates(std::vector<streams::Extract> candidates) {
   std::stable_sort(candidates.begin(), candidates.end(),
                    [](const auto& left, const auto& right) { return left.origin < right.origin; });
   for (auto next = candidates.begin(); next != candidates.end();) {
     const MemberId origin = next->origin;
     Stream& stream = at(origin);
     const bool wanted = stream.open && stream.can_judge && !stream.paused && stream.verdict == Verdict::kNone;
-    std::vector<multicast::Extract> run;
+    std::vector<streams::Extract> run;
     for (std::size_t bytes = 0; next != candidates.end() && next->origin == origin && bytes < kRunBytesMax;
          ++next) {
       if (!wanted || next->offset != stream.expected) continue;
@@ -47,14 +47,14 @@ void Receiver::on_candidates(std::vector<multicast::Extract> candidates) {
   }
 }
 
-void Receiver::check(MemberId origin, std::vector<multicast::Extract> run) {
+void Replicator::check(MemberId origin, std::vector<streams::Extract> run) {
   const std::uint64_t id = next_check_++;
   at(origin).checks.push_back({id, run.size()});
   context_.run(
-      Lane::kCompute,
+      Executor::kCompute,
       [roster = context_.roster, origin, run = std::move(run)] {
         std::vector<Slice> blocks;
-        for (const multicast::Extract& candidate : run) blocks.push_back(candidate.settled());
+        for (const streams::Extract& candidate : run) blocks.push_back(candidate.settled());
         return check_run(*roster, origin, blocks);
       },
       [this, origin, id](CheckedRun verified, Instant now) {
@@ -67,7 +67,7 @@ void Receiver::check(MemberId origin, std::vector<multicast::Extract> run) {
       });
 }
 
-void Receiver::take_checked(MemberId origin, Instant now) {
+void Replicator::take_checked(MemberId origin, Instant now) {
   Stream& stream = at(origin);
   std::vector<ledger::HashedBlock> blocks;
   Verdict verdict = Verdict::kNone;
@@ -80,7 +80,7 @@ void Receiver::take_checked(MemberId origin, Instant now) {
   interrupt(origin, ++stream.failures % kRejectsInARow == 0 ? Verdict::kPause : verdict, now);
 }
 
-Receiver::Verdict Receiver::take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken) {
+Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken) {
   Stream& stream = at(origin);
   auto& [blocks, sound, flaw] = *check.verified;
   // An incarnation adopts all that it builds on.
@@ -111,14 +111,14 @@ Receiver::Verdict Receiver::take(MemberId origin, Check& check, std::vector<ledg
   return Verdict::kReject;
 }
 
-void Receiver::await_roster(MemberId origin, std::uint64_t version) {
+void Replicator::await_roster(MemberId origin, std::uint64_t version) {
   // A hostile origin could name another version each time.
   if (std::exchange(at(origin).awaited_roster, version) != 0) return;
   context_.warn("roster", fmt::format("the stream of {} waits for roster {}, which its next block names",
                                       context_.name_of(origin), version));
 }
 
-void Receiver::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
+void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
   if (at(origin).flaw.has_value() == flaw.has_value()) return;
   at(origin).flaw = std::move(flaw);
   if (!at(origin).flaw) return feed_.set_invalid(origin, std::nullopt);
@@ -129,7 +129,7 @@ void Receiver::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
   feed_.set_invalid(origin, text);
 }
 
-void Receiver::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) {
+void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) {
   ++at(origin).writes;
   const ledger::Tip end = at(origin).taken;
   const std::uint64_t batches = end.next_sequence - blocks.front().header.first_sequence;
@@ -146,14 +146,14 @@ void Receiver::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) 
           at(origin).pauses = 0;
           context_.counters.batches_received += batches;
           context_.counters.bytes_received += bytes;
-          context_.multicast.accept(origin, end.offset, now);
+          context_.carrier.accept(origin, end.offset, now);
           on_growth_(origin, end);
         }
         on_written(origin, status, now);
       });
 }
 
-void Receiver::on_written(MemberId origin, const absl::Status& status, Instant now) {
+void Replicator::on_written(MemberId origin, const absl::Status& status, Instant now) {
   --at(origin).writes;
   at(origin).last_write_failed = !status.ok();
   if (status.ok()) return conclude(origin, now);
@@ -165,7 +165,7 @@ void Receiver::on_written(MemberId origin, const absl::Status& status, Instant n
   interrupt(origin, Verdict::kPause, now);
 }
 
-void Receiver::tick(Instant now) {
+void Replicator::tick(Instant now) {
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     const MemberId origin = member_at(index);
     if (!at(origin).paused || !at(origin).open || now < at(origin).resume_at) continue;
@@ -173,28 +173,28 @@ void Receiver::tick(Instant now) {
   }
 }
 
-void Receiver::set_gate(MemberId origin, Gate gate, Instant now) {
+void Replicator::set_gate(MemberId origin, Gate gate, Instant now) {
   Stream& stream = at(origin);
   if (std::exchange(stream.gate, gate) != gate && stream.paused && stream.open) restart(origin, now);
 }
 
-void Receiver::set_open(MemberId origin, bool open, Instant now) {
+void Replicator::set_open(MemberId origin, bool open, Instant now) {
   if (std::exchange(at(origin).open, open) != open) restart(origin, now);
 }
 
-void Receiver::restart(MemberId origin, Instant now) { interrupt(origin, Verdict::kSeek, now); }
+void Replicator::restart(MemberId origin, Instant now) { interrupt(origin, Verdict::kSeek, now); }
 
-void Receiver::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
+void Replicator::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
   at(origin).jump = Jump{.to = tip};
   restart(origin, now);
 }
 
-void Receiver::cut(MemberId origin, const ledger::Tip& tip, Instant now) {
+void Replicator::cut(MemberId origin, const ledger::Tip& tip, Instant now) {
   at(origin).jump = Jump{.to = tip, .only_back = true};
   restart(origin, now);
 }
 
-void Receiver::interrupt(MemberId origin, Verdict verdict, Instant now) {
+void Replicator::interrupt(MemberId origin, Verdict verdict, Instant now) {
   Stream& stream = at(origin);
   stream.checks.clear();
   stream.verdict = std::max(stream.verdict, verdict);
@@ -202,7 +202,7 @@ void Receiver::interrupt(MemberId origin, Verdict verdict, Instant now) {
 }
 
 // The multicast's verdicts refer to what it has seen accepted, so they wait for the writes.
-void Receiver::conclude(MemberId origin, Instant now) {
+void Replicator::conclude(MemberId origin, Instant now) {
   Stream& stream = at(origin);
   if (stream.writes > 0 || stream.verdict == Verdict::kNone) return;
   if (stream.jump) return write_jump(origin, *std::exchange(stream.jump, std::nullopt));
@@ -212,17 +212,17 @@ void Receiver::conclude(MemberId origin, Instant now) {
   stream.expected = stream.taken.offset;
   // Blocks that waited for the state would take the memory that mending its damage may need.
   stream.can_judge = stream.open && !is_complete(origin) && states_.prepare(origin, stream.taken);
-  if (verdict == Verdict::kReject && stream.can_judge) return context_.multicast.reject(origin, now);
+  if (verdict == Verdict::kReject && stream.can_judge) return context_.carrier.reject(origin, now);
   stream.paused = verdict == Verdict::kPause;
   // Each try costs the network all that is gathered before the verdict.
   if (stream.paused)
     stream.resume_at = now + context_.periods.heartbeat * ((1 << std::min(stream.pauses++, 4)) - 1);
-  context_.multicast.seek(origin, stream.taken.offset, now);
-  if (stream.paused || !stream.can_judge) context_.multicast.suspend(origin);
+  context_.carrier.seek(origin, stream.taken.offset, now);
+  if (stream.paused || !stream.can_judge) context_.carrier.suspend(origin);
   on_growth_(origin, stream.taken);
 }
 
-void Receiver::write_jump(MemberId origin, const Jump& jump) {
+void Replicator::write_jump(MemberId origin, const Jump& jump) {
   ++at(origin).writes;
   ++context_.counters.jumps;
   context_.run(

@@ -12,7 +12,7 @@ namespace tallyrun::custody {
 // A liar must not push it to the end of the numbers, so one member's word goes only so far. But a liar can
 // push it right to that limit, and honest members then remember more. So the limit gives way to numbers
 // that are just above the node's own, or above what most peers say.
-class Credence {
+class PlausibilityBound {
  public:
   static constexpr std::uint64_t kHearsayMax = std::uint64_t{1} << 56;
   // 256 starts. A liar gains this much for each write to the node's disk, which would take it years.

@@ -2,27 +2,28 @@
 
 #include <map>
 
-#include "custody/context.h"
-#include "custody/talking/letter.h"
+#include "custody/state/context.h"
+#include "custody/talking/message.h"
 
 namespace tallyrun::custody {
 
-// Carries rosters and checkpoints in letters. The one who lacks a document pulls it, a few pieces at a time.
-class Parcels {
+// Carries rosters and checkpoints in messages. The one who lacks a document pulls it, a few fragments at a
+// time.
+class Downloads {
  public:
-  explicit Parcels(Context& context) : context_{context} {}
+  explicit Downloads(Context& context) : context_{context} {}
 
   // False while that subject is being fetched. If that takes long, this holder may be asked as well.
   bool fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now, std::uint64_t since = 0);
-  void serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document);
-  // The whole document, with its last piece.
-  std::optional<Bytes> on_piece(MemberId peer, const Piece& piece, Instant now);
+  void serve(MemberId peer, const FragmentRequest& request, std::uint64_t version, ByteView document);
+  // The whole document, with its last fragment.
+  std::optional<Bytes> on_fragment(MemberId peer, const Fragment& fragment, Instant now);
   void tick(Instant now);
 
  private:
   struct Transfer {
     std::size_t size_max = 0;
-    std::uint64_t since = 0;  // as in Want
+    std::uint64_t since = 0;  // as in FragmentRequest
     std::uint64_t version = 0;
     Bytes bytes;
     std::size_t asked_until = 0;

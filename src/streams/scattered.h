@@ -4,7 +4,7 @@
 #include "absl/container/inlined_vector.h"
 #include "base/bytes.h"
 
-namespace tallyrun::multicast {
+namespace tallyrun::streams {
 
 class Scattered {
  public:
@@ -49,4 +49,4 @@ class Scattered {
   Slice storage_;
 };
 
-}  // namespace tallyrun::multicast
+}  // namespace tallyrun::streams

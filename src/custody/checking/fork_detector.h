@@ -3,24 +3,24 @@
 #include <map>
 #include <set>
 
-#include "custody/starting/fences.h"
+#include "custody/delivering/fences.h"
 #include "custody/trimming/checkpoints.h"
 
 namespace tallyrun::custody {
 
 // Compares streams with other members: those that are stuck or whose origin is silent, and now and then one
 // at random. That finds forks, and tells what a silent origin cannot. Only signed evidence halts a stream.
-class Witness {
+class ForkDetector {
  public:
-  Witness(Context& context, const Keeper& keeper, Receiver& receiver, Fences& fences,
-          const Checkpoints& checkpoints, OnFork on_fork);
+  ForkDetector(Context& context, const Keeper& keeper, Replicator& replicator, Fences& fences,
+               const Checkpoints& checkpoints, OnFork on_fork);
 
   // Asks about the end of the stream or, from a peer that holds less, about its block at `height`.
   void inquire(MemberId origin, MemberId peer, std::uint64_t height = UINT64_MAX);
-  // Each inquiry, testimony or proof may cost a read or a signature check, so each peer has a ration.
+  // Each query, reply or proof may cost a read or a signature check, so each peer has a ration.
   [[nodiscard]] bool has_time_for(MemberId peer);
-  void on_inquiry(MemberId peer, const Inquiry& inquiry);
-  void on_testimony(MemberId peer, const Testimony& testimony, Instant now);
+  void on_chain_query(MemberId peer, const ChainQuery& query);
+  void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
   // Finds out whether a seal contradicts what this node has of that stream.
   void examine(const ledger::Seal& other);
   void tick(Instant now);
@@ -33,7 +33,7 @@ class Witness {
 
   Context& context_;
   const Keeper& keeper_;
-  Receiver& receiver_;
+  Replicator& replicator_;
   Fences& fences_;
   const Checkpoints& checkpoints_;
   OnFork on_fork_;

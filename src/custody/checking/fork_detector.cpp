@@ -1,4 +1,4 @@
-#include "custody/checking/witness.h"
+#include "custody/checking/fork_detector.h"
 
 #include "custody/checking/compare.h"
 
@@ -9,20 +9,20 @@ constexpr int kInquiriesPerTick = 16;
 // Whatever others ask, they cannot keep the disk busy.
 constexpr int kReadsPerTick = 4 * kInquiriesPerTick;
 // A peer's own inquiries, its answers to ours, and a few more.
-constexpr int kLettersPerTick = 2 * kInquiriesPerTick + 4;
+constexpr int kMessagesPerTick = 2 * kInquiriesPerTick + 4;
 
 }  // namespace
 
-Witness::Witness(Context& context, const Keeper& keeper, Receiver& receiver, Fences& fences,
-                 const Checkpoints& checkpoints, OnFork on_fork)
+ForkDetector::ForkDetector(Context& context, const Keeper& keeper, Replicator& replicator, Fences& fences,
+                           const Checkpoints& checkpoints, OnFork on_fork)
     : context_{context},
       keeper_{keeper},
-      receiver_{receiver},
+      replicator_{replicator},
       fences_{fences},
       checkpoints_{checkpoints},
       on_fork_{std::move(on_fork)} {}
 
-void Witness::tick(Instant now) {
+void ForkDetector::tick(Instant now) {
   reads_left_ = kReadsPerTick;
   letters_.clear();
   damaged_.clear();
@@ -43,88 +43,86 @@ void Witness::tick(Instant now) {
   if (!peer) return;
   inquire(origins[context_.random.below(origins.size())], *peer);
   for (const auto& [origin, fork] : keeper_.latest().forks)
-    context_.multicast.send_message(*peer, encode(fork));
+    context_.carrier.send_message(*peer, encode(fork));
 }
 
-std::optional<MemberId> Witness::whom_to_ask(MemberId origin, Instant now) {
+std::optional<MemberId> ForkDetector::whom_to_ask(MemberId origin, Instant now) {
   if (keeper_.latest().forks.contains(origin)) return std::nullopt;
-  if (receiver_.is_complete(origin) && !damaged_.contains(origin)) return std::nullopt;
+  if (replicator_.is_complete(origin) && !damaged_.contains(origin)) return std::nullopt;
   if (fences_.is_silent(origin, now) || !context_.is_peer(origin)) return context_.random_live_peer(now);
   if (fences_.in_doubt(origin)) return origin;
-  if (receiver_.stuck(origin) || damaged_.contains(origin)) return context_.random_live_peer(now);
+  if (replicator_.stuck(origin) || damaged_.contains(origin)) return context_.random_live_peer(now);
   return std::nullopt;
 }
 
 // Any block differs from a mark of zero, so the peer answers with its seal.
-void Witness::inquire(MemberId origin, MemberId peer, std::uint64_t height) {
+void ForkDetector::inquire(MemberId origin, MemberId peer, std::uint64_t height) {
   const Landmark end = Landmark::at(context_.archive.extent(origin).end);
-  context_.multicast.send_message(peer,
-                                  encode(Inquiry{origin, height < end.height ? Landmark{height, 0} : end}));
+  context_.carrier.send_message(peer,
+                                encode(ChainQuery{origin, height < end.height ? Landmark{height, 0} : end}));
 }
 
-bool Witness::has_time_for(MemberId peer) { return ++letters_[peer] <= kLettersPerTick; }
+bool ForkDetector::has_time_for(MemberId peer) { return ++letters_[peer] <= kMessagesPerTick; }
 
-bool Witness::may_read() { return reads_left_ > 0 && reads_left_-- > 0; }
+bool ForkDetector::may_read() { return reads_left_ > 0 && reads_left_-- > 0; }
 
-void Witness::on_inquiry(MemberId peer, const Inquiry& inquiry) {
-  const MemberId origin = inquiry.origin;
+void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query) {
+  const MemberId origin = query.origin;
   if (!context_.roster->find_present_or_former(origin) || !may_read()) return;
-  Testimony testimony{.inquiry = inquiry,
-                      .synced = context_.archive.extent(origin).durable.offset,
-                      .checkpoint = checkpoints_.of(origin).tip.height,
-                      .promised = keeper_.stored().peer(origin).promised};
+  ChainReply reply{.query = query,
+                   .synced = context_.archive.extent(origin).durable.offset,
+                   .checkpoint = checkpoints_.of(origin).tip.height,
+                   .promised = keeper_.stored().peer(origin).promised};
   context_.run(
-      Lane::kReads,
-      [&context = context_, origin, testimony, oldest = checkpoints_.of(origin).seal]() mutable {
-        const Landmark landmark = testimony.inquiry.landmark;
+      Executor::kReads,
+      [&context = context_, origin, reply, oldest = checkpoints_.of(origin).seal]() mutable {
+        const Landmark landmark = reply.query.landmark;
         const Comparison comparison = compare(context.archive, origin, landmark);
-        testimony.agrees = comparison == Comparison::kAgrees;
+        reply.agrees = comparison == Comparison::kAgrees;
         if (comparison == Comparison::kDiffers) {
-          testimony.instead = seal_at(context.archive, context.network, origin, landmark.height);
+          reply.instead = seal_at(context.archive, context.network, origin, landmark.height);
         }
         // That block is damaged. A later one can still prove a fork, by its incarnation.
         const std::uint64_t last = context.archive.extent(origin).end.height;
         if (comparison == Comparison::kNotHeld && landmark.height < last)
-          testimony.instead = seal_at(context.archive, context.network, origin, last);
-        if (!testimony.agrees && !testimony.instead && oldest.height >= landmark.height)
-          testimony.instead = oldest;
-        return encode(testimony);
+          reply.instead = seal_at(context.archive, context.network, origin, last);
+        if (!reply.agrees && !reply.instead && oldest.height >= landmark.height) reply.instead = oldest;
+        return encode(reply);
       },
-      [this, peer](Bytes letter, Instant) { context_.multicast.send_message(peer, std::move(letter)); });
+      [this, peer](Bytes message, Instant) { context_.carrier.send_message(peer, std::move(message)); });
 }
 
-void Witness::on_testimony(MemberId peer, const Testimony& testimony, Instant now) {
-  const MemberId origin = testimony.inquiry.origin;
+void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
+  const MemberId origin = reply.query.origin;
   if (!context_.roster->find_present_or_former(origin)) return;
-  fences_.on_testimony(peer, testimony, now);
-  if (testimony.instead && testimony.instead->origin == origin && may_read()) examine(*testimony.instead);
-  const bool is_disowned =
-      peer == origin && fences_.in_doubt(origin) && !testimony.agrees && !testimony.instead;
+  fences_.on_chain_reply(peer, reply, now);
+  if (reply.instead && reply.instead->origin == origin && may_read()) examine(*reply.instead);
+  const bool is_disowned = peer == origin && fences_.in_doubt(origin) && !reply.agrees && !reply.instead;
   if (is_disowned && damaged_.contains(origin) && may_read()) give_up_damaged_end(origin);
 }
 
 // The origin has settled without it, and has no block at that height yet that would stand against it. Nobody
 // can mend it, and the origin's next start would wait for it.
-void Witness::give_up_damaged_end(MemberId origin) {
+void ForkDetector::give_up_damaged_end(MemberId origin) {
   context_.run(
-      Lane::kReads, [&archive = context_.archive, origin] { return before_damaged_end(archive, origin); },
+      Executor::kReads, [&archive = context_.archive, origin] { return before_damaged_end(archive, origin); },
       [this, origin](const std::optional<ledger::Tip>& intact_until, Instant now) {
         if (intact_until) give_up(origin, *intact_until, now);
       });
 }
 
-void Witness::give_up(MemberId origin, const ledger::Tip& from, Instant now) {
+void ForkDetector::give_up(MemberId origin, const ledger::Tip& from, Instant now) {
   context_.alarm("fork",
                  fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
                              "up from batch {}",
                              context_.name_of(origin), from.next_sequence));
-  receiver_.cut(origin, from, now);
+  replicator_.cut(origin, from, now);
 }
 
-void Witness::examine(const ledger::Seal& other) {
+void ForkDetector::examine(const ledger::Seal& other) {
   using Findings = std::pair<std::optional<Fork>, std::optional<ledger::Tip>>;
   context_.run(
-      Lane::kReads,
+      Executor::kReads,
       [&archive = context_.archive, roster = context_.roster, other,
        oldest = checkpoints_.of(other.origin).seal] {
         // Of the last block that was trimmed, the checkpoint has kept the seal.

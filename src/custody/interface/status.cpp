@@ -1,4 +1,4 @@
-#include "custody/status.h"
+#include "custody/interface/status.h"
 
 namespace tallyrun::custody {
 

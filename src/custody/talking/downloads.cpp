@@ -1,18 +1,18 @@
-#include "custody/talking/parcels.h"
+#include "custody/talking/downloads.h"
 
 namespace tallyrun::custody {
 namespace {
 
-constexpr std::size_t kPieceBytes = multicast::kMessageBytesMax - 40;
-constexpr std::size_t kWindowBytes = 8 * kPieceBytes;
+constexpr std::size_t kFragmentBytes = streams::kMessageBytesMax - 40;
+constexpr std::size_t kWindowBytes = 8 * kFragmentBytes;
 // A short question gets a long answer, so each peer has a ration.
 constexpr std::size_t kServedBytesMax = 32 * kWindowBytes;
 constexpr int kSilencesMax = 3;
 
 }  // namespace
 
-bool Parcels::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now,
-                    std::uint64_t since) {
+bool Downloads::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now,
+                      std::uint64_t since) {
   const auto running = transfers_.lower_bound({subject, MemberId{}});
   const bool is_new = running == transfers_.end() || running->first.first != subject;
   if (is_new) {
@@ -23,20 +23,20 @@ bool Parcels::fetch(Subject subject, MemberId holder, std::size_t size_max, Inst
   return is_new;
 }
 
-void Parcels::begin(Source source, const Transfer& fresh, Instant now) {
+void Downloads::begin(Source source, const Transfer& fresh, Instant now) {
   const auto [transfer, is_new] = transfers_.try_emplace(source, fresh);
   if (is_new) ask(source, transfer->second, now);
 }
 
-void Parcels::ask(Source source, Transfer& transfer, Instant now) {
+void Downloads::ask(Source source, Transfer& transfer, Instant now) {
   transfer.asked_until = transfer.bytes.size() + kWindowBytes;
   transfer.asked_at = now;
-  context_.multicast.send_message(source.second,
-                                  encode(Want{source.first, transfer.bytes.size(), transfer.since}));
+  context_.carrier.send_message(source.second,
+                                encode(FragmentRequest{source.first, transfer.bytes.size(), transfer.since}));
 }
 
 // A liar could send for ever, or always be the first to offer. So one of the others is drawn by lot.
-void Parcels::call_on_bystanders(Instant now) {
+void Downloads::call_on_bystanders(Instant now) {
   std::erase_if(bystanders_, [&](const auto& entry) {
     const auto& [since, offers] = entry.second;
     if (now - since < context_.periods.lease()) return false;
@@ -47,36 +47,37 @@ void Parcels::call_on_bystanders(Instant now) {
   });
 }
 
-void Parcels::serve(MemberId peer, const Want& want, std::uint64_t version, ByteView document) {
+void Downloads::serve(MemberId peer, const FragmentRequest& request, std::uint64_t version,
+                      ByteView document) {
   std::size_t& served = served_bytes_[peer];
   if (served > kServedBytesMax) return;
-  for (std::size_t from = want.from; from < document.size() && from < want.from + kWindowBytes;
-       from += kPieceBytes) {
-    const ByteView part = document.subspan(from, std::min(kPieceBytes, document.size() - from));
+  for (std::size_t from = request.from; from < document.size() && from < request.from + kWindowBytes;
+       from += kFragmentBytes) {
+    const ByteView part = document.subspan(from, std::min(kFragmentBytes, document.size() - from));
     served += part.size();
-    context_.multicast.send_message(
-        peer, encode(Piece{want.subject, version, document.size(), from, {part.begin(), part.end()}}));
+    context_.carrier.send_message(
+        peer, encode(Fragment{request.subject, version, document.size(), from, {part.begin(), part.end()}}));
   }
 }
 
-std::optional<Bytes> Parcels::on_piece(MemberId peer, const Piece& piece, Instant now) {
-  const auto found = transfers_.find({piece.subject, peer});
+std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragment, Instant now) {
+  const auto found = transfers_.find({fragment.subject, peer});
   if (found == transfers_.end()) return std::nullopt;
   Transfer& transfer = found->second;
-  if (piece.from != transfer.bytes.size() || piece.size > transfer.size_max) return std::nullopt;
-  if (piece.from > 0 && piece.version != transfer.version) {
+  if (fragment.from != transfer.bytes.size() || fragment.size > transfer.size_max) return std::nullopt;
+  if (fragment.from > 0 && fragment.version != transfer.version) {
     transfers_.erase(found);
     return std::nullopt;
   }
-  transfer.version = piece.version;
-  transfer.bytes.insert(transfer.bytes.end(), piece.bytes.begin(), piece.bytes.end());
-  if (transfer.bytes.size() >= piece.size) return std::move(transfers_.extract(found).mapped().bytes);
-  if (piece.bytes.size() == kPieceBytes) transfer.silences = 0;
+  transfer.version = fragment.version;
+  transfer.bytes.insert(transfer.bytes.end(), fragment.bytes.begin(), fragment.bytes.end());
+  if (transfer.bytes.size() >= fragment.size) return std::move(transfers_.extract(found).mapped().bytes);
+  if (fragment.bytes.size() == kFragmentBytes) transfer.silences = 0;
   if (transfer.bytes.size() >= transfer.asked_until) ask(found->first, transfer, now);
   return std::nullopt;
 }
 
-void Parcels::tick(Instant now) {
+void Downloads::tick(Instant now) {
   served_bytes_.clear();
   const Duration patience = context_.periods.heartbeat + context_.periods.round_trip;
   std::erase_if(transfers_, [&](const auto& entry) {

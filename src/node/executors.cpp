@@ -1,4 +1,4 @@
-#include "node/lanes.h"
+#include "node/executors.h"
 
 namespace tallyrun::node {
 namespace {
@@ -8,7 +8,8 @@ constexpr int kComputeNiceness = 5;
 
 }  // namespace
 
-Lanes::Lanes(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox}, works_in_place_{threads == 0} {
+Executors::Executors(std::size_t threads, Mailbox& mailbox)
+    : mailbox_{mailbox}, works_in_place_{threads == 0} {
   using Urgency = Mailbox::Urgency;
   pools_.emplace_back("origin log", 1, mailbox, Urgency::kUrgent);
   pools_.emplace_back("replicas", 1, mailbox, Urgency::kRoutine);
@@ -18,22 +19,22 @@ Lanes::Lanes(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox}, works_i
                       threads == 0 ? 0 : kComputeNiceness);
 }
 
-void Lanes::run(custody::Lane lane, custody::Job job) {
-  if (lane == custody::Lane::kCompute && works_in_place_) return in_place_.push_back(std::move(job));
-  pool_of(lane).add(std::move(job));
+void Executors::run(custody::Executor executor, custody::Job job) {
+  if (executor == custody::Executor::kCompute && works_in_place_) return in_place_.push_back(std::move(job));
+  pool_of(executor).add(std::move(job));
 }
 
-void Lanes::end_turn(Duration spare_time) {
+void Executors::end_turn(Duration spare_time) {
   if (!in_place_.empty()) work_in_place(spare_time);
   for (Pool& pool : pools_) pool.release();
 }
 
 // Each job is completed at once, so that a block which was verified in this turn is also stored in it.
-void Lanes::work_in_place(Duration spare_time) {
+void Executors::work_in_place(Duration spare_time) {
   Instant now = std::chrono::steady_clock::now();
   for (const Instant until = now + spare_time; !in_place_.empty(); in_place_.pop_front()) {
     if (now >= until) {
-      pool_of(custody::Lane::kCompute).add(std::move(in_place_.front()));
+      pool_of(custody::Executor::kCompute).add(std::move(in_place_.front()));
       continue;
     }
     custody::Completion completion = in_place_.front()();
@@ -43,7 +44,7 @@ void Lanes::work_in_place(Duration spare_time) {
   mailbox_.wake();  // the engine must be polled again
 }
 
-void Lanes::stop() {
+void Executors::stop() {
   in_place_.clear();
   pools_.clear();
 }

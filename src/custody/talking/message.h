@@ -1,50 +1,50 @@
-// What members say to each other only now and then. Any letter may be lost, so the asker repeats.
+// What members say to each other only now and then. Any message may be lost, so the asker repeats.
 #pragma once
 
 #include <map>
 #include <variant>
 
-#include "custody/checking/fork.h"
+#include "custody/talking/fork.h"
 #include "custody/talking/note.h"
 
 namespace tallyrun::custody {
 
 // "This is where I am in that origin's stream. What do you hold?"
-struct Inquiry {
+struct ChainQuery {
   MemberId origin{};
   Landmark landmark;
 
-  bool operator==(const Inquiry&) const = default;
+  bool operator==(const ChainQuery&) const = default;
 };
 
-struct Testimony {
-  Inquiry inquiry;
+struct ChainReply {
+  ChainQuery query;
   bool agrees = false;
   std::optional<ledger::Seal> instead;  // its block there if that is another or, if trimmed, its checkpoint's
   Offset synced = 0;
   std::uint64_t checkpoint = 0;  // the height of the latest that it holds
   ledger::Incarnation promised = 0;
 
-  bool operator==(const Testimony&) const = default;
+  bool operator==(const ChainReply&) const = default;
 };
 
-// Names a document that may be too large for one letter: a member's checkpoint, or else the roster.
+// Names a document that may be too large for one message: a member's checkpoint, or else the roster.
 using Subject = std::optional<MemberId>;
 
-struct Want {
+struct FragmentRequest {
   Subject subject;
   std::uint64_t from = 0;
   std::uint64_t since = 0;  // of the chain of rosters, only the versions above this
 
-  bool operator==(const Want&) const = default;
+  bool operator==(const FragmentRequest&) const = default;
 };
 
-struct Piece {
+struct Fragment {
   Subject subject;
   std::uint64_t version = 0, size = 0, from = 0;
   Bytes bytes;
 
-  bool operator==(const Piece&) const = default;
+  bool operator==(const Fragment&) const = default;
 };
 
 // "As far as I am concerned, these streams may be trimmed up to these heights."
@@ -107,10 +107,10 @@ struct RosterDigest {
   bool operator==(const RosterDigest&) const = default;
 };
 
-using Letter = std::variant<Inquiry, Testimony, Fork, Want, Piece, Confirmations, GapQuery, GapReply, Removal,
-                            RosterDigest>;
+using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, GapQuery,
+                             GapReply, Removal, RosterDigest>;
 
-Bytes encode(const Letter& letter);
-std::optional<Letter> parse_letter(ByteView bytes);
+Bytes encode(const Message& message);
+std::optional<Message> parse_message(ByteView bytes);
 
 }  // namespace tallyrun::custody

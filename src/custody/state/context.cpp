@@ -1,4 +1,4 @@
-#include "custody/context.h"
+#include "custody/state/context.h"
 
 namespace tallyrun::custody {
 
@@ -33,7 +33,7 @@ const ledger::SigningKey* Context::signing_key() const {
 std::optional<MemberId> Context::random_live_peer(Instant now) {
   for (int draw = 0; draw < 8 && !peers.empty(); ++draw) {
     const MemberId peer = peers[random.below(peers.size())];
-    if (multicast.is_live(peer, now)) return peer;
+    if (carrier.is_live(peer, now)) return peer;
   }
   return std::nullopt;
 }

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "custody/saving/outcome.h"
+#include "custody/interface/outcome.h"
 #include "ledger/cursor.h"
 
 namespace tallyrun::custody {

@@ -4,13 +4,13 @@
 #include <fmt/format.h>
 
 #include "base/random.h"
-#include "custody/periods.h"
-#include "custody/settings.h"
-#include "custody/status.h"
-#include "custody/workers.h"
+#include "custody/interface/settings.h"
+#include "custody/interface/status.h"
+#include "custody/interface/workers.h"
+#include "custody/state/periods.h"
 #include "ledger/roster.h"
-#include "multicast/multicast.h"
 #include "store/archive.h"
+#include "streams/carrier.h"
 
 namespace tallyrun::custody {
 
@@ -20,7 +20,7 @@ struct Context {
   const MemberId self;
   const ledger::NetworkId network;
   store::Archive& archive;
-  multicast::Multicast& multicast;
+  streams::Carrier& carrier;
   Workers& workers;
   Random random;
   std::vector<ledger::SigningKey> keys;
@@ -52,10 +52,10 @@ struct Context {
   void warn(std::string_view topic, std::string text);
   void alarm(std::string_view topic, std::string text);
 
-  // Runs `work()` on a lane, and then `finish(result, now)` on the engine's thread.
+  // Runs `work()` on an executor, and then `finish(result, now)` on the engine's thread.
   template <typename Work, typename Finish>
-  void run(Lane lane, Work work, Finish finish) {
-    workers.run(lane, [work = std::move(work), finish = std::move(finish)]() mutable -> Completion {
+  void run(Executor executor, Work work, Finish finish) {
+    workers.run(executor, [work = std::move(work), finish = std::move(finish)]() mutable -> Completion {
       return [result = work(), finish = std::move(finish)](Instant now) mutable {
         finish(std::move(result), now);
       };

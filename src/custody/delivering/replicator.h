@@ -11,7 +11,7 @@ namespace tallyrun::custody {
 // Turns the multicast's candidates into stored blocks: verified in parallel, appended in order.
 // A block that is not valid is never stored: its stream stops there until a valid one comes in its place.
 // A node that recovers receives its own stream like any other.
-class Receiver {
+class Replicator {
  public:
   // Blocks of earlier incarnations pass only as far as `limit`.
   struct Gate {
@@ -22,12 +22,12 @@ class Receiver {
   };
   using OnGrowth = std::function<void(MemberId origin, const ledger::Tip& end)>;
 
-  Receiver(Context& context, StreamStates& states, Feed& feed, OnGrowth on_growth)
+  Replicator(Context& context, StreamStates& states, Feed& feed, OnGrowth on_growth)
       : context_{context}, states_{states}, feed_{feed}, on_growth_{std::move(on_growth)} {}
 
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
-  void on_candidates(std::vector<multicast::Extract> candidates);
+  void on_candidates(std::vector<streams::Extract> candidates);
   void tick(Instant now);
 
   void set_gate(MemberId origin, Gate gate, Instant now);
@@ -86,9 +86,11 @@ class Receiver {
 
   const Stream& at(MemberId origin) const { return streams_.at(index_of(origin)); }
   Stream& at(MemberId origin) { return streams_.at(index_of(origin)); }
-  Lane lane_of(MemberId origin) const { return origin == context_.self ? Lane::kOriginLog : Lane::kReplicas; }
+  Executor lane_of(MemberId origin) const {
+    return origin == context_.self ? Executor::kOriginLog : Executor::kReplicas;
+  }
 
-  void check(MemberId origin, std::vector<multicast::Extract> run);
+  void check(MemberId origin, std::vector<streams::Extract> run);
   void take_checked(MemberId origin, Instant now);
   Verdict take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken);
   void await_roster(MemberId origin, std::uint64_t version);

@@ -1,4 +1,4 @@
-#include "node/lanes.h"
+#include "node/executors.h"
 
 #include <gtest/gtest.h>
 
@@ -8,18 +8,18 @@
 namespace tallyrun::node {
 namespace {
 
-using custody::Lane;
+using custody::Executor;
 
-class LanesTest : public testing::Test {
+class ExecutorsTest : public testing::Test {
  protected:
-  void run(Lane lane, int number, const std::shared_future<void>& gate = {}) {
-    lanes_.run(lane, [this, number, gate]() -> custody::Completion {
+  void run(Executor executor, int number, const std::shared_future<void>& gate = {}) {
+    executors_.run(executor, [this, number, gate]() -> custody::Completion {
       if (gate.valid()) gate.wait();
       return [this, number](Instant) { completed_.push_back(number); };
     });
   }
   void complete(std::size_t count) {
-    lanes_.end_turn();
+    executors_.end_turn();
     while (completed_.size() < count) {
       mailbox_.sleep(kNever, -1);
       for (custody::Completion& completion : mailbox_.take()) completion(Instant{});
@@ -28,24 +28,26 @@ class LanesTest : public testing::Test {
 
   std::vector<int> completed_;
   Mailbox mailbox_;
-  Lanes lanes_{0, mailbox_};
+  Executors executors_{0, mailbox_};
 };
 
-TEST_F(LanesTest, ASerialLaneCompletesInOrder) {
+TEST_F(ExecutorsTest, ASerialLaneCompletesInOrder) {
   std::vector<int> expected(5000);
   std::iota(expected.begin(), expected.end(), 0);
   for (const int number : expected) {
-    run(Lane::kReplicas, number);
-    if (number % 7 == 0) lanes_.end_turn();
+    run(Executor::kReplicas, number);
+    if (number % 7 == 0) executors_.end_turn();
   }
   complete(expected.size());
   EXPECT_EQ(completed_, expected);
 }
 
-TEST_F(LanesTest, AStalledSyncHoldsUpNoOtherLane) {
+TEST_F(ExecutorsTest, AStalledSyncHoldsUpNoOtherLane) {
   std::promise<void> disk;
-  run(Lane::kSync, 0, disk.get_future());
-  for (const Lane lane : {Lane::kOriginLog, Lane::kReplicas, Lane::kReads, Lane::kCompute}) run(lane, 1);
+  run(Executor::kSync, 0, disk.get_future());
+  for (const Executor executor :
+       {Executor::kOriginLog, Executor::kReplicas, Executor::kReads, Executor::kCompute})
+    run(executor, 1);
   EXPECT_TRUE(completed_.empty());
   complete(4);
   disk.set_value();
@@ -53,10 +55,10 @@ TEST_F(LanesTest, AStalledSyncHoldsUpNoOtherLane) {
   EXPECT_EQ(completed_.back(), 0);
 }
 
-TEST_F(LanesTest, ASmallNodeComputesInPlaceButOnlyWhenItsTurnEnds) {
-  run(Lane::kCompute, 1);
+TEST_F(ExecutorsTest, ASmallNodeComputesInPlaceButOnlyWhenItsTurnEnds) {
+  run(Executor::kCompute, 1);
   EXPECT_TRUE(completed_.empty());
-  lanes_.end_turn(/*spare_time=*/1h);
+  executors_.end_turn(/*spare_time=*/1h);
   EXPECT_EQ(completed_, std::vector{1});
   mailbox_.sleep(kNever, -1);  // returns, so the engine is polled again
 }

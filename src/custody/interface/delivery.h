@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "custody/delivering/stream_fault.h"
+#include "custody/interface/stream_fault.h"
 #include "ledger/block.h"
 #include "ledger/cursor.h"
 

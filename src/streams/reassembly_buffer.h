@@ -6,9 +6,9 @@
 #include <mutex>
 
 #include "base/ids.h"
-#include "multicast/interface/scattered.h"
+#include "streams/scattered.h"
 
-namespace tallyrun::multicast {
+namespace tallyrun::streams {
 
 class ReassemblyBuffer {
  public:
@@ -55,4 +55,4 @@ class ReassemblyBuffer {
   std::vector<std::pair<std::uint8_t*, Scattered>> put_off_;
 };
 
-}  // namespace tallyrun::multicast
+}  // namespace tallyrun::streams

@@ -6,11 +6,11 @@ namespace tallyrun::node {
 
 // The engine's workers, on real threads. Whatever touches a disk leaves the engine's thread, so that a slow
 // disk never stalls relaying. A small node hashes in place, which costs less than waking a thread.
-class Lanes final : public custody::Workers {
+class Executors final : public custody::Workers {
  public:
-  Lanes(std::size_t threads, Mailbox& mailbox);
+  Executors(std::size_t threads, Mailbox& mailbox);
 
-  void run(custody::Lane lane, custody::Job job) override;
+  void run(custody::Executor executor, custody::Job job) override;
   void post(custody::Completion completion) override { mailbox_.post(std::move(completion)); }
 
   // Starts the jobs that the engine has given since the last call. Call it when the turn's trains have left:
@@ -20,13 +20,13 @@ class Lanes final : public custody::Workers {
   void stop();
 
  private:
-  Pool& pool_of(custody::Lane lane) { return pools_.at(static_cast<std::size_t>(lane)); }
+  Pool& pool_of(custody::Executor executor) { return pools_.at(static_cast<std::size_t>(executor)); }
   void work_in_place(Duration spare_time);
 
   Mailbox& mailbox_;
   const bool works_in_place_;
   std::deque<custody::Job> in_place_;
-  std::deque<Pool> pools_;  // by Lane
+  std::deque<Pool> pools_;  // by Executor
 };
 
 }  // namespace tallyrun::node

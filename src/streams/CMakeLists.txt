@@ -1,0 +1,1 @@
+tallyrun_library(streams USES base absl::inlined_vector)
