@@ -40,7 +40,7 @@ class Planning : public testing::Test {
 };
 
 TEST_F(Planning, SharesTheUplinksEquallyWhenAllWantMore) {
-  EXPECT_NEAR(megabytes(plan().total), 4 * 12 / 3, 0.01);
+  EXPECT_NEAR(megabytes(plan().total), 4 * 12.0 / 3, 0.01);
   EXPECT_NEAR(megabytes(plan().rate), 4, 0.01);
   EXPECT_EQ(plan().limit, Limit::kUplinks);
   EXPECT_TRUE(plan().contended);
@@ -48,7 +48,7 @@ TEST_F(Planning, SharesTheUplinksEquallyWhenAllWantMore) {
 
 TEST_F(Planning, GivesAHeavierOriginMore) {
   context.peer(kAnn).weight = 5;
-  EXPECT_NEAR(megabytes(plan().rate), 16 * 5 / 8, 0.01);
+  EXPECT_NEAR(megabytes(plan().rate), 16.0 * 5 / 8, 0.01);
 }
 
 TEST_F(Planning, AllowsAQuietOriginItsFairRateWithoutPlanningForIt) {
@@ -80,7 +80,7 @@ TEST_F(Planning, NamesTheMemberWhoseDownlinkIsTheLimit) {
 TEST_F(Planning, PlansWithoutAMemberThatHasFallenSilent) {
   report_of(kDave).intake = Rate::megabytes(3);
   context.peer(kDave).reported = kStart - context.timing.liveness();
-  EXPECT_NEAR(megabytes(plan().total), 3 * 12 / 2, 0.01);
+  EXPECT_NEAR(megabytes(plan().total), 3 * 12.0 / 2, 0.01);
   EXPECT_EQ(plan().fair_rates[index_of(kDave)], Rate{});
 }
 
