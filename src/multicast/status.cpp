@@ -26,7 +26,7 @@ Status status_of(const Parts& parts, Instant now) {
         .id = member.id,
         .live = self || context.is_live(peer, now),
         .direct = self || context.is_direct(peer, now),
-        .hub = report.terms.has_value(),
+        .hub = report.is_hub(),
         .catching_up = report.catching_up || report.muted,
         .absent = parts.planner.floor().is_absent(member.id) && (self || context.is_live(peer, now)),
         .silent_for = self ? 0s : now - std::max({peer.reported, peer.heard, parts.started}),

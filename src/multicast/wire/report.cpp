@@ -40,7 +40,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   out.fixed(heartbeat.run);
   out.varint(heartbeat.serial);
   out.fixed(heartbeat.echo);
-  std::uint64_t flags = report.terms ? 1 : 0;
+  std::uint64_t flags = report.is_hub() ? 1 : 0;
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
   out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
   if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
@@ -48,7 +48,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   out.varint(report.stream_end);
   write(out, report.round_trip_farthest);
   write(out, report.lateness);
-  if (report.terms) write(out, *report.terms);
+  if (report.is_hub()) write(out, *report.terms);
   write(out, heartbeat.planned);
   out.varint(heartbeat.held_end);
   out.bytes(heartbeat.note);
