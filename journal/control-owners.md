@@ -50,6 +50,9 @@ each, and only origins add them up. We expected lower latency after a collapse, 
 | `eight` with faults: share | 0.785, 0.638, 0.787, 0.789, 0.712 | 0.788, 0.776, 0.787, 0.769, 0.784 |
 | `five-continents`, an uplink falls from 200 to 60 Mbit/s | 0.940, p99 374, worst 567 | 0.942, p99 366, worst 609 |
 
+The penalty itself earns its place. Without it, the p99 after that fall on `eight` was worse on all of eight seeds: 627 to 827 ms against 606 to 741.
+Below the optimum it was worse on seven of eight, and behind 500 ms buffers on six.
+
 **A muted member finds a restored downlink sooner.** Those two bytes made `Promises.HoldForTheOthersWhileOneDownlinkIsBelowTheFloor` fail: a member
 whose downlink returned from 0.4 to 60 Mbit/s had not caught up when the run ended. The bytes had only changed the draws; before them, three of
 eight seeds failed too. The estimate's growth is bounded for each reaction, and a downlink's reaction was always taken as a heartbeat and a round trip.
@@ -59,5 +62,5 @@ run. Doing the same for every member that is catching up gave 26 to 33 s, but mo
 ## What it cost
 
 Lines. A named number with its reason, a class with its own header, and a comment that an outsider can read are all longer than what they replaced.
-The three folders went from 8,291 lines to about 9,400. About 500 of the new lines are the
+The three folders went from 8,291 lines to about 9,400. About 550 of the new lines are the
 [limits on slow and greedy members](../docs/guarantees.md#slow-and-greedy-members), which came at the same time.
