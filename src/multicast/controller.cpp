@@ -16,6 +16,7 @@ void Controller::poll(Instant now) {
 void Controller::renew_report(Instant now) {
   const LinkReport& links = parts_.links.figures();
   const RelayPlan& relaying = parts_.relay_planner.plan();
+  const DownlinkBudget::Decision& downlink = parts_.budget.decision();
   RelayTerms terms = relaying.terms;
   terms.queue = parts_.relay.queue_smoothed(now);
   terms.penalty = parts_.relay.penalty(now);
@@ -24,18 +25,19 @@ void Controller::renew_report(Instant now) {
                            .downlink = links.downlink,
                            .downlink_used = links.downlink_used,
                            .output = links.output,
-                           .intake = downlink_.intake,
+                           .intake = downlink.live,
                            .demand = demand_,
-                           .reserved = downlink_.reserved,
+                           .reserved = downlink.reserved,
                            .stream_end = parts_.own_end(),
                            .round_trip_farthest = round_trip_farthest_,
                            .lateness = context_.timing.lateness.value(),
                            .terms = relaying.is_hub ? std::optional{terms} : std::nullopt,
-                           .catching_up = downlink_.catching_up,
-                           .muted = downlink_.muted,
+                           .intake_limit = downlink.reason,
+                           .catching_up = downlink.behind,
+                           .muted = downlink.muted,
                            .gathering = !parts_.dispatcher.dispatched_end(),
                            .respreading = respreading_,
-                           .flooded = downlink_.flooded,
+                           .flooded = downlink.flooded,
                            .stranded = relaying.stranded,
                            .meeting = relaying.meeting,
                            .sees_loss = links.sees_loss,
@@ -69,7 +71,7 @@ void Controller::replan(Instant now) {
     neighbours_planned_for_ = context_.neighbours.size();
   }
   rates_due_ = kNever;
-  if (!flood_.is_losing()) parts_.reassembler.set_patience(chunk_patience(context_, now), now);
+  if (!parts_.budget.decision().losing) parts_.reassembler.set_patience(chunk_patience(context_, now), now);
   const RelayPlan& relaying = parts_.relay_planner.plan();
   parts_.relay.on_plan(parts_.planner.plan().relay_capacity,
                        relaying.is_hub || relaying.share_of(context_.self()) > 0,
@@ -100,7 +102,7 @@ void Controller::take_measurements(Instant now) {
   demand_ =
       std::max(parts_.gate.demand(now), std::min(Rate::of(unsent, 1s), context_.settings.stream_rate_max));
   respreading_ = parts_.respread.is_going_round();
-  downlink_.intake = links.intake();
+  parts_.budget.judge_host(links.intake(), context_.timing, now);
   follow_downlink(now);
 }
 
@@ -123,6 +125,7 @@ void Controller::notice_stall(Instant now) {
   parts_.context.stalled_for = now - awake_by_;
   parts_.context.stalled_at = std::exchange(awake_by_, kNever);
   parts_.links.on_woken(now);
+  parts_.budget.excuse_waits_until(now + context_.timing.aftermath());
   parts_.relay.on_woken(now);
 }
 
@@ -143,77 +146,36 @@ void Controller::follow_uplink(Instant now) {
 }
 
 void Controller::follow_downlink(Instant now) {
-  follow_flood(now);
-  // A fast link fills its memory within a few heartbeats.
-  const Duration judging_interval = context_.timing.heartbeat / 8;
-  if (now - catch_up_.updated() >= judging_interval) judge_backlog(now);
-  invite(now);
-  pace_repairs(now);
-  parts_.requester.set_downlink_queue(parts_.links.downlink_queue());
-}
-
-void Controller::follow_flood(Instant now) {
   const Timing& timing = context_.timing;
-  if (flood_.update(parts_.links.downlink().last_collapse().noticed, catch_up_.is_behind(),
-                    timing.round_trip_max, now))
-    parts_.reassembler.revise_patience(timing.round_trip_max / 5, now);
-  if (std::exchange(downlink_.flooded, flood_.wants_nothing_sent()) == downlink_.flooded) return;
-  alarmed_ = now;
-  parts_.heartbeats.hurry_all();
-}
+  const Links& links = parts_.links;
+  DownlinkBudget& budget = parts_.budget;
+  const Instant collapsed = links.downlink().last_collapse().noticed;
+  if (std::exchange(downlink_collapsed_, collapsed) != collapsed)
+    parts_.reassembler.revise_patience(timing.collapse_patience(), now);
+  if (now >= budget.backlog_due(timing)) budget.judge_backlog(backlog(now), links.intake(), timing, now);
 
-void Controller::judge_backlog(Instant now) {
-  const Rate intake = parts_.links.intake();
-  const Counters& counters = parts_.outbox.counters;
-  catch_up_.update({.backlog_bytes = parts_.requester.backlog_bytes(),
-                    .received_bytes = counters.chunk_bytes_received - counters.duplicate_bytes,
-                    .room_bytes = parts_.reassembler.room_for_live(),
-                    .muted = downlink_.muted,
-                    .reaches_few = context_.reaches_few},
-                   intake, context_.timing.round_trip_max, now);
-  downlink_.catching_up = catch_up_.is_behind();
-
-  // Live chunks that we could not keep would only take the downlink from the repairs.
-  const std::uint64_t dropped = counters.bytes_dropped_for_memory;
-  const bool overflowing = dropped != std::exchange(bytes_dropped_before_, dropped);
-  const bool far_behind = parts_.requester.backlog_bytes() > context_.memory_for_receiving() / 4 &&
-                          parts_.reassembler.bytes_surely_behind(now) > context_.memory_for_receiving() / 16;
-  const bool below_floor = parts_.planner.floor().is_absent(context_.self());
-  const bool muted = below_floor || (far_behind && (downlink_.muted || overflowing));
-  if (std::exchange(downlink_.muted, muted) != muted) parts_.heartbeats.hurry_all();
-}
-
-// Tells the origins how much of the downlink is theirs.
-void Controller::invite(Instant now) {
-  const Rate intake = parts_.links.intake();
-  const Rate for_live =
-      std::min(catch_up_.for_live(intake, parts_.requester.asking(now)), flood_.for_live(intake));
-  const Rate before = std::exchange(downlink_.intake, for_live);
-  downlink_.reserved = std::min(intake, for_live / CatchUp::kLiveShareMin) - for_live;
-  // When our downlink binds and shrinks, its buffer cannot wait for the next heartbeats.
-  if (downlink_.intake < before * 0.97 && downlink_.intake < parts_.planner.plan().total &&
-      now - alarmed_ > context_.timing.heartbeat / 2) {
-    alarmed_ = now;
-    parts_.heartbeats.hurry_all();
-  }
-}
-
-// Repairs get what the live streams will leave, and always a little.
-void Controller::pace_repairs(Instant now) {
-  const Plan& plan = parts_.planner.plan();
-  const Duration round_trip_max = context_.timing.round_trip_max;
-  const Rate invited = downlink_.muted ? Rate{} : std::min(downlink_.intake, plan.total - plan.rate);
-  forecast_.on_invited(invited, 3 * round_trip_max, now);
-  live_inflow_.add_since_last(static_cast<double>(std::exchange(live_bytes_, 0)), now);
-
-  // The origins' old rates last for a round trip, and their relays' queues.
-  const Duration slowing = round_trip_max + context_.timing.relay_queue_target();
-  const Duration answering =
+  const Duration nearest =
       context_.neighbours.empty() ? 0s : context_.peer(context_.neighbours.front()).path.round_trip();
-  const Rate live = forecast_.live(live_inflow_.rate(now), slowing - answering, now);
-  const Rate intake = parts_.links.intake();
-  parts_.requester.set_rate(
-      std::max({intake * CatchUp::kUse - live, intake * 0.1, flood_.for_repairs(intake)}), now);
+  const DownlinkBudget::Decision& decision = budget.decide({.link = links.intake(),
+                                                            .collapsed = collapsed,
+                                                            .planned = parts_.planner.plan().total,
+                                                            .planned_own = parts_.planner.plan().rate,
+                                                            .asking = parts_.requester.asking(now),
+                                                            .answer_time = nearest},
+                                                           timing, now);
+  if (decision.urgent) parts_.heartbeats.hurry_all();
+  parts_.requester.set_downlink(decision.repairs, links.downlink_queue(), now);
+}
+
+DownlinkBudget::Backlog Controller::backlog(Instant now) const {
+  const Counters& counters = parts_.outbox.counters;
+  return {.bytes = parts_.requester.backlog_bytes(),
+          .room_bytes = parts_.reassembler.room_for_live(),
+          .outgrows_memory = parts_.reassembler.is_outgrown_by(parts_.requester.backlog_bytes(), now),
+          .below_floor = parts_.planner.floor().is_absent(context_.self()),
+          .reaches_few = context_.reaches_few,
+          .received_bytes = counters.chunk_bytes_received - counters.duplicate_bytes,
+          .dropped_bytes = counters.bytes_dropped_for_memory};
 }
 
 }  // namespace tallyrun::multicast

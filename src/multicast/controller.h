@@ -4,9 +4,6 @@
 #pragma once
 
 #include "multicast/parts.h"
-#include "multicast/repair/catch_up.h"
-#include "multicast/repair/flood.h"
-#include "multicast/repair/forecast.h"
 
 namespace tallyrun::multicast {
 
@@ -18,7 +15,6 @@ class Controller {
   void replan_now(Instant now);
   // Before a peer's fresh report replaces its last one.
   void on_report(const Peer& peer, const Report& report, Instant now);
-  void on_live_bytes(std::size_t bytes) { live_bytes_ += bytes; }
   void retire(Instant now);
   std::optional<Instant> retiring_since() const { return retiring_since_; }
 
@@ -39,32 +35,18 @@ class Controller {
   // The fast loop: what a change in this node's own links cannot leave to the next plan.
   void follow_uplink(Instant now);
   void follow_downlink(Instant now);
-  void follow_flood(Instant now);
-  void judge_backlog(Instant now);
-  void invite(Instant now);
-  void pace_repairs(Instant now);
+  DownlinkBudget::Backlog backlog(Instant now) const;
 
   Parts& parts_;
   const Context& context_;
   Instant replan_due_ = kLongAgo, rates_due_ = kNever, awake_by_ = kNever;
   std::size_t neighbours_planned_for_ = 0;
   std::optional<Instant> retiring_since_;
-  Instant uplink_collapsed_ = kLongAgo;
+  Instant uplink_collapsed_ = kLongAgo, downlink_collapsed_ = kLongAgo;
   // For the report.
   Duration round_trip_farthest_{};
   Rate demand_;
   bool respreading_ = false;
-
-  struct {
-    Rate intake, reserved;
-    bool catching_up = false, muted = false, flooded = false;
-  } downlink_;
-  CatchUp catch_up_;
-  Flood flood_;
-  Forecast forecast_;
-  Instant alarmed_ = kLongAgo;
-  measure::Meter live_inflow_{300ms};
-  std::uint64_t live_bytes_ = 0, bytes_dropped_before_ = 0;
 };
 
 }  // namespace tallyrun::multicast

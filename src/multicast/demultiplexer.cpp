@@ -32,7 +32,7 @@ void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
       [&](const Probe& probe) { parts_.links.on_probe(sender, from, probe, arrival.at, now); },
       [&](const ControlMessage& message) { on_message(from, message, now); },
       [&](HoldingsQuery) { parts_.gossip.on_query(from, parts_.own_end(), now); },
-      [&](const Holdings& holdings) { parts_.gossip.on_holdings(from, holdings, now); },
+      [&](const Holdings& holdings) { on_holdings(from, holdings, now); },
   };
   for (Reader in{arrival.datagram}; in.left() > 0;) {
     const std::optional<Frame> frame = read_frame(in);
@@ -57,7 +57,7 @@ void Demultiplexer::on_chunk(const Arrival& arrival, const Chunk& chunk, Instant
     parts_.relay.on_first_hop(chunk, arrival.at, now, late);
   }
   if (chunk.leg == Leg::kRepair) parts_.refetcher.on_chunk(arrival.from, chunk, now);
-  if (!is_answer(chunk.leg)) controller_.on_live_bytes(chunk.bytes.size());
+  if (!is_answer(chunk.leg)) parts_.budget.on_live_bytes(chunk.bytes.size());
   if (!splicer_.is_continued_by(arrival.from, chunk, arrival.storage)) flush(now);
   splicer_.add(arrival.from, chunk, arrival.storage);
 
@@ -77,6 +77,13 @@ void Demultiplexer::flush(Instant now) {
     if (context_.knows(chunk.origin)) parts_.planner.on_stream_bytes(chunk.origin, chunk.bytes.size());
     parts_.reassembler.on_chunk(from, chunk, now);
   });
+}
+
+void Demultiplexer::on_holdings(MemberId from, const Holdings& holdings, Instant now) {
+  if (!parts_.gossip.admits_answer(from, holdings)) return;
+  for (std::size_t i = 0; i < holdings.ends.size() && index_of(holdings.first) + i < context_.peers.size();
+       ++i)
+    parts_.reassembler.on_claim(from, member_at(index_of(holdings.first) + i), holdings.ends[i], now);
 }
 
 void Demultiplexer::on_request(MemberId from, const Request& request, Instant now) {

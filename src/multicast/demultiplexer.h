@@ -18,6 +18,7 @@ class Demultiplexer {
 
  private:
   void on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now);
+  void on_holdings(MemberId from, const Holdings& holdings, Instant now);
   void on_request(MemberId from, const Request& request, Instant now);
   void on_message(MemberId from, const ControlMessage& message, Instant now);
   void on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);

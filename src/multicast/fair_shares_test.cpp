@@ -139,6 +139,13 @@ TEST(ARelay, KeepsItsQueueShortForOthersWhileOneClientFloodsIt) {
   EXPECT_LT(std::ranges::max(queues), ann.node.round_trip_max());
 }
 
+TEST(Holdings, AreReadOnlyAsOftenAsTheyWereAskedFor) {
+  TestNode ann{3};
+  ann.hear(kBob, {Holdings{kAnn, {0, 0, 0}}});
+  ann.hear(kBob, {Holdings{kAnn, {0, 0, 1000}}});
+  EXPECT_EQ(ann.status_of(kCarol).bytes_behind, 0);
+}
+
 TEST(RequestFloods, LeaveOthersTheirTurn) {
   TestNode ann{10, kSmall};
   ann.node.seek(kCarol, 1 << 30, ann.now);

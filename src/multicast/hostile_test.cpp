@@ -18,6 +18,18 @@ double control_share(TestNode& ann, const std::vector<Frame>& flood) {
   return static_cast<double>(sent) / kNarrow.bytes_in(10s);
 }
 
+TEST(HostilePeers, CannotFillAnUplinkWithEchoesTogether) {
+  TestNode ann{16};
+  for (int step = 0; step < 5'000; ++step) {
+    for (std::size_t peer = 1; peer <= 5; ++peer)
+      ann.hear(member_at(peer), std::vector<Frame>(20, Probe{.wants_echo = true}));
+    ann.run(1ms);
+    ann.trains.clear();
+  }
+  EXPECT_GT(ann.status_of(kBob).excess_requests, 0);
+  EXPECT_LT(ann.status_of(kAnn).uplink_used / TestNode::kLink, 0.1);
+}
+
 TEST(HostilePeer, CannotFillAnUplinkWithEchoes) {
   TestNode ann{3, {.uplink_hint = kNarrow}};
   EXPECT_LT(control_share(ann, std::vector<Frame>(20, Probe{.wants_echo = true})), 0.2);

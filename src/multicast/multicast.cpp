@@ -79,7 +79,7 @@ void Multicast::suspend(MemberId origin) {
 void Multicast::accept(MemberId origin, Offset end, Instant now) {
   if (!parts_->reassembler.has_stream(origin)) return;
   const Inflow::Verdict verdict = parts_->reassembler.accept(origin, end, now);
-  if (verdict.bytes > 0) parts_->links.on_accepted(verdict.bytes, verdict.waited, now);
+  if (verdict.bytes > 0) parts_->budget.on_stored(verdict.bytes, verdict.waited, now);
 }
 
 void Multicast::reject(MemberId origin, Instant now) {

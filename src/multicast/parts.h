@@ -11,6 +11,7 @@
 #include "multicast/origin/gate.h"
 #include "multicast/origin/respread.h"
 #include "multicast/planning/links.h"
+#include "multicast/repair/downlink_budget.h"
 #include "multicast/repair/gossip.h"
 #include "multicast/repair/requester.h"
 #include "multicast/uplink.h"
@@ -42,6 +43,7 @@ struct Parts {
   Gate gate{context, planner.plan(), dispatcher};
   Respread respread{context, dispatcher};
   Reassembler reassembler{context, outbox, conduct, random};
+  DownlinkBudget budget;
   Refetcher refetcher{context, outbox};
   Requester requester{context, reassembler, refetcher, outbox, random};
   RepairServer repair_server{context, reassembler, outbox, conduct};

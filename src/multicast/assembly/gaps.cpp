@@ -3,7 +3,7 @@
 namespace tallyrun::multicast {
 namespace {
 
-constexpr Duration kDueAlike = 5ms;
+constexpr Duration kDueAlike = 5ms;  // a few polls
 
 }  // namespace
 
@@ -27,6 +27,19 @@ void Gaps::truncate(Offset end) {
   if (end >= end_) return;
   fill({end, end_}, [](const Gap&) { return true; });
   end_ = end;
+}
+
+bool Gaps::hasten(Range range, Instant due) {
+  bool any = false;
+  change(range, [&](Gap& gap) {
+    if (gap.attempts == 0) gap.due = std::min(gap.due, due);
+    any |= gap.attempts == 0;
+  });
+  return any;
+}
+
+void Gaps::advance_unasked(Duration sooner) {
+  for (auto& [end, gap] : gaps_) gap.due -= gap.attempts == 0 ? sooner : 0s;
 }
 
 const Gap* Gaps::after(Offset offset) const {

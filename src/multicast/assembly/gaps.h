@@ -24,7 +24,7 @@ class Gaps {
  public:
   static constexpr std::size_t kCrowded = 8192;
 
-  // Once there are `crowded` gaps, only arriving bytes make more, and those pay for their memory.
+  // Once there are `crowded` gaps, words make no more. Only arriving bytes do, whose memory is counted.
   explicit Gaps(Offset end = 0, std::size_t crowded = kCrowded) : end_{end}, crowded_{crowded} {}
 
   // The stream is known to reach this far.
@@ -53,8 +53,11 @@ class Gaps {
     end_ = range.end;
   }
 
-  // Calls `change(Gap&)` for exactly the missing parts of the range; or, if a hostile peer has ground
-  // the gaps to dust, for all of each gap that it touches.
+  // For the parts that nobody has been asked for yet. True if the range has any.
+  bool hasten(Range range, Instant due);
+  void advance_unasked(Duration sooner);
+  // Calls `change(Gap&)` for exactly the missing parts of the range. When the gaps are crowded none is split,
+  // and it is called for the whole of each gap that the range touches.
   template <typename Change>
   void change(Range range, Change change) {
     if (range.empty()) return;

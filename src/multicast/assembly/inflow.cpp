@@ -3,10 +3,12 @@
 namespace tallyrun::multicast {
 namespace {
 
-constexpr std::size_t kLengthBytes = 4;
-constexpr std::size_t kBlockBytesMin = 32;
+constexpr std::size_t kBlockBytesMin = 32;  // less than any header
 // Smaller blocks are joined while their pieces are still in the cache.
 constexpr std::size_t kBufferBytesMin = 128 << 10;
+
+// Below the first size, overhead is over a quarter. Up to the second, copying a piece again is cheap.
+constexpr std::size_t kTinyBytes = 4 * Inflow::kPieceBytes, kJoinedBytesMax = 4 * kTinyBytes;
 
 Slice joined(ByteView first, const Scattered& rest) {
   return Slice::build(first.size() + rest.size(), [&](MutableByteView to) {
@@ -62,13 +64,14 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
   return taken;
 }
 
-// Crumbs join the piece before them. Their overhead could otherwise keep a block from ever fitting.
+// A tiny piece is appended to the one before it, or the overhead of many could keep a block from ever
+// fitting.
 void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool vouched) {
   memory_ += bytes.size();
-  if (const auto next = bytes.size() < 4 * kPieceBytes ? pieces_.lower_bound(offset) : pieces_.begin();
+  if (const auto next = bytes.size() < kTinyBytes ? pieces_.lower_bound(offset) : pieces_.begin();
       next != pieces_.begin()) {
     auto& [begin, held] = *std::prev(next);
-    if (begin + held.bytes.size() == offset && held.bytes.size() < 16 * kPieceBytes && held.from == from &&
+    if (begin + held.bytes.size() == offset && held.bytes.size() < kJoinedBytesMax && held.from == from &&
         held.vouched == vouched) {
       if (buffer_) buffer_->settle();
       held.bytes = joined(held.bytes.view(), bytes);
@@ -107,13 +110,7 @@ void Inflow::drop_pieces_from(Offset offset) {
   gaps_.truncate(offset);
 }
 
-void Inflow::shed_from(Offset offset, Instant now) {
-  const Offset known_end = gaps_.known_end();
-  drop_pieces_from(offset);
-  gaps_.extend(known_end, now);
-}
-
-void Inflow::shed_tail(std::size_t bytes, Offset kept_end, Instant now) {
+void Inflow::shed(std::size_t bytes, Offset kept_end, Instant now) {
   std::optional<Offset> from;
   std::size_t freed = 0;
   for (auto piece = pieces_.rbegin(); piece != pieces_.rend() && piece->first >= kept_end && freed < bytes;
@@ -121,7 +118,10 @@ void Inflow::shed_tail(std::size_t bytes, Offset kept_end, Instant now) {
     freed += piece->second.bytes.size() + kPieceBytes;
     from = piece->first;
   }
-  if (from) shed_from(*from, now);
+  if (!from) return;
+  const Offset known_end = gaps_.known_end();
+  drop_pieces_from(*from);
+  gaps_.extend(known_end, now);
 }
 
 void Inflow::forget_pieces(Instant now) {
@@ -146,7 +146,7 @@ void Inflow::reserve_buffer(std::size_t bytes_max) {
     buffer_ = std::make_shared<ReassemblyBuffer>(Range{cut_, head_end()});
 }
 
-// Or each piece in it would keep all of it alive, uncounted.
+// Copies the pieces out of the buffer, since each would keep all of it alive, uncounted.
 void Inflow::release_buffer() {
   if (!buffer_) return;
   buffer_->settle();

@@ -39,11 +39,11 @@ class Inflow {
   void extend(Offset end, Instant gap_due, Instant now);
   // The origin says that a block ends here, and that it had sent nothing further a moment ago.
   void on_origin_claim(Offset end, Duration moment, Instant now);
-  // Gives the block in progress all its memory now, if it is worth it and no larger than this. Until its
-  // bytes come, that does not count in memory().
+  // Allocates the whole block in progress, unless it is small or larger than this, so that its bytes are
+  // copied only once. Only those that have come count in memory().
   void reserve_buffer(std::size_t bytes_max);
-  // Small blocks take more memory than the piece that they came in. Past `memory_max` they wait for a
-  // verdict.
+  // Appends the blocks that are whole. Many small ones take more memory than the piece that they came in, so
+  // past `memory_max` cutting pauses until an earlier block has been judged.
   void cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now,
                   std::size_t memory_max = SIZE_MAX);
 
@@ -58,20 +58,16 @@ class Inflow {
   // Gives up on bytes that nobody can complete. They are gathered anew if anyone still claims them.
   void forget_pieces(Instant now);
 
-  // Drops the pieces behind the block in progress. They will be fetched again.
-  void shed(Instant now) { shed_from(head_end(), now); }
-  // And that block too.
-  void shed_all(Instant now) { shed_from(cut_, now); }
-
   // Drops pieces that begin at or after `kept_end`, the farthest first, until `bytes` of memory are free.
-  void shed_tail(std::size_t bytes, Offset kept_end, Instant now);
+  // They will be fetched again.
+  void shed(std::size_t bytes, Offset kept_end, Instant now);
 
   // Visits what is held of the range beyond accepted(), in order.
   void for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const;
 
   Offset accepted() const { return accepted_; }
   // The end of the block in progress, or of its length if that is not known yet.
-  Offset head_end() const { return cut_ + head_bytes_.value_or(4); }
+  Offset head_end() const { return cut_ + head_bytes_.value_or(kLengthBytes); }
   std::size_t head_bytes() const { return head_bytes_.value_or(0); }
   Instant head_began() const { return head_began_; }
   Gaps& gaps() { return gaps_; }
@@ -98,7 +94,6 @@ class Inflow {
   void release_buffer();
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
   void drop_pieces_from(Offset offset);
-  void shed_from(Offset offset, Instant now);
 
   MemberId origin_;
   Offset accepted_;

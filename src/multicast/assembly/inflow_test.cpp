@@ -152,7 +152,7 @@ TEST_F(Reassembly, ShedsWhatLiesBehindTheBlockInProgressAndStillKnowsOfIt) {
   give(truth, {0, 50}, kBob);
   const std::size_t memory = inflow.memory();
   give(truth, {200, 450}, kBob);
-  inflow.shed(kStart);
+  inflow.shed(SIZE_MAX, inflow.head_end(), kStart);
   EXPECT_EQ(inflow.memory(), memory);
   EXPECT_EQ(inflow.gaps().known_end(), 450);
 }

@@ -8,6 +8,9 @@
 
 namespace tallyrun::multicast {
 
+// A block begins with its length.
+inline constexpr std::size_t kLengthBytes = 4;
+
 struct Source {
   Range range;
   MemberId from{};
@@ -19,8 +22,8 @@ class Provenance {
   void record(Offset offset, ByteView wrong, const std::vector<Source>& sources) {
     for (const Source& source : sources) {
       // The length is kept apart: if that is what was altered, the rest does not line up with any block.
-      for (const Range part :
-           {source.range.within({offset, offset + 4}), source.range.within({offset + 4, source.range.end})}) {
+      for (const Range part : {source.range.within({offset, offset + kLengthBytes}),
+                               source.range.within({offset + kLengthBytes, source.range.end})}) {
         if (part.empty() || statements_.size() >= kStatementsMax) continue;
         statements_.push_back(
             {{part, source.from, source.vouched}, digest(wrong.subspan(part.begin - offset, part.size()))});

@@ -45,10 +45,12 @@ class Reassembler {
   // Makes room for repairs if pieces that lie far ahead have taken it.
   void shed(Instant now);
 
-  Stream& stream(MemberId origin) { return streams_[index_of(origin)]; }
+  // For the requester, which notes in them what it has asked of whom.
+  Gaps& gaps(MemberId origin) { return at(origin).inflow.gaps(); }
+  Suppliers& suppliers(MemberId origin) { return at(origin).suppliers; }
   const Stream& stream(MemberId origin) const { return streams_[index_of(origin)]; }
   bool has_stream(MemberId origin) const { return index_of(origin) < streams_.size(); }
-  // A superset of the streams that have gaps.
+  // The streams that have gaps, and some that lately had.
   const std::set<MemberId>& unfinished() const { return unfinished_; }
   // The earliest time at which a gap, made or changed since the last call, is due.
   Instant take_gap_due() { return std::exchange(gap_due_, kNever); }
@@ -56,23 +58,23 @@ class Reassembler {
   Offset room_end(MemberId origin, Instant now);
   std::size_t memory() const { return memory_; }
   std::size_t room_for_live() const;
-  // How far this node is behind by the origins' own word, without as many origins as may be lying.
-  std::uint64_t bytes_surely_behind(Instant now) const;
+  // Whether the live chunks that come while this backlog is fetched may well find no room.
+  bool is_outgrown_by(std::uint64_t backlog_bytes, Instant now) const;
 
  private:
+  Stream& at(MemberId origin) { return streams_[index_of(origin)]; }
   Inflow new_inflow(MemberId origin, Offset from, Instant now) const;
   template <typename Change>
   void change(MemberId origin, Instant now, Change apply);
   std::size_t limit() const;
-  std::size_t shared_memory() const;
+  std::size_t favoured_memory() const;
+  std::size_t shared_memory() const { return memory_ - favoured_memory(); }
+  std::size_t equal_share() const;
+  MemberId largest_stream(std::size_t spared_of_favoured) const;
+  void push_out_for(const Spliced& chunk, Instant now);
+  void drop(MemberId origin, std::size_t bytes, Offset kept_end, Instant now);
   void offer_favour(MemberId origin, Instant now);
-  Inflow::Room room_for(const Spliced& chunk) const;
-  void make_room_for(const Spliced& chunk, Instant now);
-  void make_room_for_favoured(Instant now);
-  template <typename Shed>
-  void drop(MemberId origin, Instant now, Shed shed);
-  std::size_t live_limit() const;
-  std::size_t equal_share() const { return live_limit() / std::max<std::size_t>(1, unfinished_.size()); }
+  void on_favoured(const Inflow::Taken& taken, Instant now);
   void blame(MemberId origin, const Source& source, Instant now);
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
   bool is_credible(MemberId from, const Spliced& chunk, Instant now) const;
@@ -83,7 +85,7 @@ class Reassembler {
   Random& random_;
   std::vector<Stream> streams_;
   std::set<MemberId> unfinished_;
-  Duration patience_ = 300ms;
+  Duration patience_ = Timing{}.round_trip_max;
   Instant gap_due_ = kNever;
   std::size_t memory_ = 0;
   // When memory is short, this stream may finish one block on the allowance, so that some block always ends.

@@ -26,7 +26,7 @@ class SmallReassembler : public testing::Test {
     for (int tries = 0; tries < 2000 && inflow.gaps().first_missing() < until; ++tries) {
       const Offset offset = inflow.gaps().first_missing();
       if (offset >= reassembler.room_end(origin, now)) continue;
-      reassembler.stream(origin).inflow.gaps().change({offset, offset + kChunkBytes}, [&](Gap& gap) {
+      reassembler.gaps(origin).change({offset, offset + kChunkBytes}, [&](Gap& gap) {
         gap = {gap.range, now, 1, origin};
       });
       const ByteView bytes = ByteView{block}.subspan(offset, std::min(kChunkBytes, kBlockBytes - offset));

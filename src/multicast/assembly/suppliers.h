@@ -33,23 +33,45 @@ class Offenders {
   std::map<MemberId, Term> terms_;
 };
 
-struct Suppliers {
-  std::optional<MemberId> claimant;  // who last said that it has more than we do
-  std::optional<MemberId> latest;    // who last sent a useful repair
-  Instant lacked_at = kLongAgo;      // when a holder last lacked a large range, so that few may have it
-
-  // After a false block, all verified bytes come from one member. Mixed with a liar's, none would be of use.
-  std::optional<MemberId> sole;
-  Instant sole_useful_at;  // when it was chosen, or the block last grew
-
-  // An origin can hand false bytes to an honest relay, so these lists hold for its own stream only.
-  Offenders altered;    // sent false bytes as true: we ignore what they relay
-  Offenders passed_on;  // sent false bytes as unverified: we ask them only for verified ones
-
+class Suppliers {
+ public:
+  void on_claim(MemberId from) { claimant_ = from; }
   void on_useful(MemberId from, bool is_repair, Instant now) {
-    if (from == sole) sole_useful_at = now;
-    if (is_repair) latest = from;
+    if (from == sole_) sole_useful_at_ = now;
+    if (is_repair) latest_ = from;
   }
+  void on_lack(MemberId from, bool is_large, Instant now) {
+    if (from == sole_) sole_.reset();
+    if (is_large) lacked_at_ = now;
+    if (is_large && from == latest_) latest_.reset();
+  }
+  void on_false_bytes(MemberId from, bool vouched, Instant now) {
+    (vouched ? altered_ : passed_on_).add(from, now);
+  }
+  void set_sole(std::optional<MemberId> member, Instant now) {
+    sole_ = member;
+    sole_useful_at_ = now;
+  }
+
+  // Who last said that it has more than we do.
+  std::optional<MemberId> claimant() const { return claimant_; }
+  // If a holder has lacked a large range since then, few may have the stream. This is who last had some.
+  std::optional<MemberId> scarce_source(Instant since) const {
+    return lacked_at_ > since ? latest_ : std::nullopt;
+  }
+  // After a false block, all verified bytes come from one member, while it is of use. Mixed with a liar's,
+  // none of them would be.
+  std::optional<MemberId> sole(Instant since) const { return sole_useful_at_ > since ? sole_ : std::nullopt; }
+  // An origin can hand false bytes to an honest relay, so these hold for its own stream only.
+  bool has_altered(MemberId member, Instant now) const { return altered_.contains(member, now); }
+  bool must_verify(MemberId member, Instant now) const {
+    return has_altered(member, now) || passed_on_.contains(member, now);
+  }
+
+ private:
+  std::optional<MemberId> claimant_, latest_, sole_;
+  Instant lacked_at_ = kLongAgo, sole_useful_at_ = kLongAgo;
+  Offenders altered_, passed_on_;  // sent false bytes as true, and as unverified
 };
 
 }  // namespace tallyrun::multicast

@@ -87,11 +87,6 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
   sender.core.on_result(result, edges_fine, loss_ambient_, timing.path_queue_tolerated());
 }
 
-void Links::on_accepted(std::size_t bytes, Duration waited, Instant now) {
-  accepted_.add(static_cast<double>(bytes), now);
-  wait_least_ = std::min(wait_least_.value_or(waited), waited);
-}
-
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
 
 void Links::poll(Instant now) {
@@ -143,14 +138,6 @@ void Links::send_probes(Instant now) {
   probe_due_ = now + probe_interval_;
 }
 
-void Links::judge_host(Instant now) {
-  host_limit_.on_period({.wait_least = std::exchange(wait_least_, std::nullopt),
-                         .accepted = accepted_.rate(now),
-                         .downlink = downlink_.rate() * context_.efficiency(),
-                         .blind = now < blind_until_},
-                        context_.timing.round_trip_max, now);
-}
-
 // Just after an overflow we send less than the estimate, since the receipts that tell origins of it must get
 // through.
 Rate Links::sending_rate(Instant now) const {
@@ -160,7 +147,7 @@ Rate Links::sending_rate(Instant now) const {
 
 Rate Links::intake() const {
   const Rate link = downlink_.rate() * context_.efficiency();
-  return std::min(std::max(link - overhead_in_, link / 2), host_limit_.rate());
+  return std::max(link - overhead_in_, link / 2);
 }
 
 void Links::meter_traffic(Instant now) {
@@ -191,7 +178,6 @@ void Links::meter_loss(Instant now) {
 void Links::take_figures(Instant now) {
   meter_traffic(now);
   meter_loss(now);
-  judge_host(now);
   choose_probe_peers();
 
   const Rate uplink = uplink_.steady();

@@ -1,10 +1,10 @@
-// Measures this node's own edge: its uplink, its downlink, and the disk and CPU behind the downlink.
+// Measures this node's own edge: its uplink and its downlink.
 #pragma once
 
 #include "measure/buffer_depth.h"
 #include "measure/capacity.h"
 #include "measure/downlink_gauge.h"
-#include "measure/host_limit.h"
+
 #include "measure/meter.h"
 #include "measure/send_delays.h"
 #include "measure/uplink_gauge.h"
@@ -27,8 +27,7 @@ class Links {
   // Its clock and its counts start afresh.
   static void on_restart(Measured& peer) { peer = {peer.heard, peer.missed}; }
   void on_probe(Measured& sender, MemberId from, const Probe& probe, Instant arrived, Instant now);
-  // `waited`: from a block's last byte until it was verified and stored.
-  void on_accepted(std::size_t bytes, Duration waited, Instant now);
+
   void on_sent(Instant began, Instant now) { send_delays_.on_sent(began, now); }
   // While this process did not run, queues and losses piled up that were no link's fault.
   void on_woken(Instant now);
@@ -41,7 +40,7 @@ class Links {
   Rate sending_rate(Instant now) const;
   // What was sent until then is known to have met no queue.
   Instant uplink_clear_until() const { return uplink_clear_until_; }
-  // Stream bytes that this node can take in.
+  // Stream bytes that the downlink can carry.
   Rate intake() const;
   Duration downlink_queue() const { return downlink_queue_; }
   Duration uplink_buffer() const { return uplink_buffer_.known(); }
@@ -57,7 +56,6 @@ class Links {
   void meter_loss(Instant now);
   void choose_probe_peers();
   void send_probes(Instant now);
-  void judge_host(Instant now);
 
   const Context& context_;
   Outbox& outbox_;
@@ -84,10 +82,6 @@ class Links {
   std::uint64_t datagrams_received_ = 0;
   std::int64_t datagrams_lost_ = 0;
   double loss_ambient_ = 0;
-
-  measure::Meter accepted_{500ms};
-  std::optional<Duration> wait_least_;
-  measure::HostLimit host_limit_;
 };
 
 }  // namespace tallyrun::multicast

@@ -8,8 +8,7 @@ namespace {
 // At these loads the uplinks count as full, and a downlink as tight: sooner, as it has only its buffer.
 constexpr double kUplinkFull = 0.97;
 constexpr double kDownlinkTight = 0.9;
-// A member that takes in less than this part of its downlink is catching up, or its host is slow.
-constexpr double kIntakeHampered = 0.8;
+
 constexpr double kAll = 0.99;  // allows for the rounding of rates in reports
 // An isolated origin uses one part in this many of its uplink, for all the copies that it may have to send
 // itself.
@@ -23,9 +22,8 @@ Planner::Network Planner::live_network(Instant now) const {
   const auto add = [&](const Peer& peer, const Report& report) {
     network.members.push_back(peer.id);
     network.sites.push_back({report.output, report.intake + report.reserved, report.demand, peer.weight});
-    const Rate downlink = report.downlink * context_.efficiency();
-    if (report.intake < downlink * kIntakeHampered)
-      network.hampered.emplace_back(network.sites.size() - 1, downlink);
+    if (report.intake_limit != IntakeLimit::kLink)
+      network.hampered.emplace_back(network.sites.size() - 1, report.downlink * context_.efficiency());
   };
   add(context_.peer(context_.self()), context_.report);
   for (const Peer& peer : context_.peers) {

@@ -3,11 +3,14 @@
 namespace tallyrun::multicast {
 
 void Gossip::ask() {
+  constexpr std::size_t kNear = 4;
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty()) return;
   const std::size_t among =
-      ++turn_ % 2 == 0 ? std::min<std::size_t>(neighbours.size(), 4) : neighbours.size();
-  outbox_.send(neighbours[random_.below(among)], HoldingsQuery{});
+      ++turn_ % 2 == 0 ? std::min<std::size_t>(neighbours.size(), kNear) : neighbours.size();
+  const MemberId asked = neighbours[random_.below(among)];
+  awaited_[asked] = context_.peers.size();
+  outbox_.send(asked, HoldingsQuery{});
 }
 
 void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
@@ -16,7 +19,9 @@ void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
   if (now - answered < context_.timing.heartbeat / 2) return;
   answered = now;
 
-  const std::size_t per_frame = std::min<std::size_t>(context_.settings.datagram_bytes / 10, 128);
+  constexpr std::size_t kEndBytesMax = 10, kEndsMax = 128;  // a varint; and well within what a decoder takes
+  const std::size_t per_frame =
+      std::min<std::size_t>(context_.settings.datagram_bytes / kEndBytesMax, kEndsMax);
   for (std::size_t first = 0; first < context_.peers.size(); first += per_frame) {
     Holdings holdings{member_at(first)};
     for (std::size_t i = first; i < std::min(first + per_frame, context_.peers.size()); ++i) {
@@ -27,11 +32,11 @@ void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
   }
 }
 
-void Gossip::on_holdings(MemberId from, const Holdings& holdings, Instant now) {
-  for (std::size_t i = 0; i < holdings.ends.size() && index_of(holdings.first) + i < context_.peers.size();
-       ++i) {
-    reassembler_.on_claim(from, member_at(index_of(holdings.first) + i), holdings.ends[i], now);
-  }
+bool Gossip::admits_answer(MemberId from, const Holdings& holdings) {
+  std::size_t& awaited = awaited_[from];
+  const bool admitted = awaited > 0;
+  awaited -= std::min(awaited, holdings.ends.size());
+  return admitted;
 }
 
 }  // namespace tallyrun::multicast

@@ -1,56 +1,60 @@
 #include "multicast/repair/holders.h"
 
 namespace tallyrun::multicast {
+namespace {
 
-// A member that was caught altering is asked only when several draws find nobody else.
+// Whom each attempt asks: two neighbours, then those who must have it, then anyone, in case they are wrong.
+enum class Turn { kNearest, kOrigin, kClaimant, kAnyone };
+constexpr std::array kTurns{Turn::kNearest, Turn::kNearest, Turn::kOrigin, Turn::kClaimant, Turn::kAnyone};
+Turn turn_of(int attempts) { return kTurns[static_cast<std::size_t>(attempts) % kTurns.size()]; }
+
+// Chance has a part in each choice, or a member that lies or is always busy could be asked for ever.
+constexpr double kOriginAsSole = 0.6, kScarceSourceFirst = 0.85, kBusyExcused = 0.75;
+constexpr int kDrawsForTrusted = 4;
+
+}  // namespace
+
 std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instant now) {
   std::optional<MemberId> holder = propose(need, gap, now);
-  for (int draws = 0; holder && draws < 4 && is_distrusted(*holder, need, now); ++draws) {
+  for (int draws = 0; holder && draws < kDrawsForTrusted && is_distrusted(*holder, need, now); ++draws) {
     holder = anyone();
-    if (!need.verified_only) continue;
-    need.suppliers->sole = holder;
-    need.suppliers->sole_useful_at = now;
+    if (need.verified_only) need.suppliers->set_sole(holder, now);
   }
   return holder;
 }
 
+// A busy neighbour's turn is always repeated. `attempts` includes the one that was refused.
+bool Holders::counts_busy(int attempts) {
+  return turn_of(attempts) > Turn::kOrigin && !random_.chance(kBusyExcused);
+}
+
 bool Holders::is_distrusted(MemberId holder, const Need& need, Instant now) const {
-  return now < context_.peer(holder).misconduct.distrusted_until ||
-         need.suppliers->altered.contains(holder, now);
+  return now < context_.peer(holder).misconduct.distrusted_until || need.suppliers->has_altered(holder, now);
 }
 
 std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Instant now) {
   const auto if_direct = [&](std::optional<MemberId> member) {
     return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
   };
-  const std::optional<MemberId> origin = if_direct(need.origin);
-  Suppliers& suppliers = *need.suppliers;
-  const std::optional<MemberId> claimant = if_direct(suppliers.claimant);
-  // Where somebody has lied, chance must pick, or the same liar would be asked for ever.
+  const Instant lately = now - context_.timing.liveness();
+  const std::optional<MemberId> claimant = if_direct(need.suppliers->claimant());
+  const std::optional<MemberId> surest = if_direct(need.origin) ? need.origin : claimant;
   if (need.verified_only) {
-    if (if_direct(suppliers.sole) && now - suppliers.sole_useful_at < context_.timing.liveness())
-      return suppliers.sole;
-    const std::optional<MemberId> likely = origin ? origin : claimant;
-    suppliers.sole_useful_at = now;
-    return suppliers.sole = likely && random_.chance(0.6) ? likely : anyone();
+    if (!if_direct(need.suppliers->sole(lately)))
+      need.suppliers->set_sole(surest && random_.chance(kOriginAsSole) ? surest : anyone(), now);
+    return need.suppliers->sole(lately);
   }
-  // Now and then somebody else, who may have it by now.
-  const bool scarce = now - suppliers.lacked_at < context_.timing.liveness();
-  const std::optional<MemberId> supplier = if_direct(suppliers.latest);
-  if (scarce && supplier && gap.attempts < 2 && supplier != gap.asked &&
-      (gap.attempts > 0 || random_.chance(0.85)))
-    return supplier;
-  // Two neighbours, then those who must have it. Chance again, in case they are wrong.
-  switch (gap.attempts % 5) {
-    case 2:
-      return origin ? origin : claimant ? claimant : anyone();
-    case 3:
-      return claimant ? claimant : anyone();
-    case 4:
-      return anyone();
-    default:
-      return nearest(need, gap, now);
-  }
+  // Asking the neighbours first for every part of a stream that few have would get hardly any.
+  const std::optional<MemberId> source = if_direct(need.suppliers->scarce_source(lately));
+  if (source && source != gap.asked &&
+      (gap.attempts == 1 || (gap.attempts == 0 && random_.chance(kScarceSourceFirst))))
+    return source;
+  const Turn turn = turn_of(gap.attempts);
+  if (turn == Turn::kNearest) return nearest(need, gap, now);
+  const std::optional<MemberId> named = turn == Turn::kOrigin     ? surest
+                                        : turn == Turn::kClaimant ? claimant
+                                                                  : std::nullopt;
+  return named ? named : anyone();
 }
 
 std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Instant now) const {
@@ -62,7 +66,7 @@ std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Insta
     const bool doubtful = (peer.report.catching_up && id != need.origin) || is_distrusted(id, need, now) ||
                           peer.core.congested() || id == gap.asked;
     const Duration answer =
-        peer.path.round_trip() + backlog(id, now) + (doubtful ? 2 * context_.timing.round_trip_max : 0s);
+        peer.path.round_trip() + backlog(id, now) + (doubtful ? context_.timing.doubt_penalty() : 0s);
     if (answer >= soonest) continue;
     soonest = answer;
     best = id;
@@ -75,16 +79,19 @@ std::optional<MemberId> Holders::anyone() {
   return context_.neighbours[random_.below(context_.neighbours.size())];
 }
 
-// With few holders to choose from, each is asked for more than its share. It says so if it is busy.
+// Half of what it gives to repairs. With few holders, each is asked for more, and says so if it is busy.
 Rate Holders::rate_of(MemberId holder) const {
+  constexpr double kOfAll = 1.2, kOfOneMax = 0.9;  // parts of an uplink
+  constexpr Rate kLeast{10'000};  // so that a holder whose report says nothing is still asked
   const auto holders = static_cast<double>(std::max<std::size_t>(1, context_.neighbours.size()));
-  return std::max(context_.peer(holder).report.uplink * std::clamp(1.2 / holders, kRepairShare / 2, 0.9),
-                  Rate{10'000});
+  return std::max(
+      context_.peer(holder).report.uplink * std::clamp(kOfAll / holders, kRepairShare / 2, kOfOneMax),
+      kLeast);
 }
 
 void Holders::burden(MemberId holder, Duration span, Instant now) {
   busy_until_[index_of(holder)] =
-      now + std::min(backlog(holder, now) + span, 3 * context_.timing.round_trip_max);
+      now + std::min(backlog(holder, now) + span, context_.timing.holder_backlog_max());
 }
 
 void Holders::on_answer(MemberId holder, Instant asked_at) {
@@ -96,7 +103,7 @@ bool Holders::has_passed_over(const Gap& gap) const {
   if (!gap.asked) return false;
   const Peer& holder = context_.peer(*gap.asked);
   return holder.missed > gap.asked_at &&
-         answered_until_[index_of(holder.id)] > gap.asked_at + context_.timing.round_trip_max / 15;
+         answered_until_[index_of(holder.id)] > gap.asked_at + context_.timing.answer_reordering();
 }
 
 }  // namespace tallyrun::multicast

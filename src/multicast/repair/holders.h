@@ -13,6 +13,9 @@ namespace tallyrun::multicast {
 // The part of its uplink that a member gives to repairs when live chunks are waiting too.
 inline constexpr double kRepairShare = 0.4;
 
+// A gap of up to so many datagrams is a loss, and urgent. A larger one is part of a backlog.
+inline constexpr std::size_t kSmallDatagrams = 8;
+
 class Holders {
  public:
   struct Need {
@@ -28,6 +31,8 @@ class Holders {
   }
 
   std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
+  // Whether a holder's being busy should use up that attempt. It says nothing of who has the bytes.
+  bool counts_busy(int attempts);
   // What we may count on a holder to send us.
   Rate rate_of(MemberId holder) const;
   Duration backlog(MemberId holder, Instant now) const {
@@ -38,7 +43,8 @@ class Holders {
 
   // The holder has begun to answer what it was asked at that time.
   void on_answer(MemberId holder, Instant asked_at);
-  // A holder answers about in turn. If it has come to later requests, this one's answer was among the lost.
+  // A holder answers roughly in order. So if it has answered later requests, and some of its datagrams went
+  // missing, this answer was lost.
   bool has_passed_over(const Gap& gap) const;
 
  private:

@@ -3,7 +3,7 @@
 namespace tallyrun::multicast {
 namespace {
 
-constexpr std::size_t kRunningMax = 16;
+constexpr std::size_t kRunningMax = 16;  // every repair is compared with each of them
 
 }  // namespace
 
@@ -26,7 +26,8 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
       std::memcpy(&job.bytes[gap.range.begin - job.range.begin], &chunk.bytes[gap.range.begin - chunk.offset],
                   gap.range.size());
       job.bytes_fetched += gap.range.size();
-      job.progressed = job.suppliers.sole_useful_at = now;
+      job.progressed = now;
+      job.suppliers.on_useful(from, /*is_repair=*/true, now);
       return true;
     });
     if (!job.gaps.empty()) return false;
@@ -38,7 +39,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
 bool Refetcher::poll(Instant now) {
   if (waiting_.empty()) return false;
   running_.remove_if([&](const Job& job) {
-    const bool stuck = now - job.progressed > 3 * context_.timing.liveness();
+    const bool stuck = now - job.progressed > context_.timing.settling();
     if (stuck) waiting_.push_back({job.origin, job.range, Gaps{}});
     return stuck;
   });

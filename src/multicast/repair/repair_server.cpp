@@ -7,6 +7,10 @@ namespace {
 
 // An honest member turns to others after a few refusals.
 constexpr int kRefusalsTolerated = 50;
+// Even a refusal takes the uplink, and ahead of all data. So each request is charged as one, against this
+// part of the uplink: once shared out equally, and once more as a pool.
+constexpr double kRefusalBytes = 16, kRefusalShare = 0.05;
+constexpr Rate kRefusalsMin{1000};
 
 }  // namespace
 
@@ -18,21 +22,21 @@ void RepairServer::account(MemberId client, std::ptrdiff_t bytes) {
 // We promise no more than we can send soon, and no member more than is then left for the others. One that
 // has nothing waiting always gets a little, so that others' floods cannot shut it out.
 std::size_t RepairServer::room_for(MemberId client) {
-  const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.round_trip_max / 2);
+  const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.answer_queue_max());
   const std::size_t limit = std::min(static_cast<std::size_t>(soon), context_.memory_for_repairs());
   const std::size_t waiting = clients_[client].bytes;
-  const std::size_t little = std::min(8 * context_.settings.datagram_bytes, context_.answer_bytes_max());
+  const std::size_t little =
+      std::min(kSmallDatagrams * context_.settings.datagram_bytes, context_.answer_bytes_max());
   if (bytes_ >= context_.memory_for_repairs()) return 0;
   if (bytes_ + waiting >= limit) return waiting == 0 ? little : 0;
   if (bytes_ == waiting) return context_.answer_bytes_max();
   return std::clamp((limit - bytes_) / 2, little, context_.answer_bytes_max());
 }
 
-// Even a refusal takes the uplink, and ahead of all data. That way the members get a tenth of it together.
 bool RepairServer::admits_request(MemberId from, Instant now) {
-  constexpr double kRefusalBytes = 16;
-  const Rate allowed = std::max(context_.report.uplink / 20, Rate{1000});
-  if (requests_.spend(from, context_.group.members.size(), kRefusalBytes, allowed, 1s, now)) return true;
+  const Rate pool = std::max(context_.report.uplink * kRefusalShare, kRefusalsMin);
+  const Rate own = pool / static_cast<double>(context_.group.members.size());
+  if (requests_.spend(from, kRefusalBytes, own, pool, context_.timing.liveness(), now)) return true;
   conduct_.of(from).on_excess_request(now);
   return false;
 }
@@ -42,7 +46,7 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   if (request.range.empty()) return;
 
   if (!reassembler_.has_stream(origin)) return outbox_.send(from, Lack{origin, request.range});
-  int& refusals = clients_[from].refusals_in_a_row;
+  int& refusals = clients_[from].refusals;
   if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= kRequestBytesMax) {
     refusals = std::max(0, refusals - 2);
     return serve(from, request, room);
@@ -104,7 +108,7 @@ Train RepairServer::next_train() {
   const MemberId to = turns_.front();
   turns_.pop_front();
   std::deque<Answer>& answers = clients_[to].answers;
-  const std::size_t datagrams = context_.datagrams_for(context_.report.uplink.bytes_in(1ms));
+  const std::size_t datagrams = context_.datagrams_for(context_.report.uplink.bytes_in(Timing::kTurnMin));
   TrainBuilder train{context_.settings.datagram_bytes, datagrams};
   while (!answers.empty() && train.datagrams_full() < datagrams) {
     auto& [leg, origin, piece] = answers.front();

@@ -36,7 +36,7 @@ class RepairServer {
   struct Client {
     std::deque<Answer> answers;
     std::size_t bytes = 0;  // being read, or waiting to be sent
-    int refusals_in_a_row = 0;
+    int refusals = 0;       // less two for each request that was served
   };
   struct Reading {
     MemberId client{};

@@ -5,21 +5,24 @@
 namespace tallyrun::multicast {
 namespace {
 
-// A scan visits every gap.
+// A scan visits every gap, so it is not done at every poll.
 constexpr Duration kScanSpacing = 2ms;
 // Behind a gap that this many could not fill, asking for more would only be refused too.
 constexpr int kAttemptsInVain = 4;
 constexpr std::size_t kDatagramsBeyondVain = 64;
+// Waits grow with the attempts: after a refusal to a round trip in so many steps, and for an answer so many
+// times.
+constexpr int kBackOffSteps = 12, kSlacksMax = 5;
 
 }  // namespace
 
 void Requester::put_off(Gap& gap, bool holder_busy, Instant now) {
   gap.asked.reset();
-  // Being busy says nothing of who has the bytes, so it uses up no neighbour's turn, and seldom another's.
-  if (holder_busy && (gap.attempts % 5 <= 2 || random_.chance(0.75)))
-    gap.attempts = std::max(1, gap.attempts - 1);
-  // If two neighbours lack it as well, it is probably still on its way to all of us.
-  gap.due = now + (gap.attempts < 2 ? 0s : context_.timing.round_trip_max * std::min(gap.attempts, 12) / 12);
+  if (holder_busy && !holders_.counts_busy(gap.attempts)) gap.attempts = std::max(1, gap.attempts - 1);
+  // If a second holder lacks it as well, it is probably still on its way to all of us.
+  gap.due =
+      now +
+      (gap.attempts <= 1 ? 0s : context_.timing.trips(std::min(gap.attempts, kBackOffSteps), kBackOffSteps));
   due_ = std::min(due_, gap.due);
 }
 
@@ -33,47 +36,42 @@ void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
     return;
   holders_.on_answer(from, gap->asked_at);
   if (now - holder.missed < context_.timing.round_trip_max)
-    due_ = std::min(due_, scanned_ + context_.timing.round_trip_max / 30);
+    due_ = std::min(due_, scanned_ + context_.timing.rescan());
 }
 
 void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   const Timing& timing = context_.timing;
   double bytes = 0;
+  const bool is_large = lack.range.size() >= kSmallDatagrams / 2 * context_.settings.datagram_bytes;
   const auto give_up_in = [&](Gaps& gaps, Suppliers& suppliers) {
     gaps.change(lack.range, [&](Gap& gap) {
       if (gap.asked != from) return;
       bytes += static_cast<double>(gap.range.size());
       put_off(gap, lack.busy, now);
-      if (!lack.busy && suppliers.sole == from) suppliers.sole.reset();
+      if (!lack.busy) suppliers.on_lack(from, is_large, now);
     });
   };
-  if (reassembler_.has_stream(lack.origin)) {
-    Reassembler::Stream& stream = reassembler_.stream(lack.origin);
-    give_up_in(stream.inflow.gaps(), stream.suppliers);
-    if (bytes > 0 && !lack.busy && lack.range.size() >= 4 * context_.settings.datagram_bytes) {
-      stream.suppliers.lacked_at = now;
-      if (stream.suppliers.latest == from) stream.suppliers.latest.reset();
-    }
-  }
+  if (reassembler_.has_stream(lack.origin))
+    give_up_in(reassembler_.gaps(lack.origin), reassembler_.suppliers(lack.origin));
   for (Refetcher::Job& job : refetcher_.running()) {
     if (job.origin == lack.origin) give_up_in(job.gaps, job.suppliers);
   }
   if (bytes == 0) return;
   pacer_.charge(-bytes, now);
   asked_.add(-bytes, now);
-  // What it will not send keeps it from nothing else.
+  // We had counted on it being busy with these bytes.
   const Duration spared = holders_.rate_of(from).time_for(bytes);
-  holders_.burden(from, lack.busy ? timing.round_trip_max / 3 : timing.round_trip_max / 30 - spared, now);
+  holders_.burden(from, lack.busy ? timing.busy_penalty() : timing.lack_penalty() - spared, now);
 }
 
 std::vector<Requester::Want> Requester::wants(Instant now) {
   std::vector<Want> wants;
   for (const MemberId origin : reassembler_.unfinished()) {
-    Reassembler::Stream& stream = reassembler_.stream(origin);
-    if (stream.inflow.gaps().empty()) continue;
-    wants.push_back({{origin, &stream.suppliers},
-                     &stream.inflow.gaps(),
-                     stream.inflow.wary_end(),
+    const Inflow& inflow = reassembler_.stream(origin).inflow;
+    if (inflow.gaps().empty()) continue;
+    wants.push_back({{origin, &reassembler_.suppliers(origin)},
+                     &reassembler_.gaps(origin),
+                     inflow.wary_end(),
                      reassembler_.room_end(origin, now)});
   }
   for (Refetcher::Job& job : refetcher_.running())
@@ -112,8 +110,9 @@ void Requester::ask_large(std::vector<Want>& wants, Instant now) {
 }
 
 bool Requester::survey(Want& want, Instant now) {
-  const double debt_for_small = pacer_.rate().bytes_in(context_.timing.round_trip_max / 10);
-  // Were we to count as behind for what is on its way, we would slow the very stream that we wait for.
+  const double debt_for_small = pacer_.rate().bytes_in(context_.timing.small_request_credit());
+  // A tail that its origin is sending again is no backlog. Counting it would slow the stream that we wait
+  // for.
   const Peer& origin = context_.peer(want.need.origin);
   const bool is_coming = origin.report.respreading && context_.is_live(origin, now) && !context_.report.muted;
   bool large_due = false;
@@ -153,12 +152,12 @@ bool Requester::ask_next_large(Want& want, Instant now) {
 
 bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const Timing& timing = context_.timing;
-  if (gap.asked) holders_.burden(*gap.asked, timing.round_trip_max / 6, now);
+  if (gap.asked) holders_.burden(*gap.asked, timing.timeout_penalty(), now);
   Holders::Need need = want.need;
   need.verified_only = gap.range.begin < want.wary_end;
   const std::optional<MemberId> holder = holders_.choose(need, gap, now);
   // Asking a holder that keeps refusing would only fill its uplink with refusals.
-  const Duration backlog_max = timing.round_trip_max * (!is_small(gap) && gap.attempts == 0 ? 1 : 2);
+  const Duration backlog_max = timing.holder_backlog_tolerated(!is_small(gap) && gap.attempts == 0);
   if (!holder || (!gap.asked && holders_.backlog(*holder, now) > backlog_max)) {
     due_ = std::min(due_, now + (holder ? timing.receipt_interval() : timing.heartbeat));
     return false;
@@ -169,8 +168,8 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
   pacer_.charge(bytes, now);
   asked_.add(bytes, now);
-  outbox_.send(*holder, Request{need.origin, range,
-                                need.verified_only || need.suppliers->passed_on.contains(*holder, now)});
+  outbox_.send(*holder,
+               Request{need.origin, range, need.verified_only || need.suppliers->must_verify(*holder, now)});
   ++outbox_.counters.repair_requests;
 
   const Instant due = now + patience_with(*holder, gap, now);
@@ -183,25 +182,25 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
 
 // A request is served in one burst, which neither link's buffer should notice.
 std::uint64_t Requester::request_bytes(MemberId holder) const {
-  const Duration round_trip_max = context_.timing.round_trip_max;
+  const Timing& timing = context_.timing;
   const auto datagram = static_cast<double>(context_.settings.datagram_bytes);
-  const double least = std::clamp(pacer_.rate().bytes_in(round_trip_max), 2 * datagram, 8 * datagram);
-  const double unnoticed = std::min(holders_.rate_of(holder).bytes_in(round_trip_max / 10),
-                                    pacer_.rate().bytes_in(round_trip_max / 60));
-  // A holder probably has as little memory as we do, and each refusal makes us leave it alone for a while.
+  const double least =
+      std::clamp(pacer_.rate().bytes_in(timing.round_trip_max), 2 * datagram, kSmallDatagrams * datagram);
+  const double unnoticed = std::min(holders_.rate_of(holder).bytes_in(timing.answer_burst()),
+                                    pacer_.rate().bytes_in(timing.request_burst()));
+  // A holder probably has as little memory as we do, and would refuse the rest of a larger request.
   return std::min(static_cast<std::uint64_t>(std::clamp<double>(unnoticed, least, kRequestBytesMax)),
                   context_.answer_bytes_max());
 }
 
 // The time that an answer should take, and some slack, which grows with every second failure.
 Duration Requester::patience_with(MemberId holder, const Gap& gap, Instant now) const {
-  const Duration round_trip_max = context_.timing.round_trip_max;
-  const Duration slack = is_small(gap) ? round_trip_max / 6 : round_trip_max * 2 / 3;
+  const Timing& timing = context_.timing;
   const Peer& peer = context_.peer(holder);
-  // One false probe can make a round trip of any length.
-  return std::min(peer.path.round_trip(), 2 * round_trip_max) + context_.timing.grace(peer.report.lateness) +
-         holders_.backlog(holder, now) + std::min(downlink_queue_, round_trip_max) +
-         slack * (1 + std::min(gap.attempts, 8) / 2);
+  return std::min(peer.path.round_trip(), timing.holder_round_trip_max()) +
+         timing.grace(peer.report.lateness) + holders_.backlog(holder, now) +
+         std::min(downlink_queue_, timing.round_trip_max) +
+         timing.answer_slack(is_small(gap)) * std::min(1 + gap.attempts / 2, kSlacksMax);
 }
 
 }  // namespace tallyrun::multicast

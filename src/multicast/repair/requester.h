@@ -22,9 +22,11 @@ class Requester {
         holders_{context, random} {}
 
   void on_group() { holders_.on_group(); }
-  void set_rate(Rate spare, Instant now) { pacer_.set_rate(spare, context_.timing.round_trip_max / 60, now); }
   // Answers are late by the queue on our downlink.
-  void set_downlink_queue(Duration queue) { downlink_queue_ = queue; }
+  void set_downlink(Rate for_repairs, Duration queue, Instant now) {
+    pacer_.set_rate(for_repairs, context_.timing.request_burst(), now);
+    downlink_queue_ = queue;
+  }
   void on_answer(MemberId from, const Spliced& chunk, Instant now);
   void on_lack(MemberId from, const Lack& lack, Instant now);
 
@@ -40,10 +42,10 @@ class Requester {
   struct Want {
     Holders::Need need;
     Gaps* gaps = nullptr;
-    Offset wary_end = 0;
-    Offset room_end = 0;
-    bool in_vain = false;
-    Offset next = 0;  // where the search for a large gap that is due goes on
+    Offset wary_end = 0;   // below it, only verified bytes will do
+    Offset room_end = 0;   // from there on, there would be no memory for an answer
+    bool in_vain = false;  // an earlier gap has been refused again and again
+    Offset next = 0;       // where the search for a large gap that is due goes on
   };
 
   std::vector<Want> wants(Instant now);
@@ -57,7 +59,9 @@ class Requester {
   Duration patience_with(MemberId holder, const Gap& gap, Instant now) const;
   void put_off(Gap& gap, bool holder_busy, Instant now);
   bool is_due(const Gap& gap, Instant now) const { return gap.due <= now || holders_.has_passed_over(gap); }
-  bool is_small(const Gap& gap) const { return gap.range.size() <= 8 * context_.settings.datagram_bytes; }
+  bool is_small(const Gap& gap) const {
+    return gap.range.size() <= kSmallDatagrams * context_.settings.datagram_bytes;
+  }
 
   const Context& context_;
   Outbox& outbox_;

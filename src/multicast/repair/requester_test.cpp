@@ -15,7 +15,7 @@ TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   context.meet(kBob, start, 30min);
   reassembler.on_group(start);
   requester.on_group();
-  requester.set_rate(TestNode::kLink, start);
+  requester.set_downlink(TestNode::kLink, 0s, start);
   reassembler.on_claim(kBob, kBob, 1000, start);
 
   requester.poll(start + 1s);

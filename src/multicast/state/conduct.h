@@ -12,17 +12,15 @@ class Conduct {
 
   Misconduct& of(MemberId member) { return peers_[index_of(member)].misconduct; }
 
-  // Whether to echo a probe or forward a message for this member. It gets a tenth of our uplink, or at least
-  // enough for a few messages to every member in each heartbeat.
+  // Whether to echo a probe or forward a message for this member. It gets enough for a few messages to every
+  // member in each heartbeat, and beyond that all members share a tenth of our uplink.
   bool allows_control(MemberId member, std::size_t bytes, Instant now) {
     constexpr double kUplinkDivisor = 10, kBytesEach = 400;
     const Timing& timing = context_.timing;
     const Rate least =
         Rate::of(kBytesEach * static_cast<double>(context_.group.members.size()), timing.heartbeat);
-    const Rate rate = std::max(context_.report.uplink / kUplinkDivisor, least);
-    quotas_.resize(peers_.size());
-    const bool allowed =
-        quotas_[index_of(member)].spend(static_cast<double>(bytes), rate, timing.liveness(), now);
+    const bool allowed = quota_.spend(member, static_cast<double>(bytes), least,
+                                      context_.report.uplink / kUplinkDivisor, timing.liveness(), now);
     if (!allowed) of(member).on_excess_request(now);
     return allowed;
   }
@@ -30,7 +28,7 @@ class Conduct {
  private:
   const Context& context_;
   std::vector<Peer>& peers_;
-  std::vector<Quota> quotas_;
+  SharedQuota quota_;
 };
 
 }  // namespace tallyrun::multicast

@@ -90,6 +90,46 @@ struct Timing {
   Duration collapse_losses() const { return trips(4); }      // until receivers' reports would tell of them
   Duration retirement() const { return trips(3, 2); }  // our word reaches the origins, their last chunks us
 
+  // The downlink's budget.
+  Duration one_way() const { return trips(1, 2); }
+  Duration slowing() const { return trips(1) + relay_queue_target(); }  // origins' old rates last this long
+  Duration slowing_margin() const { return trips(3, 2); }               // that, with some slack
+  Duration metering_delay() const { return trips(3); }  // until a meter shows the origins' new rates
+  Duration backlog_check() const {
+    return heartbeat / 8;
+  }  // a fast link fills its memory in a few heartbeats
+  Duration backlog_tolerated(bool behind) const { return trips(1, behind ? 8 : 2); }  // with hysteresis
+  Duration backlog_discovery() const { return trips(4); }  // until every origin has been heard
+  Duration backlog_trend() const { return trips(10); }     // long enough for slower origins to show
+  Duration store_wait_short() const { return trips(1, 20); }
+  Duration store_wait_long() const { return trips(1, 3); }  // all that the promise can spare
+  Duration store_drain() const { return trips(10); }        // in which a host should work off its queue
+  Duration withholding() const { return trips(1); }         // after a collapse: the data that was on its way
+  Duration clearing(bool behind) const { return behind ? trips(6) : trips(3, 2); }
+  Duration collapse_patience() const { return trips(1, 5); }  // with a gap, which is then probably a loss
+  Duration alarm_spacing() const { return heartbeat / 2; }
+
+  // Repair.
+  Duration detour() const { return trips(1, 2); }       // of a chunk, compared with its origin's heartbeat
+  Duration patience_usual() const { return trips(3); }  // beyond it, relays' queues are in trouble
+  Duration request_burst() const {
+    return trips(1, 60);
+  }                                                       // of the downlink, which its buffer does not notice
+  Duration answer_burst() const { return trips(1, 10); }  // of a holder's share of its uplink
+  Duration small_request_credit() const { return trips(1, 10); }  // lost datagrams overtake a catch-up so far
+  Duration answer_slack(bool is_small) const { return is_small ? trips(1, 6) : trips(2, 3); }
+  Duration answer_reordering() const { return trips(1, 15); }  // how far a holder may answer out of turn
+  Duration answer_queue_max() const { return trips(1, 2); }    // a holder promises no more
+  Duration holder_round_trip_max() const { return trips(2); }  // one false probe can make it any length
+  Duration rescan() const { return trips(1, 30); }             // for lost answers, while datagrams are lost
+  // A holder is made to look this much farther away.
+  Duration lack_penalty() const { return trips(1, 30); }
+  Duration timeout_penalty() const { return trips(1, 6); }
+  Duration busy_penalty() const { return trips(1, 3); }
+  Duration doubt_penalty() const { return trips(2); }
+  Duration holder_backlog_max() const { return trips(3); }
+  Duration holder_backlog_tolerated(bool can_wait) const { return trips(can_wait ? 1 : 2); }
+
   // Members.
   Duration news_delay() const { return heartbeat + round_trip_max; }    // until all have acted on a report
   Duration liveness() const { return 4 * heartbeat + round_trip_max; }  // three heartbeats may be lost

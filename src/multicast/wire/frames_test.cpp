@@ -92,6 +92,7 @@ TEST(Quantity, IsKeptToAFewPartsInTenThousand) {
 TEST(Heartbeat, KeepsItsFieldsApart) {
   Heartbeat sent{7, 8, {{1e3}, {2e3}, {3e3}, {4e3}, {5e3}, {6e3}, {7e3}, {8e3}, 99, 300ms}, {9e3}, 55, kText};
   sent.report.terms = RelayTerms{{{10e3}, {11e3}, 0.75, 40ms}, 20ms};
+  sent.report.intake_limit = IntakeLimit::kBacklog;
   const Bytes bytes = encode(sent);
   const Heartbeat heard = decode_heartbeat(bytes).value();
   const Report& report = heard.report;
@@ -104,6 +105,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
        {report.uplink, report.uplink_used, report.downlink, report.downlink_used, report.output,
         report.intake, report.demand, report.reserved, heard.planned, terms.capacity, terms.spare})
     EXPECT_NEAR(rate.bytes_per_second, expected += 1e3, 5);
+  EXPECT_EQ(report.intake_limit, IntakeLimit::kBacklog);
   EXPECT_NEAR(terms.pressure, 0.75, 1e-3);
   EXPECT_NEAR(ratio(report.round_trip_farthest, 300ms), 1, 1e-3);
   EXPECT_NEAR(ratio(terms.price, 40ms), 1, 1e-3);

@@ -23,14 +23,12 @@ class Quota {
   Pacer spent_;
 };
 
-// A quota that all members share, so that many together get no more than twice what one alone could. Each
-// has an equal part to itself, and beyond that draws on a pool.
+// Each member has a rate of its own, and beyond that draws on a pool. So many together get little more than
+// one could alone, and none is shut out.
 class SharedQuota {
  public:
-  [[nodiscard]] bool spend(MemberId member, std::size_t members, double bytes, Rate rate, Duration burst,
-                           Instant now) {
-    return own_[member].spend(bytes, rate / static_cast<double>(members), burst, now) ||
-           pool_.spend(bytes, rate, burst, now);
+  [[nodiscard]] bool spend(MemberId member, double bytes, Rate own, Rate pool, Duration burst, Instant now) {
+    return own_[member].spend(bytes, own, burst, now) || pool_.spend(bytes, pool, burst, now);
   }
 
  private:

@@ -12,6 +12,7 @@ constexpr std::array kFlags{
     &Report::catching_up,        &Report::muted,           &Report::gathering,   &Report::sees_loss,
     &Report::downlink_congested, &Report::sees_heavy_loss, &Report::respreading, &Report::flooded,
     &Report::stranded,           &Report::meeting};
+constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
 constexpr double kPressureScale = 1e4;
 
@@ -42,6 +43,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   out.fixed(heartbeat.echo);
   std::uint64_t flags = report.is_hub() ? 1 : 0;
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
+  flags |= (static_cast<std::uint64_t>(report.intake_limit) & kIntakeLimitMask) << kIntakeLimitShift;
   out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
   if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
   for (const auto rate : kRates) write(out, report.*rate);
@@ -63,6 +65,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   const std::uint64_t flags = in.varint();
   if ((flags & kAwaitsSerial) != 0) heartbeat.serial_awaited = in.varint();
   for (std::size_t i = 0; i < kFlags.size(); ++i) report.*kFlags[i] = (flags & 2U << i) != 0;
+  report.intake_limit = static_cast<IntakeLimit>(flags >> kIntakeLimitShift & kIntakeLimitMask);
   for (const auto rate : kRates) report.*rate = std::min(read_rate(in), kUnlimited);
   report.stream_end = in.varint(kOffsetMax);
   report.round_trip_farthest = read_duration(in);

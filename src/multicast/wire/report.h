@@ -14,6 +14,9 @@ struct RelayTerms : plan::Seller {
   Duration queue{}, penalty{};  // as in a RelayReceipt
 };
 
+// Why a member takes in no more than it does. repair/downlink_budget.h explains each.
+enum class IntakeLimit : std::uint8_t { kLink, kHost, kBacklog, kCollapse };
+
 struct Report {
   // Whole IP packets, for people to read.
   Rate uplink, uplink_used, downlink, downlink_used;
@@ -25,6 +28,7 @@ struct Report {
   Duration lateness{};              // how long a datagram may wait in its host
   std::optional<RelayTerms> terms;  // only from hubs
 
+  IntakeLimit intake_limit = IntakeLimit::kLink;
   bool catching_up = false;
   bool muted = false;        // too far behind to keep live chunks; it fetches all that it needs
   bool gathering = false;    // has published nothing in this run, and may lack part of its own stream

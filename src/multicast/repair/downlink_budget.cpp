@@ -1,0 +1,151 @@
+#include "multicast/repair/downlink_budget.h"
+
+#include <utility>
+
+namespace tallyrun::multicast {
+namespace {
+
+// Parts of the intake. Live streams and repairs fill kUse together, and the rest absorbs their bursts.
+constexpr double kUse = 0.95;
+constexpr double kLiveMin = 0.35;    // however far behind this node is
+constexpr double kLiveMuted = 0.5;   // the origins must still go slower than it fetches
+constexpr double kRepairsMin = 0.1;  // or a lost datagram would wait for a lull
+constexpr double kRepairsBehind = 0.3;
+constexpr double kEveryday = 0.8;  // a live rate above this part of the link needs no other reason
+constexpr double kNoise = 1.03;    // rates that differ by less count as equal
+
+}  // namespace
+
+void DownlinkBudget::on_stored(std::size_t bytes, Duration waited, Instant now) {
+  host_.stored.add(static_cast<double>(bytes), now);
+  host_.wait_least = std::min(host_.wait_least.value_or(waited), waited);
+}
+
+// Multiplicative decrease while every block waits, and then increase: fast if none waits at all.
+void DownlinkBudget::judge_host(Rate link, const Timing& timing, Instant now) {
+  constexpr double kDecreaseMax = 0.3, kIncreaseFast = 1.2, kIncreaseSlow = 1.04;
+  // A short spell that ends at once was only a stall. A slow host is soon back, and is then not believed.
+  constexpr Duration kStallMax = 2s, kMemory = 5s;
+  const std::optional<Duration> wait = std::exchange(host_.wait_least, std::nullopt);
+  if (wait > timing.store_wait_long() && now >= host_.excused_until) {
+    if (now - std::exchange(host_.lowered_at, now) > kMemory) host_.slow_since = now;
+    const double drain = std::min(kDecreaseMax, ratio(*wait, timing.store_drain()));
+    host_.limit =
+        std::max(host_.stored.rate(now) * (1 - drain), std::min(host_.limit, link) * (1 - kDecreaseMax));
+    return;
+  }
+  const bool is_clear = wait && *wait < timing.store_wait_short();
+  const bool was_stall = is_clear && now - host_.slow_since < kStallMax && now - host_.forgiven_at > kMemory;
+  if (was_stall) host_.forgiven_at = now;
+  host_.limit = host_.limit < link && !was_stall ? host_.limit * (is_clear ? kIncreaseFast : kIncreaseSlow)
+                                                 : kUnlimited;
+}
+
+void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate link, const Timing& timing, Instant now) {
+  const Rate intake = std::min(link, host_.limit);
+  // Live chunks that we could not keep would only take the downlink from the repairs.
+  const bool overflows = backlog.dropped_bytes != std::exchange(backlog_, backlog).dropped_bytes;
+  muted_ = backlog.below_floor || (backlog.outgrows_memory && (muted_ || overflows));
+
+  if (!backlog.reaches_few) supply_limit_ = kUnlimited;
+  const double tolerated = std::min(intake, supply_limit_).bytes_in(timing.backlog_tolerated(behind_));
+  judge_holders(intake, std::exchange(behind_, static_cast<double>(backlog.bytes) > tolerated), timing, now);
+  judged_at_ = now;
+}
+
+// A node that reaches only one or two others gets no more than those can spare, whatever its link. If its
+// backlog does not shrink, the origins must slow down to below what it has really been receiving.
+void DownlinkBudget::judge_holders(Rate intake, bool was_behind, const Timing& timing, Instant now) {
+  constexpr double kGrowthPerSecond = 0.2;  // once it has caught up
+  constexpr double kGainMin = 0.1;          // of what it receives
+  constexpr double kSupplyMin = 0.01;       // of the intake
+  const double growth = 1 + kGrowthPerSecond * to_seconds(std::min<Duration>(now - judged_at_, 1s));
+  if (!behind_) supply_limit_ = supply_limit_ < intake ? supply_limit_ * growth : kUnlimited;
+  if (!was_behind || !backlog_.reaches_few) {
+    mark_ = {};
+    marked_at_ = now + timing.backlog_discovery();
+  }
+  if (!behind_ || now < marked_at_) return;
+  if (mark_.bytes > 0) {
+    const Duration span = now - marked_at_;
+    if (span < timing.backlog_trend()) return;
+    const Rate received = Rate::of(static_cast<double>(backlog_.received_bytes - mark_.received_bytes), span);
+    const Rate gain = Rate::of(static_cast<double>(mark_.bytes) - static_cast<double>(backlog_.bytes), span);
+    const Rate affordable = std::max(received * (1 - kRepairsBehind), intake * kSupplyMin);
+    supply_limit_ = gain < received * kGainMin ? affordable : std::max(supply_limit_, affordable);
+  }
+  mark_ = backlog_;
+  marked_at_ = now;
+}
+
+// Slowing the origins costs no goodput here, since nothing counts as delivered before we have it.
+Rate DownlinkBudget::live_beside_backlog(Rate intake, Rate asking, const Timing& timing) const {
+  const auto room = static_cast<double>(backlog_.room_bytes), missing = static_cast<double>(backlog_.bytes);
+  // Even a small hole holds up all that follows it, so it must be filled while the room lasts.
+  const Duration room_lasts = std::max(intake.time_for(room) - timing.slowing_margin(), timing.one_way());
+  const Rate needed = muted_ ? asking : std::max(asking, Rate::of(missing, room_lasts));
+  // At this part, the live chunks that come while the backlog is fetched just fit the room.
+  const double part =
+      muted_ ? kLiveMuted : std::clamp(room / (room + missing + 1), kLiveMin, 1 - kRepairsBehind);
+  return std::min(
+      {supply_limit_, std::max(intake - needed, intake * kLiveMin), behind_ ? intake * part : intake});
+}
+
+// The live rate by the time that a request is answered. A meter shows a change only a round trip after we
+// have asked for it, so this goes by what we have invited. A rise counts at once, and a fall after its lag.
+Rate DownlinkBudget::live_expected(const Inputs& inputs, const Timing& timing, Instant now) {
+  const Rate invited = muted_ ? Rate{} : std::min(decision_.live, inputs.planned - inputs.planned_own);
+  const Rate last = invitations_.empty() ? Rate{} : invitations_.back().rate;
+  if (invited > last * kNoise || invited * kNoise < last) invitations_.push_back({invited, now});
+  while (invitations_.size() > 1 && now - invitations_[1].at > timing.metering_delay())
+    invitations_.pop_front();
+
+  const Duration lag = timing.slowing() - inputs.answer_time;
+  Rate expected, highest;
+  for (const auto& [rate, at] : invitations_) {
+    expected = now - at < lag ? std::max(expected, rate) : rate;
+    highest = std::max(highest, rate);
+  }
+  live_.add_since_last(static_cast<double>(std::exchange(live_bytes_, 0)), now);
+  // Whatever the origins sent beyond their invitation, they will go on sending.
+  return std::max(expected, live_.rate(now) - (highest - expected));
+}
+
+// After a collapse the relays are asked to send nothing for a round trip, and the neighbours resend the
+// oldest bytes first, as fast as the link allows. Meanwhile the origins slow down far enough for that to end.
+const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, const Timing& timing,
+                                                       Instant now) {
+  const Rate intake = std::min(inputs.link, host_.limit);
+  const Duration age = now - inputs.collapsed,
+                 felt_age = age - timing.one_way();  // once the others have heard
+  const bool clearing = age < timing.clearing(behind_);
+  const Rate beside_backlog = live_beside_backlog(intake, inputs.asking, timing);
+  const Rate live = clearing ? std::min(beside_backlog, intake * kLiveMin) : beside_backlog;
+  const IntakeLimit reason = live >= inputs.link * kEveryday        ? IntakeLimit::kLink
+                             : clearing                             ? IntakeLimit::kCollapse
+                             : intake - live < inputs.link - intake ? IntakeLimit::kHost
+                                                                    : IntakeLimit::kBacklog;
+  const Decision before = std::exchange(decision_, {.live = live,
+                                                    .reason = reason,
+                                                    .reserved = std::min(intake, live / kLiveMin) - live,
+                                                    .behind = behind_,
+                                                    .muted = muted_,
+                                                    .flooded = age < timing.withholding(),
+                                                    .losing = felt_age < timing.clearing(false)});
+
+  const bool is_freed = felt_age >= 0s && (clearing || decision_.losing);
+  const double freed = !is_freed ? 0 : felt_age < timing.withholding() ? kUse : kUse - kLiveMin;
+  decision_.repairs =
+      std::max(intake * kUse - live_expected(inputs, timing, now), intake * std::max(freed, kRepairsMin));
+
+  // When the live rate falls below the plan, the link's buffer cannot wait for the next heartbeats.
+  const bool falls = live * kNoise < live_told_ && live < inputs.planned;
+  const bool alarms =
+      decision_.flooded != before.flooded || (falls && now - urgent_at_ > timing.alarm_spacing());
+  if (alarms) urgent_at_ = now;
+  decision_.urgent = alarms || muted_ != before.muted;
+  live_told_ = decision_.urgent ? live : std::max(live_told_, live);
+  return decision_;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,144 @@
+#include "multicast/repair/downlink_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Rate kLink = Rate::megabytes(100);
+
+// The origins would fill the link, and memory holds twenty round trips of it.
+class Budget : public testing::Test {
+ protected:
+  std::uint64_t bytes_in(Duration span) const { return static_cast<std::uint64_t>(kLink.bytes_in(span)); }
+
+  // Meanwhile the live streams arrive at this rate. Returns the last decision.
+  DownlinkBudget::Decision pass(Duration span, Rate arriving = {}) {
+    for (const Instant end = now + span; now < end;) {
+      now += 10ms;
+      budget.on_live_bytes(static_cast<std::size_t>(arriving.bytes_in(10ms)));
+      if (now >= budget.backlog_due(timing)) budget.judge_backlog(backlog, kLink, timing, now);
+      alarms += budget.decide(inputs, timing, now).urgent ? 1 : 0;
+    }
+    return budget.decision();
+  }
+  DownlinkBudget::Decision store(int heartbeats, Duration wait) {
+    for (; heartbeats > 0; --heartbeats) {
+      budget.on_stored(bytes_in(timing.heartbeat) / 4, wait, now);
+      budget.judge_host(kLink, timing, now);
+      pass(timing.heartbeat);
+    }
+    return budget.decision();
+  }
+
+  const Timing timing;
+  const Duration trip = timing.round_trip_max;
+  DownlinkBudget budget;
+  DownlinkBudget::Inputs inputs{.link = kLink, .planned = kLink};
+  DownlinkBudget::Backlog backlog{.room_bytes = bytes_in(20 * trip)};
+  Instant now = Instant{} + 1h;
+  int alarms = 0;
+};
+
+TEST_F(Budget, GivesAHealthyLinkToTheLiveStreamsAndAlwaysALittleToRepairs) {
+  const auto decision = pass(1s, kLink);
+  EXPECT_EQ(decision.live, kLink);
+  EXPECT_EQ(decision.repairs, kLink * 0.1);
+  EXPECT_EQ(decision.reason, IntakeLimit::kLink);
+  EXPECT_EQ(alarms, 0);
+}
+
+TEST_F(Budget, SlowsTheOriginsForASmallHoleOnlyWhereMemoryIsShort) {
+  backlog.bytes = bytes_in(trip / 4);
+  EXPECT_GT(pass(100ms).live / kLink, 0.95);
+  backlog.room_bytes = bytes_in(2 * trip);
+  const auto decision = pass(100ms);
+  EXPECT_LT(decision.live / kLink, 0.6);
+  EXPECT_EQ(decision.reason, IntakeLimit::kBacklog);
+  EXPECT_FALSE(decision.behind);
+  EXPECT_EQ(alarms, 1);
+}
+
+TEST_F(Budget, InvitesNoStreamsIntoWhatItIsStillAskingFor) {
+  inputs.asking = kLink / 2;
+  EXPECT_EQ(pass(10ms).live, kLink / 2);
+  inputs.asking = kLink;
+  const auto decision = pass(10ms);
+  EXPECT_EQ(decision.live, kLink * 0.35);
+  EXPECT_NEAR((decision.live + decision.reserved) / kLink, 1, 1e-9);
+}
+
+TEST_F(Budget, AsksForWhatSlowerOriginsWillFreeBeforeTheMeterShowsIt) {
+  pass(2s, kLink);
+  inputs.asking = kLink * 0.6;
+  EXPECT_EQ(pass(100ms, kLink).repairs, kLink * 0.1);
+  EXPECT_NEAR(pass(400ms, kLink).repairs / kLink, 0.55, 0.02);
+  EXPECT_EQ(pass(1s, kLink).repairs, kLink * 0.1) << "they have had their time, and did not slow down";
+}
+
+TEST_F(Budget, LeavesRoomAtOnceForStreamsThatItInvites) {
+  inputs.planned = {};
+  EXPECT_EQ(pass(1s).repairs, kLink * 0.95);
+  inputs.planned = kLink;
+  EXPECT_EQ(pass(10ms).repairs, kLink * 0.1);
+}
+
+TEST_F(Budget, MutesFromTheFirstOverflowUntilTheBacklogFitsTheMemory) {
+  backlog = {.bytes = bytes_in(10s), .outgrows_memory = true};
+  EXPECT_FALSE(pass(1s).muted);
+  ++backlog.dropped_bytes;
+  const auto decision = pass(2s);
+  EXPECT_TRUE(decision.muted && decision.behind);
+  EXPECT_EQ(decision.repairs, kLink * 0.95);
+  backlog.outgrows_memory = false;
+  EXPECT_FALSE(pass(100ms).muted);
+  backlog.below_floor = true;
+  EXPECT_TRUE(pass(100ms).muted);
+}
+
+TEST_F(Budget, ReportsWhatFewHoldersReallySupplyIfTheBacklogDoesNotShrink) {
+  backlog.bytes = bytes_in(1s);
+  backlog.reaches_few = true;
+  for (int step = 0; step < 60; ++step, pass(100ms)) backlog.received_bytes += bytes_in(100ms) / 10;
+  EXPECT_NEAR(budget.decision().live / kLink, 0.07, 0.01);
+  backlog.reaches_few = false;
+  EXPECT_GT(pass(100ms).live / kLink, 0.35);
+}
+
+TEST_F(Budget, AfterACollapseAsksForRepairsOnlyOnceTheRelaysHaveHeard) {
+  pass(1s, kLink);
+  inputs.collapsed = now;
+  const auto decision = pass(10ms, kLink);
+  EXPECT_TRUE(decision.flooded && decision.losing && decision.urgent);
+  EXPECT_EQ(decision.reason, IntakeLimit::kCollapse);
+  EXPECT_EQ(decision.repairs, kLink * 0.1);
+  EXPECT_GT(pass(trip * 3 / 4, kLink).repairs / kLink, 0.9);
+  EXPECT_EQ(pass(2 * trip).live, kLink);
+}
+
+TEST_F(Budget, AfterACollapseHoldsTheOriginsBackWhileItIsBehindButNotForEver) {
+  inputs.collapsed = now;
+  backlog.bytes = bytes_in(trip);
+  const auto decision = pass(3 * trip);
+  EXPECT_FALSE(decision.flooded);
+  EXPECT_EQ(decision.reason, IntakeLimit::kCollapse);
+  EXPECT_LT(decision.live + decision.repairs, kLink);
+  EXPECT_EQ(pass(7 * trip).reason, IntakeLimit::kBacklog);
+}
+
+TEST_F(Budget, TakesEverythingAgainAtOnceAfterAStallOfTheHost) {
+  const auto decision = store(3, 400ms);
+  EXPECT_LT(decision.live, kLink / 2);
+  EXPECT_EQ(decision.reason, IntakeLimit::kHost);
+  EXPECT_EQ(store(1, 1ms).live, kLink);
+}
+
+TEST_F(Budget, RecoversOnlyByStepsIfTheHostsWaitComesBack) {
+  for (int round = 0; round < 20; ++round) {
+    store(3, 400ms);
+    EXPECT_EQ(store(1, 1ms).live<kLink / 2, round> 0) << round;
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast
