@@ -158,6 +158,9 @@ void Capacity::end_drain(const Tuning& tuning) {
 }
 
 void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now) {
+  // What has kept arriving without a queue is proof of that much capacity, however far we had climbed.
+  const Rate arriving = std::min(detector_.use(), sample.rate());
+  if (!tuning.bytes_include_lost && arriving > rate_ * kRipple) rate_ = arriving;
   // Bytes lost at random count as use, or a lossy link would never seem busy enough to climb.
   const Rate used = sample.rate() / (tuning.bytes_include_lost ? 1 : 1 - detector_.loss_ambient());
   // While another link is the bottleneck, this rate could climb far above its own link unnoticed.

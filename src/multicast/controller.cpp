@@ -158,6 +158,7 @@ void Controller::follow_downlink(Instant now) {
       context_.neighbours.empty() ? 0s : context_.peer(context_.neighbours.front()).path.round_trip();
   const DownlinkBudget::Decision& decision = budget.decide({.link = links.intake(),
                                                             .collapsed = collapsed,
+                                                            .congested = links.downlink().congested_at(),
                                                             .planned = parts_.planner.plan().total,
                                                             .planned_own = parts_.planner.plan().rate,
                                                             .asking = parts_.requester.asking(now),

@@ -1,4 +1,4 @@
-// No member can take the memory, the relay or the repairs that the others need, or spoil their streams
+// No member can take the memory or the repairs that the others need, or spoil their streams
 // unseen.
 #include "multicast/test_node.h"
 
@@ -110,6 +110,14 @@ TEST(Memory, ThatAnUnfinishedStreamHasFilledIsTakenBackForAnother) {
   }
 }
 
+TEST(Memory, IsTakenBackFromTheOnlyUnfinishedStream) {
+  TestNode ann{5, kSmall};
+  fan_out(ann, kEve, kEve, 1 << 20, Bytes(4 << 20));
+  for (Offset offset = 8 << 20; offset < 9 << 20; offset += 1000) fan_out(ann, kEve, kEve, offset, Bytes(1));
+  fan_out(ann, kCarol, kBob, 0, block_of(1000));
+  EXPECT_EQ(ann.candidates.size(), 1);
+}
+
 TEST(Memory, ThatAnotherHasFilledInAStreamsNameIsTakenBackForItsNextBlock) {
   TestNode ann{5, kSmall};
   fan_out(ann, kEve, kBob, 1 << 30, Bytes(4 << 20));
@@ -117,26 +125,15 @@ TEST(Memory, ThatAnotherHasFilledInAStreamsNameIsTakenBackForItsNextBlock) {
   EXPECT_EQ(ann.candidates.size(), 1);
 }
 
-// Eve hands over three times what Ann can relay, whatever the receipts say. Bob hands over a third.
-TEST(ARelay, KeepsItsQueueShortForOthersWhileOneClientFloodsIt) {
+TEST(Refusals, CannotGrindAGapIntoManyRequests) {
   TestNode ann{5};
-  const Bytes bytes(kChunkBytes);
-  SequenceNumber of_eve = 0, of_bob = 0;
-  const auto play = [&](Duration span) {
-    ann.trains.clear();
-    for (const Instant end = ann.now + span; ann.now < end; ann.run(1ms)) {
-      for (int count = 0; count < 9; ++count, ++of_eve)
-        ann.hear(kEve, {Chunk{Leg::kFirstHop, kEve, of_eve * kChunkBytes, bytes, of_eve}});
-      ann.hear(kBob, {Chunk{Leg::kFirstHop, kBob, of_bob * kChunkBytes, bytes, of_bob}});
-      ++of_bob;
-    }
-  };
-  play(5s);
-  play(10s);
-  EXPECT_GT(bytes_of(ann.sent_to<Chunk>(kCarol), kBob), 9'900 * kChunkBytes);
-  std::vector<Duration> queues;
-  for (const RelayReceipt& receipt : ann.sent_to<RelayReceipt>(kBob)) queues.push_back(receipt.queue);
-  EXPECT_LT(std::ranges::max(queues), ann.node.round_trip_max());
+  ann.reports[index_of(kEve)].stream_end = 1 << 20;
+  ann.run(2s);
+  const std::uint64_t before = ann.node.status(ann.now).counters.repair_requests;
+  for (Offset step = 0; step < 1000; ++step, ann.run(1ms)) {
+    for (Offset at = step * 40; at < (step + 1) * 40; at += 2) ann.hear(kEve, {Lack{kEve, {at, at + 1}}});
+  }
+  EXPECT_LT(ann.node.status(ann.now).counters.repair_requests - before, 500);
 }
 
 TEST(Holdings, AreReadOnlyAsOftenAsTheyWereAskedFor) {

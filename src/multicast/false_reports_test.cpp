@@ -58,6 +58,12 @@ TEST(ASlowReceiver, IsNotAbsentForWhatItKeepsToCatchUp) {
   EXPECT_FALSE(ann.status_of(kSlow).absent);
 }
 
+TEST(ASlowReceiver, IsNotAbsentWhileTheOnlyBusyStreamIsItsOwn) {
+  TestNode ann{kMembers, {.uplink_hint = TestNode::kLink, .downlink_hint = kOffered / 20}};
+  part_admitted_at_last(ann);
+  EXPECT_FALSE(ann.status_of(kAnn).absent);
+}
+
 TEST(TheFloor, DoesNotSinkWithClientsThatOfferOnlyWhatIsTaken) {
   TestNode ann{kMembers};
   ann.reports[index_of(kSlow)].intake = kOffered * 0.12;

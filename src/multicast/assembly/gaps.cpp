@@ -4,6 +4,7 @@ namespace tallyrun::multicast {
 namespace {
 
 constexpr Duration kDueAlike = 5ms;  // a few polls
+constexpr int kHastenedMax = 64;     // more than a train has datagrams; it bounds the work for one frame
 
 }  // namespace
 
@@ -31,10 +32,13 @@ void Gaps::truncate(Offset end) {
 
 bool Gaps::hasten(Range range, Instant due) {
   bool any = false;
-  change(range, [&](Gap& gap) {
-    if (gap.attempts == 0) gap.due = std::min(gap.due, due);
-    any |= gap.attempts == 0;
-  });
+  int visited = 0;
+  change_while(
+      range, [&](const Gap&) { return ++visited <= kHastenedMax; },
+      [&](Gap& gap) {
+        if (gap.attempts == 0) gap.due = std::min(gap.due, due);
+        any |= gap.attempts == 0;
+      });
   return any;
 }
 

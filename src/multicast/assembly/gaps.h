@@ -68,6 +68,16 @@ class Gaps {
       change(at->second);
     }
   }
+  // As change, but stops before the first gap that is not `wanted(const Gap&)`, and leaves that one whole.
+  template <typename Wanted, typename Change>
+  void change_while(Range range, Wanted wanted, Change apply) {
+    for (const Gap* gap = after(range.begin); gap != nullptr && wanted(*gap); gap = after(range.begin)) {
+      const Range part = gap->range.within(range);
+      if (part.empty()) return;
+      change(part, apply);
+      range.begin = part.end;
+    }
+  }
   // The first gap that ends after `offset`.
   const Gap* after(Offset offset) const;
 

@@ -80,9 +80,8 @@ std::size_t Reassembler::favoured_memory() const {
                   context_.allowance_left() + left_of(memory_, context_.memory_for_receiving()));
 }
 
-std::size_t Reassembler::equal_share() const {
-  return sixteenths(kLive, limit()) / std::max<std::size_t>(1, unfinished_.size());
-}
+// One more share is for a stream that has nothing in memory yet.
+std::size_t Reassembler::equal_share() const { return sixteenths(kLive, limit()) / (unfinished_.size() + 1); }
 
 std::size_t Reassembler::room_for_live() const {
   return left_of(sixteenths(kLive, limit()), shared_memory());

@@ -1,5 +1,6 @@
 #include "multicast/planning/receiver_floor.h"
 
+#include <numeric>
 #include <utility>
 
 namespace tallyrun::multicast {
@@ -29,24 +30,28 @@ Rate capacity_of(std::span<const plan::Site> sites, std::size_t doubted) {
 
 void ReceiverFloor::update(std::span<const MemberId> ids, std::span<const plan::Site> sites, bool held_back,
                            const Group& group, const Timing& timing, Instant now) {
-  Rate offered = sites[0].demand;
+  std::vector<Rate> demands{sites[0].demand};
   for (std::size_t i = 1; i < sites.size(); ++i) {
     Member& origin = members_[ids[i]];
     origin.stream.add_since_last(static_cast<double>(std::exchange(origin.bytes, 0)), now);
     origin.stream_rate = origin.stream.rate(now);
-    offered += std::min(sites[i].demand, demand_shown(ids[i]));
+    demands.push_back(std::min(sites[i].demand, demand_shown(ids[i])));
   }
+  const Rate offered = std::accumulate(demands.begin(), demands.end(), Rate{});
   offered_ = held_back ? std::max(offered_, offered) : offered;
   unhindered_ = std::min(offered_, capacity_of(sites, std::max<std::size_t>(1, group.hostile_max())));
   const bool is_set = group.receiver_floor > Rate{};
   rate_ = std::max(is_set ? group.receiver_floor : unhindered_ * kPart, kTrickle);
-  for (std::size_t i = 0; i < sites.size(); ++i) judge(members_[ids[i]], sites[i].downlink, timing, now);
+  for (std::size_t i = 0; i < sites.size(); ++i) {
+    // Whoever can take in all the other streams holds nobody back.
+    const Rate needed = std::max(std::min({rate_, unhindered_, offered_ - demands[i]}), kTrickle);
+    judge(members_[ids[i]], sites[i].downlink, needed, timing, now);
+  }
 }
 
 // A slow member becomes absent as soon as a silent one would, and is back as soon once it is faster. If
 // only the load has fallen, it waits longer, or each burst of load would begin at its pace.
-void ReceiverFloor::judge(Member& member, Rate intake, const Timing& timing, Instant now) const {
-  const Rate needed = std::max(std::min(rate_, unhindered_), kTrickle);
+void ReceiverFloor::judge(Member& member, Rate intake, Rate needed, const Timing& timing, Instant now) {
   const bool is_below = intake < needed;
   if (is_below) member.missed = member.absent ? std::max(member.missed, needed) : needed;
   if (is_below == member.absent || member.agreed_at == kLongAgo) member.agreed_at = now;

@@ -45,7 +45,7 @@ class ReceiverFloor {
     Rate missed;                   // the floor that it last fell short of
   };
 
-  void judge(Member& member, Rate intake, const Timing& timing, Instant now) const;
+  static void judge(Member& member, Rate intake, Rate needed, const Timing& timing, Instant now);
 
   std::map<MemberId, Member> members_;
   Rate offered_, unhindered_, rate_ = kTrickle;

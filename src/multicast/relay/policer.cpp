@@ -13,13 +13,14 @@ constexpr double kPlanPerTraffic = 4;
 
 }  // namespace
 
-bool Policer::admits(MemberId id, const Queue& queue, const Timing& timing, Instant now) {
+bool Policer::admits(MemberId id, std::size_t bytes, const Queue& queue, const Timing& timing, Instant now) {
   Client& client = clients_[id];
+  client.offered.add(static_cast<double>(bytes), now);
   if (queue.length <= kLong * queue.target) short_at_ = now;
   const bool holds_too_much = client.held * static_cast<double>(holders_) > queue.target;
-  const bool holds_most = client.held * static_cast<double>(holders_) >= queue.length;
+  const bool sends_too_much = client.offered.rate(now) * static_cast<double>(holders_) > queue.capacity;
   const Duration tolerated = now < client.policed_until + timing.sanction() ? 0s : timing.standing_queue();
-  if (holds_most && now - short_at_ > tolerated) client.policed_until = now + timing.sanction();
+  if (sends_too_much && now - short_at_ > tolerated) client.policed_until = now + timing.sanction();
   if (now < client.policed_until && holds_too_much) return false;
   return client.held < kHeldPerRoom * queue.room;
 }

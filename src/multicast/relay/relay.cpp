@@ -32,6 +32,7 @@ Policer::Queue Relay::queue_for_policer() const {
       static_cast<double>(context_.memory_for_relaying()) - static_cast<double>(memory());
   // A small relay idles unless the next datagram is waiting.
   return {
+      .capacity = capacity_,
       .length = length,
       .target = std::max(capacity_.bytes_in(timing.relay_queue_target()), 2 * context_.datagram_payload()),
       .room = std::min(memory_free, capacity_.bytes_in(timing.relay_queue_max()) - length)};
@@ -52,7 +53,8 @@ void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool 
   ReceiveWindow& client = clients_[chunk.origin];
   // After a stall of ours, the origin has long sent it another way.
   const bool stale = now - arrived > context_.timing.given_up();
-  const bool full = !policer_.admits(chunk.origin, queue_for_policer(), context_.timing, now);
+  const bool full =
+      !policer_.admits(chunk.origin, chunk.bytes.size(), queue_for_policer(), context_.timing, now);
   // The origin may not have heard yet that we have restarted, or stepped down.
   if (stale || full || !for_others_ || is_shedding(now)) {
     client.on_refused(chunk.sequence, now);

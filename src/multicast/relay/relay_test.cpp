@@ -34,6 +34,36 @@ TEST(Relay, TakesNothingFromOthersUnlessItIsAHub) {
   EXPECT_TRUE(relay.has_train());
 }
 
+// It can relay four chunks a millisecond. Bob hands it one, and Dave twelve, whatever the receipts say.
+TEST(Relay, KeepsItsQueueShortForOthersWhileOneClientFloodsIt) {
+  TestContext context{4, kAnn};
+  context.meet(kCarol, kStart);
+  const Bytes bytes(1400);
+  const Rate capacity = Rate::of(4.0 * static_cast<double>(bytes.size()), 1ms);
+  Relay relay{context, context.outbox, context.random};
+  relay.on_plan(capacity, false, /*for_others=*/true, kStart);
+
+  Pacer uplink;
+  uplink.set_rate(capacity, 1ms, kStart);
+  std::size_t bytes_of_bob = 0;
+  Duration queue_longest{};
+  for (SequenceNumber step = 0; step < 50'000; ++step) {
+    const Instant now = kStart + static_cast<int>(step) * 1ms;
+    for (SequenceNumber sequence = 12 * step; sequence < 12 * (step + 1); ++sequence)
+      relay.on_first_hop({Leg::kFirstHop, kDave, sequence * bytes.size(), bytes, sequence}, now, now);
+    relay.on_first_hop({Leg::kFirstHop, kBob, step * bytes.size(), bytes, step}, now, now);
+    while (uplink.debt(now) <= 0 && relay.has_train()) {
+      const Slice train = relay.next_train(now).value().datagrams;
+      uplink.charge(static_cast<double>(train.size()), now);
+      for (const Chunk& chunk : frames_in<Chunk>(train.view()))
+        bytes_of_bob += chunk.origin == kBob ? chunk.bytes.size() : 0;
+    }
+    if (now > kStart + 10s) queue_longest = std::max(queue_longest, relay.queue());
+  }
+  EXPECT_GT(bytes_of_bob, 49'800 * bytes.size());
+  EXPECT_LT(queue_longest, context.timing.round_trip_max);
+}
+
 TEST(Relay, KeepsToItsNeighboursUnlessItMeetsEveryone) {
   EXPECT_EQ(receivers(true), (std::vector{member_at(2), kBob}));
   EXPECT_EQ(receivers(false), std::vector{kBob});

@@ -7,6 +7,7 @@ namespace {
 
 // Parts of the intake. Live streams and repairs fill kUse together, and the rest absorbs their bursts.
 constexpr double kUse = 0.95;
+constexpr double kUseSearching = 1.5;
 constexpr double kLiveMin = 0.35;    // however far behind this node is
 constexpr double kLiveMuted = 0.5;   // the origins must still go slower than it fetches
 constexpr double kRepairsMin = 0.1;  // or a lost datagram would wait for a lull
@@ -133,10 +134,14 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
                                                     .flooded = age < timing.withholding(),
                                                     .losing = felt_age < timing.clearing(false)});
 
+  // Below the floor no origin fills the link, so only more repairs can show that it has grown again.
+  const bool searches =
+      backlog_.below_floor && inputs.link < host_.limit && now - inputs.congested > timing.backlog_trend();
   const bool is_freed = felt_age >= 0s && (clearing || decision_.losing);
   const double freed = !is_freed ? 0 : felt_age < timing.withholding() ? kUse : kUse - kLiveMin;
   decision_.repairs =
-      std::max(intake * kUse - live_expected(inputs, timing, now), intake * std::max(freed, kRepairsMin));
+      std::max(intake * (searches ? kUseSearching : kUse) - live_expected(inputs, timing, now),
+               intake * std::max(freed, kRepairsMin));
 
   // When the live rate falls below the plan, the link's buffer cannot wait for the next heartbeats.
   const bool falls = live * kNoise < live_told_ && live < inputs.planned;

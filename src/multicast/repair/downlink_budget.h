@@ -23,10 +23,10 @@ class DownlinkBudget {
   // Rates count stream bytes.
   struct Inputs {
     Rate link;
-    Instant collapsed = kLongAgo;  // when the link last did
-    Rate planned, planned_own;     // for all origins, and for this node's own stream
-    Rate asking;                   // for repairs, lately
-    Duration answer_time{};        // of the nearest holder
+    Instant collapsed = kLongAgo, congested = kLongAgo;  // when the link last was
+    Rate planned, planned_own;                           // for all origins, and for this node's own stream
+    Rate asking;                                         // for repairs, lately
+    Duration answer_time{};                              // of the nearest holder
   };
   struct Backlog {
     std::uint64_t bytes = 0;       // missing and overdue

@@ -96,6 +96,13 @@ TEST_F(Budget, MutesFromTheFirstOverflowUntilTheBacklogFitsTheMemory) {
   EXPECT_TRUE(pass(100ms).muted);
 }
 
+TEST_F(Budget, BelowTheFloorAsksForMoreThanItsLinkUntilThatIsCongested) {
+  backlog.below_floor = true;
+  EXPECT_GT(pass(1s).repairs, kLink);
+  inputs.congested = now;
+  EXPECT_LT(pass(1s).repairs, kLink);
+}
+
 TEST_F(Budget, ReportsWhatFewHoldersReallySupplyIfTheBacklogDoesNotShrink) {
   backlog.bytes = bytes_in(1s);
   backlog.reaches_few = true;

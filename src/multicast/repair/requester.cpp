@@ -43,9 +43,13 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   const Timing& timing = context_.timing;
   double bytes = 0;
   const bool is_large = lack.range.size() >= kSmallDatagrams / 2 * context_.settings.datagram_bytes;
+  // An honest holder refuses only what it was asked for. Another must not grind the gaps into tiny ones.
+  const auto is_refused = [&](const Gap& gap) {
+    return gap.asked == from && gap.range.within(lack.range).size() >=
+                                    std::min<std::uint64_t>(gap.range.size(), Inflow::kPieceBytes);
+  };
   const auto give_up_in = [&](Gaps& gaps, Suppliers& suppliers) {
-    gaps.change(lack.range, [&](Gap& gap) {
-      if (gap.asked != from) return;
+    gaps.change_while(lack.range, is_refused, [&](Gap& gap) {
       bytes += static_cast<double>(gap.range.size());
       put_off(gap, lack.busy, now);
       if (!lack.busy) suppliers.on_lack(from, is_large, now);
@@ -57,7 +61,7 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
     if (job.origin == lack.origin) give_up_in(job.gaps, job.suppliers);
   }
   if (bytes == 0) return;
-  pacer_.charge(-bytes, now);
+  pacer_.charge(std::min(context_.datagram_payload() - bytes, 0.0), now);
   asked_.add(-bytes, now);
   // We had counted on it being busy with these bytes.
   const Duration spared = holders_.rate_of(from).time_for(bytes);
@@ -166,7 +170,8 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const Range range = gap.range.within({gap.range.begin, gap.range.begin + request_bytes(*holder)});
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
-  pacer_.charge(bytes, now);
+  // Each request costs a datagram at least, even if it is refused, so that their number is bounded too.
+  pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
   asked_.add(bytes, now);
   outbox_.send(*holder,
                Request{need.origin, range, need.verified_only || need.suppliers->must_verify(*holder, now)});
