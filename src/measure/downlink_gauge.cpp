@@ -15,9 +15,11 @@ void DownlinkGauge::on_datagram(MemberId from, std::size_t bytes, int missed) {
 std::optional<LinkSample> DownlinkGauge::on_probe(MemberId from, Duration queue, Instant arrived,
                                                   Duration span, std::size_t senders) {
   sample_.queue = std::min(sample_.queue, queue);
-  if (!first_sender_) first_sender_ = from;
-  several_senders_ |= from != first_sender_;
-  if (opened_ && (arrived - *opened_ < span || (senders > 1 && !several_senders_))) return std::nullopt;
+  // The queue may be on a sender's own uplink. Among so many senders, two often have one at the same time.
+  constexpr std::size_t kMany = 6;
+  const std::size_t enough = senders >= kMany ? 3 : std::min<std::size_t>(senders, 2);
+  if (heard_.size() < enough) heard_.insert(from);
+  if (opened_ && (arrived - *opened_ < span || heard_.size() < enough)) return std::nullopt;
 
   LinkSample sample = sample_;
   sample.span = arrived - opened_.value_or(arrived);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/ids.h"
 #include "measure/link_sample.h"
@@ -12,7 +13,7 @@ namespace tallyrun::measure {
 class DownlinkGauge {
  public:
   void on_datagram(MemberId from, std::size_t bytes, int missed);
-  // Ends a sample if `span` has passed and `senders` different peers (one or two) have been heard in it.
+  // Ends a sample if `span` has passed and enough of the `senders` have been heard in it.
   std::optional<LinkSample> on_probe(MemberId from, Duration queue, Instant arrived, Duration span,
                                      std::size_t senders);
 
@@ -20,8 +21,7 @@ class DownlinkGauge {
   std::optional<Instant> opened_;
   LinkSample sample_{0s, Duration::max()};
   std::map<MemberId, double> lost_by_sender_;
-  std::optional<MemberId> first_sender_;
-  bool several_senders_ = false;
+  std::set<MemberId> heard_;
 };
 
 }  // namespace tallyrun::measure

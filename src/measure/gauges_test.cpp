@@ -72,6 +72,12 @@ TEST_F(Downlink, HasTheLeastQueueOfASpan) {
   EXPECT_EQ(sample.bytes, 1500);
 }
 
+TEST_F(Downlink, DoesNotTakeTheWordOfTwoAmongMany) {
+  EXPECT_FALSE(probe(1, 50ms, 100ms, /*senders=*/7));
+  EXPECT_FALSE(probe(2, 50ms, 110ms, /*senders=*/7));
+  EXPECT_EQ(probe(3, 0s, 120ms, /*senders=*/7).value().queue, 0s);
+}
+
 TEST_F(Downlink, DoesNotTakeOneSendersWordUnlessThereIsNoOther) {
   EXPECT_FALSE(probe(1, 50ms, 100ms));
   EXPECT_TRUE(probe(1, 50ms, 110ms, /*senders=*/1));

@@ -54,6 +54,16 @@ TEST(HostilePeer, CannotShrinkADownlinkByPretendingThatItsDatagramsAreLost) {
   EXPECT_GT(ann.status_of(kAnn).downlink / TestNode::kLink, 0.9);
 }
 
+TEST(HostilePeers, CannotShrinkADownlinkByPretendingTogether) {
+  TestNode ann{10};
+  for (int step = 0; step < 10'000; ++step) {
+    for (const std::size_t liar : {7, 8, 9})
+      ann.node.on_datagram({member_at(liar), datagram_of({Padding{}}), ann.now, /*missed=*/8}, ann.now);
+    ann.run(1ms);
+  }
+  EXPECT_GT(ann.status_of(kAnn).downlink / TestNode::kLink, 0.9);
+}
+
 TEST(HonestPeer, MayAskForSeveralThingsInItsFirstDatagram) {
   TestNode ann{3};
   ann.hear(kBob, {Request{kCarol, {0, 10}}, Request{kCarol, {20, 30}}, Request{kCarol, {40, 50}}});

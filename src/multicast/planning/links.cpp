@@ -60,7 +60,8 @@ void Links::on_datagram(Measured& peer, const Arrival& arrival) {
   peer.heard = std::max(peer.heard, arrival.at);
   if (arrival.missed > 0) peer.missed = peer.heard;
   peer.path.on_datagram(missed);
-  downlink_gauge_.on_datagram(arrival.from, bytes, missed);
+  lossy_senders_.on_datagram(arrival.from, missed);
+  downlink_gauge_.on_datagram(arrival.from, bytes, lossy_senders_.contains(arrival.from) ? 0 : missed);
   outbox_.counters.bytes_received += bytes;
   ++datagrams_received_;
   datagrams_lost_ += missed;
@@ -178,6 +179,7 @@ void Links::meter_loss(Instant now) {
 void Links::take_figures(Instant now) {
   meter_traffic(now);
   meter_loss(now);
+  lossy_senders_.judge(context_.group.hostile_max());
   choose_probe_peers();
 
   const Rate uplink = uplink_.steady();

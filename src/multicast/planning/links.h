@@ -5,6 +5,7 @@
 #include "measure/capacity.h"
 #include "measure/downlink_gauge.h"
 
+#include "measure/lossy_senders.h"
 #include "measure/meter.h"
 #include "measure/send_delays.h"
 #include "measure/uplink_gauge.h"
@@ -64,6 +65,7 @@ class Links {
   measure::BufferDepth uplink_buffer_;
   measure::UplinkGauge uplink_gauge_;
   measure::DownlinkGauge downlink_gauge_;
+  measure::LossySenders lossy_senders_;
   measure::SendDelays send_delays_;
   std::vector<MemberId> probe_peers_;
   Instant probe_due_;
