@@ -61,7 +61,7 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
     if (job.origin == lack.origin) give_up_in(job.gaps, job.suppliers);
   }
   if (bytes == 0) return;
-  pacer_.charge(std::min(context_.datagram_payload() - bytes, 0.0), now);
+  if (bytes >= context_.datagram_payload()) pacer_.charge(-bytes, now);
   asked_.add(-bytes, now);
   // We had counted on it being busy with these bytes.
   const Duration spared = holders_.rate_of(from).time_for(bytes);
@@ -170,7 +170,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const Range range = gap.range.within({gap.range.begin, gap.range.begin + request_bytes(*holder)});
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
-  // Each request costs a datagram at least, even if it is refused, so that their number is bounded too.
+  // A tiny request costs a whole datagram, even if it is refused, so that their number is bounded too.
   pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
   asked_.add(bytes, now);
   outbox_.send(*holder,
