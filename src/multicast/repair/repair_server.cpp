@@ -29,14 +29,14 @@ std::size_t RepairServer::room_for(MemberId client) {
       std::min(kSmallDatagrams * context_.settings.datagram_bytes, context_.answer_bytes_max());
   if (bytes_ >= context_.memory_for_repairs()) return 0;
   if (bytes_ + waiting >= limit) return waiting == 0 ? little : 0;
-  if (bytes_ == waiting) return context_.answer_bytes_max();
-  return std::clamp((limit - bytes_) / 2, little, context_.answer_bytes_max());
+  return std::clamp(bytes_ == waiting ? limit : (limit - bytes_) / 2, little, context_.answer_bytes_max());
 }
 
 bool RepairServer::admits_request(MemberId from, Instant now) {
   const Rate pool = std::max(context_.report.uplink * kRefusalShare, kRefusalsMin);
   const Rate own = pool / static_cast<double>(context_.group.members.size());
   if (requests_.spend(from, kRefusalBytes, own, pool, context_.timing.liveness(), now)) return true;
+  clients_[from].flooded_at = now;
   conduct_.of(from).on_excess_request(now);
   return false;
 }
@@ -47,7 +47,11 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
 
   if (!reassembler_.has_stream(origin)) return outbox_.send(from, Lack{origin, request.range});
   int& refusals = clients_[from].refusals;
-  if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= kRequestBytesMax) {
+  // A flood of requests must not buy a flood of answers. Its sender still gets what it has lost.
+  const bool floods = now - clients_[from].flooded_at < context_.timing.liveness();
+  const std::size_t bytes_max =
+      floods ? kSmallDatagrams * context_.settings.datagram_bytes : kRequestBytesMax;
+  if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= bytes_max) {
     refusals = std::max(0, refusals - 2);
     return serve(from, request, room);
   }

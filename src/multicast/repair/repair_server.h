@@ -36,7 +36,8 @@ class RepairServer {
   struct Client {
     std::deque<Answer> answers;
     std::size_t bytes = 0;  // being read, or waiting to be sent
-    int refusals = 0;       // less two for each request that was served
+    Instant flooded_at = kLongAgo;
+    int refusals = 0;  // less two for each request that was served
   };
   struct Reading {
     MemberId client{};
