@@ -67,3 +67,13 @@ None of these libraries verifies signatures in batches.
 
 So a node spends one core on every 24,000 batches a second in the whole network. With batches of 1 MB that is nothing, and with 1 kB it is the limit of the node. The
 multicast shares out bytes, and not signatures: a member that fills its share with tiny batches makes every node slow. That is not solved.
+
+**In the lab** it hurts, because sixty nodes share one machine. `tallyrun-lab run scenarios/five-continents.toml --warmup 15 --measure 20`, at b66948d, in turn
+with a build that skips only the producers' signatures. Other work was running, and the 32 cores were full, so compare the pairs and not the levels.
+
+| signatures | cores of the busiest node | goodput, of the optimum | p99, ms |
+| --- | --- | --- | --- |
+| checked | 0.388, 0.383, 0.387 | 0.746, 0.862, 0.832 | 2,680, 1,043, 1,467 |
+| skipped | 0.363, 0.350, 0.356 | 0.847, 0.930, 0.898 | 641, 661, 794 |
+
+No run had a violation. A thousand batches a second at sixty nodes are 2.5 cores, which that machine did not have to spare. On a member's own machine they are 0.04.
