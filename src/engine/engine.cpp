@@ -1,6 +1,6 @@
 #include "engine/engine.h"
 
-#include "engine/parts.h"
+#include "engine/coordinator.h"
 
 namespace tallyrun::engine {
 
@@ -24,134 +24,140 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
     return absl::FailedPreconditionError(
         fmt::format("this member is not in roster version {}", host.roster->version));
   }
-  auto parts = std::make_unique<Parts>(settings, std::move(host), *std::move(archive), now);
-  if (parts->context.signing_key() == nullptr && parts->state(now) != custody::State::kRemoved) {
+  auto coordinator = std::make_unique<Coordinator>(settings, std::move(host), *std::move(archive), now);
+  Parts& parts = coordinator->parts();
+  if (parts.context.signing_key() == nullptr &&
+      coordinator->service().state(now) != custody::State::kRemoved) {
     return absl::FailedPreconditionError("the roster lists none of this node's keys");
   }
-  parts->rosters.begin(configured);
-  parts->announced_roster = configured;
-  return std::unique_ptr<Engine>{new Engine{std::move(parts)}};
+  parts.rosters.begin(configured);
+  return std::unique_ptr<Engine>{new Engine{std::move(coordinator), configured}};
 }
 
-Engine::Engine(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
+Engine::Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured)
+    : coordinator_{std::move(coordinator)},
+      parts_{coordinator_->parts()},
+      announced_roster_{std::move(configured)} {}
 Engine::~Engine() = default;
 
-void Engine::on_datagram(const Arrival& arrival, Instant now) { parts_->multicast.on_datagram(arrival, now); }
+void Engine::on_datagram(const Arrival& arrival, Instant now) { parts_.multicast.on_datagram(arrival, now); }
 
 Output Engine::poll(Instant now) {
   Output output;
   // What a peer has said may call for a reply, or let a batch in.
   for (bool heard = true; heard;) {
-    parts_->advance(now);
-    multicast::Actions actions = parts_->multicast.poll(now);
+    coordinator_->advance(now);
+    multicast::Actions actions = parts_.multicast.poll(now);
     heard = !actions.notes.empty() || !actions.messages.empty();
-    parts_->carry_out(actions, now);
+    coordinator_->carry_out(actions, now);
     std::move(actions.trains.begin(), actions.trains.end(), std::back_inserter(output.trains));
   }
-  parts_->feed.wake_subscribers();
-  output.notices = std::exchange(parts_->context.notices, {});
-  if (parts_->announced_roster != parts_->context.roster) {
-    output.roster = parts_->announced_roster = parts_->context.roster;
+  parts_.feed.wake_subscribers();
+  output.notices = std::exchange(parts_.context.notices, {});
+  if (announced_roster_ != parts_.context.roster) {
+    output.roster = announced_roster_ = parts_.context.roster;
   }
   return output;
 }
 
-void Engine::on_sent(Instant began, Instant now) { parts_->multicast.on_sent(began, now); }
+void Engine::on_sent(Instant began, Instant now) { parts_.multicast.on_sent(began, now); }
 
-Instant Engine::next_deadline() const { return parts_->next_deadline(); }
+Instant Engine::next_deadline() const { return coordinator_->next_deadline(); }
 
-Duration Engine::gather_time() const { return parts_->multicast.gather_time(); }
+Duration Engine::gather_time() const { return parts_.multicast.gather_time(); }
 
-Duration Engine::turn_time() const { return parts_->multicast.turn_time(); }
+Duration Engine::turn_time() const { return parts_.multicast.turn_time(); }
 
 void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now) {
   custody::Submission submission{.batch = std::move(batch), .arrived = now, .deadline = deadline};
   submission.callbacks.push_back(std::move(on_outcome));
-  parts_->intake.submit(std::move(submission), now);
+  parts_.triage.submit(std::move(submission), now);
 }
 
 void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant deadline,
                    custody::OnDone on_done, Instant) {
-  if (!parts_->service) return on_done(absl::UnavailableError("the node has not recovered yet"));
-  if (receipt.origin != parts_->context.self || receipt.sequence < ledger::kFirstSequence ||
-      receipt.sequence >= parts_->saver.saved().next_sequence) {
+  if (!coordinator_->service().has_begun())
+    return on_done(absl::UnavailableError("the node has not recovered yet"));
+  if (receipt.origin != parts_.context.self || receipt.sequence < ledger::kFirstSequence ||
+      receipt.sequence >= parts_.saver.saved().next_sequence) {
     return on_done(absl::NotFoundError("this node has saved no such batch"));
   }
-  parts_->spread.await(receipt, level, deadline, std::move(on_done));
+  parts_.spread.await(receipt, level, deadline, std::move(on_done));
 }
 
 absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) const {
-  if (!parts_->service) return absl::UnavailableError("the node has not recovered yet");
-  if (parts_->keeper.latest().forks.contains(parts_->context.self))
+  if (!coordinator_->service().has_begun()) return absl::UnavailableError("the node has not recovered yet");
+  if (parts_.keeper.latest().forks.contains(parts_.context.self))
     return absl::FailedPreconditionError(
         "this member's stream has forked, and each history has its own numbers");
-  return parts_->retries.numbers().highest(producer).value_or(0);
+  return parts_.retries.numbers().highest(producer).value_or(0);
 }
 
-custody::Delivery& Engine::delivery() { return parts_->feed; }
+custody::Delivery& Engine::delivery() { return parts_.feed; }
 
 void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
                     Instant now, custody::Scope scope) {
-  parts_->consumers.commit(consumer, cursor, scope, std::move(on_done), now);
+  parts_.consumers.commit(consumer, cursor, scope, std::move(on_done), now);
 }
 
 absl::Status Engine::enrol(const std::string& consumer, const ledger::Cursor& cursor, custody::Scope scope,
                            Instant now) {
-  return parts_->consumers.enrol(consumer, cursor, scope, now);
+  return parts_.consumers.enrol(consumer, cursor, scope, now);
 }
 
 void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now) {
-  parts_->consumers.remove(consumer, std::move(on_done), now);
+  parts_.consumers.remove(consumer, std::move(on_done), now);
 }
 
 absl::StatusOr<ledger::Cursor> Engine::resume(const std::string& consumer) const {
-  if (!parts_->service)
+  if (!coordinator_->service().has_begun())
     return absl::UnavailableError("the node does not know yet whether its disk is current");
-  return parts_->consumers.resume(consumer);
+  return parts_.consumers.resume(consumer);
 }
 
-std::vector<custody::Consumer> Engine::consumers() const { return parts_->consumers.list(); }
+std::vector<custody::Consumer> Engine::consumers() const { return parts_.consumers.list(); }
 
 absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
-  custody::Context& context = parts_->context;
-  if (parts_->service) return absl::FailedPreconditionError("the node is not waiting for any member");
+  custody::Context& context = parts_.context;
+  if (coordinator_->service().has_begun())
+    return absl::FailedPreconditionError("the node is not waiting for any member");
   for (const MemberId member : members) {
     if (!context.is_peer(member)) {
       return absl::InvalidArgumentError(fmt::format("{} is not another member", context.name_of(member)));
     }
   }
-  for (const MemberId member : members) parts_->startup.waive(member, now);
+  for (const MemberId member : members) parts_.startup.waive(member, now);
   context.warn("recovery", fmt::format("the operator has waived {}", context.names_of(members)));
   return absl::OkStatus();
 }
 
 absl::Status Engine::set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now) {
-  return parts_->rosters.adopt(std::move(roster), now);
+  return parts_.rosters.adopt(std::move(roster), now);
 }
 
-std::shared_ptr<const ledger::Roster> Engine::roster() const { return parts_->context.roster; }
+std::shared_ptr<const ledger::Roster> Engine::roster() const { return parts_.context.roster; }
 
-std::shared_ptr<const ledger::Roster> Engine::rival_roster() const { return parts_->rosters.rival(); }
+std::shared_ptr<const ledger::Roster> Engine::rival_roster() const { return parts_.rosters.rival(); }
 
 void Engine::add_key(const ledger::SigningKey& key, Instant now) {
-  parts_->context.keys.push_back(key);
-  parts_->follow_roster(now);
+  parts_.context.keys.push_back(key);
+  coordinator_->follow_roster(now);
 }
 
 void Engine::retire(Instant now) {
-  parts_->retiring = true;
-  parts_->multicast.retire(now);
-  parts_->keeper.hurry(now);
+  coordinator_->service().retire();
+  parts_.multicast.retire(now);
+  parts_.keeper.hurry(now);
 }
 
 bool Engine::retired(Instant now) const {
-  return parts_->retiring && parts_->saver.idle() && parts_->multicast.retired(now);
+  return coordinator_->service().is_retiring() && parts_.saver.idle() && parts_.multicast.retired(now);
 }
 
-bool Engine::is_catching_up(Instant now) const { return !parts_->catching_up_on(now).empty(); }
+bool Engine::is_catching_up(Instant now) const { return !catching_up_on(parts_, now).empty(); }
 
-custody::State Engine::state(Instant now) const { return parts_->state(now); }
+custody::State Engine::state(Instant now) const { return coordinator_->service().state(now); }
 
-Status Engine::status(Instant now) const { return {parts_->status(now), parts_->multicast.status(now)}; }
+Status Engine::status(Instant now) const { return {coordinator_->status(now), parts_.multicast.status(now)}; }
 
 }  // namespace tallyrun::engine

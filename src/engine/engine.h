@@ -48,6 +48,7 @@ struct Status {
 // majority; on unmarked ones it must hear from every member. Never use it to replace a lost disk.
 absl::Status format(store::FileSystem& files, const store::Settings& settings);
 
+class Coordinator;
 struct Parts;
 
 class Engine {
@@ -119,8 +120,11 @@ class Engine {
   Status status(Instant now) const;
 
  private:
-  explicit Engine(std::unique_ptr<Parts> parts);
-  std::unique_ptr<Parts> parts_;
+  explicit Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured);
+
+  std::unique_ptr<Coordinator> coordinator_;
+  Parts& parts_;
+  std::shared_ptr<const ledger::Roster> announced_roster_;
 };
 
 }  // namespace tallyrun::engine

@@ -239,4 +239,20 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
                   tally.absent.empty() ? "" : ", without an answer from ", context_.names_of(tally.absent)));
 }
 
+Hindrance Startup::hindrance(Instant now) const {
+  StartProgress progress{.tally = survey_.tally(context_.peers, context_.periods, now),
+                         .recovering = keeper_.latest().recovering,
+                         .awaits_roster_spread = now < spreading_until_.value_or(now),
+                         .checkpoint_height_known = checkpoints_.height_known(context_.self)};
+  // The start would go on without the absent by now, so it is something else that holds it up.
+  if (!progress.recovering && now - majority_since_.value_or(now) >= context_.periods.lease())
+    progress.tally.absent.clear();
+  for (const auto& [peer, count] : outbids_) {
+    if (!progress.outbidder && count > kOutbidsHonestMax && context_.is_peer(peer) &&
+        !survey_.is_waived(peer))
+      progress.outbidder = peer;
+  }
+  return find_hindrance(progress, context_);
+}
+
 }  // namespace tallyrun::custody

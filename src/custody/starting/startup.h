@@ -1,9 +1,9 @@
 #pragma once
 
 #include "custody/checking/fork_detector.h"
+#include "custody/starting/hindrance.h"
 #include "custody/starting/plausibility.h"
 #include "custody/starting/replay.h"
-#include "custody/starting/survey.h"
 
 namespace tallyrun::custody {
 
@@ -35,8 +35,7 @@ class Startup {
   const ledger::Seal& seal() const { return replay_.seal(); }
   bool awaits(MemberId peer) const { return phase_ == Phase::kSurveying && !survey_.has_heard(peer); }
   bool ignores(MemberId peer) const { return overruled_.contains(peer); }
-  // Says what it waits for.
-  void report(Status& status, Instant now) const;
+  Hindrance hindrance(Instant now) const;
 
  private:
   enum class Phase { kSurveying, kStoring, kSettled };
@@ -54,7 +53,6 @@ class Startup {
   bool has_heard_enough(const Survey::Tally& tally, Instant now);
   bool has_roster_spread(const Survey::Tally& tally, Instant now);
   void settle(const Survey::Tally& tally, Instant now);
-  bool report_hindrance(const Survey::Tally& tally, Status& status, Instant now) const;
   ledger::Tip end() const { return context_.archive.extent(context_.self).end; }
 
   Context& context_;

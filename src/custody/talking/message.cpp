@@ -1,12 +1,13 @@
-// message    = 0 query | 1 reply | 2 seal seal | 3 want | 4 fragment | 5 confirms | 6 query | 7 reply
-//             | 8 roster_version | 9 roster_version digest:32
-// query   = origin height mark:8
-// reply = query synced checkpoint promised (0 | 1 if it agrees | 2 seal)
-// want      = subject from since
-// fragment     = subject version size from length bytes
-// confirms  = count (origin confirmed trimmed)* wants_reply
-// query     = count (origin offset)*
-// reply     = count (origin offset (0 not trimmed | 1 cannot say | 2 checkpoint_digest:32))*
+// message       = 0 chain_query | 1 chain_reply | 2 seal seal (a fork) | 3 request | 4 fragment
+//               | 5 confirmations | 6 gap_query | 7 gap_reply
+//               | 8 roster_version (to a removed member) | 9 roster_version digest:32
+// chain_query   = origin height mark:8
+// chain_reply   = chain_query synced checkpoint promised (0 | 1 if it agrees | 2 seal)
+// request       = subject from since
+// fragment      = subject version size from length bytes
+// confirmations = count (origin confirmed trimmed)* wants_reply
+// gap_query     = count (origin offset)*
+// gap_reply     = count (origin offset (0 not trimmed | 1 cannot say | 2 checkpoint_digest:32))*
 // Fields without a size are varints. A subject is 0 for the roster, or 1 + a checkpoint's origin.
 #include "custody/talking/message.h"
 

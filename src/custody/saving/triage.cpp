@@ -1,5 +1,4 @@
-// Sorting what arrives: retries, batches that wait, and refusals.
-#include "custody/saving/intake.h"
+#include "custody/saving/triage.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -11,16 +10,16 @@ bool is_lasting(std::optional<Reason> reason) {
 
 }  // namespace
 
-std::optional<ledger::Digest> Intake::Unchecked::digest_if_signed(const Context& context) const {
+std::optional<ledger::Digest> UncheckedBatch::digest_if_signed(const Context& context) const {
   const ledger::Digest digest = ledger::batch_digest(context.network, context.self, batch);
   if (!ledger::verify(key, digest, batch.signature)) return std::nullopt;
   return digest;
 }
 
-Intake::Intake(Context& context, const RetryState& retries, Saver& saver)
+Triage::Triage(Context& context, const RetryState& retries, Saver& saver)
     : context_{context}, retries_{retries}, saver_{saver} {}
 
-void Intake::set_door(Door door) {
+void Triage::set_door(Door door) {
   const Door before = std::exchange(door_, door);
   if (before.recovered == door.recovered && (before.closed == door.closed || !is_lasting(door.closed)))
     return;
@@ -29,7 +28,7 @@ void Intake::set_door(Door door) {
   for (Submission& submission : waiting) sort(std::move(submission));
 }
 
-void Intake::submit(Submission submission, Instant now) {
+void Triage::submit(Submission submission, Instant now) {
   const std::size_t size = submission.batch.payload.size();
   if (size == 0 || size > context_.settings.payload_bytes_max) {
     return refuse(std::move(submission), Reason::kBadSize);
@@ -38,7 +37,7 @@ void Intake::submit(Submission submission, Instant now) {
   sort(std::move(submission));
 }
 
-void Intake::sort(Submission submission) {
+void Triage::sort(Submission submission) {
   if (door_.recovered) {
     if (producer_of(submission.batch) == nullptr)
       return refuse(std::move(submission), Reason::kUnknownProducer);
@@ -51,33 +50,33 @@ void Intake::sort(Submission submission) {
   turn_away(std::move(submission), Reason::kQueueFull);
 }
 
-bool Intake::is_taken(ledger::Number number) const { return !saver_.is_free(number); }
+bool Triage::is_taken(ledger::Number number) const { return !saver_.is_free(number); }
 
-const ledger::Producer* Intake::producer_of(const ledger::Batch& batch) const {
+const ledger::Producer* Triage::producer_of(const ledger::Batch& batch) const {
   const ledger::Member* member = context_.roster->find_present_or_former(context_.self);
   return member != nullptr ? member->find(batch.producer) : nullptr;
 }
 
-bool Intake::may_submit(const ledger::Batch& batch) const {
+bool Triage::may_submit(const ledger::Batch& batch) const {
   const ledger::Producer* producer = producer_of(batch);
   return producer != nullptr && producer->may_sign_under(context_.roster->version);
 }
 
 // One batch of any size fits.
-bool Intake::has_room_for(const Submission& submission) const {
+bool Triage::has_room_for(const Submission& submission) const {
   return room_.empty() ||
          room_.memory_bytes() + retry_bytes_ + submission.memory_bytes() <= context_.settings.waiting_bytes();
 }
 
 // Retries wait for no admission: they take nothing from the network.
-void Intake::check_retry(Submission submission) {
+void Triage::check_retry(Submission submission) {
   const std::size_t bytes = submission.memory_bytes();
   // A quarter of the queue's memory comes on top for them, however full it is.
   const std::size_t budget = context_.settings.waiting_bytes();
   if (retry_bytes_ > budget / 4 + budget - std::min(budget, room_.memory_bytes()))
     return refuse(std::move(submission), Reason::kUnchecked);
   retry_bytes_ += bytes;
-  Unchecked unchecked{submission.batch, producer_of(submission.batch)->key};
+  UncheckedBatch unchecked = with_key(submission.batch);
   context_.run(
       Executor::kCompute,
       [&context = context_, unchecked = std::move(unchecked)] { return unchecked.digest_if_signed(context); },
@@ -90,7 +89,7 @@ void Intake::check_retry(Submission submission) {
       });
 }
 
-void Intake::answer_retry(Submission submission) {
+void Triage::answer_retry(Submission submission) {
   constexpr std::size_t kAttemptsMax = 16;
   const ledger::Number number = submission.number();
   if (const ledger::Receipt* receipt = retries_.receipt_of(number)) {
@@ -118,7 +117,7 @@ void Intake::answer_retry(Submission submission) {
 }
 
 // For want of room or of safety, which says nothing against the batch: it may even be saved already.
-void Intake::turn_away(Submission submission, Reason reason) {
+void Triage::turn_away(Submission submission, Reason reason) {
   if (code_of(reason) != absl::StatusCode::kUnavailable && reason != Reason::kHalted) {
     if (!door_.recovered) reason = Reason::kRecovering;
     if (door_.recovered && is_taken(submission.number())) reason = Reason::kUnchecked;
@@ -126,7 +125,7 @@ void Intake::turn_away(Submission submission, Reason reason) {
   refuse(std::move(submission), reason);
 }
 
-void Intake::refuse(Submission submission, Reason reason) {
+void Triage::refuse(Submission submission, Reason reason) {
   const absl::StatusCode code = code_of(reason);
   Refusal refusal{reason};
   if (reason == Reason::kNetworkBusy || reason == Reason::kQueueFull) {

@@ -1,5 +1,4 @@
-// From the waiting room into blocks, at the pace that the multicast sets.
-#include "custody/saving/intake.h"
+#include "custody/saving/drafter.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -13,14 +12,15 @@ constexpr std::size_t kJobBatchesMax = 32;
 
 }  // namespace
 
-void Intake::poll(Instant now) {
+void Drafter::poll(Instant now) {
   while (!room_.empty() && room_.first_deadline().first < now) {
-    turn_away(room_.leave(room_.first_deadline().second), door_.closed.value_or(Reason::kNetworkBusy));
+    triage_.turn_away(room_.leave(room_.first_deadline().second),
+                      triage_.door().closed.value_or(Reason::kNetworkBusy));
   }
   draft_at_ = kNever;
-  while (!door_.closed) {
+  while (!triage_.door().closed) {
     const streams::Admission admission = context_.carrier.admission(room_.bytes(), now);
-    rate_ = admission.rate;
+    triage_.set_rate(admission.rate);
     call_up(admission, now);
     draft_at_ = draft_at(admission);
     if (draft_at_ > now) break;
@@ -28,13 +28,13 @@ void Intake::poll(Instant now) {
   }
 }
 
-Instant Intake::next_deadline() const {
+Instant Drafter::next_deadline() const {
   return room_.empty() ? kNever : std::min(draft_at_, room_.first_deadline().first + 1ns);
 }
 
 // Keeps the next two blocks checked. Under overload the head of the queue is always about to expire, so
 // a batch that would not last until its turn is refused now, unchecked, provided that a later one would.
-void Intake::call_up(const streams::Admission& admission, Instant now) {
+void Drafter::call_up(const streams::Admission& admission, Instant now) {
   const auto ahead = static_cast<double>(2 * admission.block_bytes) + admission.rate.bytes_in(kCheckTime);
   const Instant opens_at = admission.opens_at == kNever ? now : std::max(admission.opens_at, now);
   std::vector<Id> job;
@@ -44,11 +44,11 @@ void Intake::call_up(const streams::Admission& admission, Instant now) {
     if (called > ahead) break;
     const Instant turn = opens_at + admission.rate.time_for(called) + kCheckTime;
     const Submission& submission = *room_.find(*id);
-    if (!may_submit(submission.batch)) {
-      turn_away(room_.leave(*id), Reason::kUnknownProducer);
+    if (!triage_.may_submit(submission.batch)) {
+      triage_.turn_away(room_.leave(*id), Reason::kUnknownProducer);
     } else if (room_.bytes() > 2 * ahead && submission.deadline < turn &&
                room_.find(room_.last())->deadline >= turn) {
-      turn_away(room_.leave(*id), Reason::kNetworkBusy);
+      triage_.turn_away(room_.leave(*id), Reason::kNetworkBusy);
     } else {
       room_.call(*id);
       job.push_back(*id);
@@ -62,18 +62,16 @@ void Intake::call_up(const streams::Admission& admission, Instant now) {
   if (!job.empty()) check(std::move(job));
 }
 
-void Intake::check(std::vector<Id> ids) {
+void Drafter::check(std::vector<Id> ids) {
   using Digests = std::vector<std::optional<ledger::Digest>>;
-  std::vector<Unchecked> batches;
-  for (const Id id : ids) {
-    const ledger::Batch& batch = room_.find(id)->batch;
-    batches.push_back({batch, producer_of(batch)->key});
-  }
+  std::vector<UncheckedBatch> batches;
+  for (const Id id : ids) batches.push_back(triage_.with_key(room_.find(id)->batch));
   context_.run(
       Executor::kCompute,
       [&context = context_, batches = std::move(batches)] {
         Digests digests;
-        for (const Unchecked& unchecked : batches) digests.push_back(unchecked.digest_if_signed(context));
+        for (const UncheckedBatch& unchecked : batches)
+          digests.push_back(unchecked.digest_if_signed(context));
         return digests;
       },
       [this, ids = std::move(ids)](const Digests& digests, Instant) {
@@ -81,13 +79,13 @@ void Intake::check(std::vector<Id> ids) {
           Submission* submission = room_.find(ids[index]);
           if (submission == nullptr) continue;
           submission->digest = digests[index];
-          if (!submission->digest) refuse(room_.leave(ids[index]), Reason::kBadSignature);
+          if (!submission->digest) triage_.refuse(room_.leave(ids[index]), Reason::kBadSignature);
         }
       });
 }
 
 // A block that is not full waits for company, and for the sync in progress, which it could not share anyway.
-Instant Intake::draft_at(const streams::Admission& admission) {
+Instant Drafter::draft_at(const streams::Admission& admission) {
   if (room_.empty() || saver_.backlog_bytes() > context_.settings.saving_bytes()) return kNever;
   const Submission& first = *room_.find(room_.first());
   if (!first.digest) return kNever;
@@ -97,17 +95,17 @@ Instant Intake::draft_at(const streams::Admission& admission) {
                   saver_.syncing() ? last_call : std::min(first.arrived + admission.linger, last_call));
 }
 
-void Intake::draft(std::size_t block_bytes, Instant now) {
+void Drafter::draft(std::size_t block_bytes, Instant now) {
   std::size_t bytes = 0;
   while (!room_.empty() && (bytes == 0 || bytes < block_bytes)) {
     const Submission& first = *room_.find(room_.first());
     const std::size_t size = ledger::encoded_size(first.batch);
     if (!first.digest || (bytes > 0 && bytes + size > context_.settings.payload_bytes_max)) break;
     Submission submission = room_.leave(room_.first());
-    if (is_taken(submission.number())) {
-      answer_retry(std::move(submission));
-    } else if (!may_submit(submission.batch)) {
-      refuse(std::move(submission), Reason::kUnknownProducer);  // revoked since it was checked
+    if (triage_.is_taken(submission.number())) {
+      triage_.answer_retry(std::move(submission));
+    } else if (!triage_.may_submit(submission.batch)) {
+      triage_.refuse(std::move(submission), Reason::kUnknownProducer);  // revoked since it was checked
     } else {
       saver_.add(std::move(submission));
       bytes += size;

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "custody/saving/saver.h"
+#include "custody/saving/waiting_room.h"
+
+namespace tallyrun::custody {
+
+// A batch with its producer's key, ready to be checked on any thread.
+struct UncheckedBatch {
+  ledger::Batch batch;
+  ledger::PublicKey key;
+
+  std::optional<ledger::Digest> digest_if_signed(const Context& context) const;
+};
+
+// Sorts each offered batch: it waits in the room for the Drafter, is found to be a retry, or is refused.
+// A batch that may be saved is never refused.
+class Triage {
+ public:
+  struct Door {
+    // The retry state is complete. Until then batches only wait, since any of them may be a retry.
+    bool recovered = false;
+    // Why nothing may be saved now.
+    std::optional<Reason> closed = Reason::kRecovering;
+  };
+
+  Triage(Context& context, const RetryState& retries, Saver& saver);
+
+  // Before submit, and before the Drafter is polled.
+  void set_door(Door door);
+  void submit(Submission submission, Instant now);
+
+  const Door& door() const { return door_; }
+  const WaitingRoom& room() const { return room_; }
+  std::optional<Reason> last_refusal() const { return last_refusal_; }
+
+  // For the Drafter, which empties the room, and must ask again about what may have changed meanwhile.
+  WaitingRoom& room() { return room_; }
+  void set_rate(Rate rate) { rate_ = rate; }
+  bool is_taken(ledger::Number number) const;
+  bool may_submit(const ledger::Batch& batch) const;
+  UncheckedBatch with_key(const ledger::Batch& batch) const { return {batch, producer_of(batch)->key}; }
+  void answer_retry(Submission submission);
+  void turn_away(Submission submission, Reason reason);
+  void refuse(Submission submission, Reason reason);
+
+ private:
+  void sort(Submission submission);
+  const ledger::Producer* producer_of(const ledger::Batch& batch) const;
+  bool has_room_for(const Submission& submission) const;
+  void check_retry(Submission submission);
+
+  Context& context_;
+  const RetryState& retries_;
+  Saver& saver_;
+  Door door_;
+  WaitingRoom room_;
+  std::size_t retry_bytes_ = 0;  // of retries that are being checked
+  Rate rate_;                    // at which the room empties, for the hints of refusals
+  std::optional<Reason> last_refusal_;
+};
+
+}  // namespace tallyrun::custody

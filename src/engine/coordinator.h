@@ -1,0 +1,45 @@
+// Runs custody's parts in order, and hands each event to the parts that it concerns.
+#pragma once
+
+#include "engine/status.h"
+
+namespace tallyrun::engine {
+
+class Coordinator {
+ public:
+  Coordinator(const Settings& settings, Host host, std::unique_ptr<store::Archive> opened, Instant now);
+
+  void follow_roster(Instant now);
+  void advance(Instant now);
+  void carry_out(multicast::Actions& actions, Instant now);
+  Instant next_deadline() const;
+
+  Parts& parts() { return parts_; }
+  Service& service() { return service_; }
+  custody::Status status(Instant now) const { return status_of(parts_, service_, notes_, now); }
+
+ private:
+  Parts::Events events();
+  void follow_end(const ledger::Member& former, Instant now);
+  void tick(Instant now);
+  void tell_of_absent(Instant now);
+  void serve(const multicast::Read& read);
+  void on_note(MemberId peer, const custody::Note& note, Instant now);
+  void on_message(MemberId peer, const custody::Message& message, Instant now);
+  void on_former_members_message(MemberId former, const custody::Message& message);
+  void on_checkpoint(ByteView document, Instant now);
+  void on_growth(MemberId origin, const ledger::Tip& end);
+  void follow_catch_up(MemberId origin);
+  void on_contradiction(const custody::Fork& fork, Instant now);
+  void on_fork(const custody::Fork& fork, Instant now);
+  void halt(MemberId origin, Instant now);
+
+  Parts parts_;
+  custody::Context& context_ = parts_.context;
+  Service service_{parts_};
+  Notes notes_;
+  Instant tick_at_;
+  std::vector<MemberId> absent_;  // as last told
+};
+
+}  // namespace tallyrun::engine

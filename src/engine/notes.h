@@ -1,0 +1,62 @@
+// What this node says to each peer with the heartbeats, and when it says so at once.
+#pragma once
+
+#include "custody/starting/reminders.h"
+#include "engine/service.h"
+
+namespace tallyrun::engine {
+
+class Notes {
+ public:
+  Notes(Parts& parts, const Service& service, Instant now)
+      : parts_{parts}, context_{parts.context}, service_{service}, choose_at_{now} {}
+
+  void follow_roster() { correspondents_.resize(std::max(correspondents_.size(), context_.id_limit())); }
+  // After all other parts have seen it.
+  void on_note(MemberId peer, const custody::Note& note, Instant now);
+  void on_growth(MemberId origin);
+  void on_stored(const custody::Memory& before);
+  // Brings the note for every peer up to date.
+  void post_all();
+  void tick(Instant now);
+  void poll(Instant now);
+  Instant next_deadline() const { return reminders_.next_deadline(); }
+
+  // This node is leaving, and has handed over its stream.
+  bool says_final() const { return headline_.final; }
+
+ private:
+  // What this node says to every peer alike.
+  struct Headline {
+    std::uint64_t roster_version = 0, counter = 0;
+    std::optional<custody::Claim> claim;
+    bool hurry = false, final = false;
+
+    bool operator==(const Headline&) const = default;
+  };
+  struct Correspondent {
+    Bytes note;  // the last that was posted
+    bool sent_at_once = false;
+    ledger::Incarnation settled_on = 0;
+    bool heard = false, claims = false, hurried = false, wants_sync = false, wants_prompt = false;
+  };
+
+  void hurry_sync_for(MemberId origin);
+  void on_first_note(MemberId peer, Instant now);
+  custody::Note note_for(MemberId peer) const;
+  void post(MemberId peer, bool urgent);
+  void post_headline(Instant now);
+  void remind_silent_peers(Instant now);
+  void choose_prompt_peers(Instant now);
+
+  Parts& parts_;
+  const custody::Context& context_;
+  const Service& service_;
+  Headline headline_;
+  std::vector<Correspondent> correspondents_;  // by member
+  std::vector<MemberId> prompt_peers_;
+  custody::Reminders reminders_;
+  Instant choose_at_;
+};
+
+}  // namespace tallyrun::engine

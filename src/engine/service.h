@@ -1,0 +1,54 @@
+// A node is in service from when its start has settled. This keeps its lease from then on, takes it out of
+// service again if a late peer knows more of its stream, and says whether it may save now.
+#pragma once
+
+#include "custody/starting/lease.h"
+#include "engine/parts.h"
+
+namespace tallyrun::engine {
+
+class Service {
+ public:
+  explicit Service(Parts& parts) : parts_{parts}, context_{parts.context} {}
+
+  void poll(Instant now);
+  Instant next_deadline() const { return term_ ? term_->raise_at : kNever; }
+  void on_note(MemberId peer, const custody::Note& note, Instant now);
+  void retire() { retiring_ = true; }
+
+  bool has_begun() const { return term_.has_value(); }
+  bool is_retiring() const { return retiring_; }
+  bool is_first_start() const { return first_start_; }
+  bool was_leased() const { return term_ && term_->was_leased; }
+  custody::Lease::Rise renewal() const { return lease_.renewal(context_.majority_peers()); }
+  // When a client last waited for the peers' syncs.
+  Instant awaited_at() const { return awaited_at_; }
+  bool lacks_own_roster() const { return parts_.saver.roster_version() > context_.roster->version; }
+  custody::State state(Instant now) const;
+  custody::Triage::Door door(Instant now) const;
+
+  void on_awaited(Instant now) { awaited_at_ = now; }
+
+ private:
+  struct Term {
+    Offset base = 0;  // where the stream stood when the start settled
+    Instant raise_at;
+    Instant inquire_at = kLongAgo, complain_at = kLongAgo;
+    bool was_leased = false;
+  };
+
+  bool is_astray(const custody::Answer& answer) const;
+  void inquire_of(MemberId peer, const custody::Answer& answer, Instant now);
+  void complain(MemberId peer, std::string_view what, Instant now);
+  void on_late_news(MemberId peer, const custody::Note& note, Instant now);
+
+  Parts& parts_;
+  custody::Context& context_;
+  const bool first_start_ = parts_.keeper.latest().counter == 0 && !parts_.keeper.latest().recovering;
+  std::optional<Term> term_;
+  custody::Lease lease_;
+  Instant awaited_at_ = kLongAgo;
+  bool retiring_ = false;
+};
+
+}  // namespace tallyrun::engine
