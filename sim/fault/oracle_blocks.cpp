@@ -256,6 +256,8 @@ std::vector<MemberId> Oracle::holders_of(const Entry& entry) {
 
 const Entry* Oracle::first_hole(MemberId origin) {
   const std::vector<MemberId> members = world_.members();
+  const bool origin_serves = world_.machine(origin).is_up() && world_.registry.is_member(origin) &&
+                             record(origin).state == custody::State::kServing;
   for (const Entry* entry : world_.chronicle.stream(origin).chain) {
     const auto holds = [&](MemberId member) {
       return !record(member).dead && !world_.saboteur.controls(member) &&
@@ -270,7 +272,10 @@ const Entry* Oracle::first_hole(MemberId origin) {
       return had_it && !past.dead &&
              (member == origin ? past.harmed_at : past.replicas_harmed_at) < entry->sealed_at;
     };
-    if (entry->trimmed && std::any_of(members.begin(), members.end(), remembers)) continue;
+    // An origin does not serve without its checkpoint.
+    const bool is_vouched_for = origin_serves && record(origin).trimmed_until[origin] >= entry->tip.offset;
+    if (entry->trimmed && (is_vouched_for || std::any_of(members.begin(), members.end(), remembers)))
+      continue;
     if (std::none_of(members.begin(), members.end(), holds)) return entry;
   }
   return nullptr;
