@@ -123,7 +123,7 @@ once, at 7d7eed8. Of those 440,000, 27 failed. Each fix below has a scripted tes
 | 534112 | Many tiny blocks, cut at once, passed the memory limit by their overhead. | They wait in their piece (914f629). |
 | 2825, 94873 | With elected hubs and lasting cuts, two members never found the courier that they had in common. | They try others, and one that reaches few hubs becomes one (bf8a346, 6807a8e). |
 
-**The rest still fail.** We traced them to limits that [the guarantees](../docs/guarantees.md) state, and left the oracle strict rather than teach it each of them.
+**The rest still failed**, until the fourth hunt. We traced them to limits that [the guarantees](../docs/guarantees.md) state, and left the oracle strict rather than teach it each of them.
 
 - A restored backup, or a delayed letter, brings back a block that every member had lost: 86047, 232295, 298055, 354129, 478304, 486973, 500117.
 - Every member loses its disks at once: 250630, 366093, 607187, 646587.
@@ -138,3 +138,48 @@ The first exception (ad5d21c) was too wide, as its reader found. It now holds on
 
 With all these fixes, at 11b2c12, three of seeds 1 to 100,000 fail: 64060, 86047, and 44038. In that one, which also fails at 7d7eed8, an origin's log is not trimmed
 after another member has sent garbage. We have not traced it.
+
+## The fourth hunt
+
+Leaving the oracle strict was a mistake. With one failure in 12,000 that was "probably a known limit", nobody could tell a new bug from an old one,
+and two of those that we had filed as limits were bugs. So we traced every listed seed, and five more from 7000001 to 7060000, at c2a3ccd. Each fix
+was first applied to that commit alone, where the seed's run stays the same up to the point of the fix. Seeds 607187 and 646587 pass there, and were not traced again.
+
+### Bugs in the product
+
+| seed | what went wrong | fix | test |
+| --- | --- | --- | --- |
+| 44038 | Garbage gave a member a false serial and then a false run. Its heartbeats came only through forwarders, and were rejected on the first. It was told to skip past the second, and so stayed unheard for good. | It is told the serial of the run that was rejected. Serials wrap around, so that none is too high to pass (eba529a). | `HeartbeatsOfBob.TellHimWhatToSkip…` |
+| 7004553 | A waived holder kept a damaged end with more blocks than the origin had since written. No seal stood at its height, so it was never given up, and the origin's next start waited for it. | It is given up when the origin has settled without it and does not hold it (b692000). | `WaivedRuin.IsGivenUp…` |
+| 544162 | A waived holder's last block proved a fork, but it was only ever asked about a damaged one. The origin's next start then needed every member. | It answers with its last seal (b692000). | `WaivedRuin.ProvesTheFork…` |
+| 628081 | One garbled claim fenced a stream off at one member until its origin's next start. | A member that is stuck asks for the claim again (40e1a18). | `FalseClaim.…` |
+
+The first fix for 628081 marked the fence as unsettled. An old test caught that: an unsettled fence gives way to a removed member's blocks once the origin is silent.
+
+### Mistakes of the oracle
+
+| seeds | what it got wrong | commit |
+| --- | --- | --- |
+| 7037144, 486973 | A backup of the origin's own disk held an unsynced block that had been replaced since. Opening the disk syncs it, and the oracle took that for the origin's choice. | 454edad |
+| 456580 | It took resuming by name for the confirmation of a commit. | 6f9b0ee |
+
+### Limits that it now knows
+
+| seeds | limit | excused only if | commit |
+| --- | --- | --- | --- |
+| 7015256, 7024341, 86047, 232295, 298055, 354129, 478304 | A backup brings back a block that every member had lost. | The restored disk has the block's bytes, which it had not before; no other member is sure to have them; the origin's disk was harmed. | 742f479 |
+| 7027000, 250630 | After every member has lost its memory, a played-back block passes for new. | Its incarnation is above the origin's present one. | f3ccbd4 |
+| 366093 | A played-back block passes for one that a later start has adopted. | It was just played to that member, and lies within what was adopted. | 4410110 |
+| 500117 | A late letter carries the seal of a lost block. | That seal has just arrived, from a sender whose disk was harmed meanwhile. | 4f53de3 |
+| 439577, 552847 | A start that needs everyone waits behind lasting cuts. | No hub has a path between it and a member that it waits for. | a59ad7c |
+| 604890 | An origin loses both copies of a checkpoint that no peer has. | Both files were damaged. The operator does what status asks, and all must then go on. | 5c3017c |
+| 300753 | A backup brings back blocks at a trimmed height. | An alarm names the holder. The operator wipes its replicas, and all must then go on. | 232de45 |
+
+In the first four every member must still report the fork. We did not make a member drop a restored block that a later incarnation has replaced:
+a ledger may have read it, and a hostile origin could then rewrite its history by restarting.
+
+For the hubs we tried letting a hub use any neighbour as a forwarder to a member that does not hear it. Both seeds still failed, since the member
+that is not heard was no hub. Making it one would let a single deaf member turn most of a large network into hubs.
+
+In the five seeds with floods of requests (64060, 143073, 250843, 557541, 633249) only the flooder's own node fell behind. Its true requests share their ration and its uplink
+with the flood. In 633249, a network of two, its peer then could not deliver its own batches either, since no other member had them.
