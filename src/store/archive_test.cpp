@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "store/checksum.h"
+#include "store/mirror.h"
 #include "store/test_streams.h"
 
 namespace tallyrun::store {
@@ -148,6 +149,30 @@ TEST_F(Archives, RefuseANewerFormat) {
   Writer{copy}.fixed(checksum(copy));
   ASSERT_OK(disk.open("origin/manifest.1", Access::kWrite).value()->write(0, copy));
   EXPECT_THAT(std::string{Archive::open(disk, settings).status().message()}, HasSubstr("disk format 2"));
+}
+
+// A run that is killed, or whose sync fails, leaves a copy that can be read but is not durable. Once the next
+// run overwrote the only durable one first.
+TEST(Mirror, OutlivesAnUnfinishedWriteAndThenAPowerLossInTheNext) {
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    MemoryFileSystem files{seed};
+    ASSERT_OK(files.make_directory("store"));
+    ASSERT_OK(files.sync_directory("."));
+    const auto run = [&](std::uint8_t value) {
+      Mirror mirror{files, "store", "record", 2};
+      mirror.read().IgnoreError();
+      mirror.write_all(Bytes(2000, value)).IgnoreError();
+    };
+    run(1);
+    seed % 2 == 0 ? files.fail_syncs(true) : files.die_after(seed / 2 % 8);
+    run(2);
+    files.fail_syncs(false);
+    files.revive();
+    files.die_after(seed / 16 % 8);
+    run(3);
+    files.lose_power();
+    ASSERT_OK(Mirror(files, "store", "record", 2).read().status()) << seed;
+  }
 }
 
 TEST_F(Archives, KeepRecordsUnderAnyName) {

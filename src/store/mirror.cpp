@@ -102,6 +102,8 @@ absl::Status Mirror::reserve(std::size_t value_bytes) {
     const absl::StatusOr<std::uint64_t> size = (*file)->size();
     TALLYRUN_TRY(size);
     if (*size < needed) TALLYRUN_TRY((*file)->write(*size, Bytes(needed - *size)));
+    // The last run may have died before it synced this copy, and the other is about to be overwritten.
+    if (reserved_bytes_ == 0) TALLYRUN_TRY(fatal((*file)->sync()));
   }
   if (reserved_bytes_ == 0) TALLYRUN_TRY(fatal(files_.sync_directory(directory_)));
   reserved_bytes_ = needed;
@@ -116,7 +118,11 @@ absl::Status Mirror::write(ByteView value, unsigned copies) {
     TALLYRUN_TRY(file);
     const bool name_was_lost = (*file)->size().value_or(0) == 0;
     TALLYRUN_TRY((*file)->write(0, bytes));
-    TALLYRUN_TRY(fatal((*file)->sync()));
+    if (const absl::Status synced = (*file)->sync(); !synced.ok()) {
+      // No later sync would write it, so the next run must not take it for a good copy.
+      (*file)->write(0, Bytes(kMagic.size())).IgnoreError();
+      return fatal(synced);
+    }
     if (name_was_lost) TALLYRUN_TRY(fatal(files_.sync_directory(directory_)));
     oldest_ = (oldest_ + 1) % copies_;
   }
