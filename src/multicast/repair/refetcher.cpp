@@ -4,6 +4,13 @@ namespace tallyrun::multicast {
 namespace {
 
 constexpr std::size_t kRunningMax = 16;  // every repair is compared with each of them
+// By then two neighbours, the origin and two others have been asked.
+constexpr int kAttemptsInVain = 5;
+
+bool is_refused_by_all(const Refetcher::Job& job) {
+  const Gap* first = job.gaps.after(0);
+  return job.bytes_fetched == 0 && first != nullptr && !first->asked && first->attempts >= kAttemptsInVain;
+}
 
 }  // namespace
 
@@ -39,7 +46,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
 bool Refetcher::poll(Instant now) {
   if (waiting_.empty()) return false;
   running_.remove_if([&](const Job& job) {
-    const bool stuck = now - job.progressed > context_.timing.settling();
+    const bool stuck = is_refused_by_all(job) || now - job.progressed > context_.timing.settling();
     if (stuck) waiting_.push_back({job.origin, job.range, Gaps{}});
     return stuck;
   });

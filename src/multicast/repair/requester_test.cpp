@@ -23,6 +23,20 @@ TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   EXPECT_LT(requester.next_deadline(), start + 5s);
 }
 
+// Once it kept its memory for many seconds, and damage that could be mended took that long for each block.
+TEST(Refetcher, ARangeThatAllHaveRefusedMakesWayAtOnce) {
+  TestContext context{2, kAnn};
+  Refetcher refetcher{context, context.outbox};
+  context.allowance_left = [&] { return 1000 - refetcher.memory(); };
+  refetcher.add(kAnn, {0, 1000});
+  refetcher.add(kBob, {0, 1000});
+  ASSERT_TRUE(refetcher.poll(kStart));
+  ASSERT_FALSE(refetcher.poll(kStart + 1ms));
+  refetcher.running().front().gaps.change({0, 1000}, [](Gap& gap) { gap.attempts = 5; });
+  ASSERT_TRUE(refetcher.poll(kStart + 2ms));
+  EXPECT_EQ(refetcher.running().front().origin, kBob);
+}
+
 TEST(Holders, TellsALostAnswerFromASlowOne) {
   TestContext context{2, kAnn};
   Holders holders{context, context.random};
