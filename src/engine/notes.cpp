@@ -79,7 +79,7 @@ custody::Note Notes::note_for(MemberId peer) const {
   if (service_.has_begun() && (correspondent.claims || note.final))
     note.saved = parts_.saver.saved().next_sequence;
   parts_.fences.describe(peer, note);
-  if (note.answer) note.answer->checkpoint = parts_.checkpoints.of(peer).tip.height;
+  if (note.answer) note.answer->checkpoint = parts_.checkpoints.height_known(peer);
   return note;
 }
 

@@ -239,6 +239,33 @@ TEST(FullDisk, IsTrimmedOnlyWithACheckpointThatTheOriginCanRecoverFrom) {
   EXPECT_EQ(network.refusal(0, network.batch(0, 32ULL << 58, "a")), custody::Reason::kAlreadySaved);
 }
 
+// Once the origin was not told of it, and began its stream again. The replica then jumped to that checkpoint,
+// and confirmed batches that it had never had.
+TEST(FullDisk, ACheckpointThatItCouldNotStoreStillCountsInARecovery) {
+  TestNetwork network{2};
+  network.set_retention(1s);
+  network.start_all();
+  for (std::uint64_t number = 1; number <= 3; ++number) network.save(0, number, "a");
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 4));
+  network.run(2s);
+  network.kill(1);
+  store::MemoryFileSystem& disk = network.node(1).disk;
+  for (const auto& [path, size] : disk.files()) {
+    if (path.starts_with("replicas")) disk.lose_file(path);
+  }
+  network.start(1);
+  disk.set_capacity(disk.used_bytes());
+  network.run(10s);
+  ASSERT_EQ(network.status(1).streams[0].next_sequence, 1);
+
+  network.wipe(0);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 4, "b").sequence, 4);
+  disk.set_capacity(UINT64_MAX);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}, {4}));
+}
+
 TEST_F(Trimming, AnOriginThatLosesTheOnlyCheckpointSaysWhatToDo) {
   network.save(0, 1, "a");
   network.run(5s);

@@ -51,9 +51,9 @@ const ledger::Checkpoint& Checkpoints::of(MemberId origin) const {
   return found == stored_.end() ? kBeginning : found->second;
 }
 
-std::uint64_t Checkpoints::height_known(MemberId origin) const {
+const ledger::Checkpoint& Checkpoints::known(MemberId origin) const {
   const auto found = unstored_.find(origin);
-  return (found == unstored_.end() ? of(origin) : found->second).tip.height;
+  return found == unstored_.end() ? of(origin) : found->second;
 }
 
 // Somebody waits for it if it is this node's own, or if the stream cannot go on from the one before.
@@ -96,7 +96,7 @@ bool Checkpoints::is_sound(const ledger::Checkpoint& checkpoint) const {
 }
 
 void Checkpoints::on_fragment_request(MemberId peer, const FragmentRequest& request) {
-  const ledger::Checkpoint& checkpoint = of(*request.subject);
+  const ledger::Checkpoint& checkpoint = request.subject == peer ? known(peer) : of(*request.subject);
   if (checkpoint.tip.height > 0)
     downloads_.serve(peer, request, checkpoint.tip.height, ledger::encode(checkpoint));
 }

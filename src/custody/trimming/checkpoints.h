@@ -20,8 +20,9 @@ class Checkpoints {
 
   // The latest that is stored, or that of the stream's beginning. Nothing is done with one before.
   const ledger::Checkpoint& of(MemberId origin) const;
-  // Also of one that is not stored yet.
-  std::uint64_t height_known(MemberId origin) const;
+  // Also one that is not stored yet. The node will go on from it, so a starting origin must know of it.
+  const ledger::Checkpoint& known(MemberId origin) const;
+  std::uint64_t height_known(MemberId origin) const { return known(origin).tip.height; }
   // An old one is ignored.
   void add(ledger::Checkpoint checkpoint, Instant now);
 
