@@ -28,6 +28,7 @@ struct Record {
   std::set<MemberId> waived;       // alive, at any time
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
   Moment cut_off_until = kNone;
+  Moment joined_at = kNone;     // unless it is a founder
   Moment listed_at = kNone;     // the last time that a member's roster was seen to have it
   bool dead = false;            // for good
   bool hostile = false;         // at any time

@@ -199,6 +199,9 @@ bool Oracle::most_were_harmed_since(Moment moment) {
   for (const ledger::Member& former : world_.registry.roster()->former_members) {
     if (record(former.id).listed_at + 1s >= moment) members.push_back(former.id);
   }
+  if (most_forgot()) return true;
+  // Nor need one that joined afterwards have heard of it.
+  std::erase_if(members, [&](MemberId member) { return record(member).joined_at >= moment; });
   return most_forgot();
 }
 

@@ -144,6 +144,7 @@ void Storm::change_roster(MemberId member) {
     world_.trace.say(Detail::kFaults, "*** {} joins", newcomer);
     world_.trace.count("roster: a member joins");
     world_.registry.admit(newcomer);
+    world_.oracle.record(newcomer).joined_at = world_.timeline.now();
     world_.open(newcomer);
   } else if (change == 1 && member != newcomer && can_spare(member)) {
     world_.trace.say(Detail::kFaults, "*** {} is dismissed", member);
