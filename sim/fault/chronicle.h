@@ -35,6 +35,7 @@ struct Entry {
   std::vector<MemberId> audience;         // the origin's roster when it sealed it
   std::set<MemberId> synced_by;           // at any time, whatever became of their disks
   std::optional<Moment> brought_back_at;  // to a peer, when no member was sure to have it
+  std::optional<Moment> unfenced_at;      // a peer got it anew after every member had lost its memory
   bool acknowledged = false, forwarded = false, trimmed = false;
 
   MemberId origin() const { return block.header.origin; }

@@ -89,6 +89,7 @@ class Oracle {
   Entry* on_sealed(MemberId origin, ledger::Block block);
   void adopt(Entry& entry);
   void abandon(const Entry& entry);
+  bool have_all_forgotten(const Entry& entry);
   bool passes_for_new(const Entry& entry);
   bool passes_for_adopted(MemberId member, const Entry& entry);
   void bring_back(Entry& entry);

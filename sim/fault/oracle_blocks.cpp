@@ -23,6 +23,8 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
     return nullptr;
   }
   if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
+  if (member != entry->origin() && have_all_forgotten(*entry) && holders_of(*entry).empty())
+    entry->unfenced_at = world_.timeline.now();
   if (member != entry->origin() && (passes_for_new(*entry) || passes_for_adopted(member, *entry)))
     bring_back(*entry);
   const Stream& stream = world_.chronicle.stream(entry->origin());
@@ -66,13 +68,15 @@ void Oracle::on_restored(MemberId member, Entry& entry) {
   if (holders.empty() && world_.registry.is_member(member)) bring_back(entry);
 }
 
+bool Oracle::have_all_forgotten(const Entry& entry) {
+  return std::ranges::all_of(audience_of(entry), [&](MemberId member) {
+    return record(member).dead || record(member).forgot_at >= entry.sealed_at;
+  });
+}
+
 // Once every member has lost its memory, an origin may draw a lower incarnation than it had before.
 bool Oracle::passes_for_new(const Entry& entry) {
-  const auto forgot = [&](MemberId member) {
-    return record(member).dead || record(member).forgot_at >= entry.sealed_at;
-  };
-  return entry.block.header.incarnation > record(entry.origin()).incarnation &&
-         std::ranges::all_of(audience_of(entry), forgot);
+  return entry.block.header.incarnation > record(entry.origin()).incarnation && have_all_forgotten(entry);
 }
 
 // A start says only how many bytes it adopts. So once the origin has started again after replacing a block, a
@@ -143,6 +147,8 @@ bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
   if (own.waived_at >= lost.sealed_at && std::all_of(holders.begin(), holders.end(), was_waived)) return true;
   // Its holder no longer had it when it answered the origin.
   if (!holders.empty() && lost.brought_back_at > world_.machine(origin).started_at()) return true;
+  if (!holders.empty() && lost.unfenced_at > world_.machine(origin).started_at() && passes_for_new(lost))
+    return true;
   if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;
   // One that has lost its promise may have taken the block from another since.
   const auto was_unheard = [&](MemberId holder) {
