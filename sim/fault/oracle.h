@@ -92,6 +92,7 @@ class Oracle {
   bool have_all_forgotten(const Entry& entry);
   bool passes_for_new(const Entry& entry);
   bool passes_for_adopted(MemberId member, const Entry& entry);
+  bool passes_a_lost_fence(MemberId member, const Entry& entry);
   void bring_back(Entry& entry);
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);

@@ -25,7 +25,8 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
   if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
   if (member != entry->origin() && have_all_forgotten(*entry) && holders_of(*entry).empty())
     entry->unfenced_at = world_.timeline.now();
-  if (member != entry->origin() && (passes_for_new(*entry) || passes_for_adopted(member, *entry)))
+  if (member != entry->origin() &&
+      (passes_for_new(*entry) || passes_for_adopted(member, *entry) || passes_a_lost_fence(member, *entry)))
     bring_back(*entry);
   const Stream& stream = world_.chronicle.stream(entry->origin());
   const bool has_left = !world_.registry.is_member(member);  // and may have it from another who has
@@ -89,6 +90,15 @@ bool Oracle::passes_for_adopted(MemberId member, const Entry& entry) {
   };
   return !stream.has(entry) && std::ranges::any_of(stream.chain, is_adopted_in_its_place) &&
          world_.saboteur.has_just_replayed(entry.block.signature, member);
+}
+
+// A member whose disk was lost or rewound since the block was replaced no longer knows what it has promised.
+bool Oracle::passes_a_lost_fence(MemberId member, const Entry& entry) {
+  const Stream& stream = world_.chronicle.stream(entry.origin());
+  if (stream.has(entry) || stream.chain.size() < entry.height()) return false;
+  return record(member).forgot_at >= stream.chain[entry.height() - 1]->sealed_at &&
+         (has_just_outlasted_its_disk(entry.block.signature) ||
+          world_.saboteur.has_just_replayed(entry.block.signature, member));
 }
 
 // The stream has forked if the origin has replaced the block, and will if it has been answered without it.
