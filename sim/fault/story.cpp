@@ -187,7 +187,10 @@ class Story {
 
   // A recovering origin waits for the operator if the only copy of its tail is damaged.
   void waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
-    if (status.state != custody::State::kRecovering) return;
+    // The damaged end may also be one that an earlier start went on without.
+    const bool is_astray =
+        status.state == custody::State::kStarting && world_.chronicle.stream(origin).may_fork;
+    if (status.state != custody::State::kRecovering && !is_astray) return;
     const Offset end = stream_in(status, origin).retained.end;
     for (const Entry& entry : world_.chronicle.stream(origin).entries) {
       if (entry.range().begin == end && !world_.oracle.holders_of(entry).empty()) return;
