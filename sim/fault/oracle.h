@@ -69,6 +69,10 @@ class Oracle {
   // nothing.
   bool may_have_met_the_other_half(MemberId member, Moment deed);
 
+  // Whether a datagram has outlasted its sender's disk, and every member has lost its memory since it was
+  // sent.
+  bool has_heard_from_before_total_loss();
+
   // oracle_answers.cpp: what clients are told.
 
   void on_receipt(MemberId origin, Submission& submission, const ledger::Receipt& receipt);

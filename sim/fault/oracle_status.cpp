@@ -26,6 +26,15 @@ void Oracle::on_received(const Datagram& datagram) {
   if (std::max(sender.harmed_at, sender.replicas_harmed_at) >= datagram.sent_at) late_.push_back(datagram);
 }
 
+bool Oracle::has_heard_from_before_total_loss() {
+  return std::ranges::any_of(late_, [&](const Datagram& datagram) {
+    return std::ranges::all_of(world_.members(), [&](MemberId member) {
+      const Record& past = record(member);
+      return past.dead || std::max(past.forgot_at, past.joined_at) >= datagram.sent_at;
+    });
+  });
+}
+
 // A datagram straggles for up to five seconds, and as long again once a third member has passed it on.
 bool Oracle::has_just_outlasted_its_disk(const ledger::Signature& signature) {
   return std::ranges::any_of(late_, [&](const Datagram& datagram) {

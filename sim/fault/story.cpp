@@ -146,10 +146,24 @@ class Story {
       world_.trace.say(Detail::kFaults, "*** {} stays away", absent.back());
     }
     const std::vector<MemberId> members = running();
-    faults_.cut_power(dice_.pick(members), 100ms);
+    const MemberId starter = dice_.pick(members);
+    faults_.cut_power(starter, 100ms);
     world_.run_for(200ms);
+    const auto has_returned = std::make_shared<bool>();
+    const auto let_return = [=, this] {
+      if (std::exchange(*has_returned, true)) return;
+      for (const MemberId member : absent) world_.machine(member).release();
+    };
+    // What a straggling datagram says can make a start doubt its disk, and then it needs every member.
+    world_.timeline.after(kPatience / 2, [=, this] {
+      const Record& record = world_.oracle.record(starter);
+      if (*has_returned || record.state != custody::State::kRecovering) return;
+      if (!record.was_misled && !world_.oracle.has_heard_from_before_total_loss()) return;
+      world_.trace.count("limit: a straggler made a start need everyone");
+      let_return();
+    });
     settle("progress with a minority absent");
-    for (const MemberId member : absent) world_.machine(member).release();
+    let_return();
   }
 
   void endure_hostility() {
