@@ -145,31 +145,32 @@ TEST_F(Archives, RefuseADirectoryThatIsLockedOrSomebodyElses) {
 
 TEST_F(Archives, RefuseANewerFormat) {
   archive.reset();
-  Bytes copy{'T', 'A', 'L', 'Y', 2, 0, 0, 0, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+  Bytes copy{'T', 'A', 'L', 'Y', 200, 0, 0, 0, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
   Writer{copy}.fixed(checksum(copy));
   ASSERT_OK(disk.open("origin/manifest.1", Access::kWrite).value()->write(0, copy));
-  EXPECT_THAT(std::string{Archive::open(disk, settings).status().message()}, HasSubstr("disk format 2"));
+  EXPECT_THAT(std::string{Archive::open(disk, settings).status().message()}, HasSubstr("disk format 200"));
 }
 
 // A run that is killed, or whose sync fails, leaves a copy that can be read but is not durable. Once the next
 // run overwrote the only durable one first.
 TEST(Mirror, OutlivesAnUnfinishedWriteAndThenAPowerLossInTheNext) {
-  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
     MemoryFileSystem files{seed};
     ASSERT_OK(files.make_directory("store"));
     ASSERT_OK(files.sync_directory("."));
-    const auto run = [&](std::uint8_t value) {
+    const auto run = [&](
+                         std::uint8_t value, const std::function<void()>& before_the_write = [] {}) {
       Mirror mirror{files, "store", "record", 2};
       mirror.read().IgnoreError();
+      mirror.reserve(2000).IgnoreError();
+      before_the_write();
       mirror.write_all(Bytes(2000, value)).IgnoreError();
     };
     run(1);
-    seed % 2 == 0 ? files.fail_syncs(true) : files.die_after(seed / 2 % 8);
-    run(2);
+    run(2, [&] { seed % 2 == 0 ? files.fail_syncs(true) : files.die_after(seed / 2 % 4); });
     files.fail_syncs(false);
     files.revive();
-    files.die_after(seed / 16 % 8);
-    run(3);
+    run(3, [&] { files.die_after(seed / 8 % 4); });
     files.lose_power();
     ASSERT_OK(Mirror(files, "store", "record", 2).read().status()) << seed;
   }
