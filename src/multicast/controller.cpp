@@ -65,7 +65,6 @@ void Controller::replan(Instant now) {
                                retiring_since_.has_value(), now);
     renew_report(now);
     parts_.reassembler.forget_hopeless(now);
-    parts_.reassembler.shed(now);
     parts_.gossip.ask();
     replan_due_ = now + context_.timing.heartbeat;
     neighbours_planned_for_ = context_.neighbours.size();

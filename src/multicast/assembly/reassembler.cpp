@@ -7,9 +7,8 @@
 namespace tallyrun::multicast {
 namespace {
 
-// Sixteenths of the memory. Live chunks leave a quarter to the repairs that will turn them into blocks. When
-// those fill it too, bytes that lie far ahead are shed.
-constexpr std::size_t kLive = 12, kShedFrom = 14, kShedTo = 10;
+// Sixteenths of the memory. Live chunks leave a quarter to the repairs that will turn them into blocks.
+constexpr std::size_t kLive = 12, kNearlyFull = 14;
 constexpr std::size_t kLarge = 4;     // a block or a backlog that cannot count on finding room
 constexpr std::size_t kReserved = 1;  // for the buffers of blocks in progress, all streams together
 constexpr std::size_t sixteenths(std::size_t count, std::size_t bytes) { return bytes / 16 * count; }
@@ -248,15 +247,6 @@ void Reassembler::forget_hopeless(Instant now) {
   });
 }
 
-void Reassembler::shed(Instant now) {
-  if (shared_memory() < sixteenths(kShedFrom, limit())) return;
-  for (const MemberId origin : unfinished_) {
-    const Inflow& inflow = stream(origin).inflow;
-    if (inflow.memory() > equal_share()) drop(origin, SIZE_MAX, inflow.head_end(), now);
-    if (shared_memory() < sixteenths(kShedTo, limit())) return;
-  }
-}
-
 void Reassembler::offer_favour(MemberId origin, Instant now) {
   const Inflow* favoured = favoured_ ? &stream(*favoured_).inflow : nullptr;
   const bool had_its_turn = favoured == nullptr || favoured->is_whole() ||
@@ -269,7 +259,8 @@ void Reassembler::offer_favour(MemberId origin, Instant now) {
 }
 
 Offset Reassembler::room_end(MemberId origin, Instant now) {
-  if (shared_memory() < sixteenths(kShedFrom, limit()) || stream(origin).inflow.memory() < equal_share() / 2)
+  if (shared_memory() < sixteenths(kNearlyFull, limit()) ||
+      stream(origin).inflow.memory() < equal_share() / 2)
     return kOffsetMax;
   offer_favour(origin, now);
   return favoured_ == origin ? stream(origin).inflow.head_end() : 0;

@@ -42,8 +42,6 @@ class Reassembler {
   Inflow::Verdict accept(MemberId origin, Offset end, Instant now);
   void reject(MemberId origin, Instant now);
   void forget_hopeless(Instant now);
-  // Makes room for repairs if pieces that lie far ahead have taken it.
-  void shed(Instant now);
 
   // For the requester, which notes in them what it has asked of whom.
   Gaps& gaps(MemberId origin) { return at(origin).inflow.gaps(); }
