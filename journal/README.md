@@ -59,6 +59,7 @@ before any code. To begin, read the first three.
 
 | entry | the question |
 | --- | --- |
+| [Switching each mechanism off](mechanisms.md) | Which of the multicast's 45 mechanisms does anything need? |
 | [The fault simulator](fault-simulator.md) | What did random faults break? |
 | [A security read](security-read.md) | What can a liar do? |
 | [What the operator's drills found](what-the-drills-found.md) | What broke when the guide was followed? |
