@@ -1,4 +1,4 @@
-tallyrun_library(fault USES engine CLI11::CLI11 absl::strings)
+tallyrun_library(fault GROUPS adversary USES engine CLI11::CLI11 absl::strings)
 
 # See signature_cache.cpp.
 target_link_options(fault INTERFACE

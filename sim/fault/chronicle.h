@@ -36,6 +36,7 @@ struct Entry {
   std::set<MemberId> synced_by;           // at any time, whatever became of their disks
   std::optional<Moment> brought_back_at;  // to a peer, when no member was sure to have it
   std::optional<Moment> unfenced_at;      // a peer got it anew after every member had lost its memory
+  std::set<MemberId> trimmed_by;          // only of a liar's block
   bool acknowledged = false, forwarded = false, trimmed = false;
 
   MemberId origin() const { return block.header.origin; }

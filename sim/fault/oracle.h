@@ -32,6 +32,7 @@ struct Record {
   Moment listed_at = kNone;     // the last time that a member's roster was seen to have it
   bool dead = false;            // for good
   bool hostile = false;         // at any time
+  bool has_lied = false;        // with a vice that makes it a liar
   bool has_met_lies = false;    // sent or was sent garbage, or a replay of what was meant for another
   bool was_misled = false;      // then doubted a disk that had come to no harm
   bool has_complained = false;  // with a notice of severity error
@@ -83,6 +84,13 @@ class Oracle {
   // Whether a position lies on another branch than the chain.
   bool is_astray(MemberId origin, const ledger::Position& position);
 
+  // oracle_liars.cpp: what is still promised about the streams of liars.
+
+  void on_liar(MemberId member);
+  // Whether living honest members have synced different blocks of one height, on disks that have come to no
+  // harm.
+  bool do_honest_members_differ(MemberId origin);
+
   // oracle_status.cpp: what operators are told.
 
   void inspect(Machine& machine);
@@ -109,6 +117,12 @@ class Oracle {
   void on_fork_reported(MemberId member, std::string_view text);
   bool has_just_outlasted_its_disk(const ledger::Signature& signature);
   void check_trim(MemberId trimmer, Entry& entry);
+  bool has_kept(MemberId member, const Entry& entry);
+  bool is_left_to_a_liars_word(const Entry& entry);
+  void check_validity(MemberId member, const Entry& entry);
+  void check_descent(MemberId member, const Entry& entry);
+  void check_replica(MemberId member, const custody::StreamStatus& told);
+  void check_roster(MemberId member, const ledger::Roster& roster);
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
 
   World& world_;

@@ -51,6 +51,8 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
     default:
       true_answer = stream.may_fork || !world_.registry.is_member(origin);
   }
+  // A liar's node may have fetched blocks that were forged in its name.
+  true_answer |= record(origin).has_lied;
   world_.trace.expect(true_answer, "a refusal is true", "{} says {} of number {}", origin, name_of(reason),
                       batch.producer_sequence);
 }

@@ -29,6 +29,10 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
       (passes_for_new(*entry) || passes_for_adopted(member, *entry) || passes_a_lost_fence(member, *entry)))
     bring_back(*entry);
   const Stream& stream = world_.chronicle.stream(entry->origin());
+  if (record(entry->origin()).has_lied && !record(member).has_lied) {
+    check_validity(member, *entry);
+    check_descent(member, *entry);
+  }
   const bool has_left = !world_.registry.is_member(member);  // and may have it from another who has
   world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
   world_.trace.expect(member == entry->origin() || stream.has(*entry) || stream.may_fork || has_left,
@@ -118,7 +122,7 @@ void Oracle::adopt(Entry& entry) {
   if (entry.parent) adopt(*entry.parent);
   if (stream.chain.size() >= entry.height()) abandon(*stream.chain[entry.height() - 1]);
   stream.chain.resize(entry.height() - 1);
-  check_contents(entry);
+  if (!record(entry.origin()).has_lied) check_contents(entry);
   stream.chain.push_back(&entry);
 }
 
@@ -279,7 +283,7 @@ const Entry* Oracle::first_hole(MemberId origin) {
                              record(origin).state == custody::State::kServing;
   for (const Entry* entry : world_.chronicle.stream(origin).chain) {
     const auto holds = [&](MemberId member) {
-      return !record(member).dead && !world_.saboteur.controls(member) &&
+      return !record(member).dead && !world_.saboteur.controls(member) && !record(member).has_lied &&
              world_.machine(member).holds(*entry);
     };
     // A checkpoint stands for the trimmed blocks, as long as it is kept. Whoever joined later may never have

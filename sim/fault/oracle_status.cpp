@@ -102,6 +102,8 @@ void Oracle::inspect(Machine& machine) {
     if (world_.registry.is_member(member)) record(listed.id).listed_at = world_.timeline.now();
   }
 
+  check_roster(member, *machine.roster());
+
   const engine::Settings& settings = machine.settings();
   trace.expect(
       status.multicast.memory_bytes <= settings.multicast.memory_bytes + settings.multicast.block_bytes_max,
@@ -118,6 +120,9 @@ void Oracle::inspect(Machine& machine) {
     record(member).trimmed_until[told.origin] = told.retained.begin;
     trace.expect(!told.forked || stream.may_fork, "no false alarm", "{} says that {} has forked", member,
                  told.origin);
+    // A liar's own node may be given a checkpoint that was forged in its name.
+    if (record(told.origin).has_lied && record(member).has_lied) continue;
+    if (record(told.origin).has_lied) check_replica(member, told);
 
     for (Entry* entry : stream.chain) {
       if (!entry->trimmed && entry->tip.offset <= told.retained.begin) check_trim(member, *entry);
@@ -131,6 +136,7 @@ void Oracle::check_trim(MemberId trimmer, Entry& entry) {
   const MemberId origin = entry.origin();
   entry.trimmed = true;
   if (entry.tip.next_sequence > world_.chronicle.stream(origin).first_in_doubt()) return;
+  if (is_left_to_a_liars_word(entry)) return trace.count("limit: a liar's word for what all others had lost");
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
   const Duration retention = world_.setup.retention;

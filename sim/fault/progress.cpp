@@ -8,7 +8,8 @@ using Statuses = std::map<MemberId, custody::Status>;
 Statuses statuses_of_running(World& world) {
   Statuses statuses;
   for (const MemberId member : world.members()) {
-    if (world.machine(member).is_up()) statuses[member] = world.machine(member).status().custody;
+    if (world.machine(member).is_up() && !world.oracle.record(member).has_lied)
+      statuses[member] = world.machine(member).status().custody;
   }
   return statuses;
 }
@@ -91,6 +92,7 @@ const Entry* first_not_held_by_all(World& world, const Statuses& members, const 
 
 std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
+  if (world.oracle.record(origin).has_lied) return "";
   if (world.chronicle.stream(origin).may_fork &&
       (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
     return lack_of_alarm(world, statuses, origin);
@@ -123,6 +125,19 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   return lack_of_delivery(world, unhurt, origin, hole->block.header.first_sequence);
 }
 
+std::string lack_among(World& world, const Statuses& statuses, std::optional<MemberId> except_origin) {
+  for (const auto& [member, status] : statuses) {
+    if (status.roster_version < world.registry.roster()->version)
+      return fmt::format("{} has an old roster", member);
+  }
+  for (const Machine& machine : world.machines) {
+    const MemberId origin = machine.id();
+    if (origin == except_origin || !world.registry.roster()->find_present_or_former(origin)) continue;
+    if (std::string lack = lack_in_stream(world, statuses, origin); !lack.empty()) return lack;
+  }
+  return "";
+}
+
 }  // namespace
 
 custody::StreamStatus stream_in(const custody::Status& status, MemberId origin) {
@@ -133,15 +148,23 @@ custody::StreamStatus stream_in(const custody::Status& status, MemberId origin) 
 }
 
 std::string lack_of_progress(World& world, std::optional<MemberId> except_origin) {
+  return lack_among(world, statuses_of_running(world), except_origin);
+}
+
+std::string lack_of_progress_without(World& world, MemberId member) {
+  Statuses statuses = statuses_of_running(world);
+  statuses.erase(member);
+  return lack_among(world, statuses, member);
+}
+
+std::string lack_of_alarms(World& world) {
   const Statuses statuses = statuses_of_running(world);
-  for (const auto& [member, status] : statuses) {
-    if (status.roster_version < world.registry.roster()->version)
-      return fmt::format("{} has an old roster", member);
-  }
-  for (const Machine& machine : world.machines) {
-    const MemberId origin = machine.id();
-    if (origin == except_origin || !world.registry.roster()->find_present_or_former(origin)) continue;
-    if (std::string lack = lack_in_stream(world, statuses, origin); !lack.empty()) return lack;
+  for (const MemberId origin : world.saboteur.members()) {
+    const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
+    if (!world.oracle.record(origin).has_lied) continue;
+    if (std::ranges::none_of(statuses, reports_fork) && !world.oracle.do_honest_members_differ(origin))
+      continue;
+    if (std::string lack = lack_of_alarm(world, statuses, origin); !lack.empty()) return lack;
   }
   return "";
 }

@@ -21,6 +21,11 @@ const ledger::SigningKey& Registry::producer_key(ledger::ProducerId producer) co
   return producer_keys_.at(static_cast<std::size_t>(producer));
 }
 
+bool Registry::has_issued(const ledger::Roster& roster) const {
+  return std::ranges::any_of(
+      roster_->chain(), [&](const ledger::Roster* issued) { return issued == &roster || *issued == roster; });
+}
+
 void Registry::admit(MemberId member) {
   ledger::Roster roster = ledger::child_of(roster_);
   roster.members.push_back(enrol(member));

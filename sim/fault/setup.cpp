@@ -9,8 +9,8 @@ namespace {
 constexpr std::size_t kBytesInRun = 3 << 20;
 
 std::size_t draw_founders(Dice& dice) {
-  if (dice.chance(0.01)) return dice.between(10, 16);
-  return dice.chance(0.15) ? dice.between(6, 9) : dice.between(2, 5);
+  if (dice.chance(0.04)) return dice.between(10, 16);
+  return dice.chance(0.18) ? dice.between(6, 9) : dice.between(2, 5);
 }
 
 Load draw_load(Dice& dice, std::size_t founders) {

@@ -1,11 +1,13 @@
 #include "sim/fault/storm.h"
 
+#include "sim/fault/adversary/conspiracy.h"
+
 namespace tallyrun::sim::fault {
 
 Storm::Storm(World& world, Faults& faults)
     : world_{world}, faults_{faults}, dice_{world.dice.split()}, length_max_{dice_.spread(500ms, 8s)} {
   // With the part of all seeds that have each kind.
-  constexpr std::array<std::pair<Strike, double>, 18> kKinds{{
+  constexpr std::array<std::pair<Strike, double>, 19> kKinds{{
       {&Storm::kill, 0.4},
       {&Storm::cut_power, 0.4},
       {&Storm::pause, 0.3},
@@ -24,6 +26,7 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::change_roster, 0.15},
       {&Storm::waive_rashly, 0.05},
       {&Storm::corrupt, 0.25},
+      {&Storm::corrupt_several, 0.3},
   }};
   std::vector<Strike> strikes;
   for (const auto& [strike, share] : kKinds) {
@@ -50,17 +53,6 @@ MemberId Storm::anybody() {
   return dice_.pick(members);
 }
 
-// Whether a majority of every roster, old or new, remains without this member.
-bool Storm::can_spare(MemberId member) {
-  std::size_t lost = 0;
-  for (const Machine& machine : world_.machines) {
-    const MemberId id = machine.id();
-    const bool dismissed = index_of(id) < world_.setup.founders && !world_.registry.is_member(id);
-    lost += id == member || dismissed || world_.oracle.record(id).dead ? 1 : 0;
-  }
-  return 2 * lost < world_.setup.founders;
-}
-
 void Storm::crash_in_a_write(MemberId member) {
   const bool loses_power = dice_.chance(0.6);
   faults_.crash_in_a_write(member, loses_power, length());
@@ -71,7 +63,7 @@ void Storm::black_out(MemberId) {
 }
 
 void Storm::kill_for_good(MemberId member) {
-  if (can_spare(member)) faults_.kill_for_good(member);
+  if (can_bear(world_, {}, {member})) faults_.kill_for_good(member);
 }
 
 void Storm::wipe(MemberId member) {
@@ -146,7 +138,7 @@ void Storm::change_roster(MemberId member) {
     world_.registry.admit(newcomer);
     world_.oracle.record(newcomer).joined_at = world_.timeline.now();
     world_.open(newcomer);
-  } else if (change == 1 && member != newcomer && can_spare(member)) {
+  } else if (change == 1 && member != newcomer && can_bear(world_, {}, {member})) {
     world_.trace.say(Detail::kFaults, "*** {} is dismissed", member);
     world_.trace.count("roster: a member leaves");
     world_.registry.dismiss(member);
@@ -170,9 +162,15 @@ void Storm::waive_rashly(MemberId) {
 }
 
 void Storm::corrupt(MemberId member) {
-  const auto vice = static_cast<Vice>(dice_.below(kViceCount));
-  world_.saboteur.corrupt(world_.saboteur.member().value_or(member), vice, dice_.spread(0.05, 1));
+  const auto vice = static_cast<Vice>(dice_.below(kPettyViceCount));
+  if (!world_.saboteur.members().empty()) member = dice_.pick(world_.saboteur.members());
+  world_.saboteur.corrupt(member, vice, dice_.spread(0.05, 1));
   faults_.later(dice_.spread(1s, 10s), [this] { world_.saboteur.reform(); });
+}
+
+void Storm::corrupt_several(MemberId) {
+  conspire(world_, recruit(world_, dice_), dice_);
+  faults_.later(dice_.spread(1s, 15s), [this] { world_.saboteur.reform(); });
 }
 
 }  // namespace tallyrun::sim::fault

@@ -16,7 +16,6 @@ class Storm {
   Duration length();
   Disks disks();
   MemberId anybody();
-  bool can_spare(MemberId member);
 
   void kill(MemberId member) { faults_.kill(member, length()); }
   void cut_power(MemberId member) { faults_.cut_power(member, length()); }
@@ -36,6 +35,7 @@ class Storm {
   void change_roster(MemberId member);
   void waive_rashly(MemberId member);
   void corrupt(MemberId member);
+  void corrupt_several(MemberId member);
 
   World& world_;
   Faults& faults_;

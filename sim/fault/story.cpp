@@ -1,5 +1,7 @@
 #include "sim/fault/story.h"
 
+#include "sim/fault/adversary/conspiracy.h"
+#include "sim/fault/adversary/sounding.h"
 #include "sim/fault/progress.h"
 #include "sim/fault/storm.h"
 
@@ -23,6 +25,9 @@ class Story {
         break;
       case 2:
         endure_hostility();
+        break;
+      case 3:
+        endure_conspiracy();
         break;
       default:
         break;
@@ -50,7 +55,9 @@ class Story {
   void settle(std::string_view promise, std::optional<MemberId> babbler = {}) {
     for (Producer& producer : world_.producers) producer.produce(1, 300ms);
     world_.expect_soon(promise, [=, this, deadline = world_.timeline.now() + kPatience] {
-      operate(world_.timeline.now() > deadline - kPatience / 2);
+      const bool is_overdue = world_.timeline.now() > deadline - kPatience / 2;
+      operate(is_overdue);
+      if (is_overdue) end_hostility_beyond_limits();
       if (world_.timeline.now() < deadline) return lack_of_progress(world_);
       if (const std::optional<MemberId> starter = starter_beyond_hubs()) {
         world_.trace.count("limit: no hub led to a member that a start needed");
@@ -60,6 +67,33 @@ class Story {
       world_.trace.count("limit: a babbler held up its own stream");
       return lack_of_progress(world_, babbler);
     });
+    if (!lack_of_alarms(world_).empty())
+      world_.expect_soon("no fork is hidden", [this] { return lack_of_alarms(world_); });
+  }
+
+  // What it has held up must then arrive in the time that is left.
+  void end_hostility_beyond_limits() {
+    const std::vector<MemberId> members = running();
+    const auto is_lying = [&](MemberId member) {
+      return world_.saboteur.controls(member) && world_.oracle.record(member).has_lied;
+    };
+    if (std::ranges::any_of(world_.members(), is_lying) &&
+        std::ranges::none_of(members, [&](MemberId member) { return is_hub(member); })) {
+      world_.trace.count("limit: every hub was a liar");
+      world_.saboteur.reform();
+    }
+    // Its own requests wait behind its flood. In a network of two, its peer can do nothing without it.
+    for (const MemberId member : members) {
+      if (world_.saboteur.zeal(member, Vice::kFloods) == 0 || lack_of_progress(world_).empty()) continue;
+      if (members.size() > 2 && !lack_of_progress_without(world_, member).empty()) continue;
+      world_.trace.count("limit: a flooder starved itself");
+      world_.saboteur.reform();
+    }
+  }
+
+  bool is_hub(MemberId member) {
+    return std::ranges::any_of(world_.machine(member).status().multicast.members,
+                               [&](const auto& told) { return told.id == member && told.hub; });
   }
 
   // One whose start needs everyone, and waits for a member to which no hub has a path from it.
@@ -69,10 +103,7 @@ class Story {
       return world_.network.is_open(one, other) && world_.network.is_open(other, one);
     };
     std::vector<MemberId> hubs = members;
-    std::erase_if(hubs, [&](MemberId member) {
-      return !std::ranges::any_of(world_.machine(member).status().multicast.members,
-                                  [&](const auto& told) { return told.id == member && told.hub; });
-    });
+    std::erase_if(hubs, [&](MemberId member) { return !is_hub(member); });
     for (const MemberId starter : members) {
       const custody::Status status = world_.machine(starter).status().custody;
       const bool needs_everyone = status.state == custody::State::kRecovering ||
@@ -103,6 +134,7 @@ class Story {
       std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
       if (is_overdue) waive_holders_of_ruins(member, status);
       if (is_overdue) replace_log_without_checkpoint(member, status);
+      if (is_overdue) waive_liars(member, status);
       if (!dead.empty() && (status.state == custody::State::kRecovering || lacks_witnesses(member)))
         faults_.waive(member, dead);
     }
@@ -168,9 +200,10 @@ class Story {
 
   void endure_hostility() {
     const std::vector<MemberId> members = running();
-    const MemberId culprit = world_.saboteur.member().value_or(dice_.pick(members));
+    const MemberId culprit =
+        world_.saboteur.members().empty() ? dice_.pick(members) : dice_.pick(world_.saboteur.members());
     if (!world_.machine(culprit).is_up() || !world_.registry.is_member(culprit)) return;
-    const auto vice = static_cast<Vice>(dice_.below(kViceCount - 1));
+    const auto vice = static_cast<Vice>(dice_.below(kPettyViceCount - 1));
     world_.trace.count("ordeal: a hostile member");
     world_.saboteur.corrupt(culprit, vice, 1);
     for (Producer& producer : world_.producers) producer.produce(world_.setup.load.batches / 2, 1s);
@@ -181,6 +214,34 @@ class Story {
         return world_.oracle.record(culprit).was_named ? "" : "nobody minds the garbage";
       });
     }
+    world_.saboteur.reform();
+  }
+
+  void endure_conspiracy() {
+    const std::vector<MemberId> liars = recruit(world_, dice_);
+    if (liars.empty()) return;
+    world_.trace.count("ordeal: a conspiracy");
+    if (dice_.chance(0.3)) {
+      const Vice vice = dice_.chance(0.5) ? Vice::kRepairsUnasked : Vice::kHoards;
+      for (const MemberId liar : liars) world_.saboteur.corrupt(liar, vice, 1);
+      world_.run_for(3s);
+      expect_arrivals_to_be_kept(world_, dice_);
+    }
+    // Each round adds vices, and has other lies.
+    for (std::size_t rounds = dice_.between(1, 3); rounds > 0; --rounds) {
+      conspire(world_, liars, dice_);
+      for (Producer& producer : world_.producers) producer.produce(world_.setup.load.batches / 2 + 1, 2s);
+      world_.run_for(1s);
+      expect_origins_to_keep_a_tenth(world_, 3s);
+    }
+    // A start believes more than a running node does.
+    if (const std::vector<MemberId> honest = running(); dice_.chance(0.5)) {
+      const MemberId victim = dice_.pick(honest);
+      dice_.chance(0.5) ? faults_.cut_power(victim, 100ms)
+                        : faults_.wipe(victim, static_cast<Disks>(dice_.below(3)), 100ms);
+      world_.run_for(200ms);
+    }
+    settle("progress despite a conspiracy");
     world_.saboteur.reform();
   }
 
@@ -247,6 +308,15 @@ class Story {
     faults_.wipe(origin, Disks::kOriginLog, 100ms);
   }
 
+  // A liar can keep a start waiting, but status names it.
+  void waive_liars(MemberId origin, const custody::Status& status) {
+    std::vector<MemberId> liars = status.waiting_for;
+    std::erase_if(liars, [&](MemberId other) { return !world_.oracle.record(other).has_lied; });
+    if (liars.empty()) return;
+    world_.trace.count("limit: a liar held up a start");
+    faults_.waive(origin, liars);
+  }
+
   // A member that has lost its memory, or doubted it, is no witness of another's start.
   bool lacks_witnesses(MemberId starter) {
     const auto witnesses = std::ranges::count_if(running(), [&](MemberId member) {
@@ -286,9 +356,12 @@ class Story {
     });
   }
 
+  // Without the liars.
   std::vector<MemberId> running() {
     std::vector<MemberId> members = world_.members();
-    std::erase_if(members, [&](MemberId member) { return !world_.machine(member).is_up(); });
+    std::erase_if(members, [&](MemberId member) {
+      return !world_.machine(member).is_up() || world_.oracle.record(member).has_lied;
+    });
     return members;
   }
 

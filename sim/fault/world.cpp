@@ -10,6 +10,10 @@ constexpr Duration kInspectionInterval = 200ms;
 void tell_of_streams(World& world) {
   for (Machine& machine : world.machines) {
     if (!machine.is_up()) continue;
+    const multicast::Status flow = machine.status().multicast;
+    world.trace.say(Detail::kFaults,
+                    "{} may send {:.0f} bytes a second, and reckons with round trips of {:.3f} s",
+                    machine.id(), flow.allowance.bytes_per_second, to_seconds(flow.round_trip_max));
     for (const custody::StreamStatus& stream : machine.status().custody.streams) {
       world.trace.say(Detail::kFaults, "{} has of {}: batches [{},{}), bytes [{},{}), {} damaged{}{}",
                       machine.id(), stream.origin, stream.first_sequence, stream.next_sequence,
@@ -26,8 +30,7 @@ World::World(Setup drawn, Dice seeded, Detail detail)
       dice{seeded},
       trace{timeline, detail},
       registry{dice.split(), setup.founders, setup.retention},
-      network{timeline, dice.split(), setup.sites,
-              [this](const Datagram& datagram) { machine(datagram.to).receive(datagram); }},
+      network{timeline, dice.split(), setup.sites, [this](const Datagram& datagram) { deliver(datagram); }},
       chronicle{setup.sites.size()},
       saboteur{*this} {
   trace.say(Detail::kFaults, "{}", describe(setup));
@@ -58,12 +61,19 @@ std::vector<MemberId> World::members() const {
 void World::transmit(Datagram datagram) {
   trace.absorb(datagram.bytes.view());
   oracle.on_sent(datagram);
+  if (wiretap.on_departure) wiretap.on_departure(datagram);
   if (!saboteur.tamper(datagram)) return;
   if (trace.shows(Detail::kDatagrams)) {
     trace.say(Detail::kDatagrams, "{} > {}:{}", datagram.from, datagram.to,
               frames_as_text(datagram.bytes.view()));
   }
   network.send(datagram.from, datagram.to, std::move(datagram.bytes));
+}
+
+void World::deliver(const Datagram& datagram) {
+  if (wiretap.on_arrival) wiretap.on_arrival(datagram);
+  saboteur.overhear(datagram);
+  machine(datagram.to).receive(datagram);
 }
 
 void World::run_for(Duration length) {

@@ -1,11 +1,11 @@
 // One simulated network of members, with their clients, and the oracle that watches them.
 #pragma once
 
+#include "sim/fault/adversary/saboteur.h"
 #include "sim/fault/machine.h"
 #include "sim/fault/oracle.h"
 #include "sim/fault/producer.h"
 #include "sim/fault/registry.h"
-#include "sim/fault/saboteur.h"
 #include "sim/fault/setup.h"
 #include "sim/fault/subscriber.h"
 #include "sim/fault/trace.h"
@@ -27,6 +27,7 @@ struct World {
   std::vector<MemberId> members() const;
   // What a machine has sent, on its way through the saboteur to the network.
   void transmit(Datagram datagram);
+  void deliver(const Datagram& datagram);
 
   void run_for(Duration length);
   // Runs until `lacking` says nothing, and fails the run with what it last said if that takes too long.
@@ -41,6 +42,10 @@ struct World {
   Chronicle chronicle;
   Oracle oracle{*this};
   Saboteur saboteur;
+  // For a check that listens in for a while.
+  struct {
+    Network::Receiver on_departure, on_arrival;
+  } wiretap;
   std::deque<Machine> machines;
   std::deque<Producer> producers;
   std::deque<Subscriber> subscribers;

@@ -1,0 +1,148 @@
+#include "sim/fault/adversary/forger.h"
+
+#include "ledger/roster_chain.h"
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+Forger::Forger(World& world, Mutator& mutator) : world_{world}, mutator_{mutator}, dice_{world.dice.split()} {
+  mutator.after_changing<ledger::Seal>([this](ledger::Seal& seal) { sign(seal); });
+}
+
+void Forger::split(MemberId origin, bool freely) {
+  Split split{world_.chronicle.stream(origin).chain.size() + 1};
+  if (freely) {
+    split.sides = dice_.between(1, 3);
+    split.true_side = split.sides == 1 ? 1 : dice_.below(split.sides + 1);
+    split.breadth = dice_.sometimes(0.7, 0.02, 0.3);
+  }
+  splits_.try_emplace(origin, split);
+}
+
+std::size_t Forger::side_of(MemberId origin, MemberId victim) const {
+  const auto split = splits_.find(origin);
+  return split == splits_.end() ? 0 : index_of(victim) % split->second.sides;
+}
+
+void Forger::substitute(MemberId origin, MemberId victim, Offset offset, MutableByteView bytes) {
+  for (const Entry* entry : world_.chronicle.stream(origin).chain) {
+    const Version& version = version_of(*entry, side_of(origin, victim));
+    const Offset begin = version.tip.offset - version.block.bytes.size();
+    const Range common = Range{begin, version.tip.offset}.within({offset, offset + bytes.size()});
+    if (common.empty()) continue;
+    std::memcpy(&bytes[common.begin - offset], version.block.bytes.data() + (common.begin - begin),
+                common.size());
+  }
+}
+
+const Forger::Version& Forger::version_of(const Entry& entry, std::size_t side) {
+  if (const auto known = versions_.find({&entry, side}); known != versions_.end()) return known->second;
+  Version version{entry.block, entry.tip, entry.parent ? &version_of(*entry.parent, side) : nullptr};
+  if (version.parent) version.numbers = version.parent->numbers;
+  const auto split = splits_.find(entry.origin());
+  if (split != splits_.end() && entry.height() >= split->second.height && side != split->second.true_side) {
+    const ledger::Tip before = version.parent ? version.parent->tip : ledger::Tip{};
+    version.block = forge_block(entry, before, version.numbers);
+    version.tip = version.block.tip_after(before);
+    Entry* twin = world_.chronicle.find_block(version.block.bytes.view());
+    if (!twin && version.block.header.origin == entry.origin()) twin = world_.chronicle.add(version.block);
+    if (twin) {
+      twin->sealed_at = entry.sealed_at;
+      twin->synced_by.insert(entry.origin());
+    }
+    world_.chronicle.stream(entry.origin()).may_fork = true;
+  }
+  for (const ledger::Batch& batch : version.block.batches) version.numbers.add(ledger::number_of(batch));
+  return versions_[{&entry, side}] = std::move(version);
+}
+
+// It has the true block's size where that can be, since it travels in that block's chunks.
+ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before,
+                                        ledger::SavedNumbers numbers) {
+  const MemberId origin = entry.origin();
+  const double breadth = splits_.at(origin).breadth;
+  ledger::Author author{world_.registry.network(), origin, entry.block.header.incarnation};
+  std::vector<ledger::Batch> batches = entry.block.batches;
+  // A false header usually ends that version of the stream, so it is rarer.
+  mutator_.mutate(author, draw_slant(breadth / 4));
+  mutator_.mutate(before, draw_slant(breadth / 8));
+  mutator_.mutate(batches, draw_slant(breadth));
+  for (const ledger::Batch& batch : batches) numbers.add(ledger::number_of(batch));
+  ledger::Terms terms{entry.block.header.terms.roster_version, numbers.digest()};
+  mutator_.mutate(terms, draw_slant(breadth / 4));
+  terms.roster_version %= kOffsetMax;
+  before.height %= kOffsetMax;
+  before.next_sequence %= kOffsetMax;
+
+  // A thief of the node has no producer's key.
+  const bool signs = breadth == 0 || dice_.chance(0.7);
+  std::vector<ledger::HashedBatch> hashed;
+  for (ledger::Batch& batch : batches) {
+    Bytes payload(batch.payload.view().begin(), batch.payload.view().end());
+    if (!payload.empty()) payload.back() ^= dice_.between(1, 255);
+    batch.payload = Slice::adopt(std::move(payload));
+    hashed.push_back(hash(origin, batch, signs));
+  }
+  ledger::HashedBlock block = ledger::seal_block(author, before, hashed, key_of(origin), terms);
+  if (batches.empty() || block.bytes.size() == entry.block.bytes.size()) return block;
+  const std::size_t room = entry.block.bytes.size() + batches.back().payload.size();
+  batches.back().payload = Slice::adopt(dice_.bytes(room - std::min(room, block.bytes.size())));
+  hashed.back() = hash(origin, batches.back(), signs);
+  return ledger::seal_block(author, before, hashed, key_of(origin), terms);
+}
+
+ledger::HashedBatch Forger::hash(MemberId origin, const ledger::Batch& batch, bool sign) {
+  const ledger::NetworkId& network = world_.registry.network();
+  sign &= static_cast<std::size_t>(batch.producer) < Registry::kProducersOfMember;
+  const ledger::HashedBatch hashed =
+      sign ? ledger::sign_batch(network, origin, batch, world_.registry.producer_key(batch.producer))
+           : ledger::HashedBatch{batch, ledger::batch_digest(network, origin, batch)};
+  world_.chronicle.add(hashed).may_be_saved = true;
+  return hashed;
+}
+
+const std::optional<ledger::Checkpoint>& Forger::checkpoint(MemberId forger, MemberId origin,
+                                                            MemberId victim) {
+  Offer& offer = offers_[{origin, victim}];
+  if (world_.timeline.now() < offer.until || index_of(origin) >= world_.machines.size())
+    return offer.checkpoint;
+  offer.until = world_.timeline.now() + dice_.spread(100ms, 5s);
+  return offer.checkpoint = forge_checkpoint(forger, origin, victim);
+}
+
+std::optional<ledger::Checkpoint> Forger::forge_checkpoint(MemberId forger, MemberId origin,
+                                                           MemberId victim) {
+  const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
+  if (chain.empty()) return std::nullopt;
+  const Entry& entry = *chain[chain.size() - dice_.size(1, chain.size())];
+  const Version& last =
+      version_of(entry, side_of(origin, dice_.chance(0.5) ? victim : dice_.pick(world_.machines).id()));
+  ledger::Checkpoint checkpoint{
+      .origin = origin, .tip = last.tip, .producers = last.numbers.encode(), .seal = last.block.seal()};
+  mutator_.mutate(checkpoint, draw_slant(dice_.sometimes(0.4, 0.05, 0.3)));
+  if (dice_.chance(0.85))
+    checkpoint.sign(world_.registry.network(),
+                    key_of(world_.oracle.record(origin).has_lied ? origin : forger));
+  return checkpoint;
+}
+
+ledger::Roster Forger::roster(MemberId forger) {
+  ledger::Roster roster = ledger::child_of(world_.registry.roster());
+  // It may try to make itself a governor.
+  if (dice_.chance(0.3)) dice_.pick(roster.governance.governors).key = key_of(forger).public_key();
+  mutator_.mutate(roster, draw_slant(dice_.sometimes(0.8, 0.01, 0.1)));
+  if (dice_.chance(0.7)) roster.sign(key_of(forger));
+  return roster;
+}
+
+void Forger::sign(ledger::Seal& seal) {
+  if (!world_.saboteur.is_hostile(seal.origin) || !world_.oracle.record(seal.origin).has_lied) return;
+  seal.signature = key_of(seal.origin).sign(seal.digest(world_.registry.network()));
+}
+
+// Any that it has had.
+const ledger::SigningKey& Forger::key_of(MemberId member) {
+  return dice_.pick(world_.registry.keys_of(member));
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,200 @@
+#include "sim/fault/adversary/saboteur.h"
+
+#include "ledger/roster_codec.h"
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+using namespace multicast;
+
+std::string_view name_of(Vice vice) {
+  constexpr std::array<std::string_view, kViceCount> kNames{"alters what it relays",
+                                                            "withholds what it relays",
+                                                            "replays datagrams",
+                                                            "floods requests",
+                                                            "lies about its links",
+                                                            "sends garbage",
+                                                            "signs two histories",
+                                                            "lies in any field",
+                                                            "invents messages",
+                                                            "forges blocks",
+                                                            "forges checkpoints",
+                                                            "forges rosters",
+                                                            "sends false repairs unasked",
+                                                            "sends a block that never ends"};
+  return kNames.at(static_cast<std::size_t>(vice));
+}
+
+Saboteur::Saboteur(World& world)
+    : world_{world},
+      dice_{world.dice.split()},
+      mutator_{dice_.split(), world.trace, world.setup.sites.size()},
+      forger_{world, mutator_},
+      liar_{dice_.split(), mutator_, world.registry} {}
+
+void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
+  world_.trace.say(Detail::kFaults, "*** {} {}, with zeal {:.2f}", member, name_of(vice), zeal);
+  world_.trace.count(fmt::format("hostile: {}", name_of(vice)));
+  world_.oracle.record(member).hostile = true;
+  if (makes_a_liar(vice)) world_.oracle.on_liar(member);
+  members_.insert(member);
+  if (members_.size() > 1) world_.trace.count("hostile: several members together");
+
+  if (vice == Vice::kLies) liar_.change_story();
+  if (vice == Vice::kSignsTwoHistories || vice == Vice::kForgesBlocks)
+    forger_.split(member, makes_a_liar(vice));
+  if (vices_[member].insert_or_assign(vice, zeal).second) harass(member, vice, spell_);
+}
+
+void Saboteur::reform() {
+  vices_.clear();
+  ++spell_;
+}
+
+double Saboteur::zeal(MemberId member, Vice vice) const {
+  const auto vices = vices_.find(member);
+  return vices != vices_.end() && vices->second.contains(vice) ? vices->second.at(vice) : 0;
+}
+
+// A datagram straggles for up to five seconds.
+bool Saboteur::has_just_replayed(const ledger::Signature& signature, MemberId victim) const {
+  return std::any_of(replays_.begin(), replays_.end(), [&](const Replay& replay) {
+    return replay.victim == victim && world_.timeline.now() - replay.at < 6s &&
+           as_text(replay.bytes.view()).find(as_text(signature)) != std::string_view::npos;
+  });
+}
+
+bool Saboteur::tamper(Datagram& datagram) {
+  if (!controls(datagram.from)) return true;
+  if (recorded_.size() < 200) recorded_.emplace_back();
+  recorded_.back() = datagram.bytes;
+  std::swap(recorded_.back(), dice_.pick(recorded_));
+  liar_.remember(datagram.bytes);
+
+  Bytes bytes;
+  Writer out{bytes};
+  for (Reader in{datagram.bytes.view()}; in.left() > 0;) {
+    if (std::optional<Frame> frame = read_frame(in))
+      rewrite(datagram.from, datagram.to, *std::move(frame), out);
+  }
+  datagram.bytes = Slice::adopt(std::move(bytes));
+  return !datagram.bytes.empty();
+}
+
+void Saboteur::rewrite(MemberId from, MemberId to, Frame frame, Writer& out) {
+  Bytes bytes;
+  if (auto* chunk = std::get_if<Chunk>(&frame); chunk && !rewrite_chunk(from, to, *chunk, bytes)) return;
+  const auto* envelope = std::get_if<ControlMessage>(&frame);
+  const bool is_carried = envelope && envelope->route == ControlMessage::Route::kFromForwarder;
+  if (is_carried && tempted(from, Vice::kWithholds)) return;
+  const double lying = zeal(from, Vice::kLies);
+  if (lying > 0 && !liar_.falsify(frame, to, lying)) return;
+  if (!envelope || is_carried) return write_frame(out, frame);
+
+  Contents contents = contents_of(*envelope);
+  const MemberId addressee = envelope->route == ControlMessage::Route::kDirect ? to : envelope->far_end;
+  if (rewrite_contents(from, addressee, contents))
+    write_with(out, *envelope, contents, from, world_.registry);
+}
+
+bool Saboteur::rewrite_chunk(MemberId from, MemberId to, Chunk& chunk, Bytes& bytes) {
+  bytes.assign(chunk.bytes.begin(), chunk.bytes.end());
+  chunk.bytes = bytes;
+  if (zeal(chunk.origin, Vice::kSignsTwoHistories) + zeal(chunk.origin, Vice::kForgesBlocks) > 0)
+    forger_.substitute(chunk.origin, to, chunk.offset, bytes);
+  if (chunk.origin == from) return true;
+  if (tempted(from, Vice::kAlters)) {
+    // Often near the beginning, where a block's length and header may be.
+    std::uint8_t& byte = bytes[dice_.size(1, bytes.size()) - 1];
+    byte ^= 1 << dice_.below(8);
+  }
+  return !tempted(from, Vice::kWithholds);
+}
+
+bool Saboteur::rewrite_contents(MemberId from, MemberId to, Contents& contents) {
+  if (const double boasting = zeal(from, Vice::kBoasts); boasting > 0 && contents.heartbeat) {
+    Report& report = contents.heartbeat->report;
+    for (Rate* rate : {&report.uplink, &report.downlink, &report.output, &report.intake})
+      *rate = *rate * (1000 * boasting);
+    if (report.terms) report.terms = RelayTerms{{.capacity = report.output, .spare = report.output}};
+  }
+  if (contents.note) announce_forgeries(from, to, *contents.note);
+  if (contents.message && !rewrite_message(from, to, *contents.message)) return false;
+  const double lying = zeal(from, Vice::kLies);
+  return lying == 0 || liar_.falsify(contents, to, lying);
+}
+
+void Saboteur::announce_forgeries(MemberId from, MemberId to, custody::Note& note) {
+  if (tempted(from, Vice::kForgesRosters)) note.roster_version = world_.registry.roster()->version + 1;
+  if (!tempted(from, Vice::kForgesCheckpoints)) return;
+  if (const auto& own = forger_.checkpoint(from, from, to)) note.checkpoint = own->tip.height;
+  if (!note.answer || dice_.chance(0.9)) return;
+  if (const auto& own_of_victim = forger_.checkpoint(from, to, to))
+    note.answer->checkpoint = own_of_victim->tip.height;
+}
+
+// A forger keeps its engine from giving it away, and from serving the true documents.
+bool Saboteur::rewrite_message(MemberId from, MemberId to, custody::Message& message) {
+  const auto forges_blocks = [&](MemberId origin) { return zeal(origin, Vice::kForgesBlocks) > 0; };
+  if (const auto* fork = std::get_if<custody::Fork>(&message)) return !forges_blocks(fork->one.origin);
+  if (const auto* piece = std::get_if<custody::Fragment>(&message))
+    return zeal(from, piece->subject ? Vice::kForgesCheckpoints : Vice::kForgesRosters) == 0;
+  auto* reply = std::get_if<custody::ChainReply>(&message);
+  if (reply && forges_blocks(reply->query.origin)) {
+    reply->agrees = true;
+    reply->instead.reset();
+  }
+  if (tempted(from, Vice::kForgesCheckpoints)) vouch_for_forgeries(from, to, message);
+  return true;
+}
+
+void Saboteur::vouch_for_forgeries(MemberId from, MemberId to, custody::Message& message) {
+  if (auto* reply = std::get_if<custody::ChainReply>(&message)) {
+    if (const auto& forged = forger_.checkpoint(from, reply->query.origin, to))
+      reply->checkpoint = forged->tip.height;
+  } else if (auto* confirmations = std::get_if<custody::Confirmations>(&message)) {
+    for (auto& [origin, heights] : confirmations->heights) heights = {kOffsetMax, kOffsetMax};
+  } else if (auto* reply = std::get_if<custody::GapReply>(&message)) {
+    for (auto& [origin, answer] : reply->answers) {
+      if (const auto& forged = forger_.checkpoint(from, origin, to))
+        answer = {answer.from, custody::GapReply::Finding::kTrimmed,
+                  forged->digest(world_.registry.network())};
+    }
+  }
+}
+
+void Saboteur::overhear(const Datagram& datagram) {
+  if (!controls(datagram.to) || !world_.machine(datagram.to).is_awake()) return;
+  liar_.remember(datagram.bytes);
+  for (Reader in{datagram.bytes.view()}; in.left() > 0;) {
+    const std::optional<Frame> frame = read_frame(in);
+    const ControlMessage* envelope = frame ? std::get_if<ControlMessage>(&*frame) : nullptr;
+    if (!envelope || envelope->kind != ControlMessage::Kind::kOneOff ||
+        envelope->route != ControlMessage::Route::kDirect)
+      continue;
+    const std::optional<custody::Message> message = contents_of(*envelope).message;
+    if (const auto* request = message ? std::get_if<custody::FragmentRequest>(&*message) : nullptr)
+      serve_forgery(datagram.to, datagram.from, *request);
+  }
+}
+
+void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request) {
+  constexpr std::size_t kFragmentBytes = 900;
+  if (zeal(from, request.subject ? Vice::kForgesCheckpoints : Vice::kForgesRosters) == 0) return;
+  Bytes document;
+  if (!request.subject) {
+    document = encode_step(forger_.roster(from));
+  } else if (const auto& checkpoint = forger_.checkpoint(from, *request.subject, to)) {
+    document = encode(*checkpoint);
+  }
+  for (std::size_t at = 0; at < document.size(); at += kFragmentBytes) {
+    const ByteView part = ByteView{document}.subspan(at, std::min(kFragmentBytes, document.size() - at));
+    const custody::Fragment piece{request.subject, 1, document.size(), at, {part.begin(), part.end()}};
+    Bytes bytes;
+    Writer out{bytes};
+    write_with(out, {.kind = ControlMessage::Kind::kOneOff}, {.message = piece}, from, world_.registry);
+    send(from, to, std::move(bytes));
+  }
+}
+
+}  // namespace tallyrun::sim::fault

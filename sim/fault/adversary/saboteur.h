@@ -1,0 +1,101 @@
+// Makes members hostile. Their engines stay honest: the saboteur rewrites what those send, and adds to it.
+#pragma once
+
+#include "sim/fault/adversary/forger.h"
+#include "sim/fault/adversary/liar.h"
+#include "sim/fault/network.h"
+
+namespace tallyrun::sim::fault {
+
+enum class Vice {
+  // Any network must bear one member with these.
+  kAlters,
+  kWithholds,
+  kReplays,
+  kFloods,
+  kBoasts,
+  kBabbles,
+  kSignsTwoHistories,
+  // These are for fewer than a third of the members. They make a member a liar, who is promised nothing.
+  kLies,          // in any field of what its engine sends
+  kInvents,       // frames and messages of any kind
+  kForgesBlocks,  // and does not own up to it
+  kForgesCheckpoints,
+  kForgesRosters,
+  kRepairsUnasked,
+  kHoards,  // sends a block that never ends
+};
+inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 14;
+constexpr bool makes_a_liar(Vice vice) { return vice >= Vice::kLies; }
+std::string_view name_of(Vice vice);
+
+class Saboteur {
+ public:
+  explicit Saboteur(World& world);
+
+  // Adds to the member's vices. `zeal` is the part of its chances that it takes. Above 1, it makes itself
+  // more.
+  void corrupt(MemberId member, Vice vice, double zeal);
+  // Ends everybody's.
+  void reform();
+
+  // All that were ever hostile.
+  const std::set<MemberId>& members() const { return members_; }
+  bool is_hostile(MemberId member) const { return members_.contains(member); }
+  bool controls(MemberId member) const { return vices_.contains(member); }
+  // Zero if the member does not have that vice.
+  double zeal(MemberId member, Vice vice) const;
+  // Whether it has sent the victim this signature in a recording, so lately that it may be arriving now.
+  bool has_just_replayed(const ledger::Signature& signature, MemberId victim) const;
+
+  // False if nothing is left to send.
+  bool tamper(Datagram& datagram);
+  void overhear(const Datagram& datagram);
+
+ private:
+  bool tempted(MemberId member, Vice vice) { return dice_.chance(zeal(member, vice)); }
+
+  // saboteur.cpp: what the engine sends.
+
+  void rewrite(MemberId from, MemberId to, multicast::Frame frame, Writer& out);
+  bool rewrite_chunk(MemberId from, MemberId to, multicast::Chunk& chunk, Bytes& bytes);
+  bool rewrite_contents(MemberId from, MemberId to, Contents& contents);
+  bool rewrite_message(MemberId from, MemberId to, custody::Message& message);
+  void announce_forgeries(MemberId from, MemberId to, custody::Note& note);
+  void vouch_for_forgeries(MemberId from, MemberId to, custody::Message& message);
+  void serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request);
+
+  // saboteur_unasked.cpp: what the engine never made.
+
+  void harass(MemberId member, Vice vice, std::uint64_t spell);
+  Bytes invent(MemberId member, MemberId victim, Vice vice);
+  Bytes babble();
+  multicast::Frame false_frame(ByteView filling);
+  struct Hoard {
+    MemberId member, victim;
+    std::uint64_t spell = 0;
+    Offset begin = 0;                // of the block
+    std::size_t head = 0, tail = 0;  // how much of it was sent, and of what follows it
+  };
+  void hoard(Hoard hoard);
+  void send(MemberId from, MemberId to, Bytes bytes);
+
+  World& world_;
+  Dice dice_;
+  Mutator mutator_;
+  Forger forger_;
+  Liar liar_;
+  std::set<MemberId> members_;
+  std::map<MemberId, std::map<Vice, double>> vices_;  // with their zeal
+  std::uint64_t spell_ = 0;                           // counts the reforms
+
+  std::vector<Slice> recorded_;
+  struct Replay {
+    Moment at;
+    MemberId victim;
+    Slice bytes;
+  };
+  std::vector<Replay> replays_;
+};
+
+}  // namespace tallyrun::sim::fault
