@@ -127,7 +127,9 @@ bool Requester::survey(Want& want, Instant now) {
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
       if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
-    } else if (!is_small(gap) || pacer_.debt(now) > debt_for_small) {
+    } else if (!is_small(gap) || gap.attempts >= kBackOffSteps || pacer_.debt(now) > debt_for_small) {
+      // A small gap that nobody fills takes its turn too. A few would otherwise use up a narrow downlink's
+      // budget.
       if (!large_due) want.next = gap.range.begin;
       large_due = true;
       if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
