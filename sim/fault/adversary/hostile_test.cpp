@@ -78,14 +78,15 @@ TEST(HostileMember, ThatSignsTwoHistoriesIsHaltedEverywhere) {
   EXPECT_TRUE(world.has_met("limit: a fork, reported by all"));
 }
 
-// Once every refusal was sent, and ahead of all data.
+// Once every refusal was sent, and ahead of all data. The flooder's own requests are lost in its flood, so it
+// takes a third member to show that the stream gets out.
 TEST(HostileMember, CannotFillANarrowUplinkWithRefusals) {
-  fault::Setup setup = plain_setup(2);
+  fault::Setup setup = plain_setup(3);
   setup.settings[0].multicast.uplink_hint = setup.sites[0].uplink = Rate::megabits(0.2);
   TestWorld world{setup};
   world.saboteur.corrupt(kPeer, Vice::kFloods, 10);
   world.save(kOrigin, 100, 5s);
-  world.settle();
+  world.expect_soon("progress", [&] { return lack_of_progress_without(world, kPeer); });
 }
 
 // Once a request for up to a megabyte was read whole, whatever the limit.
