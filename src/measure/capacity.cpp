@@ -56,7 +56,10 @@ Capacity::Capacity(Rate hint)
 
 Rate Capacity::steady() const { return rate_ > measured_ * kRipple ? rate_ : measured_; }
 
-void Capacity::on_sample(const LinkSample& sample, const Tuning& tuning, Instant now) {
+void Capacity::on_sample(LinkSample sample, Tuning tuning, Instant now) {
+  if (drain_ && cross_traffic_.holds_queue() && jitter_.absorb(tuning.queue_tolerated)) take_back();
+  sample.queue = jitter_.filter(sample.queue, rate_ > measured_);
+  tuning.queue_tolerated = std::max(tuning.queue_tolerated, jitter_.noise());
   if (stall_watch_.has_vanished(sample.queue, tuning, now) && drain_) drain_->was_stall = true;
   if (drain_) drain_->follow(sample);
   if (sample.span <= 0s) return;
@@ -100,7 +103,7 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
     const double drain =
         ratio(overload.stretch.queue, std::max(kDrainReactions * tuning.reaction, kDrainTimeMin));
     rate_ = measured_ * (kRestart - std::min(drain, kDrainMax));
-    if (!is_first && overload.loss == 0)
+    if (!is_first && overload.loss < OverloadDetector::kLossHeavy)
       cross_traffic_.on_yielded(scaled(now - congested_at_, 1 - rate_ / measured_));
   }
   climbed_ = 0;
@@ -143,6 +146,14 @@ void Capacity::Drain::follow(const LinkSample& sample) {
     since_peak.span += sample.span;
     since_peak.bytes += sample.bytes;
   }
+}
+
+// Sending less has changed nothing, so the delay and the loss are the path's nature.
+void Capacity::take_back() {
+  detector_.take_loss_for_ambient();
+  measured_ = drain_->capacity_before;
+  rate_ = measured_ * kRestart;
+  drain_.reset();
 }
 
 void Capacity::end_drain(const Tuning& tuning) {

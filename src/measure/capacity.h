@@ -6,6 +6,7 @@
 #pragma once
 
 #include "measure/cross_traffic.h"
+#include "measure/jitter.h"
 #include "measure/stall_watch.h"
 
 namespace tallyrun::measure {
@@ -17,12 +18,14 @@ class Capacity {
   // A hint of zero means "unknown".
   explicit Capacity(Rate hint);
 
-  void on_sample(const LinkSample& sample, const Tuning& tuning, Instant now);
+  void on_sample(LinkSample sample, Tuning tuning, Instant now);
 
   // What to send now: a little around the capacity.
   Rate rate() const { return rate_; }
   // The capacity without the ripple of probing, for plans and for people.
   Rate steady() const;
+  // How much of a delay may be no queue.
+  Duration jitter() const { return jitter_.most(); }
   Instant congested_at() const { return congested_at_; }
   Instant overflowed_at() const { return overflowed_at_; }
 
@@ -51,9 +54,11 @@ class Capacity {
   void back_off(const Overload& overload, const Tuning& tuning, Instant now);
   void watch_for_collapse(const Overload& overload, Instant now);
   Rate read_off(const Overload& overload, const Tuning& tuning, Instant now);
+  void take_back();
   void end_drain(const Tuning& tuning);
   void climb(const LinkSample& sample, const Tuning& tuning, Instant now);
 
+  Jitter jitter_;
   OverloadDetector detector_;
   CrossTraffic cross_traffic_;
   StallWatch stall_watch_;

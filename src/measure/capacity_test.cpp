@@ -42,6 +42,8 @@ class Bottleneck {
   Rate demand = kUnlimited;
   Duration buffer = 50ms;
   double loss = 0;
+  // The way beyond the link adds from `delay` to `delay + jitter`.
+  Duration delay{}, jitter{};
   // A rival that, like TCP, takes whatever we leave, and keeps the queue this long.
   Duration rival_queue{};
 
@@ -56,8 +58,9 @@ class Bottleneck {
     double lost = 0;
     for (int datagram = 0; datagram < served / kDatagramBytes; ++datagram)
       lost += random_.chance(loss) ? 1 : 0;
-    return {kStep, std::max(capacity.time_for(queued_), rival_queue), served, served / kDatagramBytes - lost,
-            lost + dropped / kDatagramBytes};
+    const Duration beyond = delay + (jitter > 0s ? random_.up_to(jitter) : 0s);
+    return {kStep, std::max(capacity.time_for(queued_), rival_queue) + beyond, served,
+            served / kDatagramBytes - lost, lost + dropped / kDatagramBytes};
   }
 
   Random random_{1};
@@ -138,6 +141,33 @@ TEST(Capacity, IgnoresRandomLoss) {
     link.run(10s);
     expect_settled(link);
   }
+}
+
+TEST(Capacity, DoesNotYieldToJitterThatBeginsUnderLoad) {
+  for (const auto& [delay, jitter] : {std::pair{0ms, 15ms}, {10ms, 10ms}, {19ms, 1ms}}) {
+    for (const double use : {0.5, 2.0}) {
+      SCOPED_TRACE(testing::Message() << delay.count() << " ms, use " << use);
+      Bottleneck link{kLink};
+      link.demand = kLink * use;
+      link.run(5s);
+      link.delay = delay;
+      link.jitter = jitter;
+      link.loss = 0.02;
+      link.run(5s);
+      const Bottleneck::Outcome outcome = link.run(30s);
+      EXPECT_GT(outcome.share, 0.95 * std::min(use, 1.0));
+      EXPECT_LT(outcome.queue_mean, delay + jitter + 2 * kTuning.queue_tolerated);
+    }
+  }
+}
+
+TEST(Capacity, FollowsADropBehindJitter) {
+  Bottleneck link{kLink};
+  link.jitter = 15ms;
+  link.run(10s);
+  link.capacity = kLink / 2;
+  link.run(1s);
+  EXPECT_LT(link.estimate.rate(), link.capacity * 1.02);
 }
 
 TEST(Capacity, IsFoundFromLossAloneBehindAPolicer) {

@@ -15,7 +15,7 @@ class CrossTraffic {
   void on_overload(const Overload& overload, bool is_first) {
     // Loss on this scale is our own doing: the link is smaller than we remember.
     if (overload.loss > 0 && holds_queue()) alone_ = alone_ * kBackOff;
-    if (is_first || overload.loss > 0) yielded_ = queue_peak_ = {};
+    if (is_first || (overload.loss > 0 && holds_queue())) yielded_ = queue_peak_ = {};
     queue_peak_ = std::max(queue_peak_, overload.stretch.queue);
   }
 

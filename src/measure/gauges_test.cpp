@@ -37,6 +37,13 @@ TEST_F(Uplink, WaitsForASilentProbePeerButNotForEver) {
   EXPECT_TRUE(gauge.poll(kPatience, kSecond + kPatience));
 }
 
+TEST_F(Uplink, StopsWaitingWhenALaterRoundIsComplete) {
+  gauge.on_result({kSecond, 1ms});
+  gauge.on_probed(1, 20'000, kSecond + 30ms);
+  gauge.on_result({kSecond + 30ms, 0s});
+  EXPECT_EQ(gauge.poll(kPatience, kSecond + 60ms).value().queue, 1ms);
+}
+
 TEST_F(Uplink, SaysNothingOfARoundThatNobodyAnswered) { EXPECT_FALSE(gauge.poll(kPatience, kSecond + 1s)); }
 
 TEST_F(Uplink, IsNotBlamedForWhatOneProbePeerLost) {

@@ -1,5 +1,7 @@
 #include "measure/overload_detector.h"
 
+#include <cmath>
+
 namespace tallyrun::measure {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr double kLossWithQueue = 0.02;
 // Fewer lost datagrams than these are chance. A handful taken for a policer would pin the estimate to the
 // heartbeats' rate.
 constexpr double kDatagramsLostMin = 5;
+constexpr double kDeviationsOfChance = 4;  // of the ambient loss, on top
 constexpr double kDatagramsPolicedMin = 25;
 constexpr Duration kUseMemory = 300ms;
 constexpr double kAmbientStep = 0.02;  // so that the ambient loss is a mean of about fifty samples
@@ -25,6 +28,7 @@ constexpr Duration kQueueOfChoking = 16ms;
 
 void OverloadDetector::add(const LinkSample& sample, const LinkTuning& tuning) {
   samples_.push_back(sample);
+  queue_of_choking_ = std::max(kQueueOfChoking, tuning.queue_tolerated);
   if (samples_.size() > kSamplesKept) samples_.pop_front();
   const bool busy = sample.queue > tuning.queue_tolerated / kBusyDivisor;
   if (!busy) use_ += (sample.rate() - use_) * std::min(1.0, ratio(sample.span, kUseMemory));
@@ -43,7 +47,7 @@ std::optional<Overload> OverloadDetector::standing_queue(Duration queue_least) c
 }
 
 bool OverloadDetector::is_choked(const LinkSample& sample) const {
-  return sample.queue > kQueueOfChoking && sample.rate() < use_ * kUseOfChoking;
+  return sample.queue > queue_of_choking_ && sample.rate() < use_ * kUseOfChoking;
 }
 
 std::optional<Overload> OverloadDetector::judge_policer() {
@@ -56,8 +60,17 @@ std::optional<Overload> OverloadDetector::judge_policer() {
 }
 
 void OverloadDetector::learn_ambient_loss() {
-  if (!is_busy())
-    loss_ambient_ += kAmbientStep * (std::min(samples_.back().loss(), kLossHeavy) - loss_ambient_);
+  if (is_busy()) return;
+  const LinkSample& last = samples_.back();
+  const double datagrams = last.datagrams_received + last.datagrams_lost;
+  ambient_datagrams_ = ambient_datagrams_ * (1 - kAmbientStep) + datagrams;
+  loss_ambient_ +=
+      datagrams / std::max(1.0, ambient_datagrams_) * (std::min(last.loss(), kLossHeavy) - loss_ambient_);
+}
+
+void OverloadDetector::take_loss_for_ambient() {
+  loss_ambient_ = std::clamp(newest(samples_.size()).loss(), loss_ambient_, kLossHeavy);
+  busy_samples_ = 0;
 }
 
 LinkSample OverloadDetector::newest(std::size_t count) const {
@@ -74,7 +87,9 @@ LinkSample OverloadDetector::newest(std::size_t count) const {
 
 Overload OverloadDetector::lately() const {
   const LinkSample total = newest(std::min(samples_.size(), kSamplesForLoss));
-  return {total, total.datagrams_lost < kDatagramsLostMin ? 0 : total.loss() - loss_ambient_};
+  const double expected = (total.datagrams_received + total.datagrams_lost) * loss_ambient_;
+  const double by_chance = expected + kDeviationsOfChance * std::sqrt(expected) + kDatagramsLostMin;
+  return {total, total.datagrams_lost < by_chance ? 0 : total.loss() - loss_ambient_};
 }
 
 }  // namespace tallyrun::measure

@@ -29,6 +29,8 @@ class OverloadDetector {
 
   // Takes the newest sample's loss for the link's nature, unless it had a queue.
   void learn_ambient_loss();
+  // The same for all the recent samples, at once.
+  void take_loss_for_ambient();
   double loss_ambient() const { return loss_ambient_; }
   // What the link carried before its present queue formed.
   Rate use() const { return use_; }
@@ -41,7 +43,8 @@ class OverloadDetector {
   std::deque<LinkSample> samples_;
   // How many of the newest samples ended with a queue, and how many lost heavily.
   std::size_t busy_samples_ = 0, lossy_samples_ = 0;
-  double loss_ambient_ = 0;
+  double loss_ambient_ = 0, ambient_datagrams_ = 0;
+  Duration queue_of_choking_{};
   Rate use_;
 };
 

@@ -30,7 +30,9 @@ void UplinkGauge::give_up_on_dropped(Duration round_trip, Instant now) {
 std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
   while (!open_.empty()) {
     const Round round = open_.front();
-    if (round.answered < round.awaited && now - round.sent < patience) break;
+    // Once a later round is complete, what this one lacks was lost.
+    const auto is_complete = [](const Round& it) { return it.answered >= it.awaited; };
+    if (std::ranges::none_of(open_, is_complete) && now - round.sent < patience) break;
     open_.pop_front();
     if (round.answered == 0) continue;
     const std::optional<Round> before = std::exchange(last_, round);

@@ -95,6 +95,7 @@ void Controller::survey(Instant now) {
 void Controller::take_measurements(Instant now) {
   Links& links = parts_.links;
   links.take_figures(now);
+  parts_.context.timing.overtaking = links.overtaking(now);
   allow_for_lateness(parts_.context.timing, links.uplink_buffer(), links.figures().downlink);
   // A huge block is still leaving long after its client has stopped asking, and should be gone in a second.
   const auto unsent = static_cast<double>(parts_.dispatcher.bytes_waiting() + parts_.respread.bytes_left());

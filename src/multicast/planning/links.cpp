@@ -1,5 +1,4 @@
 #include "multicast/planning/links.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -18,6 +17,7 @@ constexpr double kLossNoticeable = 2e-5;
 // A chunk and its announcement are both lost with the square of the loss. Above this chance for any member
 // and datagram, about one block in a thousand would be late, and so relays announce twice.
 constexpr double kDoubleLossNoticeable = 5e-5;
+constexpr double kOvertakenNoticeable = 0.005;  // below it, fetching them again costs little
 
 }  // namespace
 
@@ -64,6 +64,7 @@ void Links::on_datagram(Measured& peer, const Arrival& arrival) {
   downlink_gauge_.on_datagram(arrival.from, bytes, lossy_senders_.contains(arrival.from) ? 0 : missed);
   outbox_.counters.bytes_received += bytes;
   ++datagrams_received_;
+  datagrams_overtaken_ += missed < 0 ? 1 : 0;
   datagrams_lost_ += missed;
 }
 
@@ -85,7 +86,7 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
   uplink_gauge_.on_result(result);
   const bool edges_fine =
       now - uplink_.congested_at() > timing.round_trip_max && !context_.peer(from).report.downlink_congested;
-  sender.core.on_result(result, edges_fine, loss_ambient_, timing.path_queue_tolerated());
+  sender.core.on_result(result, edges_fine, loss_ambient_, timing.path_queue_tolerated() + uplink_.jitter());
 }
 
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
@@ -96,7 +97,7 @@ void Links::poll(Instant now) {
     uplink_buffer_.on_sample(sample->queue, uplink_.overflowed_at());
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.uplink_slack);
-    if (sample->queue <= context_.timing.link_queue_tolerated())
+    if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
       uplink_clear_until_ = uplink_gauge_.sampled_until();
     if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
   }
@@ -146,6 +147,10 @@ Rate Links::sending_rate(Instant now) const {
   return uplink_.rate() * (unsure ? kCautiousPart : 1);
 }
 
+Duration Links::overtaking(Instant now) const {
+  return overtaken_.rate(now) > datagrams_.rate(now) * kOvertakenNoticeable ? uplink_.jitter() : 0s;
+}
+
 Rate Links::intake() const {
   const Rate link = downlink_.rate() * context_.efficiency();
   return std::max(link - overhead_in_, link / 2);
@@ -169,6 +174,7 @@ void Links::meter_traffic(Instant now) {
 
 void Links::meter_loss(Instant now) {
   datagrams_.add_since_last(static_cast<double>(std::exchange(datagrams_received_, 0)), now);
+  overtaken_.add_since_last(static_cast<double>(std::exchange(datagrams_overtaken_, 0)), now);
   const std::int64_t lost = std::max<std::int64_t>(0, datagrams_lost_);
   datagrams_lost_ = 0;
   lost_.add_since_last(static_cast<double>(lost), now);

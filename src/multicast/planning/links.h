@@ -45,6 +45,8 @@ class Links {
   Rate intake() const;
   Duration downlink_queue() const { return downlink_queue_; }
   Duration uplink_buffer() const { return uplink_buffer_.known(); }
+  // By how much a datagram may be overtaken; zero while the paths keep them in order.
+  Duration overtaking(Instant now) const;
   // Once a heartbeat: renews the figures.
   void take_figures(Instant now);
   const LinkReport& figures() const { return figures_; }
@@ -78,10 +80,10 @@ class Links {
   Duration downlink_queue_{};
   Counters counted_;
   // The rarer an event, the longer it is averaged. What repairs take of the uplink must show soon.
-  measure::Meter sent_{1s}, received_{1s}, reserved_{500ms}, datagrams_{5s}, lost_{5s};
+  measure::Meter sent_{1s}, received_{1s}, reserved_{500ms}, datagrams_{5s}, lost_{5s}, overtaken_{5s};
   measure::Meter overhead_received_{2s};
   Rate overhead_in_;  // control, and the headers of datagrams that are not full
-  std::uint64_t datagrams_received_ = 0;
+  std::uint64_t datagrams_received_ = 0, datagrams_overtaken_ = 0;
   std::int64_t datagrams_lost_ = 0;
   double loss_ambient_ = 0;
 };

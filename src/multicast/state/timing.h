@@ -19,6 +19,8 @@ struct Timing {
   // From the survey of the network.
   Duration round_trip_max = 300ms;
   Duration heartbeat = 250ms;
+  // The jitter of our paths, if they let datagrams overtake each other.
+  Duration overtaking{};
   // How long datagrams wait in this host.
   measure::Lateness lateness;
   // From that lateness: how far apart polls are under traffic, and how much more is sent after a late one.
@@ -30,7 +32,8 @@ struct Timing {
   // Links.
   Duration probe_interval() const { return trips(1, 10); }
   Duration probe_timeout() const { return trips(1, 2); }  // beyond the probed peers' own round trip
-  Duration reordering() const { return trips(1, 50); }    // how far a path may reorder datagrams
+  // How far a path may reorder datagrams.
+  Duration reordering() const { return std::min(trips(1, 50) + overtaking, trips(1, 4)); }
   Duration link_queue_tolerated() const { return std::max<Duration>(trips(1, 36), 5ms); }  // above jitter
   // A path crosses two edges, and may have as much again.
   Duration path_queue_tolerated() const { return 3 * link_queue_tolerated() + uplink_slack; }
@@ -118,8 +121,8 @@ struct Timing {
   Duration answer_burst() const { return trips(1, 10); }  // of a holder's share of its uplink
   Duration small_request_credit() const { return trips(1, 10); }  // lost datagrams overtake a catch-up so far
   Duration answer_slack(bool is_small) const { return is_small ? trips(1, 6) : trips(2, 3); }
-  Duration answer_reordering() const { return trips(1, 15); }  // how far a holder may answer out of turn
-  Duration answer_queue_max() const { return trips(1, 2); }    // a holder promises no more
+  Duration answer_reordering() const { return trips(1, 15) + overtaking; }  // of a holder's answers
+  Duration answer_queue_max() const { return trips(1, 2); }                 // a holder promises no more
   Duration holder_round_trip_max() const { return trips(2); }  // one false probe can make it any length
   Duration rescan() const { return trips(1, 30); }             // for lost answers, while datagrams are lost
   // A holder is made to look this much farther away.
