@@ -8,12 +8,20 @@ namespace {
 // Parts of the intake. Live streams and repairs fill kUse together, and the rest absorbs their bursts.
 constexpr double kUse = 0.95;
 constexpr double kUseSearching = 1.5;
-constexpr double kLiveMin = 0.35;    // however far behind this node is
-constexpr double kLiveMuted = 0.5;   // the origins must still go slower than it fetches
+constexpr double kLiveMin = 0.35;  // however short of memory this node is
+// A node that is far behind may take this many times as long to catch up as it was away. It slows the origins
+// only as far as that needs.
+constexpr double kCatchUpPerAbsence = 4.0 / 3;
+constexpr double kLiveCatchingUp = kUse * kCatchUpPerAbsence / (1 + kCatchUpPerAbsence);
 constexpr double kRepairsMin = 0.1;  // or a lost datagram would wait for a lull
 constexpr double kRepairsBehind = 0.3;
 constexpr double kEveryday = 0.8;  // a live rate above this part of the link needs no other reason
 constexpr double kNoise = 1.03;    // rates that differ by less count as equal
+
+// At this part of the intake, the live chunks that come while the backlog is fetched just fit the room.
+double fitting_part(double room, std::uint64_t missing) {
+  return room / (room + static_cast<double>(missing) + 1);
+}
 
 }  // namespace
 
@@ -46,7 +54,8 @@ void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate link, const Timi
   const Rate intake = std::min(link, host_.limit);
   // Live chunks that we could not keep would only take the downlink from the repairs.
   const bool overflows = backlog.dropped_bytes != std::exchange(backlog_, backlog).dropped_bytes;
-  muted_ = backlog.below_floor || (backlog.outgrows_memory && (muted_ || overflows));
+  const bool will_overflow = fitting_part(static_cast<double>(backlog.room_bytes), backlog.bytes) < kLiveMin;
+  muted_ = backlog.below_floor || (backlog.outgrows_memory && (muted_ || overflows || will_overflow));
 
   if (!backlog.reaches_few) supply_limit_ = kUnlimited;
   const double tolerated = std::min(intake, supply_limit_).bytes_in(timing.backlog_tolerated(behind_));
@@ -79,17 +88,23 @@ void DownlinkBudget::judge_holders(Rate intake, bool was_behind, const Timing& t
   marked_at_ = now;
 }
 
-// Slowing the origins costs no goodput here, since nothing counts as delivered before we have it.
 Rate DownlinkBudget::live_beside_backlog(Rate intake, Rate asking, const Timing& timing) const {
-  const auto room = static_cast<double>(backlog_.room_bytes), missing = static_cast<double>(backlog_.bytes);
-  // Even a small hole holds up all that follows it, so it must be filled while the room lasts.
-  const Duration room_lasts = std::max(intake.time_for(room) - timing.slowing_margin(), timing.one_way());
-  const Rate needed = muted_ ? asking : std::max(asking, Rate::of(missing, room_lasts));
-  // At this part, the live chunks that come while the backlog is fetched just fit the room.
-  const double part =
-      muted_ ? kLiveMuted : std::clamp(room / (room + missing + 1), kLiveMin, 1 - kRepairsBehind);
-  return std::min(
-      {supply_limit_, std::max(intake - needed, intake * kLiveMin), behind_ ? intake * part : intake});
+  if (muted_) return std::min(supply_limit_, intake * kLiveCatchingUp);
+  // Even a small hole holds up all that follows it, so it must be filled while the room lasts. The origins
+  // take a while to slow down, and use some of the room meanwhile.
+  const auto missing = static_cast<double>(backlog_.bytes);
+  const double room =
+      std::max(static_cast<double>(backlog_.room_bytes) - intake.bytes_in(timing.slowing_margin()),
+               intake.bytes_in(timing.one_way()));
+  if (!behind_) {
+    const Rate needed = std::max(asking, intake * (missing / (room + 1)));
+    return std::min(supply_limit_, std::max(intake - needed, intake * kLiveMin));
+  }
+  const double part = std::clamp(fitting_part(room, backlog_.bytes), kLiveMin, 1 - kRepairsBehind);
+  // Repairs take all that the live streams leave, so what is being asked for only keeps those from rising.
+  const Rate beside_asking =
+      std::max({intake - asking, intake * kLiveMin, std::min(decision_.live, intake * kLiveCatchingUp)});
+  return std::min({supply_limit_, beside_asking, intake * part});
 }
 
 // The live rate by the time that a request is answered. A meter shows a change only a round trip after we

@@ -83,8 +83,21 @@ TEST_F(Budget, LeavesRoomAtOnceForStreamsThatItInvites) {
   EXPECT_EQ(pass(10ms).repairs, kLink * 0.1);
 }
 
+TEST_F(Budget, FarBehindItMutesAtOnceAndLeavesTheOriginsOverHalfOfItsLink) {
+  backlog.bytes = 3 * backlog.room_bytes;
+  backlog.outgrows_memory = true;
+  inputs.asking = kLink * 0.95;
+  const auto decision = pass(100ms);
+  EXPECT_TRUE(decision.muted);
+  EXPECT_NEAR(decision.live / kLink, 0.54, 0.01);
+
+  backlog = {.bytes = backlog.room_bytes / 4, .room_bytes = backlog.room_bytes};
+  EXPECT_FALSE(pass(100ms).muted);
+  EXPECT_EQ(budget.decision().live, decision.live) << "its own repairs must not push the live streams down";
+}
+
 TEST_F(Budget, MutesFromTheFirstOverflowUntilTheBacklogFitsTheMemory) {
-  backlog = {.bytes = bytes_in(10s), .outgrows_memory = true};
+  backlog = {.bytes = bytes_in(10s), .room_bytes = bytes_in(10s), .outgrows_memory = true};
   EXPECT_FALSE(pass(1s).muted);
   ++backlog.dropped_bytes;
   const auto decision = pass(2s);
