@@ -104,7 +104,7 @@ TEST(Doctor, PassesAHealthyNetworkAndNamesAPeerThatIsDown) {
   const std::vector<std::string> doctor{"doctor", "--config", network.member(0).config_file};
   const Ran healthy = tallyrun(doctor);
   EXPECT_EQ(healthy.exit_code, 0) << healthy.output;
-  EXPECT_THAT(healthy.output, ContainsRegex("ok +node2 at [^\n]*MTU 1500"));
+  EXPECT_THAT(healthy.output, ContainsRegex("ok +node2 at [^\n]*MTU [1-9][0-9]{3}"));
   ASSERT_TRUE(load.flows());
   load.finish_and_check();
 

@@ -24,7 +24,6 @@ node::MemberPlan member_plan(const scenario::Scenario& scenario, std::size_t sit
   node::MemberPlan plan{.name = fmt::format("site{}", site), .weight = scenario.sites[site].weight};
   plan.config.uplink = scenario.sites[site].declared_uplink;
   plan.config.downlink = scenario.sites[site].declared_downlink;
-  plan.config.mtu = scenario.network.mtu;
   return plan;
 }
 

@@ -176,10 +176,8 @@ void Machine::poll(Instant now) {
 }
 
 void Machine::send(const Train& train) {
-  const std::size_t step = settings().multicast.datagram_bytes;
-  for (std::size_t at = 0; at < train.datagrams.size(); at += step) {
-    world_.transmit({id_, train.to, train.datagrams.part(at, std::min(step, train.datagrams.size() - at))});
-  }
+  for (std::size_t index = 0; index < train.count(); ++index)
+    world_.transmit({id_, train.to, train.datagram(index)});
 }
 
 }  // namespace tallyrun::sim::fault

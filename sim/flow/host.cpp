@@ -112,11 +112,11 @@ void Host::wake(Duration now) {
 }
 
 void Host::send(const Train& train, Duration now) {
-  const std::size_t datagram_bytes = world_.scenario.network.mtu - kPacketOverhead;
   const std::size_t to = index_of(train.to);
-  for (std::size_t done = 0; done < train.datagrams.size(); done += datagram_bytes) {
-    const std::size_t size = std::min(datagram_bytes, train.datagrams.size() - done);
-    if (std::optional<Packet> packet = seals_.seal(to, train.datagrams.part(done, size), now)) {
+  for (std::size_t index = 0; index < train.count(); ++index) {
+    Slice datagram = train.datagram(index);
+    const std::size_t size = datagram.size();
+    if (std::optional<Packet> packet = seals_.seal(to, std::move(datagram), now)) {
       port_.send(to, std::move(*packet), now);
     } else {
       tally_.add(kDroppedWithoutKeys, size + kPacketOverhead);

@@ -81,6 +81,12 @@ TEST_F(Promises, HoldThroughALittleRandomLoss) {
   expect_kept();
 }
 
+TEST_F(Promises, HoldWhenSomeMembersSitBehindTunnels) {
+  network.sites[0].mtu = 1400;
+  network.sites[3].mtu = 1280;
+  expect_kept();
+}
+
 TEST_F(Promises, AreOutOfReachWithoutRelays) {
   EXPECT_LT(play_it(/*relaying=*/false)["share_of_optimum"], 0.7);
 }

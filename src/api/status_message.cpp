@@ -102,6 +102,7 @@ void fill(v1::MemberStatus& message, const multicast::MemberStatus& member) {
   message.set_catching_up(member.catching_up);
   message.set_absent(member.absent);
   message.set_path_congested(member.path_congested);
+  message.set_path_mtu(static_cast<std::uint32_t>(member.path_mtu));
   message.set_silent_seconds(to_seconds(member.silent_for));
   message.set_round_trip_seconds(to_seconds(member.round_trip));
   message.set_uplink_rate(member.uplink.bytes_per_second);

@@ -20,11 +20,18 @@ struct Arrival {
   const Slice* storage = nullptr;
 };
 
-// Datagrams to seal and send to one peer now, in order. They lie back to back, and all but the last
-// are exactly as long as a full datagram. Without keys for the peer: get some, and drop the train.
+// Datagrams to seal and send to one peer now, in order. They lie back to back.
+// Without keys for the peer: get some, and drop the train.
 struct Train {
   MemberId to{};
   Slice datagrams;
+  std::size_t datagram_bytes = 0;  // of each but the last, which may be shorter
+
+  std::size_t count() const { return (datagrams.size() + datagram_bytes - 1) / datagram_bytes; }
+  Slice datagram(std::size_t index) const {
+    const std::size_t begin = index * datagram_bytes;
+    return datagrams.part(begin, std::min(datagram_bytes, datagrams.size() - begin));
+  }
 };
 
 }  // namespace tallyrun

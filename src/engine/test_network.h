@@ -246,12 +246,9 @@ class TestNetwork {
   }
 
   void send(std::size_t index, std::span<const Train> trains) {
-    const std::size_t size = settings.multicast.datagram_bytes;
-    for (const auto& [to, datagrams] : trains) {
-      for (std::size_t at = 0; at < datagrams.size(); at += size) {
-        flights_.push_back(
-            {now + 10ms, index, index_of(to), datagrams.part(at, std::min(size, datagrams.size() - at))});
-      }
+    for (const Train& train : trains) {
+      for (std::size_t at = 0; at < train.count(); ++at)
+        flights_.push_back({now + 10ms, index, index_of(train.to), train.datagram(at)});
     }
   }
 

@@ -83,6 +83,7 @@ void Controller::survey(Instant now) {
   Context& context = parts_.context;
   const bool was_alone = std::exchange(context.neighbours, std::move(found.neighbours)).empty();
   context.reaches_few = found.reaches_few;
+  context.datagram_bytes = found.datagram_bytes;
   context.timing.round_trip_max = found.round_trip_max;
   context.timing.heartbeat = found.heartbeat;
   round_trip_farthest_ = found.round_trip_farthest;

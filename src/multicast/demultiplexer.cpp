@@ -18,6 +18,12 @@ void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
   controller_.notice_stall(now);
   parts_.context.timing.lateness.add(now - arrival.at, now);
   Peer& sender = parts_.context.peer(from);
+  parts_.mtu_discovery.on_datagram(arrival);
+  if (MtuDiscovery::is_probe(arrival.datagram)) {
+    Arrival probe = arrival;
+    if (MtuDiscovery::follows_lost_probe(arrival)) --probe.missed;
+    return parts_.links.on_datagram(sender, probe);
+  }
   parts_.links.on_datagram(sender, arrival);
 
   const Cases handle{
@@ -65,7 +71,7 @@ void Demultiplexer::on_chunk(const Arrival& arrival, const Chunk& chunk, Instant
   // chunk.
   constexpr int kBurst = 8;
   if (arrival.missed >= kBurst && chunk.leg == Leg::kFanOut && chunk.origin == arrival.from) {
-    const Offset lost = static_cast<Offset>(arrival.missed) * context_.settings.datagram_bytes;
+    const Offset lost = static_cast<Offset>(arrival.missed) * context_.datagram_bytes_to(arrival.from);
     parts_.reassembler.on_lost(chunk.origin, {chunk.offset - std::min(chunk.offset, lost), chunk.offset},
                                now);
   }
@@ -124,6 +130,7 @@ void Demultiplexer::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bo
   parts_.replay_guard.on_counted(author, heartbeat);
   controller_.on_report(peer, heartbeat.report, now);
   peer.on_heartbeat(heartbeat, echoes_us, now);
+  parts_.mtu_discovery.on_heartbeat(author, heartbeat.datagram_largest, now);
 
   if (is_recent && !heartbeat.note.empty())
     parts_.outbox.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});

@@ -24,7 +24,7 @@ std::optional<std::pair<MemberId, Request>> next_request(TestNode& ann) {
     ann.trains.clear();
     ann.run(1ms);
     for (const Train& train : ann.trains) {
-      for (const Request& request : frames_in<Request>(train.datagrams.view())) return {{train.to, request}};
+      for (const Request& request : frames_in<Request>(train)) return {{train.to, request}};
     }
   }
   return std::nullopt;

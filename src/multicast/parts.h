@@ -7,6 +7,7 @@
 
 #include "multicast/members/former_members.h"
 #include "multicast/members/heartbeats.h"
+#include "multicast/members/mtu_discovery.h"
 #include "multicast/members/replay_guard.h"
 #include "multicast/origin/gate.h"
 #include "multicast/origin/respread.h"
@@ -28,12 +29,13 @@ struct Parts {
   const Instant started;
   Context context;
   Random random;
-  Outbox outbox{context.settings.datagram_bytes};
+  Outbox outbox{context.datagram_bytes_safe};
   Conduct conduct{context, context.peers};
 
   Links links{context, outbox, conduct, started};
+  MtuDiscovery mtu_discovery{context, context.peers, outbox};
   ControlRouter router{context, outbox, conduct, random};
-  FormerMembers former_members{context.settings.datagram_bytes};
+  FormerMembers former_members{context.datagram_bytes_safe};
   ReplayGuard replay_guard{context};
   Heartbeats heartbeats;
   Planner planner{context, started};
@@ -48,7 +50,7 @@ struct Parts {
   Requester requester{context, reassembler, refetcher, outbox, random};
   RepairServer repair_server{context, reassembler, outbox, conduct};
   Gossip gossip{context, reassembler, outbox, random};
-  Uplink uplink{context, outbox, dispatcher, relay, repair_server};
+  Uplink uplink{context, outbox, dispatcher, relay, repair_server, mtu_discovery};
 };
 
 Status status_of(const Parts& parts, Instant now);

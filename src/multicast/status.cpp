@@ -40,6 +40,7 @@ Status status_of(const Parts& parts, Instant now) {
         .relay_share = parts.relay_planner.plan().share_of(member.id),
         .relayed_for = peer.planned,
         .path_congested = peer.core.congested(),
+        .path_mtu = context.datagram_bytes_to(member.id) + context.settings.datagram_overhead,
         .bytes_behind = gaps.known_end() - gaps.first_missing(),
         .altered_chunks = peer.misconduct.altered_chunks,
         .withheld_chunks = peer.misconduct.withheld_chunks,

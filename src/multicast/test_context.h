@@ -23,6 +23,9 @@ struct TestContext : Context {
     met.path.on_probe(far_end.probe(false, now - round_trip / 2), now);
     met.heard = met.reported = now;
     met.report.terms.emplace();
+    met.mtu.on_probe_sent(settings.datagram_bytes + settings.datagram_overhead, now);
+    met.mtu.on_report(SIZE_MAX, now, now);
+    datagram_bytes = settings.datagram_bytes;
     neighbours.push_back(id);
   }
 
@@ -31,10 +34,10 @@ struct TestContext : Context {
   std::vector<Kind> take(MemberId to) {
     auto train = outbox.control.extract(to);
     taken = train ? train.mapped().finish() : Slice{};
-    return frames_in<Kind>(taken.view());
+    return frames_in<Kind>(taken.view(), datagram_bytes_safe);
   }
 
-  Outbox outbox{settings.datagram_bytes};
+  Outbox outbox{datagram_bytes_safe};
   Conduct conduct{*this, peers};
   Random random{index_of(self()) + 1};
   Slice taken;

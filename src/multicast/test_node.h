@@ -53,6 +53,11 @@ std::vector<Kind> frames_in(ByteView train, std::size_t datagram_bytes = Setting
   return frames;
 }
 
+template <typename Kind>
+std::vector<Kind> frames_in(const Train& train) {
+  return frames_in<Kind>(train.datagrams.view(), train.datagram_bytes);
+}
+
 // Ann. Her peers are healthy and idle relays until the test changes their reports: they send heartbeats,
 // and echo her probes after a step of the clock.
 class TestNode {
@@ -64,7 +69,9 @@ class TestNode {
         reports(members,
                 {.uplink = kLink, .downlink = kLink, .output = kLink, .intake = kLink, .gathering = true}),
         planned(members),
-        paths_(members) {
+        mtus(members, SIZE_MAX),
+        paths_(members),
+        largest_(members) {
     for (Report& report : reports) report.terms = RelayTerms{{kLink / members, kLink / members}};
     run(1s);
   }
@@ -89,7 +96,7 @@ class TestNode {
     std::vector<Kind> frames;
     for (const Train& train : trains) {
       if (train.to != peer) continue;
-      for (const Kind& frame : frames_in<Kind>(train.datagrams.view())) frames.push_back(frame);
+      for (const Kind& frame : frames_in<Kind>(train)) frames.push_back(frame);
     }
     return frames;
   }
@@ -98,7 +105,8 @@ class TestNode {
   Instant now = kStart;
   Multicast node;
   std::vector<Report> reports;
-  std::vector<Rate> planned;  // through Ann
+  std::vector<Rate> planned;      // through Ann
+  std::vector<std::size_t> mtus;  // of the paths from Ann
   std::vector<Train> trains;
   std::vector<Extract> candidates;
   std::vector<Read> reads;
@@ -111,13 +119,18 @@ class TestNode {
     ++serial_;
     for (std::size_t peer = 1; peer < reports.size(); ++peer)
       hear(member_at(peer),
-           {ControlMessage{.body = encode(Heartbeat{
-                               .serial = serial_, .report = reports[peer], .planned = planned[peer]})}});
+           {ControlMessage{.body = encode(Heartbeat{.serial = serial_,
+                                                    .report = reports[peer],
+                                                    .planned = planned[peer],
+                                                    .datagram_largest = std::exchange(largest_[peer], 0)})}});
   }
 
   void receive(Train train) {
+    const std::size_t size = train.datagram(0).size();
+    if (size + Settings{}.datagram_overhead > mtus[index_of(train.to)]) return;
+    largest_[index_of(train.to)] = std::max(largest_[index_of(train.to)], size);
     measure::Path& path = paths_[index_of(train.to)];
-    for (const Probe& probe : frames_in<Probe>(train.datagrams.view())) {
+    for (const Probe& probe : frames_in<Probe>(train)) {
       path.on_probe(probe, now);
       echoes_.emplace_back(train.to, path.probe(false, now));
     }
@@ -125,6 +138,7 @@ class TestNode {
   }
 
   std::vector<measure::Path> paths_;
+  std::vector<std::size_t> largest_;
   std::vector<std::pair<MemberId, Probe>> echoes_;
   std::uint64_t serial_ = 0;
   Instant heartbeats_due_ = kStart;

@@ -22,7 +22,7 @@ void Uplink::poll(Rate rate, Instant now) {
 void Uplink::send_control(Instant now) {
   for (auto& [to, train] : outbox_.control) {
     if (!context_.knows(to)) continue;
-    const double bytes = send({to, train.finish()}, outbox_.counters.control_bytes_sent, now);
+    const double bytes = send(train.finish_for(to), outbox_.counters.control_bytes_sent, now);
     // Control counts against at most half of the rate. If it could stop all data, too low an estimate of the
     // link
     // would never be tested, and never rise.
@@ -33,6 +33,8 @@ void Uplink::send_control(Instant now) {
     }
   }
   outbox_.control.clear();
+  for (Train& probe : std::exchange(outbox_.mtu_probes, {}))
+    send(std::move(probe), outbox_.counters.control_bytes_sent, now);
 }
 
 bool Uplink::send_data(Instant now) {
@@ -58,18 +60,18 @@ bool Uplink::send_data(Instant now) {
 }
 
 double Uplink::send(Train train, std::uint64_t& counter, Instant now) {
-  const Settings& settings = context_.settings;
-  const std::size_t datagrams =
-      (train.datagrams.size() + settings.datagram_bytes - 1) / settings.datagram_bytes;
-  const std::size_t bytes = train.datagrams.size() + datagrams * settings.datagram_overhead;
+  const std::size_t bytes = train.datagrams.size() + train.count() * context_.settings.datagram_overhead;
   counter += bytes;
   pacer_.charge(static_cast<double>(bytes), now);
-  if (context_.knows(train.to)) outbox_.actions.trains.push_back(std::move(train));
+  if (context_.knows(train.to)) {
+    mtus_.on_sent(train, now);
+    outbox_.actions.trains.push_back(std::move(train));
+  }
   return static_cast<double>(bytes);
 }
 
 Instant Uplink::next_deadline() const {
-  if (!outbox_.control.empty()) return kLongAgo;
+  if (!outbox_.control.empty() || !outbox_.mtu_probes.empty()) return kLongAgo;
   const Instant work = relay_.has_train() || repairs_.has_train() ? kLongAgo : dispatcher_.train_due();
   // A little later, since rounding could leave a trace of debt at the very moment.
   return work == kNever ? kNever : std::max(work, pacer_.clear_at() + 1us);

@@ -2,6 +2,7 @@
 // first hops, since a relay can only start with them; then fan-out.
 #pragma once
 
+#include "multicast/members/mtu_discovery.h"
 #include "multicast/origin/dispatcher.h"
 #include "multicast/repair/repair_server.h"
 
@@ -9,8 +10,14 @@ namespace tallyrun::multicast {
 
 class Uplink {
  public:
-  Uplink(const Context& context, Outbox& outbox, Dispatcher& dispatcher, Relay& relay, RepairServer& repairs)
-      : context_{context}, outbox_{outbox}, dispatcher_{dispatcher}, relay_{relay}, repairs_{repairs} {}
+  Uplink(const Context& context, Outbox& outbox, Dispatcher& dispatcher, Relay& relay, RepairServer& repairs,
+         MtuDiscovery& mtus)
+      : context_{context},
+        outbox_{outbox},
+        dispatcher_{dispatcher},
+        relay_{relay},
+        repairs_{repairs},
+        mtus_{mtus} {}
 
   void poll(Rate rate, Instant now);
   Instant next_deadline() const;
@@ -26,6 +33,7 @@ class Uplink {
   Dispatcher& dispatcher_;
   Relay& relay_;
   RepairServer& repairs_;
+  MtuDiscovery& mtus_;
   Pacer pacer_;
   Pacer repair_share_;
   Pacer control_share_;

@@ -20,7 +20,8 @@ double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
   Dispatcher dispatcher{context, plan, relays, relay, context.outbox, context.conduct, context.random};
   const Reassembler reassembler{context, context.outbox, context.conduct, context.random};
   RepairServer repairs{context, reassembler, context.outbox, context.conduct};
-  Uplink uplink{context, context.outbox, dispatcher, relay, repairs};
+  MtuDiscovery mtus{context, context.peers, context.outbox};
+  Uplink uplink{context, context.outbox, dispatcher, relay, repairs, mtus};
   relay.on_plan(kRate, true, false, kStart);
   relay.add_own(0, Slice::adopt(Bytes(2'000'000)), kStart);
 

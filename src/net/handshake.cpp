@@ -1,6 +1,7 @@
 #include "net/handshake.h"
 
 #include <fmt/core.h>
+#include <netinet/tcp.h>
 
 namespace tallyrun::net {
 namespace {
@@ -11,6 +12,9 @@ using Tcp = asio::ip::tcp;
 constexpr Duration kConnectTime = 3500ms;
 // Generous, because a busy peer that is given up on has worked in vain.
 constexpr Duration kExchangeTime = 10s;
+// With any headers it fits 1,200 bytes, so the exchange passes a tunnel that sends no ICMP. The dialler's SYN
+// announces it, which binds the listener too.
+constexpr int kSegmentBytes = 1100;
 
 }  // namespace
 
@@ -79,6 +83,9 @@ void Handshake::connect(Then then) {
     if (!cancelled && !self->tls_) self->socket_.close(ignored);
   });
   const Tcp::endpoint target{endpoints_.front().address(), endpoints_.front().port()};
+  asio::error_code unopened;  // then connecting fails too
+  socket_.open(target.protocol(), unopened);
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &kSegmentBytes, sizeof kSegmentBytes);
   socket_.async_connect(target, [this, self = shared_from_this(), then](asio::error_code error) {
     if (ended_) return;
     if (!socket_.is_open()) error = asio::error::timed_out;

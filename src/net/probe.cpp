@@ -15,7 +15,8 @@ namespace {
 constexpr int kRounds = 3;
 constexpr Duration kEchoTime = 1s;
 // What tunnels commonly leave of a path.
-constexpr std::size_t kUsualMtus[] = {128, 1280, 1380, 1400, 1420, 1440, 1450, 1460, 1480, 1492, 1500, 9000};
+constexpr std::size_t kUsualMtus[] = {128,  1200, 1280, 1380, 1400, 1420, 1440, 1450,
+                                      1460, 1480, 1492, 1500, 4400, 8500, 9000};
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -80,7 +81,6 @@ ProbeResult probe(std::shared_ptr<const ledger::Roster> roster, const ledger::Si
   if (!session.ok()) return {session.status()};
   const auto socket = UdpSocket::bind({(*session)->endpoint.protocol(), 0}, 1 << 20);
   if (!socket.ok()) return {socket.status()};
-  (*socket)->forbid_ipv6_fragments();
 
   ProbeResult result;
   // As the nodes count them: with a DNS name in the roster they leave room for IPv6, and echo no more than

@@ -1,7 +1,5 @@
 #include "net/sender.h"
 
-#include <fmt/core.h>
-
 namespace tallyrun::net {
 namespace {
 
@@ -21,16 +19,16 @@ Sender::~Sender() {
   job_added_.notify_all();
 }
 
-void Sender::add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams) {
-  const std::size_t size = settings_.datagram_bytes;
+void Sender::add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams,
+                 std::size_t size) {
   const std::size_t piece_bytes_max =
       size * std::min(kMessageDatagramsMax, kMessageBytesMax / (size + kSealBytes));
   for (std::size_t from = 0; from < datagrams.size(); from += piece_bytes_max) {
     const std::size_t bytes = std::min(piece_bytes_max, datagrams.size() - from);
     const std::size_t count = (bytes + size - 1) / size;
     TALLYRUN_CHECK(session->datagrams_sealed + count <= UINT32_MAX);
-    filling_.pieces.push_back(
-        {session, to, static_cast<std::uint32_t>(session->datagrams_sealed), datagrams.part(from, bytes)});
+    filling_.pieces.push_back({session, to, static_cast<std::uint32_t>(session->datagrams_sealed),
+                               datagrams.part(from, bytes), size});
     session->datagrams_sealed += count;
     filling_.sealed_bytes += bytes + count * kSealBytes;
     if (filling_.sealed_bytes >= kJobBytes) flush();
@@ -82,13 +80,13 @@ void Sender::seal(const Job& job, Bench& bench) const {
   for (const Piece& piece : job.pieces) {
     std::uint8_t* const begin = end;
     SealHeader header{settings_.self, piece.session->key_number, piece.first_counter};
-    Message{.bytes = piece.datagrams.view(), .segment_bytes = settings_.datagram_bytes}.for_each_datagram(
+    Message{.bytes = piece.datagrams.view(), .segment_bytes = piece.datagram_bytes}.for_each_datagram(
         [&](ByteView plaintext) {
           bench.cipher.seal(piece.session->sealing_key, header, plaintext, end);
           end += plaintext.size() + kSealBytes;
           ++header.counter;
         });
-    bench.messages.push_back({piece.to, {begin, end}, settings_.datagram_bytes + kSealBytes});
+    bench.messages.push_back({piece.to, {begin, end}, piece.datagram_bytes + kSealBytes});
   }
 }
 
@@ -96,8 +94,9 @@ void Sender::send(const Bench& bench) {
   const UdpSocket::Losses losses = socket_.send(bench.messages);
   if (losses.messages == 0) return;
   counters_.messages_unsent += losses.messages;
-  complain_("send_failed", fmt::format("{}{}", std::system_category().message(losses.last_error),
-                                       losses.last_error == EMSGSIZE ? "; lower network.mtu" : ""));
+  // A packet too large for the device is a probe that has failed early.
+  if (losses.last_error != EMSGSIZE)
+    complain_("send_failed", std::system_category().message(losses.last_error));
 }
 
 }  // namespace tallyrun::net

@@ -15,7 +15,6 @@ class Sender {
  public:
   struct Settings {
     MemberId self{};
-    std::size_t datagram_bytes = 0;
     std::size_t threads = 0;
     std::size_t queue_bytes = 0;  // beyond this, flush waits for the threads
   };
@@ -23,8 +22,8 @@ class Sender {
   Sender(const Settings& settings, UdpSocket& socket, Counters& counters, Complain complain);
   ~Sender();
 
-  // All datagrams but the last are Settings::datagram_bytes long. One thread calls these two.
-  void add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams);
+  // All datagrams but the last are `size` long. One thread calls these two.
+  void add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams, std::size_t size);
   void flush();
 
  private:
@@ -34,6 +33,7 @@ class Sender {
     Endpoint to;
     std::uint32_t first_counter = 0;
     Slice datagrams;
+    std::size_t datagram_bytes = 0;
   };
   struct Job {
     std::vector<Piece> pieces;

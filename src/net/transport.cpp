@@ -39,10 +39,7 @@ struct Transport::Parts {
         socket{std::move(bound)},
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
         exchange{settings.self, keyring, counters, settings.complain},
-        sender{{settings.self, settings.datagram_bytes, settings.threads, settings.queue_bytes},
-               *socket,
-               counters,
-               settings.complain},
+        sender{{settings.self, settings.threads, settings.queue_bytes}, *socket, counters, settings.complain},
         receiver{{settings.threads, settings.queue_bytes, settings.wake}, *socket, keyring, counters} {}
 
   std::size_t admit(const Opened::Run& run, std::span<const Opened::Datagram> datagrams, const Slice* storage,
@@ -65,7 +62,8 @@ struct Transport::Parts {
 
   void echo(const Opened::Run& run, ByteView plaintext) {
     if (run.session->datagrams_sealed >= Keyring::kDatagramsMax) return;
-    sender.add(run.session, run.source, Slice::copy_of(plaintext));
+    sender.add(run.session, run.source, Slice::copy_of(plaintext),
+               std::max<std::size_t>(plaintext.size(), 1));
     sender.flush();
   }
 
@@ -108,7 +106,7 @@ void Transport::set_roster(std::shared_ptr<const ledger::Roster> roster, const l
 void Transport::send(std::span<const Train> trains, Instant now) {
   for (const Train& train : trains) {
     if (const std::shared_ptr<Session> session = parts_->keyring.for_sealing(train.to, now)) {
-      parts_->sender.add(session, session->endpoint, train.datagrams);
+      parts_->sender.add(session, session->endpoint, train.datagrams, train.datagram_bytes);
     } else {
       ++parts_->counters.trains_without_keys;
     }

@@ -17,7 +17,6 @@ class Transport {
   struct Settings {
     MemberId self{};
     std::string listen;  // empty: every address, on the roster's port
-    std::size_t datagram_bytes = 1449;
     std::size_t socket_buffer_bytes = 4 << 20;
     // For sealing, and as many for opening. With none, the caller's thread does both.
     std::size_t threads = 0;

@@ -61,7 +61,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
   }
 
   void send(std::size_t from, std::size_t to, std::string text, Instant at = now()) {
-    const Train train{member_at(to), Slice::adopt(std::move(text))};
+    const Train train{member_at(to), Slice::adopt(std::move(text)), kDatagramBytes};
     nodes_[from]->send({&train, 1}, at);
   }
   // Appends what has arrived.

@@ -77,6 +77,8 @@ absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::bind(const Endpoint& local
   if (local.address().is_v6()) set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   // Sets don't-fragment, and ignores ICMP, which anybody could forge.
   set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  set_option(descriptor, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+  set_option(descriptor, IPPROTO_IPV6, IPV6_DONTFRAG, 1);
   set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
   made->segmenting_ = set_option(descriptor, SOL_UDP, UDP_SEGMENT, 0);
@@ -95,8 +97,6 @@ std::size_t UdpSocket::receive_buffer_bytes() const {
   getsockopt(descriptor_, SOL_SOCKET, SO_RCVBUF, &doubled, &size);
   return doubled / 2;
 }
-
-void UdpSocket::forbid_ipv6_fragments() const { set_option(descriptor_, IPPROTO_IPV6, IPV6_DONTFRAG, 1); }
 
 UdpSocket::Losses UdpSocket::send(std::span<const Message> messages) {
   Losses losses;

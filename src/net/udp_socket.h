@@ -46,7 +46,7 @@ class Inbox {
   std::vector<Message> messages_;
 };
 
-// Never blocks, and never lets IPv4 fragment. One thread may send while another receives.
+// Never blocks, and never lets IP fragment. One thread may send while another receives.
 class UdpSocket {
  public:
   struct Losses {
@@ -61,8 +61,6 @@ class UdpSocket {
   int descriptor() const { return descriptor_; }
   // What the kernel granted, which may be less than was asked for.
   std::size_t receive_buffer_bytes() const;
-  // A node allows them, so that a member with an IPv6 address can join a running IPv4 network.
-  void forbid_ipv6_fragments() const;
 
   Losses send(std::span<const Message> messages);
   void receive(Inbox& inbox);

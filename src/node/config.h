@@ -25,7 +25,7 @@ struct Config {
   std::string listen;  // empty: every address, on the roster's port
   Rate uplink;         // zero: not declared
   Rate downlink;
-  std::size_t mtu = 1500;
+  std::optional<std::size_t> mtu;  // the largest that is tried; unset, that of the interfaces
   bool relaying = true;
   Rate stream_rate_max = kUnlimited;
 

@@ -1,4 +1,5 @@
 #include "node/daemon.h"
+#include "net/interfaces.h"
 
 #include <fmt/core.h>
 
@@ -64,19 +65,20 @@ Daemon::~Daemon() {
 }
 
 absl::Status Daemon::open_engine() {
-  const engine::Settings settings{.multicast = {.self = identity_.self,
-                                                .uplink_hint = config_.uplink,
-                                                .downlink_hint = config_.downlink,
-                                                .datagram_bytes = config_.mtu - datagram_overhead_,
-                                                .datagram_overhead = datagram_overhead_,
-                                                .memory_bytes = budget_.multicast_bytes,
-                                                .relaying = config_.relaying,
-                                                .stream_rate_max = config_.stream_rate_max},
-                                  .custody = {.memory_bytes = budget_.custody_bytes,
-                                              .restart_needs_everyone = config_.restart_needs_everyone},
-                                  .store = {.origin_directory = config_.origin_log,
-                                            .replica_directory = config_.replicas,
-                                            .cache_bytes = budget_.store_cache_bytes}};
+  const engine::Settings settings{
+      .multicast = {.self = identity_.self,
+                    .uplink_hint = config_.uplink,
+                    .downlink_hint = config_.downlink,
+                    .datagram_bytes = config_.mtu.value_or(net::interface_mtu()) - datagram_overhead_,
+                    .datagram_overhead = datagram_overhead_,
+                    .memory_bytes = budget_.multicast_bytes,
+                    .relaying = config_.relaying,
+                    .stream_rate_max = config_.stream_rate_max},
+      .custody = {.memory_bytes = budget_.custody_bytes,
+                  .restart_needs_everyone = config_.restart_needs_everyone},
+      .store = {.origin_directory = config_.origin_log,
+                .replica_directory = config_.replicas,
+                .cache_bytes = budget_.store_cache_bytes}};
   const engine::Host host{store::posix_file_system(), executors_, identity_.keys, identity_.roster_in_file,
                           draw_seed()};
   auto engine = engine::Engine::open(settings, host, std::chrono::steady_clock::now());
@@ -96,7 +98,6 @@ absl::Status Daemon::open_transport() {
   auto transport = net::Transport::open(
       {.self = identity_.self,
        .listen = config_.listen,
-       .datagram_bytes = config_.mtu - datagram_overhead_,
        .socket_buffer_bytes = budget_.socket_buffer_bytes,
        .threads = (budget_.threads + 1) / 2,
        .queue_bytes = budget_.transport_queue_bytes,

@@ -7,6 +7,8 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "ledger/roster_chain.h"
+#include "measure/path_mtu.h"
+#include "net/interfaces.h"
 #include "net/probe.h"
 #include "net/udp_socket.h"
 #include "node/budget.h"
@@ -110,8 +112,8 @@ Finding examine_socket_buffers(std::size_t wanted) {
 Finding examine_path(const Config& config, const Identity& identity, const ledger::Member& peer) {
   const std::string subject = fmt::format("{} at {}", peer.name, peer.address);
   const ledger::SigningKey* const key = key_in_force(identity.keys, *identity.roster, identity.self);
-  const net::ProbeResult result =
-      net::probe(identity.roster, key ? *key : identity.keys.front(), peer.id, config.mtu);
+  const net::ProbeResult result = net::probe(identity.roster, key ? *key : identity.keys.front(), peer.id,
+                                             config.mtu.value_or(net::interface_mtu()));
   if (absl::IsUnavailable(result.handshake)) {
     return {Verdict::kFailure, subject,
             fmt::format("TCP: {}; start that node, or open its port in the firewalls",
@@ -120,12 +122,13 @@ Finding examine_path(const Config& config, const Identity& identity, const ledge
   if (!result.handshake.ok()) return failure(subject, result.handshake);
   if (result.path_mtu == 0)
     return {Verdict::kFailure, subject, "TCP passes but UDP does not; open the same port for UDP"};
-  if (result.path_mtu < config.mtu) {
+  if (result.path_mtu < measure::PathMtu::kBase) {
     return {Verdict::kFailure, subject,
-            fmt::format("packets of {} bytes are lost; set network.mtu to {}", config.mtu, result.path_mtu)};
+            fmt::format("packets of {} bytes are lost, which every path must carry; raise the tunnel's MTU",
+                        measure::PathMtu::kBase)};
   }
   return {Verdict::kFine, subject,
-          fmt::format("TCP, TLS and UDP pass at MTU {}; round trip {:.1f} ms", config.mtu,
+          fmt::format("TCP, TLS and UDP pass at MTU {}; round trip {:.1f} ms", result.path_mtu,
                       ratio(result.round_trip, 1ms))};
 }
 

@@ -14,7 +14,7 @@ struct Settings {
   // What the operator declared, in whole IP packets. Only where measuring starts; zero is "unknown".
   Rate uplink_hint;
   Rate downlink_hint;
-  // The most plaintext in one datagram, and what IP, UDP and the seal add to each.
+  // The most plaintext in one datagram that is tried on any path, and what IP, UDP and the seal add to each.
   std::size_t datagram_bytes = 1449;
   std::size_t datagram_overhead = 51;
   // For all queues and partial blocks together. One block of `block_bytes_max` may come on top.

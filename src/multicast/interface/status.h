@@ -23,6 +23,7 @@ struct MemberStatus {
   double relay_share = 0;  // the planned part of this node's stream that it relays; for self: sent directly
   Rate relayed_for;        // how much of its stream it plans to relay through this node
   bool path_congested = false;
+  std::size_t path_mtu = 0;        // the largest IP packet that this node sends to it
   std::uint64_t bytes_behind = 0;  // how much of its stream is known to exist but is not here yet
   // What this node has seen itself; misconduct.h says what it proves.
   std::uint64_t altered_chunks = 0, withheld_chunks = 0, malformed_datagrams = 0, excess_requests = 0;

@@ -120,12 +120,12 @@ void ControlRouter::carry(MemberId author, const ControlMessage& message, Instan
   constexpr std::size_t kHeaderBytes = 18;
   const MemberId to = message.far_end;
   const std::size_t size = message.body.size() + kHeaderBytes;
-  if (size > context_.settings.datagram_bytes || now - context_.peer(to).heard > context_.timing.liveness())
+  if (size > context_.datagram_bytes_safe || now - context_.peer(to).heard > context_.timing.liveness())
     return;
   if (!conduct_.allows_control(author, size, now)) return;
 
   Address& address = addresses_[index_of(to)];
-  if (address.held_bytes + size > context_.settings.datagram_bytes) hand_over(to);
+  if (address.held_bytes + size > context_.datagram_bytes_safe) hand_over(to);
   address.held.push_back(
       {ControlMessage{message.kind, ControlMessage::Route::kFromForwarder, false, author, message.tag},
        Bytes(message.body.begin(), message.body.end())});

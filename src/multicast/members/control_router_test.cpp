@@ -123,10 +123,10 @@ TEST(Forwarder, CannotDeliverToAnotherOrBackToTheAuthor) {
 
 TEST(Forwarder, InALargeNetworkHoldsNoMoreThanADatagramForAnAddressee) {
   Forwarder network{200};
-  for (int message = 0; message < 12; ++message) network.hand_to_bob();
+  for (int message = 0; message < 9; ++message) network.hand_to_bob();
   EXPECT_TRUE(network.bob.context.outbox.control.empty());
   network.hand_to_bob();
-  EXPECT_EQ(network.bob.context.take<ControlMessage>(kCarol).size(), 12);
+  EXPECT_EQ(network.bob.context.take<ControlMessage>(kCarol).size(), 9);
 }
 
 TEST(Forwarder, InALargeNetworkHandsOverWhatIsUrgentAtOnceAndBundlesWhatFollows) {

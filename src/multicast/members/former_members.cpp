@@ -43,7 +43,7 @@ void FormerMembers::poll(Actions& actions, Instant now) {
       if (!member.quota.spend(static_cast<double>(text.size()), kRateMax, 1s, now)) break;
       TrainBuilder train{datagram_bytes_};
       train.add(ControlMessage{.kind = ControlMessage::Kind::kOneOff, .body = text});
-      actions.trains.push_back({id, train.finish()});
+      actions.trains.push_back(train.finish_for(id));
     }
   }
 }

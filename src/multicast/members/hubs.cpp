@@ -41,8 +41,7 @@ bool HubElection::is_hub(Rate load, Instant now) {
     probation_ends_ = now + context_.timing.liveness() + random_.up_to(2 * context_.timing.liveness());
   }
 
-  const auto fan_out_bytes =
-      static_cast<double>(context_.group.members.size() * context_.settings.datagram_bytes);
+  const auto fan_out_bytes = static_cast<double>(context_.group.members.size() * context_.datagram_bytes);
   const Duration wait =
       std::clamp(kFanOutsToWait * context_.report.uplink.time_for(fan_out_bytes), kWaitMin, kWaitMax);
   const Duration drawn = wait / kWaitDivisorMin + random_.up_to(wait);

@@ -48,8 +48,9 @@ std::size_t Dispatcher::train_bytes(MemberId relay) const {
   const Timing& timing = context_.timing;
   const double bytes = std::min(grants_.capacity_of(relay).bytes_in(timing.fan_out_round() / 2),
                                 context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2));
-  return context_.datagrams_for(bytes) *
-         static_cast<std::size_t>(context_.datagram_payload() - kSequenceBytes);
+  const std::size_t size = context_.datagram_bytes_to(relay);
+  return Context::datagrams_for(bytes, size) *
+         (size - static_cast<std::size_t>(Context::kChunkHeaderBytes + kSequenceBytes));
 }
 
 double Dispatcher::burst_allowed() const {
@@ -127,7 +128,7 @@ Piece Dispatcher::take(std::size_t bytes_max) {
   std::deque<Piece>& source = is_fresh ? fresh_ : returned_;
   Piece& head = source.front();
   // What has been cut to fit a datagram before is not cut again.
-  if (!is_fresh) bytes_max = std::max(bytes_max, context_.settings.datagram_bytes);
+  if (!is_fresh) bytes_max = std::max(bytes_max, context_.datagram_bytes);
   Piece piece{head.offset, head.bytes.part(0, std::min(bytes_max, head.bytes.size())), head.relays_tried};
   head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size()), head.relays_tried};
   if (is_fresh) {
@@ -161,15 +162,15 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
   if (found == windows_.end())
     found = windows_.emplace(relay, SendWindow{random_.below(kFirstSequenceNumbers)}).first;
   SendWindow& window = found->second;
-  TrainBuilder train{context_.settings.datagram_bytes,
-                     piece.bytes.size() / context_.settings.datagram_bytes + 2};
+  const std::size_t size = context_.datagram_bytes_to(relay);
+  TrainBuilder train{size, piece.bytes.size() / size + 2};
   while (!piece.bytes.empty()) {
     const std::size_t added = train.add_some(
         {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes.view(), window.next_sequence()});
     window.on_handed({piece.offset, piece.bytes.part(0, added), piece.relays_tried + 1}, now);
     piece = {piece.offset + added, piece.bytes.after(added), piece.relays_tried};
   }
-  return {relay, train.finish()};
+  return train.finish_for(relay);
 }
 
 std::size_t Dispatcher::memory() const {

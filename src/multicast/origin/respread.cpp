@@ -19,7 +19,7 @@ void Respread::on_held(Offset end, Instant now) {
 }
 
 bool Respread::on_request(MemberId from, Range range, Offset own_end, Instant now) {
-  const bool is_bulk = range.size() >= kDatagramsOfBulk * context_.settings.datagram_bytes;
+  const bool is_bulk = range.size() >= kDatagramsOfBulk * context_.datagram_bytes;
   // Relays send nothing to a member that is muted.
   const bool relays_help = context_.neighbours.size() >= kPeersMin && !context_.peer(from).report.muted;
   if (!relays_help || range.begin < held_end_) return false;

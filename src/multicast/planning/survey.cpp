@@ -45,6 +45,13 @@ bool reaches_few(const Context& context, const std::vector<MemberId>& neighbours
   return !neighbours.empty() && 2 * std::ssize(neighbours) <= expected;
 }
 
+std::size_t median_datagram_bytes(const Context& context, const std::vector<MemberId>& neighbours) {
+  std::vector<std::size_t> sizes{context.datagram_bytes_safe};
+  for (const MemberId id : neighbours) sizes.push_back(context.datagram_bytes_to(id));
+  std::ranges::nth_element(sizes, sizes.begin() + std::ssize(sizes) / 2);
+  return sizes[sizes.size() / 2];
+}
+
 }  // namespace
 
 Duration tie_break(MemberId one, MemberId other, Duration most) {
@@ -56,6 +63,7 @@ NetworkSurvey survey_network(const Context& context, Instant now) {
   NetworkSurvey survey;
   find_neighbours(context, survey, now);
   survey.reaches_few = reaches_few(context, survey.neighbours, now);
+  survey.datagram_bytes = median_datagram_bytes(context, survey.neighbours);
   const Duration own = survey.round_trip_farthest;
   // Two members are seldom farther apart than by way of this node.
   const Duration largest =

@@ -9,6 +9,7 @@ namespace tallyrun::multicast {
 struct NetworkSurvey {
   std::vector<MemberId> neighbours;
   bool reaches_few = false;
+  std::size_t datagram_bytes = 0;
   Duration round_trip_farthest{}, round_trip_max{}, heartbeat{};
 };
 NetworkSurvey survey_network(const Context& context, Instant now);

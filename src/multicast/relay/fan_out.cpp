@@ -32,9 +32,10 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
 }
 
 void FanOut::begin_round(std::deque<QueuedChunk>& queue, std::size_t queued_bytes, double bytes) {
-  const std::size_t datagrams = context_.datagrams_for(bytes);
-  TrainBuilder train{context_.settings.datagram_bytes,
-                     std::min(datagrams, queued_bytes / context_.settings.datagram_bytes + 2)};
+  std::size_t size = context_.settings.datagram_bytes;
+  for (const MemberId id : receivers_) size = std::min(size, context_.datagram_bytes_to(id));
+  const std::size_t datagrams = Context::datagrams_for(bytes, size);
+  TrainBuilder train{size, std::min(datagrams, queued_bytes / size + 2)};
   round_.announced =
       std::exchange(to_announce_again_, announcing_twice_ ? to_announce_ : std::vector<Sent>{});
   round_.announced.insert(round_.announced.end(), to_announce_.begin(), to_announce_.end());
@@ -43,7 +44,7 @@ void FanOut::begin_round(std::deque<QueuedChunk>& queue, std::size_t queued_byte
   for (const Sent& sent : round_.announced) train.add(sent);
   while (!queue.empty() && (round_.chunks.empty() || train.datagrams_full() < datagrams))
     pack(queue, train, datagrams);
-  round_.train = train.finish();
+  round_.packings = {train.finish_for(context_.self())};
   round_.receivers = receivers_;
   turn_ = 0;
 }
@@ -95,24 +96,32 @@ bool FanOut::is_told_only(const Peer& receiver) {
          (receiver.core.congested() && !random_.chance(receiver.core.part_to_send()));
 }
 
-// Most receivers get the round's own train. An origin is spared its own bytes.
+// Most receivers share a packing. An origin is spared its own bytes.
 Train FanOut::next_train() {
   const Peer& receiver = context_.peer(round_.receivers[turn_++]);
   const bool told_only = is_told_only(receiver);
   const auto is_its_own = [&](const QueuedChunk& entry) { return entry.origin == receiver.id; };
-  if (!told_only && std::none_of(round_.chunks.begin(), round_.chunks.end(), is_its_own))
-    return {receiver.id, round_.train};
+  if (told_only || std::ranges::any_of(round_.chunks, is_its_own)) return pack_for(receiver, told_only);
 
-  TrainBuilder train{context_.settings.datagram_bytes};
-  for (const Sent& sent : round_.announced) {
-    if (sent.origin != receiver.id) train.add(sent);
-  }
+  const std::size_t size = context_.datagram_bytes_to(receiver.id);
+  const Train& smallest = round_.packings.front();
+  const bool will_do =
+      smallest.datagram_bytes <= size && smallest.datagrams.size() + size > smallest.count() * size;
+  auto packing =
+      will_do ? round_.packings.begin() : std::ranges::find(round_.packings, size, &Train::datagram_bytes);
+  if (packing == round_.packings.end()) packing = round_.packings.insert(packing, pack_for(receiver, false));
+  return {receiver.id, packing->datagrams, packing->datagram_bytes};
+}
+
+Train FanOut::pack_for(const Peer& receiver, bool told_only) const {
+  TrainBuilder train{context_.datagram_bytes_to(receiver.id)};
+  for (const Sent& sent : round_.announced) train.add(sent);
   for (const QueuedChunk& entry : round_.chunks) {
     const Chunk chunk{Leg::kFanOut, entry.origin, entry.offset, entry.bytes.view()};
-    if (is_its_own(entry)) continue;
+    if (entry.origin == receiver.id) continue;
     told_only ? train.add(Sent{chunk.origin, chunk.range()}) : train.add_all(chunk);
   }
-  return {receiver.id, train.finish()};
+  return train.finish_for(receiver.id);
 }
 
 }  // namespace tallyrun::multicast

@@ -1,5 +1,6 @@
 // Sends a relay's queue to every receiver, in rounds. A round packs the head of the queue into full datagrams
-// once, and sends that same train to each receiver, the farthest first.
+// once, and sends that same train to each receiver, the farthest first. The datagrams are those of the
+// narrowest path. The round is packed once more for each larger size that saves a datagram.
 //
 // Where datagrams get lost, a round also announces what the last one sent. A receiver then knows at once that
 // a gap is a loss, and not a chunk on a slower way.
@@ -48,11 +49,12 @@ class FanOut {
   struct Round {
     std::vector<QueuedChunk> chunks;
     std::vector<Sent> announced;
-    Slice train;
+    std::vector<Train> packings;  // each in datagrams of another size, the smallest first
     std::vector<MemberId> receivers;
   };
 
   void pack(std::deque<QueuedChunk>& queue, TrainBuilder& train, std::size_t datagrams);
+  Train pack_for(const Peer& receiver, bool told_only) const;
   void announce(const Sent& sent);
   bool is_told_only(const Peer& receiver);
 

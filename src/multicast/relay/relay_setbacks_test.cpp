@@ -25,8 +25,7 @@ class Setbacks : public testing::Test {
     std::vector<Kind> frames;
     while (std::optional<Train> train = relay.next_train(now)) {
       if (train->to != kWatcher) continue;
-      for (const Kind& frame : frames_in<Kind>(trains.emplace_back(train->datagrams).view()))
-        frames.push_back(frame);
+      for (const Kind& frame : frames_in<Kind>(trains.emplace_back(*train))) frames.push_back(frame);
     }
     return frames;
   }
@@ -39,7 +38,7 @@ class Setbacks : public testing::Test {
   TestContext context{6, kAnn};
   Relay relay{context, context.outbox, context.random};
   const Bytes bytes = Bytes(kChunkBytes);
-  std::vector<Slice> trains;
+  std::vector<Train> trains;
 };
 
 TEST_F(Setbacks, ALateChunkOvertakesFreshOnesButNotThoseThatHaveWaitedLong) {

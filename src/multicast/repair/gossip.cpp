@@ -20,8 +20,7 @@ void Gossip::on_query(MemberId from, Offset own_end, Instant now) {
   answered = now;
 
   constexpr std::size_t kEndBytesMax = 10, kEndsMax = 128;  // a varint; and well within what a decoder takes
-  const std::size_t per_frame =
-      std::min<std::size_t>(context_.settings.datagram_bytes / kEndBytesMax, kEndsMax);
+  const std::size_t per_frame = std::min<std::size_t>(context_.datagram_bytes_safe / kEndBytesMax, kEndsMax);
   for (std::size_t first = 0; first < context_.peers.size(); first += per_frame) {
     Holdings holdings{member_at(first)};
     for (std::size_t i = first; i < std::min(first + per_frame, context_.peers.size()); ++i) {

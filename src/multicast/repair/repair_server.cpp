@@ -25,8 +25,7 @@ std::size_t RepairServer::room_for(MemberId client) {
   const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.answer_queue_max());
   const std::size_t limit = std::min(static_cast<std::size_t>(soon), context_.memory_for_repairs());
   const std::size_t waiting = clients_[client].bytes;
-  const std::size_t little =
-      std::min(kSmallDatagrams * context_.settings.datagram_bytes, context_.answer_bytes_max());
+  const std::size_t little = std::min(kSmallDatagrams * context_.datagram_bytes, context_.answer_bytes_max());
   if (bytes_ >= context_.memory_for_repairs()) return 0;
   if (bytes_ + waiting >= limit) return waiting == 0 ? little : 0;
   return std::clamp(bytes_ == waiting ? limit : (limit - bytes_) / 2, little, context_.answer_bytes_max());
@@ -49,8 +48,7 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   int& refusals = clients_[from].refusals;
   // A flood of requests must not buy a flood of answers. Its sender still gets what it has lost.
   const bool floods = now - clients_[from].flooded_at < context_.timing.liveness();
-  const std::size_t bytes_max =
-      floods ? kSmallDatagrams * context_.settings.datagram_bytes : kRequestBytesMax;
+  const std::size_t bytes_max = floods ? kSmallDatagrams * context_.datagram_bytes : kRequestBytesMax;
   if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= bytes_max) {
     refusals = std::max(0, refusals - 2);
     return serve(from, request, room);
@@ -112,8 +110,10 @@ Train RepairServer::next_train() {
   const MemberId to = turns_.front();
   turns_.pop_front();
   std::deque<Answer>& answers = clients_[to].answers;
-  const std::size_t datagrams = context_.datagrams_for(context_.report.uplink.bytes_in(Timing::kTurnMin));
-  TrainBuilder train{context_.settings.datagram_bytes, datagrams};
+  const std::size_t size = context_.datagram_bytes_to(to);
+  const std::size_t datagrams =
+      Context::datagrams_for(context_.report.uplink.bytes_in(Timing::kTurnMin), size);
+  TrainBuilder train{size, datagrams};
   while (!answers.empty() && train.datagrams_full() < datagrams) {
     auto& [leg, origin, piece] = answers.front();
     const std::size_t added = train.add_some({leg, origin, piece.offset, piece.bytes.view()});
@@ -122,7 +122,7 @@ Train RepairServer::next_train() {
     if (piece.bytes.empty()) answers.pop_front();
   }
   if (!answers.empty()) turns_.push_back(to);
-  return {to, train.finish()};
+  return train.finish_for(to);
 }
 
 }  // namespace tallyrun::multicast

@@ -42,7 +42,7 @@ void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
 void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   const Timing& timing = context_.timing;
   double bytes = 0;
-  const bool is_large = lack.range.size() >= kSmallDatagrams / 2 * context_.settings.datagram_bytes;
+  const bool is_large = lack.range.size() >= kSmallDatagrams / 2 * context_.datagram_bytes;
   // An honest holder refuses only what it was asked for. Another must not grind the gaps into tiny ones.
   const auto is_refused = [&](const Gap& gap) {
     return gap.asked == from && gap.range.within(lack.range).size() >=
@@ -138,8 +138,7 @@ bool Requester::survey(Want& want, Instant now) {
     }
     if (gap.attempts >= kAttemptsInVain && !want.in_vain) {
       want.in_vain = true;
-      want.room_end =
-          std::min(want.room_end, gap.range.end + kDatagramsBeyondVain * context_.settings.datagram_bytes);
+      want.room_end = std::min(want.room_end, gap.range.end + kDatagramsBeyondVain * context_.datagram_bytes);
     }
     next = want.gaps->after(gap.range.end);
   }
@@ -190,7 +189,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
 // A request is served in one burst, which neither link's buffer should notice.
 std::uint64_t Requester::request_bytes(MemberId holder) const {
   const Timing& timing = context_.timing;
-  const auto datagram = static_cast<double>(context_.settings.datagram_bytes);
+  const auto datagram = static_cast<double>(context_.datagram_bytes);
   const double least =
       std::clamp(pacer_.rate().bytes_in(timing.round_trip_max), 2 * datagram, kSmallDatagrams * datagram);
   const double unnoticed = std::min(holders_.rate_of(holder).bytes_in(timing.answer_burst()),

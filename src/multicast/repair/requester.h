@@ -60,7 +60,7 @@ class Requester {
   void put_off(Gap& gap, bool holder_busy, Instant now);
   bool is_due(const Gap& gap, Instant now) const { return gap.due <= now || holders_.has_passed_over(gap); }
   bool is_small(const Gap& gap) const {
-    return gap.range.size() <= kSmallDatagrams * context_.settings.datagram_bytes;
+    return gap.range.size() <= kSmallDatagrams * context_.datagram_bytes;
   }
 
   const Context& context_;

@@ -24,6 +24,9 @@ struct Context {
   std::vector<MemberId> neighbours;
   // Some, but under half, of the live members with which this node should have a direct path.
   bool reaches_few = false;
+  // Plaintext in a datagram: what every path carries, and what most neighbours' do, as of the last plan.
+  const std::size_t datagram_bytes_safe = datagram_bytes_within(measure::PathMtu::kBase);
+  std::size_t datagram_bytes = datagram_bytes_safe;
   // The last time that this process did not run.
   Instant stalled_at = kLongAgo;
   Duration stalled_for{};
@@ -32,7 +35,7 @@ struct Context {
     group = std::move(next);
     for (Peer& known : peers) known.in_group = false;
     const auto entry = [&](MemberId member) -> Peer& {
-      while (peers.size() <= index_of(member)) peers.push_back({{}, {}, member_at(peers.size())});
+      while (peers.size() <= index_of(member)) peers.push_back({{}, {}, {}, member_at(peers.size())});
       return peer(member);
     };
     entry(self());
@@ -60,16 +63,23 @@ struct Context {
            waking_time_since(peer.path.confirmed(), now) < timing.liveness() + timing.heartbeat;
   }
 
-  // Stream bytes in a full datagram, and their part of what it costs on a link.
-  static constexpr double kChunkHeaderBytes = 11;
-  double datagram_payload() const { return static_cast<double>(settings.datagram_bytes) - kChunkHeaderBytes; }
-  double efficiency() const {
-    return datagram_payload() / static_cast<double>(settings.datagram_bytes + settings.datagram_overhead);
+  std::size_t datagram_bytes_within(std::size_t mtu) const {
+    return std::min(settings.datagram_bytes, mtu - settings.datagram_overhead);
   }
-  // A train's length, in datagrams, that holds about this many bytes.
-  std::size_t datagrams_for(double bytes) const {
-    const auto most = static_cast<double>(std::max<std::size_t>(1, kTrainBytesMax / settings.datagram_bytes));
-    return static_cast<std::size_t>(std::clamp(bytes / datagram_payload(), 1.0, most));
+  std::size_t datagram_bytes_to(MemberId member) const {
+    return member == self() ? datagram_bytes : datagram_bytes_within(peer(member).mtu.value());
+  }
+  // Stream bytes in a usual datagram, and their part of what it costs on a link.
+  static constexpr double kChunkHeaderBytes = 11;
+  double datagram_payload() const { return static_cast<double>(datagram_bytes) - kChunkHeaderBytes; }
+  double efficiency() const {
+    return datagram_payload() / static_cast<double>(datagram_bytes + settings.datagram_overhead);
+  }
+  // A train's length, in datagrams of `size`, that holds about this many bytes.
+  static std::size_t datagrams_for(double bytes, std::size_t size) {
+    const auto most = static_cast<double>(std::max<std::size_t>(1, kTrainBytesMax / size));
+    return static_cast<std::size_t>(
+        std::clamp(bytes / (static_cast<double>(size) - kChunkHeaderBytes), 1.0, most));
   }
 
   // One block may come on top of the memory limit, so that a block of any size gets through. This is what is
@@ -82,7 +92,7 @@ struct Context {
   std::size_t memory_for_repairs() const { return settings.memory_bytes / 16; }
   std::size_t memory_for_sending() const { return settings.memory_bytes / 8; }
   // Of one request, so that four can be served at once. The rest of a larger one is refused.
-  std::size_t answer_bytes_max() const { return std::max(memory_for_repairs() / 4, settings.datagram_bytes); }
+  std::size_t answer_bytes_max() const { return std::max(memory_for_repairs() / 4, datagram_bytes); }
   // Sending and relaying keep what has left, in case it must go again, while they hold less than this.
   std::size_t memory_to_spare() const { return std::min<std::size_t>(settings.memory_bytes / 16, 16 << 20); }
 };

@@ -10,13 +10,14 @@
 namespace tallyrun::multicast {
 
 struct Outbox {
-  // Control frames leave at the next poll, ahead of all data.
+  // Control frames leave at the next poll, ahead of all data, and in datagrams that every path carries.
   void send(MemberId to, const Frame& frame) {
     control.try_emplace(to, datagram_bytes).first->second.add(frame);
   }
 
   const std::size_t datagram_bytes;
   std::map<MemberId, TrainBuilder> control;
+  std::vector<Train> mtu_probes;
   Actions actions;
   Counters counters;
 };

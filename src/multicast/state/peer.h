@@ -3,6 +3,7 @@
 
 #include "measure/core_congestion.h"
 #include "measure/path.h"
+#include "measure/path_mtu.h"
 #include "multicast/state/misconduct.h"
 #include "multicast/wire/frames.h"
 #include "multicast/wire/report.h"
@@ -36,7 +37,13 @@ struct Measured {
   measure::CoreCongestion core;
 };
 
-struct Peer : Reported, Measured {
+// What MtuDiscovery knows of the datagrams that pass.
+struct Sizes {
+  measure::PathMtu mtu;              // of the way there
+  std::size_t datagram_largest = 0;  // from it, since our last heartbeat to it
+};
+
+struct Peer : Reported, Measured, Sizes {
   // From the group.
   MemberId id{};
   bool in_group = false;

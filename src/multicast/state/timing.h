@@ -39,6 +39,8 @@ struct Timing {
   Duration path_queue_tolerated() const { return 3 * link_queue_tolerated() + uplink_slack; }
   Duration cut_silence() const { return trips(1, 2); }  // loss after such a silence was a cut, not a queue
   Duration aftermath() const { return trips(2); }  // for which a stall or a queue still shows in the probes
+  // Beyond the round trip, until a peer's heartbeat must know of a datagram.
+  Duration size_report_slack(Duration peers_lateness) const { return trips(1, 3) + grace(peers_lateness); }
   Duration uplink_slack_max() const { return trips(1, 25); }
   Duration turn_max() const { return trips(1, 75); }
   Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 15 : 4); }  // only a hub is waited for

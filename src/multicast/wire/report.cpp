@@ -53,6 +53,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   if (report.is_hub()) write(out, *report.terms);
   write(out, heartbeat.planned);
   out.varint(heartbeat.held_end);
+  out.varint(heartbeat.datagram_largest);
   out.bytes(heartbeat.note);
   return bytes;
 }
@@ -73,6 +74,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   if ((flags & 1) != 0) report.terms = read_terms(in);
   heartbeat.planned = read_rate(in);
   heartbeat.held_end = in.varint(kOffsetMax);
+  heartbeat.datagram_largest = in.varint(UINT16_MAX);
   heartbeat.note = in.bytes(in.left());
   if (!in.ok()) return std::nullopt;
   return heartbeat;

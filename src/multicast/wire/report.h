@@ -51,6 +51,7 @@ struct Heartbeat {
   Rate planned;         // how much of its stream the author plans to relay through the addressee
   Offset held_end = 0;  // how much it holds of the addressee's stream
   ByteView note;
+  std::size_t datagram_largest = 0;  // from the addressee, since the last heartbeat to it
   std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
   std::uint32_t echo = 0;            // see ReplayGuard
 };

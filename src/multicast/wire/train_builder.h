@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/datagram.h"
 #include "multicast/wire/frames.h"
 
 namespace tallyrun::multicast {
@@ -22,6 +23,7 @@ class TrainBuilder {
   // Datagrams that have no room for another chunk.
   std::size_t datagrams_full() const;
   Slice finish();
+  Train finish_for(MemberId to) { return {to, finish(), datagram_bytes_}; }
 
  private:
   std::size_t room() const { return datagram_bytes_ - bytes_.size() % datagram_bytes_; }

@@ -1,0 +1,34 @@
+#include "multicast/members/mtu_discovery.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// Probes take at most this part of the uplink, however many paths there are and whatever the peers report.
+constexpr double kUplinkShare = 0.05;
+
+}  // namespace
+
+void MtuDiscovery::on_sent(const Train& train, Instant now) {
+  const std::size_t largest = std::min(train.datagram_bytes, train.datagrams.size());
+  sizes_of(train.to).mtu.on_sent(largest + context_.settings.datagram_overhead, now);
+}
+
+// A probe answers a heartbeat. So the probes are spread out as those are, and go only where there are keys.
+void MtuDiscovery::on_heartbeat(MemberId author, std::size_t datagram_largest, Instant now) {
+  const Peer& peer = context_.peer(author);
+  const std::size_t overhead = context_.settings.datagram_overhead;
+  measure::PathMtu& mtu = sizes_of(author).mtu;
+  const Duration delay = peer.path.round_trip() + context_.timing.size_report_slack(peer.report.lateness);
+  mtu.on_report(datagram_largest + overhead, now - delay, now);
+
+  const std::optional<std::size_t> probe = mtu.probe_due(context_.settings.datagram_bytes + overhead, now);
+  if (!probe || !context_.is_direct(peer, now)) return;
+  pacer_.set_rate(context_.report.uplink * kUplinkShare, context_.timing.probe_interval(), now);
+  if (pacer_.debt(now) > 0) return;
+  pacer_.charge(static_cast<double>(*probe), now);
+  mtu.on_probe_sent(*probe, now);
+  for (const std::size_t bytes : {*probe - overhead, std::size_t{1}})
+    outbox_.mtu_probes.push_back({author, Slice::adopt(Bytes(bytes)), bytes});
+}
+
+}  // namespace tallyrun::multicast

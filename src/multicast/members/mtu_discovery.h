@@ -1,0 +1,41 @@
+// Keeps each path's MTU (measure/path_mtu.h): sends the probes, and tells each peer what has come from it.
+#pragma once
+
+#include "multicast/state/context.h"
+#include "multicast/state/outbox.h"
+#include "multicast/wire/pacer.h"
+
+namespace tallyrun::multicast {
+
+class MtuDiscovery {
+ public:
+  MtuDiscovery(const Context& context, std::vector<Peer>& peers, Outbox& outbox)
+      : context_{context}, peers_{peers}, outbox_{outbox} {}
+
+  // A probe is a datagram of padding, and a single byte of padding follows it. That byte tells the receiver
+  // that a datagram missing just before it was a probe, whose loss is no sign of congestion.
+  static bool is_probe(ByteView datagram) { return !datagram.empty() && datagram.front() == 0; }
+  static bool follows_lost_probe(const Arrival& arrival) {
+    return arrival.missed > 0 && arrival.datagram.size() == 1 && is_probe(arrival.datagram);
+  }
+
+  void on_datagram(const Arrival& arrival) {
+    std::size_t& largest = sizes_of(arrival.from).datagram_largest;
+    largest = std::max(largest, arrival.datagram.size());
+  }
+  // For a heartbeat to that peer.
+  std::size_t take_largest(MemberId peer) { return std::exchange(sizes_of(peer).datagram_largest, 0); }
+
+  void on_sent(const Train& train, Instant now);
+  void on_heartbeat(MemberId author, std::size_t datagram_largest, Instant now);
+
+ private:
+  Sizes& sizes_of(MemberId member) { return peers_[index_of(member)]; }
+
+  const Context& context_;
+  std::vector<Peer>& peers_;
+  Outbox& outbox_;
+  Pacer pacer_;
+};
+
+}  // namespace tallyrun::multicast
