@@ -26,6 +26,43 @@ Figures are from the flow simulator, one run each, except where the audit is nam
 | After a cut, each member can fetch the origin's backlog itself. | The audit lost a 16 MiB block in a storm of cuts. Seven copies had to pass one uplink, and the stream stood for 146 s. | A tail that nobody holds goes through the relays again (606ace1). |
 | A busy holder's refusals should not count against it twice. | Without that brake the same network did worse: a share of 0.53 against 0.67. | They count. |
 
+## Who pays for an absence
+
+"Slowing the origins costs no goodput" was true only of the score. In `away-at-peak` one member of sixty is dead for 20 s, and has 45% of its
+downlink free when it returns. The other 59 still lost over a third of their rate for another 20 s. We printed that member's budget four times a second.
+
+| what we saw | why | now |
+| --- | --- | --- |
+| It invited 35% of its link throughout, the least that it ever does. | It left room for the repairs that it was asking for. But repairs take whatever the live streams leave, so any split is stable, and the lowest was reached first. A muted member gets no live streams at all. | What it asks for can keep the live rate from rising, but no longer lowers it. |
+| The first four seconds were at 35% also after that. | It waited for its memory to overflow before it muted the relays, with a backlog of seven times that memory. | It mutes at once if the live chunks cannot fit even at 35%. |
+
+How much to leave the origins is a policy, not a measurement. We chose that a member may take 4/3 of its absence to catch up, which leaves them 54% of
+its link. All figures are simulated, with seed 1 unless there are two. The small networks have sixteen members; in the second, the live streams fill 80% of each downlink.
+
+| bystanders' share; seconds to catch up | `away-at-peak` | small | small, with full downlinks |
+| --- | --- | --- | --- |
+| before | 0.61; 20.5 | 0.61; 21.1 | 0.39; 32.2 |
+| the first change, at 3/2 of the absence | | 0.73 · 0.74; 26.2 | 0.41; 42.0 |
+| both, at 3/2 | 0.92; 27.7 | 0.87; 27.4 | 0.65; 43.3 |
+
+We then went from 3/2 to 4/3, since a real restart takes a second or two that the simulator does not have.
+The price is that the absent member is behind for longer. Three members with every link full now take 2.0 s to make up for a pause of 0.7 s,
+instead of 1.4 (`full-rate` at a twentieth, four seeds; mean share 0.881 against 0.885). `crashes` catches up in 11.3 s.
+
+## A small uplink that its own stream fills
+
+In `one-narrow-of-eight` the slow batches were not those *to* the narrow member, as we had assumed, but its own. The optimum gives it all that it
+offers, which is 85% of its uplink, and it planned to relay with the rest. Whenever its arrivals ran above their mean, its first hops took the whole link, and
+what it had put into its own relay waited for up to a second. It now keeps a quarter of its rate free for such surges, as far as it is allowed to surge.
+
+| room for a surge | p99 of seeds 1 to 4, ms | share |
+| --- | --- | --- |
+| none | 730 · 804 · 670 · 532 | 0.984 to 0.992 |
+| a quarter | 320 · 360 · 329 · 398 | 0.980 to 0.992 |
+| as much again | 320 · 452 · 324 · 344 | 0.985 to 0.992 |
+
+Sixteen drawn networks and `eight` moved by at most 0.003 in share, except one that gained 0.02.
+
 ## Where it is weak
 
 In that three-member network, a pause of 0.7 s at full load took 12 s to recover from at ede0394, and 4 s at ab5c403. The member that is behind is given a *higher* rate

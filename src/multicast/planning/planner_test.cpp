@@ -46,6 +46,14 @@ TEST_F(Planning, SharesTheUplinksEquallyWhenAllWantMore) {
   EXPECT_TRUE(plan().contended);
 }
 
+TEST_F(Planning, OffersNoRelayingWithTheUplinkThatASurgeOfItsOwnStreamWouldTake) {
+  for (const MemberId peer : {kBob, kCarol, kDave}) report_of(peer).demand = {};
+  report_of(kAnn).demand = Rate::megabytes(4);
+  EXPECT_NEAR(megabytes(plan().relay_capacity), (12 - 4 * 1.25) / 2, 0.01);
+  report_of(kAnn).demand = Rate::megabytes(10);
+  EXPECT_NEAR(megabytes(plan().relay_capacity), 0, 0.01);
+}
+
 TEST_F(Planning, GivesAHeavierOriginMore) {
   context.peer(kAnn).weight = 5;
   EXPECT_NEAR(megabytes(plan().rate), 16.0 * 5 / 8, 0.01);
