@@ -89,10 +89,10 @@ TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
 TEST_F(Lab, StartsColdAndPlaysALongerPathAndASlowDisk) {
   ASSERT_EQ(start_run({"lab/short-rough.toml"}).wait(), 0) << output();
   const nlohmann::json scores = report();
-  // Neither delay can be beaten, however fast the machine. What is due at site 1 in the first second of its
-  // sync of 3 s is 2% of the load.
+  // Neither delay can be beaten, however fast the machine. The slowest 1% are 28 batches. With this seed, so
+  // many fall due at site 1 within 520 ms of the start of its sync of 3 s.
   EXPECT_GT(scores.at("max_ms"), 500);
-  EXPECT_GT(scores.at("submit_p99_ms"), 2000);
+  EXPECT_GT(scores.at("submit_p99_ms"), 2450);
   for (const char* key :
        {"ramp_s", "recovery_s", "catch_up_s", "worst_window_p99_ms", "saved_size_ratio", "idle_cores"})
     EXPECT_TRUE(scores.contains(key)) << key;

@@ -6,6 +6,7 @@
 #include "lab/client/conversations.h"
 #include "lab/client/helper.h"
 #include "lab/client/request.h"
+#include "ledger/saved_numbers.h"
 #include "tallyrun/v1/submission.pb.h"
 
 namespace tallyrun::lab {
@@ -130,7 +131,10 @@ class Submitting final : public Channel {
     const absl::Status status{static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
     if (absl::IsUnavailable(status)) return producer_.unsure(serial, sighting().at);
     if (absl::IsAlreadyExists(status)) return producer_.saved(serial, 0, kSequenceForgotten, sighting());
-    if (!absl::IsResourceExhausted(status) && !absl::IsAborted(status)) {
+    // So many runs, and the gaps between them, must lie above a number that is overtaken.
+    const bool is_overtaken =
+        absl::IsAborted(status) && producer_.followers_of(serial) >= 2 * ledger::SavedNumbers::kRunsMax - 1;
+    if (!absl::IsResourceExhausted(status) && !is_overtaken) {
       producer_.complain(sighting().at,
                          fmt::format("rejected the good batch {}: {}", serial, status.ToString()));
     }

@@ -37,6 +37,9 @@ class Producer {
   // Everything unanswered will be tried again.
   void connection_lost() { retries_ = unanswered_; }
 
+  // How many later batches have been taken up.
+  std::size_t followers_of(Serial serial) const { return fresh_ - serial - 1; }
+
   // Before the first batch: `watcher` is shown each signature before it is sent.
   void show_signatures(std::function<void(Serial, ByteView)> watcher) { watcher_ = std::move(watcher); }
   const std::vector<Failure>& complaints() const { return complaints_; }

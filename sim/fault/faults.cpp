@@ -48,6 +48,7 @@ void Faults::wipe(MemberId member, Disks disks, Duration length) {
   note(member, fmt::format("loses {}", name_of(disks)), length);
   hold(member, length);
   replace(member, disks);
+  if (disks != Disks::kReplicas) world_.oracle.record(member).damaged_checkpoints.clear();
   for (Disk* disk : disks_of(member, disks)) disk->wipe();
 }
 

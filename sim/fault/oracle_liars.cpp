@@ -23,10 +23,18 @@ bool Oracle::do_honest_members_differ(MemberId origin) {
   });
 }
 
-// Where no honest member has a block, a node that looks for it goes on where its origin says.
+// Where no honest member has a block, and too few are intact, a node that looks for it goes on where its
+// origin says.
 bool Oracle::is_left_to_a_liars_word(const Entry& entry) {
   const auto keeps = [&](MemberId member) { return !record(member).dead && has_kept(member, entry); };
-  return record(entry.origin()).has_lied && std::ranges::none_of(world_.members(), keeps);
+  const auto is_intact = [&](MemberId member) {
+    const Record& past = record(member);
+    return past.has_lied ||
+           (!past.dead && std::max({past.harmed_at, past.replicas_harmed_at, past.joined_at}) < 0s);
+  };
+  const std::vector<MemberId> members = world_.members();
+  const bool has_witnesses = members.size() > 2 && std::ranges::all_of(members, is_intact);
+  return record(entry.origin()).has_lied && !has_witnesses && std::ranges::none_of(members, keeps);
 }
 
 void Oracle::check_validity(MemberId member, const Entry& entry) {

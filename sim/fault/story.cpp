@@ -77,7 +77,7 @@ class Story {
     const auto is_lying = [&](MemberId member) {
       return world_.saboteur.controls(member) && world_.oracle.record(member).has_lied;
     };
-    if (std::ranges::any_of(world_.members(), is_lying) &&
+    if (are_hubs_elected() && std::ranges::any_of(world_.members(), is_lying) &&
         std::ranges::none_of(members, [&](MemberId member) { return is_hub(member); })) {
       world_.trace.count("limit: every hub was a liar");
       world_.saboteur.reform();
@@ -91,6 +91,10 @@ class Story {
     }
   }
 
+  bool are_hubs_elected() {
+    return world_.members().size() > world_.setup.settings[0].multicast.all_hubs_up_to;
+  }
+
   bool is_hub(MemberId member) {
     return std::ranges::any_of(world_.machine(member).status().multicast.members,
                                [&](const auto& told) { return told.id == member && told.hub; });
@@ -98,6 +102,7 @@ class Story {
 
   // One whose start needs everyone, and waits for a member to which no hub has a path from it.
   std::optional<MemberId> starter_beyond_hubs() {
+    if (!are_hubs_elected()) return std::nullopt;
     const std::vector<MemberId> members = running();
     const auto linked = [&](MemberId one, MemberId other) {
       return world_.network.is_open(one, other) && world_.network.is_open(other, one);
@@ -263,16 +268,20 @@ class Story {
   // A recovering origin waits for the operator if the only copy of its tail is damaged.
   void waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
     // The damaged end may also be one that an earlier start went on without.
-    const bool is_astray =
-        status.state == custody::State::kStarting && world_.chronicle.stream(origin).may_fork;
+    const Stream& stream = world_.chronicle.stream(origin);
+    const bool is_astray = status.state == custody::State::kStarting && stream.may_fork;
     if (status.state != custody::State::kRecovering && !is_astray) return;
     const Offset end = stream_in(status, origin).retained.end;
-    for (const Entry& entry : world_.chronicle.stream(origin).entries) {
+    for (const Entry& entry : stream.entries) {
       if (entry.range().begin == end && !world_.oracle.holders_of(entry).empty()) return;
     }
     std::vector<MemberId> holders = status.waiting_for;
     std::erase_if(holders, [&](MemberId holder) {
       Machine& machine = world_.machine(holder);
+      const auto was_replaced = [&](const Entry& entry) {
+        return entry.synced_by.contains(holder) && !stream.has(entry);
+      };
+      if (is_astray && std::ranges::none_of(stream.entries, was_replaced)) return true;
       return !machine.is_up() || stream_in(machine.status().custody, origin).damaged_bytes == 0;
     });
     if (holders.empty()) return;

@@ -132,6 +132,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   using Kind = custody::StreamFault::Kind;
   const Stream& stream = world_.chronicle.stream(fault.origin);
   const ledger::Position at = cursor_.of(fault.origin);
+  const Record& own = world_.oracle.record(home());
   switch (fault.kind) {
     case Kind::kTrimmed:
       return at.next < stream.first_untrimmed() || at.next >= stream.first_in_doubt();
@@ -140,11 +141,11 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kForked:
       return stream.may_fork;
     case Kind::kDamaged:
-      return told_of(fault.origin).damaged_bytes > 0;
+      return told_of(fault.origin).damaged_bytes > 0 && std::max(own.harmed_at, own.replicas_harmed_at) >= 0s;
     case Kind::kInvalid:
       break;
   }
-  return world_.oracle.record(fault.origin).hostile;
+  return world_.oracle.record(fault.origin).has_lied;
 }
 
 custody::StreamStatus Subscriber::told_of(MemberId origin) const {

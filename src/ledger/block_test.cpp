@@ -89,6 +89,16 @@ TEST(Checkpoint, SurvivesEncodingButNoChange) {
   EXPECT_FALSE(parsed.signed_by(kAuthor.network, kKeys));
 }
 
+TEST(Checkpoint, IsRefusedBeyondWhatMembersCanTellEachOther) {
+  for (const auto field : {&Tip::offset, &Tip::height, &Tip::next_sequence}) {
+    Checkpoint checkpoint{kAuthor.origin, block_after({}).tip_after({})};
+    checkpoint.tip.*field = kOffsetMax;
+    EXPECT_TRUE(parse_checkpoint(encode(checkpoint)).ok());
+    ++(checkpoint.tip.*field);
+    EXPECT_FALSE(parse_checkpoint(encode(checkpoint)).ok());
+  }
+}
+
 TEST(Cursor, IsRefusedWhenCutShortRatherThanReadAsAnEarlierOne) {
   const Cursor cursor{{{MemberId{1}, {7, 99}}, {MemberId{900}, {1'000'000, 98}}}};
   const Bytes bytes = encode(cursor);
