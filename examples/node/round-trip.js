@@ -51,8 +51,11 @@ function signedBatch(key, identity, producer, producerSequence, payload) {
   numbers.writeUInt32LE(identity.member, 0);
   numbers.writeUInt32LE(producer, 4);
   numbers.writeBigUInt64LE(producerSequence, 8);
-  const signed = Buffer.concat([Buffer.from("tallyrun batch v1"), identity.network, numbers, payload]);
-  const signature = sign(null, createHash("sha256").update(signed).digest(), key);
+  const digest = createHash("sha256").update("tallyrun batch v2").update(identity.network).update(numbers);
+  for (let start = 0; start < payload.length; start += 4096) {
+    digest.update(createHash("sha256").update(payload.subarray(start, start + 4096)).digest());
+  }
+  const signature = sign(null, digest.digest(), key);
   return { producer, producerSequence: String(producerSequence), signature, payload };
 }
 

@@ -1,13 +1,16 @@
 #include "ledger/batch.h"
 
+#include "ledger/leaves.h"
+
 namespace tallyrun::ledger {
 
 Digest batch_digest(const NetworkId& network, MemberId origin, const Batch& batch) {
-  return Hasher{"tallyrun batch v1", network}
+  const std::vector<Digest> leaves = hash_leaves(batch.payload.view());
+  return Hasher{"tallyrun batch v2", network}
       .fixed(static_cast<std::uint32_t>(origin))
       .fixed(static_cast<std::uint32_t>(batch.producer))
       .fixed(batch.producer_sequence)
-      .bytes(batch.payload.view())
+      .bytes({reinterpret_cast<const std::uint8_t*>(leaves.data()), leaves.size() * sizeof(Digest)})
       .finish();
 }
 

@@ -22,8 +22,9 @@ struct Batch {
   Slice payload;
 };
 
-// SHA-256 of: the 17 characters "tallyrun batch v1", the network id (16 bytes), origin (4), producer (4),
-// the producer's sequence (8), and the payload. Integers are little-endian.
+// SHA-256 of: the 17 characters "tallyrun batch v2", the network id (16 bytes), origin (4), producer (4),
+// the producer's sequence (8), and the SHA-256 of each 4,096 bytes of the payload. Integers are
+// little-endian.
 Digest batch_digest(const NetworkId& network, MemberId origin, const Batch& batch);
 
 // Hashing is most of a node's work, so a digest travels with its batch.

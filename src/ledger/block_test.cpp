@@ -22,10 +22,12 @@ HashedBlock block_after(const Tip& tip) {
   return seal_block(kAuthor, tip, std::array{batch_of("pay"), batch_of(""), batch_of("load")}, kKey);
 }
 
-// Clients in other languages must arrive at the same bytes. The figure is from Python's hashlib.
+// Clients in other languages must arrive at the same bytes. The figures are from Python's hashlib.
 TEST(Batch, HasTheDocumentedDigest) {
   EXPECT_EQ(to_hex(batch_of("pay").digest),
-            "3f7a3a501db2fc964716648d59da4a6d4abdecb7d590c3661461178e03fd55eb");
+            "d37e8d391c8975e1f9f08bcde34b2e4512524e0c3884d5f04139d559ece164bf");
+  EXPECT_EQ(to_hex(batch_of(std::string(100'000, 'x')).digest),
+            "65bd872f2fc9919639adcdb2d4032479be3f6e2abb98591cb8110c34e6386bee");
 }
 
 TEST(Block, ArrivesAsItWasSealedWithoutCopyingPayloads) {

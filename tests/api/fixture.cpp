@@ -32,12 +32,13 @@ v1::SubmitRequest Nodes::signed_request(std::size_t index, std::uint64_t produce
   const auto producer = static_cast<std::uint32_t>(roster.members[index].producers.front().id);
   Bytes text;
   Writer writer{text};
-  writer.bytes(as_bytes("tallyrun batch v1"));
+  writer.bytes(as_bytes("tallyrun batch v2"));
   writer.bytes(roster.network);
   writer.fixed(static_cast<std::uint32_t>(member(index).id));
   writer.fixed(producer);
   writer.fixed(producer_sequence);
-  writer.bytes(as_bytes(payload));
+  for (std::size_t start = 0; start < payload.size(); start += 4096)
+    writer.bytes(ledger::sha256(as_bytes(payload.substr(start, 4096))));
   const ledger::Signature signature =
       must(ledger::read_key_file(member(index).producer_key)).sign(ledger::sha256(text));
 

@@ -11,8 +11,8 @@ FOLDERS = (".", "docs", "clients/*", "examples/*")
 DOCUMENTS = sorted(file for folder in FOLDERS for file in REPOSITORY.glob(f"{folder}/*.md"))
 RUNNABLE = re.compile(r"^(?:```sh|<!-- sh)\n(.*?)^(?:```|-->)$", re.MULTILINE | re.DOTALL)
 FENCED = re.compile(r"^(?:```|<!--).*?^(?:```|-->)$", re.MULTILINE | re.DOTALL)
-# But for the tags of digests, such as "tallyrun batch v1".
-COMMAND = re.compile(r"(?:^|[`/]|sudo (?:-u \w+ )?)tallyrun (?![a-z ]+ v1|server name)([a-z][^`|&;#\n]*)", re.MULTILINE)
+# But for the tags of digests, such as "tallyrun batch v2".
+COMMAND = re.compile(r"(?:^|[`/]|sudo (?:-u \w+ )?)tallyrun (?![a-z ]+ v\d|server name)([a-z][^`|&;#\n]*)", re.MULTILINE)
 
 # When the shell ends, so does all that it started. The alarm is for a loop that waits in vain.
 ISOLATED = "unshare --user --map-root-user --net --mount --pid --fork --kill-child --mount-proc timeout 400".split()

@@ -61,7 +61,9 @@ class Node:
 
     def digest(self, origin, batch):
         name = struct.pack("<IIQ", origin, batch.producer, batch.producer_sequence)
-        return hashlib.sha256(b"tallyrun batch v1" + self.network + name + batch.payload).digest()
+        payload = memoryview(batch.payload)
+        leaves = [hashlib.sha256(payload[at : at + 4096]).digest() for at in range(0, len(payload), 4096)]
+        return hashlib.sha256(b"tallyrun batch v2" + self.network + name + b"".join(leaves)).digest()
 
     def fingerprint(self, origin, batch):
         """Stands for the whole batch in the record: producer, number, digest and signature."""

@@ -1,0 +1,74 @@
+#include "ledger/leaves.h"
+
+#ifdef TALLYRUN_HAS_IPSEC_MB
+#include <intel-ipsec-mb.h>
+#endif
+
+namespace tallyrun::ledger {
+namespace {
+
+ByteView leaf_of(ByteView payload, std::size_t index) {
+  const ByteView rest = payload.subspan(index * kLeafBytes);
+  return rest.first(std::min(rest.size(), kLeafBytes));
+}
+
+#ifdef TALLYRUN_HAS_IPSEC_MB
+
+constexpr std::size_t kLanes = 16;
+
+// It holds the lanes' state, so each thread has its own.
+IMB_MGR* this_threads_manager() {
+  thread_local const auto manager = [] {
+    std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)> made{alloc_mb_mgr(0), free_mb_mgr};
+    TALLYRUN_CHECK(made != nullptr);
+    init_mb_mgr_avx512(made.get());
+    return made;
+  }();
+  return manager.get();
+}
+
+// Hashes the first leaves, and returns how many. With AVX-512, sixteen take as long as eight do one by one.
+// The library's narrower routines are slower than OpenSSL.
+std::size_t hash_side_by_side(ByteView payload, std::span<Digest> digests) {
+  static const bool has_avx512 = (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512) == IMB_CPUFLAGS_AVX512;
+  const std::size_t count = std::min(digests.size(), (digests.size() + kLanes / 2 - 1) / kLanes * kLanes);
+  if (!has_avx512 || count == 0) return 0;
+
+  IMB_MGR* const manager = this_threads_manager();
+  std::size_t completed = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    IMB_JOB& job = *IMB_GET_NEXT_JOB(manager);
+    job.cipher_mode = IMB_CIPHER_NULL;
+    job.cipher_direction = IMB_DIR_ENCRYPT;
+    job.chain_order = IMB_ORDER_HASH_CIPHER;
+    job.hash_alg = IMB_AUTH_SHA_256;
+    job.src = leaf_of(payload, index).data();
+    job.hash_start_src_offset_in_bytes = 0;
+    job.msg_len_to_hash_in_bytes = leaf_of(payload, index).size();
+    job.auth_tag_output = digests[index].data();
+    job.auth_tag_output_len_in_bytes = sizeof(Digest);
+    for (const IMB_JOB* done = IMB_SUBMIT_JOB(manager); done; done = IMB_GET_COMPLETED_JOB(manager))
+      completed += done->status == IMB_STATUS_COMPLETED ? 1 : 0;
+  }
+  while (const IMB_JOB* done = IMB_FLUSH_JOB(manager))
+    completed += done->status == IMB_STATUS_COMPLETED ? 1 : 0;
+  TALLYRUN_CHECK(completed == count);
+  return count;
+}
+
+#else
+
+std::size_t hash_side_by_side(ByteView, std::span<Digest>) { return 0; }
+
+#endif
+
+}  // namespace
+
+std::vector<Digest> hash_leaves(ByteView payload) {
+  std::vector<Digest> digests((payload.size() + kLeafBytes - 1) / kLeafBytes);
+  for (std::size_t index = hash_side_by_side(payload, digests); index < digests.size(); ++index)
+    digests[index] = sha256(leaf_of(payload, index));
+  return digests;
+}
+
+}  // namespace tallyrun::ledger
