@@ -6,7 +6,7 @@ namespace tallyrun::net {
 namespace {
 
 // After emptying the socket, threads let datagrams gather this long rather than wake for each.
-constexpr Duration kGatherTime = 300us;
+constexpr Duration kGatherTime = 1ms;
 constexpr std::size_t kQueuesLent = 3;
 
 }  // namespace
@@ -25,9 +25,9 @@ Receiver::~Receiver() {
 
 std::optional<Opened> Receiver::take() {
   if (threads_.empty()) {
-    socket_.receive(own_bench_.inbox);
-    if (own_bench_.inbox.messages().empty()) return std::nullopt;
-    return open(own_bench_);
+    socket_.receive(own_inbox_);
+    if (own_inbox_.messages().empty()) return std::nullopt;
+    return open(own_inbox_, own_cipher_);
   }
   const std::lock_guard lock{mutex_};
   if (queue_.empty()) return std::nullopt;
@@ -41,9 +41,12 @@ std::optional<Opened> Receiver::take() {
 
 void Receiver::work() {
   pthread_setname_np(pthread_self(), "open");
-  Bench bench;
-  while (const std::optional<std::uint64_t> ticket = read_in_turn(bench.inbox)) {
-    Opened opened = open(bench);
+  Cipher cipher;
+  while (true) {
+    Inbox inbox;
+    const std::optional<std::uint64_t> ticket = read_in_turn(inbox);
+    if (!ticket) return;
+    Opened opened = open(inbox, cipher);
     lend(opened);
     turnstile_.pass(*ticket, [&] { hand_over(std::move(opened)); });
   }
@@ -84,23 +87,19 @@ void Receiver::hand_over(Opened opened) {
   settings_.wake();
 }
 
-Opened Receiver::open(Bench& bench) {
-  std::size_t bytes = 0;
-  for (const Message& message : bench.inbox.messages()) bytes += message.bytes.size();
-
-  Opened opened{.more_waiting = bench.inbox.full()};
-  opened.runs.reserve(bench.inbox.messages().size());
-  opened.datagrams.reserve(bench.inbox.messages().size());
-  opened.storage = Slice::build(bytes, [&](MutableByteView storage) {
-    std::uint8_t* end = storage.data();
-    for (const Message& message : bench.inbox.messages()) end = open(message, bench.cipher, end, opened);
-  });
+Opened Receiver::open(Inbox& inbox, Cipher& cipher) {
+  Opened opened{.storage = inbox.storage(), .more_waiting = inbox.full()};
+  std::size_t datagrams = 0;
+  for (const Message& message : inbox.messages())
+    datagrams += message.bytes.size() / std::max<std::size_t>(message.segment_bytes, kSealBytes) + 1;
+  opened.runs.reserve(inbox.messages().size());
+  opened.datagrams.reserve(datagrams);
+  for (const Message& message : inbox.messages()) open(message, inbox, cipher, opened);
   return opened;
 }
 
-// Returns the end of the plaintext that it wrote.
-std::uint8_t* Receiver::open(const Message& message, Cipher& cipher, std::uint8_t* plaintext,
-                             Opened& opened) {
+// In place, since the kernel's copy has just brought those bytes into the cache.
+void Receiver::open(const Message& message, Inbox& inbox, Cipher& cipher, Opened& opened) {
   std::shared_ptr<Session> session;
   bool run_begun = false;
   message.for_each_datagram([&](ByteView sealed) {
@@ -110,17 +109,16 @@ std::uint8_t* Receiver::open(const Message& message, Cipher& cipher, std::uint8_
       session = keyring_.for_opening(header->sender, header->key_number, message.arrived_at);
       run_begun = false;
     }
-    if (!header || !session || !cipher.open(session->opening_key, sealed, plaintext)) {
+    if (!header || !session ||
+        !cipher.open(session->opening_key, sealed, inbox.writable(&sealed[kSealHeaderBytes]))) {
       ++counters_.datagrams_unreadable;
       if (header) keyring_.doubt(header->sender, message.arrived_at);
       return;
     }
     if (!std::exchange(run_begun, true)) opened.runs.push_back({session, message.peer, message.arrived_at});
     ++opened.runs.back().count;
-    opened.datagrams.push_back({header->counter, {plaintext, sealed.size() - kSealBytes}});
-    plaintext += sealed.size() - kSealBytes;
+    opened.datagrams.push_back({header->counter, sealed.subspan(kSealHeaderBytes, sealed.size() - kSealBytes)});
   });
-  return plaintext;
 }
 
 }  // namespace tallyrun::net

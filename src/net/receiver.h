@@ -43,28 +43,23 @@ class Receiver {
   Receiver(Settings settings, UdpSocket& socket, Keyring& keyring, Counters& counters);
   ~Receiver();
 
-  // What has arrived, or its beginning. Never waits.
+  // What has arrived, or its beginning. Never waits. Unless it may be kept, it lasts until the next call.
   std::optional<Opened> take();
 
  private:
-  // What one thread needs for opening.
-  struct Bench {
-    Inbox inbox;
-    Cipher cipher;
-  };
-
   void work();
   std::optional<std::uint64_t> read_in_turn(Inbox& inbox);
   void hand_over(Opened opened);
   void lend(Opened& opened);
-  Opened open(Bench& bench);
-  std::uint8_t* open(const Message& message, Cipher& cipher, std::uint8_t* plaintext, Opened& opened);
+  Opened open(Inbox& inbox, Cipher& cipher);
+  void open(const Message& message, Inbox& inbox, Cipher& cipher, Opened& opened);
 
   const Settings settings_;
   UdpSocket& socket_;
   Keyring& keyring_;
   Counters& counters_;
-  Bench own_bench_;
+  Inbox own_inbox_;
+  Cipher own_cipher_;
 
   std::mutex reading_;
   std::uint64_t next_ticket_ = 0;

@@ -35,14 +35,18 @@ class Inbox {
 
   std::span<const Message> messages() const { return messages_; }
   bool full() const { return messages_.size() == kMessagesMax; }
+  // All that the messages lie in. The next read overwrites it.
+  Slice storage() const { return {slots_, {slots_.get(), kMessagesMax * kSlotBytes}}; }
+  // The same byte of a message, to be overwritten.
+  std::uint8_t* writable(const std::uint8_t* byte) { return &slots_[byte - slots_.get()]; }
 
  private:
   friend class UdpSocket;
   // Not a power of two, or every message would begin in the same cache set.
   static constexpr std::size_t kSlotBytes = 65536 + 192;
 
-  std::unique_ptr<std::uint8_t[]> slots_ =
-      std::make_unique_for_overwrite<std::uint8_t[]>(kMessagesMax * kSlotBytes);
+  std::shared_ptr<std::uint8_t[]> slots_ =
+      std::make_shared_for_overwrite<std::uint8_t[]>(kMessagesMax * kSlotBytes);
   std::vector<Message> messages_;
 };
 
