@@ -29,7 +29,7 @@ void Replica::check(const multicast::Extract& candidate, Duration now) {
   const Stream& stream = streams_[origin];
   std::size_t& next = copies_[origin].checked;
   if (origin == site_ || next == stream.blocks().size() || candidate.offset != stream.end_of(next) ||
-      !stream.matches(stream.blocks()[next], candidate.bytes.view())) {
+      !stream.matches(stream.blocks()[next], candidate.settled().view())) {
     tally_.add(kWrongBlocks, 1);
     return;
   }

@@ -30,8 +30,11 @@ class ReassemblyBuffer {
     return {bytes_, to};
   }
   // For a piece that may have come from write().
-  void make_sure_of(Offset offset, ByteView piece) {
-    if (place(offset, piece.size()).data() != piece.data()) write(offset, piece);
+  void make_sure_of(Offset offset, const Slice& piece) {
+    if (place(offset, piece.size()).data() == piece.data()) return;
+    Scattered bytes = Scattered::within(piece);
+    bytes.add(piece.view());
+    write(offset, std::move(bytes));
   }
 
   // From any thread. Returns when all that was written is in place.

@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kBlockBytesMin = 32;  // less than any header
 // Smaller blocks are joined while their pieces are still in the cache.
 constexpr std::size_t kBufferBytesMin = 128 << 10;
+// Larger blocks are joined at once, because until then they take their memory twice.
+constexpr std::size_t kPutOffBytesMax = 4 << 20;
 
 // Below the first size, overhead is over a quarter. Up to the second, copying a piece again is cheap.
 constexpr std::size_t kTinyBytes = 4 * Inflow::kPieceBytes, kJoinedBytesMax = 4 * kTinyBytes;
@@ -180,6 +182,8 @@ void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candi
 
 void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now) {
   const Offset end = cut_ + size;
+  if (!buffer_ && size >= kBufferBytesMin && size <= kPutOffBytesMax)
+    buffer_ = std::make_shared<ReassemblyBuffer>(Range{cut_, end});
   std::optional<ReassemblyBuffer> made_now;
   ReassemblyBuffer& buffer = buffer_ ? *buffer_ : made_now.emplace(Range{cut_, end});
   Candidate candidate{{origin_, cut_, buffer.block(), std::move(buffer_)}, {}, now};
@@ -187,7 +191,11 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
     auto piece = pieces_.extract(pieces_.begin());
     Held& held = piece.mapped();
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
-    buffer.make_sure_of(used.begin, held.bytes.view().first(used.size()));
+    if (made_now) {
+      buffer.write(used.begin, held.bytes.view().first(used.size()));
+    } else {
+      buffer.make_sure_of(used.begin, held.bytes.part(0, used.size()));
+    }
     std::vector<Source>& sources = candidate.sources;
     if (!sources.empty() && sources.back().from == held.from && sources.back().vouched == held.vouched &&
         sources.back().range.end == used.begin) {
