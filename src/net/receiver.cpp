@@ -117,7 +117,8 @@ void Receiver::open(const Message& message, Inbox& inbox, Cipher& cipher, Opened
     }
     if (!std::exchange(run_begun, true)) opened.runs.push_back({session, message.peer, message.arrived_at});
     ++opened.runs.back().count;
-    opened.datagrams.push_back({header->counter, sealed.subspan(kSealHeaderBytes, sealed.size() - kSealBytes)});
+    opened.datagrams.push_back(
+        {header->counter, sealed.subspan(kSealHeaderBytes, sealed.size() - kSealBytes)});
   });
 }
 

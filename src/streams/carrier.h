@@ -16,7 +16,7 @@ struct Extract {
   Slice bytes;
   std::shared_ptr<ReassemblyBuffer> buffer;  // may be null
 
-  // From any thread. If Arrivals had a storage, only the size of `bytes` may be used until then.
+  // From any thread. Only the size of `bytes` may be used until then.
   const Slice& settled() const {
     if (buffer) buffer->settle();
     return bytes;

@@ -1,5 +1,5 @@
 // The memory of a block whose length is known. Its bytes go straight to their place, and need no joining.
-// Where their datagrams can be kept, even that copy is put off for the thread that will verify the block: at
+// Where their source can be kept, even that copy is put off for the thread that will verify the block: at
 // a gigabyte a second it would take half of the multicast's one thread.
 #pragma once
 
