@@ -125,7 +125,11 @@ void Demultiplexer::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bo
     return parts_.heartbeats.hurry(author);
   }
   const Heartbeats::News news = parts_.heartbeats.on_heartbeat(author, heartbeat, direct, now);
-  if (news == Heartbeats::News::kStale) return;
+  if (news == Heartbeats::News::kStale) {
+    // After a false serial, our word on what to skip would otherwise echo that one, and pass for a replay.
+    if (!parts_.context.is_live(peer, now)) parts_.replay_guard.on_doubted(author, heartbeat);
+    return;
+  }
   if (news == Heartbeats::News::kRestarted) Links::on_restart(peer);
   parts_.replay_guard.on_counted(author, heartbeat);
   controller_.on_report(peer, heartbeat.report, now);
