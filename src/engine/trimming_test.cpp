@@ -266,6 +266,19 @@ TEST(FullDisk, ACheckpointThatItCouldNotStoreStillCountsInARecovery) {
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}, {4}));
 }
 
+// The origin has trimmed, and m2 has not yet when m1 loses its disk. Once m1 and m2 then waited for each
+// other.
+TEST_F(Trimming, AWipedNodeThatReachesNoHolderOfItsGapGoesOnFromTheCheckpoint) {
+  network.passes = [](std::size_t from, std::size_t to, ByteView) { return from + to != 3; };
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
+  network.wipe(1);
+  network.start(1);
+  ASSERT_EQ(network.status(2).streams[0].first_sequence, 1);
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}, {2}));
+}
+
 TEST_F(Trimming, AnOriginThatLosesTheOnlyCheckpointSaysWhatToDo) {
   network.save(0, 1, "a");
   network.run(5s);

@@ -161,6 +161,11 @@ std::vector<MemberId> Multicast::absent_members(Instant now) const {
   return absent;
 }
 
+bool Multicast::is_neighbour(MemberId peer, Instant now) const {
+  const Context& context = parts_->context;
+  return context.knows(peer) && context.is_direct(context.peer(peer), now);
+}
+
 bool Multicast::is_live(MemberId peer, Instant now) const {
   const Context& context = parts_->context;
   return context.knows(peer) && context.is_live(context.peer(peer), now);

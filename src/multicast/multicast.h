@@ -52,6 +52,7 @@ class Multicast final : public streams::Carrier {
   bool has_room_to_publish(std::size_t bytes) const override;
   void send_message(MemberId peer, Bytes text) override;
   bool is_live(MemberId peer, Instant now) const override;
+  bool is_neighbour(MemberId peer, Instant now) const override;
 
   // The range that a Read asked for, a prefix of it, or nothing if it is trimmed or damaged.
   void on_read(std::uint64_t id, Slice bytes, Instant now);

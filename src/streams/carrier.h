@@ -78,6 +78,8 @@ class Carrier {
   // Sent once, best effort.
   virtual void send_message(MemberId peer, Bytes text) = 0;
   virtual bool is_live(MemberId peer, Instant now) const = 0;
+  // Only such a peer can be asked for bytes.
+  virtual bool is_neighbour(MemberId peer, Instant now) const = 0;
 };
 
 }  // namespace tallyrun::streams

@@ -86,12 +86,12 @@ Confirmations::Heights read_heights(Reader& reader) { return {reader.varint(), r
 void write(Writer& writer, const GapReply::Answer& answer) {
   writer.varint(answer.from);
   writer.varint(static_cast<std::uint64_t>(answer.finding));
-  if (answer.finding == GapReply::Finding::kTrimmed) writer.bytes(answer.checkpoint);
+  if (answer.finding >= GapReply::Finding::kTrimmed) writer.bytes(answer.checkpoint);
 }
 
 GapReply::Answer read_gap_answer(Reader& reader) {
-  GapReply::Answer answer{reader.varint(), static_cast<GapReply::Finding>(reader.varint(2))};
-  if (answer.finding == GapReply::Finding::kTrimmed)
+  GapReply::Answer answer{reader.varint(), static_cast<GapReply::Finding>(reader.varint(3))};
+  if (answer.finding >= GapReply::Finding::kTrimmed)
     answer.checkpoint = reader.array<sizeof(ledger::Digest)>();
   return answer;
 }

@@ -79,11 +79,12 @@ struct GapReply {
     kNotTrimmed,  // the sender holds the gap, or would have had to confirm its trimming and has not
     kCannotSay,   // the sender is new, or has lost data of that stream too
     kTrimmed,
+    kCouldTrim,  // the sender holds the gap, and lacks only others' confirmations to trim it
   };
   struct Answer {
     Offset from = 0;  // as it was asked
     Finding finding{};
-    ledger::Digest checkpoint{};  // at which it was trimmed
+    ledger::Digest checkpoint{};  // at which it was trimmed, or could be
 
     bool operator==(const Answer&) const = default;
   };

@@ -136,6 +136,14 @@ bool Clearance::is_old_enough(const Pending& pending) const {
                                 context_.weak_quorum());
 }
 
+const ledger::Checkpoint* Clearance::due(MemberId origin) const {
+  const auto queue = pending_.find(origin);
+  if (queue == pending_.end()) return nullptr;
+  const auto found = std::find_if(queue->second.rbegin(), queue->second.rend(),
+                                  [&](const Pending& it) { return is_ready(it) && is_old_enough(it); });
+  return found == queue->second.rend() ? nullptr : &found->checkpoint;
+}
+
 void Clearance::clear_if_due(Pending& pending, Instant now) {
   if (!is_ready(pending) || !is_old_enough(pending)) return;
   const auto is_lacking = [&](MemberId peer) { return pending.word_of(peer) == Word::kNone; };

@@ -35,6 +35,8 @@ class Clearance {
 
   // The tip of the highest pending checkpoint, or the stream's beginning.
   ledger::Tip proposed(MemberId origin) const;
+  // The highest pending checkpoint that meets the first and the third rule, or null.
+  const ledger::Checkpoint* due(MemberId origin) const;
   // Whether all that this node holds of the stream is past the retention, and read by its named consumers.
   bool has_nothing_to_keep(MemberId origin) const;
   // Whose confirmations alone have kept a replica from being trimmed, for a while now.

@@ -4,6 +4,14 @@ namespace tallyrun::custody {
 
 using Finding = GapReply::Finding;
 
+namespace {
+
+bool may_hold(const GapReply::Answer& answer) {
+  return answer.finding == Finding::kNotTrimmed || answer.finding == Finding::kCouldTrim;
+}
+
+}  // namespace
+
 Jumps::Jumps(Context& context, Keeper& keeper, const Ages& ages, const Clearance& clearance,
              Checkpoints& checkpoints)
     : context_{context}, keeper_{keeper}, ages_{ages}, clearance_{clearance}, checkpoints_{checkpoints} {}
@@ -62,6 +70,9 @@ GapReply::Answer Jumps::answer(MemberId origin, Offset from) const {
   };
   const bool holds = extent.begin.offset <= from && from < extent.end.offset &&
                      std::none_of(damage_.begin(), damage_.end(), covers_gap);
+  if (const ledger::Checkpoint* due = clearance_.due(origin);
+      holds && due != nullptr && due->tip.offset > from)
+    return {from, Finding::kCouldTrim, due->digest(context_.network)};
   const bool cannot_say = !holds && may_have_missed(origin);
   return {from, cannot_say ? Finding::kCannotSay : Finding::kNotTrimmed};
 }
@@ -108,7 +119,7 @@ void Jumps::complain(MemberId origin, const Gap& gap) {
   std::vector<MemberId> others = context_.peers;
   std::erase_if(others, [&](MemberId peer) {
     const auto found = gap.answers.find(peer);
-    return found != gap.answers.end() && found->second.finding != Finding::kNotTrimmed;
+    return found != gap.answers.end() && !may_hold(found->second);
   });
   context_.warn("jump",
                 fmt::format("{} has signed a checkpoint past byte {} of its stream, which this node lacks, "
@@ -134,10 +145,12 @@ void Jumps::ask(MemberId peer) {
 
 // The members that have trimmed at a checkpoint to which this node may jump.
 std::vector<MemberId> Jumps::sources(MemberId origin, const Gap& gap, Instant now) const {
+  const bool is_cut_off = is_out_of_reach(origin, gap, now);
   std::map<ledger::Digest, std::vector<MemberId>> holders;
   for (const auto& [peer, answer] : gap.answers) {
-    if (answer.finding == Finding::kTrimmed && context_.is_peer(peer))
-      holders[answer.checkpoint].push_back(peer);
+    const bool stands_for_it =
+        answer.finding == Finding::kTrimmed || (answer.finding == Finding::kCouldTrim && is_cut_off);
+    if (stands_for_it && context_.is_peer(peer)) holders[answer.checkpoint].push_back(peer);
   }
   const auto words = [&](const std::vector<MemberId>& members) {
     return members.size() - std::count(members.begin(), members.end(), origin) + context_.is_peer(origin);
@@ -152,7 +165,19 @@ std::vector<MemberId> Jumps::sources(MemberId origin, const Gap& gap, Instant no
   for (const auto& [checkpoint, members] : holders) {
     if (words(members) >= needed) sources.insert(sources.end(), members.begin(), members.end());
   }
+  std::erase_if(sources,
+                [&](MemberId member) { return gap.answers.at(member).finding != Finding::kTrimmed; });
   return sources;
+}
+
+// Bytes come only from neighbours, and in a large network those are a few hubs. The other holders would wait
+// for this node's confirmation for ever, and this node for their trimming.
+bool Jumps::is_out_of_reach(MemberId origin, const Gap& gap, Instant now) const {
+  const auto could_serve = [&](const auto& entry) {
+    return entry.second.finding == Finding::kCouldTrim && context_.carrier.is_neighbour(entry.first, now);
+  };
+  return now - gap.found_at >= context_.periods.lease() && std::ranges::none_of(gap.answers, could_serve) &&
+         (may_have_missed(origin) || clearance_.has_nothing_to_keep(origin));
 }
 
 // The second rule. A short rewind can go unnoticed, so a node that knows of no loss gives in too, once that
@@ -165,7 +190,7 @@ bool Jumps::is_beyond_recovery(MemberId origin, const Gap& gap, Instant now) con
   return std::all_of(context_.peers.begin(), context_.peers.end(), [&](MemberId peer) {
     const auto found = gap.answers.find(peer);
     if (found == gap.answers.end()) return may_do_without && !context_.carrier.is_live(peer, now);
-    return found->second.finding != Finding::kNotTrimmed;
+    return !may_hold(found->second);
   });
 }
 

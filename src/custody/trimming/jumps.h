@@ -13,6 +13,9 @@ namespace tallyrun::custody {
 //     signature, and the others by having trimmed there; or
 //   - too few intact members are left for that: every other one has trimmed the gap, or is new, or has lost
 //     data of the stream. The node itself must be new, or have lost data, or have nothing left to keep.
+//
+// If such a node has had no byte of its gap for a lease, and has no path to those that are ready to trim it,
+// their word counts as if they had trimmed.
 class Jumps {
  public:
   Jumps(Context& context, Keeper& keeper, const Ages& ages, const Clearance& clearance,
@@ -42,6 +45,7 @@ class Jumps {
   void open_gaps(Instant now);
   void ask(MemberId peer);
   std::vector<MemberId> sources(MemberId origin, const Gap& gap, Instant now) const;
+  bool is_out_of_reach(MemberId origin, const Gap& gap, Instant now) const;
   bool is_beyond_recovery(MemberId origin, const Gap& gap, Instant now) const;
 
   Context& context_;
