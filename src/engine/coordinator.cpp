@@ -146,6 +146,7 @@ void Coordinator::serve(const multicast::Read& read) {
 void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now) {
   parts_.fences.on_note(peer, note, now);
   parts_.rosters.on_heard_of(note.roster_version, peer, now);
+  if (note.claim && note.claim->settled) parts_.clearance.withdraw_above(peer, note.checkpoint);
   parts_.clearance.on_heard_of(peer, note.checkpoint, peer, now);
   parts_.jumps.on_note(peer, note);
   parts_.startup.on_note(peer, note, now);

@@ -36,6 +36,13 @@ void Clearance::on_heard_of(MemberId origin, std::uint64_t height, MemberId hold
   if (height > proposed(origin).height) checkpoints_.on_heard_of(origin, height, holder, now);
 }
 
+void Clearance::withdraw_above(MemberId origin, std::uint64_t height) {
+  const auto queue = pending_.find(origin);
+  if (queue == pending_.end()) return;
+  std::erase_if(queue->second, [&](const Pending& it) { return it.checkpoint.tip.height > height; });
+  if (queue->second.empty()) pending_.erase(queue);
+}
+
 void Clearance::propose(ledger::Checkpoint checkpoint, Instant now) {
   const MemberId origin = checkpoint.origin;
   if (checkpoint.tip.height <= std::max(proposed(origin).height, checkpoints_.height_known(origin))) return;

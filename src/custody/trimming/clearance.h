@@ -26,6 +26,9 @@ class Clearance {
 
   // `holder` has a checkpoint of this height.
   void on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now);
+  // The origin has just settled, and its latest checkpoint has this height. One that it has lost is
+  // withdrawn: it may need those blocks to mend its log.
+  void withdraw_above(MemberId origin, std::uint64_t height);
   // Its signature has been checked.
   void propose(ledger::Checkpoint checkpoint, Instant now);
   // Until it is in service the node cannot tell whether it has lost consumers, so it confirms and clears
