@@ -279,6 +279,22 @@ TEST_F(Trimming, AWipedNodeThatReachesNoHolderOfItsGapGoesOnFromTheCheckpoint) {
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}, {2}));
 }
 
+// The origin keeps those blocks again, and could not mend them if the others trimmed.
+TEST_F(Trimming, ACheckpointThatItsOriginHasRecoveredWithoutIsNotCarriedOut) {
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
+  commit(2, 1);
+  network.run(2s);
+  network.wipe(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  ASSERT_EQ(oldest(0), 1);
+  commit(0, 1);
+  commit(2, 2);
+  network.run(20s);
+  for (std::size_t node = 0; node < 3; ++node) EXPECT_EQ(oldest(node), 1);
+}
+
 TEST_F(Trimming, AnOriginThatLosesTheOnlyCheckpointSaysWhatToDo) {
   network.save(0, 1, "a");
   network.run(5s);
