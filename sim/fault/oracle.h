@@ -25,6 +25,7 @@ struct Record {
   std::shared_ptr<const ledger::Roster> rewound_roster;  // which it had when that copy was made
   std::set<std::string> damaged_checkpoints;             // which of the two files that hold its own
   Moment waived_at = kNone;
+  Moment settled_at = kNone;
   std::set<MemberId> waived;       // alive, at any time
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
   Moment cut_off_until = kNone;

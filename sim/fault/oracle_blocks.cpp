@@ -157,7 +157,10 @@ bool Oracle::was_harmed(const Entry& entry) {
 bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
   const MemberId origin = lost.origin();
   const Record& own = record(origin);
-  const auto was_waived = [&](MemberId holder) { return own.waived.contains(holder); };
+  // One that joined after the origin had settled was never asked, and may have the block from one that was
+  // not heard.
+  const auto is_new = [&](MemberId holder) { return record(holder).joined_at > own.settled_at; };
+  const auto was_waived = [&](MemberId holder) { return own.waived.contains(holder) || is_new(holder); };
   if (own.waived_at >= lost.sealed_at && std::all_of(holders.begin(), holders.end(), was_waived)) return true;
   // Its holder no longer had it when it answered the origin.
   if (!holders.empty() && lost.brought_back_at > world_.machine(origin).started_at()) return true;

@@ -74,6 +74,7 @@ void Oracle::on_fork_reported(MemberId member, std::string_view text) {
 void Oracle::on_settled(MemberId member, std::string_view text) {
   Record& own = record(member);
   own.incarnation = std::stoull(std::string{text.substr(text.find(' '))});
+  own.settled_at = world_.timeline.now();
   own.unheard.clear();
   for (const ledger::Member& peer : world_.machine(member).roster()->members) {
     const bool named = text.ends_with(" " + peer.name) || text.find(" " + peer.name + ",") != text.npos;
