@@ -101,6 +101,7 @@ class Oracle {
  private:
   Entry* on_sealed(MemberId origin, ledger::Block block);
   void adopt(Entry& entry);
+  void adopt_exhumed(MemberId origin, ledger::Sequence next);
   void abandon(const Entry& entry);
   bool have_all_forgotten(const Entry& entry);
   bool passes_for_new(const Entry& entry);

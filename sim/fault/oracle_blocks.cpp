@@ -126,6 +126,19 @@ void Oracle::adopt(Entry& entry) {
   stream.chain.push_back(&entry);
 }
 
+// A restored origin log may end in a block that was replaced since. If nobody has the newer one any more, the
+// origin settles on the old one without writing anything.
+void Oracle::adopt_exhumed(MemberId origin, ledger::Sequence next) {
+  const Stream& stream = world_.chronicle.stream(origin);
+  Entry* end = nullptr;
+  for (Entry* entry : world_.machine(origin).origin_log().blocks()) {
+    if (entry->tip.next_sequence != next) continue;
+    if (stream.has(*entry)) return;
+    if (end == nullptr || entry->sealed_at > end->sealed_at) end = entry;
+  }
+  if (end != nullptr && record(origin).rewound_at > end->sealed_at) adopt(*end);
+}
+
 // The origin goes on without this block, and so without all that follow it.
 void Oracle::abandon(const Entry& entry) {
   const MemberId origin = entry.origin();

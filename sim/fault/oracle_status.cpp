@@ -69,12 +69,13 @@ void Oracle::on_fork_reported(MemberId member, std::string_view text) {
   }
 }
 
-// The text's second word is the incarnation. It ends with the names of those who did not answer, or with the
-// first few of them.
+// The text names the incarnation and the next sequence. It ends with the names of those who did not answer,
+// or with the first few of them.
 void Oracle::on_settled(MemberId member, std::string_view text) {
   Record& own = record(member);
   own.incarnation = std::stoull(std::string{text.substr(text.find(' '))});
   own.settled_at = world_.timeline.now();
+  adopt_exhumed(member, std::stoull(std::string{text.substr(text.find("sequence ") + 9)}));
   own.unheard.clear();
   for (const ledger::Member& peer : world_.machine(member).roster()->members) {
     const bool named = text.ends_with(" " + peer.name) || text.find(" " + peer.name + ",") != text.npos;
