@@ -71,6 +71,9 @@ class Oracle {
   // nothing.
   bool may_have_met_the_other_half(MemberId member, Moment deed);
 
+  // Whether it was rewound past this moment, and enough peers to have confirmed the deed were then either not
+  // heard, or rewound past it too.
+  bool may_have_met_rewound_witnesses(MemberId member, Moment deed);
   // Whether a datagram has outlasted its sender's disk, and every member has lost its memory since it was
   // sent.
   bool has_heard_from_before_total_loss();

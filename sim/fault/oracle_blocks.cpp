@@ -222,6 +222,23 @@ bool Oracle::may_have_met_the_other_half(MemberId member, Moment deed) {
   return was_split(*world_.registry.roster()) || (own.rewound_roster && was_split(*own.rewound_roster));
 }
 
+bool Oracle::may_have_met_rewound_witnesses(MemberId member, Moment deed) {
+  const Record& own = record(member);
+  if (own.rewound_at < deed || world_.machine(member).settings().custody.restart_needs_everyone) return false;
+  const std::vector<MemberId> members = world_.members();
+  std::size_t rewound = 0, unheard = 0;
+  for (const MemberId peer : members) {
+    if (peer == member) continue;
+    const auto missed = own.unheard_at.find(peer);
+    if (missed != own.unheard_at.end() && missed->second > own.rewound_at) {
+      ++unheard;
+    } else if (record(peer).rewound_at >= deed) {
+      ++rewound;
+    }
+  }
+  return rewound > 0 && 2 * (rewound + unheard + 1) > members.size();
+}
+
 bool Oracle::most_were_harmed_since(Moment moment) {
   std::vector<MemberId> members = world_.members();
   const auto forgot = [&](MemberId member) {

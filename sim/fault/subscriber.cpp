@@ -37,6 +37,7 @@ bool Subscriber::may_be_forgotten(Moment committed_at) const {
   return record.forgot_at >= committed_at &&
          (record.waived_at >= committed_at ||
           world_.oracle.may_have_met_the_other_half(home(), committed_at) ||
+          world_.oracle.may_have_met_rewound_witnesses(home(), committed_at) ||
           world_.oracle.most_were_harmed_since(committed_at));
 }
 
