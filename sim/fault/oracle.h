@@ -123,7 +123,7 @@ class Oracle {
   bool has_just_outlasted_its_disk(const ledger::Signature& signature);
   void check_trim(MemberId trimmer, Entry& entry);
   bool has_kept(MemberId member, const Entry& entry);
-  bool is_left_to_a_liars_word(const Entry& entry);
+  bool is_left_to_a_liars_word(MemberId trimmer, const Entry& entry);
   void check_validity(MemberId member, const Entry& entry);
   void check_descent(MemberId member, const Entry& entry);
   void check_replica(MemberId member, const custody::StreamStatus& told);

@@ -1,4 +1,5 @@
 #include "multicast/wire/frames.h"
+#include "sim/fault/frame_text.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -279,7 +280,8 @@ void Oracle::check_contents(const Entry& entry) {
 void Oracle::on_sent(const Datagram& datagram) {
   for (Reader in{datagram.bytes.view()}; in.left() > 0;) {
     const std::optional<multicast::Frame> frame = multicast::read_frame(in);
-    if (!world_.trace.expect(frame.has_value(), "well-formed datagrams", "{} sends nonsense", datagram.from))
+    if (!world_.trace.expect(frame.has_value(), "well-formed datagrams", "{} sends nonsense:{}",
+                             datagram.from, frame ? "" : frames_as_text(datagram.bytes.view())))
       return;
     const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
     if (!chunk || chunk->leg == multicast::Leg::kUnverifiedRepair) continue;

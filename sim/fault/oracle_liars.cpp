@@ -24,9 +24,15 @@ bool Oracle::do_honest_members_differ(MemberId origin) {
 }
 
 // Where no honest member has a block, and too few are intact, a node that looks for it goes on where its
-// origin says.
-bool Oracle::is_left_to_a_liars_word(const Entry& entry) {
-  const auto keeps = [&](MemberId member) { return !record(member).dead && has_kept(member, entry); };
+// origin says. One that has lost data does not wait for a member that is silent.
+bool Oracle::is_left_to_a_liars_word(MemberId trimmer, const Entry& entry) {
+  const Record& own = record(trimmer);
+  const Moment lease_ago = world_.timeline.now() - own.lease_max;
+  const auto keeps = [&](MemberId member) {
+    const bool is_done_without = std::max(own.harmed_at, own.replicas_harmed_at) >= 0s && member != trimmer &&
+                                 std::max(record(member).disturbed_until, own.cut_off_until) > lease_ago;
+    return !record(member).dead && has_kept(member, entry) && !is_done_without;
+  };
   const auto is_intact = [&](MemberId member) {
     const Record& past = record(member);
     return past.has_lied ||

@@ -138,7 +138,8 @@ void Oracle::check_trim(MemberId trimmer, Entry& entry) {
   const MemberId origin = entry.origin();
   entry.trimmed = true;
   if (entry.tip.next_sequence > world_.chronicle.stream(origin).first_in_doubt()) return;
-  if (is_left_to_a_liars_word(entry)) return trace.count("limit: a liar's word for what all others had lost");
+  if (is_left_to_a_liars_word(trimmer, entry))
+    return trace.count("limit: a liar's word for what all others had lost");
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
   const Duration retention = world_.setup.retention;

@@ -134,6 +134,8 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   const Stream& stream = world_.chronicle.stream(fault.origin);
   const ledger::Position at = cursor_.of(fault.origin);
   const Record& own = world_.oracle.record(home());
+  // A liar's node may have been given a checkpoint that was forged in its name.
+  if (fault.origin == home() && own.has_lied) return true;
   switch (fault.kind) {
     case Kind::kTrimmed:
       return at.next < stream.first_untrimmed() || at.next >= stream.first_in_doubt();

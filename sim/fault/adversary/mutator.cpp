@@ -26,17 +26,18 @@ std::uint64_t Mutator::false_number(std::uint64_t truth, Slant slant) {
       constexpr std::array kBits{16, 32, 56, 60, 62, 63};
       Dice always{slant.key};
       const std::uint64_t edge = always.chance(0.3) ? 0 : std::uint64_t{1} << always.pick(kBits);
-      return edge - always.between(1, 2);
+      return edge - always.below(3);
     }
     default:
       return dice_.pick(numbers_seen_);
   }
 }
 
+// Zero is drawn most often: it is what stops things, and what they are divided by.
 double Mutator::false_amount(double truth, Slant slant) {
-  switch (way(slant, 5)) {
+  switch (way(slant, 7)) {
     case 0:
-      return 0;
+      return dice_.spread(1, 1e12);
     case 1:
       return truth / Dice{slant.key}.spread(1, 1e4);
     case 2:
@@ -44,7 +45,7 @@ double Mutator::false_amount(double truth, Slant slant) {
     case 3:
       return 1e15;
     default:
-      return dice_.spread(1, 1e12);
+      return 0;
   }
 }
 

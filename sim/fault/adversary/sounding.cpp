@@ -67,38 +67,45 @@ std::set<MemberId> members_that_fetch_twice(World& world, Producer& producer) {
   return members;
 }
 
-// What an origin gets at the least if all are busy, by its own demand and what it has been told of the honest
-// members' links.
+// What an origin would get at the least without the hostile members, by its own demand and by what it has
+// been told of the honest members' links. Half of each link is left for headers, heartbeats and headroom.
 Rate fair_rate_least(World& world, MemberId origin, const Status& status) {
   const auto members = static_cast<double>(status.members.size());
-  Rate uplinks, narrowest = kUnlimited;
+  Rate uplinks, demand, narrowest = kUnlimited;
   for (const MemberStatus& member : status.members) {
     if (world.saboteur.is_hostile(member.id) || !member.live) continue;
     uplinks += member.uplink;
-    if (member.id == origin) narrowest = std::min(narrowest, member.demand);
-    narrowest = std::min(narrowest, member.id == origin ? member.uplink : member.downlink);
+    if (member.id == origin) demand = member.demand;
+    narrowest = std::min(narrowest, member.id == origin ? member.uplink / members : member.downlink);
   }
-  // Half is left for headers, heartbeats and headroom.
-  return std::min(narrowest, uplinks / members) / members / 2;
+  // The floor is on all streams together, and the others may each take an equal share of it. The plan lags
+  // behind a rising demand.
+  return std::min({demand * 0.75, narrowest / 2, uplinks / members / 2}) / members;
 }
 
 }  // namespace
 
 void expect_origins_to_keep_a_tenth(World& world, Duration length) {
-  std::vector<MemberId> starved = world.members();
-  for (const Moment end = world.timeline.now() + length;
-       world.timeline.now() < end && !world.trace.failed();) {
-    world.run_for(400ms);
-    std::erase_if(starved, [&](MemberId origin) {
-      if (world.saboteur.is_hostile(origin) || !world.machine(origin).is_up()) return true;
+  constexpr int kSamples = 15;
+  struct Rates {
+    Rate allowed_most, fair_mean;
+  };
+  std::map<MemberId, Rates> origins;
+  for (int sample = 0; sample < kSamples; ++sample) {
+    world.run_for(length / kSamples);
+    for (const MemberId origin : world.members()) {
+      if (world.saboteur.is_hostile(origin) || !world.machine(origin).is_up()) continue;
       const Status status = world.machine(origin).status().multicast;
-      return status.allowance >= fair_rate_least(world, origin, status) / 10;
-    });
+      auto& [allowed_most, fair_mean] = origins[origin];
+      allowed_most = std::max(allowed_most, status.allowance);
+      fair_mean += fair_rate_least(world, origin, status) / kSamples;
+    }
   }
-  if (starved.empty() || world.trace.failed()) return;
-  world.trace.expect(false, "an origin keeps a tenth", "{} may send only {:.0f} bytes a second",
-                     starved.front(),
-                     world.machine(starved.front()).status().multicast.allowance.bytes_per_second);
+  for (const auto& [origin, rates] : origins) {
+    world.trace.expect(rates.allowed_most >= rates.fair_mean / 10, "an origin keeps a tenth",
+                       "{} may send only {:.0f} of {:.0f} bytes a second", origin,
+                       rates.allowed_most.bytes_per_second, rates.fair_mean.bytes_per_second);
+  }
 }
 
 void expect_arrivals_to_be_kept(World& world, Dice& dice) {
