@@ -82,6 +82,17 @@ TEST(HostilePeer, CannotMakeARelaySendMalformedFrames) {
   EXPECT_EQ(ann.status_of(kBob).malformed_datagrams, 1);
 }
 
+TEST(HostilePeer, CannotMakeARelaySendAMalformedReceipt) {
+  TestNode ann{3};
+  const Bytes bytes(100);
+  for (const SequenceNumber sequence : {kOffsetMax - 1, kOffsetMax}) {
+    ann.hear(kBob, {Chunk{Leg::kFirstHop, kBob, 0, bytes, sequence}});
+    ann.run(1s);
+  }
+  EXPECT_EQ(ann.sent_to<RelayReceipt>(kBob).back().seen_end, kOffsetMax);
+  EXPECT_EQ(ann.status_of(kBob).malformed_datagrams, 1);
+}
+
 TEST(HostilePeer, CannotHaveAnothersStreamRelayed) {
   TestNode ann{4};
   ann.hear(kBob, {Chunk{Leg::kFirstHop, kCarol, 0, block_of(100), 1}});

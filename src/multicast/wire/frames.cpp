@@ -86,7 +86,8 @@ struct FrameWriter {
 };
 
 Chunk read_chunk(Reader& in, Leg leg) {
-  const SequenceNumber sequence = leg == Leg::kFirstHop ? in.varint(kOffsetMax) : 0;
+  // A receipt must be able to name the number after it.
+  const SequenceNumber sequence = leg == Leg::kFirstHop ? in.varint(kOffsetMax - 1) : 0;
   const Chunk chunk{leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()),
                     sequence};
   // A relay that cut such a chunk in two would itself send an offset that is too large.
