@@ -21,6 +21,7 @@ struct Request {
   std::optional<std::uint64_t> seed;
   double scale = 1;
   double load = 1;
+  double cores = Options{}.cores;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, json = false, trace = false, sites = false, print = false;
   std::vector<std::size_t> traced_sites;
@@ -34,7 +35,8 @@ scenario::Scenario adjust(scenario::Scenario scenario, const Request& request) {
 }
 
 int play_one(const scenario::Scenario& scenario, const Request& request) {
-  const Record record = play(scenario, {.threads = request.threads, .relaying = !request.direct});
+  const Record record =
+      play(scenario, {.threads = request.threads, .relaying = !request.direct, .cores = request.cores});
   Figures figures = score(record);
   const auto show = [&](const std::string& key, const std::vector<Figures>& rows) {
     if (request.json) {
@@ -54,7 +56,8 @@ int play_one(const scenario::Scenario& scenario, const Request& request) {
 
 int play_many(const std::vector<scenario::Scenario>& scenarios, const Request& request) {
   const std::size_t at_once = std::min(request.threads, scenarios.size());
-  const Options options{.threads = request.threads / at_once, .relaying = !request.direct};
+  const Options options{
+      .threads = request.threads / at_once, .relaying = !request.direct, .cores = request.cores};
   std::vector<Figures> scores(scenarios.size());
   Crew{at_once, scenarios.size(),
        [&](std::size_t index, std::size_t) {
@@ -107,6 +110,8 @@ void add_common_options(CLI::App& command, Request& request) {
   command.add_option("--scale", request.scale, "Multiply all rates and batch sizes")
       ->check(CLI::PositiveNumber);
   command.add_option("--load", request.load, "Multiply the offered load")->check(CLI::PositiveNumber);
+  command.add_option("--cores", request.cores, "Let all nodes share a machine of so many cores")
+      ->check(CLI::PositiveNumber);
   command.add_option("--threads", request.threads, "Changes the speed, never the result")
       ->check(CLI::PositiveNumber);
   command.add_flag("--direct", request.direct, "Turn relaying off");

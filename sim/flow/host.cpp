@@ -9,7 +9,6 @@ namespace {
 
 using scenario::Action;
 
-constexpr Duration kWakePeriod = 1ms;
 constexpr std::size_t kSocketBytes = 4 << 20;
 constexpr Duration kReplicaSyncPeriod = 1s;
 
@@ -91,8 +90,15 @@ Duration Host::next_wake() const {
 }
 
 void Host::wake(Duration now) {
+  if (!std::exchange(has_core_, true)) {
+    wake_earliest_ = now + world_.machine.wait_for_core(random_);
+    if (wake_earliest_ > now) return;
+  }
+  has_core_ = false;
   Node& node = *node_;
+  Work work;
   while (const std::optional<Packet> packet = port_.receive(now)) {
+    work.bytes_received += packet->bytes();
     const std::optional<int> missed = seals_.open(*packet, now);
     if (!missed) continue;
     node.multicast.on_datagram(
@@ -102,13 +108,20 @@ void Host::wake(Duration now) {
   origin_.run(node, now);
 
   const multicast::Actions actions = node.multicast.poll(node.at(now));
-  for (const Train& train : actions.trains) send(train, now);
-  for (const multicast::Extract& candidate : actions.candidates) replica_.check(candidate, now);
+  for (const Train& train : actions.trains) {
+    send(train, now);
+    work.bytes_sent += train.datagrams.size();
+  }
+  for (const multicast::Extract& candidate : actions.candidates)
+    work.batches += replica_.check(candidate, now);
   for (const multicast::Read& read : actions.reads) replica_.read(read, now);
 
   observer_.glance(node, now);
   node_deadline_ = node.time_of(node.multicast.next_deadline());
-  wake_earliest_ = now + kWakePeriod;
+  wake_earliest_ = now + node.multicast.turn_time();
+  work.trains_sent = actions.trains.size();
+  work.blocks = actions.candidates.size();
+  cpu_time_ += work.cpu_time();
 }
 
 void Host::send(const Train& train, Duration now) {
@@ -154,7 +167,7 @@ void Host::start(Duration now) {
   seals_.restart(now);
   replica_.start(*node_, now);
   node_deadline_ = now;
-  wake_earliest_ = now + random_.up_to(kWakePeriod);
+  wake_earliest_ = now + random_.up_to(node_->multicast.turn_time());
 }
 
 void Host::crash(Duration lost_span, Duration now) {

@@ -1,6 +1,7 @@
 // One site's machine: it wakes the node as the daemon would, and does to it what the scenario says.
 #pragma once
 
+#include "sim/flow/machine.h"
 #include "sim/flow/observer.h"
 #include "sim/flow/origin.h"
 #include "sim/flow/port.h"
@@ -15,6 +16,7 @@ struct World {
   bool relaying;
   std::vector<Duration> turning_points, sample_times;
   Core core;
+  Machine machine;
   std::deque<Stream> streams;
 };
 
@@ -24,6 +26,7 @@ class Host {
 
   void run_window(std::size_t worker);
 
+  Duration take_cpu_time() { return std::exchange(cpu_time_, {}); }
   bool finished_saving() const { return origin_.finished(); }
   std::size_t blocks_accepted() const { return replica_.blocks_accepted(); }
   SiteRecord record() const;
@@ -48,7 +51,8 @@ class Host {
   Observer observer_;
   std::unique_ptr<Node> node_;  // null while it is down
   bool paused_ = false;
-  Duration wake_earliest_{}, node_deadline_{};
+  bool has_core_ = false;  // it has waited for one, and runs at its next wake
+  Duration wake_earliest_{}, node_deadline_{}, cpu_time_{};
   std::size_t turns_taken_ = 0;
   std::vector<Sample> samples_;
   Tally tally_;

@@ -1,6 +1,8 @@
 // Plays a scenario: one real multicast a site, over a packet-level network, without disks or cryptography.
 #pragma once
 
+#include <limits>
+
 #include "sim/flow/record.h"
 
 namespace tallyrun::sim::flow {
@@ -8,6 +10,7 @@ namespace tallyrun::sim::flow {
 struct Options {
   std::size_t threads = 1;  // changes nothing but the time that it takes
   bool relaying = true;
+  double cores = std::numeric_limits<double>::infinity();  // that all nodes share
   Duration drain_max = 30s;
 };
 

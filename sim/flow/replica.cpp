@@ -24,17 +24,17 @@ void Replica::crash(Duration kept_until) {
   }
 }
 
-void Replica::check(const multicast::Extract& candidate, Duration now) {
+std::size_t Replica::check(const multicast::Extract& candidate, Duration now) {
   const std::size_t origin = index_of(candidate.origin);
   const Stream& stream = streams_[origin];
   std::size_t& next = copies_[origin].checked;
   if (origin == site_ || next == stream.blocks().size() || candidate.offset != stream.end_of(next) ||
       !stream.matches(stream.blocks()[next], candidate.settled().view())) {
     tally_.add(kWrongBlocks, 1);
-    return;
+    return 0;
   }
-  ++next;
   verifying_.emplace_back(now + kWorkTime, origin);
+  return stream.blocks()[next++].batches;
 }
 
 void Replica::read(const multicast::Read& read, Duration now) {

@@ -20,7 +20,8 @@ class Replica {
   // Forgets unfinished work, and the blocks that were first accepted after `kept_until`.
   void crash(Duration kept_until);
 
-  void check(const multicast::Extract& candidate, Duration now);
+  // Returns how many batches it holds.
+  std::size_t check(const multicast::Extract& candidate, Duration now);
   void read(const multicast::Read& read, Duration now);
   void run(Node& node, Duration now);
   Duration next_deadline() const;

@@ -1,0 +1,1 @@
+# Backpressure from a host
