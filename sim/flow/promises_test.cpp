@@ -87,6 +87,15 @@ TEST_F(Promises, HoldWhenSomeMembersSitBehindTunnels) {
   expect_kept();
 }
 
+// Half of the cores that the nodes would need.
+TEST_F(Promises, CostGoodputAndNotDelayWhenTheHostsAreShortOfCpu) {
+  const Figures figures = score(play(network, {.cores = 0.5}));
+  EXPECT_EQ(figures["violations"], 0);
+  EXPECT_GT(figures["share_of_optimum"], 0.4);
+  EXPECT_GT(figures["worst_origin_share"], 0.35);
+  EXPECT_LT(figures["p99_ms"], two_round_trips_ms());
+}
+
 TEST_F(Promises, AreOutOfReachWithoutRelays) {
   EXPECT_LT(play_it(/*relaying=*/false)["share_of_optimum"], 0.7);
 }

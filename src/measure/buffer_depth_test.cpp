@@ -18,5 +18,13 @@ TEST(BufferDepth, IsLearnedAnewAfterAnOverflow) {
   EXPECT_EQ(depth.known(), 5ms);
 }
 
+TEST(BufferDepth, IsTakenToBeUsualUnlessSomethingWasLostLately) {
+  BufferDepth depth;
+  EXPECT_GT(depth.trusted(Instant{}), 20ms);
+  depth.on_loss(Instant{});
+  EXPECT_EQ(depth.trusted(Instant{10s}), 0s);
+  EXPECT_GT(depth.trusted(Instant{1h}), 20ms);
+}
+
 }  // namespace
 }  // namespace tallyrun::measure

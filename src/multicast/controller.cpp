@@ -8,6 +8,7 @@ namespace tallyrun::multicast {
 void Controller::poll(Instant now) {
   if (now >= next_deadline()) replan(now);
   parts_.links.poll(now);
+  follow_host(now);
   follow_uplink(now);
   follow_downlink(now);
   renew_report(now);
@@ -24,7 +25,7 @@ void Controller::renew_report(Instant now) {
                            .uplink_used = links.uplink_used,
                            .downlink = links.downlink,
                            .downlink_used = links.downlink_used,
-                           .output = links.output,
+                           .output = links.output * uplink_affordable_,
                            .intake = downlink.live,
                            .demand = demand_,
                            .reserved = downlink.reserved,
@@ -96,8 +97,10 @@ void Controller::survey(Instant now) {
 void Controller::take_measurements(Instant now) {
   Links& links = parts_.links;
   links.take_figures(now);
+  uplink_affordable_ = parts_.throttle.part() * parts_.uplink.duty_cycle(now);
   parts_.context.timing.overtaking = links.overtaking(now);
-  allow_for_lateness(parts_.context.timing, links.uplink_buffer(), links.figures().downlink);
+  allow_for_lateness(parts_.context.timing, links.uplink_buffer(now), links.figures().downlink,
+                     context_.group.members.size());
   // A huge block is still leaving long after its client has stopped asking, and should be gone in a second.
   const auto unsent = static_cast<double>(parts_.dispatcher.bytes_waiting() + parts_.respread.bytes_left());
   demand_ =
@@ -128,6 +131,15 @@ void Controller::notice_stall(Instant now) {
   parts_.links.on_woken(now);
   parts_.budget.excuse_waits_until(now + context_.timing.aftermath());
   parts_.relay.on_woken(now);
+}
+
+void Controller::follow_host(Instant now) {
+  const LinkReport& links = parts_.links.figures();
+  parts_.throttle.poll({.wait_intended = gather_time(context_),
+                        .wait_tolerated = context_.timing.read_wait_tolerated(),
+                        .uplink_use = links.uplink_used / links.uplink,
+                        .own_part = parts_.planner.plan().rate / links.output},
+                       now);
 }
 
 // When the uplink collapses: plan on its new capacity, give back the chunks that it cannot carry, and tell

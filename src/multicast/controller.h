@@ -32,7 +32,8 @@ class Controller {
   void take_measurements(Instant now);
   void renew_report(Instant now);
 
-  // The fast loop: what a change in this node's own links cannot leave to the next plan.
+  // The fast loop: what a change in this node's own host and links cannot leave to the next plan.
+  void follow_host(Instant now);
   void follow_uplink(Instant now);
   void follow_downlink(Instant now);
   DownlinkBudget::Backlog backlog(Instant now) const;
@@ -46,6 +47,7 @@ class Controller {
   // For the report.
   Duration round_trip_farthest_{};
   Rate demand_;
+  double uplink_affordable_ = 1;  // the part of it that the host can fill
   bool respreading_ = false;
 };
 

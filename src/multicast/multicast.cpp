@@ -1,6 +1,7 @@
 #include "multicast/multicast.h"
 
 #include "multicast/demultiplexer.h"
+#include "multicast/planning/survey.h"
 
 namespace tallyrun::multicast {
 
@@ -34,7 +35,7 @@ Actions Multicast::poll(Instant now) {
   parts.relay.poll(now);
   parts.dispatcher.poll(now);
   parts.requester.poll(now);
-  parts.uplink.poll(parts.links.sending_rate(now), now);
+  parts.uplink.poll(parts.links.sending_rate(now) * parts.throttle.part(), now);
   if (const std::optional<Read> read = parts.respread.poll()) parts.outbox.actions.reads.push_back(*read);
   controller_->expect_poll(std::max(now, next_deadline()));
   return std::exchange(parts.outbox.actions, {});
@@ -51,17 +52,7 @@ Instant Multicast::next_deadline() const {
                    parts.uplink.next_deadline()});
 }
 
-// In a large network every node gets a steady trickle. A hub gathers it only briefly, since others wait for
-// what it relays. Any other member is the last stop, and may wait longer.
-Duration Multicast::gather_time() const {
-  const Context& context = parts_->context;
-  if (is_small(context)) return {};
-
-  constexpr Duration kEachAtHub = 10us, kEachElsewhere = 80us;  // the trickle grows with the members
-  const bool is_hub = context.report.is_hub();
-  const auto members = static_cast<Duration::rep>(context.group.members.size());
-  return std::min(members * (is_hub ? kEachAtHub : kEachElsewhere), context.timing.gather_max(is_hub));
-}
+Duration Multicast::gather_time() const { return multicast::gather_time(parts_->context); }
 
 Duration Multicast::turn_time() const { return parts_->context.timing.turn; }
 
@@ -79,7 +70,8 @@ void Multicast::suspend(MemberId origin) {
 void Multicast::accept(MemberId origin, Offset end, Instant now) {
   if (!parts_->reassembler.has_stream(origin)) return;
   const Inflow::Verdict verdict = parts_->reassembler.accept(origin, end, now);
-  if (verdict.bytes > 0) parts_->budget.on_stored(verdict.bytes, verdict.waited, now);
+  if (verdict.bytes > 0)
+    parts_->budget.on_stored(verdict.bytes, parts_->throttle.wait() + verdict.waited, now);
 }
 
 void Multicast::reject(MemberId origin, Instant now) {

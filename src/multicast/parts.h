@@ -5,6 +5,7 @@
 //   Links (measure) -> Heartbeats (tell everyone) -> Planner, RelayPlanner -> Gate, Dispatcher, Relay
 #pragma once
 
+#include "measure/throttle.h"
 #include "multicast/members/former_members.h"
 #include "multicast/members/heartbeats.h"
 #include "multicast/members/mtu_discovery.h"
@@ -45,6 +46,7 @@ struct Parts {
   Gate gate{context, planner.plan(), dispatcher};
   Respread respread{context, dispatcher};
   Reassembler reassembler{context, outbox, conduct, random};
+  measure::Throttle throttle;
   DownlinkBudget budget;
   Refetcher refetcher{context, outbox};
   Requester requester{context, reassembler, refetcher, outbox, random};

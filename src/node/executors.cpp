@@ -24,9 +24,18 @@ void Executors::run(custody::Executor executor, custody::Job job) {
   pool_of(executor).add(std::move(job));
 }
 
-void Executors::end_turn(Duration spare_time) {
-  if (!in_place_.empty()) work_in_place(spare_time);
-  for (Pool& pool : pools_) pool.release();
+void Executors::end_turn(Pace pace) {
+  if (!in_place_.empty()) work_in_place(pace.spare_time);
+  const Instant now = std::chrono::steady_clock::now();
+  const bool stores = now >= next_deadline();
+  if (stores) store_due_ = now + pace.store_interval;
+  for (Pool& pool : pools_) {
+    if (stores || &pool != &pool_of(custody::Executor::kReplicas)) pool.release();
+  }
+}
+
+Instant Executors::next_deadline() const {
+  return pools_.at(static_cast<std::size_t>(custody::Executor::kReplicas)).holds_jobs() ? store_due_ : kNever;
 }
 
 // Each job is completed at once, so that a block which was verified in this turn is also stored in it.

@@ -58,9 +58,20 @@ TEST_F(ExecutorsTest, AStalledSyncHoldsUpNoOtherLane) {
 TEST_F(ExecutorsTest, ASmallNodeComputesInPlaceButOnlyWhenItsTurnEnds) {
   run(Executor::kCompute, 1);
   EXPECT_TRUE(completed_.empty());
-  executors_.end_turn(/*spare_time=*/1h);
+  executors_.end_turn({.spare_time = 1h});
   EXPECT_EQ(completed_, std::vector{1});
   mailbox_.sleep(kNever, -1);  // returns, so the engine is polled again
+}
+
+TEST_F(ExecutorsTest, ALateHostStoresAtIntervalsAndSaysWhenTheNextIsDue) {
+  run(Executor::kReplicas, 1);
+  executors_.end_turn({.store_interval = 1h});
+  EXPECT_EQ(executors_.next_deadline(), kNever);
+  run(Executor::kReplicas, 2);
+  run(Executor::kReads, 3);
+  complete(2);
+  EXPECT_EQ(std::count(completed_.begin(), completed_.end(), 2), 0);
+  EXPECT_NE(executors_.next_deadline(), kNever);
 }
 
 TEST(Mailbox, OnlyUrgentNewsEndsADoze) {

@@ -21,7 +21,7 @@ class Gathering {
   void on_read(std::size_t received, std::size_t sent, Bounds bounds, Instant now) {
     constexpr std::size_t kWorthATurn = 32;
     // A lone datagram is handled at once. Gathering begins with the second.
-    const bool keeps_coming = received + sent > 0 && now - std::exchange(last_traffic_, now) < 2 * span_;
+    const bool keeps_coming = received + sent > 0 && now - std::exchange(last_traffic_, now) < 3 * span_;
     span_ = span_ * kWorthATurn / std::max(received, kWorthATurn / 2);
     span_ = std::max(bounds.in_heavy_traffic, std::min(span_, bounds.in_a_trickle));
     if (keeps_coming) until_ = now + span_;

@@ -8,6 +8,10 @@ namespace {
 constexpr Duration kReadTimeMin = 1ms;
 constexpr Duration kReadTimeMax = 10ms;
 
+// A late host takes longer turns than this, and then stores and delivers blocks only in every few.
+constexpr Duration kTurnUsual = 1ms;
+constexpr int kTurnsPerStore = 3;
+
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
@@ -39,25 +43,30 @@ void Loop::run(const std::stop_token& stop) {
     const engine::Output output = engine_.poll(now);
     transport_.send(output.trains, now);
     if (!output.trains.empty()) engine_.on_sent(began, clock_now());
-    executors_.end_turn(/*spare_time=*/std::max(engine_.turn_time() / 2, gathering_.span() / 8));
+    const Duration turn = engine_.turn_time();
+    executors_.end_turn({.spare_time = std::max(turn - kTurnUsual / 2, gathering_.span() / 8),
+                         .store_interval = kTurnsPerStore * (turn - kTurnUsual)});
     after_poll_(output, now);
 
     if (received.more_waiting) continue;
+    // The time spent waiting for a core is no rest, or a host that is short of CPU would take turns without
+    // end.
+    const Instant rest_from = reads ? std::max(began, clock_now() - kTurnUsual) : began;
     if (reads)
-      gathering_.on_read(received.datagrams, output.trains.size(),
-                         {engine_.turn_time(), engine_.gather_time()}, began);
-    rest(began);
+      gathering_.on_read(received.datagrams, output.trains.size(), {turn, engine_.gather_time()}, rest_from);
+    rest(rest_from);
   }
 }
 
 void Loop::rest(Instant turn_began) {
   const Instant next_turn = turn_began + engine_.turn_time();
+  const auto deadline = [&] { return std::min(engine_.next_deadline(), executors_.next_deadline()); };
   if (turn_began >= gathering_.until()) {
-    mailbox_.sleep(engine_.next_deadline(), transport_.descriptor());
+    mailbox_.sleep(deadline(), transport_.descriptor());
   } else if (gathering_.until() <= next_turn) {
     std::this_thread::sleep_until(gathering_.until());
   } else {
-    mailbox_.doze(std::clamp(engine_.next_deadline(), next_turn, gathering_.until()));
+    mailbox_.doze(std::clamp(deadline(), next_turn, gathering_.until()));
   }
 }
 

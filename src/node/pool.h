@@ -20,6 +20,7 @@ class Pool {
   // Jobs wait for `release`, so that a thread wakes once for all that a turn of the engine gave it.
   void add(custody::Job job) { held_.push_back(std::move(job)); }
   void release();
+  bool holds_jobs() const { return !held_.empty(); }
 
  private:
   void work();

@@ -95,6 +95,7 @@ void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
     uplink_buffer_.on_sample(sample->queue, uplink_.overflowed_at());
+    if (sample->datagrams_lost > 0) uplink_buffer_.on_loss(now);
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())

@@ -44,7 +44,7 @@ class Links {
   // Stream bytes that the downlink can carry.
   Rate intake() const;
   Duration downlink_queue() const { return downlink_queue_; }
-  Duration uplink_buffer() const { return uplink_buffer_.known(); }
+  Duration uplink_buffer(Instant now) const { return uplink_buffer_.trusted(now); }
   // By how much a datagram may be overtaken; zero while the paths keep them in order.
   Duration overtaking(Instant now) const;
   // Once a heartbeat: renews the figures.

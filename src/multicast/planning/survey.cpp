@@ -1,6 +1,7 @@
 #include "multicast/planning/survey.h"
 
 #include "multicast/members/heartbeats.h"
+#include "multicast/members/hubs.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -81,6 +82,17 @@ NetworkSurvey survey_network(const Context& context, Instant now) {
                                      Timing::kRoundTripMin, Timing::kRoundTripMax);
   survey.heartbeat = heartbeat_period(context.group.members.size(), link_smallest);
   return survey;
+}
+
+// In a large network every node gets a steady trickle. A hub gathers it only briefly, since others wait for
+// what it relays. Any other member is the last stop, and may wait longer.
+Duration gather_time(const Context& context) {
+  if (is_small(context)) return {};
+
+  constexpr Duration kEachAtHub = 10us, kEachElsewhere = 80us;  // the trickle grows with the members
+  const bool is_hub = context.report.is_hub();
+  const auto members = static_cast<Duration::rep>(context.group.members.size());
+  return std::min(members * (is_hub ? kEachAtHub : kEachElsewhere), context.timing.gather_max(is_hub));
 }
 
 Duration chunk_patience(const Context& context, Instant now) {

@@ -20,4 +20,7 @@ Duration tie_break(MemberId one, MemberId other, Duration most);
 // How much later than its successors a chunk may come in the normal way.
 Duration chunk_patience(const Context& context, Instant now);
 
+// How long this node lets a trickle of datagrams gather before it reads them.
+Duration gather_time(const Context& context);
+
 }  // namespace tallyrun::multicast

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/time.h"
 #include "measure/lateness.h"
@@ -23,9 +24,11 @@ struct Timing {
   Duration overtaking{};
   // How long datagrams wait in this host.
   measure::Lateness lateness;
-  // From that lateness: how far apart polls are under traffic, and how much more is sent after a late one.
+  // From that lateness: how far apart polls are under traffic, how much more is sent after a late one, and
+  // how many times longer rounds and blocks are, so that there are fewer.
   Duration turn = kTurnMin;
   Duration uplink_slack{};
+  double stretch = 1;
 
   Duration trips(int times, int divisor = 1) const { return round_trip_max * times / divisor; }
 
@@ -41,13 +44,18 @@ struct Timing {
   Duration aftermath() const { return trips(2); }  // for which a stall or a queue still shows in the probes
   // Beyond the round trip, until a peer's heartbeat must know of a datagram.
   Duration size_report_slack(Duration peers_lateness) const { return trips(1, 3) + grace(peers_lateness); }
-  Duration uplink_slack_max() const { return trips(1, 25); }
-  Duration turn_max() const { return trips(1, 75); }
+
+  // The host.
+  Duration lateness_usual() const { return trips(1, 30); }
+  Duration read_wait_tolerated() const { return std::max<Duration>(trips(1, 42), 7ms); }  // a few time slices
+  Duration uplink_slack_max() const { return trips(1, 15); }
+  Duration turn_max() const { return trips(1, 36); }
+  Duration oversleep_max() const { return trips(1); }  // anything longer is a stall, and not a habit
   Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 15 : 4); }  // only a hub is waited for
 
   // Admission. A block is as late as its last byte, so it holds only a moment of the stream. A slow stream's
   // blocks span more, to save on headers, and more again where a downlink is the limit and relays have room.
-  Duration block_span() const { return trips(1, 12); }
+  Duration block_span() const { return scaled(trips(1, 12), stretch * std::sqrt(stretch)); }
   Duration thrifty_block_span(bool downlink_limits) const { return trips(1, downlink_limits ? 4 : 6); }
   Duration block_span_max() const { return trips(1, 2); }
   Duration linger() const { return trips(1, 5); }  // of a batch, waiting for others to share a block
@@ -87,7 +95,9 @@ struct Timing {
   Duration relay_queue_max() const { return trips(8); }        // beyond it, chunks are refused
   Duration queue_spread() const { return trips(2); }  // how much longer one honest queue may be than most
   Duration relay_queue_smoothing() const { return trips(1, 6); }  // a few rounds
-  Duration fan_out_round() const { return trips(1, 16); }         // longer rounds cost fewer system calls
+  Duration fan_out_round() const {
+    return scaled(trips(1, 16), stretch);
+  }                                                       // longer rounds cost fewer system calls
   Duration relay_overdue() const { return trips(1, 2); }  // then a round takes turns with our own first hops
   Duration head_start() const { return trips(2, 3); }     // of a chunk that is on its second way
   Duration shedding_queue() const { return relay_queue_target() * 6 / 5; }  // the most, just after a collapse
