@@ -43,8 +43,12 @@ def client(options):
 
     journal = Journal(options.folder / f"member{options.member}.jsonl", member=options.member)
     target = options.folder, options.member, options.address, journal
-    enrolling = options.command == "enrol"
-    asyncio.run(recorder.enrol(*target) if enrolling else recorder.record(*target, options.seed))
+    if options.command == "enrol":
+        asyncio.run(recorder.enrol(*target))
+    elif options.command == "offer":
+        asyncio.run(recorder.offer(*target, options.roster, options.flaw))
+    else:
+        asyncio.run(recorder.record(*target, options.seed))
 
 
 def found_network(options):
@@ -88,11 +92,15 @@ def parse():
     add("--member", type=int, required=True, help="the next number that is free")
     add("--data", required=True, help="the data directory on that host")
 
-    for name, text in ("enrol", "create a node's consumers"), ("record", "load a node until SIGTERM"):
+    clients = {"enrol": "create a node's consumers", "record": "load a node until SIGTERM", "offer": "hand a node a roster"}
+    for name, text in clients.items():
         add = command(name, client, text)
         add("--member", type=int, required=True)
         add("--address", required=True, help="its API, as HOST:PORT")
         add("--seed", type=int, default=1)
+        if name == "offer":
+            add("--roster", type=path, required=True)
+            add("--flaw", help="what is wrong with it, if anything")
 
     add = command("check", check, "judge the journals in a folder")
     add("--skew", type=float, default=0, help="seconds by which the journals' clocks may differ")

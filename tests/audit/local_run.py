@@ -8,7 +8,10 @@ import sys
 import time
 
 from checking.changes import has_spread, is_recalled
+from checking.forks import was_told_of_fork
 from checking.record import Events
+from checking.removal import knows_its_end
+from checking.reports import is_signalled, was_told_in_band
 from checking.spreading import progress
 from checking.verdict import check_folder
 from faults.host import Host
@@ -26,6 +29,10 @@ def watcher(folder):
         "demand": lambda events, demand: all(holds for _, holds, _ in progress(events, demand)),
         "roster": has_spread,
         "departure": is_recalled,
+        "fork": was_told_of_fork,
+        "told": knows_its_end,
+        "signal": is_signalled,
+        "in_band": was_told_in_band,
     }
     return lambda kind, demand: judges[kind](events.read(folder), demand)
 
@@ -52,9 +59,9 @@ def run(build, folder, members, shuffled, last, seed):
         host.start()
         return host
 
-    def start_client(member, command="record"):
+    def start_client(member, command="record", *more):
         target = ["--member", str(member), "--address", f"{wires.hosts[member]}:{API_PORT}", "--seed", str(seed)]
-        return subprocess.Popen([sys.executable, sys.argv[0], "--build", build, command, folder, *target])
+        return subprocess.Popen([sys.executable, sys.argv[0], "--build", build, command, folder, *target, *more])
 
     hosts = [start_host(member) for member in range(members)]
     if any([client.wait() for client in [start_client(member, "enrol") for member in range(members)]]):

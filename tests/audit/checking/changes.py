@@ -4,6 +4,7 @@ import math
 
 from .delivery import BREAKS
 from .promise import promise
+from .record import CLOSES, REMOVES
 from .spreading import ledger_ends
 
 
@@ -40,21 +41,12 @@ def expect_departures(record, expect, state):
             expect(is_recalled(record, demand), "not at every member", demand)
 
 
-def ordered_at(record, change, origin):
-    times = (r["began"] for r in record.all("roster") if (r["change"], r["origin"]) == (change, origin))
-    return min(times, default=math.inf) - record.skew_s
-
-
-def end_of(record, origin):
-    return max(record.history[origin], default=0)
-
-
 @promise(32, "A removed member's stream reaches everyone, also new and wiped nodes")
 def former_streams_spread(record, expect):
     expect_departures(record, expect, "open")
     for guest in set(record.origins) - set(record.members):
         ends = [ledger_ends(record, member, math.inf, [guest])[0] for member in record.members]
-        expect(min(ends) == end_of(record, guest) > 0, f"it ends at {end_of(record, guest)}", (guest, ends))
+        expect(min(ends) == record.end_of(guest) > 0, f"it ends at {record.end_of(guest)}", (guest, ends))
     for call in record.all("recall"):
         expect(call["code"] in BREAKS - {"OK"} | {"NOT_FOUND", "OUT_OF_RANGE"}, "no cause", call)
 
@@ -65,12 +57,12 @@ def closed_streams_end(record, expect):
     for call in record.all("recall"):
         if call["code"] == "NOT_FOUND":
             (origin,) = call["origins"]
-            gone = "highest" not in call and ordered_at(record, "trim", origin) <= call["ended"]
-            whole = call.get("highest") == end_of(record, origin)
-            expect(ordered_at(record, "close", origin) <= call["ended"] and (whole or gone), "too soon", call)
+            gone = "highest" not in call and record.ordered_at({"trim"}, origin) <= call["ended"]
+            whole = call.get("highest") == record.end_of(origin)
+            expect(record.ordered_at(CLOSES, origin) <= call["ended"] and (whole or gone), "too soon", call)
     for status in record.ok("former"):
         for origin, end in status["ends"]:
-            expect(end == end_of(record, origin) + 1, f"its last is {end_of(record, origin)}", status)
+            expect(end == record.end_of(origin) + 1, f"its last is {record.end_of(origin)}", status)
 
 
 def is_consumed(record, member, origin, sequence, time):
@@ -85,8 +77,8 @@ def former_streams_stay(record, expect):
     for call in record.all("recall"):
         (origin,) = call["origins"]
         if "lowest" in call or call["code"] == "NOT_FOUND":
-            gone = call.get("lowest", end_of(record, origin) + 1) - 1
-            age_at_removal = ordered_at(record, "remove", origin) + 2 * record.skew_s - record.sent_at(origin, gone)
-            allowed = age_at_removal >= record.retention_s or ordered_at(record, "trim", origin) <= call["ended"]
+            gone = call.get("lowest", record.end_of(origin) + 1) - 1
+            age_at_removal = record.ordered_at(REMOVES, origin) + 2 * record.skew_s - record.sent_at(origin, gone)
+            allowed = age_at_removal >= record.retention_s or record.ordered_at({"trim"}, origin) <= call["ended"]
             consumed = is_consumed(record, call["member"], origin, gone, call["ended"])
             expect(not gone or (allowed and consumed), f"{gone} is gone", call)

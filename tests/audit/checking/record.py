@@ -13,6 +13,8 @@ DOWN = {"kill", "stop", "power_loss", "wipe", "wipe_replicas", "rewind", "damage
 ABSENT = DOWN | {"pause", "isolate"}
 LOSES_OWN_STREAM = {"wipe", "rewind"}
 LOSES_DATA = LOSES_OWN_STREAM | {"wipe_replicas", "damage", "rot"}
+REMOVES = {"remove", "release"}
+CLOSES = {"close", "release"}
 
 
 def name_of(batch):
@@ -31,14 +33,28 @@ class Events:
         self.members, self.retention_s, self.skew_s = range(members), retention_s, skew_s
         self._events = collections.defaultdict(list)
         self._read_bytes = collections.Counter()
+        self._doomed = set()
 
     def add(self, event):
         for field in ("cursor", "start", "first", "next"):
             if isinstance(event.get(field), dict):
                 event[field] = {int(origin): value for origin, value in event[field].items()}
-        self._events[event["event"], None].append(event)
+        if event["event"] == "doomed":
+            self._doomed.add(event["origin"])
+        kind = self._set_aside(event) if self._doomed and "member" in event else event["event"]
+        self._events[kind, None].append(event)
         if "member" in event:
-            self._events[event["event"], event["member"]].append(event)
+            self._events[kind, event["member"]].append(event)
+
+    def _set_aside(self, event):
+        """A guest that is forked on purpose has no one history, so only promise 24 judges its stream."""
+        if event["event"] == "status" and event["code"] == "OK":
+            event["forked_on_purpose"] = [origin for origin in event["forked"] if origin in self._doomed]
+            event["forked"] = [origin for origin in event["forked"] if origin not in self._doomed]
+            for field in ("first", "next"):
+                event[field] = {origin: at for origin, at in event[field].items() if origin not in self._doomed}
+        concerned = {event["member"], event.get("origin"), *event.get("origins", ())}
+        return "doomed " * bool(concerned & self._doomed and event["event"] != "exit") + event["event"]
 
     def read(self, folder):
         """Adds the lines that are new since the last call."""
@@ -67,6 +83,11 @@ class Events:
             and fault["began"] - self.skew_s <= until
             and fault["ended"] + self.skew_s >= since
         ]
+
+    def ordered_at(self, changes, origin):
+        """The earliest that a node can have had a roster with one of these changes."""
+        times = (r["began"] for r in self.all("roster") if r["change"] in changes and r["origin"] == origin)
+        return min(times, default=math.inf) - self.skew_s
 
     def surely_during(self, fault, began, ended):
         return fault["applied"] + self.skew_s < began and ended < fault["lifted"] - self.skew_s
@@ -131,6 +152,9 @@ class Record(Events):
             )
             for origin in self.origins
         }
+
+    def end_of(self, origin):
+        return max(self.history[origin], default=0)
 
     def lasted(self, receipt):
         origin, incarnation, sequence, digest = receipt

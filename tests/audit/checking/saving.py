@@ -1,6 +1,7 @@
 """Receipts, retries and refusals."""
 
 import collections
+import math
 
 from .promise import promise
 from .record import LOSES_OWN_STREAM, Highest, digest_of, name_of
@@ -14,6 +15,7 @@ REASONS = {
     "ABORTED": {"overtaken"},
     "INVALID_ARGUMENT": {"bad_size", "conflict"},
     "PERMISSION_DENIED": {"unknown_producer", "bad_signature"},
+    "FAILED_PRECONDITION": {"halted"},
 }
 
 
@@ -30,6 +32,20 @@ def may_have_gone_with_a_disk(record, attempt):
     )
 
 
+def is_beyond_the_end(record, attempt):
+    """Its origin was expelled, and only it had the batch. Promise 45 says that it must list those."""
+    origin = attempt["member"]
+    return record.ordered_at({"remove"}, origin) < math.inf and attempt["receipt"][2] > record.end_of(origin)
+
+
+def may_be_revoked(record, attempt):
+    return any(
+        (roster["origin"], roster["producer"]) == (attempt["member"], name_of(attempt["batch"])[0])
+        for roster in record.all("roster")
+        if roster["change"] == "revoke" and roster["began"] - record.skew_s <= attempt["ended"]
+    )
+
+
 @promise(1, "A receipt is true")
 def receipts_are_true(record, expect):
     last_of_incarnation = {
@@ -42,7 +58,7 @@ def receipts_are_true(record, expect):
         fits = (origin, digest) == (attempt["member"], digest_of(attempt["batch"]))
         in_the_tail = sequence > last_of_incarnation.get((origin, incarnation), 0)
         lasted = record.lasted(attempt["receipt"])
-        true = lasted or (in_the_tail and may_have_gone_with_a_disk(record, attempt))
+        true = lasted or (in_the_tail and may_have_gone_with_a_disk(record, attempt)) or is_beyond_the_end(record, attempt)
         expect(fits and true, "the stream does not have this batch there", attempt)
 
 
@@ -81,7 +97,11 @@ def nothing_is_dropped_silently(record, expect):
             expect(reason in REASONS.get(code, ()), "an answer without cause", attempt)
             expect(code != "RESOURCE_EXHAUSTED" or attempt["hint_ms"], "no hint", attempt)
             wrongly = reason in ("bad_size", *REASONS["PERMISSION_DENIED"]) and "flaw" not in attempt
-            expect(not wrongly, "a good batch was called bad", attempt)
+            revoked = reason == "unknown_producer" and may_be_revoked(record, attempt)
+            expect(not wrongly or revoked, "a good batch was called bad", attempt)
+            if reason == "halted":
+                left = record.ordered_at({"leave", "remove"}, attempt["member"]) <= attempt["ended"]
+                expect(left, "halted, though it is a member", attempt)
         elif code == "DEADLINE_EXCEEDED":
             span = attempt["member"], attempt["began"], attempt["ended"]
             expect(record.faults(None, *span), "an untouched node never answered", attempt)

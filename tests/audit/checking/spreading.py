@@ -14,7 +14,7 @@ def out_of_reach(record, wait):
         if fault["kind"] in ABSENT and record.surely_during(fault, sent, wait["ended"]):
             side = set(fault["members"])
             members |= set(record.members) - side if origin in side else side
-    return members
+    return members & set(record.members)
 
 
 @promise(8, "What a majority holds is never lost")

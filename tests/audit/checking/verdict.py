@@ -3,7 +3,9 @@
 import collections
 import json
 
-from . import changes, delivery, saving, soundness, spreading  # noqa: F401 (they register their checks)
+# They register their checks.
+from . import changes, delivery, forks, governance, numbers, removal  # noqa: F401
+from . import reports, retention, saving, soundness, spreading  # noqa: F401
 from .promise import CHECKS, Outcome
 from .record import Record
 

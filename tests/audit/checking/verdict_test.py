@@ -38,6 +38,7 @@ def run(time, member, origin, first, batches, reader="ledger", incarnation=1):
 
 def status(time, member, **fields):
     usual = {"state": "serving", "waiting_for": [], "first": {}, "next": {}, "forked": [], "suspect": []}
+    usual.update(roster=1, absent=[], conflict=False, beyond_end=None)
     return event("status", time, member, **{**usual, **fields})
 
 
@@ -90,8 +91,28 @@ def broken(*planted, without=lambda event: False):
     return {outcome.number for outcome in judge(record) if outcome.violations}
 
 
-def roster(change, time):
-    return {**demand(time, time + 1, []), "event": "roster", "change": change, "origin": 3, "version": 9}
+def roster(change, time, **fields):
+    return {**demand(time, time + 1, []), "event": "roster", "change": change, "origin": 3, "version": 9, **fields}
+
+
+def signal(word, member=0, shown=True):
+    return {**demand(60, 70, [member]), "event": "signal", "word": word, "shown": shown}
+
+
+def bad_position(flaw="foreign", **fields):
+    return event("bad_position", 65, 0, flaw=flaw, **{"faults": [], "served": [], "went_on": False, **fields})
+
+
+def skipping(count, *late):
+    """Member 0 saves so many numbers with gaps between them, and then the late ones."""
+    numbers = [*range(10, 10 + 2 * count, 2), *late]
+    batches = [f"2:{number}:digest:signature" for number in numbers]
+    sent = (refused(40, batch, "UNAVAILABLE", None) for batch in batches)
+    return *sent, run(41, 0, 0, 4, batches)
+
+
+def overtaken(number):
+    return refused(50, f"2:{number}:digest:signature", "ABORTED", "overtaken")
 
 
 def recall(time, code="DEADLINE_EXCEEDED", **read):
@@ -110,6 +131,16 @@ GUEST = (
 )
 CLOSED = (*GUEST, roster("close", 55))
 LOST = saved(40, 0, 4)
+BEYOND = (
+    *(*CLOSED, saved(51, 3, 3), saved(52, 3, 4)),
+    *(event("former", 62, 0, ends=[[3, 3]]), {**departure(None), "event": "told"}),
+)
+FORKED = (
+    *({"event": "doomed", "ended": 39, "origin": 3}, {"event": "waiver", "ended": 46}),
+    *(run(45, 0, 3, 1, [batch(3, 1), batch(3, 2)]), run(45, 1, 3, 1, [batch(3, 1)])),
+    run(47, 1, 3, 2, [batch(3, 3)], incarnation=2),
+)
+REVOKED = roster("revoke", 35, origin=0, producer=0)
 PLANTED = {
     "a saved batch vanishes": (1, LOST),
     "it vanishes with the power": (1, LOST, fault("power_loss", 0, 41, 42)),
@@ -164,6 +195,10 @@ PLANTED = {
     "a stranger is served": (20, event("stranger", 50, 0)),
     "a crash": (21, event("exit", 50, 0, clean=False, peak_mb=0)),
     "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
+    "a fork is not in the status": (24, *FORKED, signal("3 is forked"), status(65, 0)),
+    "a ledger is not told of it": (24, *FORKED, {**departure(None), "event": "fork"}),
+    "a ledger crosses over": (24, *FORKED, run(48, 0, 3, 3, [batch(3, 4)], incarnation=2)),
+    "another stream forks with it": (2, *FORKED, status(65, 0, forked=[1, 3])),
     "a roster does not spread": (27, {**roster("key", 50), "present": [1]}, status(50.5, 1, roster=8)),
     "a reader waives": (31, event("role", 50, 0, role="reader", method="WaiveMembers", code="INVALID_ARGUMENT")),
     "a reader may not read": (31, event("role", 50, 0, role="reader", method="Fetch", code="PERMISSION_DENIED")),
@@ -179,6 +214,44 @@ PLANTED = {
     "it is trimmed unread": (34, *CLOSED, roster("trim", 60), recall(65, "NOT_FOUND")),
     "it is never trimmed": (34, *CLOSED, departure("trimmed"), recall(65, "NOT_FOUND", lowest=1, highest=2)),
     "an honest member is accused": (38, status(50, 0, suspect=[1])),
+    "a member is halted": (5, refused(50, batch(0, 4), "FAILED_PRECONDITION", "halted")),
+    "a producer is revoked too soon": (5, REVOKED, refused(33, batch(0, 4), "PERMISSION_DENIED", "unknown_producer")),
+    "downtime counts as retention": (40, fault("kill", 1, 12, 20), status(27, 1, first={0: 2})),
+    "the origin's clock counts": (40, fault("isolate", 1, 9, 20), status(27, 1, first={0: 2})),
+    "a longer retention is ignored": (40, roster("retention", 15, seconds=30), status(35, 1, first={0: 2})),
+    "a fault ends the call": (41, bad_position(code="FAILED_PRECONDITION")),
+    "a fault is not told": (41, {**demand(60, 70, [0]), "event": "in_band"}, bad_position()),
+    "another fault is told": (41, bad_position("oldest", faults=["KIND_OTHER_HISTORY"])),
+    "a trimmed part is skipped": (41, bad_position("oldest", served=[3])),
+    "overtaken too soon": (42, *skipping(257), overtaken(11)),
+    "saved too late": (42, *skipping(258, 11)),
+    "a forged roster is taken": (43, event("offer", 50, 0, flaw="one governor")),
+    "a true roster is refused": (43, event("offer", 50, 0, flaw=None, code="INVALID_ARGUMENT")),
+    "a refused roster is in force": (43, status(50, 0, roster=2)),
+    "a leaver's batch is lost": (44, *GUEST, roster("leave", 48), saved(47, 3, 3)),
+    "a leaver goes on saving": (44, roster("leave", 15, origin=0), status(16, 0, state="leaving")),
+    "it does not say that it leaves": (44, signal("leaving"), status(65, 0)),
+    "the expelled goes on saving": (45, *GUEST, status(52, 3, state="removed"), saved(53, 3, 3, new=True)),
+    "it lists nothing": (45, *BEYOND, status(65, 3, state="removed")),
+    "it lists too few": (45, *BEYOND, status(65, 3, state="removed", beyond_end=[3, 3])),
+    "it lists a delivered one": (45, *BEYOND, status(65, 3, state="removed", beyond_end=[2, 4])),
+    "an old disk denies a batch": (
+        *(46, fault("rewind", 2, 40, 41, copied_at=15)),
+        event("fetch", 42, 2, origin=0, sequence=3, code="NOT_FOUND"),
+    ),
+    "it serves while behind": (46, fault("wipe_replicas", 2, 40, 41), status(42, 2, next={0: 3})),
+    "nobody is absent": (47, signal("1 is absent"), status(65, 0)),
+    "it stays absent": (47, signal("1 is absent", shown=False), status(65, 0, absent=[1])),
+    "a slow disk is not named": (48, signal("disk_slow"), status(65, 0)),
+    "the others are blamed": (48, fault("slow", 0, 45, 55), refused(50, batch(0, 4), reason="no_majority")),
+    "a revoked producer saves": (49, REVOKED, LOST),
+    "a governor signs twice": (49, event("second_signature", 50, 0, signed=True)),
+    "a conflict is silent": (50, signal("conflict"), status(65, 0)),
+    "a conflict is invented": (50, status(65, 0, conflict=True)),
+    "it outlasts its settling": (
+        *(50, event("conflict", 40, 0), roster("overrule", 50)),
+        status(65, 0, roster=9, conflict=True),
+    ),
 }
 
 
@@ -191,6 +264,18 @@ class VerdictTest(unittest.TestCase):
 
     def test_a_closed_stream_may_end(self):
         self.assertEqual(broken(*CLOSED, departure("closed"), recall(65, "NOT_FOUND", lowest=1, highest=2)), set())
+
+    def test_an_expelled_member_may_lose_what_it_lists(self):
+        self.assertEqual(broken(*BEYOND, status(65, 3, state="removed", beyond_end=[3, 4])), set())
+
+    def test_a_stream_may_be_forked_on_purpose(self):
+        self.assertEqual(broken(*FORKED, signal("3 is forked"), status(65, 0, forked=[3])), set())
+
+    def test_numbers_may_be_late_up_to_the_limit(self):
+        self.assertNotIn(42, broken(*skipping(258, 13), overtaken(9)))
+
+    def test_a_replica_may_trim_after_the_retention(self):
+        self.assertEqual(broken(fault("kill", 1, 12, 20), status(34, 1, first={0: 2})), set())
 
     def test_each_planted_violation_is_caught(self):
         for name, (number, *events) in PLANTED.items():

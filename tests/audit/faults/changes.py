@@ -1,5 +1,9 @@
 """Stories in which the roster changes, amid faults. A guest is a member that joins and leaves within one."""
 
+import time
+
+from founding import GOVERNORS, RETENTION_S
+
 
 def wipe(stage, member):
     with stage.down("wipe", member):
@@ -52,4 +56,135 @@ def guests_come_and_go(stage):
     expect_stream(stage, second, "open")
 
 
-ALL = (retire_a_key, guests_come_and_go)
+def leave_under_load(stage):
+    """The guest has saved what only one member hears, and loses power while it hands over."""
+    guest = stage.operator.admit()
+    stage.linger(2, 3)
+    stage.operator.flood(guest)
+    stage.linger(6, 8)
+    friend, sleeper = stage.pick(2)
+    with stage.cut("cut", [guest], lambda: stage.wires.cut([guest], stage.others(friend))):
+        with stage.paused(sleeper):
+            stage.operator.leave(guest, sleeper)
+            stage.expect_signal("leaving", [guest])
+            stage.operator.restart(guest)
+    stage.operator.release(guest)
+    stage.linger(0, 2)
+    stage.operator.destroy(guest, "kill")
+    expect_stream(stage, guest, "closed")
+
+
+def close_behind(stage, guest):
+    """It must learn of the end, and know it still after a power loss."""
+    stage.expect_signal("removed", [guest])
+    stage.expect("departure", origin=guest, state="open", present=stage.members)
+    stage.operator.close(guest)
+    stage.expect("told", origin=guest)
+    stage.operator.restart(guest)
+    stage.expect("told", origin=guest)
+    stage.operator.destroy(guest, "kill")
+
+
+def expel_under_load(stage):
+    """One guest hears of its expulsion at once. Another is cut off, and goes on saving for as long as it may."""
+    guest = stage.operator.admit()
+    stage.linger(2, 3)
+    stage.operator.flood(guest)
+    stage.linger(6, 8)
+    stage.operator.remove(guest)
+    close_behind(stage, guest)
+    guest = stage.operator.admit()
+    stage.linger(4, 6)
+    with stage.isolated(guest):
+        stage.operator.remove(guest)
+        stage.linger(17, 19)
+    close_behind(stage, guest)
+
+
+def lengthen_the_retention(stage):
+    stage.operator.set_retention(2 * RETENTION_S)
+    with stage.without_power(*stage.pick(2)):
+        stage.linger(1, 3)
+    stage.linger(2 * RETENTION_S - 3, 2 * RETENTION_S)
+    stage.operator.set_retention(RETENTION_S)
+
+
+def offer_forged_rosters(stage):
+    forger, (victim,) = stage.operator.forger(), stage.pick(1)
+    name, key = f"member{victim}", forger.run("keygen", "thief.key")
+    weight, new_key = ("set", name, "--weight", "2"), ("set", name, "--key", key)
+    bystander, quorum = f"member{stage.others(victim)[0]}/member", GOVERNORS[:2]
+    forgeries = {
+        "one governor": ([weight], GOVERNORS[:1]),
+        "one governor twice": ([weight], GOVERNORS[:1] * 2),
+        "one governor and a member": ([weight], (GOVERNORS[0], f"{name}/member")),
+        "all members but one": ([weight], [f"member{member}/member" for member in stage.others(victim)]),
+        "a new key without its member": ([new_key], (*quorum, bystander)),
+        "a new producer without its member": ([("add-producer", name, "thief", "--key", key)], quorum),
+        "a lost key without the recovery quorum": ([new_key, ("lost-key", name)], quorum),
+        "other governors without the recovery quorum": ([("set-governors", f"--governor=thief={key}")], quorum),
+    }
+    for flaw, (commands, signers) in forgeries.items():
+        forger.propose(*commands)
+        forger.sign(*signers)
+        forger.offer(*stage.pick(1), flaw)
+    forger.propose(weight)
+    forger.sign(*quorum)
+    forger.proposal.write_text(forger.proposal.read_text().replace("weight = 2", "weight = 3"))
+    forger.offer(victim, "edited after signing")
+
+
+def undo_a_revocation(stage):
+    """Two governors also sign a stale copy, for a member that is cut off. That side even wins the conflict."""
+    forger, (victim, loner) = stage.operator.forger(), stage.pick(2)
+    with stage.isolated(loner):
+        stage.operator.revoke(victim, "skipping", loner)
+        forger.offer(victim, "outdated", forger.roster)
+        forger.propose(("set", f"member{victim}", "--weight", "2"))
+        forger.ask_honest_governors()
+        forger.sign(*GOVERNORS[:2])
+        stage.note("conflict", began=time.time())
+        forger.offer(loner)
+    stage.expect_signal("conflict", stage.members)
+    forger.offer(victim, "rival")
+    with stage.without_power(victim):
+        pass
+    stage.expect_progress()
+    stage.expect_signal("conflict", stage.members)
+    forger.overrule(loner)
+    stage.operator.spread("overrule", None)
+    stage.expect_signal("conflict", stage.members, shown=False)
+
+
+def fork_behind_a_waiver(stage):
+    """Oversteps a documented limit on purpose: a wiped guest goes on without the one member that holds its tail."""
+    guest, (holder, other) = stage.operator.admit(), stage.pick(2)
+    host, holding, others_copy = stage.operator.guests[guest], stage.hosts[holder], stage.hosts[other]
+    stage.note("doomed", origin=guest)
+    stage.wait_until(lambda: others_copy.next_sequence(guest) > 1)
+    stage.expect_progress()
+    with stage.cut("cut", [guest, holder], lambda: stage.wires.separate([guest, holder], stage.others(holder))):
+        stage.linger(3, 4)
+        end = others_copy.next_sequence(guest)
+        has_a_tail = holding.next_sequence(guest) > end
+        with stage.paused(holder):
+            with stage.fault("wipe", [guest], host.stop, host.start):
+                host.wipe()
+                stage.wires.heal()
+            stage.note("waiver", origin=guest)
+            stage.wait_until(lambda: host.ask("waive", f"member{holder}") and others_copy.next_sequence(guest) > end)
+    if has_a_tail:
+        stage.expect_signal(f"{guest} is forked", stage.members)
+        stage.expect("fork", origin=guest, present=stage.members)
+        stage.expect_progress()
+        with stage.without_power(*stage.members):
+            pass
+        stage.expect_signal(f"{guest} is forked", stage.members)
+    stage.operator.destroy(guest)
+    stage.operator.remove(guest)
+
+
+ALL = (
+    *(retire_a_key, guests_come_and_go, leave_under_load, expel_under_load),
+    *(lengthen_the_retention, offer_forged_rosters, undo_a_revocation, fork_behind_a_waiver),
+)

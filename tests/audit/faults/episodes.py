@@ -15,6 +15,7 @@ def kill_a_minority(stage):
         with stage.down("kill", stage.random.choice(stage.others(*absent))):
             stage.linger(0, 1)
         stage.expect_progress(*absent)
+        stage.expect("in_band", present=stage.others(*absent))
 
 
 def restart_gently(stage):
@@ -246,6 +247,31 @@ def storm_around_a_huge_batch(stage):
     storm(stage)
 
 
+def slow_a_disk(stage):
+    (member,) = stage.pick(1)
+    slow = stage.hosts[member].slow_disk
+    with stage.fault("slow", [member], lambda: slow(True), lambda: slow(False)):
+        stage.expect_signal("disk_slow", [member])
+        stage.linger(8, 10)
+        stage.expect_progress(member)
+
+
+def fall_below_the_floor(stage):
+    """The narrow member then loses its replicas too, and so stays behind on what it has delivered."""
+    member, flooder = stage.pick(2)
+    others = stage.others(member)
+    stage.recorders[flooder].send_signal(signal.SIGUSR2)
+    with stage.narrowed(member):
+        stage.expect_signal(f"{member} is absent", others)
+        stage.expect_progress(member)
+        stage.recorders[flooder].send_signal(signal.SIGUSR2)
+        with stage.down("wipe_replicas", member):
+            stage.hosts[member].wipe("replicas")
+        stage.linger(8, 10)
+    stage.expect_progress()
+    stage.expect_signal(f"{member} is absent", others, shown=False)
+
+
 SHORT = (lose_power_everywhere, leave_one_link, kill_a_minority, wipe_what_nobody_has)
 LONG = SHORT + (
     *(restart_gently, lose_power_often, pause, storm),
@@ -254,4 +280,7 @@ LONG = SHORT + (
     *(rewind, rewind_while_another_is_away),
     *(rot_while_running, damage_both_stores, damage_both_stores, fill_a_disk),
 )
-LAST = (fail_in_reused_segments, wipe_after_trimming_on_full_disks, storm_around_a_huge_batch)
+LAST = (
+    *(fail_in_reused_segments, wipe_after_trimming_on_full_disks, storm_around_a_huge_batch),
+    *(slow_a_disk, fall_below_the_floor),
+)

@@ -81,6 +81,10 @@ class Host:
     def status(self):
         return json.loads(self.ask("status", "--json").stdout or "{}")
 
+    def next_sequence(self, origin):
+        members = self.status().get("members", [])
+        return max((int(member["next_sequence"]) for member in members if member["id"] == origin), default=0)
+
     def verify(self):
         answer = self._tallyrun("verify", self.data, "--roster", self._network / "roster.toml")
         said = (answer.stdout + answer.stderr)[-600:]
@@ -118,3 +122,7 @@ class Host:
     def resize_disk(self, full):
         size = shutil.disk_usage(self._disk).used + (2 << 20) if full else DISK_BYTES
         shell(f"mount --options-mode ignore -o remount,size={size} '{self._disk}'")
+
+    def slow_disk(self, slow):
+        flag = self._undo_log.with_suffix(".log.slow")
+        flag.touch() if slow else flag.unlink()

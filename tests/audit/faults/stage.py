@@ -13,7 +13,7 @@ class Stage:
         self.members = list(range(len(hosts)))
         self.copied_at = {}
         self.operator = None
-        self._journal, self._shows = journal, shows
+        self.note, self._shows = journal.note, shows
 
     def pick(self, count):
         return self.random.sample(self.members, count)
@@ -41,11 +41,15 @@ class Stage:
         lifted = time.time()
         undo()
         times = {"began": began, "applied": applied, "lifted": lifted}
-        self._journal.note("fault", kind=kind, members=members, **times, **details)
+        self.note("fault", kind=kind, members=members, **times, **details)
 
     def expect_progress(self, *absent):
         """Keeps things as they are until the others have saved and delivered, or patience ends."""
         return self.expect("demand", present=self.others(*absent))
+
+    def expect_signal(self, word, present, shown=True):
+        """Likewise, until the status of each member named says this, or no longer does."""
+        return self.expect("signal", word=word, present=list(present), shown=shown)
 
     def expect(self, kind, **fields):
         demand = {"began": time.time(), **fields}
@@ -56,7 +60,7 @@ class Stage:
             return self._shows(kind, demand)
 
         met = self.wait_until(is_met)
-        self._journal.note(kind, **demand)
+        self.note(kind, **demand)
         return met
 
     def _each(self, members, act):
@@ -81,6 +85,10 @@ class Stage:
     def isolated(self, *members):
         """They can still talk among themselves."""
         return self.cut("isolate", members, lambda: self.wires.separate(members, self.others(*members)))
+
+    def narrowed(self, member):
+        wires = self.wires
+        return self.fault("narrow", [member], lambda: wires.narrow_downlink(member), lambda: wires.widen_downlink(member))
 
     def cut(self, kind, members, do):
         return self.fault(kind, members, do, self.wires.heal)

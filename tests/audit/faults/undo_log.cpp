@@ -1,6 +1,7 @@
 // Preloaded into a node. Before each change below AUDIT_DATA, it writes to AUDIT_UNDO_LOG how to take that
 // change back, and after each sync, which changes are now safe. power.py reads the log.
 // Bytes that are written over are kept beside it, in AUDIT_UNDO_LOG.bytes.
+// While there is a file AUDIT_UNDO_LOG.slow, each sync takes seconds.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -21,6 +22,7 @@ namespace {
 
 // A slow sync leaves more time in which to lose power.
 constexpr useconds_t sync_microseconds = 4000;
+constexpr int slow_sync_tenths = 80;
 
 std::string resolve(const std::string& path) {
   std::error_code ignored;
@@ -89,7 +91,9 @@ void before_removal(const char* name) {
 
 int sync_slowly(int file) {
   const off_t safe = size_of(undo_log());
+  static const std::string slow = std::getenv("AUDIT_UNDO_LOG") + std::string{".slow"};
   usleep(sync_microseconds);
+  for (int tenth = 0; tenth < slow_sync_tenths && access(slow.c_str(), F_OK) == 0; ++tenth) usleep(100'000);
   note("sync", path_of(file), inode_of(file), safe);
   return 0;
 }

@@ -9,6 +9,7 @@ import sys
 from founding import API_PORT, LINK_MBIT_S, PEER_PORT
 
 CLIENTS = "192.0.2.254"
+NARROW_KBIT_S = 1000
 UNSHARE = "unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
 TRIAL = "ip link add name trial type veth && tc qdisc add dev trial root htb && nft add table trial"
 
@@ -82,6 +83,20 @@ class Wires:
 
     def shut_out_clients(self, member):
         self._nft(member, f"add rule cuts in ip saddr {CLIENTS} tcp dport {API_PORT} drop")
+
+    @staticmethod
+    def narrow_downlink(member):
+        """What comes from the clients is not slowed."""
+        shell(
+            f"""tc qdisc add dev port{member} root handle 1: htb default 1
+            tc class add dev port{member} parent 1: classid 1:1 htb rate {NARROW_KBIT_S}kbit quantum 1514
+            tc qdisc add dev port{member} parent 1:1 bfifo limit 50k
+            tc filter add dev port{member} parent 1: protocol ip u32 match ip src {CLIENTS} flowid 1:0"""
+        )
+
+    @staticmethod
+    def widen_downlink(member):
+        shell(f"tc qdisc del dev port{member} root")
 
     def heal(self):
         for member in range(len(self.hosts)):

@@ -17,14 +17,17 @@ class Probes:
 
     def tasks(self):
         pauses_s = {
-            self.status: 0.4,
             self.describe: 0.1,
             self.fetch: 0.1,
             self.bad_batch: 0.5,
             self.foreign_cursor: 1,
+            self.one_bad_position: 1,
             self.stranger: 10,
         }
-        return [self._repeat(probe, pause_s) for probe, pause_s in pauses_s.items()]
+        return [self.keep_asking_for_status(), *(self._repeat(probe, pause_s) for probe, pause_s in pauses_s.items())]
+
+    def keep_asking_for_status(self):
+        return self._repeat(self.status, 0.4)
 
     async def _repeat(self, probe, pause_s):
         while not self._node.closing.is_set():
@@ -43,6 +46,9 @@ class Probes:
                 next={member.id: member.next_sequence for member in status.members},
                 forked=[member.id for member in status.members if member.forked],
                 suspect=[member.id for member in status.members if member.altered_chunks or member.malformed_datagrams],
+                absent=[member.id for member in status.members if member.absent],
+                conflict=status.roster_conflict,
+                beyond_end=[status.beyond_end.first, status.beyond_end.last] if status.HasField("beyond_end") else None,
             )
 
     async def describe(self):
@@ -84,6 +90,27 @@ class Probes:
         with self._node.call("foreign_cursor", runs=0) as call:
             async for response in self._node.delivery.Subscribe(request, timeout=2):
                 call["runs"] += len(response.runs)
+
+    async def one_bad_position(self):
+        """Subscribes to every stream, and reads on until another stream has come after the bad one's fault."""
+        positions = dict(self._ledger.positions)
+        true = positions[self._random.choice(self._node.origins)]
+        if not true.mark:
+            return
+        foreign = types_pb2.Position(origin=true.origin, next_sequence=true.next_sequence, mark=true.mark ^ 1 << 17)
+        flaw = self._random.choice(["foreign", "oldest"])
+        positions[true.origin] = foreign if flaw == "foreign" else types_pb2.Position(origin=true.origin)
+        request = delivery_pb2.SubscribeRequest(cursor=types_pb2.Cursor(positions=positions.values()), linger_ms=50)
+        with self._node.call("bad_position", origin=true.origin, flaw=flaw, faults=[], served=[], went_on=False) as call:
+            responses = self._node.delivery.Subscribe(request, timeout=4)
+            async for response in responses:
+                call["went_on"] = bool(call["faults"] and response.runs)
+                kinds = (fault.kind for fault in response.faults if fault.origin == true.origin)
+                call["faults"] += map(delivery_pb2.StreamFault.Kind.Name, kinds)
+                call["served"] += [run.first_sequence for run in response.runs if run.origin == true.origin][:1]
+                if call["went_on"] or call["served"]:
+                    responses.cancel()
+                    break
 
     async def stranger(self):
         async with self._node.connect(name=None) as channel:

@@ -1,7 +1,8 @@
-"""Two producers of opposite tempers, and the batch that ends a run."""
+"""Three producers of different tempers, and the batch that ends a run."""
 
 import asyncio
 import collections
+import itertools
 import time
 
 from tallyrun.v1 import submission_pb2
@@ -19,6 +20,7 @@ LEVELS = {
 Mood = collections.namedtuple("Mood", "weight batches_a_second bytes_max")
 MOODS = (Mood(4, 4, 100), Mood(4, 25, 8_000), Mood(2, 150, 600), Mood(1, 80, 200_000))
 OPEN_BATCHES_MAX = 300
+GAPS_BACK = 246, 266  # A node remembers 256 runs.
 
 
 async def wait_for(node, receipt, level):
@@ -106,3 +108,29 @@ class Careful:
         if self._random.random() < 0.3:
             old = self._signer.sign(b"other", producer_sequence=old.producer_sequence)
         await self._submitter.attempt(old, gapless=True)
+
+
+class Skipping:
+    """Skips every other number. It fills some gaps about as far back as a node remembers, and repeats saved batches."""
+
+    def __init__(self, node, random):
+        self._node, self._random = node, random
+        self._signer, self._submitter = Signer(node, "skipping"), Pipelined(node)
+        self._gaps, self._saved = [], []
+
+    async def run(self):
+        numbers = itertools.count(2, 2)
+        while not self._node.closing.is_set():
+            burst = list(itertools.islice(numbers, 8))
+            await asyncio.gather(*map(self._produce, burst))
+            self._gaps += [number - 1 for number in burst]
+            if (back := self._random.randint(*GAPS_BACK)) <= len(self._gaps):
+                await self._produce(self._gaps.pop(-back))
+            if self._saved:
+                await self._submitter.attempt(self._random.choice(self._saved[-2 * back :]))
+            await asyncio.sleep(0.3)
+
+    async def _produce(self, number):
+        batch = self._signer.sign(b"skip", producer_sequence=number)
+        if await self._submitter.insist(batch, self._node.closing.is_set, new=True):
+            self._saved.append(batch)

@@ -52,9 +52,10 @@ class Reader:
                 for fault in response.faults:
                     kind = delivery_pb2.StreamFault.Kind.Name(fault.kind)
                     self.node.note("stream_fault", origin=fault.origin, kind=kind, message=fault.message, **fields)
-                # A stream that has stopped is taken up again by the next call.
-                if self.is_done() or (response.faults and not request.origins):
-                    faulted = bool(response.faults)
+                # A stream that has stopped is taken up again by the next call, unless it has forked.
+                stopped = any(fault.kind != delivery_pb2.StreamFault.KIND_FORKED for fault in response.faults)
+                if self.is_done() or (stopped and not request.origins):
+                    faulted = stopped
                     responses.cancel()
                     break
                 await asyncio.sleep(dawdle_s)

@@ -4,9 +4,11 @@ import asyncio
 import random
 import signal
 
-from .node import Node
+from tallyrun.v1 import operation_pb2, operation_pb2_grpc
+
+from .node import CALL_TIMEOUT_S, Node
 from .probes import Probes
-from .producers import Careful, Hasty
+from .producers import Careful, Hasty, Skipping
 from .readers import Browser, Historian, Ledger, Named, Sweeper
 from .roles import Trespasser
 
@@ -23,9 +25,18 @@ async def enrol(folder, member, address, journal):
                 await asyncio.sleep(0.2)
 
 
-async def visit(node, *clients):
+async def offer(folder, member, address, journal, roster, flaw):
+    """Goes past the program's own commands, which would turn most flawed rosters away before a node saw them."""
+    node = Node(folder, member, address, journal)
+    request = operation_pb2.ApplyRosterRequest(roster_toml=roster.read_text())
+    async with node.connect() as channel:
+        with node.call("offer", flaw=flaw):
+            await operation_pb2_grpc.OperationStub(channel).ApplyRoster(request, timeout=CALL_TIMEOUT_S)
+
+
+async def visit(node, *parts):
     """A guest's clients. They are stopped only when its node is gone for good, and so never finish."""
-    tasks = [asyncio.create_task(client.run()) for client in clients]
+    tasks = [asyncio.create_task(part) for part in parts]
     await node.closing.wait()
     for task in (await asyncio.wait(tasks, timeout=FAREWELL_S))[0]:
         task.result()
@@ -45,8 +56,9 @@ async def record(folder, member, address, journal, seed):
     ledger, named, careful, hasty = make(Ledger), make(Named), make(Careful), make(Hasty)
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, hasty.toggle_flood)
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, setattr, careful, "wants_the_largest", True)
+    probes = make(Probes, ledger)
     if member not in node.origins:
-        return await visit(node, hasty, careful, make(Historian))
+        return await visit(node, hasty.run(), careful.run(), make(Historian).run(), probes.keep_asking_for_status())
 
     async def produce():
         if member == 0:
@@ -54,7 +66,7 @@ async def record(folder, member, address, journal, seed):
         await careful.run()
 
     async def produce_and_close():
-        await asyncio.gather(hasty.run(), produce())
+        await asyncio.gather(hasty.run(), make(Skipping).run(), produce())
         await careful.close()
 
     async def read_and_sweep():
@@ -69,7 +81,7 @@ async def record(folder, member, address, journal, seed):
         "historian": make(Historian).run(),
         "trespasser": make(Trespasser).run(),
         "commits": asyncio.gather(ledger.keep_committing(), named.keep_committing()),
-        "probes": asyncio.gather(*make(Probes, ledger).tasks()),
+        "probes": asyncio.gather(*probes.tasks()),
     }
     tasks = {asyncio.ensure_future(part): name for name, part in parts.items()}
     await node.closing.wait()

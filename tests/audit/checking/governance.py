@@ -1,0 +1,40 @@
+"""Rosters that must not come into force, revocations, and conflicts."""
+
+import math
+
+from .promise import promise
+from .record import Highest, name_of
+from .reports import expect_signals
+
+CODE_OF = {None: "OK", "outdated": "FAILED_PRECONDITION", "rival": "ABORTED"}
+
+
+@promise(43, "A roster without the signatures that its change needs is refused")
+def forged_rosters_are_refused(record, expect):
+    for offer in record.all("offer"):
+        expect(offer["code"] == CODE_OF.get(offer["flaw"], "INVALID_ARGUMENT"), "not its answer", offer)
+    ordered = Highest((roster["began"] - record.skew_s, roster["version"]) for roster in record.all("roster"))
+    for status in record.ok("status"):
+        expect(status["roster"] <= max(1, ordered.by(status["ended"])), "the governors made no such roster", status)
+
+
+@promise(49, "A stale copy cannot undo a revocation")
+def revocations_last(record, expect):
+    for attempt in record.all("second_signature"):
+        expect(not attempt["signed"], "a governor signed two successors", attempt)
+    for roster in record.all("roster"):
+        for attempt in record.all("submit", roster["origin"]) if roster["change"] == "revoke" else ():
+            origin, batch = roster["origin"], attempt["batch"]
+            late = record.first_sent(origin, batch) > roster["ended"] + record.skew_s
+            if late and name_of(batch)[0] == roster["producer"]:
+                saved = attempt["code"] == "OK" or (origin, name_of(batch)) in record.sequence_of
+                expect(not saved, "its producer was revoked", attempt)
+
+
+@promise(50, "A conflict of rosters shows at every node until the governors settle it, and never without one")
+def conflicts_are_loud(record, expect):
+    expect_signals(record, expect, "conflict")
+    began = min((conflict["began"] for conflict in record.all("conflict")), default=math.inf) - record.skew_s
+    settled = min((roster["version"] for roster in record.all("roster") if roster["change"] == "overrule"), default=math.inf)
+    for status in record.ok("status"):
+        expect(not status["conflict"] or (began <= status["ended"] and status["roster"] < settled), "there is none", status)
