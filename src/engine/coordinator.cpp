@@ -28,6 +28,7 @@ Parts::Events Coordinator::events() {
 void Coordinator::follow_roster(Instant now) {
   parts_.multicast.set_group(parts_.group(), now);
   notes_.follow_roster();
+  service_.follow_roster();
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
   for (const MemberId origin : context_.origins) follow_catch_up(origin);

@@ -103,6 +103,18 @@ TEST_F(Departure, WhatItAloneHeldOfAnothersStreamDoesNotComeBack) {
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
 }
 
+// One peer of three is no majority, and one of two is. Once m3 still counted as that one.
+TEST_F(Departure, WhatItAloneHasStoredConfirmsNoCommit) {
+  network.isolate({0, 3});
+  std::optional<absl::Status> result;
+  network[0].commit(
+      "ledger", {}, [&](absl::Status status) { result = status; }, network.now);
+  network.run(1s);
+  remove();
+  ASSERT_TRUE(network.run_until([&] { return result.has_value(); }));
+  EXPECT_TRUE(absl::IsUnavailable(*result));
+}
+
 TEST_F(Departure, AWipedMemberGoesOnFromTheLastCheckpoint) {
   ASSERT_TRUE(network.run_until_trimmed(0, 3, 2));
   save(2, "b", {0});

@@ -11,6 +11,9 @@ class Service {
  public:
   explicit Service(Parts& parts) : parts_{parts}, context_{parts.context} {}
 
+  void follow_roster() {
+    for (const ledger::Member& former : context_.roster->former_members) lease_.forget(former.id);
+  }
   void poll(Instant now);
   Instant next_deadline() const { return term_ ? term_->raise_at : kNever; }
   void on_note(MemberId peer, const custody::Note& note, Instant now);

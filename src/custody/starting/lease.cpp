@@ -1,5 +1,8 @@
 #include "custody/starting/lease.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace tallyrun::custody {
 
 void Lease::on_raised(std::uint64_t counter, Instant now) {
@@ -16,6 +19,12 @@ void Lease::on_synced(MemberId peer, std::uint64_t counter) {
     if (rise->counter <= counter) ++rise->peers;
   }
   synced = std::max(synced, counter);
+}
+
+void Lease::forget(MemberId peer) {
+  if (index_of(peer) >= synced_.size()) return;
+  const std::uint64_t synced = std::exchange(synced_[index_of(peer)], 0);
+  for (Rise& rise : rises_) rise.peers -= rise.counter <= synced ? 1 : 0;
 }
 
 Lease::Rise Lease::renewal(std::size_t peers) const {

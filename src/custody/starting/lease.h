@@ -21,6 +21,8 @@ class Lease {
   // The counter was raised to `counter` just now.
   void on_raised(std::uint64_t counter, Instant now);
   void on_synced(MemberId peer, std::uint64_t counter);
+  // A member that was removed will not answer a start, so what it has synced no longer counts.
+  void forget(MemberId peer);
   // The latest rise that this many peers have synced.
   Rise renewal(std::size_t peers) const;
 
