@@ -1,7 +1,6 @@
 // m0 and m1 reach each other only through m2, which keeps all that it carries from m0 to m1.
 #include "engine/test_network.h"
 #include "multicast/wire/frames.h"
-#include "multicast/wire/report.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -69,28 +68,6 @@ TEST_F(Hoarder, CannotKeepARestartedMemberOutByReplaying) {
   EXPECT_TRUE(m0_seems_alive());
   EXPECT_FALSE(network.status(1).streams[0].fenced);
   EXPECT_EQ(network.state(0), custody::State::kServing);
-}
-
-// Once m1's word on what to skip echoed the false heartbeat, so that m0 took it for a replay.
-TEST_F(Hoarder, CarriesWhatLetsAMemberGetOverAFalseSerial) {
-  network.run(5s);
-  std::optional<multicast::Heartbeat> heartbeat;
-  for (const Bytes& datagram : hoard) {
-    for (Reader in{datagram}; in.left() > 0;) {
-      const multicast::Frame frame = multicast::read_frame(in).value();
-      const auto* message = std::get_if<multicast::ControlMessage>(&frame);
-      if (message && message->route == multicast::ControlMessage::Route::kFromForwarder &&
-          message->kind == multicast::ControlMessage::Kind::kHeartbeat)
-        heartbeat = multicast::decode_heartbeat(message->body);
-    }
-  }
-  heartbeat.value().serial += 1'000'000;
-  Bytes datagram;
-  Writer out{datagram};
-  write_frame(out, multicast::ControlMessage{.body = encode(*heartbeat)});
-  network[1].on_datagram({member_at(0), datagram, network.now}, network.now);
-  network.run(20s);
-  EXPECT_TRUE(m0_seems_alive());
 }
 
 }  // namespace

@@ -121,6 +121,20 @@ TEST(HostilePeer, ThatWasCaughtCannotPassItsChunksOffAsRepairs) {
   EXPECT_TRUE(ann.candidates.empty());
 }
 
+// Through a forwarder, a heartbeat counts only if it echoes a recent one. Once the word on what to skip
+// echoed the false one, so that a member that is no hub was never heard again.
+TEST(HostilePeer, IsToldWhatToSkipInAHeartbeatThatEchoesATrueOne) {
+  constexpr std::uint64_t kFalseSerial = 1'000'000;
+  TestNode ann{2};
+  ann.hear(kBob, {ControlMessage{.body = encode(Heartbeat{.serial = kFalseSerial})}});
+  ann.run(10s);
+  const std::vector<ControlMessage> messages = ann.sent_to<ControlMessage>(kBob);
+  EXPECT_TRUE(std::ranges::any_of(messages, [](const ControlMessage& message) {
+    const Heartbeat heartbeat = decode_heartbeat(message.body).value();
+    return heartbeat.serial_awaited == kFalseSerial && heartbeat.echo < kFalseSerial;
+  }));
+}
+
 TEST(HostilePeer, MayNameMembersThatDoNotExist) {
   TestNode ann{3};
   const MemberId nobody{UINT16_MAX};
