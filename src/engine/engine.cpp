@@ -144,6 +144,12 @@ void Engine::add_key(const ledger::SigningKey& key, Instant now) {
   coordinator_->follow_roster(now);
 }
 
+void Engine::set_memory(const Memory& memory) {
+  parts_.multicast.set_memory(memory.multicast_bytes);
+  parts_.context.settings.memory_bytes = memory.custody_bytes;
+  parts_.archive->set_cache_bytes(memory.cache_bytes);
+}
+
 void Engine::retire(Instant now) {
   coordinator_->service().retire();
   parts_.multicast.retire(now);

@@ -9,6 +9,7 @@
 #include "custody/interface/settings.h"
 #include "custody/interface/status.h"
 #include "custody/interface/workers.h"
+#include "engine/memory_limit.h"
 #include "ledger/roster.h"
 #include "multicast/multicast.h"
 #include "store/archive.h"
@@ -109,6 +110,8 @@ class Engine {
   std::shared_ptr<const ledger::Roster> rival_roster() const;
   // Adds to Host::keys, ahead of a roster that names it.
   void add_key(const ledger::SigningKey& key, Instant now);
+  // No part may be smaller than it was.
+  void set_memory(const Memory& memory);
   // Before a planned stop: admits no more, and hands over relay duty. True once nothing is left to do.
   void retire(Instant now);
   bool retired(Instant now) const;

@@ -15,6 +15,13 @@ constexpr std::size_t default_memory_limit(Rate link) {
   return static_cast<std::size_t>(std::max(kBytesMin, link.bytes_in(kTime)));
 }
 
+// The parts of the limit that can be raised while an engine runs.
+struct Memory {
+  std::size_t multicast_bytes = 0, custody_bytes = 0, cache_bytes = 0;
+
+  bool operator==(const Memory&) const = default;
+};
+
 // The multicast's part of the limit.
 inline constexpr std::size_t kMulticastMemoryPercent = 42;
 

@@ -41,6 +41,8 @@ Actions Multicast::poll(Instant now) {
   return std::exchange(parts.outbox.actions, {});
 }
 
+void Multicast::set_memory(std::size_t bytes) { parts_->context.settings.memory_bytes = bytes; }
+
 void Multicast::on_sent(Instant began, Instant now) { parts_->links.on_sent(began, now); }
 
 Instant Multicast::next_deadline() const {

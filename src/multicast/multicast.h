@@ -27,6 +27,8 @@ class Multicast final : public streams::Carrier {
   ~Multicast() override;
 
   void set_group(Group group, Instant now);
+  // Settings::memory_bytes, and no less than before.
+  void set_memory(std::size_t bytes);
   void on_datagram(const Arrival& arrival, Instant now);
   [[nodiscard]] Actions poll(Instant now);
   // The trains of all polls since `began` have been sent. For a caller that may be kept waiting for a core.

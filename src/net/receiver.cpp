@@ -11,16 +11,19 @@ constexpr std::size_t kQueuesLent = 3;
 
 }  // namespace
 
-Receiver::Receiver(Settings settings, UdpSocket& socket, Keyring& keyring, Counters& counters)
-    : settings_{std::move(settings)}, socket_{socket}, keyring_{keyring}, counters_{counters} {
-  for (std::size_t i = 0; i < settings_.threads; ++i) threads_.emplace_back([this] { work(); });
-}
+Receiver::Receiver(std::function<void()> wake, UdpSocket& socket, Keyring& keyring, Counters& counters)
+    : wake_{std::move(wake)}, socket_{socket}, keyring_{keyring}, counters_{counters} {}
 
 Receiver::~Receiver() {
   const std::lock_guard lock{mutex_};
   stopping_ = true;
   taken_.notify_all();
   shutdown(socket_.descriptor(), SHUT_RD);  // ends the poll, though it reports that UDP is not connected
+}
+
+void Receiver::set_threads(std::size_t threads, std::size_t queue_bytes) {
+  queue_bytes_ = queue_bytes;
+  while (threads_.size() < threads) threads_.emplace_back([this] { work(); });
 }
 
 std::optional<Opened> Receiver::take() {
@@ -42,18 +45,21 @@ std::optional<Opened> Receiver::take() {
 void Receiver::work() {
   pthread_setname_np(pthread_self(), "open");
   Cipher cipher;
+  std::unique_lock reading{reading_, std::defer_lock};
   while (true) {
+    if (!reading) reading.lock();
     Inbox inbox;
-    const std::optional<std::uint64_t> ticket = read_in_turn(inbox);
+    const std::optional<std::uint64_t> ticket = read(inbox);
     if (!ticket) return;
+    // The other threads sleep for as long as one keeps up.
+    if (inbox.full()) reading.unlock();
     Opened opened = open(inbox, cipher);
     lend(opened);
     turnstile_.pass(*ticket, [&] { hand_over(std::move(opened)); });
   }
 }
 
-std::optional<std::uint64_t> Receiver::read_in_turn(Inbox& inbox) {
-  const std::lock_guard lock{reading_};
+std::optional<std::uint64_t> Receiver::read(Inbox& inbox) {
   std::this_thread::sleep_until(next_read_at_);
   while (!stopping_) {
     socket_.receive(inbox);
@@ -69,7 +75,7 @@ std::optional<std::uint64_t> Receiver::read_in_turn(Inbox& inbox) {
 
 // Whoever keeps a datagram keeps all its storage, so only so much may be out at once.
 void Receiver::lend(Opened& opened) {
-  opened.may_be_kept = *lent_bytes_ < kQueuesLent * settings_.queue_bytes;
+  opened.may_be_kept = *lent_bytes_ < kQueuesLent * queue_bytes_;
   if (!opened.may_be_kept) return;
   const Slice storage = opened.storage;
   *lent_bytes_ += storage.size();
@@ -80,11 +86,11 @@ void Receiver::lend(Opened& opened) {
 void Receiver::hand_over(Opened opened) {
   if (opened.datagrams.empty()) return;
   std::unique_lock lock{mutex_};
-  taken_.wait(lock, [&] { return stopping_ || queued_bytes_ <= settings_.queue_bytes; });
+  taken_.wait(lock, [&] { return stopping_ || queued_bytes_ <= queue_bytes_; });
   queued_bytes_ += opened.storage.size();
   queue_.push_back(std::move(opened));
   lock.unlock();
-  settings_.wake();
+  wake_();
 }
 
 Opened Receiver::open(Inbox& inbox, Cipher& cipher) {

@@ -34,27 +34,26 @@ struct Opened {
 
 class Receiver {
  public:
-  struct Settings {
-    std::size_t threads = 0;
-    std::size_t queue_bytes = 0;  // beyond this the threads wait, and the socket's buffer fills
-    std::function<void()> wake;   // the threads call it when there is something to take
-  };
-
-  Receiver(Settings settings, UdpSocket& socket, Keyring& keyring, Counters& counters);
+  // The threads call `wake` when there is something to take.
+  Receiver(std::function<void()> wake, UdpSocket& socket, Keyring& keyring, Counters& counters);
   ~Receiver();
+
+  // Never fewer than before. Beyond `queue_bytes` they wait, and the socket's buffer fills.
+  void set_threads(std::size_t threads, std::size_t queue_bytes);
+  bool has_threads() const { return !threads_.empty(); }
 
   // What has arrived, or its beginning. Never waits. Unless it may be kept, it lasts until the next call.
   std::optional<Opened> take();
 
  private:
   void work();
-  std::optional<std::uint64_t> read_in_turn(Inbox& inbox);
+  std::optional<std::uint64_t> read(Inbox& inbox);
   void hand_over(Opened opened);
   void lend(Opened& opened);
   Opened open(Inbox& inbox, Cipher& cipher);
   void open(const Message& message, Inbox& inbox, Cipher& cipher, Opened& opened);
 
-  const Settings settings_;
+  const std::function<void()> wake_;
   UdpSocket& socket_;
   Keyring& keyring_;
   Counters& counters_;
@@ -70,6 +69,7 @@ class Receiver {
   std::condition_variable taken_;
   std::deque<Opened> queue_;
   std::size_t queued_bytes_ = 0;
+  std::atomic<std::size_t> queue_bytes_ = 0;
   const std::shared_ptr<std::atomic<std::size_t>> lent_bytes_ = std::make_shared<std::atomic<std::size_t>>(0);
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;

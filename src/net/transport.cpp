@@ -35,12 +35,12 @@ std::size_t datagram_overhead(const ledger::Roster& roster) {
 
 struct Transport::Parts {
   Parts(const Settings& settings, std::unique_ptr<UdpSocket> bound)
-      : threaded{settings.threads > 0},
+      : complain{settings.complain},
         socket{std::move(bound)},
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
         exchange{settings.self, keyring, counters, settings.complain},
-        sender{{settings.self, settings.threads, settings.queue_bytes}, *socket, counters, settings.complain},
-        receiver{{settings.threads, settings.queue_bytes, settings.wake}, *socket, keyring, counters} {}
+        sender{settings.self, *socket, counters, settings.complain},
+        receiver{settings.wake, *socket, keyring, counters} {}
 
   std::size_t admit(const Opened::Run& run, std::span<const Opened::Datagram> datagrams, const Slice* storage,
                     absl::FunctionRef<void(const Arrival&)> deliver) {
@@ -53,6 +53,7 @@ struct Transport::Parts {
         echo(run, datagram.plaintext);
       } else {
         deliver({run.session->peer, datagram.plaintext, run.arrived_at, *missed, storage});
+        traffic.bytes_received += datagram.plaintext.size();
         ++delivered;
       }
     }
@@ -67,7 +68,8 @@ struct Transport::Parts {
     sender.flush();
   }
 
-  const bool threaded;
+  const Complain complain;
+  Traffic traffic;
   Counters counters;
   const std::unique_ptr<UdpSocket> socket;
   Keyring keyring;
@@ -82,18 +84,16 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open(const Settings& setti
   const absl::StatusOr<Endpoint> local =
       local_endpoint(settings.listen, *roster->find_present_or_former(settings.self));
   if (!local.ok()) return local.status();
-  absl::StatusOr<std::unique_ptr<UdpSocket>> socket = UdpSocket::bind(*local, settings.socket_buffer_bytes);
+  absl::StatusOr<std::unique_ptr<UdpSocket>> socket =
+      UdpSocket::bind(*local, settings.resources.socket_buffer_bytes);
   if (!socket.ok()) return socket.status();
-  if (const std::size_t granted = (*socket)->receive_buffer_bytes(); granted < settings.socket_buffer_bytes) {
-    settings.complain("small_socket_buffer",
-                      fmt::format("got {} bytes; set net.core.rmem_max and net.core.wmem_max to {}", granted,
-                                  settings.socket_buffer_bytes));
-  }
 
   auto parts = std::make_unique<Parts>(settings, *std::move(socket));
   if (absl::Status started = parts->exchange.start(*local, std::move(roster), key); !started.ok())
     return started;
-  return std::unique_ptr<Transport>{new Transport{std::move(parts)}};
+  std::unique_ptr<Transport> transport{new Transport{std::move(parts)}};
+  transport->set_resources(settings.resources);
+  return transport;
 }
 
 Transport::Transport(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
@@ -103,10 +103,23 @@ void Transport::set_roster(std::shared_ptr<const ledger::Roster> roster, const l
   parts_->exchange.set_roster(std::move(roster), key);
 }
 
+void Transport::set_resources(const Resources& resources) {
+  const std::size_t wanted = resources.socket_buffer_bytes;
+  parts_->socket->set_buffers(wanted);
+  if (const std::size_t granted = parts_->socket->receive_buffer_bytes(); granted < wanted) {
+    parts_->complain(
+        "small_socket_buffer",
+        fmt::format("got {} bytes; set net.core.rmem_max and net.core.wmem_max to {}", granted, wanted));
+  }
+  parts_->sender.set_threads(resources.sealing_threads, resources.queue_bytes);
+  parts_->receiver.set_threads(resources.opening_threads, resources.queue_bytes);
+}
+
 void Transport::send(std::span<const Train> trains, Instant now) {
   for (const Train& train : trains) {
     if (const std::shared_ptr<Session> session = parts_->keyring.for_sealing(train.to, now)) {
       parts_->sender.add(session, session->endpoint, train.datagrams, train.datagram_bytes);
+      parts_->traffic.bytes_sent += train.datagrams.size();
     } else {
       ++parts_->counters.trains_without_keys;
     }
@@ -127,8 +140,12 @@ Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> d
   return received;
 }
 
-int Transport::descriptor() const { return parts_->threaded ? -1 : parts_->socket->descriptor(); }
+int Transport::descriptor() const {
+  return parts_->receiver.has_threads() ? -1 : parts_->socket->descriptor();
+}
 
 const Counters& Transport::counters() const { return parts_->counters; }
+
+Transport::Traffic Transport::traffic() const { return parts_->traffic; }
 
 }  // namespace tallyrun::net

@@ -5,6 +5,7 @@
 #include "base/datagram.h"
 #include "ledger/roster.h"
 #include "net/counters.h"
+#include "net/resources.h"
 
 namespace tallyrun::net {
 
@@ -17,11 +18,8 @@ class Transport {
   struct Settings {
     MemberId self{};
     std::string listen;  // empty: every address, on the roster's port
-    std::size_t socket_buffer_bytes = 4 << 20;
-    // For sealing, and as many for opening. With none, the caller's thread does both.
-    std::size_t threads = 0;
-    std::size_t queue_bytes = 8 << 20;  // between those threads and the caller, each way
-    std::function<void()> wake;         // they call it when `receive` has something
+    Resources resources;
+    std::function<void()> wake;  // opening threads call it when `receive` has something
     Complain complain;
   };
 
@@ -30,21 +28,29 @@ class Transport {
     bool more_waiting = false;
   };
 
+  // Running totals of datagrams' plaintext.
+  struct Traffic {
+    std::uint64_t bytes_sent = 0, bytes_received = 0;
+  };
+
   static absl::StatusOr<std::unique_ptr<Transport>> open(const Settings& settings,
                                                          std::shared_ptr<const ledger::Roster> roster,
                                                          const ledger::SigningKey& key);
   ~Transport();
 
   void set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
+  // No less of anything than before.
+  void set_resources(const Resources& resources);
 
   // A train to a peer without keys is dropped, and keys are fetched.
   void send(std::span<const Train> trains, Instant now);
   // Hands over what has arrived, each datagram once. Never waits.
   Received receive(absl::FunctionRef<void(const Arrival&)> deliver);
-  // Readable when `receive` has something. Negative if there are threads, which call `wake` instead.
+  // Readable when `receive` has something. Negative if there are opening threads, which call `wake` instead.
   int descriptor() const;
 
   const Counters& counters() const;
+  Traffic traffic() const;
 
  private:
   struct Parts;

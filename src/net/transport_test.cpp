@@ -51,9 +51,11 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
       const std::lock_guard lock{mutex_};
       complaints_ += detail + "\n";
     };
-    return Transport::open(
-        {.self = member_at(member), .threads = GetParam(), .wake = [] {}, .complain = complain}, roster(),
-        keys_[member]);
+    return Transport::open({.self = member_at(member),
+                            .resources = {.sealing_threads = GetParam(), .opening_threads = GetParam()},
+                            .wake = [] {},
+                            .complain = complain},
+                           roster(), keys_[member]);
   }
   void start(std::size_t member) {
     nodes_[member] = nullptr;
@@ -96,6 +98,28 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Threads, TransportTest, testing::Values(0, 3));
+
+TEST_P(TransportTest, KeepsEachPeersOrderWhileThreadsAreAdded) {
+  start(0), start(1), start(2);
+  ASSERT_TRUE(reaches(0, 1) && reaches(0, 2));
+  std::string sent;
+  std::array<std::string, 3> heard;
+  for (std::size_t number = 0; number < 100; ++number) {
+    if (number % 40 == 39) {
+      const std::size_t threads = GetParam() + number / 40 + 1;
+      for (const auto& node : nodes_)
+        node->set_resources({.sealing_threads = threads, .opening_threads = threads});
+    }
+    const std::string word = fmt::format("[{}]", number);
+    sent += word;
+    for (const std::size_t peer : {1, 2}) send(0, peer, word);
+    receive(1, heard[1]);
+  }
+  for (const std::size_t peer : {1, 2}) {
+    EXPECT_TRUE(eventually([&] { return receive(peer, heard[peer]), heard[peer].ends_with(sent); }))
+        << heard[peer];
+  }
+}
 
 TEST_P(TransportTest, LendsOnlySoMuchStorageUntilItIsGivenBack) {
   if (GetParam() == 0) return;  // it lends nothing then

@@ -82,14 +82,18 @@ absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::bind(const Endpoint& local
   set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
   made->segmenting_ = set_option(descriptor, SOL_UDP, UDP_SEGMENT, 0);
-  set_buffer(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
-  set_buffer(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes);
+  made->set_buffers(buffer_bytes);
 
   if (::bind(descriptor, local.data(), local.size()) != 0) return listen_error("UDP", local, errno);
   return made;
 }
 
 UdpSocket::~UdpSocket() { close(descriptor_); }
+
+void UdpSocket::set_buffers(std::size_t bytes) const {
+  set_buffer(descriptor_, SO_RCVBUFFORCE, SO_RCVBUF, bytes);
+  set_buffer(descriptor_, SO_SNDBUFFORCE, SO_SNDBUF, bytes);
+}
 
 std::size_t UdpSocket::receive_buffer_bytes() const {
   int doubled = 0;

@@ -1,6 +1,7 @@
 // Datagrams in bulk: many messages a system call, and many datagrams a message (GSO and GRO).
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/bytes.h"
@@ -50,7 +51,7 @@ class Inbox {
   std::vector<Message> messages_;
 };
 
-// Never blocks, and never lets IP fragment. One thread may send while another receives.
+// Never blocks, and never lets IP fragment. Any threads may send while one receives.
 class UdpSocket {
  public:
   struct Losses {
@@ -63,6 +64,7 @@ class UdpSocket {
   ~UdpSocket();
 
   int descriptor() const { return descriptor_; }
+  void set_buffers(std::size_t bytes) const;
   // What the kernel granted, which may be less than was asked for.
   std::size_t receive_buffer_bytes() const;
 
@@ -76,7 +78,7 @@ class UdpSocket {
   bool send_one_by_one(const Message& message) const;
 
   const int descriptor_;
-  bool segmenting_ = false;
+  std::atomic<bool> segmenting_ = false;
   ArrivalClock clock_;
 };
 

@@ -32,11 +32,15 @@ void take_up(std::size_t bytes) {
 
 }  // namespace
 
-void tune_allocator(const Budget& budget) {
+void keep_freed_memory(const Budget& budget) {
   if (mallctl == nullptr || budget.threads == 0) return;
   ssize_t never = -1;
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &never, sizeof never);
-  take_up(budget.taken_at_start_bytes);
+}
+
+void tune_allocator(const Budget& budget) {
+  keep_freed_memory(budget);
+  if (mallctl != nullptr && budget.threads > 0) take_up(budget.taken_at_start_bytes);
 }
 
 }  // namespace tallyrun::node

@@ -8,5 +8,7 @@ namespace tallyrun::node {
 // at the start, and keeps it: a page's first use can stop a thread for milliseconds, and it would come just
 // when a backlog grows.
 void tune_allocator(const Budget& budget);
+// Only the keeping, for a node that has grown fast while it runs.
+void keep_freed_memory(const Budget& budget);
 
 }  // namespace tallyrun::node

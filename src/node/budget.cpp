@@ -1,8 +1,8 @@
 #include "node/budget.h"
 
-#include <cmath>
+#include <unistd.h>
 
-#include "engine/memory_limit.h"
+#include <cmath>
 
 namespace tallyrun::node {
 namespace {
@@ -11,26 +11,44 @@ namespace {
 constexpr Duration kSocketTime = 150ms;
 // From here on the API has plenty with a smaller part.
 constexpr std::size_t kFastMemoryBytes = 1 << 30;
+constexpr Rate kRateOfAThread = Rate::megabits(2500);
+constexpr double kThreadsMax = 32;
 
 }  // namespace
 
-Budget budget_for(const Config& config) {
-  const Rate link = std::max(config.uplink, config.downlink);
+Budget budget_for(const Config& config) { return budget_for(config, config.uplink, config.downlink); }
+
+Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
+  const Rate link = std::max(uplink, downlink);
   const std::size_t total = config.memory_bytes.value_or(engine::default_memory_limit(link));
   const auto percent = [&](std::size_t share) { return total / 100 * share; };
-  const double threads = link < Rate::megabits(1000) ? 0 : std::ceil(link / Rate::megabits(2500));
+  const std::size_t threads = config.threads.value_or(
+      link < Rate::megabits(1000) ? 0 : std::min(std::ceil(link / kRateOfAThread), kThreadsMax));
+  // A hand-over costs more than sealing a slow uplink's few trains while they are in the cache.
+  const auto for_uplink = static_cast<std::size_t>(uplink / kRateOfAThread);
   // Its own blocks reach a subscriber only once a peer has them, and reading them again would cost a core.
   const bool fast = total > kFastMemoryBytes;
-  return {
-      .total_bytes = total,
-      .multicast_bytes = percent(engine::kMulticastMemoryPercent),
-      .custody_bytes = percent(22),
-      .store_cache_bytes = percent(fast ? 16 : 8),
-      .api_bytes = percent(fast ? 6 : 12),
-      .transport_queue_bytes = percent(1),  // the rest is for the allocator and the program itself
-      .socket_buffer_bytes = static_cast<std::size_t>(std::clamp(link.bytes_in(kSocketTime), 0x1p22, 0x1p28)),
-      .taken_at_start_bytes = std::min(total, engine::default_memory_limit(link)) / 5 * 3,
-      .threads = config.threads.value_or(std::min(threads, 32.0))};
+  // The API cannot add a thread later.
+  const bool declares_a_link = std::max(config.uplink, config.downlink) > Rate{};
+  return {.total_bytes = total,
+          .engine = {.multicast_bytes = percent(engine::kMulticastMemoryPercent),
+                     .custody_bytes = percent(22),
+                     .cache_bytes = percent(fast ? 16 : 8)},
+          .api_bytes = percent(fast ? 6 : 12),
+          .transport = {.socket_buffer_bytes =
+                            static_cast<std::size_t>(std::clamp(link.bytes_in(kSocketTime), 0x1p22, 0x1p28)),
+                        .sealing_threads = config.threads ? threads : std::min(for_uplink, threads),
+                        .opening_threads = (threads + 1) / 2,
+                        .queue_bytes = percent(1)},  // the rest is for the allocator and the program itself
+          .taken_at_start_bytes = std::min(total, engine::default_memory_limit(link)) / 5 * 3,
+          .threads = threads,
+          .delivery_threads = config.threads || declares_a_link ? (threads + 3) / 4 : 1};
+}
+
+Rate undeclared_link_max() {
+  constexpr Rate kUsualMax = Rate::megabits(10'000);
+  const double quarter = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 4;
+  return kUsualMax * std::min(1.0, quarter / static_cast<double>(engine::default_memory_limit(kUsualMax)));
 }
 
 }  // namespace tallyrun::node

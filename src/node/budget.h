@@ -1,5 +1,7 @@
 #pragma once
 
+#include "engine/memory_limit.h"
+#include "net/resources.h"
 #include "node/config.h"
 
 namespace tallyrun::node {
@@ -7,16 +9,20 @@ namespace tallyrun::node {
 // The one memory limit and the threads, shared out among the parts.
 struct Budget {
   std::size_t total_bytes = 0;
-  std::size_t multicast_bytes = 0;
-  std::size_t custody_bytes = 0;
-  std::size_t store_cache_bytes = 0;
+  engine::Memory engine;
   std::size_t api_bytes = 0;
-  std::size_t transport_queue_bytes = 0;  // each way
-  std::size_t socket_buffer_bytes = 0;    // the kernel's memory, so not a part of the total
-  std::size_t taken_at_start_bytes = 0;   // of the total; see allocator.h
+  net::Resources transport;  // its socket's buffers are the kernel's memory, so not a part of the total
+  std::size_t taken_at_start_bytes = 0;  // of the total; see allocator.h
   std::size_t threads = 0;
+  std::size_t delivery_threads = 0;
 };
 
+// For the declared links.
 Budget budget_for(const Config& config);
+// For links that have turned out faster.
+Budget budget_for(const Config& config, Rate uplink, Rate downlink);
+// The fastest link that a node provides for without being told: it must not take this machine's memory by
+// surprise.
+Rate undeclared_link_max();
 
 }  // namespace tallyrun::node

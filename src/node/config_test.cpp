@@ -64,8 +64,8 @@ TEST(Budget, FollowsTheLinksAndStaysWithinTheLimit) {
   const Budget large = budget_for({.uplink = Rate::megabits(10'000)});
   EXPECT_NEAR(large.total_bytes, 3.75e9, 1e3);
   EXPECT_EQ(large.threads, 4U);
-  EXPECT_LT(large.multicast_bytes + large.custody_bytes + large.store_cache_bytes + large.api_bytes +
-                2 * large.transport_queue_bytes,
+  EXPECT_LT(large.engine.multicast_bytes + large.engine.custody_bytes + large.engine.cache_bytes +
+                large.api_bytes + 2 * large.transport.queue_bytes,
             large.total_bytes);
 }
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/try.h"
+#include "node/allocator.h"
 
 namespace tallyrun::node {
 namespace {
@@ -71,14 +72,14 @@ absl::Status Daemon::open_engine() {
                     .downlink_hint = config_.downlink,
                     .datagram_bytes = config_.mtu.value_or(net::interface_mtu()) - datagram_overhead_,
                     .datagram_overhead = datagram_overhead_,
-                    .memory_bytes = budget_.multicast_bytes,
+                    .memory_bytes = budget_.engine.multicast_bytes,
                     .relaying = config_.relaying,
                     .stream_rate_max = config_.stream_rate_max},
-      .custody = {.memory_bytes = budget_.custody_bytes,
+      .custody = {.memory_bytes = budget_.engine.custody_bytes,
                   .restart_needs_everyone = config_.restart_needs_everyone},
       .store = {.origin_directory = config_.origin_log,
                 .replica_directory = config_.replicas,
-                .cache_bytes = budget_.store_cache_bytes}};
+                .cache_bytes = budget_.engine.cache_bytes}};
   const engine::Host host{store::posix_file_system(), executors_, identity_.keys, identity_.roster_in_file,
                           draw_seed()};
   auto engine = engine::Engine::open(settings, host, std::chrono::steady_clock::now());
@@ -98,9 +99,7 @@ absl::Status Daemon::open_transport() {
   auto transport = net::Transport::open(
       {.self = identity_.self,
        .listen = config_.listen,
-       .socket_buffer_bytes = budget_.socket_buffer_bytes,
-       .threads = (budget_.threads + 1) / 2,
-       .queue_bytes = budget_.transport_queue_bytes,
+       .resources = budget_.transport,
        .wake = [this] { mailbox_.wake(); },
        .complain = [this](std::string_view event,
                           const std::string& text) { log_.write(LogLevel::kWarning, event, text); }},
@@ -119,7 +118,7 @@ absl::Status Daemon::open_api() {
                                  .roles = {config_.submitters, config_.readers, config_.operators},
                                  .http_listen = config_.http_listen,
                                  .memory_bytes = budget_.api_bytes,
-                                 .delivery_threads = (budget_.threads + 3) / 4,
+                                 .delivery_threads = budget_.delivery_threads,
                                  .transport_counters = &transport_->counters()},
                                 *engine_, executors_);
   TALLYRUN_TRY(api);
@@ -172,7 +171,25 @@ void Daemon::after_poll(const engine::Output& output, Instant now) {
     }
   }
   if (output.roster) follow_roster(now);
+  follow_traffic(now);
   if (retiring_ && engine_->retired(now)) std::exchange(retiring_, std::nullopt)->set_value();
+}
+
+void Daemon::follow_traffic(Instant now) {
+  const net::Transport::Traffic traffic = transport_->traffic();
+  const bool uplink_grew = uplink_.on_carried(traffic.bytes_sent, now);
+  if (!downlink_.on_carried(traffic.bytes_received, now) && !uplink_grew) return;
+  const Budget grown = budget_for(config_, uplink_.rate(), downlink_.rate());
+  if (grown.engine == budget_.engine && grown.transport == budget_.transport) return;
+  budget_ = grown;
+  engine_->set_memory(budget_.engine);
+  transport_->set_resources(budget_.transport);
+  executors_.set_threads(budget_.threads);
+  keep_freed_memory(budget_);
+  log_.write(LogLevel::kInfo, "grown",
+             fmt::format("the links carry more than is declared; now {} MB of memory and {} threads",
+                         budget_.total_bytes / 1'000'000, budget_.threads),
+             now);
 }
 
 void Daemon::follow_roster(Instant now) {

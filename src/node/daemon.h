@@ -6,6 +6,7 @@
 #include "api/server.h"
 #include "node/budget.h"
 #include "node/identity.h"
+#include "node/link_size.h"
 #include "node/log.h"
 #include "node/loop.h"
 
@@ -30,10 +31,12 @@ class Daemon {
   // On the engine's thread.
   void after_poll(const engine::Output& output, Instant now);
   void add_keys(const std::vector<ledger::SigningKey>& keys, Instant now);
+  void follow_traffic(Instant now);
   void follow_roster(Instant now);
 
   const Config config_;
-  const Budget budget_;
+  Budget budget_;
+  LinkSize uplink_{config_.uplink, undeclared_link_max()}, downlink_{config_.downlink, undeclared_link_max()};
   Log& log_;
   Identity identity_;
   const std::size_t datagram_overhead_;

@@ -152,7 +152,7 @@ std::vector<Finding> examine(const Path& config_file) {
       examine_key(*config, *identity),
       examine_disk("origin log", config->origin_log, own_stream, identity->roster->retention),
       examine_disk("replicas", config->replicas, config->downlink, identity->roster->retention),
-      examine_socket_buffers(budget.socket_buffer_bytes)};
+      examine_socket_buffers(budget.transport.socket_buffer_bytes)};
 
   if (identity->roster->find(identity->self) == nullptr) return findings;
 

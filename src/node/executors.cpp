@@ -8,15 +8,21 @@ constexpr int kComputeNiceness = 5;
 
 }  // namespace
 
-Executors::Executors(std::size_t threads, Mailbox& mailbox)
-    : mailbox_{mailbox}, works_in_place_{threads == 0} {
+Executors::Executors(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox} {
   using Urgency = Mailbox::Urgency;
-  pools_.emplace_back("origin log", 1, mailbox, Urgency::kUrgent);
-  pools_.emplace_back("replicas", 1, mailbox, Urgency::kRoutine);
-  pools_.emplace_back("sync", 1, mailbox, Urgency::kRoutine);
-  pools_.emplace_back("reads", 1 + threads / 2, mailbox, Urgency::kUrgent);
-  pools_.emplace_back("compute", std::max<std::size_t>(2 * threads, 2), mailbox, Urgency::kUrgent,
-                      threads == 0 ? 0 : kComputeNiceness);
+  pools_.emplace_back("origin log", mailbox, Urgency::kUrgent);
+  pools_.emplace_back("replicas", mailbox, Urgency::kRoutine);
+  pools_.emplace_back("sync", mailbox, Urgency::kRoutine);
+  pools_.emplace_back("reads", mailbox, Urgency::kUrgent);
+  pools_.emplace_back("compute", mailbox, Urgency::kUrgent);
+  set_threads(threads);
+}
+
+void Executors::set_threads(std::size_t threads) {
+  works_in_place_ = threads == 0;
+  pool_of(custody::Executor::kReads).set_threads(1 + threads / 2);
+  pool_of(custody::Executor::kCompute)
+      .set_threads(std::max<std::size_t>(2 * threads, 2), works_in_place_ ? 0 : kComputeNiceness);
 }
 
 void Executors::run(custody::Executor executor, custody::Job job) {

@@ -14,6 +14,8 @@ class Executors final : public custody::Workers {
   };
 
   Executors(std::size_t threads, Mailbox& mailbox);
+  // On the engine's thread, and never fewer than before.
+  void set_threads(std::size_t threads);
 
   void run(custody::Executor executor, custody::Job job) override;
   void post(custody::Completion completion) override { mailbox_.post(std::move(completion)); }
@@ -31,7 +33,7 @@ class Executors final : public custody::Workers {
   void work_in_place(Duration spare_time);
 
   Mailbox& mailbox_;
-  const bool works_in_place_;
+  bool works_in_place_ = true;
   std::deque<custody::Job> in_place_;
   Instant store_due_ = kLongAgo;
   std::deque<Pool> pools_;  // by Executor

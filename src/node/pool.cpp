@@ -18,13 +18,13 @@ void Pool::release() {
   lock.unlock();
 
   for (std::size_t i = 0; i < std::min(held_.size(), threads_.size()); ++i) released_.notify_one();
-  while (threads_.size() < threads_wanted) threads_.emplace_back([this] { work(); });
+  while (threads_.size() < threads_wanted) threads_.emplace_back(&Pool::work, this, niceness_);
   held_.clear();
 }
 
-void Pool::work() {
+void Pool::work(int niceness) {
   pthread_setname_np(pthread_self(), name_);
-  [[maybe_unused]] const int now_at = ::nice(niceness_);  // on Linux, of this thread alone
+  [[maybe_unused]] const int now_at = ::nice(niceness);  // on Linux, of this thread alone
   std::unique_lock lock{mutex_};
   while (true) {
     released_.wait(lock, [&] { return stopping_ || !queue_.empty(); });

@@ -12,10 +12,14 @@ namespace tallyrun::node {
 // Destroying it waits for the jobs that are running, and drops the others.
 class Pool {
  public:
-  Pool(const char* name, std::size_t threads_max, Mailbox& mailbox, Mailbox::Urgency urgency,
-       int niceness = 0)
-      : name_{name}, threads_max_{threads_max}, mailbox_{mailbox}, urgency_{urgency}, niceness_{niceness} {}
+  Pool(const char* name, Mailbox& mailbox, Mailbox::Urgency urgency)
+      : name_{name}, mailbox_{mailbox}, urgency_{urgency} {}
   ~Pool();
+
+  // One thread unless this says otherwise. Those that run already stay as they are.
+  void set_threads(std::size_t threads_max, int niceness = 0) {
+    threads_max_ = threads_max, niceness_ = niceness;
+  }
 
   // Jobs wait for `release`, so that a thread wakes once for all that a turn of the engine gave it.
   void add(custody::Job job) { held_.push_back(std::move(job)); }
@@ -23,13 +27,13 @@ class Pool {
   bool holds_jobs() const { return !held_.empty(); }
 
  private:
-  void work();
+  void work(int niceness);
 
   const char* const name_;
-  const std::size_t threads_max_;
+  std::size_t threads_max_ = 1;
   Mailbox& mailbox_;
   const Mailbox::Urgency urgency_;
-  const int niceness_;
+  int niceness_ = 0;
   std::vector<custody::Job> held_;
 
   std::mutex mutex_;

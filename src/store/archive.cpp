@@ -101,6 +101,10 @@ void Archive::trim(MemberId origin, const ledger::Tip& tip) { parts_->log(origin
 
 absl::Status Archive::compact(std::size_t bytes) { return store::compact(parts_->replicas, bytes); }
 
+void Archive::set_cache_bytes(std::size_t bytes) {
+  for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);
+}
+
 absl::Status Archive::plan_spares() {
   TALLYRUN_TRY(parts_->origin.committer.plan_spares());
   return parts_->replicas.committer.plan_spares();

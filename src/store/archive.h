@@ -69,6 +69,8 @@ class Archive {
   // To be called about once a second. Until the next call, as many files of trimmed segments are kept for
   // reuse as the pace since the last call will soon fill, if the disk has room to spare.
   absl::Status plan_spares();
+  // In place of Settings::cache_bytes.
+  void set_cache_bytes(std::size_t bytes);
 
   // Reading. The node's own stream can be read only as far as it is durable, and others to their end.
   // Past that, the answer is empty; before damage, it is short.

@@ -15,6 +15,11 @@ class BlockCache {
 
   explicit BlockCache(std::size_t bytes_max) : bytes_max_{bytes_max} {}
 
+  void set_bytes_max(std::size_t bytes_max) {
+    const std::lock_guard guard{mutex_};
+    bytes_max_ = bytes_max;
+  }
+
   // Keeps this one whatever its size, or a large block would be read again for each part that is asked for.
   void put(Key key, Record record) {
     const std::lock_guard guard{mutex_};
@@ -39,7 +44,7 @@ class BlockCache {
     return record.block.size() + kBookkeepingBytes;
   }
 
-  const std::size_t bytes_max_;
+  std::size_t bytes_max_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<Key, Record> records_;
   std::deque<Key> order_;

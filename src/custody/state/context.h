@@ -16,7 +16,7 @@ namespace tallyrun::custody {
 
 // Jobs may use `self`, `network` and `archive`. The rest is for the engine's thread.
 struct Context {
-  const Settings settings;
+  Settings settings;  // only its memory ever changes
   const MemberId self;
   const ledger::NetworkId network;
   store::Archive& archive;

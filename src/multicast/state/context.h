@@ -12,7 +12,7 @@ namespace tallyrun::multicast {
 struct Context {
   explicit Context(const Settings& chosen) : settings{chosen} {}
 
-  const Settings settings;
+  Settings settings;  // only its memory ever changes
   Group group;
   Timing timing;
   // This node's own report, as of the last plan.

@@ -1,0 +1,100 @@
+#include "net/sealer.h"
+
+namespace tallyrun::net {
+namespace {
+
+// Large enough to repay a hand-over between threads, small enough to stay in a core's cache.
+constexpr std::size_t kJobBytes = 384 << 10;
+
+}  // namespace
+
+Sealer::Sealer(const Settings& settings, UdpSocket& socket, Counters& counters, Complain complain)
+    : settings_{settings}, socket_{socket}, counters_{counters}, complain_{std::move(complain)} {
+  if (settings.has_thread) thread_ = std::jthread{[this] { work(); }};
+}
+
+Sealer::~Sealer() {
+  const std::lock_guard lock{mutex_};
+  stopping_ = true;
+  job_added_.notify_all();
+}
+
+void Sealer::add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams,
+                 std::size_t size) {
+  const std::size_t piece_bytes_max =
+      size * std::min(kMessageDatagramsMax, kMessageBytesMax / (size + kSealBytes));
+  for (std::size_t from = 0; from < datagrams.size(); from += piece_bytes_max) {
+    const std::size_t bytes = std::min(piece_bytes_max, datagrams.size() - from);
+    const std::size_t count = (bytes + size - 1) / size;
+    TALLYRUN_CHECK(session->datagrams_sealed + count <= UINT32_MAX);
+    filling_.pieces.push_back({session, to, static_cast<std::uint32_t>(session->datagrams_sealed),
+                               datagrams.part(from, bytes), size});
+    session->datagrams_sealed += count;
+    filling_.sealed_bytes += bytes + count * kSealBytes;
+    if (filling_.sealed_bytes >= kJobBytes) flush();
+  }
+}
+
+void Sealer::flush() {
+  if (filling_.pieces.empty()) return;
+  if (!settings_.has_thread) {
+    seal(filling_);
+    send();
+    filling_.pieces.clear();
+    filling_.sealed_bytes = 0;
+    return;
+  }
+  std::unique_lock lock{mutex_};
+  job_taken_.wait(lock, [&] { return queued_bytes_ <= settings_.queue_bytes; });
+  queued_bytes_ += filling_.sealed_bytes;
+  queue_.push_back(std::exchange(filling_, {}));
+  lock.unlock();
+  job_added_.notify_one();
+}
+
+void Sealer::work() {
+  pthread_setname_np(pthread_self(), "seal");
+  while (const std::optional<Job> job = take_job()) {
+    seal(*job);
+    send();
+  }
+}
+
+std::optional<Sealer::Job> Sealer::take_job() {
+  std::unique_lock lock{mutex_};
+  job_added_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
+  if (queue_.empty()) return std::nullopt;
+  Job job = std::move(queue_.front());
+  queue_.pop_front();
+  queued_bytes_ -= job.sealed_bytes;
+  job_taken_.notify_one();
+  return job;
+}
+
+void Sealer::seal(const Job& job) {
+  if (sealed_.size() < job.sealed_bytes) sealed_.resize(job.sealed_bytes);
+  messages_.clear();
+  std::uint8_t* end = sealed_.data();
+  for (const Piece& piece : job.pieces) {
+    std::uint8_t* const begin = end;
+    SealHeader header{settings_.self, piece.session->key_number, piece.first_counter};
+    Message{.bytes = piece.datagrams.view(), .segment_bytes = piece.datagram_bytes}.for_each_datagram(
+        [&](ByteView plaintext) {
+          cipher_.seal(piece.session->sealing_key, header, plaintext, end);
+          end += plaintext.size() + kSealBytes;
+          ++header.counter;
+        });
+    messages_.push_back({piece.to, {begin, end}, piece.datagram_bytes + kSealBytes});
+  }
+}
+
+void Sealer::send() {
+  const UdpSocket::Losses losses = socket_.send(messages_);
+  if (losses.messages == 0) return;
+  counters_.messages_unsent += losses.messages;
+  // A packet too large for the device is a probe that has failed early.
+  if (losses.last_error != EMSGSIZE)
+    complain_("send_failed", std::system_category().message(losses.last_error));
+}
+
+}  // namespace tallyrun::net

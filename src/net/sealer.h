@@ -1,0 +1,68 @@
+// Seals datagrams and sends them in the order given: on the caller's thread, or on one of its own.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "net/counters.h"
+#include "net/session.h"
+#include "net/udp_socket.h"
+
+namespace tallyrun::net {
+
+class Sealer {
+ public:
+  struct Settings {
+    MemberId self{};
+    bool has_thread = false;
+    std::size_t queue_bytes = 0;  // beyond this, flush waits for the thread
+  };
+
+  Sealer(const Settings& settings, UdpSocket& socket, Counters& counters, Complain complain);
+  // Sends what was flushed first.
+  ~Sealer();
+
+  // All datagrams but the last are `size` long. One thread calls these two.
+  void add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams, std::size_t size);
+  void flush();
+
+ private:
+  // What becomes one Message.
+  struct Piece {
+    std::shared_ptr<const Session> session;
+    Endpoint to;
+    std::uint32_t first_counter = 0;
+    Slice datagrams;
+    std::size_t datagram_bytes = 0;
+  };
+  struct Job {
+    std::vector<Piece> pieces;
+    std::size_t sealed_bytes = 0;
+  };
+
+  void work();
+  std::optional<Job> take_job();
+  void seal(const Job& job);
+  void send();
+
+  const Settings settings_;
+  UdpSocket& socket_;
+  Counters& counters_;
+  const Complain complain_;
+  Job filling_;
+
+  // Of whichever thread seals.
+  Cipher cipher_;
+  Bytes sealed_;
+  std::vector<Message> messages_;
+
+  std::mutex mutex_;
+  std::condition_variable job_added_, job_taken_;
+  std::deque<Job> queue_;
+  std::size_t queued_bytes_ = 0;
+  bool stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace tallyrun::net
