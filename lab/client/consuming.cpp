@@ -8,6 +8,7 @@ namespace tallyrun::lab {
 namespace {
 
 constexpr const char* kConsumer = "lab";
+constexpr Duration kPunctual = 3ms;
 
 // What a ledger would keep with its own state: it outlives the node and its disk.
 struct Memory {
@@ -69,7 +70,10 @@ class Consuming final : public Channel {
   }
 
   bool take(const Slice& message) {
-    helper_.run(message.size(), [this, message, seen = sighting()] { read(message.view(), seen); });
+    // Checking costs least while the bytes are in this core's cache, but the socket must not be kept waiting.
+    const Sighting seen = sighting();
+    const bool can_wait = message.size() < Helper::kLargeBytes || seen.at - seen.absent < kPunctual;
+    helper_.run(can_wait, [this, message, seen] { read(message.view(), seen); });
     return !malformed_;
   }
 

@@ -14,8 +14,8 @@ Helper::~Helper() {
   thread_.join();
 }
 
-void Helper::run(std::size_t bytes, std::function<void()> job) {
-  unfinished_ > 0 || bytes >= kLargeBytes ? run_apart(std::move(job)) : job();
+void Helper::run(bool can_wait, std::function<void()> job) {
+  unfinished_ > 0 || !can_wait ? run_apart(std::move(job)) : job();
 }
 
 void Helper::run_apart(std::function<void()> job) {

@@ -10,8 +10,8 @@
 
 namespace tallyrun::lab {
 
-// Does jobs in order: large ones on a thread of its own, and small ones there only if they must wait their
-// turn.
+// Does jobs in order: on the caller's thread if the caller can wait and no other job is unfinished, and
+// otherwise on a thread of its own.
 class Helper {
  public:
   static constexpr std::size_t kLargeBytes = 256 << 10;
@@ -24,7 +24,7 @@ class Helper {
   ~Helper();
 
   // Waits if it is far behind, which then shows as the caller's lateness.
-  void run(std::size_t bytes, std::function<void()> job);
+  void run(bool can_wait, std::function<void()> job);
   // On its thread, however small.
   void run_apart(std::function<void()> job);
 

@@ -70,8 +70,12 @@ struct Emulator::Parts {
   void start_threads(std::size_t egress_count) {
     while (egresses.size() < egress_count) egresses.emplace_back(network, sites);
     for (FramePool& pool : pools) ingresses.emplace_back(network, egresses, pool);
+    // Each site goes to the thread that has the least to read so far.
+    std::vector<Rate> loads(ingresses.size());
     for (std::size_t index = 0; index < sites.size(); ++index) {
-      ingresses[index % ingresses.size()].watch(index, sites[index].device());
+      const auto least = std::ranges::min_element(loads);
+      *least += network.uplink(index).rate();
+      ingresses[least - loads.begin()].watch(index, sites[index].device());
     }
     for (Ingress& ingress : ingresses)
       tickers.emplace_back("wan-ingress", std::bind_front(&Ingress::collect, &ingress));
