@@ -15,7 +15,10 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
 
   reading_ = true;
   context_.run(
-      Executor::kOriginLog, [&context = context_, from = *reached_] { return read(context, from); },
+      Executor::kOriginLog,
+      [&context = context_, from = *reached_, bytes = context_.settings.saving_bytes()] {
+        return read(context, from, bytes);
+      },
       [this](const Stretch& stretch, Instant then) {
         reading_ = false;
         if (!reached_) return;
@@ -32,9 +35,9 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
 
 void Replay::forget() { reached_.reset(); }
 
-Replay::Stretch Replay::read(const Context& context, Offset from) {
+Replay::Stretch Replay::read(const Context& context, Offset from, std::size_t bytes) {
   Stretch stretch{from};
-  auto blocks = context.archive.read_blocks(context.self, from, context.settings.saving_bytes());
+  auto blocks = context.archive.read_blocks(context.self, from, bytes);
   if (!blocks.ok()) return stretch;
   for (store::StoredBlock& block : *blocks) {
     stretch.end = block.range().end;

@@ -25,7 +25,7 @@ class Replay {
     std::vector<RetryState::Entry> entries;
     ledger::Seal seal;
   };
-  static Stretch read(const Context& context, Offset from);
+  static Stretch read(const Context& context, Offset from, std::size_t bytes);
 
   Context& context_;
   RetryState& retries_;
