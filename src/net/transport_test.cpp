@@ -140,7 +140,7 @@ TEST_P(TransportTest, LendsOnlySoMuchStorageUntilItIsGivenBack) {
     return seen;
   };
   ASSERT_TRUE(eventually([&] { return lends(false); }));
-  EXPECT_LT(kept_bytes, 4 * Transport::Settings{}.queue_bytes);
+  EXPECT_LT(kept_bytes, 4 * Resources{}.queue_bytes);
   kept.clear();
   EXPECT_TRUE(eventually([&] { return lends(true); }));
 }
