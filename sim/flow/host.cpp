@@ -45,9 +45,8 @@ multicast::Group group_of(const scenario::Scenario& scenario, std::size_t self) 
 }
 
 // What the daemon gives the multicast by default.
-std::size_t memory_for(const scenario::Site& site) {
-  const Rate link = std::max(site.declared_uplink, site.declared_downlink);
-  return engine::default_memory_limit(link) / 100 * engine::kMulticastMemoryPercent;
+std::size_t memory_for(Rate uplink, Rate downlink) {
+  return engine::default_memory_limit(std::max(uplink, downlink)) / 100 * engine::kMulticastMemoryPercent;
 }
 
 }  // namespace
@@ -122,6 +121,13 @@ void Host::wake(Duration now) {
   work.trains_sent = actions.trains.size();
   work.blocks = actions.candidates.size();
   cpu_time_ += work.cpu_time();
+  follow_traffic(work, now);
+}
+
+void Host::follow_traffic(const Work& work, Duration now) {
+  const bool uplink_grew = uplink_->on_carried(bytes_sent_ += work.bytes_sent, node_->at(now));
+  if (downlink_->on_carried(bytes_received_ += work.bytes_received, node_->at(now)) || uplink_grew)
+    node_->multicast.set_memory(memory_for(uplink_->rate(), downlink_->rate()));
 }
 
 void Host::send(const Train& train, Duration now) {
@@ -156,12 +162,14 @@ void Host::follow_scenario(Duration now) {
 
 void Host::start(Duration now) {
   const scenario::Scenario& scenario = world_.scenario;
+  uplink_.emplace(scenario.sites[site_].declared_uplink, engine::kUndeclaredLinkMax);
+  downlink_.emplace(scenario.sites[site_].declared_downlink, engine::kUndeclaredLinkMax);
   const multicast::Settings settings{.self = member_at(site_),
                                      .uplink_hint = scenario.sites[site_].declared_uplink,
                                      .downlink_hint = scenario.sites[site_].declared_downlink,
                                      .datagram_bytes = scenario.network.mtu - kPacketOverhead,
                                      .datagram_overhead = kPacketOverhead,
-                                     .memory_bytes = memory_for(scenario.sites[site_]),
+                                     .memory_bytes = memory_for(uplink_->rate(), downlink_->rate()),
                                      .relaying = world_.relaying};
   node_ = std::make_unique<Node>(settings, group_of(scenario, site_), random_.next(), now);
   seals_.restart(now);

@@ -1,6 +1,7 @@
 // One site's machine: it wakes the node as the daemon would, and does to it what the scenario says.
 #pragma once
 
+#include "engine/link_size.h"
 #include "sim/flow/machine.h"
 #include "sim/flow/observer.h"
 #include "sim/flow/origin.h"
@@ -35,6 +36,7 @@ class Host {
   Duration next_wake() const;
   void wake(Duration now);
   void send(const Train& train, Duration now);
+  void follow_traffic(const Work& work, Duration now);
   void follow_scenario(Duration now);
   void start(Duration now);
   void crash(Duration lost_span, Duration now);
@@ -49,7 +51,9 @@ class Host {
   Origin origin_;
   Replica replica_;
   Observer observer_;
-  std::unique_ptr<Node> node_;  // null while it is down
+  std::unique_ptr<Node> node_;                         // null while it is down
+  std::optional<engine::LinkSize> uplink_, downlink_;  // of that node
+  std::uint64_t bytes_sent_ = 0, bytes_received_ = 0;
   bool paused_ = false;
   bool has_core_ = false;  // it has waited for one, and runs at its next wake
   Duration wake_earliest_{}, node_deadline_{}, cpu_time_{};

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "engine/link_size.h"
+
 namespace tallyrun::node {
 namespace {
 
@@ -46,9 +48,10 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
 }
 
 Rate undeclared_link_max() {
-  constexpr Rate kUsualMax = Rate::megabits(10'000);
+  using engine::kUndeclaredLinkMax;
   const double quarter = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 4;
-  return kUsualMax * std::min(1.0, quarter / static_cast<double>(engine::default_memory_limit(kUsualMax)));
+  return kUndeclaredLinkMax *
+         std::min(1.0, quarter / static_cast<double>(engine::default_memory_limit(kUndeclaredLinkMax)));
 }
 
 }  // namespace tallyrun::node

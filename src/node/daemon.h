@@ -4,9 +4,9 @@
 #include <future>
 
 #include "api/server.h"
+#include "engine/link_size.h"
 #include "node/budget.h"
 #include "node/identity.h"
-#include "node/link_size.h"
 #include "node/log.h"
 #include "node/loop.h"
 
@@ -36,7 +36,8 @@ class Daemon {
 
   const Config config_;
   Budget budget_;
-  LinkSize uplink_{config_.uplink, undeclared_link_max()}, downlink_{config_.downlink, undeclared_link_max()};
+  engine::LinkSize uplink_{config_.uplink, undeclared_link_max()},
+      downlink_{config_.downlink, undeclared_link_max()};
   Log& log_;
   Identity identity_;
   const std::size_t datagram_overhead_;

@@ -1,8 +1,8 @@
-#include "node/link_size.h"
+#include "engine/link_size.h"
 
 #include <gtest/gtest.h>
 
-namespace tallyrun::node {
+namespace tallyrun::engine {
 namespace {
 
 // Returns the size in Mbit/s after a second at each of these rates.
@@ -30,4 +30,4 @@ TEST(LinkSize, GrowsOnlySoFarAndNeverShrinks) {
 }
 
 }  // namespace
-}  // namespace tallyrun::node
+}  // namespace tallyrun::engine

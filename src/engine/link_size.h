@@ -5,7 +5,10 @@
 
 #include "base/rate.h"
 
-namespace tallyrun::node {
+namespace tallyrun::engine {
+
+// A node with a faster link has to declare it.
+inline constexpr Rate kUndeclaredLinkMax = Rate::megabits(10'000);
 
 // The rate of a link, as far as memory and threads are concerned. It is the declared one, unless the link has
 // clearly carried more: then it stays well ahead of the traffic, which could not otherwise rise. It never
@@ -40,4 +43,4 @@ class LinkSize {
   Instant counted_at_ = kLongAgo;
 };
 
-}  // namespace tallyrun::node
+}  // namespace tallyrun::engine
