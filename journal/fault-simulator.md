@@ -183,3 +183,44 @@ that is not heard was no hub. Making it one would let a single deaf member turn 
 
 In the five seeds with floods of requests (64060, 143073, 250843, 557541, 633249) only the flooder's own node fell behind. Its true requests share their ration and its uplink
 with the flood. In 633249, a network of two, its peer then could not deliver its own batches either, since no other member had them.
+
+### Sweeps while the product changed
+
+Checkpoints, rosters and validity were rewritten at the same time, so we swept again and again. "Forced" seeds come from a private build with two to four
+members, at least eight faults, and wipes, rewinds, damage and roster changes in most seeds. They fail some five times as often.
+
+| tree | plain seeds | failed | forced seeds | failed |
+| --- | --- | --- | --- | --- |
+| 2acf44f, with 8c2fa70 | 175,000 | 6 | 125,000 | 24 |
+| b1a6aa6 | at most 210,000; four machines of six ran out of time | 10 | 210,000 | 14 |
+
+| seeds (forced ones in italics) | what went wrong | fix |
+| --- | --- | --- |
+| 11916631 | **Data was lost, with no fault of the disk.** A node was killed between writing one copy of a record and syncing it. Its next start overwrote the other copy first, and lost power. | The first write of a run syncs both copies, and a copy whose sync fails is spoiled at once (5189135). |
+| *11000439* | **A false "delivered to all".** A full disk could not store a checkpoint, so the wiped origin was not told of it and began again. The replica later jumped to it. | A start is told of checkpoints that are not stored yet (977a213). |
+| *13331580* | **A commit was confirmed by nobody who remained.** One peer of three had it. That peer was removed, and still counted as one of two. The lease counted likewise. | A removed member's word is forgotten (4e6ac14). |
+| 13831206, 13917826, 13925169, 13930825, 14008108, *11123870, 13114856, 13431542* | A node that had lost data reached only members that had trimmed its gap, too few for a jump. The holders waited for its confirmation. With elected hubs that needs no cut. | Holders that are ready to trim count, if it has no path to them (77d28ec). |
+| 13632249, *13514882* | The rest of 44038: the word on what to skip echoed the false heartbeat, and passed for a replay. | It echoes a true one (6a26a42). |
+| *13330393* | Replicas carried out a checkpoint that its origin had recovered without, and the origin then could not mend its log. | It is withdrawn (ccb6f29). |
+| *11008971, 11300221, 11308931* | Damage that nobody could serve held the memory for mending, six seconds at a time. | It makes way once all have refused (06a6ba8). Not replayed on these seeds. |
+| *13016525, 13101142, 13204471, 13310165, 13332896, 13333628, 13419807* | A node whose own log could not be mended asked for nothing else. | They pass with bad8961, which lets such gaps wait their turn. |
+| *11124150* | Blocks that waited for damage to be mended probably took the memory that mending needed. | Such a stream is now suspended. Not replayed. |
+
+The oracle was wrong, or lacked a stated limit, in these:
+
+| seeds | what it learned | commit |
+| --- | --- | --- |
+| *1538* | It took a trimmed block for lost although its origin was serving, and so ended a wait early. This makes it stricter. | 8c2fa70 |
+| 11900367, 11803439, and seven forced | The majority that remembers a consumer is that of the roster at its commit. | 03a8dfe |
+| 13925175 | A cursor is rewound unnoticed if its witnesses were rewound too. | 01dcf0c |
+| 13820129, *13323464* | A newcomer may take a block from a holder that a start did not hear. | 666cd95 |
+| *13520821* | An origin may settle on a replaced block that its backup holds, without writing anything. | c19f5cc |
+| 11806217 | An old block may pass for new before its origin has settled. | 098a18f |
+| 11612238, *11008402* | A straggling lie, or a note from before a total loss, makes a restart need every member. | 1a91267 |
+
+Three limits were not stated before, and were written down for a seed instead of being fixed: a played-back block within what a start adopted (4410110),
+a late block at a member that has lost its fence (*11122525*, c0855d7), and an ordinary start that waits for the holder of a damaged fork
+(*11002936, 11122433*, b481b01). A second reader objected to all three, and narrowed several other excuses (48b195f).
+
+Seven seeds were flooders that starved themselves. Three were left: in 13921757 an origin that is stuck at a lost block does not hand out the blocks before it,
+because a restored member holds another history; in *11211866* the only holder of a gap was hostile, in a network of three; *11222445* was not traced.
