@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kRelaysMax = 20;
 // A relay that would get less of a stream is not worth its receipts.
 constexpr double kFractionMin = 0.012;
-constexpr double kFractionDropped = kFractionMin / 10;  // a share that is fading out ends here
+constexpr double kFractionDropped = kFractionMin / 40;  // a share that is fading out ends here
 // How much of a stream may go through other relays than the ideal ones: the least, and what spare uplink
 // adds.
 constexpr double kSlackMin = 0.012, kSlackOfRoomMax = 0.06;
@@ -33,8 +33,8 @@ constexpr int kHeartbeatsToFloat = 60;
 // The most of its stream that an origin sends directly. The rest keeps relays ready for a burst, and the
 // longer a block lasts, the more relays must share it.
 double direct_max(double block_length) {
-  constexpr double kAtZero = 0.95, kPerRoundTrip = 0.8, kLeast = 0.1, kMost = 0.6;
-  return std::clamp(kAtZero - kPerRoundTrip * block_length, kLeast, kMost);
+  constexpr double kAtZero = 0.95, kPerRoundTrip = 0.8, kMost = 0.6;
+  return std::clamp(kAtZero - kPerRoundTrip * block_length, 0.0, kMost);
 }
 
 void add_to(std::vector<RelayShare>& shares, MemberId relay, double fraction) {
@@ -100,7 +100,12 @@ std::vector<RelayShare> follow(std::span<const RelayShare> present, std::vector<
   return ideal;
 }
 
-std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness) {
+double spread_for(double block_length) {
+  constexpr double kAtOneRoundTrip = 0.5;
+  return 1 + kAtOneRoundTrip * block_length * block_length;
+}
+
+std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness, double spread) {
   Duration cost_least = Duration::max();
   for (const RelayOffer& offer : offers) {
     if (offer.spare > Rate{}) cost_least = std::min(cost_least, offer.cost);
@@ -117,9 +122,10 @@ std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duratio
   std::stable_sort(shares.begin(), shares.end(), [](auto& a, auto& b) { return a.fraction > b.fraction; });
 
   // Subtracting the cut-off, instead of only cutting, lets a relay enter and leave with a share of zero.
-  const double cut_off =
-      std::min(std::max(total * kFractionMin, shares.size() > kRelaysMax ? shares[kRelaysMax].fraction : 0.0),
-               shares.front().fraction / 2);
+  const auto most = static_cast<std::size_t>(kRelaysMax * spread);
+  const double cut_off = std::min(
+      std::max(total * kFractionMin / (spread * spread), shares.size() > most ? shares[most].fraction : 0.0),
+      shares.front().fraction / 2);
   std::erase_if(shares, [&](const RelayShare& share) { return share.fraction <= cut_off; });
   for (RelayShare& share : shares) share.fraction -= cut_off;
   normalise(shares);

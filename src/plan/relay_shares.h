@@ -38,9 +38,14 @@ struct OwnRelay {
   Rate spare(Rate stream) const;
 };
 
+// How many times more relays should share a block that lasts this many round trips at its origin's fair rate.
+// A relay that has a large part of it would take as long, which is worse than any detour.
+double spread_for(double block_length);
+
 // Fractions that sum to 1, over a few of the offers, or nothing if nothing is spare. A relay that costs
 // `softness` more gets 1/e as much. They change continuously with the offers, so noise moves little.
-std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness);
+std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness,
+                                     double spread = 1);
 
 // Shrinks the shares to make room for the direct part.
 void add_direct(std::vector<RelayShare>& shares, MemberId origin, double direct);

@@ -35,6 +35,13 @@ TEST(RelayShares, LeaveOutAFarRelayAndOneWithNothingSpare) {
   EXPECT_TRUE(relay_shares(std::span{offers}.first(1), kSoftness).empty());
 }
 
+TEST(RelayShares, SpreadALongBlockOverMoreAndSmallerRelays) {
+  std::vector<RelayOffer> offers;
+  for (std::size_t i = 0; i < 50; ++i) offers.push_back({member_at(i), {i < 15 ? 1e7 : 1e6}, 0s});
+  EXPECT_EQ(relay_shares(offers, kSoftness, spread_for(0.1)).size(), 15);
+  EXPECT_EQ(relay_shares(offers, kSoftness, spread_for(2)).size(), 50);
+}
+
 TEST(RelayShares, LetARelayLeaveWithoutAJump) {
   double before = 0.5;
   for (Duration cost = 0s; cost < 10 * kSoftness; cost += 100us) {

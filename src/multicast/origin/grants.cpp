@@ -6,17 +6,24 @@ namespace tallyrun::multicast {
 namespace {
 
 // A stream that grows is faster than its announcement. Until a relay has heard, we take this part of its
-// unplanned capacity: little of another's, since other origins do the same.
-constexpr double kUnclaimedOfOwn = 0.7, kUnclaimedOfOthers = 0.1;
-// At least this part of any relay, or a stream that starts would have nothing until the next plans; but only
-// the second while the relay is not keeping up.
-constexpr double kUnclaimedMin = 0.05, kUnclaimedWhileFull = 0.02;
+// unplanned capacity: much of our own, but of another's little more than an equal share, since all origins
+// may start in the same instant.
+constexpr double kUnclaimedOfOwn = 0.7, kUnclaimedEqualShares = 1.7;
+constexpr double kUnclaimedOfOthersMin = 0.02, kUnclaimedOfOthersMax = 0.1;
+// Some of that even of a booked relay, or a stream that starts would have nothing until the next plans; but
+// only the second while the relay is not keeping up.
+constexpr double kWhileBooked = 0.5, kWhileFull = 0.2;
+// Slow start: each byte that an unqueued relay confirms earns this many more. Growth ends at this part of the
+// queue's target.
+constexpr double kGrowth = 6, kQueueEndingGrowth = 0.67;
 // A relay that reports less pressure may not have heard yet of other streams that are growing too.
 constexpr double kPressureAssumed = 0.8;
 // However long the queue, e^-6 of a grant is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
 // A small relay's queue jumps by a whole datagram's fan-out, so it is judged over several of those.
 constexpr int kStepsToRespond = 3;
+// Among long blocks, a relay is booked less by this many times its step, in round trips, up to the second.
+constexpr double kHeadroomPerStep = 3, kHeadroomMax = 0.35;
 
 Duration queue_at(const Peer& relay) { return relay.relay_queue + relay.relay_penalty; }
 
@@ -32,18 +39,18 @@ void Grants::on_plan() {
 
 void Grants::update(const SendWindows& windows, double block_bytes_usual, Instant now) {
   block_time_ = std::min(plan_.allowance.time_for(block_bytes_usual), context_.timing.block_time_max());
+  step_usual_ = {};
+  for (const auto& [id, route] : routes_) step_usual_ += scaled(step_of(id), route.share);
   granted_ = capacity_ = Rate{};
   for (auto& [id, route] : routes_) {
     const auto found = windows.find(id);
     const SendWindow* const window = found == windows.end() ? nullptr : &found->second;
     route.usable = id != context_.self() && is_usable(context_.peer(id), window, now);
-    if (route.usable)
-      grant(id, route, route.share, window ? static_cast<double>(window->bytes_open()) : 0, now);
+    if (route.usable) grant(id, route, route.share, window, now);
   }
   Route& direct = routes_[context_.self()];
   direct.usable = true;
-  grant(context_.self(), direct, capacity_ > Rate{} ? direct.share : 1,
-        plan_.relay_capacity.bytes_in(own_relay_.queue()), now);
+  grant(context_.self(), direct, capacity_ > Rate{} ? direct.share : 1, nullptr, now);
   updated_ = now;
 }
 
@@ -52,22 +59,28 @@ bool Grants::is_usable(const Peer& relay, const SendWindow* window, Instant now)
          !(window && window->suspected(relay));
 }
 
-void Grants::grant(MemberId id, Route& route, double share, double bytes_held, Instant now) {
+Duration Grants::step_of(MemberId relay) const {
+  const Report& report = relay == context_.self() ? context_.report : context_.peer(relay).report;
+  const double bytes = context_.datagram_payload() * static_cast<double>(context_.group.members.size());
+  return std::min(report.output.time_for(bytes), context_.timing.fan_out_time_max());
+}
+
+void Grants::grant(MemberId id, Route& route, double share, const SendWindow* window, Instant now) {
   const bool is_own = id == context_.self();
   const Peer& peer = context_.peer(id);
   const Report& report = is_own ? context_.report : peer.report;
   RelayTerms terms = is_own ? relays_.terms : *report.terms;
   if (is_own) terms.capacity = plan_.relay_capacity;  // which may have changed since the last heartbeat
   const double payload = context_.datagram_payload();
-  const Duration fan_out =
-      report.output.time_for(payload * static_cast<double>(context_.group.members.size()));
+  const double bytes_open = window ? static_cast<double>(window->bytes_open()) : 0;
   const Standing relay{
       .is_own = is_own,
       .terms = terms,
       .queue = is_own ? own_relay_.queue_smoothed(now) + own_relay_.penalty(now) : queue_at(peer),
-      .step = std::min(fan_out, context_.timing.fan_out_time_max()),
+      .step = step_of(id),
       .round_trip = peer.path.round_trip(),
-      .bytes_held = bytes_held};
+      .bytes_held = is_own ? terms.capacity.bytes_in(own_relay_.queue()) : bytes_open,
+      .confirmed = window ? window->confirmed(now) : Rate{}};
 
   route.capacity = terms.capacity;
   route.distance =
@@ -90,22 +103,31 @@ Rate Grants::planned_part(const Standing& relay, double share) const {
   return std::min({allowed, announced + unclaimed_part(relay, announced), terms.capacity});
 }
 
-// If all origins grow at once, the receipts tell of the queue too late. So this part also has a window, as in
-// TCP: it shrinks while more of our bytes are unconfirmed than an unqueued relay would hold.
+// This part starts small and grows with what the relay confirms, as in TCP's slow start. So a lone burst has
+// the whole relay within a few receipts, while a surge of all origins meets a queue before it can grow. It
+// also has a window: it shrinks while more of our bytes are unconfirmed than an unqueued relay would hold.
 Rate Grants::unclaimed_part(const Standing& relay, Rate announced) const {
-  const double left = (1 - relay.terms.pressure) * (relay.is_own ? kUnclaimedOfOwn : kUnclaimedOfOthers);
-  const Rate unclaimed = relay.terms.capacity * std::max(left, kUnclaimedMin);
+  const double of_others =
+      std::clamp(kUnclaimedEqualShares / static_cast<double>(context_.group.members.size()),
+                 kUnclaimedOfOthersMin, kUnclaimedOfOthersMax);
+  const double left = (1 - relay.terms.pressure) * (relay.is_own ? kUnclaimedOfOwn : of_others);
   const Duration target = queue_target(relay);
+  const double room = std::max(0.0, 1 - ratio(relay.queue, target) / kQueueEndingGrowth);
+  const Rate unclaimed =
+      relay.terms.capacity * std::max(left, of_others * kWhileBooked) + relay.confirmed * (kGrowth * room);
   const Duration turnaround = relay.round_trip + 2 * context_.timing.receipt_interval();
   const double window =
       announced.bytes_in(turnaround + target) + unclaimed.bytes_in(relay.is_own ? target : turnaround);
-  return relay.bytes_held < window ? unclaimed : relay.terms.capacity * kUnclaimedWhileFull;
+  return relay.bytes_held < window ? unclaimed : relay.terms.capacity * (of_others * kWhileFull);
 }
 
 // The factor by which a relay's queue scales our grant: exp(-excess queue / response time). As an exponent,
 // the loop's gain does not depend on how wrong the plan is, and with a response of two round trips to the
 // relay it does not oscillate. As much of the excess as one of our own blocks would cause counts less, or the
 // relay would idle between large blocks. What exceeds twice the target counts more.
+//
+// So gentle a response cannot steady a queue that moves in coarse steps, and a long block waits for the worst
+// of many relays. There, a relay with coarser steps than the others is left some headroom instead.
 double Grants::correction(const Standing& relay) const {
   const Timing& timing = context_.timing;
   const Duration response =
@@ -114,7 +136,10 @@ double Grants::correction(const Standing& relay) const {
   const Duration explained = std::min(excess, block_time_);
   const Duration unexplained = excess - explained;
   const Duration alarming = std::max<Duration>(unexplained - queue_target(relay), 0s);
-  const double exponent = ratio(explained, response + 2 * block_time_) + ratio(unexplained, response) +
+  const double headroom = std::clamp(
+      kHeadroomPerStep * ratio(relay.step - step_usual_, timing.round_trip_max), -kHeadroomMax, kHeadroomMax);
+  const double exponent = headroom * ratio(block_time_, timing.block_time_max()) +
+                          ratio(explained, response + 2 * block_time_) + ratio(unexplained, response) +
                           ratio(alarming, timing.round_trip_max);
   return std::exp(-std::min(kCorrectionMax, exponent));
 }

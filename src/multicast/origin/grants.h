@@ -50,6 +50,7 @@ class Grants {
     Duration step;   // in which its queue moves: the fan-out of one datagram
     Duration round_trip;
     double bytes_held;  // of ours, by the relay or on their way to it
+    Rate confirmed;     // of ours, that it has just sent on
   };
 
   // A relay has no send window until it is first used.
@@ -59,7 +60,8 @@ class Grants {
   Rate planned_part(const Standing& relay, double share) const;
   Rate unclaimed_part(const Standing& relay, Rate announced) const;
   double correction(const Standing& relay) const;
-  void grant(MemberId id, Route& route, double share, double bytes_held, Instant now);
+  void grant(MemberId id, Route& route, double share, const SendWindow* window, Instant now);
+  Duration step_of(MemberId relay) const;
 
   const Context& context_;
   const Plan& plan_;
@@ -68,6 +70,7 @@ class Grants {
   std::map<MemberId, Route> routes_;
   Rate granted_, capacity_;
   Duration block_time_{};  // how long one of our usual blocks lasts at our fair rate
+  Duration step_usual_{};  // of our relays, weighted by their shares
   Instant updated_ = kLongAgo;
 };
 

@@ -79,6 +79,33 @@ TEST_F(TwoRelays, AStreamThatIsNotAnnouncedYetGetsLessWhileItsBytesStayUnconfirm
   EXPECT_LT(granted(), 0.75 * at_first);
 }
 
+TEST_F(TwoRelays, AStreamThatIsNotAnnouncedYetGrowsWithWhatAnUnqueuedRelayConfirms) {
+  relays.rate_announced = Rate{};
+  bob.report.terms->pressure = 0;
+  const double queued = granted();
+  bob.relay_queue = 0s;
+  const double unqueued = granted();
+
+  SendWindow& window = windows.emplace(kBob, SendWindow{0}).first->second;
+  SendWindow::Returned returned;
+  window.on_handed({0, Slice::adopt(Bytes(30'000))}, kStart - 40ms);
+  window.on_receipt({.seen_end = 1, .done_end = 1}, context.timing, returned, kStart);
+  EXPECT_GT(granted(), 3 * unqueued);
+  EXPECT_LT(window.confirmed(kStart + 1s), Rate{1});
+  bob.relay_queue = target;
+  EXPECT_NEAR(granted(), queued, 0.001);
+}
+
+TEST_F(TwoRelays, AmongLongBlocksTheCoarserRelayIsLeftHeadroom) {
+  bob.report.output = Rate::megabits(1);
+  bob.relay_queue = 2 * bob.report.output.time_for(3 * context.datagram_payload());  // his target
+  EXPECT_NEAR(granted(), 1, 0.001);
+  grants.update(windows, kFair.bytes_in(1s), kStart);
+  EXPECT_EQ(grants.shortest_of(kFair), kBob);
+  EXPECT_EQ(grants.shortest_of(kFair * 0.9), kBob);
+  EXPECT_NEAR(grants.granted() / kFair, 1, 0.03);
+}
+
 TEST_F(TwoRelays, TheNearerIsQuickestUntilItHasHadMoreThanItsGrant) {
   granted();
   EXPECT_EQ(grants.quickest(kStart), kBob);

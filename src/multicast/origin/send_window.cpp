@@ -1,5 +1,7 @@
 #include "multicast/origin/send_window.h"
 
+#include <cmath>
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -41,16 +43,24 @@ void SendWindow::on_receipt(const RelayReceipt& receipt, const Timing& timing, R
     answer_time_ = std::max(waited, answer_time_ - (answer_time_ - waited) / kAnswerTimeGain);
     timed_.reset();
   }
-  answered_ = now;
   seen_end_ = std::max(seen_end_, receipt.seen_end);
   for (const Range sequences : receipt.missing) {
     return_done(sequences, returned);
     close(sequences, &returned);
   }
-  keep_done(receipt.done_end, now);
+  confirmed_ = confirmed(now);
+  confirmed_span_ = std::max(answer_time_, timing.receipt_interval());
+  confirmed_ += Rate::of(static_cast<double>(keep_done(receipt.done_end, now)), confirmed_span_);
+  answered_ = now;
 }
 
-void SendWindow::keep_done(SequenceNumber end, Instant now) {
+Rate SendWindow::confirmed(Instant now) const {
+  return confirmed_ * std::exp(-ratio(now - answered_, confirmed_span_));
+}
+
+// Returns how many bytes are newly done.
+std::size_t SendWindow::keep_done(SequenceNumber end, Instant now) {
+  const std::size_t before = bytes_done_;
   for (SequenceNumber sequence = first_open(); sequence < std::min(end, next_); ++sequence) {
     const Handed& handed = open_[sequence - first_open()];
     if (handed.copied || handed.piece.bytes.empty()) continue;
@@ -58,6 +68,7 @@ void SendWindow::keep_done(SequenceNumber end, Instant now) {
     done_.push_back({sequence, handed.piece, now});
   }
   close({0, end}, nullptr);
+  return bytes_done_ - before;
 }
 
 void SendWindow::return_done(Range sequences, Returned& returned) {

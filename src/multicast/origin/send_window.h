@@ -33,6 +33,8 @@ class SendWindow {
 
   // From a missed receipt until the relay shows that it hears us again.
   bool suspected(const Peer& relay) const { return suspected_ > std::max(answered_, relay.path.confirmed()); }
+  // How fast the relay has sent our chunks on, over about the time that it takes to answer.
+  Rate confirmed(Instant now) const;
   std::size_t bytes_open() const { return bytes_open_; }
   // A copy shares its bytes with the original, and is counted where it is.
   std::size_t memory() const { return bytes_open_ - bytes_copied_ + bytes_done_; }
@@ -55,7 +57,7 @@ class SendWindow {
   SequenceNumber first_open() const { return next_ - open_.size(); }
   Duration answer_time(const Peer& relay, const Timing& timing) const;
   void close(Range sequences, Returned* returned);
-  void keep_done(SequenceNumber end, Instant now);
+  std::size_t keep_done(SequenceNumber end, Instant now);
   void return_done(Range sequences, Returned& returned);
   Instant unseen_due(const Peer& relay, const Timing& timing) const;
   Instant silence_due(const Peer& relay, const Timing& timing) const;
@@ -70,6 +72,8 @@ class SendWindow {
   // The longest recent wait for a receipt, queues included, and the chunk that is being timed for it.
   Duration answer_time_{};
   std::optional<std::pair<SequenceNumber, Instant>> timed_;
+  Rate confirmed_;  // when it last answered
+  Duration confirmed_span_ = 1s;
   Instant answered_ = kLongAgo;
   Instant suspected_ = kLongAgo;
 };

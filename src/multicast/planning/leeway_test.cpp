@@ -28,7 +28,8 @@ TEST(Leeway, OnlyAVeryLateHostAmongManyOnASlowLinkStretchesItsRoundsAndBlocks) {
   EXPECT_EQ(timing_after(12ms, 50ms).fan_out_round(), Timing{}.fan_out_round());
   EXPECT_EQ(timing_after(50ms, 50ms, Rate::megabits(10'000)).fan_out_round(), Timing{}.fan_out_round());
   EXPECT_EQ(timing_after(1s, 50ms, Rate::megabits(200), 8).fan_out_round(), Timing{}.fan_out_round());
-  EXPECT_EQ(timing_after(1s, 50ms).fan_out_round(), Timing{}.relay_queue_target());
+  EXPECT_EQ(timing_after(1s, 50ms).fan_out_round(), 4 * Timing{}.fan_out_round());
+  EXPECT_EQ(timing_after(1s, 50ms).fan_out_round(), timing_after(1s, 50ms).relay_queue_target());
   EXPECT_GE(timing_after(1s, 50ms).block_span(), 4 * Timing{}.block_span());
 }
 

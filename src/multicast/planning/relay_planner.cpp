@@ -9,17 +9,19 @@ namespace {
 constexpr double kStepOfOfferedRate = 0.08;
 constexpr double kStepOfLimitedRate = 0.4;
 constexpr double kStepOfTotal = 0.2;
-constexpr double kStepOfBlockLength = 0.05;
+constexpr double kStepOfBlockLength = 0.2;
 constexpr double kBlockLengthMax = 2;  // in round trips; one huge block should not weigh for long
 // Below these loads, second copies cannot fill the uplinks or the narrowest downlink.
 constexpr double kUplinksWithRoom = 0.9, kDownlinkWithRoom = 0.8;
 
 }  // namespace
 
-std::vector<plan::RelayOffer> RelayPlanner::offers(Instant now) const {
-  const auto cost = [&](const RelayTerms& terms, Duration round_trips) {
+std::vector<plan::RelayOffer> RelayPlanner::offers(double spread, Instant now) const {
+  // The wider a block must spread, the less distance counts.
+  const auto cost = [&](const RelayTerms& terms, Duration round_trips, Duration bias = 0s) {
     const Duration fan_out = terms.capacity.time_for(context_.datagram_payload());
-    return round_trips / 2 + std::min(fan_out, context_.timing.fan_out_time_max()) + terms.price;
+    const Duration way = round_trips / 2 + std::min(fan_out, context_.timing.fan_out_time_max()) + bias;
+    return scaled(way, 1 / spread) + terms.price;
   };
   // To send directly, a member that is no hub must exchange keys with everybody. That is worth it when the
   // relays are full (see direct_fraction), but not just to be sooner.
@@ -34,7 +36,7 @@ std::vector<plan::RelayOffer> RelayPlanner::offers(Instant now) const {
     // Each origin prefers different ones among equals, or all would take up and drop the same relay at once.
     const Duration bias = tie_break(id, context_.self(), 2 * context_.timing.relay_softness());
     offers.push_back({id, terms->spare * peer.core.part_to_send(),
-                      cost(*terms, peer.path.round_trip() + peer.report.round_trip_farthest) + bias});
+                      cost(*terms, peer.path.round_trip() + peer.report.round_trip_farthest, bias)});
   }
   return offers;
 }
@@ -76,8 +78,9 @@ void RelayPlanner::choose_relays(const plan::OwnRelay& own, double load, Instant
   // A quiet origin plans for an average one's stream, so that its bursts have somewhere to go.
   const Rate planned_for =
       std::max({usual_rate_, usual_total_ / static_cast<double>(rates_.copies + 1), ReceiverFloor::kTrickle});
-  const std::vector<plan::RelayOffer> offers = this->offers(now);
-  std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness());
+  const double spread = plan::spread_for(usual_block_length_);
+  const std::vector<plan::RelayOffer> offers = this->offers(spread, now);
+  std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness(), spread);
   // A node that reaches few members sends nothing directly, since the rest would have to fetch it.
   plan::add_direct(ideal, context_.self(), context_.reaches_few ? 0 : own.direct_fraction(planned_for, load));
   std::erase_if(plan_.shares, [&](const plan::RelayShare& share) {

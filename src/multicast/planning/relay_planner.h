@@ -29,7 +29,7 @@ class RelayPlanner {
 
  private:
   void follow_usual_figures(double block_bytes_usual);
-  std::vector<plan::RelayOffer> offers(Instant now) const;
+  std::vector<plan::RelayOffer> offers(double spread, Instant now) const;
   void choose_relays(const plan::OwnRelay& own, double load, Instant now);
   void set_price(Rate planned_by_others, Instant now);
 

@@ -18,7 +18,7 @@ struct QueuedChunk {
   MemberId origin{};
   Offset offset = 0;
   Slice bytes;
-  Instant at;                              // when it was queued, and later when it left
+  Instant at;                              // when it left its origin, and later when it left us
   std::optional<SequenceNumber> sequence;  // to be reported once these bytes are out
   bool late = false;
 };

@@ -72,12 +72,14 @@ void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late) {
   enqueue({context_.self(), offset, std::move(bytes), now, std::nullopt, late}, now);
 }
 
+// The chunk that left its origin first goes first, so one from afar makes up here for its longer way. A late
+// one has a head start, and no more, so that a stream of late chunks cannot starve the rest.
 void Relay::enqueue(Entry entry, Instant now) {
   change_queue(static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
   policer_.on_queued(entry.origin, entry.bytes.size(), now);
-  if (!entry.late) return queue_.push_back(std::move(entry));
-  // A head start, and no more, so that a stream of late chunks cannot starve the rest.
-  entry.at -= context_.timing.head_start();
+  if (entry.origin != context_.self())
+    entry.at -= std::min(context_.peer(entry.origin).path.round_trip() / 2, context_.timing.one_way());
+  if (entry.late) entry.at -= context_.timing.head_start();
   const auto is_older = [&](const Entry& other) { return other.at <= entry.at; };
   const auto place = std::partition_point(queue_.begin(), queue_.end(), is_older);
   queue_.insert(place, std::move(entry));

@@ -64,6 +64,26 @@ TEST(Relay, KeepsItsQueueShortForOthersWhileOneClientFloodsIt) {
   EXPECT_LT(queue_longest, context.timing.round_trip_max);
 }
 
+TEST(Relay, SendsFirstWhatLeftItsOriginFirst) {
+  TestContext context{4, kAnn};
+  context.meet(kBob, kStart, 20ms);
+  context.meet(kCarol, kStart, 120ms);
+  context.meet(kDave, kStart, 200ms);
+  Relay relay{context, context.outbox, context.random};
+  relay.on_plan(TestNode::kLink, false, /*for_others=*/true, kStart);
+  const Bytes bytes(100);
+  relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 0}, kStart, kStart);
+  relay.on_first_hop({Leg::kFirstHop, kBob, 100, bytes, 1}, kStart + 20ms, kStart + 20ms);
+  relay.on_first_hop({Leg::kFirstHop, kCarol, 0, bytes, 0}, kStart + 60ms, kStart + 60ms);
+
+  std::vector<MemberId> origins;
+  while (const std::optional<Train> train = relay.next_train(kStart + 60ms)) {
+    if (train->to != kDave) continue;
+    for (const Chunk& chunk : frames_in<Chunk>(train->datagrams.view())) origins.push_back(chunk.origin);
+  }
+  EXPECT_EQ(origins, (std::vector{kBob, kCarol, kBob}));
+}
+
 TEST(Relay, KeepsToItsNeighboursUnlessItMeetsEveryone) {
   EXPECT_EQ(receivers(true), (std::vector{member_at(2), kBob}));
   EXPECT_EQ(receivers(false), std::vector{kBob});

@@ -91,10 +91,11 @@ struct Timing {
   Duration probation() const { return trips(30); }  // how long such a spell may last, and a relay is shunned
 
   // Relaying.
-  Duration relay_queue_target() const { return trips(1, 4); }  // enough that the uplink seldom idles
-  Duration relay_queue_max() const { return trips(8); }        // beyond it, chunks are refused
-  Duration queue_spread() const { return trips(2); }  // how much longer one honest queue may be than most
-  Duration relay_queue_smoothing() const { return trips(1, 6); }  // a few rounds
+  // Enough that the uplink seldom idles, also on a host that is a few time slices late.
+  Duration relay_queue_target() const { return std::max<Duration>({trips(1, 5), 30ms, fan_out_round()}); }
+  Duration relay_queue_max() const { return trips(8); }  // beyond it, chunks are refused
+  Duration queue_spread() const { return trips(2); }     // how much longer one honest queue may be than most
+  Duration relay_queue_smoothing() const { return trips(1, 12); }  // more than a round
   Duration fan_out_round() const {
     return scaled(trips(1, 16), stretch);
   }                                                       // longer rounds cost fewer system calls
