@@ -68,6 +68,7 @@ std::vector<Bytes> examples() {
       ControlMessage{ControlMessage::Kind::kOneOff, ControlMessage::Route::kToForwarder, true, member_at(2),
                      0, block},
       HoldingsQuery{},
+      Have{member_at(2), 700},
       Holdings{peer, {500, 600}}};
   Bytes input;
   for (const Frame& frame : frames) {

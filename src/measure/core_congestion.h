@@ -1,6 +1,11 @@
 // The edges are supposed to be the only bottlenecks. This is the circuit breaker (RFC 8085) for a path
-// that keeps queueing or losing although both of its edges are fine.
+// that stays overloaded although both of its edges are fine.
+//
+// An overloaded path's queue grows, and then drops datagrams. A longer delay alone is a new route, and loss
+// alone is a bad line, unless it is heavy. Sending less would cure neither.
 #pragma once
+
+#include <utility>
 
 #include "measure/path.h"
 
@@ -15,9 +20,11 @@ class CoreCongestion {
     lost_ += result.lost;
     if (result.sent - judged_ < kVerdictSpan) return;
 
-    const bool losing =
-        lost_ >= kLostMin && lost_ > (received_ + lost_) * (kLossTolerated + 2 * loss_ambient);
-    edges_fine && (losing || queue_ > queue_tolerated) ? yield() : recover();
+    const double tolerated = queue_ > queue_tolerated / 2 ? kLossTolerated : kLossToleratedWithoutQueue;
+    const bool losing = lost_ >= kLostMin && lost_ > (received_ + lost_) * (tolerated + 2 * loss_ambient);
+    const bool growing =
+        queue_ > std::exchange(queue_before_, queue_) + queue_tolerated / 2 && queue_ > queue_tolerated;
+    edges_fine && (losing || growing) ? yield() : recover();
     judged_ = result.sent;
     queue_ = Duration::max();
     received_ = lost_ = 0;
@@ -30,13 +37,13 @@ class CoreCongestion {
   static constexpr Duration kVerdictSpan = 240ms;  // most paths are probed only once a heartbeat
   static constexpr int kVerdictsToTrip = 4;
   static constexpr double kLostMin = 3;
-  static constexpr double kLossTolerated = 0.04;
+  static constexpr double kLossTolerated = 0.04, kLossToleratedWithoutQueue = 0.3;
   // Some is always sent, or nothing would show that the path has recovered.
   static constexpr double kPartMin = 0.02;
   static constexpr double kBackOff = 0.8;  // of what arrived, so that the path's queue drains
   // Each good verdict in a row adds this to the growth, since a trial that fails makes some blocks late.
-  static constexpr double kGrowthStep = 0.001;
-  static constexpr int kGrowthStepsMax = 100;
+  static constexpr double kGrowthStep = 0.01;
+  static constexpr int kGrowthStepsMax = 20;
 
   void yield() {
     good_verdicts_ = 0;
@@ -53,7 +60,7 @@ class CoreCongestion {
   double part_to_send_ = 1;
   int bad_verdicts_ = 0, good_verdicts_ = 0;
   Instant judged_ = kLongAgo;
-  Duration queue_ = Duration::max();
+  Duration queue_ = Duration::max(), queue_before_{};
   double received_ = 0, lost_ = 0;
 };
 

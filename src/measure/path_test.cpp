@@ -128,23 +128,35 @@ class Core : public testing::Test {
 };
 
 TEST_F(Core, IsSparedAfterLastingLossAndUsedAgainWhenThatEnds) {
-  pass(500ms, 0s, 0.2);
+  pass(500ms, 50ms, 0.2);
   EXPECT_FALSE(core.congested());
-  pass(2s, 0s, 0.2);
+  pass(2s, 50ms, 0.2);
   EXPECT_LT(core.part_to_send(), 0.5);
-  pass(30s, 0s, 0);
+  pass(10s, 0s, 0);
   EXPECT_FALSE(core.congested());
 }
 
-TEST_F(Core, IsSparedAfterALastingQueueButNeverGivenUp) {
-  pass(1min, 50ms, 0);
+TEST_F(Core, IsSparedWhileItsQueueGrows) {
+  for (Duration queue = 30ms; queue < 200ms; queue += 30ms) pass(250ms, queue, 0);
+  EXPECT_TRUE(core.congested());
+}
+
+TEST_F(Core, IsNotBlamedForALongerRouteOrABadLine) {
+  pass(1min, 60ms, 0);
+  EXPECT_FALSE(core.congested());
+  pass(1min, 0s, 0.2);
+  EXPECT_FALSE(core.congested());
+}
+
+TEST_F(Core, IsSparedAfterHeavyLossWithoutAQueueButNeverGivenUp) {
+  pass(1min, 0s, 0.5);
   EXPECT_LT(core.part_to_send(), 0.1);
   EXPECT_GT(core.part_to_send(), 0);
 }
 
 TEST_F(Core, IsNotBlamedForAnEdgeOrForLossThatAllPathsHave) {
   pass(10s, 50ms, 0.2, /*edges_fine=*/false);
-  pass(10s, 0s, 0.05, true, /*loss_ambient=*/0.05);
+  pass(10s, 50ms, 0.05, true, /*loss_ambient=*/0.05);
   EXPECT_FALSE(core.congested());
 }
 

@@ -42,8 +42,7 @@ void Controller::renew_report(Instant now) {
                            .stranded = relaying.stranded,
                            .meeting = relaying.meeting,
                            .sees_loss = links.sees_loss,
-                           .downlink_congested = links.downlink_congested,
-                           .sees_heavy_loss = links.sees_heavy_loss};
+                           .downlink_congested = links.downlink_congested};
 }
 
 void Controller::replan_now(Instant now) {
@@ -67,6 +66,7 @@ void Controller::replan(Instant now) {
     renew_report(now);
     parts_.reassembler.forget_hopeless(now);
     parts_.gossip.ask();
+    parts_.lazy_push.on_plan(now);
     replan_due_ = now + context_.timing.heartbeat;
     neighbours_planned_for_ = context_.neighbours.size();
   }

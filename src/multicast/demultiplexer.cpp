@@ -31,6 +31,9 @@ void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
       [](Padding) {},
       [&](const Chunk& chunk) { on_chunk(arrival, chunk, now); },
       [&](const Sent& sent) { parts_.reassembler.on_sent(sent, now); },
+      [&](const Have& have) {
+        if (parts_.lazy_push.follows(from)) parts_.reassembler.on_have(from, have, now);
+      },
       [&](const RelayReceipt& receipt) {
         if (parts_.dispatcher.on_receipt(from, receipt, now)) sender.on_receipt(receipt);
       },

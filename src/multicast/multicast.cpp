@@ -35,6 +35,7 @@ Actions Multicast::poll(Instant now) {
   parts.relay.poll(now);
   parts.dispatcher.poll(now);
   parts.requester.poll(now);
+  parts.lazy_push.poll(now);
   parts.uplink.poll(parts.links.sending_rate(now) * parts.throttle.part(), now);
   if (const std::optional<Read> read = parts.respread.poll()) parts.outbox.actions.reads.push_back(*read);
   controller_->expect_poll(std::max(now, next_deadline()));
@@ -51,7 +52,7 @@ Instant Multicast::next_deadline() const {
                    parts.heartbeats.next_deadline(), parts.router.next_deadline(),
                    parts.former_members.next_deadline(), parts.relay.next_deadline(),
                    parts.dispatcher.next_deadline(), parts.requester.next_deadline(),
-                   parts.uplink.next_deadline()});
+                   parts.lazy_push.next_deadline(), parts.uplink.next_deadline()});
 }
 
 Duration Multicast::gather_time() const { return multicast::gather_time(parts_->context); }

@@ -14,6 +14,7 @@ Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
                    heartbeat.planned = planner.plan().rate * relay_planner.plan().share_of(addressee.id);
                    heartbeat.held_end = reassembler.stream(addressee.id).inflow.accepted();
                    heartbeat.datagram_largest = mtu_discovery.take_largest(addressee.id);
+                   heartbeat.follows = lazy_push.follows(addressee.id);
                    replay_guard.on_sending(addressee.id, heartbeat, at);
                  },
                  now} {

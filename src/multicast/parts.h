@@ -15,6 +15,7 @@
 #include "multicast/planning/links.h"
 #include "multicast/repair/downlink_budget.h"
 #include "multicast/repair/gossip.h"
+#include "multicast/repair/lazy_push.h"
 #include "multicast/repair/requester.h"
 #include "multicast/uplink.h"
 
@@ -52,6 +53,7 @@ struct Parts {
   Requester requester{context, reassembler, refetcher, outbox, random};
   RepairServer repair_server{context, reassembler, outbox, conduct};
   Gossip gossip{context, reassembler, outbox, random};
+  LazyPush lazy_push{context, reassembler, relay, outbox};
   Uplink uplink{context, outbox, dispatcher, relay, repair_server, mtu_discovery};
 };
 

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "multicast/multicast.h"
 #include "multicast/wire/frames.h"
 #include "multicast/wire/report.h"
@@ -107,6 +109,7 @@ class TestNode {
   std::vector<Report> reports;
   std::vector<Rate> planned;      // through Ann
   std::vector<std::size_t> mtus;  // of the paths from Ann
+  std::set<MemberId> followers;
   std::vector<Train> trains;
   std::vector<Extract> candidates;
   std::vector<Read> reads;
@@ -122,7 +125,8 @@ class TestNode {
            {ControlMessage{.body = encode(Heartbeat{.serial = serial_,
                                                     .report = reports[peer],
                                                     .planned = planned[peer],
-                                                    .datagram_largest = std::exchange(largest_[peer], 0)})}});
+                                                    .datagram_largest = std::exchange(largest_[peer], 0),
+                                                    .follows = followers.contains(member_at(peer))})}});
   }
 
   void receive(Train train) {

@@ -93,7 +93,7 @@ Frame Saboteur::false_frame(ByteView filling) {
     case 2:
       return Request{origin, range};
     case 3:
-      return Holdings{origin, {offset}};
+      return offset % 2 == 0 ? Frame{Holdings{origin, {offset}}} : Frame{Have{origin, offset}};
     case 4:
       return RelayReceipt{.seen_end = range.end, .done_end = range.begin, .missing = {range}};
     case 5:

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kDueAlike = 5ms;  // a few polls
 constexpr int kHastenedMax = 64;     // more than a train has datagrams; it bounds the work for one frame
+// After so many, a gap is asked for in the usual order, so that a false Have cannot keep it open.
+constexpr int kAttemptsOnHearsay = 5;
 
 }  // namespace
 
@@ -38,6 +40,20 @@ bool Gaps::hasten(Range range, Instant due) {
       [&](Gap& gap) {
         if (gap.attempts == 0) gap.due = std::min(gap.due, due);
         any |= gap.attempts == 0;
+      });
+  return any;
+}
+
+bool Gaps::name_holder(MemberId holder, Offset end, Instant due, Instant due_if_asked) {
+  bool any = false;
+  int visited = 0;
+  change_while(
+      {0, end}, [&](const Gap&) { return ++visited <= kHastenedMax; },
+      [&](Gap& gap) {
+        if (gap.holder || gap.was_asked_of(holder) || gap.attempts >= kAttemptsOnHearsay) return;
+        gap.holder = holder;
+        gap.due = std::min(gap.due, gap.asked ? due_if_asked : due);
+        any = true;
       });
   return any;
 }

@@ -16,6 +16,7 @@ struct Gap {
   std::optional<MemberId> asked;  // whose answer is awaited
   Instant asked_at{};
   std::optional<MemberId> asked_before;  // whose answer is overdue, and still welcome
+  std::optional<MemberId> holder;        // who has said, since the last request, that it has these bytes
 
   bool was_asked_of(MemberId member) const { return asked == member || asked_before == member; }
 };
@@ -55,6 +56,9 @@ class Gaps {
 
   // For the parts that nobody has been asked for yet. True if the range has any.
   bool hasten(Range range, Instant due);
+  // The holder has all below `end`. It is to be asked at `due`, or at `due_if_asked` where an answer from
+  // another member is awaited. True if that is news for any gap.
+  bool name_holder(MemberId holder, Offset end, Instant due, Instant due_if_asked);
   void advance_unasked(Duration sooner);
   // Calls `change(Gap&)` for exactly the missing parts of the range. When the gaps are crowded none is split,
   // and it is called for the whole of each gap that the range touches.

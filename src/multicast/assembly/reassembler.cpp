@@ -167,6 +167,14 @@ void Reassembler::on_lost(MemberId origin, Range range, Instant now) {
   if (at(origin).inflow.gaps().hasten(range, due)) gap_due_ = std::min(gap_due_, due);
 }
 
+void Reassembler::on_have(MemberId from, const Have& have, Instant now) {
+  if (!is_gathered(have.origin) || have.end <= stream(have.origin).inflow.gaps().first_missing()) return;
+  const Instant due = now + context_.timing.neighbours_lead();
+  change(have.origin, now, [&](Inflow& inflow) { inflow.extend(have.end, now + patience_, now); });
+  if (gaps(have.origin).name_holder(from, have.end, due, due + context_.peer(from).path.round_trip()))
+    gap_due_ = std::min(gap_due_, due);
+}
+
 // When the relays' queues leap, what is missing is stuck in them, and asking for it would lengthen them.
 void Reassembler::set_patience(Duration patience, Instant now) {
   const Timing& timing = context_.timing;

@@ -36,6 +36,7 @@ class Reassembler {
   void on_sent(const Sent& sent, Instant now);
   // What is missing of this range was lost, and need not be waited for.
   void on_lost(MemberId origin, Range range, Instant now);
+  void on_have(MemberId from, const Have& have, Instant now);
   void on_claim(MemberId from, MemberId origin, Offset end, Instant now);
 
   void seek(MemberId origin, Offset offset, bool gathering, Instant now);

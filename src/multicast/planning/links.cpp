@@ -14,9 +14,6 @@ constexpr double kCautiousPart = 0.65;   // of the first, rough reading of an up
 constexpr double kOutputDivisorMax = 4;  // control and repairs never take all of the uplink out of the plan
 // From this loss on, relays announce what they have sent, so that receivers ask at once for what they lack.
 constexpr double kLossNoticeable = 2e-5;
-// A chunk and its announcement are both lost with the square of the loss. Above this chance for any member
-// and datagram, about one block in a thousand would be late, and so relays announce twice.
-constexpr double kDoubleLossNoticeable = 5e-5;
 constexpr double kOvertakenNoticeable = 0.005;  // below it, fetching them again costs little
 
 }  // namespace
@@ -190,7 +187,6 @@ void Links::take_figures(Instant now) {
   choose_probe_peers();
 
   const Rate uplink = uplink_.steady();
-  const auto members = static_cast<double>(context_.group.members.size());
   figures_ = {
       .uplink = uplink,
       .uplink_used = sent_.rate(now),
@@ -198,7 +194,6 @@ void Links::take_figures(Instant now) {
       .downlink_used = received_.rate(now),
       .output = std::max(uplink - reserved_.rate(now), uplink / kOutputDivisorMax) * context_.efficiency(),
       .sees_loss = loss_ambient_ > kLossNoticeable,
-      .sees_heavy_loss = loss_ambient_ * loss_ambient_ * members > kDoubleLossNoticeable,
       .downlink_congested = now - downlink_.congested_at() < context_.timing.aftermath()};
 }
 

@@ -17,7 +17,7 @@ namespace tallyrun::multicast {
 // See Report for what each means.
 struct LinkReport {
   Rate uplink, uplink_used, downlink, downlink_used, output;
-  bool sees_loss = false, sees_heavy_loss = false, downlink_congested = false;
+  bool sees_loss = false, downlink_congested = false;
 };
 
 class Links {

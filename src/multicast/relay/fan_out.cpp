@@ -10,12 +10,11 @@ constexpr std::size_t kFewDivisor = 4;     // up to a quarter of the receivers a
 
 void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   receivers_.clear();
-  std::size_t seeing_loss = 0, seeing_heavy_loss = 0, flooded = 0;
+  std::size_t seeing_loss = 0, flooded = 0;
   const auto add = [&](const Peer& peer) {
     if (!context_.is_live(peer, now) || peer.report.muted) return;
     receivers_.push_back(peer.id);
     seeing_loss += peer.report.sees_loss ? 1 : 0;
-    seeing_heavy_loss += peer.report.sees_heavy_loss ? 1 : 0;
     flooded += peer.report.flooded ? 1 : 0;
   };
   std::vector<bool> is_neighbour(context_.peers.size());
@@ -26,7 +25,6 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
                 [&](MemberId id) { add(context_.peer(id)); });
   announcing_ = seeing_loss > 0 || losing;
-  announcing_twice_ = kFewDivisor * seeing_heavy_loss > receivers_.size();
   // Only while there are enough others for them to fetch it from.
   sparing_flooded_ = kFewDivisor * flooded <= receivers_.size();
 }
@@ -36,10 +34,7 @@ void FanOut::begin_round(std::deque<QueuedChunk>& queue, std::size_t queued_byte
   for (const MemberId id : receivers_) size = std::min(size, context_.datagram_bytes_to(id));
   const std::size_t datagrams = Context::datagrams_for(bytes, size);
   TrainBuilder train{size, std::min(datagrams, queued_bytes / size + 2)};
-  round_.announced =
-      std::exchange(to_announce_again_, announcing_twice_ ? to_announce_ : std::vector<Sent>{});
-  round_.announced.insert(round_.announced.end(), to_announce_.begin(), to_announce_.end());
-  to_announce_.clear();
+  round_.announced = std::exchange(to_announce_, {});
   announcement_due_ = kNever;
   for (const Sent& sent : round_.announced) train.add(sent);
   while (!queue.empty() && (round_.chunks.empty() || train.datagrams_full() < datagrams))
@@ -76,8 +71,7 @@ std::vector<QueuedChunk> FanOut::end_round(Instant now) {
   for (const QueuedChunk& entry : round_.chunks) {
     if (announcing_) announce({entry.origin, {entry.offset, entry.offset + entry.bytes.size()}});
   }
-  if (!to_announce_.empty() || !to_announce_again_.empty())
-    announcement_due_ = now + 2 * context_.timing.fan_out_round();
+  if (!to_announce_.empty()) announcement_due_ = now + 2 * context_.timing.fan_out_round();
   return std::exchange(round_.chunks, {});
 }
 

@@ -41,6 +41,7 @@ class FanOut {
   std::vector<QueuedChunk> abandon_round();
 
   std::vector<QueuedChunk>& chunks() { return round_.chunks; }
+  const std::vector<QueuedChunk>& chunks() const { return round_.chunks; }
   Instant queued_at() const { return round_.chunks.empty() ? kNever : round_.chunks.front().at; }
   // If no other round has begun by then, an empty one is needed to announce the last.
   Instant announcement_due() const { return announcement_due_; }
@@ -61,10 +62,10 @@ class FanOut {
   const Context& context_;
   Random& random_;
   std::vector<MemberId> receivers_;
-  bool announcing_ = false, announcing_twice_ = false, sparing_flooded_ = false;
+  bool announcing_ = false, sparing_flooded_ = false;
   Round round_;
   std::size_t turn_ = 0;
-  std::vector<Sent> to_announce_, to_announce_again_;
+  std::vector<Sent> to_announce_;
   Instant announcement_due_ = kNever;
 };
 

@@ -48,6 +48,17 @@ Rate Relay::planned_by_others(Instant now) const {
   return planned;
 }
 
+std::vector<Offset> Relay::first_unsent() const {
+  std::vector<Offset> firsts(context_.peers.size(), kOffsetMax);
+  const auto note = [&](const Entry& entry) {
+    Offset& first = firsts[index_of(entry.origin)];
+    first = std::min(first, entry.offset);
+  };
+  std::ranges::for_each(fan_out_.chunks(), note);
+  std::ranges::for_each(queue_, note);
+  return firsts;
+}
+
 void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool late) {
   const ByteView bytes = chunk.bytes;
   ReceiveWindow& client = clients_[chunk.origin];

@@ -7,6 +7,7 @@
 #include "multicast/relay/policer.h"
 #include "multicast/relay/receive_window.h"
 #include "multicast/state/outbox.h"
+#include "multicast/wire/fields.h"
 
 namespace tallyrun::multicast {
 
@@ -41,6 +42,8 @@ class Relay {
   Duration queue_smoothed(Instant now) const;
   // What the other members plan to send through it, as far as that is credible.
   Rate planned_by_others(Instant now) const;
+  // By origin: the first offset that is still to be sent, or kOffsetMax.
+  std::vector<Offset> first_unsent() const;
   const Policer& policer() const { return policer_; }
   std::size_t memory() const {
     return queued_bytes_ + gone_bytes_ + (queue_.size() + gone_.size()) * kEntryBytes;

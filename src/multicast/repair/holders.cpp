@@ -44,6 +44,7 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
       need.suppliers->set_sole(surest && random_.chance(kOriginAsSole) ? surest : anyone(), now);
     return need.suppliers->sole(lately);
   }
+  if (if_direct(gap.holder) && backlog(*gap.holder, now) < context_.timing.busy_penalty()) return gap.holder;
   // Asking the neighbours first for every part of a stream that few have would get hardly any.
   const std::optional<MemberId> source = if_direct(need.suppliers->scarce_source(lately));
   if (source && source != gap.asked &&

@@ -16,12 +16,14 @@ struct Reported {
   Rate planned;  // of its stream, through this node
   Instant reported = kLongAgo;
   bool hears_us = false;  // as of that report
+  bool follows_us = false;
   // From its last receipt or heartbeat. Origins steer by the sum; receivers wait only for the queue.
   Duration relay_queue{}, relay_penalty{};
 
   void on_heartbeat(const Heartbeat& heartbeat, bool echoes_us, Instant now) {
     const RelayTerms terms = heartbeat.report.terms.value_or(RelayTerms{});
-    *this = {heartbeat.report, heartbeat.planned, now, echoes_us, terms.queue, terms.penalty};
+    *this = {heartbeat.report,  heartbeat.planned, now,          echoes_us,
+             heartbeat.follows, terms.queue,       terms.penalty};
   }
   void on_receipt(const RelayReceipt& receipt) {
     relay_queue = receipt.queue;

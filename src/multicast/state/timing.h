@@ -126,6 +126,10 @@ struct Timing {
   Duration alarm_spacing() const { return heartbeat / 2; }
 
   // Repair.
+  // A part of the heartbeat, which is as short as the links and the number of members can afford.
+  Duration have_interval(bool sees_loss) const { return heartbeat / (sees_loss ? 10 : 4); }
+  // How much later than a near neighbour we may get a chunk: our turns in a relay's round differ.
+  Duration neighbours_lead() const { return reordering() + fan_out_round(); }
   Duration detour() const { return trips(1, 2); }       // of a chunk, compared with its origin's heartbeat
   Duration patience_usual() const { return trips(3); }  // beyond it, relays' queues are in trouble
   Duration request_burst() const {

@@ -16,6 +16,7 @@ enum Type : std::uint8_t {
   kControlMessage,
   kHoldingsQuery,
   kHoldings,
+  kHave,
 };
 
 constexpr std::uint64_t kListMax = 256;
@@ -33,6 +34,11 @@ struct FrameWriter {
   void operator()(Padding) const { byte(kPadding); }
   void operator()(HoldingsQuery) const { byte(kHoldingsQuery); }
   void operator()(const Sent& sent) const { stream_range(kSent, sent.origin, sent.range); }
+  void operator()(const Have& have) const {
+    byte(kHave);
+    write(out, have.origin);
+    out.varint(have.end);
+  }
   void operator()(const Lack& lack) const {
     stream_range(kLack, lack.origin, lack.range);
     byte(lack.busy ? 1 : 0);
@@ -152,6 +158,8 @@ Frame read_body(Reader& in, std::uint8_t type) {
       return HoldingsQuery{};
     case kHoldings:
       return read_holdings(in);
+    case kHave:
+      return Have{read_member(in), in.varint(kOffsetMax)};
     default:
       in.fail();
       return Padding{};

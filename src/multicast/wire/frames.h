@@ -38,6 +38,12 @@ struct Sent {
   Range range;
 };
 
+// "I have this stream up to here." To a near member that follows the sender.
+struct Have {
+  MemberId origin{};
+  Offset end = 0;
+};
+
 // A relay's word to one origin.
 struct RelayReceipt {
   SequenceNumber seen_end = 0;
@@ -88,7 +94,7 @@ struct Padding {};
 
 using measure::Probe;
 using Frame = std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Probe, ControlMessage,
-                           HoldingsQuery, Holdings>;
+                           HoldingsQuery, Holdings, Have>;
 
 void write_frame(Writer& out, const Frame& frame);
 std::optional<Frame> read_frame(Reader& in);

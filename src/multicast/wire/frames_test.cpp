@@ -26,6 +26,7 @@ std::vector<Frame> one_of_each() {
           ControlMessage{ControlMessage::Kind::kOneOff, ControlMessage::Route::kFromForwarder, true, kCarol,
                          UINT64_MAX, kText},
           HoldingsQuery{},
+          Have{kDave, kOffsetMax},
           Holdings{kCarol, {0, 1, kOffsetMax}}};
 }
 
@@ -115,7 +116,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
 TEST(Heartbeat, KeepsItsFlagsApart) {
   constexpr std::array kFlags{&Report::catching_up,        &Report::muted,
                               &Report::gathering,          &Report::sees_loss,
-                              &Report::downlink_congested, &Report::sees_heavy_loss};
+                              &Report::downlink_congested, &Report::meeting};
   for (const auto raised : kFlags) {
     Heartbeat sent;
     sent.report.*raised = true;

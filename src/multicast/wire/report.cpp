@@ -8,10 +8,16 @@ namespace {
 constexpr std::array kRates{&Report::uplink, &Report::uplink_used, &Report::downlink, &Report::downlink_used,
                             &Report::output, &Report::intake,      &Report::demand,   &Report::reserved};
 // From bit 1 up; bit 0 says that relay terms follow.
-constexpr std::array kFlags{
-    &Report::catching_up,        &Report::muted,           &Report::gathering,   &Report::sees_loss,
-    &Report::downlink_congested, &Report::sees_heavy_loss, &Report::respreading, &Report::flooded,
-    &Report::stranded,           &Report::meeting};
+constexpr std::array kFlags{&Report::catching_up,
+                            &Report::muted,
+                            &Report::gathering,
+                            &Report::sees_loss,
+                            &Report::downlink_congested,
+                            &Report::meeting,
+                            &Report::respreading,
+                            &Report::flooded,
+                            &Report::stranded};
+constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
 constexpr double kPressureScale = 1e4;
@@ -44,6 +50,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   std::uint64_t flags = report.is_hub() ? 1 : 0;
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
   flags |= (static_cast<std::uint64_t>(report.intake_limit) & kIntakeLimitMask) << kIntakeLimitShift;
+  if (heartbeat.follows) flags |= kFollows;
   out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
   if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
   for (const auto rate : kRates) write(out, report.*rate);
@@ -64,6 +71,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   heartbeat.echo = in.fixed<std::uint32_t>();
   Report& report = heartbeat.report;
   const std::uint64_t flags = in.varint();
+  heartbeat.follows = (flags & kFollows) != 0;
   if ((flags & kAwaitsSerial) != 0) heartbeat.serial_awaited = in.varint();
   for (std::size_t i = 0; i < kFlags.size(); ++i) report.*kFlags[i] = (flags & 2U << i) != 0;
   report.intake_limit = static_cast<IntakeLimit>(flags >> kIntakeLimitShift & kIntakeLimitMask);

@@ -38,7 +38,6 @@ struct Report {
   bool meeting = false;      // a new hub, which has no keys yet for some members
   bool sees_loss = false;
   bool downlink_congested = false;
-  bool sees_heavy_loss = false;  // so much that word of a lost datagram is too often lost as well
 
   // Hubs, and only they, offer to relay.
   bool is_hub() const { return terms.has_value(); }
@@ -52,6 +51,7 @@ struct Heartbeat {
   Offset held_end = 0;  // how much it holds of the addressee's stream
   ByteView note;
   std::size_t datagram_largest = 0;  // from the addressee, since the last heartbeat to it
+  bool follows = false;              // it wants Have frames from the addressee
   std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
   std::uint32_t echo = 0;            // see ReplayGuard
 };
