@@ -108,6 +108,7 @@ class Oracle {
   void abandon(const Entry& entry);
   bool have_all_forgotten(const Entry& entry);
   bool passes_for_new(const Entry& entry);
+  bool cannot_ask_origin(MemberId member, const Entry& entry);
   bool passes_for_adopted(MemberId member, const Entry& entry);
   bool passes_a_lost_fence(MemberId member, const Entry& entry);
   void bring_back(Entry& entry);

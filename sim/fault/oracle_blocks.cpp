@@ -85,6 +85,15 @@ bool Oracle::passes_for_new(const Entry& entry) {
   return entry.block.header.incarnation > record(entry.origin()).incarnation && have_all_forgotten(entry);
 }
 
+// Only the origin can say where an old incarnation ends. A member waits a lease for that, and may take as
+// long to hear that the origin is back.
+bool Oracle::cannot_ask_origin(MemberId member, const Entry& entry) {
+  const Record& origin = record(entry.origin());
+  const Moment since = world_.timeline.now() - 2 * record(member).lease_max;
+  return origin.state != custody::State::kServing || !world_.registry.is_member(entry.origin()) ||
+         std::max(origin.disturbed_until, record(member).cut_off_until) >= since;
+}
+
 // A start says only how many bytes it adopts. So once the origin has started again after replacing a block, a
 // member that lacks the true one cannot tell it from the old one in a hostile member's recording.
 bool Oracle::passes_for_adopted(MemberId member, const Entry& entry) {
@@ -94,7 +103,7 @@ bool Oracle::passes_for_adopted(MemberId member, const Entry& entry) {
            other->block.header.incarnation != record(entry.origin()).incarnation;
   };
   return !stream.has(entry) && std::ranges::any_of(stream.chain, is_adopted_in_its_place) &&
-         world_.saboteur.has_just_replayed(entry.block.signature, member);
+         cannot_ask_origin(member, entry) && world_.saboteur.has_just_replayed(entry.block.signature, member);
 }
 
 // A member whose disk was lost or rewound since the block was replaced no longer knows what it has promised.
@@ -102,6 +111,7 @@ bool Oracle::passes_a_lost_fence(MemberId member, const Entry& entry) {
   const Stream& stream = world_.chronicle.stream(entry.origin());
   if (stream.has(entry) || stream.chain.size() < entry.height()) return false;
   return record(member).forgot_at >= stream.chain[entry.height() - 1]->sealed_at &&
+         cannot_ask_origin(member, entry) &&
          (has_just_outlasted_its_disk(entry.block.signature) ||
           world_.saboteur.has_just_replayed(entry.block.signature, member));
 }

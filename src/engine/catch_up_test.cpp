@@ -31,6 +31,7 @@ TEST_F(OldDisk, CannotSayThatABatchIsNotThereUntilItHasCaughtUp) {
   ASSERT_TRUE(network.run_until_serving(0));
   EXPECT_TRUE(absl::IsUnavailable(fetch(1))) << fetch(1);
   EXPECT_TRUE(network[0].is_catching_up(network.now));
+  network.run(30s);
   EXPECT_EQ(network.status(0).catching_up_on, std::vector{member_at(1)});
 
   network.passes = [](auto...) { return true; };

@@ -14,6 +14,7 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
   follow_roster(now);
   for (const MemberId origin : archive.origins()) on_growth(origin, archive.extent(origin).end);
   for (const auto& [origin, fork] : parts_.keeper.latest().forks) halt(origin, now);
+  if (!service_.is_first_start()) parts_.incarnation_ends.begin_start(now);
   parts_.startup.begin(now);
 }
 
@@ -57,6 +58,7 @@ void Coordinator::advance(Instant now) {
   parts_.jumps.poll();
   parts_.startup.poll(now);
   service_.poll(now);
+  if (service_.has_begun()) parts_.incarnation_ends.end_start(now);
   parts_.consumers.confirm(std::min(service_.renewal().counter, parts_.keeper.stored().counter), now);
   parts_.triage.set_door(service_.door(now));
   parts_.drafter.poll(now);
@@ -154,8 +156,10 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
   parts_.handover.on_note(
       peer, note, service_.has_begun() && note.promised == parts_.startup.incarnation() && !note.answer);
   // A note that does not know of this start may be older than what was delivered before it.
-  if (note.saved && note.promised == parts_.startup.incarnation()) {
-    parts_.catch_up.on_announced(peer, *note.saved, now);
+  const bool is_fresh = note.promised == parts_.startup.incarnation();
+  parts_.incarnation_ends.on_note(peer, note, is_fresh, now);
+  if (note.saved && is_fresh) {
+    parts_.catch_up.on_announced(peer, *note.saved);
     follow_catch_up(peer);
   }
   service_.on_note(peer, note, now);
@@ -180,6 +184,10 @@ void Coordinator::on_message(MemberId peer, const custody::Message& message, Ins
     parts_.jumps.on_query(peer, *query);
   } else if (const auto* reply = std::get_if<custody::GapReply>(&message)) {
     parts_.jumps.on_reply(peer, *reply);
+  } else if (const auto* query = std::get_if<custody::IncarnationQuery>(&message)) {
+    if (service_.has_begun()) parts_.incarnation_ends.on_query(peer, *query);
+  } else if (const auto* reply = std::get_if<custody::IncarnationEnd>(&message)) {
+    parts_.incarnation_ends.on_reply(peer, *reply, now);
   } else if (const auto* fork = std::get_if<custody::Fork>(&message)) {
     if (!parts_.keeper.latest().forks.contains(fork->one.origin) && fork->is_proven(*context_.roster))
       on_fork(*fork, now);

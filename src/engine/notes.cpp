@@ -78,6 +78,7 @@ custody::Note Notes::note_for(MemberId peer) const {
     note.claim = headline_.claim;
   if (service_.has_begun() && (correspondent.claims || note.final))
     note.saved = parts_.saver.saved().next_sequence;
+  if (note.tells_previous()) note.previous = parts_.startup.seal().incarnation;
   parts_.fences.describe(peer, note);
   if (note.answer) note.answer->checkpoint = parts_.checkpoints.height_known(peer);
   return note;

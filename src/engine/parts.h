@@ -44,7 +44,9 @@ struct Parts {
   custody::Drafter drafter{context, triage, saver};
   custody::StreamStates states{context, [this](MemberId origin) { return checkpoints.of(origin); },
                                [this](MemberId origin, Instant now) { replicator.restart(origin, now); }};
-  custody::Replicator replicator{context, states, feed, events.on_growth};
+  custody::IncarnationEnds incarnation_ends{
+      context, [this](MemberId origin, Instant now) { replicator.restart(origin, now); }};
+  custody::Replicator replicator{context, states, incarnation_ends, feed, events.on_growth};
   custody::Mender mender{context, feed};
   custody::Consumers consumers{context, keeper};
   custody::Fences fences{context, keeper, replicator};

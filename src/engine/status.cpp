@@ -84,8 +84,17 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
 
 }  // namespace
 
+// The stream of an origin that is gone may never become current. It counts only while it still grows.
 std::vector<MemberId> catching_up_on(const Parts& parts, Instant now) {
-  return parts.catch_up.under_way(now - parts.context.periods.lease());
+  const custody::CatchUp& catch_up = parts.catch_up;
+  std::vector<MemberId> origins = parts.context.origins;
+  std::erase_if(origins, [&](MemberId origin) {
+    const bool is_there = catch_up.has_heard(origin) ? !parts.fences.is_silent(origin, now)
+                                                     : parts.multicast.is_live(origin, now);
+    return catch_up.is_current(origin) ||
+           !(is_there || catch_up.has_grown_since(origin, now - parts.context.periods.lease()));
+  });
+  return origins;
 }
 
 custody::Status status_of(const Parts& parts, const Service& service, const Notes& notes, Instant now) {

@@ -2,9 +2,8 @@
 
 namespace tallyrun::custody {
 
-void CatchUp::on_announced(MemberId origin, ledger::Sequence next, Instant now) {
+void CatchUp::on_announced(MemberId origin, ledger::Sequence next) {
   Stream& stream = stream_of(origin);
-  if (!stream.target) stream.grew_at = now;
   // An origin that has lost its disk may go on with less than it once announced.
   stream.target = std::min(stream.target.value_or(next), next);
 }
@@ -29,12 +28,8 @@ bool CatchUp::is_current(MemberId origin) const {
   return index_of(origin) < streams_.size() && streams_[index_of(origin)].is_current();
 }
 
-std::vector<MemberId> CatchUp::under_way(Instant since) const {
-  std::vector<MemberId> origins;
-  for (std::size_t index = 0; index < streams_.size(); ++index) {
-    if (!streams_[index].is_current() && streams_[index].grew_at > since) origins.push_back(member_at(index));
-  }
-  return origins;
+bool CatchUp::has_grown_since(MemberId origin, Instant since) const {
+  return index_of(origin) < streams_.size() && streams_[index_of(origin)].grew_at > since;
 }
 
 CatchUp::Stream& CatchUp::stream_of(MemberId origin) {

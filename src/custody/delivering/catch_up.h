@@ -15,7 +15,7 @@ namespace tallyrun::custody {
 class CatchUp {
  public:
   // The origin, which is in service, says that it has saved the batches before `next`.
-  void on_announced(MemberId origin, ledger::Sequence next, Instant now);
+  void on_announced(MemberId origin, ledger::Sequence next);
   // This node holds the batches before `next`.
   void on_held(MemberId origin, ledger::Sequence next);
   // Call it now and then, so that it sees which streams still grow.
@@ -23,9 +23,7 @@ class CatchUp {
 
   bool has_heard(MemberId origin) const;
   bool is_current(MemberId origin) const;
-  // The streams that are not current, and have grown since `since`. The others may wait for ever, for a dead
-  // origin or for batches that a liar has announced, and so say nothing about this node's health.
-  std::vector<MemberId> under_way(Instant since) const;
+  bool has_grown_since(MemberId origin, Instant since) const;
 
  private:
   struct Stream {

@@ -72,7 +72,7 @@ void Replicator::take_checked(MemberId origin, Instant now) {
   std::vector<ledger::HashedBlock> blocks;
   Verdict verdict = Verdict::kNone;
   while (verdict == Verdict::kNone && !stream.checks.empty() && stream.checks.front().verified) {
-    verdict = take(origin, stream.checks.front(), blocks);
+    verdict = take(origin, stream.checks.front(), blocks, now);
     stream.checks.pop_front();
   }
   if (!blocks.empty()) append(origin, std::move(blocks));
@@ -80,7 +80,8 @@ void Replicator::take_checked(MemberId origin, Instant now) {
   interrupt(origin, ++stream.failures % kRejectsInARow == 0 ? Verdict::kPause : verdict, now);
 }
 
-Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken) {
+Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken,
+                                     Instant now) {
   Stream& stream = at(origin);
   auto& [blocks, sound, flaw] = *check.verified;
   // An incarnation adopts all that it builds on.
@@ -88,7 +89,9 @@ Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<
   std::size_t count = 0;
   for (; count < blocks.size() && blocks[count].header.follows(stream.taken); ++count) {
     const ledger::Tip tip = blocks[count].tip_after(stream.taken);
-    if ((!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end) {
+    const ledger::Incarnation author = (adopted ? blocks.back() : blocks[count]).header.incarnation;
+    const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end;
+    if (is_fenced || tip.offset > ends_.limit(origin, author, stream.gate.incarnation, now).value_or(0)) {
       ++context_.counters.blocks_fenced;
       return Verdict::kPause;
     }
@@ -136,7 +139,7 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
   std::uint64_t bytes = 0;
   for (const ledger::HashedBlock& block : blocks) bytes += block.bytes.size();
   context_.run(
-      lane_of(origin),
+      executor_of(origin),
       [&archive = context_.archive, own = origin == context_.self, blocks = std::move(blocks)] {
         TALLYRUN_TRY(archive.append(blocks));
         return own ? archive.sync(store::Store::kOrigin) : absl::OkStatus();
@@ -226,7 +229,7 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   ++at(origin).writes;
   ++context_.counters.jumps;
   context_.run(
-      lane_of(origin),
+      executor_of(origin),
       [&archive = context_.archive, origin, own = origin == context_.self, jump] {
         if (own) return archive.reset(origin, jump.to);
         if (jump.to.offset < archive.extent(origin).end.offset) return archive.cut(origin, jump.to);

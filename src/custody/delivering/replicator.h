@@ -3,6 +3,7 @@
 #include <list>
 
 #include "custody/delivering/feed.h"
+#include "custody/delivering/incarnation_ends.h"
 #include "custody/delivering/stream_states.h"
 #include "custody/delivering/verify.h"
 
@@ -22,8 +23,8 @@ class Replicator {
   };
   using OnGrowth = std::function<void(MemberId origin, const ledger::Tip& end)>;
 
-  Replicator(Context& context, StreamStates& states, Feed& feed, OnGrowth on_growth)
-      : context_{context}, states_{states}, feed_{feed}, on_growth_{std::move(on_growth)} {}
+  Replicator(Context& context, StreamStates& states, IncarnationEnds& ends, Feed& feed, OnGrowth on_growth)
+      : context_{context}, states_{states}, ends_{ends}, feed_{feed}, on_growth_{std::move(on_growth)} {}
 
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
@@ -86,13 +87,13 @@ class Replicator {
 
   const Stream& at(MemberId origin) const { return streams_.at(index_of(origin)); }
   Stream& at(MemberId origin) { return streams_.at(index_of(origin)); }
-  Executor lane_of(MemberId origin) const {
+  Executor executor_of(MemberId origin) const {
     return origin == context_.self ? Executor::kOriginLog : Executor::kReplicas;
   }
 
   void check(MemberId origin, std::vector<streams::Extract> run);
   void take_checked(MemberId origin, Instant now);
-  Verdict take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken);
+  Verdict take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
   void set_flaw(MemberId origin, ledger::BlockFlaw flaw);
   void append(MemberId origin, std::vector<ledger::HashedBlock> blocks);
@@ -103,6 +104,7 @@ class Replicator {
 
   Context& context_;
   StreamStates& states_;
+  IncarnationEnds& ends_;
   Feed& feed_;
   OnGrowth on_growth_;
   std::vector<Stream> streams_;

@@ -1,6 +1,7 @@
 // message       = 0 chain_query | 1 chain_reply | 2 seal seal (a fork) | 3 request | 4 fragment
 //               | 5 confirmations | 6 gap_query | 7 gap_reply
 //               | 8 roster_version (to a removed member) | 9 roster_version digest:32
+//               | 10 incarnation (where does it end?) | 11 incarnation end
 // chain_query   = origin height mark:8
 // chain_reply   = chain_query synced checkpoint promised (0 | 1 if it agrees | 2 seal)
 // request       = subject from since
@@ -131,6 +132,13 @@ void write(Writer& writer, const RosterDigest& roster) {
   writer.bytes(roster.digest);
 }
 
+void write(Writer& writer, const IncarnationQuery& query) { writer.varint(query.incarnation); }
+
+void write(Writer& writer, const IncarnationEnd& reply) {
+  writer.varint(reply.incarnation);
+  writer.varint(reply.end);
+}
+
 Message read_message(Reader& reader) {
   switch (reader.varint(std::variant_size_v<Message> - 1)) {
     case 0:
@@ -152,8 +160,12 @@ Message read_message(Reader& reader) {
       return GapReply{read_by_origin(reader, GapReply::kStreamsMax, read_gap_answer)};
     case 8:
       return Removal{reader.varint()};
-    default:
+    case 9:
       return RosterDigest{reader.varint(), reader.array<sizeof(ledger::Digest)>()};
+    case 10:
+      return IncarnationQuery{reader.varint()};
+    default:
+      return IncarnationEnd{reader.varint(), reader.varint()};
   }
 }
 

@@ -108,8 +108,22 @@ struct RosterDigest {
   bool operator==(const RosterDigest&) const = default;
 };
 
+// To an origin: "Where on your chain do the blocks of this incarnation of yours end?"
+struct IncarnationQuery {
+  ledger::Incarnation incarnation = 0;
+
+  bool operator==(const IncarnationQuery&) const = default;
+};
+
+struct IncarnationEnd {
+  ledger::Incarnation incarnation = 0;
+  Offset end = 0;
+
+  bool operator==(const IncarnationEnd&) const = default;
+};
+
 using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, GapQuery,
-                             GapReply, Removal, RosterDigest>;
+                             GapReply, Removal, RosterDigest, IncarnationQuery, IncarnationEnd>;
 
 Bytes encode(const Message& message);
 std::optional<Message> parse_message(ByteView bytes);

@@ -1,5 +1,6 @@
 // note   = flags:1 roster_version counter consumers checkpoint
 //          promised counter_synced held (held - consumed) (received - held) [saved] [claim] [answer]
+//          [previous]
 // claim  = incarnation adopted
 // answer = end height mark:8 checkpoint consumers
 // Fields without a size are varints. Later versions may append fields.
@@ -52,6 +53,7 @@ Bytes encode(const Note& note) {
     writer.varint(note.answer->checkpoint);
     writer.varint(note.answer->consumers);
   }
+  if (note.tells_previous()) writer.varint(note.previous);
   return bytes;
 }
 
@@ -79,6 +81,7 @@ std::optional<Note> parse_note(ByteView bytes) {
                          .intact = (flags & kIntact) != 0,
                          .consumers = static_cast<std::uint32_t>(reader.varint(UINT16_MAX))};
   }
+  if (note.tells_previous()) note.previous = reader.varint();
   if (!reader.ok()) return std::nullopt;
   return note;
 }

@@ -58,6 +58,10 @@ struct Note {
   ledger::Sequence consumed = 0, held = 0, received = 0;
   std::optional<Answer> answer;  // until the fence is settled
 
+  // The sender's incarnation that wrote the last block which its present one adopted.
+  ledger::Incarnation previous = 0;
+
+  bool tells_previous() const { return saved || (claim && claim->settled); }
   bool operator==(const Note&) const = default;
 };
 

@@ -1,0 +1,87 @@
+#include "custody/delivering/incarnation_ends.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr Offset kNoLimit = UINT64_MAX;
+
+// Incarnations only rise along a chain, so this searches by halves. A block that cannot be read counts as
+// early enough, which makes the answer too high and never too low.
+Offset find_end(store::Archive& archive, MemberId origin, ledger::Incarnation incarnation) {
+  const store::Extent extent = archive.extent(origin);
+  Offset end = extent.durable.offset;
+  for (std::uint64_t early = extent.begin.height, late = extent.durable.height + 1; early + 1 < late;) {
+    const std::uint64_t middle = early + (late - early) / 2;
+    const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, middle);
+    const bool is_late = block.ok() && block->header.incarnation > incarnation;
+    (is_late ? late : early) = middle;
+    if (is_late) end = block->offset;
+  }
+  return end;
+}
+
+}  // namespace
+
+void IncarnationEnds::begin_start(Instant now) { starting_since_ = now; }
+
+void IncarnationEnds::end_start(Instant now) {
+  if (std::exchange(starting_since_, kLongAgo) == kLongAgo) return;
+  for (const MemberId origin : context_.origins) {
+    if (!at(origin).heard) release(origin, now);
+  }
+}
+
+void IncarnationEnds::on_note(MemberId origin, const Note& note, bool is_fresh, Instant now) {
+  Stream& stream = at(origin);
+  if (note.claim) stream.previous.reset();
+  if (note.tells_previous()) stream.previous = note.previous;
+  if ((is_fresh || note.claim) && !std::exchange(stream.heard, true)) release(origin, now);
+}
+
+void IncarnationEnds::on_reply(MemberId origin, const IncarnationEnd& reply, Instant now) {
+  std::optional<Question>& question = at(origin).question;
+  if (!question || question->about != reply.incarnation || question->answer) return;
+  question->answer = reply.end;
+  release(origin, now);
+}
+
+void IncarnationEnds::on_query(MemberId peer, const IncarnationQuery& query) {
+  context_.run(
+      Executor::kReads,
+      [&context = context_, query] { return find_end(context.archive, context.self, query.incarnation); },
+      [this, peer, query](Offset end, Instant) {
+        context_.carrier.send_message(peer, encode(IncarnationEnd{query.incarnation, end}));
+      });
+}
+
+std::optional<Offset> IncarnationEnds::limit(MemberId origin, ledger::Incarnation incarnation,
+                                             ledger::Incarnation present, Instant now) {
+  if (!context_.is_peer(origin)) return kNoLimit;
+  Stream& stream = at(origin);
+  const Duration patience = context_.periods.lease();
+  if (!stream.heard && now - starting_since_ < patience) {
+    stream.waits = true;
+    return std::nullopt;
+  }
+  const bool is_fenced = incarnation >= present || incarnation == stream.previous;
+  if (is_fenced || !stream.previous || !context_.carrier.is_live(origin, now)) return kNoLimit;
+
+  std::optional<Question>& question = stream.question;
+  if (!question || question->about != incarnation || question->present != present)
+    question = Question{incarnation, present, now};
+  if (question->answer || now - question->first_asked > patience) return question->answer.value_or(kNoLimit);
+  context_.carrier.send_message(origin, encode(IncarnationQuery{incarnation}));
+  stream.waits = true;
+  return std::nullopt;
+}
+
+IncarnationEnds::Stream& IncarnationEnds::at(MemberId origin) {
+  streams_.resize(std::max(streams_.size(), index_of(origin) + 1));
+  return streams_[index_of(origin)];
+}
+
+void IncarnationEnds::release(MemberId origin, Instant now) {
+  if (std::exchange(at(origin).waits, false)) restart_(origin, now);
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,55 @@
+// An origin that loses its disk may go on without blocks that it had signed. Those are still validly signed,
+// and fit the chain, so a member that lacks the true ones must not take them. The fence bounds the last
+// incarnation before the present one. For earlier ones this asks the origin where each ends, as a Kafka
+// follower asks for the end of a leader epoch.
+//
+// Without the origin nobody can say. Its stream must even out all the same, so every wait here is bounded.
+#pragma once
+
+#include "custody/state/context.h"
+#include "custody/talking/message.h"
+
+namespace tallyrun::custody {
+
+class IncarnationEnds {
+ public:
+  // `restart` is called for a stream that has waited, once it need wait no longer.
+  IncarnationEnds(Context& context, std::function<void(MemberId origin, Instant now)> restart)
+      : context_{context}, restart_{std::move(restart)} {}
+
+  // While a node starts, the fences on its disk may be old. So each stream waits until its origin is heard,
+  // or until the start has settled without it.
+  void begin_start(Instant now);
+  void end_start(Instant now);
+  // After the fence has followed the note. `is_fresh`: it was written since this node's start.
+  void on_note(MemberId origin, const Note& note, bool is_fresh, Instant now);
+  void on_reply(MemberId origin, const IncarnationEnd& reply, Instant now);
+  // At the origin, once it is in service.
+  void on_query(MemberId peer, const IncarnationQuery& query);
+
+  // How far blocks of this incarnation may be taken, besides the fence. Nothing if the stream must wait.
+  std::optional<Offset> limit(MemberId origin, ledger::Incarnation incarnation, ledger::Incarnation present,
+                              Instant now);
+
+ private:
+  struct Question {
+    ledger::Incarnation about = 0, present = 0;
+    Instant first_asked;
+    std::optional<Offset> answer;
+  };
+  struct Stream {
+    bool heard = false, waits = false;
+    std::optional<ledger::Incarnation> previous;  // which wrote the last block that the present one adopted
+    std::optional<Question> question;
+  };
+
+  Stream& at(MemberId origin);
+  void release(MemberId origin, Instant now);
+
+  Context& context_;
+  const std::function<void(MemberId, Instant)> restart_;
+  std::vector<Stream> streams_;  // by member
+  Instant starting_since_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

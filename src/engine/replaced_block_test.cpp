@@ -1,0 +1,74 @@
+// m0 signs a block that reaches no honest member, loses its disk, and signs another in its place. m3 has kept
+// the first, and plays it to m1, which lacks the second.
+#include <gtest/gtest.h>
+
+#include "engine/test_network.h"
+#include "multicast/wire/train_builder.h"
+
+namespace tallyrun::engine {
+namespace {
+
+bool carries_chunk(ByteView datagram) {
+  for (Reader in{datagram}; in.left() > 0;) {
+    if (std::holds_alternative<multicast::Chunk>(multicast::read_frame(in).value())) return true;
+  }
+  return false;
+}
+
+class ReplacedBlock : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.passes = [this](std::size_t from, std::size_t, ByteView datagram) {
+      for (Reader in{datagram}; from == 0 && in.left() > 0;) {
+        const multicast::Frame frame = multicast::read_frame(in).value();
+        if (const auto* chunk = std::get_if<multicast::Chunk>(&frame))
+          lost_block.assign(chunk->bytes.begin(), chunk->bytes.end());
+      }
+      return !carries_chunk(datagram);
+    };
+    network.save(0, 1, "lost");
+    ASSERT_TRUE(network.run_until([&] { return !lost_block.empty(); }));
+    network.wipe(0);
+    network.run(1s);
+
+    network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+      return to != 1 || !carries_chunk(datagram);
+    };
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+    network.save(0, 1, "the true one");
+    ASSERT_TRUE(network.run_until_read({2, 3}, 0, {"the true one"}));
+  }
+
+  void play_back() {
+    multicast::TrainBuilder train{network.settings.multicast.datagram_bytes};
+    train.add_all({multicast::Leg::kFanOut, member_at(0), 0, lost_block});
+    network[1].on_datagram({member_at(3), train.finish().view(), network.now}, network.now);
+  }
+  void expect_only_the_true_one() {
+    for (int round = 0; round < 10; ++round, network.run(200ms)) play_back();
+    EXPECT_EQ(network.read(1, 0).value(), Payloads{});
+    network.passes = [](auto...) { return true; };
+    EXPECT_TRUE(network.run_until_read({1}, 0, {"the true one"}));
+  }
+
+  TestNetwork network{4};
+  Bytes lost_block;
+};
+
+TEST_F(ReplacedBlock, IsNotTakenAfterItsOriginHasStartedAgain) {
+  network.kill(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  expect_only_the_true_one();
+}
+
+TEST_F(ReplacedBlock, IsNotTakenByAMemberThatHasLostItsFence) {
+  network.wipe(1);
+  network.start(1);
+  expect_only_the_true_one();
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
