@@ -224,7 +224,8 @@ bool Oracle::may_have_met_the_other_half(MemberId member, Moment deed) {
       const auto missed = own.unheard_at.find(peer.id);
       const bool has_left = !world_.registry.is_member(peer.id);
       ++peers;
-      disturbed += has_left || std::max(until, own.cut_off_until) > own.rewound_to;
+      disturbed +=
+          has_left || std::max({until, own.cut_off_until, record(peer.id).joined_at}) > own.rewound_to;
       unheard +=
           has_left || (until > own.rewound_at && missed != own.unheard_at.end() && missed->second >= deed);
     }
