@@ -7,10 +7,11 @@ using custody::Executor;
 void Crew::run(Executor executor, custody::Job job) {
   if (stopped_) return;
   auto& workers = executors_.at(static_cast<std::size_t>(executor));
-  const bool parallel = executor == Executor::kReads || executor == Executor::kCompute;
+  const bool computes = executor == Executor::kCompute || executor == Executor::kBulk;
+  const bool parallel = computes || executor == Executor::kReads;
   Worker& worker = parallel ? dice_.pick(workers) : workers.front();
   worker.jobs.push_back(std::move(job));
-  if (!worker.busy) work(worker, executor == Executor::kCompute ? pace_.processor : pace_.disk);
+  if (!worker.busy) work(worker, computes ? pace_.processor : pace_.disk);
 }
 
 void Crew::work(Worker& worker, Duration usual) {

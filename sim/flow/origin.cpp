@@ -60,7 +60,7 @@ void Origin::seal_while_allowed(Node& node, Duration now) {
     }
     if (seal_at_ > now) return;
     syncing_.push_back(seal(admission.block_bytes, now));
-    node.multicast.on_admitted(syncing_.back().range.size(), node.at(now));
+    node.multicast.on_admitted(syncing_.back().range.size(), syncing_.back().batches, node.at(now));
   }
   seal_at_ = Duration::max();
 }

@@ -41,5 +41,18 @@ TEST(AMemberThatTakesInNothing, IsAbsentInTheLogAndHoldsUpNobody) {
   EXPECT_THAT(network.node(0).log, HasSubstr("above the receiver floor again: m4"));
 }
 
+TEST(ACrowdOfTinyBatches, IsCheckedApartFromOtherWorkAndDelivered) {
+  TestNetwork network{3};
+  network.start_all();
+  network.offer(0, network.batch(0, 1, "x"), 10s);
+  network.run(2s);
+  EXPECT_EQ(network.node(1).bulk_jobs, 0);
+
+  for (std::size_t number = 2; number <= 600; ++number) network.offer(0, network.batch(0, number, "x"), 10s);
+  network.run(10s);
+  EXPECT_GT(network.node(1).bulk_jobs, 0);
+  EXPECT_EQ(network.read(1, 0).value().size(), 600);
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -36,12 +36,14 @@ class TestNetwork {
  public:
   struct Node final : custody::Workers {
     void run(custody::Executor executor, custody::Job job) override {
+      bulk_jobs += executor == custody::Executor::kBulk ? 1 : 0;
       syncs_hang&& executor == custody::Executor::kSync ? hanging.push_back(job()) : post(job());
     }
     void post(custody::Completion completion) override { completions.push_back(std::move(completion)); }
 
     store::MemoryFileSystem disk;
     std::deque<custody::Completion> completions;
+    int bulk_jobs = 0;
     // As a slow disk: syncs take effect, but the node is not told until the test moves them to `completions`.
     bool syncs_hang = false;
     std::deque<custody::Completion> hanging;

@@ -105,7 +105,9 @@ Admission Multicast::admission(std::size_t waiting_bytes, Instant now) {
   return admission;
 }
 
-void Multicast::on_admitted(std::size_t bytes, Instant now) { parts_->gate.on_admitted(bytes, now); }
+void Multicast::on_admitted(std::size_t bytes, std::size_t batches, Instant now) {
+  parts_->gate.on_admitted(bytes, batches, now);
+}
 
 bool Multicast::has_room_to_publish(std::size_t bytes) const {
   const std::size_t share = parts_->context.memory_for_sending();

@@ -49,7 +49,7 @@ class Multicast final : public streams::Carrier {
   std::uint64_t bytes_refetched(MemberId origin, Range range) const override;
   void on_offered(std::size_t bytes, Instant now) override;
   Admission admission(std::size_t waiting_bytes, Instant now) override;
-  void on_admitted(std::size_t bytes, Instant now) override;
+  void on_admitted(std::size_t bytes, std::size_t batches, Instant now) override;
   void publish(Slice block, Instant now) override;
   bool has_room_to_publish(std::size_t bytes) const override;
   void send_message(MemberId peer, Bytes text) override;

@@ -15,6 +15,7 @@ Executors::Executors(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox} 
   pools_.emplace_back("sync", mailbox, Urgency::kRoutine);
   pools_.emplace_back("reads", mailbox, Urgency::kUrgent);
   pools_.emplace_back("compute", mailbox, Urgency::kUrgent);
+  pools_.emplace_back("bulk", mailbox, Urgency::kUrgent);
   set_threads(threads);
 }
 
@@ -23,6 +24,7 @@ void Executors::set_threads(std::size_t threads) {
   pool_of(custody::Executor::kReads).set_threads(1 + threads / 2);
   pool_of(custody::Executor::kCompute)
       .set_threads(std::max<std::size_t>(2 * threads, 2), works_in_place_ ? 0 : kComputeNiceness);
+  pool_of(custody::Executor::kBulk).set_threads(std::max<std::size_t>(2 * threads, 2), kComputeNiceness);
 }
 
 void Executors::run(custody::Executor executor, custody::Job job) {

@@ -55,6 +55,17 @@ TEST_F(ExecutorsTest, AStalledSyncHoldsUpNoOtherLane) {
   EXPECT_EQ(completed_.back(), 0);
 }
 
+TEST_F(ExecutorsTest, BulkWorkHoldsUpNeitherTheEngineNorOtherChecks) {
+  std::promise<void> done;
+  const std::shared_future<void> gate = done.get_future();
+  for (int i = 0; i < 10; ++i) run(Executor::kBulk, 0, gate);
+  executors_.end_turn({.spare_time = 1h});
+  run(Executor::kCompute, 1);
+  complete(1);
+  done.set_value();
+  EXPECT_EQ(completed_, std::vector{1});
+}
+
 TEST_F(ExecutorsTest, ASmallNodeComputesInPlaceButOnlyWhenItsTurnEnds) {
   run(Executor::kCompute, 1);
   EXPECT_TRUE(completed_.empty());

@@ -66,7 +66,7 @@ class Carrier {
   // `waiting_bytes`: offered, and neither admitted nor refused yet.
   virtual Admission admission(std::size_t waiting_bytes, Instant now) = 0;
   // A block of this size was sealed. Counts against the admission at once, before its sync.
-  virtual void on_admitted(std::size_t bytes, Instant now) = 0;
+  virtual void on_admitted(std::size_t bytes, std::size_t batches, Instant now) = 0;
   // Forwards a block that is durable and acknowledged. It must begin where this node's own stream was
   // last sought to, accepted or published; from then on that stream is no longer gathered from peers.
   virtual void publish(Slice block, Instant now) = 0;

@@ -1,5 +1,7 @@
 #include "custody/delivering/replicator.h"
 
+#include <variant>
+
 #include "base/try.h"
 
 namespace tallyrun::custody {
@@ -50,19 +52,29 @@ void Replicator::on_candidates(std::vector<streams::Extract> candidates) {
 void Replicator::check(MemberId origin, std::vector<streams::Extract> run) {
   const std::uint64_t id = next_check_++;
   at(origin).checks.push_back({id, run.size()});
+  check_on(Executor::kCompute, origin, id, std::move(run));
+}
+
+// Only the worker may read a run, so it is the worker that finds one too long for its executor.
+void Replicator::check_on(Executor executor, MemberId origin, std::uint64_t id,
+                          std::vector<streams::Extract> run) {
+  using Outcome = std::variant<CheckedRun, std::vector<streams::Extract>>;
   context_.run(
-      Executor::kCompute,
-      [roster = context_.roster, origin, run = std::move(run)] {
+      executor,
+      [roster = context_.roster, executor, origin, run = std::move(run)]() mutable -> Outcome {
         std::vector<Slice> blocks;
         for (const streams::Extract& candidate : run) blocks.push_back(candidate.settled());
+        if (executor != Executor::kBulk && is_bulk(blocks)) return std::move(run);
         return check_run(*roster, origin, blocks);
       },
-      [this, origin, id](CheckedRun verified, Instant now) {
+      [this, origin, id](Outcome outcome, Instant now) {
         std::list<Check>& checks = at(origin).checks;
         const auto check =
             std::find_if(checks.begin(), checks.end(), [&](const Check& it) { return it.id == id; });
         if (check == checks.end()) return;
-        check->verified = std::move(verified);
+        if (auto* bulk = std::get_if<std::vector<streams::Extract>>(&outcome))
+          return check_on(Executor::kBulk, origin, id, std::move(*bulk));
+        check->verified = std::get<CheckedRun>(std::move(outcome));
         take_checked(origin, now);
       });
 }

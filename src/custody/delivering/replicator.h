@@ -92,6 +92,7 @@ class Replicator {
   }
 
   void check(MemberId origin, std::vector<streams::Extract> run);
+  void check_on(Executor executor, MemberId origin, std::uint64_t id, std::vector<streams::Extract> run);
   void take_checked(MemberId origin, Instant now);
   Verdict take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);

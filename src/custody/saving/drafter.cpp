@@ -96,7 +96,7 @@ Instant Drafter::draft_at(const streams::Admission& admission) {
 }
 
 void Drafter::draft(std::size_t block_bytes, Instant now) {
-  std::size_t bytes = 0;
+  std::size_t bytes = 0, batches = 0;
   while (!room_.empty() && (bytes == 0 || bytes < block_bytes)) {
     const Submission& first = *room_.find(room_.first());
     const std::size_t size = ledger::encoded_size(first.batch);
@@ -109,9 +109,10 @@ void Drafter::draft(std::size_t block_bytes, Instant now) {
     } else {
       saver_.add(std::move(submission));
       bytes += size;
+      ++batches;
     }
   }
-  if (bytes > 0) context_.carrier.on_admitted(saver_.close_block(), now);
+  if (bytes > 0) context_.carrier.on_admitted(saver_.close_block(), batches, now);
 }
 
 }  // namespace tallyrun::custody

@@ -20,7 +20,8 @@ void Gate::on_offered(std::size_t bytes, Instant now) {
   offered_usually_.add(static_cast<double>(bytes), now);
 }
 
-void Gate::on_admitted(std::size_t bytes, Instant now) {
+void Gate::on_admitted(std::size_t bytes, std::size_t batches, Instant now) {
+  batch_pacer_.charge(static_cast<double>(batches), now);
   pacer_.charge(static_cast<double>(bytes), now);
   waiting_bytes_ -= std::min(waiting_bytes_, bytes);
 }
@@ -37,18 +38,29 @@ double Gate::block_bytes_for(Rate rate) const {
   return std::max(std::min(wanted, most), kBlockBytesLeast);
 }
 
+// Every member checks every batch's signature, so tiny batches could use up everybody's CPU within a fair
+// share of bytes. An origin therefore gets the same part of the checks as of the network's bytes.
+Rate Gate::batches_allowed() const {
+  // A node is expected to spare one core for them, or one for each so much of its downlink.
+  constexpr Rate kChecksOfACore{24'000}, kDownlinkPerCore = Rate::megabits(2500);
+  if (plan_.intake_least == kUnlimited) return kUnlimited;
+  const Rate capacity = std::max(plan_.allowance, std::min(plan_.output_each, plan_.intake_least));
+  return kChecksOfACore * std::max(1.0, plan_.intake_least / kDownlinkPerCore) * (plan_.allowance / capacity);
+}
+
 Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   const Timing& timing = context_.timing;
   const Rate rate = dispatcher_.rate();
   waiting_bytes_ = waiting_bytes;
   asked_ = now;
   pacer_.set_rate(rate, timing.admission_credit(), now);
+  batch_pacer_.set_rate(batches_allowed(), timing.admission_credit(), now);
 
   const double block_bytes = block_bytes_for(rate);
   const bool backed_up = static_cast<double>(dispatcher_.bytes_waiting()) >
                              block_bytes + rate.bytes_in(timing.dispatch_backlog()) ||
                          dispatcher_.memory() > context_.memory_for_sending();
-  return {.opens_at = backed_up ? kNever : pacer_.clear_at(),
+  return {.opens_at = backed_up ? kNever : std::max(pacer_.clear_at(), batch_pacer_.clear_at()),
           .block_bytes = static_cast<std::size_t>(block_bytes),
           .linger = plan_.contended ? timing.linger() : 0s,
           .rate = std::min(rate, plan_.allowance)};

@@ -13,7 +13,7 @@ class Gate {
       : context_{context}, plan_{plan}, dispatcher_{dispatcher} {}
 
   void on_offered(std::size_t bytes, Instant now);
-  void on_admitted(std::size_t bytes, Instant now);
+  void on_admitted(std::size_t bytes, std::size_t batches, Instant now);
   Admission admission(std::size_t waiting_bytes, Instant now);
 
   // What clients offer, plus enough to clear a backlog within two seconds.
@@ -21,6 +21,7 @@ class Gate {
 
  private:
   double block_bytes_for(Rate rate) const;
+  Rate batches_allowed() const;
 
   const Context& context_;
   const Plan& plan_;
@@ -30,6 +31,7 @@ class Gate {
   std::size_t waiting_bytes_ = 0;
   Instant asked_ = kLongAgo;
   Pacer pacer_;
+  Pacer batch_pacer_;  // counts batches, and not bytes
 };
 
 }  // namespace tallyrun::multicast

@@ -22,7 +22,7 @@ class Admitting : public testing::Test {
     double bytes = 0;
     for (const Instant end = now + span; now < end; now += 1ms) {
       for (Admission next; (next = gate.admission(0, now)).opens_at <= now; bytes += next.block_bytes)
-        gate.on_admitted(next.block_bytes, now);
+        gate.on_admitted(next.block_bytes, next.block_bytes / batch_bytes, now);
     }
     return bytes / kRate.bytes_in(span);
   }
@@ -30,6 +30,7 @@ class Admitting : public testing::Test {
     for (const Instant end = now + span; now < end;) gate.on_offered(rate.bytes_in(10ms), now += 10ms);
   }
 
+  std::size_t batch_bytes = 1000;
   Instant now = kStart;
   TestContext context{3, kAnn};
   Plan plan;
@@ -43,6 +44,13 @@ TEST_F(Admitting, FollowsTheRate) {
   EXPECT_NEAR(admitted_in(10s), 1, 0.01);
   allow(kRate / 3);
   EXPECT_NEAR(admitted_in(10s), 1.0 / 3, 0.01);
+}
+
+TEST_F(Admitting, GivesTinyBatchesOnlyTheStreamsShareOfTheSignatureChecks) {
+  plan.output_each = plan.intake_least = kRate * 10;
+  EXPECT_NEAR(admitted_in(10s), 1, 0.01);
+  batch_bytes = 100;
+  EXPECT_NEAR(admitted_in(10s), 0.24, 0.01);  // a tenth of a core's 24,000 a second
 }
 
 TEST_F(Admitting, AnIdleMinuteEarnsOnlyAShortBurst) {
