@@ -26,10 +26,14 @@ struct Periods {
   Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
   // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s.
   Duration lease() const { return 2 * (2 * background() + exchange()); }
-  // Between checkpoints, each of which costs a message to every member: 4 s or more, and five minutes among
-  // a thousand members. With ample bytes between them, the messages need only the time to arrive.
+  // Between checkpoints, each of which every member confirms to every other: 4 s or more, and twenty minutes
+  // among a thousand members, so that a node has no more to confirm than among sixty. With ample bytes
+  // between them, the messages need only the time to arrive.
   Duration checkpoint(Duration retention, std::uint64_t stream_bytes = 0) const {
-    const Duration affordable = heartbeat * std::max<Duration::rep>(16, heartbeat / 80ms);
+    constexpr int kHeartbeatsMin = 16;
+    const double crowding =
+        std::max(1.0, ratio(heartbeat, 1280ms));  // heartbeats slow down as members are added
+    const Duration affordable = scaled(heartbeat * kHeartbeatsMin, crowding * crowding);
     return std::max(stream_bytes < kAmpleBytes ? affordable : exchange(), retention / kStepsInRetention);
   }
 };
