@@ -29,7 +29,7 @@ void Throttle::poll(const Inputs& inputs, Instant now) {
   const double load = ratio(wait_, inputs.wait_tolerated);
   if (load > 1) part_ = std::clamp(inputs.uplink_use * kAboveUse, part_ * kFallMax, part_);
   const double step = load < kClear ? kRecovery : std::exp(-kGain * std::min(load - 1, kExcessMax));
-  part_ = std::min(1.0, std::max({part_ * step, kPartMin, inputs.own_part * kAboveUse}));
+  part_ = std::min(1.0, std::max({part_ * step, kPartMin, inputs.part_needed}));
 }
 
 }  // namespace tallyrun::measure

@@ -13,7 +13,7 @@ class Throttle {
     Duration wait_intended;   // for which the host lets datagrams gather, to save work
     Duration wait_tolerated;  // beyond that
     double uplink_use = 1;
-    double own_part = 0;  // of the uplink, that our own stream needs. Its fair rate is for the plan to lower
+    double part_needed = 0;  // whatever the wait
   };
 
   void on_datagram(Duration waited) {

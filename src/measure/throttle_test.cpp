@@ -32,9 +32,9 @@ TEST_F(ThrottleTest, FallsQuicklyToWhatIsUsed) {
   EXPECT_LT(after(1s, 9ms), 0.35);
 }
 
-TEST_F(ThrottleTest, LeavesRoomForOurOwnStream) {
-  inputs.own_part = 0.5;
-  EXPECT_GT(after(60s, 1s), 0.5);
+TEST_F(ThrottleTest, LeavesWhatIsNeeded) {
+  inputs.part_needed = 0.5;
+  EXPECT_EQ(after(60s, 1s), 0.5);
 }
 
 TEST_F(ThrottleTest, OpensSoonAfterTheShortage) {

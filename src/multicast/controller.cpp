@@ -133,12 +133,19 @@ void Controller::notice_stall(Instant now) {
   parts_.relay.on_woken(now);
 }
 
+// The throttle spares our own stream, whose fair rate is for the plan to lower. Nor may it make one datagram
+// take longer to reach everybody than a relay's queue should, which would only add delay.
 void Controller::follow_host(Instant now) {
+  constexpr double kOwnHeadroom = 1.3;
   const LinkReport& links = parts_.links.figures();
+  const Plan& plan = parts_.planner.plan();
+  const double own = plan.rate / links.output;
+  const double one_fan_out = context_.datagram_payload() * static_cast<double>(plan.copies) /
+                             links.output.bytes_in(context_.timing.relay_queue_target());
   parts_.throttle.poll({.wait_intended = gather_time(context_),
                         .wait_tolerated = context_.timing.read_wait_tolerated(),
                         .uplink_use = links.uplink_used / links.uplink,
-                        .own_part = parts_.planner.plan().rate / links.output},
+                        .part_needed = std::max(own * kOwnHeadroom, one_fan_out)},
                        now);
 }
 

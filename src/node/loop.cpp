@@ -8,9 +8,9 @@ namespace {
 constexpr Duration kReadTimeMin = 1ms;
 constexpr Duration kReadTimeMax = 10ms;
 
-// A late host takes longer turns than this, and then stores and delivers blocks only in every few.
-constexpr Duration kTurnUsual = 1ms;
-constexpr int kTurnsPerStore = 3;
+// A late host takes longer turns. Beyond kTurnLong it stores and delivers blocks only in every few.
+constexpr Duration kTurnUsual = 1ms, kTurnLong = 3ms;
+constexpr int kTurnsPerStore = 4;
 
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
@@ -45,7 +45,7 @@ void Loop::run(const std::stop_token& stop) {
     if (!output.trains.empty()) engine_.on_sent(began, clock_now());
     const Duration turn = engine_.turn_time();
     executors_.end_turn({.spare_time = std::max(turn - kTurnUsual / 2, gathering_.span() / 8),
-                         .store_interval = kTurnsPerStore * (turn - kTurnUsual)});
+                         .store_interval = kTurnsPerStore * (turn - kTurnLong)});
     after_poll_(output, now);
 
     if (received.more_waiting) continue;
