@@ -53,6 +53,7 @@ before any code. To begin, read the first three.
 | [A busy host is not a stalled one](short-of-cpu.md) | Why did a thousand nodes on one machine collapse? |
 | [Why a late host left its uplink idle](a-late-host.md) | What does a node do when it is short of CPU? |
 | [Which threads serve the API](api-threads.md) | Callbacks or completion queues? |
+| [Turning a shortage of CPU into backpressure](host-backpressure.md) | Why did a full machine queue, instead of admitting less? |
 | [What a client can cost a node](api-memory.md) | What bounds slow and hostile clients? |
 | [Ten gigabits a node](full-rate.md) | What holds a node back on fast links? |
 
