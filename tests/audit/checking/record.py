@@ -70,6 +70,12 @@ class Events:
         """One member's events are in the order of their ends."""
         return self._events[kind, member]
 
+    def latest(self, kind, member, until):
+        """Those that had ended by then, the last one first."""
+        events = self.all(kind, member)
+        count = bisect.bisect_right(events, until, key=lambda event: event["ended"])
+        return (events[index] for index in reversed(range(count)))
+
     def ok(self, kind, member=None):
         return [event for event in self.all(kind, member) if event["code"] == "OK"]
 

@@ -61,8 +61,8 @@ def all_is_all(record, expect):
 def ledger_ends(events, member, time, origins=None):
     """The last sequence of each stream that the member's ledger had read by then."""
     ends, origins = {}, origins or events.members
-    for run in reversed(events.all("run", member)):
-        if run["reader"] == "ledger" and run["ended"] <= time and run["origin"] in origins:
+    for run in events.latest("run", member, time):
+        if run["reader"] == "ledger" and run["origin"] in origins:
             ends.setdefault(run["origin"], run["first"] + len(run["batches"]) - 1)
             if len(ends) == len(origins):
                 break
@@ -70,13 +70,13 @@ def ledger_ends(events, member, time, origins=None):
 
 
 def first_new_sequence(events, origin, demand):
-    latest = reversed(events.all("submit", origin))
+    latest = events.latest("submit", origin, demand["ended"])
     recent = itertools.takewhile(lambda attempt: attempt["ended"] > demand["began"], latest)
     sequences = (
         attempt["receipt"][2]
         for attempt in recent
         if attempt["code"] == "OK" and attempt.get("new")
-        if demand["began"] < attempt["began"] and attempt["ended"] <= demand["ended"]
+        if demand["began"] < attempt["began"]
     )
     return min(sequences, default=None)
 

@@ -1,6 +1,7 @@
 """Runs every check, and says how it went."""
 
 import collections
+import gc
 import json
 
 # They register their checks.
@@ -38,6 +39,7 @@ def summarise(record):
 
 def check_folder(folder, skew_s=0):
     """Gives whether every promise was kept."""
+    gc.disable()  # The record is millions of objects, and none of them is garbage.
     record = Record(**json.loads((folder / "network.json").read_text()), skew_s=skew_s).read(folder)
     outcomes = judge(record)
     summarise(record)

@@ -70,6 +70,9 @@ def leave_under_load(stage):
             stage.operator.restart(guest)
     stage.operator.release(guest)
     stage.linger(0, 2)
+    with stage.paused(sleeper):  # So that the start takes a while, in which the producers repeat saved batches.
+        stage.operator.restart(guest)
+        stage.linger(3, 4)
     stage.operator.destroy(guest, "kill")
     expect_stream(stage, guest, "closed")
 
