@@ -81,6 +81,12 @@ TEST_F(Promises, HoldThroughALittleRandomLoss) {
   expect_kept();
 }
 
+TEST_F(Promises, HoldThroughRunsOfLosses) {
+  network.network.loss = 0.005;
+  network.network.loss_burst = 3.3;
+  expect_kept();
+}
+
 TEST_F(Promises, HoldWhenSomeMembersSitBehindTunnels) {
   network.sites[0].mtu = 1400;
   network.sites[3].mtu = 1280;

@@ -11,6 +11,7 @@ Turn turn_of(int attempts) { return kTurns[static_cast<std::size_t>(attempts) % 
 // Chance has a part in each choice, or a member that lies or is always busy could be asked for ever.
 constexpr double kOriginAsSole = 0.6, kScarceSourceFirst = 0.85, kBusyExcused = 0.75;
 constexpr int kDrawsForTrusted = 4;
+constexpr double kUseWithRoom = 0.7;  // of our downlink
 
 }  // namespace
 
@@ -21,6 +22,17 @@ std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instan
     if (need.verified_only) need.suppliers->set_sole(holder, now);
   }
   return holder;
+}
+
+// Not where our own downlink may be dropping them, and second copies would make that worse.
+std::optional<MemberId> Holders::second_to(MemberId first, const Need& need, Instant now) const {
+  const Report& own = context_.report;
+  const bool has_room = own.downlink_used <= own.downlink * kUseWithRoom;
+  if (need.verified_only || !own.sees_loss || !has_room || context_.neighbours.empty()) return std::nullopt;
+  if (context_.peer(context_.neighbours.front()).path.round_trip() <= context_.timing.remote())
+    return std::nullopt;
+  const std::optional<MemberId> second = nearest(need, {.asked = first}, now);
+  return second == first ? std::nullopt : second;
 }
 
 // A busy neighbour's turn is always repeated. `attempts` includes the one that was refused.
@@ -44,7 +56,7 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
       need.suppliers->set_sole(surest && random_.chance(kOriginAsSole) ? surest : anyone(), now);
     return need.suppliers->sole(lately);
   }
-  if (if_direct(gap.holder) && backlog(*gap.holder, now) < context_.timing.busy_penalty()) return gap.holder;
+  if (if_direct(gap.holder) && backlog(*gap.holder, now) < context_.timing.round_trip_max) return gap.holder;
   // Asking the neighbours first for every part of a stream that few have would get hardly any.
   const std::optional<MemberId> source = if_direct(need.suppliers->scarce_source(lately));
   if (source && source != gap.asked &&

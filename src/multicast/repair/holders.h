@@ -31,6 +31,8 @@ class Holders {
   }
 
   std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
+  // Whom to ask for a lost datagram as well, if all are so far that there would be no time to ask again.
+  std::optional<MemberId> second_to(MemberId first, const Need& need, Instant now) const;
   // Whether a holder's being busy should use up that attempt. It says nothing of who has the bytes.
   bool counts_busy(int attempts);
   // What we may count on a holder to send us.

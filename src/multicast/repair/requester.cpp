@@ -65,7 +65,10 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   asked_.add(-bytes, now);
   // We had counted on it being busy with these bytes.
   const Duration spared = holders_.rate_of(from).time_for(bytes);
-  holders_.burden(from, lack.busy ? timing.busy_penalty() : timing.lack_penalty() - spared, now);
+  // A neighbour often lacks a datagram only for a moment. However often, it is still the one to ask.
+  const bool has_paid = !is_large && holders_.backlog(from, now) > timing.timeout_penalty();
+  holders_.burden(from, lack.busy ? timing.busy_penalty() : (has_paid ? 0s : timing.lack_penalty()) - spared,
+                  now);
 }
 
 std::vector<Requester::Want> Requester::wants(Instant now) {
@@ -171,19 +174,28 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const Range range = gap.range.within({gap.range.begin, gap.range.begin + request_bytes(*holder)});
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
-  // A tiny request costs a whole datagram, even if it is refused, so that their number is bounded too.
-  pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
-  asked_.add(bytes, now);
-  outbox_.send(*holder,
-               Request{need.origin, range, need.verified_only || need.suppliers->must_verify(*holder, now)});
-  ++outbox_.counters.repair_requests;
+  send_request(*holder, need, range, now);
+  const std::optional<MemberId> second =
+      is_small(gap) ? holders_.second_to(*holder, need, now) : std::nullopt;
+  if (second) send_request(*second, need, range, now);
 
   const Instant due = now + patience_with(*holder, gap, now);
   want.gaps->change(range, [&](Gap& asked) {
     asked = {asked.range, due, gap.attempts + 1, holder, now, asked.asked ? asked.asked : asked.asked_before};
+    if (second) asked.asked_before = second;
   });
   due_ = std::min(due_, due);
   return true;
+}
+
+void Requester::send_request(MemberId holder, const Holders::Need& need, Range range, Instant now) {
+  const auto bytes = static_cast<double>(range.size());
+  // A tiny request costs a whole datagram, even if it is refused, so that their number is bounded too.
+  pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
+  asked_.add(bytes, now);
+  outbox_.send(holder,
+               Request{need.origin, range, need.verified_only || need.suppliers->must_verify(holder, now)});
+  ++outbox_.counters.repair_requests;
 }
 
 // A request is served in one burst, which neither link's buffer should notice.

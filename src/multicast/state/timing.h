@@ -130,6 +130,7 @@ struct Timing {
   Duration have_interval(bool sees_loss) const { return heartbeat / (sees_loss ? 10 : 4); }
   // How much later than a near neighbour we may get a chunk: our turns in a relay's round differ.
   Duration neighbours_lead() const { return reordering() + fan_out_round(); }
+  Duration remote() const { return trips(1, 3); }       // from its nearest neighbour: no time to ask twice
   Duration detour() const { return trips(1, 2); }       // of a chunk, compared with its origin's heartbeat
   Duration patience_usual() const { return trips(3); }  // beyond it, relays' queues are in trouble
   Duration request_burst() const {
