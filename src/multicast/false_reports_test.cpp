@@ -76,6 +76,16 @@ TEST(TheFloor, DoesNotSinkWithClientsThatOfferOnlyWhatIsTaken) {
   EXPECT_GT(ann.node.admission(0, ann.now).rate / kOffered, 0.09);
 }
 
+// Clients that are refused wait before they try again. Once that let the floor sink to a trickle, and stay
+// there.
+TEST(TheFloor, IsAHundredthOfTheLinksHoweverLittleIsOffered) {
+  TestNode ann{kMembers};
+  ann.reports[index_of(kSlow)].intake = {};
+  ann.reports[index_of(kSlow)].reserved = kHuge;
+  ann.run(10s);
+  EXPECT_GT(ann.node.status(ann.now).allowance, TestNode::kLink / 200);
+}
+
 TEST(TheFloor, IsTheRostersIfThatNamesOne) {
   TestNode ann{kMembers};
   Group group = group_of(kMembers, kAnn);

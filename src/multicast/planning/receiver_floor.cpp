@@ -8,6 +8,9 @@ namespace {
 
 // A stream that is held to the floor shows a tenth of its demand. This allows for twice that.
 constexpr double kDemandPerTraffic = 2 / ReceiverFloor::kPart;
+// Clients that are refused back off, so the load that shows would sink with the floor. It counts as at least
+// this part of the links.
+constexpr double kLoadLeast = 0.1;
 
 std::vector<Rate> sorted(std::span<const plan::Site> sites, Rate plan::Site::*link) {
   std::vector<Rate> rates;
@@ -39,9 +42,11 @@ void ReceiverFloor::update(std::span<const MemberId> ids, std::span<const plan::
   }
   const Rate offered = std::accumulate(demands.begin(), demands.end(), Rate{});
   offered_ = held_back ? std::max(offered_, offered) : offered;
-  unhindered_ = std::min(offered_, capacity_of(sites, std::max<std::size_t>(1, group.hostile_max())));
+  const Rate capacity = capacity_of(sites, std::max<std::size_t>(1, group.hostile_max()));
+  unhindered_ = std::min(offered_, capacity);
   const bool is_set = group.receiver_floor > Rate{};
-  rate_ = std::max(is_set ? group.receiver_floor : unhindered_ * kPart, kTrickle);
+  rate_ = std::max(is_set ? group.receiver_floor : std::max(unhindered_, capacity * kLoadLeast) * kPart,
+                   kTrickle);
   for (std::size_t i = 0; i < sites.size(); ++i) {
     // Whoever can take in all the other streams holds nobody back.
     const Rate needed = std::max(std::min({rate_, unhindered_, offered_ - demands[i]}), kTrickle);
