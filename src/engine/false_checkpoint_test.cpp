@@ -141,6 +141,20 @@ TEST_F(FalseCheckpoint, CannotJoinADeliveredHistoryToAnother) {
   expect_kept({0}, {"pay m0"});
 }
 
+// A liar can make the others doubt their disks, and then none of them can say that nothing was trimmed.
+TEST_F(FalseCheckpoint, CannotMoveAnIntactMemberWhileAllOthersAreInDoubt) {
+  begin(1s);
+  hand({0}, extend({}, {"pay m0"}));
+  for (const std::size_t member : {1, 2, 3}) {
+    network.wipe(member);
+    network.start(member);
+  }
+  network.run(5s);
+  announce({0}, checkpoint_after(extend({}, {"pay m1", "next"})));
+  network.run(30s);
+  expect_kept({0}, {"pay m0"});
+}
+
 TEST_F(FalseCheckpoint, CannotHideAForkByAJumpOverIt) {
   begin(24h);
   const History other = extend({}, {"pay m1", "next"});

@@ -181,10 +181,13 @@ bool Jumps::is_out_of_reach(MemberId origin, const Gap& gap, Instant now) const 
 }
 
 // The second rule. A short rewind can go unnoticed, so a node that knows of no loss gives in too, once that
-// drops nothing early. Only one that does know does without members that have been silent for a lease.
+// drops nothing early, if the network is too small to bear a liar. In a larger one, a liar could make all
+// others doubt their disks. Only one that does know does without members that have been silent for a lease.
 bool Jumps::is_beyond_recovery(MemberId origin, const Gap& gap, Instant now) const {
   const bool knows = may_have_missed(origin);
-  if (!knows && !clearance_.has_nothing_to_keep(origin)) return false;
+  constexpr std::size_t kMembersToBearALiar = 4;
+  bool gives_in = context_.roster->members.size() < kMembersToBearALiar;
+  if (!knows && !(gives_in && clearance_.has_nothing_to_keep(origin))) return false;
   const bool may_do_without = knows && now - gap.found_at >= context_.periods.lease() &&
                               gap.answers.size() >= context_.majority_peers();
   return std::all_of(context_.peers.begin(), context_.peers.end(), [&](MemberId peer) {
