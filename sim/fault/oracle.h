@@ -21,6 +21,8 @@ struct Record {
   Moment forgot_at = kNone;  // the last of those that touched its records
   Moment replicas_harmed_at = kNone;
   std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
+  std::uint64_t replicas_damaged_in_run = 0;      // likewise
+  Moment replicas_unsound_until = kNone;          // the end of that run
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of it
   std::shared_ptr<const ledger::Roster> rewound_roster;  // which it had when that copy was made
   std::set<std::string> damaged_checkpoints;             // which of the two files that hold its own

@@ -44,6 +44,7 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
 
 Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
   Entry* entry = world_.chronicle.add(ledger::hash_block(world_.registry.network(), std::move(block)));
+  if (!entry && record(origin).has_lied) return nullptr;  // it has gone on from a forged checkpoint
   if (!world_.trace.expect(entry != nullptr, "no gap", "{} writes a block that follows nothing", origin))
     return nullptr;
   const ledger::BlockHeader& header = entry->block.header;

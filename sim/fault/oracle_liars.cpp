@@ -12,7 +12,7 @@ void Oracle::on_liar(MemberId member) {
 
 bool Oracle::has_kept(MemberId member, const Entry& entry) {
   return entry.synced_by.contains(member) && member != entry.origin() && !record(member).has_lied &&
-         record(member).replicas_harmed_at < entry.sealed_at;
+         std::max(record(member).replicas_harmed_at, record(member).replicas_unsound_until) < entry.sealed_at;
 }
 
 bool Oracle::do_honest_members_differ(MemberId origin) {
@@ -26,9 +26,16 @@ bool Oracle::do_honest_members_differ(MemberId origin) {
 // Where no honest member has a block, and too few are intact, a node that looks for it goes on where its
 // origin says. One that has lost data does not wait for a member that is silent.
 bool Oracle::is_left_to_a_liars_word(MemberId trimmer, const Entry& entry) {
-  const Record& own = record(trimmer);
+  Record& own = record(trimmer);
+  // What it held before the gap goes too. If it has lost its memory, it answers for that only to its own
+  // retention and consumers.
+  const bool has_jumped =
+      std::ranges::none_of(world_.chronicle.stream(entry.origin()).entries, [&](const Entry& it) {
+        return it.tip.offset == own.trimmed_until[entry.origin()] && it.synced_by.contains(trimmer);
+      });
   const Moment lease_ago = world_.timeline.now() - own.lease_max;
   const auto keeps = [&](MemberId member) {
+    if (member == trimmer && has_jumped && own.harmed_at >= 0s) return false;
     const bool is_done_without = std::max(own.harmed_at, own.replicas_harmed_at) >= 0s && member != trimmer &&
                                  std::max(record(member).disturbed_until, own.cut_off_until) > lease_ago;
     return !record(member).dead && has_kept(member, entry) && !is_done_without;

@@ -104,6 +104,8 @@ void Oracle::inspect(Machine& machine) {
     if (world_.registry.is_member(member)) record(listed.id).listed_at = world_.timeline.now();
   }
 
+  if (record(member).replicas_damaged_in_run == machine.run())
+    record(member).replicas_unsound_until = world_.timeline.now();
   check_roster(member, *machine.roster());
 
   const engine::Settings& settings = machine.settings();

@@ -20,7 +20,9 @@ bool is_split(World& world, MemberId origin) {
   const Stream& stream = world.chronicle.stream(origin);
   return std::any_of(stream.entries.begin(), stream.entries.end(), [&](const Entry& entry) {
     std::vector<MemberId> holders = world.oracle.holders_of(entry);
-    std::erase_if(holders, [&](MemberId holder) { return holder == origin && !stream.has(entry); });
+    std::erase_if(holders, [&](MemberId holder) {
+      return (holder == origin && !stream.has(entry)) || world.oracle.record(holder).has_lied;
+    });
     return !holders.empty() && !heights.insert(entry.height()).second;
   });
 }

@@ -71,7 +71,7 @@ bool Subscriber::resume() {
   const absl::StatusOr<ledger::Cursor> kept = machine_.engine().resume(kName);
   if (absl::IsUnavailable(kept.status())) return false;
   if (must_commit_) return true;
-  const bool excused = may_be_forgotten(confirmed_at_);
+  const bool excused = may_be_forgotten(confirmed_at_) || world_.oracle.record(home()).has_lied;
   if (!kept.ok()) {
     // A liar can make a node doubt its disk.
     const bool told =
@@ -134,8 +134,8 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   const Stream& stream = world_.chronicle.stream(fault.origin);
   const ledger::Position at = cursor_.of(fault.origin);
   const Record& own = world_.oracle.record(home());
-  // A liar's node may have been given a checkpoint that was forged in its name.
-  if (fault.origin == home() && own.has_lied) return true;
+  // A liar's node may have been given a checkpoint that was forged in a liar's name.
+  if (own.has_lied && world_.oracle.record(fault.origin).has_lied) return true;
   switch (fault.kind) {
     case Kind::kTrimmed:
       return at.next < stream.first_untrimmed() || at.next >= stream.first_in_doubt();
