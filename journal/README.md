@@ -63,6 +63,7 @@ before any code. To begin, read the first three.
 | --- | --- |
 | [Switching each mechanism off](mechanisms.md) | Which of the multicast's 45 mechanisms does anything need? |
 | [The fault simulator](fault-simulator.md) | What did random faults break? |
+| [An adversary that finds its own lies](the-adversary.md) | How does a simulator find attacks that nobody thought of? |
 | [A security read](security-read.md) | What can a liar do? |
 | [What the operator's drills found](what-the-drills-found.md) | What broke when the guide was followed? |
 | [An emulator that nodes cannot tell from a network](emulator.md) | How does one machine span the world? |
