@@ -156,7 +156,11 @@ std::vector<MemberId> Jumps::sources(MemberId origin, const Gap& gap, Instant no
     return members.size() - std::count(members.begin(), members.end(), origin) + context_.is_peer(origin);
   };
   std::size_t needed = context_.weak_quorum();
-  if (is_beyond_recovery(origin, gap, now)) {
+  // A hostile origin can have each honest member trim at another checkpoint, so that its friends are the
+  // largest group. So the largest counts only if few members have trimmed at all.
+  std::vector<MemberId> all;
+  for (const auto& [checkpoint, members] : holders) all.insert(all.end(), members.begin(), members.end());
+  if (words(all) < 2 * needed - 1 && is_beyond_recovery(origin, gap, now)) {
     std::size_t most = 0;
     for (const auto& [checkpoint, members] : holders) most = std::max(most, words(members));
     needed = std::min(needed, most);
