@@ -61,11 +61,24 @@ Just before blocks were judged for validity, 22 of 1,000 seeds showed a batch th
 - **Liars can become all the hubs. This is not mended.** Above 96 members, hubs are chosen by the uplinks that members report. Two liars among seven were a member's only neighbours, and
   kept an honest stream from it for as long as they liked. Some hubs would have to be chosen by lot, and members would have to use those too.
 
+Then 72,000 seeds were run with at least four members and a forced conspiracy, and 19 failed. Seven were faults of the oracle, which still expected things of a liar's
+own node and copies, or of a damaged disk.
+
+- **The floor sank to a trickle and stayed there** (5 seeds). A liar reported no intake but a large reserve, so it was not absent. Refused clients backed off, which lowered the load, and so
+  the floor. It is now at least a hundredth of the links.
+- **A liar's word alone moved a node whose disk was whole** (6 seeds). The liar made the others doubt their disks when they started, so none could say that nothing was trimmed. A node that knows
+  of no loss now needs a weak quorum, from four members up. **If that node was misled too, it still jumps**, and may drop what its consumers have not read. Doubting one's replicas should take more than one member's word.
+- One stall of an honest stream at one member was not traced. It did not recur after these changes, which proves nothing.
+
+An ordinary seed then showed that a hostile origin can have each honest member trim at another checkpoint. Its friends were then the largest group, and a wiped node followed them.
+The largest group now counts only if few members have trimmed at all.
+
 One wrong guess: a block that took 10 s to leave under a liar's tiny intake seemed to show that unsent bytes do not count as demand. They do. The block was so small that the floor was at its least.
 
 ## What it costs
 
-COST
+A seed took 0.077 s of a core on an idle machine, with one seed in 25 drawing 10 to 16 members. Seeds with a forced conspiracy took 0.14 to 0.19 s.
+The planted absence of a floor is found by only 2 of 2,000 seeds, since it needs one field to be zero and a load that is large enough to show it.
 
 The lies are drawn by lot, so an attack that needs several exact values at once is out of reach. A witness that denies an origin's last seconds must lower four numbers consistently.
 That is the same as a witness that was rewound, which the storm does play, and [guarantees.md](../docs/guarantees.md#old-and-empty-disks) now says so.
