@@ -6,7 +6,7 @@
 namespace tallyrun::measure {
 namespace {
 
-constexpr Rate kFirstGuess = Rate::megabits(10);  // low enough for any member's link
+constexpr Rate kFirstGuess = Rate::megabits(20);  // a smaller link overflows at first, but not by much
 constexpr Rate kRateMin = Rate::megabits(0.2);    // still carries heartbeats and probes
 
 // Climbing. The rate grows by kCreep a second after a queue, and e times faster with each unit of `climbed_`.
@@ -32,6 +32,7 @@ constexpr double kRegain = 1.01;  // growth with each sample, back to our half b
 constexpr double kUseOfIdle = 0.25;   // a link that is used less is nearly idle
 constexpr int kHiccupQueues = 15;     // on such a link, up to this many tolerated queues are no overload
 constexpr double kFade = 0.998;       // what a short queue, which proves little, leaves of the old reading
+constexpr double kRefuting = 1.25;    // beyond the error of a reading
 constexpr double kAfterStall = 0.97;  // not all of it: what passed for a stall may have hidden a real queue
 constexpr double kFallMax = 2, kFallMaxWithLoss = 8;  // in one reaction; a stall loses nothing
 // A collapse: a link shrinks to kShrunk, beyond what draining absorbs, or overflows from below kUseOfQuiet.
@@ -52,19 +53,27 @@ double part_arrived(double loss) {
 Capacity::Capacity(Rate hint)
     : rate_{hint > Rate{} ? std::max(hint * kRestart, kRateMin) : kFirstGuess},
       measured_{hint > Rate{} ? hint : kFirstGuess},
-      climbed_{hint > Rate{} ? 0 : kClimbedMax} {}
+      starting_{hint == Rate{}} {}
 
 Rate Capacity::steady() const { return rate_ > measured_ * kRipple ? rate_ : measured_; }
 
 void Capacity::on_sample(LinkSample sample, Tuning tuning, Instant now) {
-  if (drain_ && cross_traffic_.holds_queue() && jitter_.absorb(tuning.queue_tolerated)) take_back();
-  sample.queue = jitter_.filter(sample.queue, rate_ > measured_);
+  // If sending less has changed nothing, the delay and the loss are the path's nature.
+  if (drain_ && cross_traffic_.holds_queue() && jitter_.absorb(tuning.queue_tolerated)) {
+    detector_.take_loss_for_ambient();
+    take_back();
+  }
+  if (detector_.use() > rate_ * kUseOfIdle) jitter_.limit_to(tuning.jitter_max);
+  sample.queue = jitter_.filter(sample.queue, /*on_trial=*/rate_ > measured_);
+  const Duration queue_shallow = tuning.queue_tolerated / 2 + jitter_.noise();
   tuning.queue_tolerated = std::max(tuning.queue_tolerated, jitter_.noise());
+  const Duration queue_least =
+      tuning.may_be_shallow ? std::min(queue_shallow, tuning.queue_tolerated) : tuning.queue_tolerated;
   if (stall_watch_.has_vanished(sample.queue, tuning, now) && drain_) drain_->was_stall = true;
   if (drain_) drain_->follow(sample);
   if (sample.span <= 0s) return;
   detector_.add(sample, tuning);
-  if (const auto overload = detector_.standing_queue(drain_ ? 0s : tuning.queue_tolerated)) {
+  if (const auto overload = detector_.standing_queue(drain_ ? 0s : queue_least)) {
     if (!is_hiccup(*overload, tuning)) back_off(*overload, tuning, now);
     return;
   }
@@ -74,7 +83,12 @@ void Capacity::on_sample(LinkSample sample, Tuning tuning, Instant now) {
   if (drain_) end_drain(tuning);
   detector_.learn_ambient_loss();
   cross_traffic_.on_clear(steady(), sample.span);
+  if (starting_) return suppose(detector_.use() * tuning.startup_gain);
   climb(sample, tuning, now);
+}
+
+void Capacity::suppose(Rate rate) {
+  if (starting_) measured_ = rate_ = std::clamp(rate, rate_, kUnlimited);
 }
 
 bool Capacity::was_well_used() const { return detector_.use() > drain_->capacity_before * kUseOfIdle; }
@@ -89,7 +103,11 @@ bool Capacity::is_hiccup(const Overload& overload, const Tuning& tuning) const {
 void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant now) {
   const bool is_first = !drain_;
   if (is_first)
-    drain_ = Drain{.since = now, .capacity_before = steady(), .since_peak = {0s, overload.stretch.queue}};
+    drain_ = Drain{.since = now,
+                   .capacity_before = steady(),
+                   .was_starting = std::exchange(starting_, false),
+                   .since_peak = {0s, overload.stretch.queue},
+                   .at_peak = overload.stretch.rate()};
   measured_ = read_off(overload, tuning, now);
   if (measured_ < drain_->capacity_before * kFallSuspect) fell_at_ = now;
   watch_for_collapse(overload, now);
@@ -125,15 +143,19 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
   Rate carried = stretch.rate();
   if (tuning.bytes_include_lost) carried = carried * part_arrived(loss);
 
-  // Between samples with a short queue the link may have been idle, so they show only a lower bound.
+  // Between samples with a short queue the link may have been idle, so they show only a lower bound. If
+  // jitter can explain the queue, there may have been none at all.
   if (!choked && loss == 0 && stretch.queue < 2 * tuning.queue_tolerated)
-    carried = std::max(carried, std::min(measured_, rate_ / kRestart) * kFade);
+    carried = std::max(
+        carried,
+        (stretch.queue < jitter_.most() ? measured_ : std::min(measured_, rate_ / kRestart)) * kFade);
 
   // Loss is counted on few paths, and a sample that happens to show none would undo the news of a collapse.
   if (now - collapse_.overflowed < kCautiousReactions * tuning.reaction)
     carried = std::min(carried, measured_ * kRiseMax);
 
-  const Rate from = choked && was_well_used() ? std::min(rate_, detector_.use()) : rate_;
+  const Rate from =
+      drain_->was_starting || (choked && was_well_used()) ? std::min(rate_, detector_.use()) : rate_;
   const Rate before = stall_watch_.rate_a_reaction_ago(from, tuning, now);
   return std::max(
       {carried, before / (loss > OverloadDetector::kLossHeavy ? kFallMaxWithLoss : kFallMax), kRateMin});
@@ -142,24 +164,31 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
 void Capacity::Drain::follow(const LinkSample& sample) {
   if (sample.queue >= since_peak.queue) {
     since_peak = {0s, sample.queue};
+    at_peak = sample.rate();
   } else {
     since_peak.span += sample.span;
     since_peak.bytes += sample.bytes;
   }
 }
 
-// Sending less has changed nothing, so the delay and the loss are the path's nature.
+bool Capacity::Drain::is_refuted() const { return since_peak.rate() > at_peak * kRefuting; }
+
 void Capacity::take_back() {
-  detector_.take_loss_for_ambient();
   measured_ = drain_->capacity_before;
+  starting_ = drain_->was_starting;
   rate_ = measured_ * kRestart;
   drain_.reset();
 }
 
 void Capacity::end_drain(const Tuning& tuning) {
-  const bool was_real =
-      drain_->is_collapse || overflowed_at_ >= drain_->since || cross_traffic_.holds_queue();
-  if (drain_->was_stall && !was_real) measured_ = std::max(measured_, drain_->capacity_before * kAfterStall);
+  const bool overflowed = std::max(overflowed_at_, collapse_.overflowed) >= drain_->since;
+  const bool was_real = overflowed || drain_->is_collapse || cross_traffic_.holds_queue();
+  // A start overshoots so far that a full link leaves no doubt.
+  if (drain_->was_starting && !overflowed &&
+      (drain_->is_refuted() || drain_->since_peak.queue < 2 * tuning.queue_tolerated))
+    return take_back();
+  if (drain_->was_stall && !was_real && drain_->is_refuted())
+    measured_ = std::max(measured_, drain_->capacity_before * kAfterStall);
   // During a short stall the link seems slower than it is. What left while the queue fell is a lower bound.
   if (!was_real && drain_->since_peak.span > 0s)
     measured_ = std::max(measured_, std::min(drain_->since_peak.rate(), drain_->capacity_before));

@@ -3,6 +3,8 @@
 // While a queue stands on a link, what comes out of it is exactly its capacity. So we creep up until a
 // short queue forms, read the capacity off, drain the queue, and start again just below. The longer no
 // queue forms, the faster we climb.
+//
+// An unknown link starts as in BBR: the rate is a multiple of what the link carries, until a queue forms.
 #pragma once
 
 #include "measure/cross_traffic.h"
@@ -19,6 +21,11 @@ class Capacity {
   explicit Capacity(Rate hint);
 
   void on_sample(LinkSample sample, Tuning tuning, Instant now);
+
+  // Nobody has told us the capacity, and no queue has shown it yet.
+  bool is_starting() const { return starting_; }
+  // While starting: try at least this.
+  void suppose(Rate rate);
 
   // What to send now: a little around the capacity.
   Rate rate() const { return rate_; }
@@ -42,11 +49,16 @@ class Capacity {
   struct Drain {
     Instant since;
     Rate capacity_before;
+    bool was_starting;
     bool was_stall = false;
     bool is_collapse = false;
     LinkSample since_peak;  // its queue is the longest so far
 
+    Rate at_peak;  // what the link carried then
+
     void follow(const LinkSample& sample);
+    // A full link carries no more while its queue falls than while it rose.
+    bool is_refuted() const;
   };
 
   bool was_well_used() const;
@@ -65,7 +77,8 @@ class Capacity {
 
   Rate rate_;
   Rate measured_;
-  double climbed_;
+  bool starting_;
+  double climbed_ = 0;
   std::optional<Drain> drain_;
   Collapse collapse_;
   Instant congested_at_ = kLongAgo;

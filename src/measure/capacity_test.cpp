@@ -9,8 +9,11 @@ namespace {
 
 constexpr Rate kLink = Rate::megabits(100);
 constexpr Duration kStep = 30ms;
-constexpr Capacity::Tuning kTuning{
-    .queue_tolerated = 8ms, .reaction = 3 * kStep, .use_to_climb = 0.8, .bytes_include_lost = false};
+constexpr Capacity::Tuning kTuning{.queue_tolerated = 8ms,
+                                   .reaction = 3 * kStep,
+                                   .use_to_climb = 0.8,
+                                   .startup_gain = 1.6,
+                                   .bytes_include_lost = false};
 
 // A link with a drop-tail buffer, fed at the rate that a Capacity chooses. Samples come two steps late.
 class Bottleneck {
@@ -59,13 +62,15 @@ class Bottleneck {
     for (int datagram = 0; datagram < served / kDatagramBytes; ++datagram)
       lost += random_.chance(loss) ? 1 : 0;
     const Duration beyond = delay + (jitter > 0s ? random_.up_to(jitter) : 0s);
-    return {kStep, std::max(capacity.time_for(queued_), rival_queue) + beyond, served,
+    return {kStep + delay - std::exchange(delay_before_, delay),
+            std::max(capacity.time_for(queued_), rival_queue) + beyond, served,
             served / kDatagramBytes - lost, lost + dropped / kDatagramBytes};
   }
 
   Random random_{1};
   Instant now_;
   double queued_ = 0;
+  Duration delay_before_{};
   std::deque<LinkSample> on_the_way_;
 };
 
@@ -84,6 +89,28 @@ TEST(Capacity, IsFoundWithoutAHint) {
     link.run(10s);
     expect_settled(link);
   }
+}
+
+TEST(Capacity, OfAnUnknownLinkIsFoundInSecondsEvenAfterAStall) {
+  Bottleneck link{Rate{}};
+  link.capacity = Rate::megabits(1000);
+  link.run(1s);
+  for (const Duration delay : {10ms, 40ms, 70ms, 45ms, 20ms, 0ms}) {
+    link.delay = delay;
+    link.run(kStep);
+  }
+  link.run(3s);
+  EXPECT_GT(link.estimate.steady(), link.capacity * 0.9);
+}
+
+TEST(Capacity, TakesASuppositionOnlyUntilItHasSeenAQueue) {
+  Bottleneck link{Rate{}};
+  link.estimate.suppose(kLink);
+  link.estimate.suppose(kLink / 100);
+  EXPECT_EQ(link.estimate.steady(), kLink);
+  link.run(3s);
+  link.estimate.suppose(kLink * 100);
+  EXPECT_LT(link.estimate.steady(), kLink * 1.1);
 }
 
 TEST(Capacity, IsFoundWhateverTheHint) {
@@ -158,6 +185,18 @@ TEST(Capacity, DoesNotYieldToJitterThatBeginsUnderLoad) {
       EXPECT_GT(outcome.share, 0.95 * std::min(use, 1.0));
       EXPECT_LT(outcome.queue_mean, delay + jitter + 2 * kTuning.queue_tolerated);
     }
+  }
+}
+
+TEST(Capacity, YieldsToHalfTheQueueIfTheBufferMayBeShallow) {
+  for (const bool may_be_shallow : {false, true}) {
+    Capacity estimate{kLink};
+    Capacity::Tuning tuning = kTuning;
+    tuning.may_be_shallow = may_be_shallow;
+    Instant now;
+    for (const Duration queue : {0ms, 3ms, 4ms, 5ms, 6ms})
+      estimate.on_sample({kStep, queue, kLink.bytes_in(kStep), 250}, tuning, now += kStep);
+    EXPECT_EQ(estimate.congested_at() != kLongAgo, may_be_shallow);
   }
 }
 

@@ -31,6 +31,12 @@ TEST_F(Uplink, HasTheLeastOfItsProbePeersQueuesAndItsBytesLeaveOverALongerSpanFo
   EXPECT_EQ(sample.bytes, 9000);
 }
 
+TEST_F(Uplink, HasNoSpreadFromItsOwnQueueOrFromOneSlowPath) {
+  for (const Duration queue : {30ms, 90ms, 30ms}) gauge.on_result({kSecond, queue});
+  ASSERT_TRUE(gauge.poll(kPatience, kSecond));
+  EXPECT_EQ(gauge.spread(), 0s);
+}
+
 TEST_F(Uplink, WaitsForASilentProbePeerButNotForEver) {
   gauge.on_result({kSecond, 1ms});
   EXPECT_FALSE(gauge.poll(kPatience, kSecond + kPatience - 1ms));

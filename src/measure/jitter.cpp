@@ -35,6 +35,10 @@ Duration Jitter::usual() const { return std::max(offset_ + zigzag_, kZigzagsUsua
 
 Duration Jitter::noise() const { return kZigzagsOfNoise * zigzag_; }
 
+void Jitter::limit_to(Duration most) {
+  zigzag_ = std::min(zigzag_, most / (kZigzagsUsual + kZigzagsOfNoise));
+}
+
 bool Jitter::absorb(Duration queue_tolerated) {
   if (std::max(mean_, last_) > kOffsetMax * queue_tolerated + noise()) return false;
   offset_ = mean_;

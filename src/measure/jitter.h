@@ -17,6 +17,8 @@ class Jitter {
   // How far above the usual noise alone may take the delay.
   Duration noise() const;
   Duration most() const { return usual() + noise(); }
+  // Bursts make a real queue zigzag too. This is the most that other evidence allows to be jitter.
+  void limit_to(Duration most);
   // Our queue has had the time to drain. If what remains is short enough for jitter, it becomes the offset.
   bool absorb(Duration queue_tolerated);
 

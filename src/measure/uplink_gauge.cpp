@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace tallyrun::measure {
+namespace {
+
+constexpr int kSpreadMemory = 16;  // rounds
+
+}  // namespace
 
 void UplinkGauge::on_probed(std::size_t probe_peers, std::uint64_t bytes_sent, Instant now) {
   open_.push_back({now, bytes_sent, probe_peers});
@@ -12,6 +17,7 @@ void UplinkGauge::on_result(const EchoedProbe& result) {
   for (Round& round : open_) {
     if (std::chrono::abs(round.sent - result.sent) > kTickError) continue;
     ++round.answered;
+    round.queue_next = std::min(round.queue_next, std::max(round.queue, result.queue));
     round.queue = std::min(round.queue, result.queue);
     round.received += result.received;
     round.lost += result.lost;
@@ -35,6 +41,7 @@ std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
     if (std::ranges::none_of(open_, is_complete) && now - round.sent < patience) break;
     open_.pop_front();
     if (round.answered == 0) continue;
+    if (round.answered > 1) spread_ += (round.queue_next - round.queue - spread_) / kSpreadMemory;
     const std::optional<Round> before = std::exchange(last_, round);
     if (!before) continue;
     return LinkSample{(round.sent + round.queue) - (before->sent + before->queue), round.queue,

@@ -20,6 +20,8 @@ class UplinkGauge {
   void give_up_on_dropped(Duration round_trip, Instant now);
   // When the probes of the last sample left.
   Instant sampled_until() const { return last_ ? last_->sent : kLongAgo; }
+  // The mean gap between a round's two least delays. Our own queue adds nothing to it.
+  Duration spread() const { return spread_; }
 
  private:
   struct Round {
@@ -28,7 +30,7 @@ class UplinkGauge {
     std::size_t awaited = 0;
     std::size_t answered = 0;
     std::size_t lossy = 0;
-    Duration queue = Duration::max();
+    Duration queue = Duration::max(), queue_next = Duration::max();
     double received = 0, lost = 0;
 
     // Loss that only a minority of the probe peers sees is not the uplink's.
@@ -37,6 +39,7 @@ class UplinkGauge {
 
   std::deque<Round> open_;
   std::optional<Round> last_;
+  Duration spread_{};
 };
 
 }  // namespace tallyrun::measure

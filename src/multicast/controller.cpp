@@ -18,6 +18,8 @@ void Controller::renew_report(Instant now) {
   const LinkReport& links = parts_.links.figures();
   const RelayPlan& relaying = parts_.relay_planner.plan();
   const DownlinkBudget::Decision& downlink = parts_.budget.decision();
+  // The first guess at our downlink would slow every origin down, for the round trip until we know better.
+  const bool is_guess = parts_.links.downlink().is_starting() && context_.neighbours.empty();
   RelayTerms terms = relaying.terms;
   terms.queue = parts_.relay.queue_smoothed(now);
   terms.penalty = parts_.relay.penalty(now);
@@ -26,7 +28,7 @@ void Controller::renew_report(Instant now) {
                            .downlink = links.downlink,
                            .downlink_used = links.downlink_used,
                            .output = links.output * uplink_affordable_,
-                           .intake = downlink.live,
+                           .intake = is_guess ? kUnlimited : downlink.live,
                            .demand = demand_,
                            .reserved = downlink.reserved,
                            .stream_end = parts_.own_end(),

@@ -15,6 +15,7 @@ Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
                    heartbeat.held_end = reassembler.stream(addressee.id).inflow.accepted();
                    heartbeat.datagram_largest = mtu_discovery.take_largest(addressee.id);
                    heartbeat.follows = lazy_push.follows(addressee.id);
+                   heartbeat.uplink_recalled = links.uplink_recalled(addressee, at);
                    replay_guard.on_sending(addressee.id, heartbeat, at);
                  },
                  now} {

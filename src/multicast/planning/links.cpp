@@ -10,6 +10,11 @@ constexpr double kUseWithRoom = 0.85;     // of a downlink that has no queue of 
 // The estimate climbs only while this part of it is used. Origins fill a downlink less exactly than we our
 // uplink.
 constexpr double kUplinkUseToClimb = 0.8, kDownlinkUseToClimb = 0.65;
+// An unknown uplink is tried gently, since too high a report fills its relay's queue. A downlink must stay
+// ahead of the uplinks' growth, although its reports take much longer to act.
+constexpr double kUplinkStartupGain = 1.6, kDownlinkStartupGain = 3;
+// Paths jitter independently, so jitter pulls the probes of one round apart. It is about the same both ways.
+constexpr int kJitterPerSpread = 6;
 constexpr double kCautiousPart = 0.65;   // of the first, rough reading of an uplink that has collapsed
 constexpr double kOutputDivisorMax = 4;  // control and repairs never take all of the uplink out of the plan
 // From this loss on, relays announce what they have sent, so that receivers ask at once for what they lack.
@@ -34,10 +39,14 @@ std::uint64_t Links::bytes_sent() const {
 
 // We pace the uplink ourselves, and our probe peers soon tell the effect.
 measure::Capacity::Tuning Links::uplink_tuning() const {
-  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
-          .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
-          .use_to_climb = kUplinkUseToClimb,
-          .bytes_include_lost = true};
+  return {
+      .queue_tolerated = context_.timing.link_queue_tolerated(),
+      .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
+      .use_to_climb = kUplinkUseToClimb,
+      .startup_gain = kUplinkStartupGain,
+      .bytes_include_lost = true,
+      .may_be_shallow = figures_.sees_loss,
+      .jitter_max = probe_peers_.size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max()};
 }
 
 // The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
@@ -46,7 +55,9 @@ measure::Capacity::Tuning Links::downlink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
           .reaction = context_.report.muted ? context_.timing.round_trip_max : context_.timing.news_delay(),
           .use_to_climb = kDownlinkUseToClimb,
-          .bytes_include_lost = false};
+          .startup_gain = kDownlinkStartupGain,
+          .bytes_include_lost = false,
+          .jitter_max = uplink_.jitter() * 3 / 2};
 }
 
 void Links::on_datagram(Measured& peer, const Arrival& arrival) {
@@ -63,6 +74,20 @@ void Links::on_datagram(Measured& peer, const Arrival& arrival) {
   ++datagrams_received_;
   datagrams_overtaken_ += missed < 0 ? 1 : 0;
   datagrams_lost_ += missed;
+}
+
+// Every member receives the same streams, so a downlink is about to carry what the others' do. Later on, a
+// false figure could only do harm.
+void Links::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
+  first_heard_ = std::min(first_heard_, now);
+  if (now - first_heard_ > context_.timing.first_meetings()) return;
+  uplink_.suppose(heartbeat.uplink_recalled);
+  downlink_.suppose(heartbeat.report.downlink_used * kDownlinkStartupGain);
+}
+
+// A silent member may have restarted without our knowing it yet.
+Rate Links::uplink_recalled(const Peer& peer, Instant now) const {
+  return context_.is_live(peer, now) ? peer.uplink_before : peer.report.uplink;
 }
 
 void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instant arrived, Instant now) {

@@ -26,7 +26,12 @@ class Links {
 
   void on_datagram(Measured& sender, const Arrival& arrival);
   // Its clock and its counts start afresh.
-  static void on_restart(Measured& peer) { peer = {peer.heard, peer.missed}; }
+  static void on_restart(Measured& peer, const Report& last) {
+    peer = {peer.heard, peer.missed, last.uplink};
+  }
+  // A node that has just started learns about its links from the others.
+  void on_heartbeat(const Heartbeat& heartbeat, Instant now);
+  Rate uplink_recalled(const Peer& peer, Instant now) const;
   void on_probe(Measured& sender, MemberId from, const Probe& probe, Instant arrived, Instant now);
 
   void on_sent(Instant began, Instant now) { send_delays_.on_sent(began, now); }
@@ -71,6 +76,7 @@ class Links {
   measure::SendDelays send_delays_;
   std::vector<MemberId> probe_peers_;
   Instant probe_due_;
+  Instant first_heard_ = kNever;
   Duration probe_interval_{};
   Duration probe_peer_round_trip_{};
   Instant uplink_clear_until_ = kLongAgo;

@@ -43,5 +43,16 @@ TEST_F(ProbePeers, IncludeOneWhoseDownlinkHasRoom) {
   EXPECT_EQ(probed(), (std::vector<std::size_t>{1, 2, 5}));
 }
 
+TEST(UndeclaredLinks, AreLearnedFromThePeersJustAfterAStart) {
+  TestContext context{7, kAnn};
+  context.settings.uplink_hint = context.settings.downlink_hint = Rate{};
+  Links links{context, context.outbox, context.conduct, kStart};
+  constexpr Rate kGigabit = Rate::megabits(1000);
+  links.on_heartbeat({.report = {.downlink_used = kGigabit}, .uplink_recalled = kGigabit}, kStart);
+  links.on_heartbeat({.uplink_recalled = kGigabit * 10}, kStart + 1min);
+  EXPECT_EQ(links.uplink().rate(), kGigabit);
+  EXPECT_GT(links.downlink().rate(), kGigabit);
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast

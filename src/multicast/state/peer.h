@@ -35,6 +35,7 @@ struct Reported {
 struct Measured {
   Instant heard = kLongAgo;   // any datagram straight from it
   Instant missed = kLongAgo;  // when one was last found to be missing
+  Rate uplink_before;         // its last report of it before it restarted
   measure::Path path;
   measure::CoreCongestion core;
 };

@@ -59,6 +59,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   write(out, report.lateness);
   if (report.is_hub()) write(out, *report.terms);
   write(out, heartbeat.planned);
+  write(out, heartbeat.uplink_recalled);
   out.varint(heartbeat.held_end);
   out.varint(heartbeat.datagram_largest);
   out.bytes(heartbeat.note);
@@ -81,6 +82,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   report.lateness = read_duration(in);
   if ((flags & 1) != 0) report.terms = read_terms(in);
   heartbeat.planned = read_rate(in);
+  heartbeat.uplink_recalled = read_rate(in);
   heartbeat.held_end = in.varint(kOffsetMax);
   heartbeat.datagram_largest = in.varint(UINT16_MAX);
   heartbeat.note = in.bytes(in.left());

@@ -54,6 +54,7 @@ struct Heartbeat {
   bool follows = false;              // it wants Have frames from the addressee
   std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
   std::uint32_t echo = 0;            // see ReplayGuard
+  Rate uplink_recalled;              // what the addressee had measured before it last restarted
 };
 
 Bytes encode(const Heartbeat& heartbeat);
