@@ -1,6 +1,9 @@
 #include "ledger/leaves.h"
 
+#include <openssl/evp.h>
+
 #ifdef TALLYRUN_HAS_IPSEC_MB
+#define NO_COMPAT_IMB_API_053  // its old names collide with OpenSSL's
 #include <intel-ipsec-mb.h>
 #endif
 
@@ -10,6 +13,20 @@ namespace {
 ByteView leaf_of(ByteView payload, std::size_t index) {
   const ByteView rest = payload.subspan(index * kLeafBytes);
   return rest.first(std::min(rest.size(), kLeafBytes));
+}
+
+// Keeps its context, since making one touches a counter that all threads share.
+Digest hash_alone(ByteView leaf) {
+  thread_local const auto context = [] {
+    std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> made{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+    TALLYRUN_CHECK(made && EVP_DigestInit_ex2(made.get(), EVP_sha256(), nullptr) == 1);
+    return made;
+  }();
+  Digest digest;
+  TALLYRUN_CHECK(EVP_DigestInit_ex2(context.get(), nullptr, nullptr) == 1 &&
+                 EVP_DigestUpdate(context.get(), leaf.data(), leaf.size()) == 1 &&
+                 EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1);
+  return digest;
 }
 
 #ifdef TALLYRUN_HAS_IPSEC_MB
@@ -67,7 +84,7 @@ std::size_t hash_side_by_side(ByteView, std::span<Digest>) { return 0; }
 std::vector<Digest> hash_leaves(ByteView payload) {
   std::vector<Digest> digests((payload.size() + kLeafBytes - 1) / kLeafBytes);
   for (std::size_t index = hash_side_by_side(payload, digests); index < digests.size(); ++index)
-    digests[index] = sha256(leaf_of(payload, index));
+    digests[index] = hash_alone(leaf_of(payload, index));
   return digests;
 }
 
