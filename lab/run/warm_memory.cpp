@@ -1,6 +1,7 @@
 #include "lab/run/warm_memory.h"
 
 #include <sys/mman.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <span>
@@ -14,7 +15,7 @@ namespace {
 constexpr std::size_t kThreads = 16, kPage = 4096;
 // Each is quick to free, and the lab's other threads may have to wait for that.
 constexpr std::size_t kStepBytes = 64 << 20;
-constexpr std::size_t kAheadBytes = std::size_t{3} << 30;
+constexpr std::size_t kAheadBytes = std::size_t{1} << 30;
 
 void touch(std::span<char> memory) {
   const std::size_t each = memory.size() / kThreads;
@@ -26,15 +27,16 @@ void touch(std::span<char> memory) {
   }
 }
 
-std::size_t bytes_used(const std::filesystem::path& folder) {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(folder, error);
-  return error ? 0 : space.capacity - space.free;
+// Of the whole machine, since the page cache takes the freed pages as readily as the stores do.
+std::size_t bytes_free() {
+  struct sysinfo facts {};
+  ::sysinfo(&facts);
+  return facts.freeram * facts.mem_unit;
 }
 
 }  // namespace
 
-std::jthread keep_memory_warm(std::size_t bytes, const std::filesystem::path& folder) {
+std::jthread keep_memory_warm(std::size_t bytes) {
   bytes = bytes / kStepBytes * kStepBytes;
   void* const start = ::mmap(nullptr, bytes, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) return {};
@@ -42,10 +44,9 @@ std::jthread keep_memory_warm(std::size_t bytes, const std::filesystem::path& fo
   ::madvise(start, bytes, MADV_DONTFORK);
   const std::span memory{static_cast<char*>(start), bytes};
   touch(memory);
-  return std::jthread{[memory, folder, used_before = bytes_used(folder)](const std::stop_token& stop) {
+  return std::jthread{[memory, cold = bytes_free()](const std::stop_token& stop) {
     for (std::size_t freed = 0; freed < memory.size(); freed += kStepBytes) {
-      while (!stop.stop_requested() && used_before + freed > bytes_used(folder) + kAheadBytes)
-        std::this_thread::sleep_for(20ms);
+      while (!stop.stop_requested() && bytes_free() > cold + kAheadBytes) std::this_thread::sleep_for(20ms);
       ::munmap(&memory[freed], kStepBytes);
     }
   }};

@@ -25,7 +25,7 @@ constexpr double kReserveBytes = 500e6;
 constexpr Rate kColdMemoryRate = Rate::megabytes(1500);
 // At that pace the first trim comes later than bytes_held allows for, and the stores would outgrow their
 // memory.
-constexpr double kWarmFactor = 1.75;
+constexpr double kWarmFactor = 2.25;
 constexpr double kNodeBytes = 40e6;
 
 double room_in(const fs::path& folder) {
@@ -127,8 +127,7 @@ Workspace::~Workspace() {
 }
 
 void Workspace::warm_memory() {
-  warming_ =
-      keep_memory_warm(std::min(memory_bytes_, static_cast<std::size_t>(memory_available() / 2)), memory_);
+  warming_ = keep_memory_warm(std::min(memory_bytes_, static_cast<std::size_t>(memory_available() / 2)));
 }
 
 absl::Status Workspace::check_room() const {
