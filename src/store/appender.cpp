@@ -68,13 +68,14 @@ absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip
   return absl::OkStatus();
 }
 
-// About an eighth of the store keeps the files few, and what trimming leaves behind small. The sizes come in
-// steps, so that a spare is mostly just as large as the segment that takes it.
+// About an eighth of the store keeps the files few, and what trimming leaves behind small. But a segment that
+// was a spare keeps that size, or the kernel would free its pages in one turn and clear new ones in the next.
 bool Appender::is_full(const Segment& active) const {
   const std::uint64_t least = directory_.options.segment_bytes;
   if (active_records_ >= kSegmentRecordsMax) return true;
-  return active.size >= least && active.size >= std::min({std::bit_floor(catalog_.usage().used_bytes / 8),
-                                                          64 * least, kSegmentBytesMax});
+  if (active.size < least) return false;
+  const std::uint64_t wanted = spare_bytes_ >= least ? spare_bytes_ : catalog_.usage().used_bytes / 8;
+  return active.size >= std::min({std::bit_floor(wanted), 64 * least, kSegmentBytesMax});
 }
 
 absl::Status Appender::make_room() {
@@ -87,6 +88,7 @@ absl::Status Appender::make_room() {
   absl::StatusOr<std::shared_ptr<const SegmentFile>> file = directory_.open_segment(number, Access::kWrite);
   TALLYRUN_TRY(file);
   active_records_ = 0;
+  spare_bytes_ = (*file)->file().size().value_or(0);
   catalog_.begin_segment(*std::move(file));
   return absl::OkStatus();
 }

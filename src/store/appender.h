@@ -38,6 +38,7 @@ class Appender {
   Spares& spares_;
   std::mutex mutex_;
   std::size_t active_records_ = 0;
+  std::uint64_t spare_bytes_ = 0;  // what the active segment had when it was begun
 };
 
 }  // namespace tallyrun::store

@@ -38,6 +38,21 @@ TEST_F(Spare, IsWrittenOverAndWhatItHeldNeverComesBack) {
   }
 }
 
+TEST_F(Spare, KeepsItsSizeThoughTheStoreHasShrunk) {
+  const auto largest = [&] {
+    return std::ranges::max(disk.files(), {}, [](const auto& file) { return file.size; }).size;
+  };
+  save(own, 600);
+  ASSERT_OK(archive->plan_spares());
+  ASSERT_GE(largest(), 2 * settings.segment_bytes);
+  for (int round = 0; round < 60; ++round) {
+    archive->trim(kSelf, own.tips[own.tips.size() - 5]);
+    ASSERT_OK(archive->sync(Store::kOrigin));
+    save(own, 20);
+  }
+  EXPECT_GE(largest(), 2 * settings.segment_bytes);
+}
+
 TEST_F(Spare, IsRemovedOnceTheStoreIsIdle) {
   make_spares();
   ASSERT_OK(archive->plan_spares());
