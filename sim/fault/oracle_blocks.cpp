@@ -44,7 +44,12 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
 
 Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
   Entry* entry = world_.chronicle.add(ledger::hash_block(world_.registry.network(), std::move(block)));
-  if (!entry && record(origin).has_lied) return nullptr;  // it has gone on from a forged checkpoint
+  if (!entry && record(origin).has_lied) {
+    // Its node has gone on from a forgery, and the chronicle cannot follow. So this liar falls silent.
+    record(origin).dead = true;
+    world_.timeline.after(0s, [this, origin] { world_.machine(origin).hold(); });
+    return nullptr;
+  }
   if (!world_.trace.expect(entry != nullptr, "no gap", "{} writes a block that follows nothing", origin))
     return nullptr;
   const ledger::BlockHeader& header = entry->block.header;
