@@ -12,7 +12,8 @@ void Oracle::on_receipt(MemberId origin, Submission& submission, const ledger::R
   const bool saved = entry && receipt.digest == submission.hashed.digest &&
                      entry->block.receipt(receipt.sequence - entry->block.header.first_sequence) == receipt;
   if (saved) entry->acknowledged = true;
-  world_.trace.expect(saved, "a receipt is true", "{} has synced no such batch {}", origin, receipt.sequence);
+  world_.trace.expect(saved || record(origin).has_lied, "a receipt is true", "{} has synced no such batch {}",
+                      origin, receipt.sequence);
 }
 
 void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) {
