@@ -101,7 +101,7 @@ std::vector<RelayShare> follow(std::span<const RelayShare> present, std::vector<
 }
 
 double spread_for(double block_length) {
-  constexpr double kAtOneRoundTrip = 0.5;
+  constexpr double kAtOneRoundTrip = 0.9;
   return 1 + kAtOneRoundTrip * block_length * block_length;
 }
 

@@ -10,6 +10,7 @@ constexpr double kBlockBytesThrifty = 16'000;
 constexpr double kBlockBytesAmple = 1'000'000;  // larger ones save nothing more
 constexpr double kBlockMaxDivisor = 4;          // the last batch of a block may overshoot the size
 constexpr Duration kBacklogClearing = 2s;       // the usual deadline of a submission
+constexpr double kBlocksOfCredit = 2;
 // What headers and headroom leave of a link.
 constexpr double kSqueezed = 0.93;
 
@@ -48,12 +49,20 @@ Rate Gate::batches_allowed() const {
   return kChecksOfACore * std::max(1.0, plan_.intake_least / kDownlinkPerCore) * (plan_.allowance / capacity);
 }
 
+// Batches come in clumps. While the network has room, a slow stream's next block need not wait for its turn.
+Duration Gate::credit_at(Rate rate) const {
+  const Timing& timing = context_.timing;
+  if (plan_.contended) return timing.admission_credit();
+  return std::clamp(rate.time_for(kBlocksOfCredit * dispatcher_.block_bytes_usual()),
+                    timing.admission_credit(), timing.round_trip_max);
+}
+
 Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   const Timing& timing = context_.timing;
   const Rate rate = dispatcher_.rate();
   waiting_bytes_ = waiting_bytes;
   asked_ = now;
-  pacer_.set_rate(rate, timing.admission_credit(), now);
+  pacer_.set_rate(rate, credit_at(rate), now);
   batch_pacer_.set_rate(batches_allowed(), timing.admission_credit(), now);
 
   const double block_bytes = block_bytes_for(rate);

@@ -21,6 +21,7 @@ class Gate {
 
  private:
   double block_bytes_for(Rate rate) const;
+  Duration credit_at(Rate rate) const;
   Rate batches_allowed() const;
 
   const Context& context_;

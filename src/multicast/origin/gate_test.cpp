@@ -53,6 +53,19 @@ TEST_F(Admitting, GivesTinyBatchesOnlyTheStreamsShareOfTheSignatureChecks) {
   EXPECT_NEAR(admitted_in(10s), 0.24, 0.01);  // a tenth of a core's 24,000 a second
 }
 
+TEST_F(Admitting, LetsAQuietStreamsSecondBlockFollowAtOnceWhileTheNetworkHasRoom) {
+  const std::size_t block = 100'000;
+  for (Offset offset = 0; offset < 30 * block; offset += block)
+    dispatcher.publish(offset, Slice::adopt(Bytes(block)));
+  while (dispatcher.bytes_waiting() > 0) dispatcher.next_train(now += 1ms);
+  for (const bool contended : {false, true}) {
+    plan.contended = contended;
+    gate.admission(0, now);
+    gate.on_admitted(block, 1, now += 1min);
+    EXPECT_EQ(gate.admission(0, now).opens_at > now, contended);
+  }
+}
+
 TEST_F(Admitting, AnIdleMinuteEarnsOnlyAShortBurst) {
   admitted_in(1s);
   now += 1min;

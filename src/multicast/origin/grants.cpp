@@ -8,14 +8,14 @@ namespace {
 // A stream that grows is faster than its announcement. Until a relay has heard, we take this part of its
 // unplanned capacity: much of our own, but of another's little more than an equal share, since all origins
 // may start in the same instant.
-constexpr double kUnclaimedOfOwn = 0.7, kUnclaimedEqualShares = 1.7;
+constexpr double kUnclaimedOfOwn = 0.7, kUnclaimedEqualShares = 1.4;
 constexpr double kUnclaimedOfOthersMin = 0.02, kUnclaimedOfOthersMax = 0.1;
 // Some of that even of a booked relay, or a stream that starts would have nothing until the next plans; but
 // only the second while the relay is not keeping up.
 constexpr double kWhileBooked = 0.5, kWhileFull = 0.2;
 // Slow start: each byte that an unqueued relay confirms earns this many more. Growth ends at this part of the
 // queue's target.
-constexpr double kGrowth = 6, kQueueEndingGrowth = 0.67;
+constexpr double kGrowth = 4, kQueueEndingGrowth = 0.67;
 // A relay that reports less pressure may not have heard yet of other streams that are growing too.
 constexpr double kPressureAssumed = 0.8;
 // However long the queue, e^-6 of a grant is left, so that the stream keeps moving.
@@ -24,6 +24,10 @@ constexpr double kCorrectionMax = 6;
 constexpr int kStepsToRespond = 3;
 // Among long blocks, a relay is booked less by this many times its step, in round trips, up to the second.
 constexpr double kHeadroomPerStep = 3, kHeadroomMax = 0.35;
+// Other origins see the same short queue as we do, and news of it may be a heartbeat old. So what we have
+// just sent to a relay counts this many times, and so does the queue that it usually has. In a full network
+// the grants keep the origins apart, and this would only skew their shares.
+constexpr int kHerd = 2;
 
 Duration queue_at(const Peer& relay) { return relay.relay_queue + relay.relay_penalty; }
 
@@ -83,6 +87,9 @@ void Grants::grant(MemberId id, Route& route, double share, const SendWindow* wi
       .confirmed = window ? window->confirmed(now) : Rate{}};
 
   route.capacity = terms.capacity;
+  route.burst.set_rate(terms.capacity, 0s, now);
+  route.queue_usual += scaled(relay.queue - route.queue_usual,
+                              std::min(1.0, ratio(now - updated_, context_.timing.relay_queue_memory())));
   route.distance =
       (relay.round_trip + report.round_trip_farthest) / 2 + terms.capacity.time_for(payload) + terms.price;
   route.backlog.set_rate(planned_part(relay, share) * correction(relay), 0s, now);
@@ -163,13 +170,22 @@ std::optional<MemberId> Grants::shortest_of(Rate planned) const {
   return shortest;
 }
 
+void Grants::charge(MemberId relay, double bytes, Instant now) {
+  Route& route = routes_.at(relay);
+  route.backlog.charge(bytes, now);
+  route.burst.charge(bytes, now);
+}
+
 MemberId Grants::quickest(Instant now) const {
   MemberId best = context_.self();
   Duration soonest = Duration::max();
   for (const auto& [id, route] : routes_) {
     if (!route.usable) continue;
     const Duration queue = id == context_.self() ? own_queue(now) : queue_at(context_.peer(id));
-    const Duration arrival = route.backlog.rate().time_for(route.backlog.debt(now)) + queue + route.distance;
+    const Duration herd =
+        (relays_.has_room ? kHerd : 0) * (route.capacity.time_for(route.burst.debt(now)) + route.queue_usual);
+    const Duration arrival =
+        route.backlog.rate().time_for(route.backlog.debt(now)) + queue + herd + route.distance;
     if (arrival >= soonest) continue;
     soonest = arrival;
     best = id;

@@ -32,14 +32,16 @@ class Grants {
   // The other member whose grant is farthest below its share of this rate.
   std::optional<MemberId> shortest_of(Rate planned) const;
   Rate capacity_of(MemberId relay) const { return routes_.at(relay).capacity; }
-  void charge(MemberId relay, double bytes, Instant now) { routes_.at(relay).backlog.charge(bytes, now); }
+  void charge(MemberId relay, double bytes, Instant now);
 
  private:
   struct Route {
     double share = 0;
     Rate capacity;
-    Duration distance{};  // to the last peer when its queue is empty, plus its price
-    Pacer backlog;        // paid off at our grant
+    Duration distance{};     // to the last peer when its queue is empty, plus its price
+    Pacer backlog;           // paid off at our grant
+    Pacer burst;             // the same bytes, paid off at its whole capacity
+    Duration queue_usual{};  // over several heartbeats
     bool usable = false;
   };
   // What we know of a relay just now.

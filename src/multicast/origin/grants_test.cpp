@@ -114,5 +114,15 @@ TEST_F(TwoRelays, TheNearerIsQuickestUntilItHasHadMoreThanItsGrant) {
   EXPECT_EQ(grants.quickest(kStart + 30ms), kBob);
 }
 
+TEST_F(TwoRelays, WhileTheNetworkHasRoomAUsuallyLongQueueOutweighsOneShortOne) {
+  bob.relay_queue = 3 * target;
+  granted();
+  bob.relay_queue = 0s;
+  granted();
+  EXPECT_EQ(grants.quickest(kStart), kBob);
+  relays.has_room = true;
+  EXPECT_EQ(grants.quickest(kStart), kCarol);
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast

@@ -71,6 +71,7 @@ struct Timing {
   Duration grant_response() const { return trips(2, 3); }  // the excess queue that cuts a grant to 1/e
   Duration block_time_max() const { return trips(2); }     // a longer block could not keep the promise anyway
   Duration fan_out_time_max() const { return trips(4); }   // of one datagram; keeps a tiny relay comparable
+  Duration relay_queue_memory() const { return 10 * heartbeat; }  // an origin's, of a relay's usual queue
   Duration relay_softness() const { return trips(1, 12); }  // a relay that is slower by this gets 1/e as much
 
   // An origin's patience with a relay. A second copy is sent after `hedge`, which is never less than a time
