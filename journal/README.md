@@ -56,6 +56,7 @@ before any code. To begin, read the first three.
 | [Turning a shortage of CPU into backpressure](host-backpressure.md) | Why did a full machine queue, instead of admitting less? |
 | [What a client can cost a node](api-memory.md) | What bounds slow and hostile clients? |
 | [Ten gigabits a node](full-rate.md) | What holds a node back on fast links? |
+| [Where the time goes at the true rates](true-rates.md) | What does a byte cost, and which of that can be avoided? |
 
 ## Finding out
 

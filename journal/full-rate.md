@@ -94,10 +94,10 @@ All were valid. Only the first was of full length.
 
 ## What is left
 
-- **A slower machine misses 0.90.** The run needs about 25 of this one's 32 cores.
+- **A slower machine misses 0.90.** The run needs about 25 of this one's 32 cores. Later runs on other machines of that size gave [0.33 to 0.80](true-rates.md).
 - **One subscription is one thread**, which takes 0.55 to 0.85 of a core for 1.8 GB/s, nearly all in the kernel. When it falls behind, latency
   goes first. A ledger that needs more should subscribe to groups of origins over several connections. The lab uses one.
-- **Four cores a node is missed.** SHA-256 alone takes 1.5. Hashing sixteen batches side by side would cut that, but Debian 12 has no library
-  that does it for our digests.
+- **Four cores a node is missed.** SHA-256 alone takes 1.5. We wrote here that Debian 12 has no library to hash sixteen messages side by side. That was wrong:
+  `intel-ipsec-mb` does, for messages under 64 KiB, and [the digest now has leaves](true-rates.md#why-leaves).
 - **Catching up at this rate is slow.** At 450 MB/s a node, a pause of 1.5 s and then a kill took up to 11 s to make good, with no violation.
   Repairs ran at under 400 MB/s, and we did not find out why.
