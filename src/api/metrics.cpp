@@ -115,7 +115,7 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("absent", "Whether it takes in less than the receiver floor.", member.absent());
   add("policed", "Whether it has lately handed this relay more than its share.", member.policed());
   add("congested", "Whether the path to it is congested.", member.path_congested());
-  add("path_mtu_bytes", "The largest IP packet that is known to reach it.", member.path_mtu());
+  add("path_mtu_bytes", "The largest IP packet that this node sends to it.", member.path_mtu());
   add("forked", "Whether it has signed two histories.", member.forked());
   add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
   add("awaited", "Whether this node's start waits for it.", among(status.waiting_for()));

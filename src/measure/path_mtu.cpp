@@ -6,9 +6,8 @@
 namespace tallyrun::measure {
 namespace {
 
-constexpr std::size_t kEthernet = 1500;
 // What transit gateways, backbones and tunnels commonly leave. A size in between would save under 0.4%.
-constexpr std::size_t kUsual[] = {8500, 4400, kEthernet, 1400, 1280};
+constexpr std::size_t kUsual[] = {8500, 4400, PathMtu::kEthernet, 1400, 1280};
 // So that random loss does not pass for a narrow path.
 constexpr int kProbesMax = 3;
 // A size that has failed is tried again after a pause that doubles. The RFC's raise timer is the longest.

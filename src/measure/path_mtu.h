@@ -17,6 +17,7 @@ class PathMtu {
  public:
   // Every path is taken to carry this much.
   static constexpr std::size_t kBase = 1200;
+  static constexpr std::size_t kEthernet = 1500;
 
   std::size_t value() const { return passes_; }
 

@@ -13,6 +13,15 @@ void MtuDiscovery::on_sent(const Train& train, Instant now) {
   sizes_of(train.to).mtu.on_sent(largest + context_.settings.datagram_overhead, now);
 }
 
+// A relay sends each datagram to everyone in turn. On a slow link, jumbo frames would make those rounds too
+// long.
+std::size_t MtuDiscovery::mtu_useful_with(const Peer& peer) const {
+  const std::size_t ceiling = context_.settings.datagram_bytes + context_.settings.datagram_overhead;
+  const Rate slowest = std::min({context_.report.uplink, peer.report.uplink, peer.report.downlink});
+  const Duration round = slowest.time_for(static_cast<double>(ceiling * context_.group.members.size()));
+  return round <= context_.timing.fan_out_round() ? ceiling : std::min(ceiling, measure::PathMtu::kEthernet);
+}
+
 // A probe answers a heartbeat. So the probes are spread out as those are, and go only where there are keys.
 void MtuDiscovery::on_heartbeat(MemberId author, std::size_t datagram_largest, Instant now) {
   const Peer& peer = context_.peer(author);
@@ -21,7 +30,8 @@ void MtuDiscovery::on_heartbeat(MemberId author, std::size_t datagram_largest, I
   const Duration delay = peer.path.round_trip() + context_.timing.size_report_slack(peer.report.lateness);
   mtu.on_report(datagram_largest + overhead, now - delay, now);
 
-  const std::optional<std::size_t> probe = mtu.probe_due(context_.settings.datagram_bytes + overhead, now);
+  sizes_of(author).mtu_useful = mtu_useful_with(peer);
+  const std::optional<std::size_t> probe = mtu.probe_due(peer.mtu_useful, now);
   if (!probe || !context_.is_direct(peer, now)) return;
   pacer_.set_rate(context_.report.uplink * kUplinkShare, context_.timing.probe_interval(), now);
   if (pacer_.debt(now) > 0) return;

@@ -30,6 +30,7 @@ class MtuDiscovery {
   void on_heartbeat(MemberId author, std::size_t datagram_largest, Instant now);
 
  private:
+  std::size_t mtu_useful_with(const Peer& peer) const;
   Sizes& sizes_of(MemberId member) { return peers_[index_of(member)]; }
 
   const Context& context_;

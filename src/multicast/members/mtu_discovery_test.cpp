@@ -34,6 +34,14 @@ TEST(MtuDiscovery, GivesEachReceiverTheDatagramsThatItsPathCarries) {
   EXPECT_EQ(relay(ann, kCarol, 8000), std::pair(8000UL, 1UL));
 }
 
+TEST(MtuDiscovery, SendsNoJumboFramesToAMemberWithASlowLink) {
+  TestNode ann{4, kJumbo};
+  ann.reports[index_of(kDave)].uplink = Rate::megabits(4);
+  ann.run(2s);
+  EXPECT_EQ(ann.status_of(kCarol).path_mtu, 9000);
+  EXPECT_EQ(ann.status_of(kDave).path_mtu, 1500);
+}
+
 TEST(MtuDiscovery, DoesNotCountALostProbeAsLoss) {
   TestNode ann{2};
   const auto lost_with = [&](const Bytes& datagram) {

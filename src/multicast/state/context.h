@@ -67,7 +67,8 @@ struct Context {
     return std::min(settings.datagram_bytes, mtu - settings.datagram_overhead);
   }
   std::size_t datagram_bytes_to(MemberId member) const {
-    return member == self() ? datagram_bytes : datagram_bytes_within(peer(member).mtu.value());
+    if (member == self()) return datagram_bytes;
+    return datagram_bytes_within(std::min(peer(member).mtu.value(), peer(member).mtu_useful));
   }
   // Stream bytes in a usual datagram, and their part of what it costs on a link.
   static constexpr double kChunkHeaderBytes = 11;

@@ -42,8 +42,9 @@ struct Measured {
 
 // What MtuDiscovery knows of the datagrams that pass.
 struct Sizes {
-  measure::PathMtu mtu;              // of the way there
-  std::size_t datagram_largest = 0;  // from it, since our last heartbeat to it
+  measure::PathMtu mtu;               // of the way there
+  std::size_t mtu_useful = SIZE_MAX;  // with the two members' links
+  std::size_t datagram_largest = 0;   // from it, since our last heartbeat to it
 };
 
 struct Peer : Reported, Measured, Sizes {
