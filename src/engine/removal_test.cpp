@@ -66,6 +66,16 @@ TEST_F(Removal, ReachesAMemberThatRestartsWithItsOldRoster) {
   EXPECT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
 }
 
+TEST_F(Removal, AMemberThatHasNotReadItsLogYetDoesNotRefuseASavedBatch) {
+  network.kill(3);
+  remove();
+  apply_at(0);
+  network.run(2s);
+  network.start(3);
+  ASSERT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
+  EXPECT_EQ(network.refusal(3, network.batch(3, 1, "a")), Reason::kRecovering);
+}
+
 TEST_F(Removal, TheExpelledMemberListsItsBatchesBeyondTheEndAlsoAfterARestart) {
   network.isolate({3});
   for (const std::uint64_t number : {2, 3}) network.save(3, number, "stranded");

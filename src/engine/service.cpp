@@ -113,7 +113,9 @@ custody::Triage::Door Service::door(Instant now) const {
     }
     return Reason::kHalted;
   };
-  return {.recovered = term_ && !lacks_own_roster(), .closed = closed()};
+  return {.recovered = term_ && !lacks_own_roster(),
+          .closed = closed(),
+          .forked = parts_.keeper.latest().forks.contains(context_.self)};
 }
 
 }  // namespace tallyrun::engine

@@ -105,7 +105,7 @@ void Triage::answer_retry(Submission submission) {
     return first->join(std::move(submission));
   }
   // A receipt names its history. A bare "already saved" would be true of only one side of a fork.
-  if (door_.closed == Reason::kHalted) return refuse(std::move(submission), Reason::kHalted);
+  if (door_.forked) return refuse(std::move(submission), Reason::kHalted);
   const ledger::Known known = retries_.find(number);
   // Overtaken only by what is saved, for a write may yet fail.
   if (known == ledger::Known::kNeverSaved && !saver_.is_saving(number) &&
@@ -118,7 +118,7 @@ void Triage::answer_retry(Submission submission) {
 
 // For want of room or of safety, which says nothing against the batch: it may even be saved already.
 void Triage::turn_away(Submission submission, Reason reason) {
-  if (code_of(reason) != absl::StatusCode::kUnavailable && reason != Reason::kHalted) {
+  if (code_of(reason) != absl::StatusCode::kUnavailable && !door_.forked) {
     if (!door_.recovered) reason = Reason::kRecovering;
     if (door_.recovered && is_taken(submission.number())) reason = Reason::kUnchecked;
   }

@@ -22,6 +22,8 @@ class Triage {
     bool recovered = false;
     // Why nothing may be saved now.
     std::optional<Reason> closed = Reason::kRecovering;
+    // The stream has forked, so nothing can be said of a number that holds for both sides.
+    bool forked = false;
   };
 
   Triage(Context& context, const RetryState& retries, Saver& saver);
