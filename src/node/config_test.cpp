@@ -58,6 +58,15 @@ TEST(Config, AnErrorNamesTheFileTheLineAndTheRemedy) {
   EXPECT_THAT(error_of(""), StartsWith(R"(/a/node.toml:1: "key" is missing; add it under [member])"));
 }
 
+TEST(Budget, GrowsWithLinksThatWereNotDeclaredButOnlyWithinWhatIsSet) {
+  const Rate fast = Rate::megabits(10'000);
+  const Budget declared = budget_for({.uplink = fast, .downlink = fast}), grown = budget_for({}, fast, fast);
+  EXPECT_EQ(grown.engine, declared.engine);
+  EXPECT_EQ(grown.transport, declared.transport);
+  EXPECT_EQ(budget_for({.memory_bytes = 200'000'000}, fast, fast).total_bytes, 200'000'000U);
+  EXPECT_EQ(budget_for({.threads = 0}, fast, fast).transport.sealing_threads, 0U);
+}
+
 TEST(Budget, FollowsTheLinksAndStaysWithinTheLimit) {
   EXPECT_EQ(budget_for({}).threads, 0U);
   EXPECT_EQ(budget_for({.downlink = Rate::megabits(200)}).total_bytes, 192'000'000U);

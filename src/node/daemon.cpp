@@ -181,11 +181,12 @@ void Daemon::follow_traffic(Instant now) {
   if (!downlink_.on_carried(traffic.bytes_received, now) && !uplink_grew) return;
   const Budget grown = budget_for(config_, uplink_.rate(), downlink_.rate());
   if (grown.engine == budget_.engine && grown.transport == budget_.transport) return;
-  budget_ = grown;
+  const Budget before = std::exchange(budget_, grown);
   engine_->set_memory(budget_.engine);
   transport_->set_resources(budget_.transport);
   executors_.set_threads(budget_.threads);
   keep_freed_memory(budget_);
+  if (budget_.total_bytes == before.total_bytes && budget_.threads == before.threads) return;
   log_.write(LogLevel::kInfo, "grown",
              fmt::format("the links carry more than is declared; now {} MB of memory and {} threads",
                          budget_.total_bytes / 1'000'000, budget_.threads),
