@@ -12,6 +12,8 @@ before any code. To begin, read the first three.
 | [Paced UDP, not TCP](transport.md) | Why write a transport? |
 | [A stream is bytes](streams-of-bytes.md) | What must the multicast know of blocks? |
 | [Reading a link's capacity off its queue](measuring-capacity.md) | How fast may a node send, when nobody says? |
+| [Telling jitter from a queue](jitter.md) | Why did 20 ms of jitter stop the network? |
+| [Starting on a link that nobody declared](unknown-links.md) | How is a link found in seconds, and after a restart? |
 | [Prices instead of a global plan](relay-prices.md) | How are relays shared out without agreement? |
 | [Making the control system predictable](control-owners.md) | Who may write what, and what did tidying change? |
 | [When a link collapses](collapsing-links.md) | How are the batches in flight saved from being late? |
