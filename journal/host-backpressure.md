@@ -69,6 +69,16 @@ In the lab, on 14 cores, in the order tried:
 | and a throttle at 15 ms; at 9 ms | 0.33; 0.38 | 1,533; 1,815 |
 | at 7 ms, and rest counted from a turn's end | 0.43 | 863 |
 | nearly the same, twice more | 0.30, 0.34 | 1,201, 977 |
+| **as it is now** (fd96379), seeds 1 and 2 | 0.28, 0.36 | 936, 861 |
+
+The delay fell fivefold, and the goodput did not rise: the aim of 0.60 is **missed** in the lab, and that of 900 ms in one run of two. The same code
+simulated gives 0.59 and 554 ms. We could not tell how much of that gap is the slowed cores. Other lab runs, each on 32 cores with under three idle:
+
+| | before, or without the throttle | now |
+| --- | --- | --- |
+| `five-continents`: share, p99, cores of the busiest node | 0.85, 1,043 ms, 0.39 | 0.82, 595 ms, 0.34 (at 874a16a: 0.89, 550 ms, 0.42) |
+| `true-rates`: share, p99 | 0.59, 2,151 ms | 0.68, 851 ms |
+| `five-continents --scale 5`: share, p99 | not run | 0.41, 2,365 ms, and the lab itself was late |
 
 ## What failed
 
@@ -79,13 +89,13 @@ In the lab, on 14 cores, in the order tried:
 - **Small savings**, side by side on fifteen nodes each: storing in every third turn 3% (kept), large pages and a slower decay in the allocator 4% more (not kept: they
   would need room in the memory bound), `SCHED_BATCH` with more checking in place nothing.
 
-## Tiny batches
+## Tiny batches (4573e67)
 
 Shares were of bytes, and a batch of 100 bytes costs every member as much to check as one of a megabyte. An origin now also admits only its share of 24,000 batches a second,
 which is one core, or of as many for each 2.5 Gbit/s of the narrowest downlink. We considered charging for batches only while some host is short, but the charge would end the shortage and so itself.
 
 A hostile origin can ignore that, and one block of 16 MiB can hold ten seconds of checks, which a small node did on its engine's thread. Runs of over 128 batches now go to threads of their own, at low priority.
-Both have unit tests, and neither was measured in the lab.
+Both have tests, and neither was measured in the lab.
 
 ## A thousand members
 
@@ -99,3 +109,5 @@ a network whose fixed costs alone exceed the machine**. Two changes are therefor
 
 The aim of 0.2 cores for the busiest node is **missed**, and nothing here lowers the cost on a host that has CPU to spare. Signatures alone take 0.07 to 0.1 at the full rate, and
 [no library in Debian is much faster](valid-batches.md#what-it-costs). Fewer blocks and longer rounds would save more, and would be paid for in p99, so only a late host uses them.
+
+The throttle reads only the socket. At `--scale 5` a node checks on threads of its own, which waited for a core for longer than the engine did, and only the downlink budget's slower rule sees that queue.

@@ -66,7 +66,7 @@ Payloads were hashed already. The tables would save a sixth, for another library
 None of these libraries verifies signatures in batches.
 
 So a node spends one core on every 24,000 batches a second in the whole network. With batches of 1 MB that is nothing, and with 1 kB it is the limit of the node. The
-multicast shares out bytes, and not signatures: a member that fills its share with tiny batches makes every node slow. That was not solved [until later](host-backpressure.md#tiny-batches).
+multicast shares out bytes, and not signatures: a member that fills its share with tiny batches makes every node slow. That was not solved [until later](host-backpressure.md#tiny-batches-4573e67).
 
 **In the lab** it hurts, because sixty nodes share one machine. `tallyrun-lab run scenarios/five-continents.toml --warmup 15 --measure 20`, at b66948d, in turn
 with a build that skips only the producers' signatures. Other work was running, and the 32 cores were full, so compare the pairs and not the levels.
