@@ -21,6 +21,8 @@ before any code. To begin, read the first three.
 | [Near relays](relay-choice.md) | Which relay gets the next chunk? |
 | [A stalled relay](stalled-relays.md) | When is a chunk sent another way? |
 | [Repair from the nearest holder](loss-repair.md) | Resend or parity, and from whom? |
+| [Neighbours say what they have](lazy-push.md) | How is a loss found when its announcement is lost too? When is a path congested? |
+| [Each path's MTU](path-mtu.md) | How is a black hole seen, and when are jumbo frames too large? |
 | [Catching up without making it worse](catching-up.md) | How does a member come back to a full network? |
 | [Sharing a full downlink](sharing-a-downlink.md) | Why did one short stall cost seconds at full rate? |
 | [One budget for the downlink](one-downlink-budget.md) | Who decides what is live and what is repair? |

@@ -71,4 +71,4 @@ Ten more bytes did what 6% of parity did not.
 ## What is still missed
 
 At 1% loss the worst origin's p99 is 800 to 900 ms, and `eight` sits at about 600 ms. Reed-Solomon codes, parity on first hops and
-bursts of loss were not tried.
+bursts of loss were not tried. Later, [neighbours' word](lazy-push.md) dealt with bursts, and replaced telling twice.
