@@ -50,7 +50,22 @@ The price: a policer in the core can be left dropping up to 30% of one path.
   572 to 590, and 233, whose downlink is full, from 293 to 374. So it is done only where the downlink has room. That did not mend 233 (401 ms), so the second request was
   probably not the cause there.
 
+## At full length
+
+Seed 1 is of 9b07e8b, and seed 2 of 84d88b8.
+
+| scenario | seed | share | worst origin's | p99 ms | worst origin's | worst second's |
+| --- | --- | --- | --- | --- | --- | --- |
+| `bursty-loss` | 1 | 0.927 | 0.910 | 537 | **795** | 611 |
+| `bursty-loss` | 2 | 0.925 | 0.899 | 526 | **874** | 664 |
+| `lossy` | 1 | 0.938 | 0.926 | 390 | 487 | 412 |
+| `rough-core` | 1 | 1.000 | 0.987 | 428 | 678 | 556 |
+| `rough-core` | 2 | 0.999 | 0.983 | 487 | 677 | **724** |
+
 ## What is still missed
+
+In `bursty-loss` the worst origin's p99 should be under 750 ms. We suspect runs of losses on a first hop, which no neighbour can repair,
+but have not shown it. The worst second of `rough-core` should be under 720 ms, and has no slack.
 
 In a network of four to seven, one path can carry a large part of all traffic, and the plan does not know paths. When such a path narrows, the p99 is
 0.9 to 8 s (random 95, 218, 29). Routing around it would need a plan with a capacity for each path.
