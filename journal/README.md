@@ -19,6 +19,7 @@ before any code. To begin, read the first three.
 | [When a link collapses](collapsing-links.md) | How are the batches in flight saved from being late? |
 | [Networks that nobody tuned for](unseen-workloads.md) | Where do the promises of speed fail? |
 | [Near relays](relay-choice.md) | Which relay gets the next chunk? |
+| [Where the slowest batches wait](where-batches-wait.md) | What made surges, large batches and far origins late? |
 | [A stalled relay](stalled-relays.md) | When is a chunk sent another way? |
 | [Repair from the nearest holder](loss-repair.md) | Resend or parity, and from whom? |
 | [Neighbours say what they have](lazy-push.md) | How is a loss found when its announcement is lost too? When is a path congested? |

@@ -34,8 +34,8 @@ All figures are from the flow simulator, one run each.
 
 Doubling the weight of a relay's last reported queue seemed the obvious cure for the herding. It made p99 worse, from 402 to 437 ms.
 
-The queue target is a quarter of the largest round trip. A sixth gave a share of 0.92 with p99 about 325 ms; a quarter gave 0.94 with 360.
+The queue target was then a quarter of the largest round trip. A sixth gave a share of 0.92 with p99 about 325 ms; a quarter gave 0.94 with 360.
 
 ## Where it is weak
 
-Batches of up to 128 KiB at that scale only just keep the promise, with a p99 of 560 ms. [Other networks](unseen-workloads.md) showed more.
+Batches of up to 128 KiB at that scale only just kept the promise, with a p99 of 560 ms, until [long blocks spread wider](where-batches-wait.md). [Other networks](unseen-workloads.md) showed more.
