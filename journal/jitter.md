@@ -33,7 +33,10 @@ Jitter that reorders cost 14% of the uplinks in chunks fetched again after 6 ms.
 | A drain lasts until the experiment is over. | Noise ended each drain early, and each lowered the estimate a little: to a third in twelve seconds. | A delay that jitter can explain lowers it by only 0.2% a sample. |
 | So let no short queue lower it faster. | With 10 ms buffers, `eight` went from 0.89 to 0.87. | Only where there is jitter. |
 
-## On separate machines
+## In the lab and on separate machines
+
+In the lab, one run at `bb7e46c` on a busy machine: share 1.000, nothing refused, no violation, p99 561 ms, but 814 ms from the offer, where 750 is wanted. In one second, saving fell by a fifth and
+goodput by two fifths, and the backlog took five more to clear. We did not find the cause. The simulator gives 444 ms from the offer.
 
 `jittery` on twelve one-core virtual machines at MTU 1500, with up to 40 ms of jitter on each round trip, 2% loss each way, and uplinks shaped by `tc tbf`. One run, of a build
 between `df5bd1b` and `bb7e46c`: share 0.998, nothing refused, no violation, p99 718 ms, and 739 ms from the offer. The worst window's p99 was 1.6 s. Clocks were compared across

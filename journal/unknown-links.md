@@ -30,7 +30,7 @@ link carried a quarter more while the queue fell than while it rose. Then it nee
 
 The peers remember a member's last reported uplink and tell it in their heartbeats. That needs no file, and works after a wiped disk too, but not when all restart at once.
 The downlink is learned from what the peers' downlinks carry, since all receive the same streams. Such figures only raise a guess, and only in the first six round trips, so a liar can cause one overshoot at most.
-The first heartbeat leaves before any of this is known, and so it limits nobody. With the fast start alone `untold-restart` had a `bystander_share` of 0.89, and with these 0.997.
+The first heartbeat leaves before any of this is known, and so it limits nobody. With the fast start alone `untold-restart` had a `bystander_share` of 0.89, and with these 0.997. One run in the lab gave 0.997 too, and a `bystander_p99_ms` of 230.
 
 ## Shallow buffers
 
