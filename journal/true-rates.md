@@ -56,7 +56,13 @@ On the second EPYC, in turn:
 | its cores a node | 4.6 | 4.6 |
 
 The later commit also checks every producer's signature, which is 0.8 cores in `true-rates`, and has the new backpressure. On the Xeon, `true-rates`
-went from 10.7 core-seconds a GB to 9.0, and from a share of 0.68 to 0.73, with under two cores idle.
+went from 10.7 core-seconds a GB to 9.0, and from a share of 0.68 to 0.73, with under two cores idle. One run at c4d9c33 gave 0.70 and 717 ms.
+
+**`full-rate` on the Xeon got no better, and perhaps worse.** With only the first changes, and the lab not valid, it gave 0.60. At c4d9c33 it gave 0.47, 0.35
+and (after only 4 s of warm-up) 0.26, with a p99 of 0.6 to 5.2 s and five cores idle. The engine's thread was the busiest, at 0.6 to 0.8 of a core, and cost 1.0 to 1.3
+core-seconds a GB where it had cost 0.86. In the first of these runs the plan allowed each origin half its rate, although the links' estimates were right.
+We suspect a circle, but have not shown it: the throttle narrows one node, the others then relay, relayed pieces arrive out of order, and the engine must copy those itself.
+The throttle also tolerates only 7 ms from the socket to the engine, which may be too little where a datagram crosses two threads.
 
 ### Why leaves
 
