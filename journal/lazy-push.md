@@ -52,20 +52,23 @@ The price: a policer in the core can be left dropping up to 30% of one path.
 
 ## At full length
 
-Seed 1 is of 9b07e8b, and seed 2 of 84d88b8.
+Seed 1 is of 9b07e8b, seed 2 of 84d88b8, and seed 3 of a main shortly after d8a7641.
 
 | scenario | seed | share | worst origin's | p99 ms | worst origin's | worst second's |
 | --- | --- | --- | --- | --- | --- | --- |
 | `bursty-loss` | 1 | 0.927 | 0.910 | 537 | **795** | 611 |
 | `bursty-loss` | 2 | 0.925 | 0.899 | 526 | **874** | 664 |
+| `bursty-loss` | 3 | 0.921 | 0.909 | 511 | **1,080** | 600 |
 | `lossy` | 1 | 0.938 | 0.926 | 390 | 487 | 412 |
+| `lossy` | 3 | 0.935 | 0.927 | 365 | 468 | 392 |
 | `rough-core` | 1 | 1.000 | 0.987 | 428 | 678 | 556 |
 | `rough-core` | 2 | 0.999 | 0.983 | 487 | 677 | **724** |
+| `rough-core` | 3 | 1.000 | 0.991 | 419 | 705 | 637 |
 
 ## What is still missed
 
 In `bursty-loss` the worst origin's p99 should be under 750 ms. We suspect runs of losses on a first hop, which no neighbour can repair,
-but have not shown it. The worst second of `rough-core` should be under 720 ms, and has no slack.
+but have not shown it. The worst second of `rough-core` should be under 720 ms, and one seed of three is just over.
 
 In a network of four to seven, one path can carry a large part of all traffic, and the plan does not know paths. When such a path narrows, the p99 is
 0.9 to 8 s (random 95, 218, 29). Routing around it would need a plan with a capacity for each path.
