@@ -67,6 +67,7 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
     world_.oracle.record(member).rewound_at = world_.timeline.now();
     world_.oracle.record(member).rewound_to = taken_at;
     world_.oracle.record(member).rewound_roster = roster;
+    world_.oracle.record(member).rewinds.emplace(world_.timeline.now(), taken_at);
   });
 }
 
@@ -84,11 +85,15 @@ void Faults::damage(MemberId member, Disks disks) {
   if (const Machine& machine = world_.machine(member); machine.is_up() && disks != Disks::kReplicas) {
     world_.oracle.record(member).damaged_in_run = machine.run();
   }
-  if (const Machine& machine = world_.machine(member); machine.is_up() && disks != Disks::kOriginLog)
-    world_.oracle.record(member).replicas_damaged_in_run = machine.run();
   for (Disk* disk : disks_of(member, disks)) {
     const std::string what = disk->damage(dice_);
     world_.trace.say(Detail::kFaults, "    {}", what);
+    // A flipped bit spoils nothing that is written afterwards.
+    const bool spoils_later_writes =
+        what.ends_with(" is lost") || what.find(" shrinks ") != std::string::npos;
+    if (const Machine& machine = world_.machine(member);
+        machine.is_up() && disks != Disks::kOriginLog && spoils_later_writes)
+      world_.oracle.record(member).replicas_damaged_in_run = machine.run();
     for (const std::string path : {"origin/record-checkpoints.0", "origin/record-checkpoints.1"}) {
       if (what.find(path) != std::string::npos) world_.oracle.record(member).damaged_checkpoints.insert(path);
     }

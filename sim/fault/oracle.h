@@ -25,6 +25,7 @@ struct Record {
   Moment replicas_unsound_until = kNone;          // the end of that run
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of it
   std::shared_ptr<const ledger::Roster> rewound_roster;  // which it had when that copy was made
+  std::multimap<Moment, Moment> rewinds;                 // when each was made, and to when
   std::set<std::string> damaged_checkpoints;             // which of the two files that hold its own
   Moment waived_at = kNone;
   Moment settled_at = kNone;
@@ -75,7 +76,7 @@ class Oracle {
 
   // Whether it was rewound past this moment, and enough peers to have confirmed the deed were then either not
   // heard, or rewound past it too.
-  bool may_have_met_rewound_witnesses(MemberId member, Moment deed);
+  bool may_have_met_rewound_witnesses(MemberId member, Moment deed, Moment confirmed_at);
   // Whether a datagram has outlasted its sender's disk, and every member has lost its memory since it was
   // sent.
   bool has_heard_from_before_total_loss();

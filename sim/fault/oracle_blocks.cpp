@@ -189,7 +189,9 @@ bool Oracle::may_fork(const Entry& lost, const std::vector<MemberId>& holders) {
   const Record& own = record(origin);
   // One that joined after the origin had settled was never asked, and may have the block from one that was
   // not heard.
-  const auto is_new = [&](MemberId holder) { return record(holder).joined_at > own.settled_at; };
+  const auto is_new = [&](MemberId holder) {
+    return own.settled_at >= lost.sealed_at && record(holder).joined_at > own.settled_at;
+  };
   const auto was_waived = [&](MemberId holder) { return own.waived.contains(holder) || is_new(holder); };
   if (own.waived_at >= lost.sealed_at && std::all_of(holders.begin(), holders.end(), was_waived)) return true;
   // Its holder no longer had it when it answered the origin.
@@ -230,8 +232,9 @@ bool Oracle::may_have_met_the_other_half(MemberId member, Moment deed) {
       const auto missed = own.unheard_at.find(peer.id);
       const bool has_left = !world_.registry.is_member(peer.id);
       ++peers;
-      disturbed +=
-          has_left || std::max({until, own.cut_off_until, record(peer.id).joined_at}) > own.rewound_to;
+      const bool is_new =
+          record(peer.id).joined_at > own.rewound_to && record(peer.id).joined_at < own.rewound_at;
+      disturbed += has_left || is_new || std::max(until, own.cut_off_until) > own.rewound_to;
       unheard +=
           has_left || (until > own.rewound_at && missed != own.unheard_at.end() && missed->second >= deed);
     }
@@ -240,17 +243,20 @@ bool Oracle::may_have_met_the_other_half(MemberId member, Moment deed) {
   return was_split(*world_.registry.roster()) || (own.rewound_roster && was_split(*own.rewound_roster));
 }
 
-bool Oracle::may_have_met_rewound_witnesses(MemberId member, Moment deed) {
+bool Oracle::may_have_met_rewound_witnesses(MemberId member, Moment deed, Moment confirmed_at) {
   const Record& own = record(member);
   if (own.rewound_at < deed || world_.machine(member).settings().custody.restart_needs_everyone) return false;
   const std::vector<MemberId> members = world_.members();
+  const auto undoes_it = [&](const auto& rewind) {
+    return rewind.first >= deed && rewind.second <= confirmed_at;
+  };
   std::size_t rewound = 0, unheard = 0;
   for (const MemberId peer : members) {
     if (peer == member) continue;
     const auto missed = own.unheard_at.find(peer);
     if (missed != own.unheard_at.end() && missed->second > own.rewound_at) {
       ++unheard;
-    } else if (record(peer).rewound_at >= deed) {
+    } else if (std::ranges::any_of(record(peer).rewinds, undoes_it)) {
       ++rewound;
     }
   }

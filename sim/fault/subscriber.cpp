@@ -26,18 +26,18 @@ MemberId Subscriber::home() const { return machine_.id(); }
 
 bool Subscriber::pins(const Entry& entry) const {
   if (!registered_at_ || entry.sealed_at < *registered_at_ || entry.block.batches.empty()) return false;
-  if (may_be_forgotten(first_began_at_)) return false;
+  if (may_be_forgotten(first_began_at_, *registered_at_)) return false;
   const auto furthest = furthest_committed_.find(entry.origin());
   return furthest == furthest_committed_.end() || furthest->second < entry.tip.next_sequence;
 }
 
 // A commit is confirmed once a majority would notice its loss.
-bool Subscriber::may_be_forgotten(Moment committed_at) const {
+bool Subscriber::may_be_forgotten(Moment committed_at, Moment confirmed_at) const {
   const Record& record = world_.oracle.record(home());
   return record.forgot_at >= committed_at &&
          (record.waived_at >= committed_at ||
           world_.oracle.may_have_met_the_other_half(home(), committed_at) ||
-          world_.oracle.may_have_met_rewound_witnesses(home(), committed_at) ||
+          world_.oracle.may_have_met_rewound_witnesses(home(), committed_at, confirmed_at) ||
           world_.oracle.most_were_harmed_since(committed_at));
 }
 
@@ -71,7 +71,8 @@ bool Subscriber::resume() {
   const absl::StatusOr<ledger::Cursor> kept = machine_.engine().resume(kName);
   if (absl::IsUnavailable(kept.status())) return false;
   if (must_commit_) return true;
-  const bool excused = may_be_forgotten(confirmed_at_) || world_.oracle.record(home()).has_lied;
+  const bool excused =
+      may_be_forgotten(confirmed_at_, last_ended_at_) || world_.oracle.record(home()).has_lied;
   if (!kept.ok()) {
     // A liar can make a node doubt its disk.
     const bool told =
@@ -192,6 +193,7 @@ void Subscriber::commit(Instant now) {
     if (!status.ok()) return;
     confirmed_ = cursor;
     confirmed_at_ = began;
+    last_ended_at_ = world_.timeline.now();
     if (!registered_at_) first_began_at_ = began;
     registered_at_ = registered_at_.value_or(world_.timeline.now());
     must_commit_ = must_commit_ && commit_due_;

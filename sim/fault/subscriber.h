@@ -28,7 +28,7 @@ class Subscriber {
   ledger::Position position(MemberId origin) const;
 
  private:
-  bool may_be_forgotten(Moment committed_at) const;
+  bool may_be_forgotten(Moment committed_at, Moment confirmed_at) const;
   bool is_true(const custody::StreamFault& fault) const;
   custody::StreamStatus told_of(MemberId origin) const;
   void connect_soon();
@@ -51,6 +51,7 @@ class Subscriber {
   std::optional<Moment> registered_at_;
   ledger::Cursor confirmed_;
   Moment first_began_at_{}, confirmed_at_{};  // when the first and the last confirmed commit began
+  Moment last_ended_at_{};
   std::map<MemberId, ledger::Sequence> furthest_committed_;  // confirmed or not
   bool commit_due_ = false;
   bool must_commit_ = true;  // before the node's cursor counts again

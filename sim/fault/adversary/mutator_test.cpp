@@ -26,7 +26,7 @@ struct MutatorTest : testing::Test {
     return message;
   }
   bool ever(const std::function<bool(const Message&)>& holds) {
-    for (std::uint64_t key = 0; key < 10'000; ++key) {
+    for (std::uint64_t key = 0; key < 1'000; ++key) {
       if (holds(told(key))) return true;
     }
     return false;

@@ -76,7 +76,7 @@ Rate fair_rate_least(World& world, MemberId origin, const Status& status) {
     if (world.saboteur.is_hostile(member.id) || !member.live) continue;
     uplinks += member.uplink;
     if (member.id == origin) demand = member.demand;
-    narrowest = std::min(narrowest, member.id == origin ? member.uplink / members : member.downlink);
+    narrowest = std::min(narrowest, member.id == origin ? member.uplink : member.downlink);
   }
   // The floor is on all streams together, and the others may each take an equal share of it. The plan lags
   // behind a rising demand.
