@@ -73,6 +73,19 @@ An origin that sends a block every second or two knows a relay's queue only from
 Keeping closer to the planned shares was worse in an earlier build (691 → 799 ms), probably because prices take tens of seconds to settle at that size.
 In full networks the two terms cost the worst origin about 0.03 of its share (six sites with symmetric links, four seeds), so they apply only while the network has room.
 
+## The result
+
+Simulated at full length, just before c1c3c96. The three figures of a cell are seeds 1, 2 and 3.
+
+| | before | after |
+| --- | --- | --- |
+| `big-batches`: p99 | 944, 958, 948 | 523, 537, 530 |
+| its share; its worst origin's | 0.90; 0.83 | 0.93; 0.90 |
+| `opening-bell`: worst window's p99 | 1,168, 1,168, 1,180 | 516, 547, 576 |
+| `five-continents`: p99; share | 351; 0.945 | 302; 0.940 |
+| `real-map`: p99; share | 425; 0.949 | 368; 0.948 |
+| `two-hundred`: `submit_p99_ms` | 723 | 553 |
+
 ## Where it is weak
 
 - A burst still waits about half as long for admission as for delivery.
