@@ -92,7 +92,7 @@ void check(ByteView input) {
     node.on_datagram({from, in.sized_bytes(), now, (step & 4) != 0 ? 1 : 0}, now);
     node.on_offered(2000, now);
     if (node.admission(2000, now).opens_at <= now) {
-      node.on_admitted(2000, now);
+      node.on_admitted(2000, 1, now);
       node.publish(Slice::adopt(block_of(2000)), now);
     }
     now += 100us * (1 << (step >> 4));
