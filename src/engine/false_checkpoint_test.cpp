@@ -155,6 +155,21 @@ TEST_F(FalseCheckpoint, CannotMoveAnIntactMemberWhileAllOthersAreInDoubt) {
   expect_kept({0}, {"pay m0"});
 }
 
+TEST_F(FalseCheckpoint, MovesNobodyAfterItsOriginHasMadeEveryMemberDoubtItsDisk) {
+  begin(1h);
+  hand(kHonest, extend({}, {"pay m0"}));
+  network.run(3s);
+  for (const std::size_t member : kHonest) {
+    network.kill(member);
+    liar->set_note(member_at(member), encode(custody::Note{.counter_synced = 1000}), true);
+    network.start(member);
+    ASSERT_TRUE(network.run_until([&] { return network.state(member) == custody::State::kRecovering; }));
+  }
+  announce(kHonest, checkpoint_after(extend({}, {"pay m1", "next"})));
+  network.run(30s);
+  expect_kept(kHonest, {"pay m0"});
+}
+
 TEST_F(FalseCheckpoint, CannotHideAForkByAJumpOverIt) {
   begin(24h);
   const History other = extend({}, {"pay m1", "next"});

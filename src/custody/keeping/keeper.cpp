@@ -12,7 +12,10 @@ Keeper::Keeper(Context& context, OnStored on_stored) : context_{context}, on_sto
   const std::optional<Memory> memory = record.ok() ? parse_memory(*record) : std::nullopt;
   latest_ = memory.value_or(Memory{.recovering = true});
   stored_ = memory.value_or(Memory{});
-  if (context.archive.extent(context.self).end.offset < latest_.log_end) latest_.recovering = true;
+  if (context.archive.extent(context.self).end.offset < latest_.log_end) {
+    latest_.recovering = true;
+    latest_.doubt_is_unproven = false;
+  }
 }
 
 absl::Status Keeper::format(store::Archive& archive) {
@@ -32,6 +35,7 @@ void Keeper::hurry(Instant now) {
 
 void Keeper::distrust(Instant now) {
   Memory& memory = change(now);
+  if (!memory.recovering && memory.replicas_in_doubt.empty()) memory.doubt_is_unproven = true;
   memory.recovering = true;
   for (PeerMemory& peer : memory.peers) peer.forgotten = true;
 }

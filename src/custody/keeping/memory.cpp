@@ -1,5 +1,6 @@
 // memory   = incarnation counter log_end recovering consumers_lost count peer* count consumer* count fork*
 //            uptime count (length checkpoint uptime)* length checkpoint uptime count snapshot* count origin*
+//            doubt_is_unproven
 // snapshot = uptime count height*
 // peer     = promised limit settled counter consumers forgotten
 // consumer = length name length cursor scope rewound
@@ -79,6 +80,7 @@ Bytes encode(const Memory& memory) {
   }
   writer.varint(memory.replicas_in_doubt.size());
   for (const MemberId origin : memory.replicas_in_doubt) writer.varint(index_of(origin));
+  writer.varint(memory.doubt_is_unproven);
   return bytes;
 }
 
@@ -109,6 +111,7 @@ std::optional<Memory> parse_memory(ByteView bytes) {
     memory.snapshots.push_back(read_snapshot(reader));
   for (auto left = read_count(reader); left > 0 && reader.ok(); --left)
     memory.replicas_in_doubt.insert(member_at(reader.varint(UINT16_MAX)));
+  memory.doubt_is_unproven = read_flag(reader);
   if (!reader.done()) return std::nullopt;
   return memory;
 }

@@ -69,6 +69,8 @@ struct Memory {
   Duration recovered_at{};               // the uptime at the end of the last recovery
   std::vector<Snapshot> snapshots;       // the oldest first
   std::set<MemberId> replicas_in_doubt;  // streams that may have been trimmed beyond this node's copy
+  // Only the word of too few members says that this disk is old, and they may all be lying.
+  bool doubt_is_unproven = false;
 
   PeerMemory peer(MemberId member) const {
     return index_of(member) < peers.size() ? peers[index_of(member)] : PeerMemory{.forgotten = recovering};

@@ -27,6 +27,7 @@ void Startup::begin(Instant now) {
   phase_ = Phase::kSurveying;
   checkpoints_.recover_own(true);
   outbids_.clear();
+  accusers_.clear();
   began_at_ = survey_at_ = inquire_at_ = now;
   if (keeper_.latest().recovering) {
     context_.warn("recovery",
@@ -76,8 +77,12 @@ bool Startup::believes(MemberId peer, const Note& note) {
 }
 
 void Startup::distrust(MemberId peer, Instant now) {
-  if (keeper_.latest().recovering) return;
-  keeper_.distrust(now);
+  const bool was_recovering = keeper_.latest().recovering;
+  if (!was_recovering) keeper_.distrust(now);
+  accusers_.insert(peer);
+  if (keeper_.latest().doubt_is_unproven && accusers_.size() > context_.faulty_max())
+    keeper_.change(now).doubt_is_unproven = false;
+  if (was_recovering) return;
   context_.warn("recovery",
                 fmt::format("{} knows more of this node than its disk does: every member must answer "
                             "before this node saves",

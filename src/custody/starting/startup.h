@@ -66,6 +66,7 @@ class Startup {
   PlausibilityBound plausibility_;
   std::map<MemberId, int> outbids_;
   std::set<MemberId> overruled_;
+  std::set<MemberId> accusers_;  // they know more of this node than its disk does
   Phase phase_ = Phase::kSurveying;
   Offset adopted_ = 0;
   Instant began_at_, survey_at_, inquire_at_;

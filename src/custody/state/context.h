@@ -40,7 +40,8 @@ struct Context {
   // How many peers make a majority together with this node.
   std::size_t majority_peers() const { return (peers.size() + 1) / 2; }
   // So many members that at least one is honest, if fewer than a third are not. Never a single one.
-  std::size_t weak_quorum() const { return std::max<std::size_t>(2, (roster->members.size() - 1) / 3 + 1); }
+  std::size_t weak_quorum() const { return std::max<std::size_t>(2, faulty_max() + 1); }
+  std::size_t faulty_max() const { return (roster->members.size() - 1) / 3; }
   // The newest of this member's keys that it has the secret of. Null once it has left the roster.
   const ledger::SigningKey* signing_key() const;
   // Nothing if a few draws find none.

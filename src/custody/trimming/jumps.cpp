@@ -54,9 +54,13 @@ std::optional<Offset> Jumps::first_missing(MemberId origin) const {
 }
 
 bool Jumps::may_have_missed(MemberId origin) const {
-  const store::Extent extent = context_.archive.extent(origin);
   return doubts_all_replicas() || keeper_.latest().replicas_in_doubt.contains(origin) ||
-         extent.end.height < ages_.height_reached(origin) ||
+         has_lost_part_of(origin);
+}
+
+bool Jumps::has_lost_part_of(MemberId origin) const {
+  const store::Extent extent = context_.archive.extent(origin);
+  return extent.end.height < ages_.height_reached(origin) ||
          checkpoints_.of(origin).tip.offset < extent.begin.offset ||
          std::any_of(damage_.begin(), damage_.end(), [&](const auto& it) { return it.origin == origin; });
 }
@@ -73,7 +77,9 @@ GapReply::Answer Jumps::answer(MemberId origin, Offset from) const {
   if (const ledger::Checkpoint* due = clearance_.due(origin);
       holds && due != nullptr && due->tip.offset > from)
     return {from, Finding::kCouldTrim, due->digest(context_.network)};
-  const bool cannot_say = !holds && may_have_missed(origin);
+  // A liar can make every member doubt its disk. If they all said so, each would take its word for a trim.
+  const bool cannot_say =
+      !holds && (keeper_.latest().doubt_is_unproven ? has_lost_part_of(origin) : may_have_missed(origin));
   return {from, cannot_say ? Finding::kCannotSay : Finding::kNotTrimmed};
 }
 

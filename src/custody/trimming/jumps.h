@@ -40,6 +40,7 @@ class Jumps {
   bool doubts_all_replicas() const;
   // Whether this node may lack a part of the stream that was rightly trimmed.
   bool may_have_missed(MemberId origin) const;
+  bool has_lost_part_of(MemberId origin) const;  // as its own disk shows
   GapReply::Answer answer(MemberId origin, Offset from) const;
   void complain(MemberId origin, const Gap& gap);
   void open_gaps(Instant now);
