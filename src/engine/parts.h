@@ -43,9 +43,9 @@ struct Parts {
   custody::Triage triage{context, retries, saver};
   custody::Drafter drafter{context, triage, saver};
   custody::StreamStates states{context, [this](MemberId origin) { return checkpoints.of(origin); },
-                               [this](MemberId origin, Instant now) { replicator.restart(origin, now); }};
+                               [this](MemberId origin, Instant now) { replicator.wake(origin, now); }};
   custody::IncarnationEnds incarnation_ends{
-      context, [this](MemberId origin, Instant now) { replicator.restart(origin, now); }};
+      context, [this](MemberId origin, Instant now) { replicator.wake(origin, now); }};
   custody::Replicator replicator{context, states, incarnation_ends, feed, events.on_growth};
   custody::Mender mender{context, feed};
   custody::Consumers consumers{context, keeper};

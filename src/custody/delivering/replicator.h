@@ -35,6 +35,11 @@ class Replicator {
   void set_open(MemberId origin, bool open, Instant now);
   // Forgets the bytes that were gathered but not taken.
   void restart(MemberId origin, Instant now);
+  // What the stream waited for has come. A closed one stays as it is: the node's own may be in service by
+  // now, and a restart would move its end past blocks that are saved but not yet published.
+  void wake(MemberId origin, Instant now) {
+    if (at(origin).open) restart(origin, now);
+  }
   // Forgets the whole stream, and goes on from `tip`. Going back, a replica keeps what lies before it.
   void jump(MemberId origin, const ledger::Tip& tip, Instant now);
   // Gives up whatever a replica still has past `tip`, and never anything before it.
