@@ -224,3 +224,33 @@ a late block at a member that has lost its fence (*11122525*, c0855d7), and an o
 
 Seven seeds were flooders that starved themselves. Three were left: in 13921757 an origin that is stuck at a lost block does not hand out the blocks before it,
 because a restored member holds another history; in *11211866* the only holder of a gap was hostile, in a network of three; *11222445* was not traced.
+
+### A million seeds
+
+With conspiracies in the seeds, 15 of about 188,000 failed at 6a660ae. Thirteen pass there with the fixes of the [adversary](the-adversary.md)'s hunt,
+91a3a4b and 181c8ee. In 21500826 and 21510485 a jump on a liar's word dropped blocks within their retention.
+
+**At 181c8ee, 999,975 of seeds 30000001 to 31000000 passed, and 25 failed.** None had been used before. A seed took about 0.11 s. So the goal of
+a million without a failure was missed. Most of the causes below are from a first reading of the trace, and are not proven.
+
+| seeds | liars | what broke | what we know |
+| --- | --- | --- | --- |
+| 30543758, 30640585 | yes | nothing forwarded before its sync | An honest origin sent saved blocks at offsets past their own, just after mending its log. See below. |
+| 30255550, 30617473, 30775609 | no | progress | Every replica had lost a trimmed gap, and one member did not know of its loss, so nobody jumped. See below. |
+| 30281322, 30752490, 30883872 | yes | no early trim | A liar made the others doubt their disks, and they skipped the beginning of its own stream. The guarantees state this, and the oracle does not excuse it. |
+| 30429125, 30434538, 30137505 | yes | a liar erases nothing; no early trim | A node trimmed or skipped a liar's blocks early. In 30434538 its disks had come to no harm, so that one matters most. |
+| 30230788 | yes | no fork is hidden | After a power loss a member went on with another history of a liar's stream. Not traced further. |
+| 30484708 | no | no early trim | Probably a replica still stood at a checkpoint of a history that its wiped origin then replaced. |
+| 30937820 | no | no sequence reused | A short rewind with the holder unheard, and a newcomer. Probably the stated exception. |
+| 30317681 | no | progress | A newcomer to a removed member's stream: the three others had each trimmed at another checkpoint, so none had a quorum. |
+| 30755916, 30869623, 30353453, 30439874 | yes | progress despite a conspiracy | A member stayed behind on an honest stream. In the first three, others had trimmed part of what it lacked. |
+| 30209212 | yes | progress despite a conspiracy | Liars sent a node back into recovery each time that it had settled. |
+| 30498841, 30849918, 30890098 | no | progress with a minority absent | Damage was not mended. Perhaps only the absent member had a copy. |
+| 30720379 | no | progress | 734 damaged bytes were not mended. Not traced. |
+| 30112749 | yes | a minute of processor time | Not traced. |
+
+The first two were a bug that needs no liar. Damage held up the rebuilding of the node's own stream's state until after it had settled. The stream was then
+restarted, which moved its end past blocks that were saved but not yet published. A closed stream is now left alone (b500fbe). At 181c8ee with that
+fix, both runs are the same up to the failure, and pass. It has no scripted story yet.
+
+For the next three we tried counting empty replicas as a loss at once. All three still failed, so it was not kept.
