@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <iostream>
+#include <map>
 
 #include "base/try.h"
 #include "cli/target.h"
@@ -65,17 +66,24 @@ absl::Status run_submit(const Options& options) {
 
   absl::Status outcome;
   ledger::Receipt last;
-  std::size_t count = 0;
+  std::size_t count = 0, reported = 0;
+  const auto report = [&](const absl::StatusOr<ledger::Receipt>& receipt) {
+    ++reported;
+    if (!receipt.ok()) {
+      fmt::print(stderr, "input {}: {}\n", reported, std::string{receipt.status().message()});
+      return outcome.Update(absl::AbortedError("not every batch got a receipt"));
+    }
+    print(*receipt, options.json);
+    if (receipt->sequence > last.sequence) last = *receipt;
+  };
+  // A batch that is sent again is answered after later ones. Only its place says whose receipt a line is.
+  std::map<std::size_t, absl::StatusOr<ledger::Receipt>> early;
   for_each_payload(options, [&](std::string payload) {
-    (*producer)->submit(
-        std::move(payload), [&, number = ++count](const absl::StatusOr<ledger::Receipt>& receipt) {
-          if (!receipt.ok()) {
-            fmt::print(stderr, "input {}: {}\n", number, std::string{receipt.status().message()});
-            return outcome.Update(absl::AbortedError("not every batch got a receipt"));
-          }
-          print(*receipt, options.json);
-          if (receipt->sequence > last.sequence) last = *receipt;
-        });
+    (*producer)->submit(std::move(payload),
+                        [&, number = count++](const absl::StatusOr<ledger::Receipt>& receipt) {
+                          early.emplace(number, receipt);
+                          while (const auto next = early.extract(reported)) report(next.mapped());
+                        });
   });
   (*producer)->flush();
   if (!outcome.ok() || count == 0 || options.wait == "saved") return outcome;
