@@ -23,6 +23,10 @@ install(DIRECTORY ${PROJECT_BINARY_DIR}/python/tallyrun DESTINATION lib/python3/
 install(FILES ../LICENSE DESTINATION share/doc/python3-tallyrun RENAME copyright)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME cpp)
+if(IPSEC_MB)
+  set(ipsec_mb_flag " -lIPSec_MB")
+  set(ipsec_mb_package ", libipsec-mb-dev")
+endif()
 configure_file(tallyrun.pc.in tallyrun.pc @ONLY)
 install(TARGETS client rpc ledger base proto ARCHIVE DESTINATION lib/tallyrun)
 install(DIRECTORY ../src/base ../src/ledger ${PROJECT_BINARY_DIR}/proto/tallyrun DESTINATION include/tallyrun
@@ -57,5 +61,5 @@ set(CPACK_DEBIAN_CPP_PACKAGE_NAME libtallyrun-dev)
 set(CPACK_DEBIAN_CPP_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_CPP_DESCRIPTION "The C++ client: headers and static libraries.")
 set(CPACK_DEBIAN_CPP_PACKAGE_DEPENDS
-  "libabsl-dev, libfmt-dev, libgrpc++-dev, libprotobuf-dev, libsodium-dev, libssl-dev, libtomlplusplus-dev")
+  "libabsl-dev, libfmt-dev, libgrpc++-dev, libprotobuf-dev, libsodium-dev, libssl-dev, libtomlplusplus-dev${ipsec_mb_package}")
 include(CPack)
