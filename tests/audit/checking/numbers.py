@@ -7,7 +7,7 @@ from .promise import promise
 from .record import Highest, name_of
 from .saving import may_have_gone_with_a_disk
 
-RUNS_KEPT = 256
+GAPS_KEPT = 256
 
 
 class Runs:
@@ -30,22 +30,22 @@ class Runs:
         return self._starts[-rank] if rank <= len(self._starts) else 0
 
 
-@promise(42, "A number is overtaken only below its producer's 256 highest runs, and none is saved there")
+@promise(42, "A number is overtaken only with 256 gaps above it, and none is saved there")
 def late_numbers_are_judged_exactly(record, expect):
-    """A number that touches the lowest of them lengthens it: only 255 gaps lie above that number."""
+    """So a number in the gap just below the 256th run is in time, and one below the 257th is not."""
     floors = collections.defaultdict(list)
     for origin, stream in record.history.items():
         runs = collections.defaultdict(Runs)
         for sequence, place in sorted(stream.items()):
             producer, number = name_of(place.batch)
             own = runs[producer]
-            if own.start_of(RUNS_KEPT):
-                expect(number + 1 >= own.start_of(RUNS_KEPT), "saved below the highest runs", (origin, sequence, place))
+            if own.start_of(GAPS_KEPT + 1):
+                expect(number > own.start_of(GAPS_KEPT + 1), "saved below the highest runs", (origin, sequence, place))
             own.add(number)
-            floors[origin, producer].append((record.first_sent(origin, place.batch), own.start_of(RUNS_KEPT)))
+            floors[origin, producer].append((record.first_sent(origin, place.batch), own.start_of(GAPS_KEPT + 1)))
     floors = collections.defaultdict(lambda: Highest([]), {key: Highest(pairs) for key, pairs in floors.items()})
     for attempt in record.all("submit"):
         if attempt.get("reason") == "overtaken":
             producer, number = name_of(attempt["batch"])
             floor = floors[attempt["member"], producer].by(attempt["ended"])
-            expect(number + 1 < floor or may_have_gone_with_a_disk(record, attempt), f"the runs begin at {floor}", attempt)
+            expect(number < floor or may_have_gone_with_a_disk(record, attempt), f"the runs begin at {floor}", attempt)
