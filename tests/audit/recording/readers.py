@@ -157,3 +157,5 @@ class Sweeper(Reader):
         while not self.is_done():
             code = await self.subscribe(Request(cursor=resume, start=Request.START_OLDEST))
             resume = cursor_of(self.positions) if code == "DEADLINE_EXCEEDED" else None
+            if resume is None and not self.is_done():
+                self.closed.clear()  # It begins again, and must reach every end again.
