@@ -71,9 +71,11 @@ def is_consumed(record, member, origin, sequence, time):
     return passed == {commit["reader"] for commit in commits}
 
 
-def removed_at(record, member, origin):
+def removed_at(record, call, origin):
     """A member that is cut off when it is expelled goes on trimming its own log until it is told."""
-    unaware = (s["ended"] for s in record.ok("status", origin) if member == origin and s["state"] != "removed")
+    statuses = [s for s in record.ok("status", origin) if call["member"] == origin and s["ended"] <= call["ended"]]
+    told = min((s["ended"] for s in statuses if s["state"] == "removed"), default=call["ended"])
+    unaware = (s["ended"] for s in statuses if s["ended"] < told)
     return max([record.ordered_at(REMOVES, origin) + 2 * record.skew_s, *unaware])
 
 
@@ -84,7 +86,7 @@ def former_streams_stay(record, expect):
         (origin,) = call["origins"]
         if "lowest" in call or call["code"] == "NOT_FOUND":
             gone = call.get("lowest", record.end_of(origin) + 1) - 1
-            age_at_removal = removed_at(record, call["member"], origin) - record.sent_at(origin, gone)
+            age_at_removal = removed_at(record, call, origin) - record.sent_at(origin, gone)
             allowed = age_at_removal >= record.retention_s or record.ordered_at({"trim"}, origin) <= call["ended"]
             consumed = is_consumed(record, call["member"], origin, gone, call["ended"])
             expect(not gone or (allowed and consumed), f"{gone} is gone", call)

@@ -211,6 +211,8 @@ PLANTED = {
     "it ends too soon": (33, *CLOSED, recall(65, "NOT_FOUND", lowest=1, highest=1)),
     "status has another end": (33, *CLOSED, event("former", 65, 0, ends=[[3, 2]])),
     "it is trimmed unasked": (34, *CLOSED, recall(65, lowest=2, highest=2)),
+    "it trims itself once told": (34, *CLOSED, status(50.5, 3, state="removed"), status(64, 3, state="starting"),
+                                  {**recall(65, lowest=2, highest=2), "member": 3}),
     "it is trimmed unread": (34, *CLOSED, roster("trim", 60), recall(65, "NOT_FOUND")),
     "it is never trimmed": (34, *CLOSED, departure("trimmed"), recall(65, "NOT_FOUND", lowest=1, highest=2)),
     "an honest member is accused": (38, status(50, 0, suspect=[1])),
