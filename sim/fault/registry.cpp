@@ -66,6 +66,7 @@ ledger::Member Registry::enrol(MemberId member) {
 }
 
 void Registry::issue(ledger::Roster roster) {
+  roster.fit_voters();
   roster.sign(governor_key_);
   TALLYRUN_CHECK(ledger::check_step(roster).ok());
   roster_ = std::make_shared<const ledger::Roster>(std::move(roster));

@@ -68,6 +68,7 @@ class TestNetwork {
   explicit TestNetwork(std::size_t size) {
     ledger::Roster first{.network = {7}};
     for (std::size_t index = 0; index < size; ++index) first.members.push_back(test_member(index));
+    first.fit_voters();
     first.governance = ledger::with_default_quorums({{"governor", test_key(0, kGovernorKey).public_key()}});
     roster = enact(first);
     while (nodes_.size() < size) add_node();

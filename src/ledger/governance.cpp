@@ -38,6 +38,10 @@ std::vector<const Member*> members_concerned(const Roster& parent, const Roster&
 
 std::string reason_for_recovery(const Roster& parent, const Roster& roster) {
   if (!roster.lost_keys.empty()) return "it declares a member's key lost";
+  for (const Member* after : roster.everybody()) {
+    const Member* const before = parent.find_present_or_former(after->id);
+    if (before ? after->floor != before->floor : !after->floor.empty()) return "it sets a stream's floor";
+  }
   // Otherwise an ordinary quorum could appoint a recovery quorum of its own.
   if (roster.governance != parent.governance) return "it changes the governors or their quorums";
   return roster.skips_versions() ? "it overrules other rosters" : "";

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <utility>
 
+#include "ledger/checkpoint.h"
 #include "ledger/roster_codec.h"
 
 namespace tallyrun::ledger {
@@ -48,10 +50,16 @@ std::optional<std::string> flaw_of(const Member& member) {
   if (!(member.weight >= 1e-6 && member.weight <= 1e6)) return "needs a weight from 0.000001 to 1000000";
   if (index_of(member.id) == UINT16_MAX) return "needs an id below 65535";  // or there would be no next
   if (member.keys.empty()) return "needs a key";
+  if (!member.floor.empty()) {
+    const absl::StatusOr<Checkpoint> floor = parse_checkpoint(member.floor);
+    if (!floor.ok() || floor->origin != member.id)
+      return "needs a floor that is a checkpoint of its own stream";
+  }
   if (!ids_rise(member.producers)) return "needs a different id for each producer, in rising order";
   for (const Producer& producer : member.producers) {
     if (!producer.may_sign_under(producer.added_in) || producer.added_in == 0)
       return "needs producers that are added in version 1 or later, and revoked only after that";
+    if (producer.valid_through > 0 && !producer.revoked_in) return "can have only revoked producers ratified";
     if (!is_plain(producer.name, "-_.", 64)) {
       return "needs producers' names of at most 64 letters, digits, '-', '_' or '.'";
     }
@@ -149,6 +157,27 @@ MemberId Roster::next_member_id() const {
   return member_at(next);
 }
 
+std::vector<MemberId> Roster::voters() const {
+  std::vector<MemberId> ids;
+  for (const Member& member : members) {
+    if (member.voter) ids.push_back(member.id);
+  }
+  return ids;
+}
+
+std::size_t Roster::weak_quorum() const {
+  const std::size_t count = std::ranges::count(members, true, &Member::voter);
+  return count <= 2 ? count : std::max<std::size_t>(2, (count - 1) / 3 + 1);
+}
+
+void Roster::fit_voters() {
+  std::size_t count = voters().size();
+  for (auto member = members.begin(); member != members.end() && count < kVotersMin; ++member)
+    count += std::exchange(member->voter, true) ? 0 : 1;
+  for (auto member = members.rbegin(); count > kVotersMax; ++member)
+    count -= std::exchange(member->voter, false) ? 1 : 0;
+}
+
 std::vector<const Roster*> Roster::chain() const {
   std::vector<const Roster*> steps;
   for (const Roster* step = this; step != nullptr; step = step->parent.roster.get()) steps.push_back(step);
@@ -161,7 +190,7 @@ bool Roster::descends_from(const Digest& ancestor) const {
 }
 
 Digest Roster::digest() const {
-  return Hasher{"tallyrun roster v2", network}.bytes(encode_contents(*this)).finish();
+  return Hasher{"tallyrun roster v3", network}.bytes(encode_contents(*this)).finish();
 }
 
 void Roster::sort() {
@@ -185,6 +214,11 @@ std::optional<RosterFlaw> find_flaw(const Roster& roster) {
     return RosterFlaw{nullptr, "the retention must be whole milliseconds, up to ten years"};
   for (const MemberId id : roster.lost_keys) {
     if (!roster.find_present_or_former(id)) return RosterFlaw{nullptr, "lost_keys must hold members' ids"};
+  }
+  const std::size_t voters = roster.voters().size(), least = std::min(roster.members.size(), kVotersMin);
+  if (voters < least || voters > kVotersMax) {
+    return RosterFlaw{nullptr, fmt::format("the roster needs from {} to {} voters, not {}", least,
+                                           std::min(roster.members.size(), kVotersMax), voters)};
   }
   return find_flaw_in_members(roster);
 }

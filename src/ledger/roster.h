@@ -21,6 +21,8 @@ struct Producer {
   PublicKey key{};
   std::uint64_t added_in = 1;               // the first version under which it may sign
   std::optional<std::uint64_t> revoked_in;  // the first under which it may not
+  // The governors' word that its batches in blocks up to this height stand, however late they arrive.
+  std::uint64_t valid_through = 0;
 
   bool may_sign_under(std::uint64_t version) const {
     return added_in <= version && version < revoked_in.value_or(UINT64_MAX);
@@ -55,6 +57,9 @@ struct Member {
   std::vector<RetiredKey> retired_keys;
   bool leaving = false;          // it saves no more, and hands over what it has saved
   std::optional<StreamEnd> end;  // only of a former member
+  bool voter = true;             // its signature counts toward a floor, while it is present
+  // Empty, or an encoded Checkpoint of its stream, from which the governors let every node go on.
+  Bytes floor;
 
   const PublicKey& key() const { return keys.front(); }
   // Those that may have signed the block of this height, or a checkpoint after it.
@@ -62,6 +67,9 @@ struct Member {
   const Producer* find(ProducerId producer) const;
   bool operator==(const Member&) const = default;
 };
+
+// Four are the fewest of which one may be hostile. Every node checks every voter's signatures, hence a most.
+inline constexpr std::size_t kVotersMin = 4, kVotersMax = 100;
 
 inline constexpr Duration kDefaultRetention = 24h;
 inline constexpr Duration kRetentionMax = 24h * 3650;
@@ -77,7 +85,8 @@ struct Governor {
 struct Governance {
   std::vector<Governor> governors;
   std::uint32_t quorum = 0;  // over half of them, so that any two quorums share a governor
-  // Larger, if there are governors to spare: for a lost key, a conflict, or a change of the governance.
+  // Larger, if there are governors to spare: for a lost key, a floor, a conflict, or a change of the
+  // governance.
   std::uint32_t recovery_quorum = 0;
 
   const Governor* find(const PublicKey& key) const;
@@ -119,6 +128,12 @@ struct Roster {
   std::span<const PublicKey> keys_of(MemberId id) const;
   std::string name_of(MemberId id) const;  // "member 7" for a stranger
   MemberId next_member_id() const;
+
+  std::vector<MemberId> voters() const;  // the present members that vote
+  // So many voters that one of them is honest, if under a third are hostile; and two, if there are two.
+  std::size_t weak_quorum() const;
+  // Brings the number of voters within its bounds, in favour of the members that have been there longest.
+  void fit_voters();
 
   std::vector<const Roster*> chain() const;  // from the first roster to this one
   bool descends_from(const Digest& ancestor) const;

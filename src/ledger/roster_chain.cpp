@@ -35,6 +35,11 @@ absl::Status check_producers(const Member& before, const Member& after, const Ro
   for (const Member* listing : {&before, &after}) {
     for (const Producer& producer : listing->producers) {
       const Producer *was = before.find(producer.id), *is = after.find(producer.id);
+      if (was && is && is->valid_through < was->valid_through) {
+        return absl::InvalidArgumentError(
+            fmt::format(R"(producer "{}" of "{}" must stay ratified up to height {})", was->name, before.name,
+                        was->valid_through));
+      }
       const bool keeps_key = !was || (is && is->key == was->key);
       if (keeps_key && (roster.skips_versions() ? covers(is, was, version)
                                                 : past_of(was, version) == past_of(is, version)))

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/checkpoint.h"
 #include "ledger/governance.h"
 #include "ledger/roster_changes.h"
 #include "ledger/roster_codec.h"
@@ -39,6 +40,7 @@ Shared founded(std::size_t members = 3) {
   Roster roster{.network = {5}, .governance = with_default_quorums(governors)};
   for (std::size_t id = 0; id < members; ++id)
     roster.members.push_back(member(id, "m" + std::to_string(id), "m" + std::to_string(id)));
+  roster.fit_voters();
   return signed_by(roster, kQuorum);
 }
 
@@ -65,6 +67,29 @@ void revoke(Roster& roster) { roster.members[0].producers[0].revoked_in = roster
 void remove_last(Roster& roster) {
   roster.former_members.push_back(roster.members.back());
   roster.members.pop_back();
+}
+
+TEST(Governance, SetsAFloorOnlyByTheRecoveryQuorumAndOnlyOfThatStream) {
+  const auto floor_of = [](std::size_t origin) -> Edit {
+    return [=](Roster& it) { it.members[1].floor = encode(Checkpoint{.origin = member_at(origin)}); };
+  };
+  EXPECT_FALSE(passes(founded(), floor_of(1)));
+  EXPECT_FALSE(passes(founded(), floor_of(2), kRecoveryQuorum));
+  EXPECT_TRUE(passes(founded(), floor_of(1), kRecoveryQuorum));
+
+  const Shared with_floor = child(founded(), floor_of(1), kRecoveryQuorum);
+  EXPECT_TRUE(passes(with_floor, reweigh));
+  EXPECT_FALSE(passes(with_floor, [](Roster& it) { it.members[1].floor.clear(); }));
+}
+
+TEST(Governance, RatifiesOnlyARevokedProducerAndNeverTakesThatBack) {
+  const auto ratify = [](std::uint64_t height) -> Edit {
+    return [=](Roster& it) { it.members[0].producers[0].valid_through = height; };
+  };
+  EXPECT_FALSE(passes(founded(), ratify(7)));
+  const Shared ratified = child(child(founded(), revoke), ratify(7));
+  EXPECT_TRUE(passes(ratified, ratify(8)));
+  EXPECT_FALSE(passes(ratified, ratify(6)));
 }
 
 TEST(Governance, NeedsOverHalfOfTheGovernors) {

@@ -1,11 +1,11 @@
-// Fields without a size are varints, and texts begin with their length.
+// Fields without a size are varints, and texts and floors begin with their length.
 //   chain      = step+
-//   step       = "TRR2" parent:32 network:16 version governance floor_bytes_per_second retention_ms
+//   step       = "TRR3" parent:32 network:16 version governance floor_bytes_per_second retention_ms
 //                count lost_key_id* count member* count (key:32 signature:64)*
 //   governance = 0 | count (name key:32)* quorum recovery_quorum
 //   member     = id former name address weight:f64 leaving count key:32* count producer*
-//                count (retired_key:32 last_height)* (0 | 1 tip trimmed)
-//   producer   = id name key:32 added_in (0 | revoked_in)
+//                count (retired_key:32 last_height)* voter floor (0 | 1 tip trimmed)
+//   producer   = id name key:32 added_in (0 | revoked_in) valid_through
 // A step leaves out the governance and the members that are as in its parent. The digest covers the same
 // form with nothing left out, and without the signatures.
 #include "ledger/roster_codec.h"
@@ -59,12 +59,15 @@ void write_member(Writer& writer, const Member& member) {
     writer.bytes(producer.key);
     writer.varint(producer.added_in);
     writer.varint(producer.revoked_in.value_or(0));
+    writer.varint(producer.valid_through);
   }
   writer.varint(member.retired_keys.size());
   for (const RetiredKey& retired : member.retired_keys) {
     writer.bytes(retired.key);
     writer.varint(retired.last_height);
   }
+  writer.varint(member.voter);
+  writer.sized_bytes(member.floor);
   writer.varint(member.end.has_value());
   if (!member.end) return;
   write_tip(writer, member.end->tip);
@@ -86,9 +89,13 @@ Member read_member(Reader& reader, MemberId id) {
     producer.key = read_key(reader);
     producer.added_in = reader.varint(INT64_MAX);
     if (const std::uint64_t version = reader.varint(INT64_MAX)) producer.revoked_in = version;
+    producer.valid_through = reader.varint(INT64_MAX);
   }
   member.retired_keys.resize(read_count(reader));
   for (RetiredKey& retired : member.retired_keys) retired = {read_key(reader), reader.varint(INT64_MAX)};
+  member.voter = reader.varint(1) == 1;
+  const ByteView floor = reader.sized_bytes();
+  member.floor.assign(floor.begin(), floor.end());
   if (reader.varint(1) == 1) member.end = StreamEnd{read_tip(reader), reader.varint(1) == 1};
   return member;
 }

@@ -5,7 +5,7 @@
 
 namespace tallyrun::ledger {
 
-inline constexpr std::string_view kRosterMagic = "TRR2";
+inline constexpr std::string_view kRosterMagic = "TRR3";
 
 // What a roster's digest covers: everything but its signatures.
 Bytes encode_contents(const Roster& roster);

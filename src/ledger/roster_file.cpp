@@ -32,6 +32,8 @@ std::string to_toml(const Member& member, std::string_view heading) {
                                  in_quotes(member.name), in_quotes(member.address));
   if (member.weight != 1) text += fmt::format("weight = {}\n", member.weight);
   if (member.leaving) text += "leaving = true\n";
+  if (!member.voter) text += "voter = false\n";
+  if (!member.floor.empty()) text += fmt::format("floor = \"{}\"\n", to_hex(member.floor));
   std::vector<std::string> keys;
   for (const PublicKey& key : member.keys) keys.push_back(in_quotes(to_hex(key)));
   if (!keys.empty()) text += fmt::format("key = {}\n", keys.front());
@@ -43,6 +45,7 @@ std::string to_toml(const Member& member, std::string_view heading) {
     text += fmt::format("key = \"{}\"\n", to_hex(producer.key));
     if (producer.added_in != 1) text += fmt::format("added_in = {}\n", producer.added_in);
     if (producer.revoked_in) text += fmt::format("revoked_in = {}\n", *producer.revoked_in);
+    if (producer.valid_through > 0) text += fmt::format("valid_through = {}\n", producer.valid_through);
   }
   for (const RetiredKey& retired : member.retired_keys) {
     text += fmt::format("\n[[{}.retired_key]]\nkey = \"{}\"\nlast_height = {}\n", heading,
@@ -67,26 +70,29 @@ StreamEnd read_end(const toml::table& table, absl::Status& status) {
 }
 
 Producer read_producer(const toml::table& table, absl::Status& status) {
-  TomlFields fields{table, {"id", "name", "key", "added_in", "revoked_in"}, status};
+  TomlFields fields{table, {"id", "name", "key", "added_in", "revoked_in", "valid_through"}, status};
   return {.id = static_cast<ProducerId>(fields.integer("id", UINT32_MAX)),
           .name = fields.has("name") ? fields.text("name") : "",
           .key = fields.hex<PublicKey>("key"),
           .added_in = fields.has("added_in") ? fields.integer("added_in", INT64_MAX) : 1,
           .revoked_in = fields.has("revoked_in") ? std::optional{fields.integer("revoked_in", INT64_MAX)}
-                                                 : std::nullopt};
+                                                 : std::nullopt,
+          .valid_through = fields.has("valid_through") ? fields.integer("valid_through", INT64_MAX) : 0};
 }
 
 Member read_member(const toml::table& table, absl::Status& status) {
-  TomlFields fields{
-      table,
-      {"id", "name", "address", "weight", "leaving", "key", "older_keys", "producer", "retired_key", "end"},
-      status};
+  TomlFields fields{table,
+                    {"id", "name", "address", "weight", "leaving", "voter", "floor", "key", "older_keys",
+                     "producer", "retired_key", "end"},
+                    status};
   Member member{.id = member_at(fields.integer("id", UINT16_MAX)),
                 .name = fields.text("name"),
                 .address = fields.text("address"),
                 .weight = fields.has("weight") ? fields.number("weight") : 1,
                 .keys = {fields.hex<PublicKey>("key")},
-                .leaving = fields.has("leaving") && fields.flag("leaving")};
+                .leaving = fields.has("leaving") && fields.flag("leaving"),
+                .voter = !fields.has("voter") || fields.flag("voter"),
+                .floor = fields.has("floor") ? fields.bytes("floor") : Bytes{}};
   for (const toml::node* key : fields.list("older_keys")) {
     member.keys.push_back(fields.hex<PublicKey>("older_keys", key));
   }

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "ledger/checkpoint.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
@@ -25,6 +26,7 @@ Roster roster_of(std::size_t members) {
                               {key_for(name)},
                               {{ProducerId{1}, "ledger", key_for(name + "/1")}}});
   }
+  roster.fit_voters();
   roster.sign(kGovernor);
   return roster;
 }
@@ -41,7 +43,9 @@ TEST(Roster, SurvivesBothFormsWithEveryField) {
   roster.retention = 1500ms;
   roster.members[0].weight = 0.1;
   roster.members[0].keys.push_back(key_for("older"));
-  roster.members[1].producers.push_back({ProducerId{0}, "", key_for("revoked"), 2, 3});
+  roster.members[1].producers.push_back({ProducerId{0}, "", key_for("revoked"), 2, 3, 70});
+  roster.members[1].floor = encode(Checkpoint{.origin = MemberId{1}});
+  roster.members[2].voter = false;
   roster.former_members.push_back(roster.members.back());
   roster.members.pop_back();
   roster.sign(kGovernor);
@@ -52,6 +56,27 @@ TEST(Roster, SurvivesBothFormsWithEveryField) {
   EXPECT_EQ(roster.find(MemberId{2}), nullptr);
   EXPECT_EQ(roster.keys_of(MemberId{2}).size(), 1);
   EXPECT_EQ(roster.next_member_id(), MemberId{3});
+}
+
+TEST(Roster, NeedsTheWordOfOneVoterMoreThanMayBeHostileAndOfTwoIfItHasTwo) {
+  for (const auto& [members, quorum] :
+       std::map<std::size_t, std::size_t>{{1, 1}, {2, 2}, {3, 2}, {6, 2}, {7, 3}, {60, 20}, {1000, 34}})
+    EXPECT_EQ(roster_of(members).weak_quorum(), quorum) << members;
+}
+
+TEST(Roster, HasFromFourToAHundredVoters) {
+  Roster large = roster_of(102), small = roster_of(5);
+  EXPECT_TRUE(check_contents(large).ok());
+  EXPECT_EQ(large.voters().back(), MemberId{99});
+  large.members.back().voter = true;
+  EXPECT_THAT(std::string{check_contents(large).message()}, HasSubstr("from 4 to 100 voters, not 101"));
+
+  small.members[0].voter = false;
+  EXPECT_TRUE(check_contents(small).ok());
+  small.members.pop_back();
+  EXPECT_FALSE(check_contents(small).ok());
+  small.fit_voters();
+  EXPECT_TRUE(check_contents(small).ok());
 }
 
 TEST(Roster, SignsAndKeepsWhereKeysAndStreamsEnd) {

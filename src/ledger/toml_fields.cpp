@@ -41,6 +41,13 @@ std::string TomlFields::text(std::string_view key) {
   return table_[key].value_or(std::string{});
 }
 
+Bytes TomlFields::bytes(std::string_view key) {
+  const std::string digits = text(key);
+  Bytes value(digits.size() / 2);
+  if (!from_hex(digits, value)) expected(key, "pairs of hexadecimal digits in quotes");
+  return value;
+}
+
 const toml::table* TomlFields::table(std::string_view key) {
   if (has(key) && !table_[key].is_table()) expected(key, "a table, under a heading in brackets");
   return table_[key].as_table();

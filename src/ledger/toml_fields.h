@@ -22,6 +22,7 @@ class TomlFields {
   double number(std::string_view key);
   bool flag(std::string_view key);
   std::string text(std::string_view key);
+  Bytes bytes(std::string_view key);  // in hexadecimal digits
   // These three may be left out.
   const toml::table* table(std::string_view key);
   std::vector<const toml::table*> tables(std::string_view key);

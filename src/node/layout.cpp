@@ -101,6 +101,7 @@ absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<
   in_parallel(members.size(), [&](std::size_t i) { outcomes[i] = lay_out(i); });
   for (const absl::Status& outcome : outcomes) TALLYRUN_TRY(outcome);
 
+  roster.fit_voters();
   TALLYRUN_TRY(found(roster, layout.governor_keys));
   TALLYRUN_TRY(write_text_file(layout.roster, ledger::to_toml(roster)));
   return layout;

@@ -33,6 +33,7 @@ void carry_producers(Member& ours, const Member& theirs, std::uint64_t version) 
       ours.producers.push_back(their);
     } else if (our->key == their.key) {
       our->added_in = std::min(our->added_in, their.added_in);
+      our->valid_through = std::max(our->valid_through, their.valid_through);
       if (our->revoked_in || their.revoked_in)
         our->revoked_in = std::max(our->revoked_in.value_or(version), their.revoked_in.value_or(version));
     }
@@ -59,12 +60,14 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
     carry_keys(ours, *theirs);
     carry_producers(ours, *theirs, draft.version);
     if (!ours.end) ours.end = theirs->end;
+    if (ours.floor.empty()) ours.floor = theirs->floor;
   }
   draft.members.clear();
   draft.former_members.clear();
   for (const auto& [id, member] : all)
     (former.contains(id) ? draft.former_members : draft.members).push_back(member);
   draft.sort();
+  draft.fit_voters();
   return ledger::check_keeps_revocations(rival, draft);
 }
 

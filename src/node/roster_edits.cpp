@@ -27,6 +27,7 @@ absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
   }
   entry.id = roster.next_member_id();
   roster.members.push_back(std::move(entry));
+  roster.fit_voters();
   return absl::OkStatus();
 }
 
@@ -43,6 +44,7 @@ absl::Status remove_member(ledger::Roster& roster, std::string_view name) {
   (*member)->leaving = false;
   roster.former_members.push_back(**member);
   std::erase(roster.members, roster.former_members.back());
+  roster.fit_voters();
   return absl::OkStatus();
 }
 
