@@ -88,7 +88,9 @@ void Coordinator::tick(Instant now) {
   parts_.ages.tick(now);
   parts_.clearance.tick(service_.has_begun(), now);
   parts_.jumps.tick(now);
-  if (service_.has_begun() && service_.door(now).closed != custody::Reason::kHalted) parts_.trimmer.tick(now);
+  const std::optional<custody::Reason> closed = service_.door(now).closed;
+  if (service_.has_begun() && closed != custody::Reason::kHalted && closed != custody::Reason::kLeft)
+    parts_.trimmer.tick(now);
   tell_of_absent(now);
   notes_.tick(now);
 }

@@ -58,6 +58,12 @@ class Departure : public testing::Test {
   ledger::Roster next = *network.roster;
 };
 
+TEST_F(Departure, TellsTheMembersClientsThatItIsLeavingAndOfNoFork) {
+  next.members[3].leaving = true;
+  apply();
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), custody::Reason::kLeft);
+}
+
 TEST_F(Departure, LeavesAStreamThatWipedAndNewMembersGet) {
   remove();
   wipe(1);

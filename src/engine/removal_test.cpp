@@ -46,7 +46,7 @@ TEST_F(Removal, StopsTheMemberAtItsFirstContactLongBeforeItsLeaseEnds) {
   network.heal();
   network.run(500ms);
   EXPECT_EQ(network.state(3), State::kRemoved);
-  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kHalted);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kLeft);
 }
 
 TEST_F(Removal, StopsAMemberThatHearsNobodyWithinALease) {
@@ -111,7 +111,7 @@ TEST_F(Removal, APlannedOneLosesNoSavedBatch) {
   network.heal();
   ASSERT_TRUE(network.run_until([&] { return is_handed_over_to(0); }));
   EXPECT_EQ(network.state(3), State::kLeaving);
-  EXPECT_EQ(network.refusal(3, network.batch(3, 3, "c")), Reason::kHalted);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 3, "c")), Reason::kLeft);
 
   remove();
   close_at(0);

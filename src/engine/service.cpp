@@ -106,9 +106,10 @@ custody::Triage::Door Service::door(Instant now) const {
         return Reason::kDiskFailed;
       case State::kStopping:
         return Reason::kStopping;
-      case State::kHalted:
       case State::kLeaving:
       case State::kRemoved:
+        return Reason::kLeft;
+      case State::kHalted:
         break;
     }
     return Reason::kHalted;

@@ -15,7 +15,7 @@ from .v1.types_pb2 import Batch
 _UNAVAILABLE = grpc.StatusCode.UNAVAILABLE.value[0]
 _RESOURCE_EXHAUSTED = grpc.StatusCode.RESOURCE_EXHAUSTED.value[0]
 # These endings do not say whether a number is saved.
-_NO_VERDICT = {"unreachable", "closed", "halted", "too_old"}
+_NO_VERDICT = {"unreachable", "closed", "halted", "left", "too_old"}
 # What Python spends on an entry besides its payload, roughly.
 _ENTRY_BYTES = 2048
 

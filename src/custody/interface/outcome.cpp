@@ -46,11 +46,13 @@ Meaning meaning_of(Reason reason) {
       return {kPermissionDenied, "unknown_producer", "the producer is not in the roster, or is revoked"};
     case Reason::kBadSignature:
       return {kPermissionDenied, "bad_signature", "the producer's signature is wrong"};
+    case Reason::kLeft:
+      return {kFailedPrecondition, "left",
+              "this member is leaving the network or has left, and saves no more"};
     case Reason::kHalted:
       break;
   }
-  return {kFailedPrecondition, "halted",
-          "this node's stream has forked, or the member is leaving or has left"};
+  return {kFailedPrecondition, "halted", "this node's stream has forked"};
 }
 
 }  // namespace

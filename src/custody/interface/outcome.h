@@ -35,8 +35,9 @@ enum class Reason {
   // PERMISSION_DENIED
   kUnknownProducer,
   kBadSignature,
-  // FAILED_PRECONDITION: this node's stream has forked, or the member is leaving the roster or has left it.
-  kHalted,
+  // FAILED_PRECONDITION
+  kLeft,    // the member is leaving the roster, or has left it
+  kHalted,  // this node's stream has forked
 };
 inline constexpr std::size_t kReasonCount = static_cast<std::size_t>(Reason::kHalted) + 1;
 

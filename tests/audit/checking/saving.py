@@ -15,7 +15,7 @@ REASONS = {
     "ABORTED": {"overtaken"},
     "INVALID_ARGUMENT": {"bad_size", "conflict"},
     "PERMISSION_DENIED": {"unknown_producer", "bad_signature"},
-    "FAILED_PRECONDITION": {"halted"},
+    "FAILED_PRECONDITION": {"left"},
 }
 
 
@@ -99,9 +99,9 @@ def nothing_is_dropped_silently(record, expect):
             wrongly = reason in ("bad_size", *REASONS["PERMISSION_DENIED"]) and "flaw" not in attempt
             revoked = reason == "unknown_producer" and may_be_revoked(record, attempt)
             expect(not wrongly or revoked, "a good batch was called bad", attempt)
-            if reason == "halted":
+            if reason == "left":
                 left = record.ordered_at({"leave", "remove"}, attempt["member"]) <= attempt["ended"]
-                expect(left, "halted, though it is a member", attempt)
+                expect(left, "told that it has left, though it is a member", attempt)
         elif code == "DEADLINE_EXCEEDED":
             span = attempt["member"], attempt["began"], attempt["ended"]
             expect(record.faults(None, *span), "an untouched node never answered", attempt)

@@ -217,6 +217,7 @@ PLANTED = {
     "it is never trimmed": (34, *CLOSED, departure("trimmed"), recall(65, "NOT_FOUND", lowest=1, highest=2)),
     "an honest member is accused": (38, status(50, 0, suspect=[1])),
     "a member is halted": (5, refused(50, batch(0, 4), "FAILED_PRECONDITION", "halted")),
+    "a member is said to have left": (5, refused(50, batch(0, 4), "FAILED_PRECONDITION", "left")),
     "a producer is revoked too soon": (5, REVOKED, refused(33, batch(0, 4), "PERMISSION_DENIED", "unknown_producer")),
     "downtime counts as retention": (40, fault("kill", 1, 12, 20), status(27, 1, first={0: 2})),
     "the origin's clock counts": (40, fault("isolate", 1, 9, 20), status(27, 1, first={0: 2})),
