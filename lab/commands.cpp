@@ -140,6 +140,14 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   add_scenario_options(command, arguments);
   add_report_options(command, arguments);
   add_interference_options(command, options.interference);
+  const auto confine = [&options](const std::tuple<int, double, double>& given) {
+    const auto [cores, at_s, for_s] = given;
+    options.confinement = {std::max(cores, 1), from_seconds(at_s), from_seconds(for_s)};
+  };
+  command
+      .add_option_function<std::tuple<int, double, double>>(
+          "--confine", confine, "CORES,AT_S,FOR_S: leaves all nodes only so many cores for a while")
+      ->delimiter(',');
   command
       .add_option("--nats-link-use", arguments.nats_link_use,
                   "The part of its links that NATS is paced to; 0: unpaced")

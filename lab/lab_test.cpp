@@ -1,6 +1,7 @@
 // The whole lab, with real nodes. These tests check answers, never timings.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include <csignal>
 #include <fstream>
@@ -94,7 +95,8 @@ TEST_F(Lab, StartsColdAndPlaysALongerPathAndASlowDisk) {
   EXPECT_GT(scores.at("max_ms"), 500);
   EXPECT_GT(scores.at("submit_p99_ms"), 2450);
   for (const char* key :
-       {"ramp_s", "recovery_s", "catch_up_s", "worst_window_p99_ms", "saved_size_ratio", "idle_cores"})
+       {"ramp_s", "recovery_s", "catch_up_s", "worst_window_p99_ms", "saved_size_ratio", "idle_cores",
+        "all_nodes_cores", "stolen_cores", "others_cores", "signature_checks_per_s", "memory_copy_gb_s"})
     EXPECT_TRUE(scores.contains(key)) << key;
 }
 
@@ -105,6 +107,20 @@ TEST_F(Lab, SharesLinksWithTcpAndCongestsAPath) {
   const nlohmann::json meters = report()["unjudged"]["interference"];
   ASSERT_EQ(meters.size(), 3U);
   for (const nlohmann::json& meter : meters) EXPECT_GT(meter["mean_mbit"], 0) << meter;
+}
+
+TEST_F(Lab, ConfinesTheNodesToOneCoreAndReleasesThem) {
+  wan::Process lab =
+      start_run({"scenarios/eight.toml", "--scale=0.1", "--warmup=1", "--measure=6", "--confine=1,1,3"});
+  std::vector<int> cores_seen;
+  for (; !lab.exit_code(); std::this_thread::sleep_for(100ms)) {
+    const std::vector<pid_t> running = nodes();
+    cpu_set_t cores{};
+    if (running.empty() || ::sched_getaffinity(running.front(), sizeof cores, &cores) != 0) continue;
+    if (cores_seen.empty() || cores_seen.back() != CPU_COUNT(&cores)) cores_seen.push_back(CPU_COUNT(&cores));
+  }
+  ASSERT_EQ(lab.wait(), 0) << output();
+  EXPECT_THAT(cores_seen, testing::ElementsAre(testing::Gt(1), 1, cores_seen.at(0)));
 }
 
 TEST_F(Lab, CatchesNodesThatDoNotSync) {

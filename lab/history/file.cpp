@@ -6,7 +6,7 @@ namespace tallyrun::lab {
 namespace {
 
 using Magic = std::array<char, 20>;
-constexpr Magic kMagic{"tallyrun history 2\n"};
+constexpr Magic kMagic{"tallyrun history 3\n"};
 
 template <typename Value, typename Type>
 concept Is = std::same_as<std::remove_const_t<Value>, Type>;
@@ -18,7 +18,7 @@ void transfer(File& file, Value& value) {
   if constexpr (std::is_trivially_copyable_v<Value>) {
     file.raw(value);
   } else if constexpr (Is<Value, History>) {
-    fields(value.setup, value.sites, value.events, value.emulator, value.clients, value.idle_cores,
+    fields(value.setup, value.sites, value.events, value.emulator, value.clients, value.yardstick,
            value.start_unix_s, value.clock_error, value.notes);
   } else if constexpr (Is<Value, Setup>) {
     fields(value.scenario_text, value.seed, value.scale, value.load_factor, value.warmup_s, value.measure_s,

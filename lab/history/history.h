@@ -116,12 +116,20 @@ struct Occurrence {
   Moment begin{}, end{};
 };
 
+// Machines differ more than commits do. NaN unless the lab ran the nodes itself.
+struct Yardstick {
+  // On all cores, just before the run.
+  double signature_checks_per_s = NAN, memory_copy_gb_s = NAN;
+  // In the scored period. What is not stolen by a hypervisor, idle, the nodes' or the lab's is the others'.
+  double idle_cores = NAN, stolen_cores = NAN, lab_cores = NAN, others_cores = NAN;
+};
+
 struct History {
   Setup setup;
   std::vector<SiteHistory> sites;
   std::vector<Occurrence> events;  // one for each of the scenario's
   Punctuality emulator, clients;
-  double idle_cores = NAN;  // in the scored period, if the lab ran the nodes itself
+  Yardstick yardstick;
   double start_unix_s = 0;  // on several machines: tells the parts of one run from another's
   Moment clock_error{};     // how far two sites' clocks may differ; zero on one machine
   std::string notes;        // a JSON object for the report, such as the nodes' own claims; never judged

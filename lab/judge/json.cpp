@@ -12,10 +12,17 @@ Json scores_of(const Report& report) {
   json["plan_churn"] = report.plan_churn;
   json["violations"] = report.violations.count();
   json["lost_with_disk"] = report.lost_with_disk;
+  const Yardstick& machine = report.yardstick;
   const std::pair<const char*, double> costs[] = {{"wire_expansion", report.wire_expansion},
                                                   {"peak_rss_mb", report.peak_rss_mb},
                                                   {"node_cores", report.node_cores},
-                                                  {"idle_cores", report.idle_cores}};
+                                                  {"all_nodes_cores", report.all_nodes_cores},
+                                                  {"idle_cores", machine.idle_cores},
+                                                  {"stolen_cores", machine.stolen_cores},
+                                                  {"lab_cores", machine.lab_cores},
+                                                  {"others_cores", machine.others_cores},
+                                                  {"signature_checks_per_s", machine.signature_checks_per_s},
+                                                  {"memory_copy_gb_s", machine.memory_copy_gb_s}};
   for (const auto& [key, cost] : costs) {
     if (!std::isnan(cost)) json[key] = cost;
   }

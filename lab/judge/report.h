@@ -41,7 +41,9 @@ struct Report : scoring::Scores {
   double plan_churn = 0;
   std::uint64_t lost_with_disk = 0;
   Violations violations;
-  double wire_expansion = 0, peak_rss_mb = 0, node_cores = 0, idle_cores = 0;  // NaN if nobody measured them
+  double wire_expansion = 0, peak_rss_mb = 0, node_cores = 0,
+         all_nodes_cores = 0;  // NaN if nobody measured them
+  Yardstick yardstick;
   bool lab_valid = true;
 
   Punctuality emulator, clients;

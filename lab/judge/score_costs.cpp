@@ -40,16 +40,17 @@ void score_costs(const History& history, const scoring::Run& run, Report& report
     score.cores = scored(&Usage::cpu_seconds) / to_seconds(scenario.measure);
     score.peak_rss_mb = static_cast<double>(usage.back().rss_peak) / 1e6;
     report.node_cores = std::max(report.node_cores, score.cores);
+    report.all_nodes_cores += score.cores;
     report.peak_rss_mb = std::max(report.peak_rss_mb, score.peak_rss_mb);
     wire_bytes += scored(&Usage::uplink_bytes);
   }
   const double goodput_bytes = Rate::megabytes(report.goodput_mb_s).bytes_in(scenario.measure);
   report.wire_expansion = wire_bytes / (static_cast<double>(run.sites() - 1) * goodput_bytes);
-  report.idle_cores = history.idle_cores;
+  report.yardstick = history.yardstick;
 
   // What nobody measured, as on other machines, must not pass for a cost of nothing.
   if (wire_bytes == 0) report.wire_expansion = NAN;
-  if (report.peak_rss_mb == 0) report.peak_rss_mb = report.node_cores = NAN;
+  if (report.peak_rss_mb == 0) report.peak_rss_mb = report.node_cores = report.all_nodes_cores = NAN;
 }
 
 }  // namespace tallyrun::lab

@@ -27,6 +27,14 @@ std::string verdict(const Report& report) {
   text +=
       fmt::format("  costs     wire {:.3f}, plan churn {:.3f}, {:.0f} MB and {:.2f} cores a node at most\n",
                   report.wire_expansion, report.plan_churn, report.peak_rss_mb, report.node_cores);
+  if (const Yardstick& machine = report.yardstick; !std::isnan(machine.idle_cores)) {
+    text += fmt::format(
+        "  cores     {:.1f} for the nodes, {:.1f} the lab, {:.1f} others, {:.1f} stolen, {:.1f} idle\n",
+        report.all_nodes_cores, machine.lab_cores, machine.others_cores, machine.stolen_cores,
+        machine.idle_cores);
+    text += fmt::format("  machine   checks {:.0f} signatures and copies {:.1f} GB a second\n",
+                        machine.signature_checks_per_s, machine.memory_copy_gb_s);
+  }
   text += fmt::format(
       "  the lab   {}: late for {:.2f}% of packets, {:.2f}% of client work; {} orders undecided\n",
       report.lab_valid ? "valid" : "NOT VALID", 100 * report.emulator.late_share(),

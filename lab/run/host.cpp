@@ -54,6 +54,7 @@ absl::Status Host::spawn() {
   auto process = site_.spawn(command);
   if (!process.ok()) return process.status();
   process_ = *std::move(process);
+  if (cores_) bind_to_cores(process_->id(), *cores_);
   if (pauses_ > 0) process_->signal(SIGSTOP);
   return absl::OkStatus();
 }
@@ -90,6 +91,12 @@ absl::Status Host::damage_disk(const scenario::Event& event, Instant struck) {
 absl::Status Host::restart() {
   const std::lock_guard lock{mutex_};
   return --kills_ == 0 ? spawn() : absl::OkStatus();
+}
+
+void Host::confine_to(const cpu_set_t& cores) {
+  const std::lock_guard lock{mutex_};
+  cores_ = cores;
+  if (process_) bind_to_cores(process_->id(), cores);
 }
 
 bool Host::undisturbed() {

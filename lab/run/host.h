@@ -1,6 +1,8 @@
 // A site's machine: the node's process and its disk, and what can be done to them.
 #pragma once
 
+#include <sched.h>
+
 #include <mutex>
 
 #include "lab/load/clock.h"
@@ -33,6 +35,8 @@ class Host {
   // After kill().
   absl::Status damage_disk(const scenario::Event& event, Instant struck);
   absl::Status restart();
+  // Also after a restart.
+  void confine_to(const cpu_set_t& cores);
 
   // Neither paused nor killed by the lab.
   bool undisturbed();
@@ -54,6 +58,7 @@ class Host {
   std::mutex mutex_;
   std::optional<wan::Process> process_;
   std::optional<std::string> death_;
+  std::optional<cpu_set_t> cores_;
   int pauses_ = 0, kills_ = 0;
   double cpu_seconds_before_ = 0, cpu_seconds_ = 0;
   std::uint64_t rss_peak_ = 0;

@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "lab/history/history.h"
+#include "lab/run/proc.h"
 #include "scenario/scenario.h"
 
 namespace tallyrun::lab {
@@ -11,15 +13,16 @@ namespace tallyrun::lab {
 class Overhead {
  public:
   // About once a second, until after the load has ended.
-  void note(const scenario::Scenario& scenario, Duration now);
-  // NaN until the load has ended.
-  double idle_cores() const;
+  void note(const scenario::Scenario& scenario, double nodes_seconds, Duration now);
+  // Who had the cores. Says nothing until the load has ended.
+  void account(Yardstick& yardstick) const;
   nlohmann::json to_json() const;
 
  private:
   struct Reading {
     Duration at;
-    double idle_seconds;
+    UnusedSeconds unused;
+    double nodes_seconds, lab_seconds;
     std::map<std::string, double> cpu_seconds;
   };
   std::optional<Reading> first_, last_;

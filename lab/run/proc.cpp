@@ -50,18 +50,32 @@ std::map<std::string, double> cpu_seconds_by_thread() {
   return seconds;
 }
 
-double idle_seconds() {
-  double ticks = 0;
+const cpu_set_t& allowed_cores() { return kAllowedCores; }
+
+UnusedSeconds unused_seconds() {
+  const auto tick = 1 / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  UnusedSeconds seconds;
   std::ifstream stream{"/proc/stat"};
   for (std::string line; std::getline(stream, line);) {
-    // Such as "cpu3 USER NICE SYSTEM IDLE IOWAIT ...". The line for all cores has no number.
+    // Such as "cpu3 USER NICE SYSTEM IDLE IOWAIT IRQ SOFTIRQ STEAL ...". The line for all cores has no
+    // number.
     if (!line.starts_with("cpu") || line.starts_with("cpu ")) continue;
     std::size_t core = 0;
-    double busy = 0, idle = 0, waiting = 0;
-    std::istringstream{line.substr(3)} >> core >> busy >> busy >> busy >> idle >> waiting;
-    if (CPU_ISSET(core, &kAllowedCores)) ticks += idle + waiting;
+    double busy = 0, idle = 0, waiting = 0, stolen = 0;
+    std::istringstream{line.substr(3)} >> core >> busy >> busy >> busy >> idle >> waiting >> busy >> busy >>
+        stolen;
+    if (!CPU_ISSET(core, &kAllowedCores)) continue;
+    seconds.idle += (idle + waiting) * tick;
+    seconds.stolen += stolen * tick;
   }
-  return ticks / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  return seconds;
+}
+
+void bind_to_cores(pid_t process, const cpu_set_t& cores) {
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread{"/proc/" + std::to_string(process) + "/task", gone}, end;
+       thread != end; thread.increment(gone))
+    ::sched_setaffinity(std::stoi(thread->path().filename()), sizeof cores, &cores);
 }
 
 std::uint64_t rss_peak_of(pid_t process) {

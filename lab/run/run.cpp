@@ -12,6 +12,7 @@
 #include "lab/run/overhead.h"
 #include "lab/run/progress.h"
 #include "lab/run/testbed.h"
+#include "lab/run/yardstick.h"
 #include "lab/wan/privileges.h"
 #include "lab/wan/punctual.h"
 
@@ -33,6 +34,7 @@ class Run {
         patience_{from_seconds(options.patience_s)},
         drain_max_{from_seconds(options.drain_s_max)},
         interference_{options.interference},
+        confinement_{options.confinement},
         history_{history},
         observers_{scenario, system, testbed.endpoints, options.traced},
         clients_{scenario, system, testbed.endpoints, history},
@@ -72,6 +74,9 @@ class Run {
     auto interfering = std::async(std::launch::async, [&] {
       return interference_.play(scenario_, emulator_, clock_, stop.get_token());
     });
+    const auto confining = std::async(std::launch::async, [&] {
+      if (confinement_) confinement_->play(hosts_, clock_.zero + scenario_.warmup, stop.get_token());
+    });
     const absl::Cleanup stopper = [&] { stop.request_stop(); };
 
     wan::ask_to_be_punctual(wan::Urgency::kClients);
@@ -101,7 +106,7 @@ class Run {
     const wan::Lateness lateness = emulator_.lateness();
     history_.emulator = {lateness.packets - lateness_before_.packets,
                          lateness.over_10ms - lateness_before_.over_10ms};
-    history_.idle_cores = overhead_.idle_cores();
+    overhead_.account(history_.yardstick);
     history_.notes =
         nlohmann::json{
             {"nodes_claim", observers_.claims()}, {"lab", own_notes()}, {"interference", interference_notes_}}
@@ -119,8 +124,8 @@ class Run {
     progress.note(clock_.now(), clients_.totals());
 
     TALLYRUN_TRY(sleep_until(tick + 500ms));
-    record_usage();
-    overhead_.note(scenario_, clock_.now());
+    const double nodes_seconds = record_usage();
+    overhead_.note(scenario_, nodes_seconds, clock_.now());
     return absl::OkStatus();
   }
 
@@ -140,14 +145,18 @@ class Run {
     }
   }
 
-  void record_usage() {
+  // Returns all nodes' CPU time.
+  double record_usage() {
+    double cpu_seconds = 0;
     for (std::size_t site = 0; site < hosts_.size(); ++site) {
       Usage usage = hosts_[site].usage();
       usage.at = clock_.now();
       usage.uplink_bytes = emulator_.uplink_counters(site).bytes;
       usage.downlink_bytes = emulator_.downlink_counters(site).bytes;
       history_.sites[site].usage.push_back(usage);
+      cpu_seconds += usage.cpu_seconds;
     }
+    return cpu_seconds;
   }
 
   // A drained network is watched a little longer, for whatever should not come at all.
@@ -174,6 +183,7 @@ class Run {
   std::deque<Host>& hosts_;
   const Duration patience_, drain_max_;
   const Interference& interference_;
+  const std::optional<Confinement> confinement_;
   nlohmann::json interference_notes_;
   History& history_;
   Observers observers_;
@@ -191,6 +201,8 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   const auto scenario = scenario_of(setup);
   TALLYRUN_TRY(scenario);
   TALLYRUN_TRY(wan::gain_network_privileges());
+  Yardstick yardstick;
+  measure_machine(yardstick);
   catch_interrupts();
   wan::divide_cores(scenario->sites.size());
   const auto workspace = Workspace::create(*scenario, options.directory);
@@ -205,7 +217,7 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   setup.storage = system.storage();
   fmt::print(stderr, "{}: {} sites; {}\n", scenario->name, scenario->sites.size(), setup.storage);
 
-  History history{.setup = std::move(setup)};
+  History history{.setup = std::move(setup), .yardstick = yardstick};
   history.sites.resize(scenario->sites.size());
   Run run{*scenario, system, **workspace, testbed, options, history};
   // Memory is warmed as late as possible, but a cold start leaves no time for it once the nodes run.

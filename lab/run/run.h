@@ -7,6 +7,7 @@
 #pragma once
 
 #include "lab/load/system.h"
+#include "lab/run/confinement.h"
 #include "lab/run/interference.h"
 
 namespace tallyrun::lab {
@@ -17,6 +18,7 @@ struct RunOptions {
   std::vector<std::size_t> traced;
   bool ignore_syncs = false;
   Interference interference;
+  std::optional<Confinement> confinement;
   // The drain ends when nothing has moved for this long, and a node that is silent as long has hung.
   double patience_s = 30;
   double drain_s_max = 600;

@@ -1,0 +1,18 @@
+// Takes cores away from the nodes for a while. The lab's own threads keep them all.
+#pragma once
+
+#include <deque>
+#include <stop_token>
+
+#include "lab/run/host.h"
+
+namespace tallyrun::lab {
+
+struct Confinement {
+  int cores = 0;  // that are left to all nodes together
+  Duration after{}, lasts{};
+
+  void play(std::deque<Host>& hosts, Instant scored_from, const std::stop_token& stop) const;
+};
+
+}  // namespace tallyrun::lab
