@@ -28,6 +28,7 @@ before any code. To begin, read the first three.
 | [Sharing a full downlink](sharing-a-downlink.md) | Why did one short stall cost seconds at full rate? |
 | [One budget for the downlink](one-downlink-budget.md) | Who decides what is live and what is repair? |
 | [How far one member may slow the rest](the-receiver-floor.md) | What is a tenth, when a third may lie? |
+| [What the multicast believes](hearsay-in-the-multicast.md) | Where did one member's word still win? |
 | [Nobody spoils or hoards anonymously](fair-shares.md) | How are memory, relays and repairs shared with a cheat? |
 | [Why a huge batch stood still](huge-batches.md) | What starves one large batch in a full network? |
 | [All pairs talk, but few pairs meet](hubs-and-couriers.md) | How do a thousand members hear of each other? |

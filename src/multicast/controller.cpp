@@ -18,33 +18,38 @@ void Controller::renew_report(Instant now) {
   const LinkReport& links = parts_.links.figures();
   const RelayPlan& relaying = parts_.relay_planner.plan();
   const DownlinkBudget::Decision& downlink = parts_.budget.decision();
-  // The first guess at our downlink would slow every origin down, for the round trip until we know better.
-  const bool is_guess = parts_.links.downlink().is_starting() && context_.neighbours.empty();
+  // A queue that was too short to give a reading still shows that the limit is near.
+  const auto is_untried = [&](const measure::Capacity& link) {
+    return link.is_starting() && now - link.congested_at() > context_.timing.sanction();
+  };
   RelayTerms terms = relaying.terms;
   terms.queue = parts_.relay.queue_smoothed(now);
   terms.penalty = parts_.relay.penalty(now);
-  parts_.context.report = {.uplink = links.uplink,
-                           .uplink_used = links.uplink_used,
-                           .downlink = links.downlink,
-                           .downlink_used = links.downlink_used,
-                           .output = links.output * uplink_affordable_,
-                           .intake = is_guess ? kUnlimited : downlink.live,
-                           .demand = demand_,
-                           .reserved = downlink.reserved,
-                           .stream_end = parts_.own_end(),
-                           .round_trip_farthest = round_trip_farthest_,
-                           .lateness = context_.timing.lateness.value(),
-                           .terms = relaying.is_hub ? std::optional{terms} : std::nullopt,
-                           .intake_limit = downlink.reason,
-                           .catching_up = downlink.behind,
-                           .muted = downlink.muted,
-                           .gathering = !parts_.dispatcher.dispatched_end(),
-                           .respreading = respreading_,
-                           .flooded = downlink.flooded,
-                           .stranded = relaying.stranded,
-                           .meeting = relaying.meeting,
-                           .sees_loss = links.sees_loss,
-                           .downlink_congested = links.downlink_congested};
+  parts_.context.report = {
+      .uplink = links.uplink,
+      .uplink_used = links.uplink_used,
+      .downlink = links.downlink,
+      .downlink_used = links.downlink_used,
+      .output = links.output * uplink_affordable_,
+      .intake = parts_.links.is_first_guess() ? kUnlimited : downlink.live,
+      .demand = demand_,
+
+      .stream_end = parts_.own_end(),
+      .round_trip_farthest = round_trip_farthest_,
+      .lateness = context_.timing.lateness.value(),
+      .terms = relaying.is_hub ? std::optional{terms} : std::nullopt,
+      .intake_limit = downlink.reason,
+      .catching_up = downlink.behind,
+      .muted = downlink.muted,
+      .gathering = !parts_.dispatcher.dispatched_end(),
+      .respreading = respreading_,
+      .flooded = downlink.flooded,
+      .stranded = relaying.stranded,
+      .meeting = relaying.meeting,
+      .sees_loss = links.sees_loss,
+      .downlink_congested = links.downlink_congested,
+      .output_untried = is_untried(parts_.links.uplink()),
+      .intake_untried = is_untried(parts_.links.downlink()) && downlink.reason == IntakeLimit::kLink};
 }
 
 void Controller::replan_now(Instant now) {
@@ -55,6 +60,7 @@ void Controller::replan_now(Instant now) {
 // Everything once a heartbeat. In between, only the rates, when a report cannot wait.
 void Controller::replan(Instant now) {
   survey(now);
+  parts_.links.learn_from_peers(now);
   // A member that is no hub meets the hubs one by one, and should not wait a long heartbeat to use them.
   const bool has_met_many =
       !context_.report.is_hub() && context_.neighbours.size() > 2 * neighbours_planned_for_;
@@ -67,6 +73,7 @@ void Controller::replan(Instant now) {
                                retiring_since_.has_value(), now);
     renew_report(now);
     parts_.reassembler.forget_hopeless(now);
+    parts_.respread.on_plan(parts_.own_end(), now);
     parts_.gossip.ask();
     parts_.lazy_push.on_plan(now);
     replan_due_ = now + context_.timing.heartbeat;
@@ -183,6 +190,7 @@ void Controller::follow_downlink(Instant now) {
                                                             .congested = links.downlink().congested_at(),
                                                             .planned = parts_.planner.plan().total,
                                                             .planned_own = parts_.planner.plan().rate,
+                                                            .floor = parts_.planner.floor().rate(),
                                                             .asking = parts_.requester.asking(now),
                                                             .answer_time = nearest},
                                                            timing, now);

@@ -135,7 +135,6 @@ void Demultiplexer::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bo
     return;
   }
   if (news == Heartbeats::News::kRestarted) Links::on_restart(peer, peer.report);
-  parts_.links.on_heartbeat(heartbeat, now);
   parts_.replay_guard.on_counted(author, heartbeat);
   controller_.on_report(peer, heartbeat.report, now);
   peer.on_heartbeat(heartbeat, echoes_us, now);
@@ -145,7 +144,6 @@ void Demultiplexer::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bo
     parts_.outbox.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});
   parts_.reassembler.on_claim(author, author, heartbeat.report.stream_end, now);
   parts_.reassembler.on_claim(author, context_.self(), heartbeat.held_end, now);
-  parts_.respread.on_held(std::min(heartbeat.held_end, parts_.own_end()), now);
 }
 
 }  // namespace tallyrun::multicast

@@ -50,12 +50,29 @@ TEST(ASlowReceiver, BelowATenthIsAbsentUntilItIsFaster) {
   }
 }
 
-TEST(ASlowReceiver, IsNotAbsentForWhatItKeepsToCatchUp) {
-  TestNode ann{kMembers};
-  ann.reports[index_of(kSlow)].intake = kOffered * 0.07;
-  ann.reports[index_of(kSlow)].reserved = kOffered * 0.13;
-  EXPECT_NEAR(part_admitted_at_last(ann), 0.1, 0.01);
+// The links' estimates follow their use, which the slow receiver itself keeps low.
+TEST(ASlowReceiver, IsAbsentAlsoWhileUndeclaredLinksAreAtTheirFirstGuess) {
+  constexpr Rate kGuess = Rate::megabits(20);
+  TestNode ann{kMembers, {}};
+  for (Report& report : ann.reports) {
+    report.output = report.intake = kGuess;
+    report.output_untried = report.intake_untried = true;
+  }
+  part_admitted_at_last(ann);
   EXPECT_FALSE(ann.status_of(kSlow).absent);
+  ann.reports[index_of(kSlow)].intake = kOffered * 0.08;
+  EXPECT_GT(part_admitted_at_last(ann), 0.3);
+  EXPECT_TRUE(ann.status_of(kSlow).absent);
+}
+
+TEST(UntriedDownlinks, AreNotAbsentHoweverMuchIsOffered) {
+  TestNode ann{kMembers, {}};
+  for (Report& report : ann.reports) {
+    report.intake = Rate::megabits(20);
+    report.output_untried = report.intake_untried = true;
+  }
+  part_admitted(ann, 10s, [&] { ann.node.on_offered(100 << 20, ann.now); });
+  for (const MemberStatus& member : ann.node.status(ann.now).members) EXPECT_FALSE(member.absent);
 }
 
 TEST(ASlowReceiver, IsNotAbsentWhileTheOnlyBusyStreamIsItsOwn) {
@@ -81,8 +98,8 @@ TEST(TheFloor, DoesNotSinkWithClientsThatOfferOnlyWhatIsTaken) {
 TEST(TheFloor, IsAHundredthOfTheLinksHoweverLittleIsOffered) {
   TestNode ann{kMembers};
   ann.reports[index_of(kSlow)].intake = {};
-  ann.reports[index_of(kSlow)].reserved = kHuge;
   ann.run(10s);
+  EXPECT_GT(ann.node.status(ann.now).receiver_floor, TestNode::kLink / 200);
   EXPECT_GT(ann.node.status(ann.now).allowance, TestNode::kLink / 200);
 }
 
@@ -101,7 +118,8 @@ TEST(TheFloor, IsNotMovedByFewerThanAThird) {
       TestNode honest{kMembers}, misled{kMembers};
       for (const std::size_t liar : kLiars) {
         Report& report = misled.reports[liar];
-        report.output = report.intake = report.reserved = report.demand = figure;
+        report.output = report.intake = report.demand = figure;
+        report.output_untried = report.intake_untried = true;
       }
       for (TestNode* ann : {&honest, &misled}) {
         part_admitted(*ann, 10s, [&] {
@@ -121,7 +139,8 @@ TEST(FalseReports, CannotHoldAnOriginBelowATenth) {
   const std::map<std::string, std::vector<Lie>> lies{
       {"nothing at all", {[](Report& it) { it = {}; }}},
       {"no intake", {[](Report& it) { it.intake = {}; }}},
-      {"no intake, while catching up", {[](Report& it) { it.reserved = std::exchange(it.intake, {}); }}},
+      {"no intake, while catching up",
+       {[](Report& it) { it.intake = {}, it.intake_limit = IntakeLimit::kBacklog; }}},
       {"a narrow downlink, wanted by all",
        {[](Report& it) { it.intake = kOffered * 0.11, it.demand = kHuge; }}},
       {"endless demand", {[](Report& it) { it.output = it.demand = kHuge; }}},

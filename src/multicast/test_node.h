@@ -110,6 +110,7 @@ class TestNode {
   std::vector<Rate> planned;      // through Ann
   std::vector<std::size_t> mtus;  // of the paths from Ann
   std::set<MemberId> followers;
+  std::function<void(MemberId, Probe::Echo&)> forge = [](MemberId, Probe::Echo&) {};
   std::vector<Train> trains;
   std::vector<Extract> candidates;
   std::vector<Read> reads;
@@ -136,7 +137,9 @@ class TestNode {
     measure::Path& path = paths_[index_of(train.to)];
     for (const Probe& probe : frames_in<Probe>(train)) {
       path.on_probe(probe, now);
-      echoes_.emplace_back(train.to, path.probe(false, now));
+      Probe echo = path.probe(false, now);
+      forge(train.to, *echo.echo);
+      echoes_.emplace_back(train.to, echo);
     }
     trains.push_back(std::move(train));
   }

@@ -9,10 +9,11 @@ using multicast::MemberStatus;
 constexpr MemberId kCulprit{4};
 
 // The culprit has most of the network's uplink, so that the others want it as their relay.
-Setup setup_with_one_strong_member() {
-  Setup setup = plain_setup(5);
+Setup setup_with_one_strong_member(std::size_t members = 5) {
+  Setup setup = plain_setup(members);
   setup.load = {.payload_bytes_max = 60'000, .window = 16, .patience = 2s};
-  for (std::size_t index = 0; index < index_of(kCulprit); ++index) {
+  for (std::size_t index = 0; index < members; ++index) {
+    if (index == index_of(kCulprit)) continue;
     setup.settings[index].multicast.uplink_hint = setup.sites[index].uplink = Rate::megabits(4);
   }
   return setup;
@@ -53,6 +54,12 @@ TEST(HostileMember, ThatAltersAndIsNearestCannotKeepAMemberBehind) {
 
 TEST(HostileMember, IsNamedForWithholding) {
   EXPECT_EQ(accused_of(Vice::kWithholds, &MemberStatus::withheld_chunks), std::set{kCulprit});
+}
+
+// More must complain than may be lying, although the first to get a chunk from the origin pass it on.
+TEST(HostileMember, IsNamedForWithholdingAlsoAmongMany) {
+  EXPECT_EQ(accused_of(Vice::kWithholds, &MemberStatus::withheld_chunks, setup_with_one_strong_member(22)),
+            std::set{kCulprit});
 }
 
 TEST(HostileMember, IsNamedForFlooding) {

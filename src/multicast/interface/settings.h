@@ -41,6 +41,8 @@ struct Group {
   std::vector<MemberId> former;  // those who left: what any member holds of their streams, all still get
   // No receiver slows the network below this. Zero is the default of planning/receiver_floor.h.
   Rate receiver_floor;
+  // Draws some of a large network's hubs. The same for all members, and no member's to choose.
+  std::uint64_t lot = 0;
   // Called at most once for each peer and group, and only when needed.
   std::function<PairKey(MemberId peer)> pair_key;
 

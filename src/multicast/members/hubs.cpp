@@ -1,5 +1,7 @@
 #include "multicast/members/hubs.h"
 
+#include <utility>
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -13,7 +15,8 @@ constexpr std::size_t kHubsBeyondBridging = 192;
 // once.
 constexpr int kFanOutsToWait = 100, kWaitDivisorMin = 5;
 constexpr Duration kWaitMin = 4s, kWaitMax = 40s;
-constexpr double kUplinkToHelp = 0.9;  // of the mean: a smaller one would not relieve busy hubs
+constexpr double kUplinkToHelp = 0.9;        // of the mean: a smaller one would not relieve busy hubs
+constexpr std::size_t kMembersPerPlace = 8;  // of the largest network in which all are hubs
 
 }  // namespace
 
@@ -28,6 +31,17 @@ std::size_t HubElection::fewest() const {
   return std::max<std::size_t>(2, context_.settings.all_hubs_up_to / kMembersPerHub);
 }
 
+// Each member keeps its ticket for life, so a change of roster seldom changes the draw. Were a third of the
+// members in league, they would hold all twelve places in one network of half a million.
+bool HubElection::is_drawn() const {
+  const Group& group = context_.group;
+  const auto ticket = [&](MemberId id) { return Random{group.lot ^ Random{index_of(id)}.next()}.next(); };
+  const auto ahead = std::ranges::count_if(
+      group.members,
+      [&, own = ticket(context_.self())](const Group::Member& member) { return ticket(member.id) < own; });
+  return std::cmp_less(ahead, std::max<std::size_t>(1, context_.settings.all_hubs_up_to / kMembersPerPlace));
+}
+
 bool HubElection::is_hub(Rate load, Instant now) {
   if (is_small(context_)) return hub_ = true;
   bridge_.update(context_, now);
@@ -36,7 +50,7 @@ bool HubElection::is_hub(Rate load, Instant now) {
     const Census census = take_census(now);
     if (!hub_) elected_ = now;
     const bool bridges = bridge_.needed() && (hub_ || census.hubs_unstranded < kHubsBeyondBridging);
-    hub_ = bridges || (hub_ ? !is_surplus(census, load) : is_needed(census, load, now));
+    hub_ = is_drawn() || bridges || (hub_ ? !is_surplus(census, load) : is_needed(census, load, now));
   } else {
     probation_ends_ = now + context_.timing.liveness() + random_.up_to(2 * context_.timing.liveness());
   }
@@ -60,6 +74,7 @@ HubElection::Census HubElection::take_census(Instant now) const {
     ++census.hubs;
     census.hubs_reached += context_.is_direct(peer, now) ? 1 : 0;
     census.hubs_unstranded += peer.report.stranded ? 0 : 1;
+    if (now < peer.misconduct.unused_until) continue;
     census.of_hubs += uplink;
     if (uplink <= context_.report.uplink * 2) continue;
     ++census.larger_hubs;

@@ -1,6 +1,7 @@
 // A hub keeps a direct path to every member, and so can relay and carry control messages. In a small network
 // all members are hubs. In a large one, that would take a key exchange for every pair, so members elect
-// themselves, large uplinks first, until there are enough.
+// themselves, large uplinks first, until there are enough. But an uplink is only a member's word, so a few
+// are hubs by lot, whatever the others say of themselves.
 #pragma once
 
 #include "base/random.h"
@@ -35,6 +36,7 @@ class HubElection {
 
   Rate enough() const;
   std::size_t fewest() const;
+  bool is_drawn() const;
   Census take_census(Instant now) const;
   bool is_needed(const Census& census, Rate load, Instant now) const;
   bool is_surplus(const Census& census, Rate load) const;

@@ -95,5 +95,36 @@ TEST(Hubs, ComeFromTheLargeUplinksFirst) {
   EXPECT_LT(hesitation(kUplink / 50), 1min);
 }
 
+// Who is a hub after five minutes, among 200 of whom twenty say that they are hubs with vast uplinks.
+std::set<std::size_t> hubs_beside_boasters(std::uint64_t lot) {
+  constexpr std::size_t kBoasters = 20;
+  std::set<std::size_t> hubs;
+  for (std::size_t self = kBoasters; self < 200; ++self) {
+    TestContext context{200, member_at(self)};
+    context.group.lot = lot;
+    HubElection election{context, context.random};
+    bool is_hub = false;
+    for (Instant now = kStart; now < kStart + 5min; now += 10s) {
+      context.neighbours.clear();
+      for (Peer& peer : context.peers) {
+        if (index_of(peer.id) < kBoasters) context.meet(peer.id, now);
+        if (peer.id != context.self()) peer.reported = now;
+        peer.report.uplink = peer.report.is_hub() ? Rate{1e12} : kUplink;
+        peer.hears_us = true;
+      }
+      is_hub = election.is_hub(kUplink / 10, now);
+    }
+    if (is_hub) hubs.insert(self);
+  }
+  return hubs;
+}
+
+TEST(Hubs, IncludeSomeThatAreDrawnByLotWhateverOthersBoast) {
+  const std::set<std::size_t> drawn = hubs_beside_boasters(1);
+  EXPECT_GE(drawn.size(), 6);
+  EXPECT_LE(drawn.size(), 12);
+  EXPECT_NE(drawn, hubs_beside_boasters(2));
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast

@@ -50,6 +50,7 @@ void RelayAudit::on_request(MemberId from, Range range) {
        ++i, ++at) {
     at->failed |= one_is_enough || (at->complainer && at->complainer != from);
     at->complainer = from;
+    complained_at_[at->relay][from] = at->at;
   }
 }
 
@@ -79,6 +80,11 @@ void RelayAudit::judge(const Assignment& assignment, Instant now) {
   if (assignment.relay == context_.self() || record.failed < kFailuresMin ||
       record.failed < kFailedOfGuilty * record.assigned)
     return;
+
+  // Few ask the origin for any one chunk, since the others get it from those. But over many, all do.
+  std::map<MemberId, Instant>& complainers = complained_at_[assignment.relay];
+  std::erase_if(complainers, [&](const auto& it) { return now - it.second > context_.timing.probation(); });
+  if (complainers.size() <= context_.hostile_neighbours_max()) return;
 
   // If the other ways fail too, the trouble is not this relay's.
   Record others;
@@ -110,7 +116,7 @@ void RelayAudit::on_grants(Rate granted, Rate planned, std::optional<MemberId> s
   shun(*shortest, timing.sanction() + turns * std::exchange(starved_for_, 0s), now);
 }
 
-// Complaints can be false. So no more relays are left out at once than may be hostile.
+// An honest relay can seem to fail. So no more relays are left out at once than may be hostile.
 void RelayAudit::shun(MemberId relay, Duration span, Instant now) {
   conduct_.of(relay).shun_until(now + span);
   std::erase(shunned_, relay);

@@ -54,6 +54,7 @@ class RelayAudit {
   Duration starved_for_{};
   Instant granted_at_ = kNever;
   std::map<MemberId, Record> records_;
+  std::map<MemberId, std::map<MemberId, Instant>> complained_at_;  // by relay, and by who complained
   std::map<MemberId, Shortfall> shortfalls_;
 };
 

@@ -15,7 +15,7 @@ class Audit : public testing::Test {
 
   // Bob, Carol and Dave relay in turn. So many receivers then ask for what the `failing` ones had.
   void play(const std::set<MemberId>& failing, std::size_t complainers) {
-    for (Offset turn = 0; turn < 60; ++turn) {
+    for (const Offset end = turn + 60; turn < end; ++turn) {
       const MemberId relay = member_at(1 + turn % 3);
       const Range range{turn * 100, turn * 100 + 100};
       audit.on_assigned(relay, range, now);
@@ -33,6 +33,7 @@ class Audit : public testing::Test {
   }
 
   Instant now = kStart;
+  Offset turn = 0;
   TestContext context{6, kAnn};
   RelayAudit audit{context, context.conduct};
 };
@@ -53,6 +54,15 @@ TEST_F(Audit, HoldsNothingAgainstARelayThatHasWorkedForAMinute) {
 TEST_F(Audit, DoesNotTakeOneReceiversWord) {
   play({kCarol}, 1);
   EXPECT_TRUE(shunned().empty());
+}
+
+TEST_F(Audit, DoesNotTakeTheWordOfAsManyAsMayBeLying) {
+  context.set_group(group_of(10, kAnn));
+  for (std::size_t peer = 6; peer < 10; ++peer) context.meet(member_at(peer), now);
+  play({kCarol}, 3);
+  EXPECT_TRUE(shunned().empty());
+  play({kCarol}, 4);
+  EXPECT_EQ(shunned(), std::set{kCarol});
 }
 
 TEST_F(Audit, BlamesNoRelayWhenEveryWayFails) {

@@ -11,7 +11,8 @@ constexpr std::size_t kPeersMin = 3;         // among fewer, relays save nothing
 
 }  // namespace
 
-void Respread::on_held(Offset end, Instant now) {
+void Respread::on_plan(Offset own_end, Instant now) {
+  const Offset end = std::min(context_.vouched(&Peer::held_end, now), own_end);
   if (end <= held_end_) return;
   held_end_ = end;
   held_grew_ = now;

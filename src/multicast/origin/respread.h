@@ -1,5 +1,5 @@
 // Sends a tail of our own stream through the relays once more, if a cut or a restart has left it with
-// nobody. Otherwise every member would fetch its own copy from our one uplink.
+// few or none. Otherwise every member would fetch its own copy from our one uplink.
 #pragma once
 
 #include "multicast/origin/dispatcher.h"
@@ -13,9 +13,9 @@ class Respread {
 
   Respread(const Context& context, Dispatcher& dispatcher) : context_{context}, dispatcher_{dispatcher} {}
 
-  // A member has verified our stream up to `end`.
-  void on_held(Offset end, Instant now);
-  // For a range of our stream, which is on its way up to `own_end`. True if the asker had better wait.
+  // Our stream is on its way up to `own_end`.
+  void on_plan(Offset own_end, Instant now);
+  // For a range of our stream. True if the asker had better wait.
   bool on_request(MemberId from, Range range, Offset own_end, Instant now);
   void on_read(Slice bytes);
   // The next part to read from our log, if the dispatcher is ready for it.
@@ -31,7 +31,7 @@ class Respread {
  private:
   const Context& context_;
   Dispatcher& dispatcher_;
-  Offset held_end_ = 0;  // by whoever has the most
+  Offset held_end_ = 0;  // as far as that is vouched for
   Instant held_grew_ = kLongAgo;
   std::optional<MemberId> first_asker_;
   Offset respread_end_ = 0;  // no byte goes round a third time

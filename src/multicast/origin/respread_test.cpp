@@ -35,8 +35,16 @@ TEST_F(Respreading, BeginsWhenASecondMemberAsksForATailThatNobodyHolds) {
   EXPECT_EQ(dispatcher.bytes_waiting(), read.size());
 }
 
-TEST_F(Respreading, LeavesToRepairWhatAMemberHolds) {
-  respread.on_held(kOwnEnd, kStart);
+TEST_F(Respreading, IsNotPreventedByOneMembersWordThatItHoldsAll) {
+  context.peer(kDave).held_end = kOwnEnd;
+  respread.on_plan(kOwnEnd, kStart);
+  ask(kBob, kStart + 10s);
+  EXPECT_TRUE(ask(kCarol, kStart + 10s));
+}
+
+TEST_F(Respreading, LeavesToRepairWhatAnHonestMemberHolds) {
+  context.peer(kCarol).held_end = context.peer(kDave).held_end = kOwnEnd;
+  respread.on_plan(kOwnEnd, kStart);
   EXPECT_FALSE(ask(kBob, kStart + 10s));
   EXPECT_FALSE(ask(kCarol, kStart + 10s));
 }

@@ -7,6 +7,9 @@ namespace {
 
 // The answer time rises at once, and falls with the gain that TCP uses for its round trip.
 constexpr int kAnswerTimeGain = 8;
+// A range is two bytes, and may name a whole window again and again. It is followed over only so many chunks
+// that are settled already. An honest relay repeats a range exactly, or not at all.
+constexpr int kSettledMax = 64;
 
 }  // namespace
 
@@ -17,10 +20,11 @@ void SendWindow::on_handed(Piece piece, Instant now) {
   ++next_;
 }
 
-void SendWindow::close(Range sequences, Returned* returned) {
+void SendWindow::close(Range sequences, Returned* returned, int settled_max) {
   sequences = sequences.within({first_open(), next_});
   for (SequenceNumber sequence = sequences.begin; sequence < sequences.end; ++sequence) {
     Handed& handed = open_[sequence - first_open()];
+    if (handed.piece.bytes.empty() && --settled_max < 0) break;
     Piece piece = std::exchange(handed.piece, {});
     bytes_open_ -= piece.bytes.size();
     if (handed.copied) bytes_copied_ -= piece.bytes.size();
@@ -46,7 +50,7 @@ void SendWindow::on_receipt(const RelayReceipt& receipt, const Timing& timing, R
   seen_end_ = std::max(seen_end_, receipt.seen_end);
   for (const Range sequences : receipt.missing) {
     return_done(sequences, returned);
-    close(sequences, &returned);
+    close(sequences, &returned, kSettledMax);
   }
   confirmed_ = confirmed(now);
   confirmed_span_ = std::max(answer_time_, timing.receipt_interval());
@@ -73,8 +77,10 @@ std::size_t SendWindow::keep_done(SequenceNumber end, Instant now) {
 
 void SendWindow::return_done(Range sequences, Returned& returned) {
   const auto is_before = [&](const Done& done) { return done.sequence < sequences.begin; };
+  int settled = 0;
   for (auto done = std::partition_point(done_.begin(), done_.end(), is_before);
        done != done_.end() && done->sequence < sequences.end; ++done) {
+    if (done->piece.bytes.empty() && ++settled > kSettledMax) break;
     bytes_done_ -= done->piece.bytes.size();
     if (!done->piece.bytes.empty()) returned.push_back(std::exchange(done->piece, {}));
   }

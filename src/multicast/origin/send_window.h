@@ -1,6 +1,7 @@
 // An origin's account of one relay: the chunks that are in its hands, and whether it still answers.
 #pragma once
 
+#include <climits>
 #include <deque>
 
 #include "multicast/state/context.h"
@@ -56,7 +57,7 @@ class SendWindow {
 
   SequenceNumber first_open() const { return next_ - open_.size(); }
   Duration answer_time(const Peer& relay, const Timing& timing) const;
-  void close(Range sequences, Returned* returned);
+  void close(Range sequences, Returned* returned, int settled_max = INT_MAX);
   std::size_t keep_done(SequenceNumber end, Instant now);
   void return_done(Range sequences, Returned& returned);
   Instant unseen_due(const Peer& relay, const Timing& timing) const;

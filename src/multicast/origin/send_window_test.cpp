@@ -153,5 +153,13 @@ TEST_F(Receipts, FitADatagramWhateverIsMissing) {
   EXPECT_LT(datagram_of({client.receipt(timing, now + 1s)}).size(), 500);
 }
 
+TEST_F(Receipts, AreNotFollowedThroughAWindowThatIsSettledAlready) {
+  for (Offset offset = 40; offset < 10'000; offset += 10)
+    window.on_handed({offset, Slice::adopt(Bytes(10))}, now);
+  window.on_receipt({.missing = {{kFirst + 1, kFirst + 999}, {kFirst + 1, kFirst + 1000}}}, timing, returned,
+                    now);
+  EXPECT_EQ(returned.size(), 998);
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast

@@ -2,11 +2,9 @@
 namespace tallyrun::multicast {
 namespace {
 
-constexpr std::size_t kProbePeers = 3;  // the fewest among which a majority can outvote one bad path
 constexpr std::size_t kProbePacketBytes = 72;
-constexpr double kProbeRoundBytes = 2 * kProbePeers * kProbePacketBytes;
+constexpr double kProbeRoundBytes = 2 * ProbePeers::kCount * kProbePacketBytes;
 constexpr double kTrafficPerProbe = 150;  // so probes cost under a hundredth of the traffic that they watch
-constexpr double kUseWithRoom = 0.85;     // of a downlink that has no queue of its own
 // The estimate climbs only while this part of it is used. Origins fill a downlink less exactly than we our
 // uplink.
 constexpr double kUplinkUseToClimb = 0.8, kDownlinkUseToClimb = 0.65;
@@ -39,14 +37,14 @@ std::uint64_t Links::bytes_sent() const {
 
 // We pace the uplink ourselves, and our probe peers soon tell the effect.
 measure::Capacity::Tuning Links::uplink_tuning() const {
-  return {
-      .queue_tolerated = context_.timing.link_queue_tolerated(),
-      .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
-      .use_to_climb = kUplinkUseToClimb,
-      .startup_gain = kUplinkStartupGain,
-      .bytes_include_lost = true,
-      .may_be_shallow = figures_.sees_loss,
-      .jitter_max = probe_peers_.size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max()};
+  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
+          .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
+          .use_to_climb = kUplinkUseToClimb,
+          .startup_gain = kUplinkStartupGain,
+          .bytes_include_lost = true,
+          .may_be_shallow = figures_.sees_loss,
+          .jitter_max =
+              probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max()};
 }
 
 // The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
@@ -76,13 +74,13 @@ void Links::on_datagram(Measured& peer, const Arrival& arrival) {
   datagrams_lost_ += missed;
 }
 
-// Every member receives the same streams, so a downlink is about to carry what the others' do. Later on, a
-// false figure could only do harm.
-void Links::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
-  first_heard_ = std::min(first_heard_, now);
-  if (now - first_heard_ > context_.timing.first_meetings()) return;
-  uplink_.suppose(heartbeat.uplink_recalled);
-  downlink_.suppose(heartbeat.report.downlink_used * kDownlinkStartupGain);
+// Every member receives the same streams, so a downlink is about to carry what the others' do.
+void Links::learn_from_peers(Instant now) {
+  if (uplink_.is_starting()) uplink_.suppose(context_.vouched(&Peer::uplink_recalled, now));
+  if (!downlink_.is_starting()) return;
+  const auto carried = [](const Peer& peer) { return peer.report.downlink_used; };
+  downlink_.suppose(context_.vouched(carried, now) * kDownlinkStartupGain);
+  has_learned_ |= !context_.neighbours.empty() && context_.hears_majority(now);
 }
 
 // A silent member may have restarted without our knowing it yet.
@@ -127,34 +125,14 @@ void Links::poll(Instant now) {
   if (now >= probe_due_) send_probes(now);
 }
 
-// The nearest peers answer soonest. But if all their downlinks are full, we would take those queues for one
-// on our uplink. So one of the three must have room on its downlink.
-void Links::choose_probe_peers() {
-  // A peer on our own site may be reached without the uplink, and would never see its queue.
-  constexpr Duration kSameSite = 1500us;
-  std::vector<MemberId> neighbours = context_.neighbours;
-  std::erase_if(neighbours, [&](MemberId id) { return context_.peer(id).path.round_trip() < kSameSite; });
-  if (neighbours.empty()) neighbours = context_.neighbours;
-  const auto has_room = [&](MemberId id) {
-    const Report& report = context_.peer(id).report;
-    return !report.downlink_congested && !report.catching_up &&
-           report.downlink_used < report.downlink * kUseWithRoom;
-  };
-  const auto nearest_end =
-      neighbours.begin() + static_cast<std::ptrdiff_t>(std::min(kProbePeers, neighbours.size()));
-  probe_peers_.assign(neighbours.begin(), nearest_end);
-  const auto roomy = std::find_if(neighbours.begin(), neighbours.end(), has_room);
-  if (roomy >= nearest_end && roomy != neighbours.end()) probe_peers_.back() = *roomy;
-}
-
 void Links::send_probes(Instant now) {
   probe_peer_round_trip_ = {};
-  for (const MemberId id : probe_peers_) {
+  for (const MemberId id : probe_peers_.chosen()) {
     const Peer& probe_peer = context_.peer(id);
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.size(), bytes_sent(), now);
+  uplink_gauge_.on_probed(probe_peers_.chosen().size(), bytes_sent(), now);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
@@ -209,7 +187,7 @@ void Links::take_figures(Instant now) {
   meter_traffic(now);
   meter_loss(now);
   lossy_senders_.judge(context_.group.hostile_max());
-  choose_probe_peers();
+  probe_peers_.choose(uplink_, now);
 
   const Rate uplink = uplink_.steady();
   figures_ = {

@@ -9,6 +9,7 @@
 #include "measure/meter.h"
 #include "measure/send_delays.h"
 #include "measure/uplink_gauge.h"
+#include "multicast/planning/probe_peers.h"
 #include "multicast/state/conduct.h"
 #include "multicast/state/outbox.h"
 
@@ -29,8 +30,10 @@ class Links {
   static void on_restart(Measured& peer, const Report& last) {
     peer = {peer.heard, peer.missed, last.uplink};
   }
-  // A node that has just started learns about its links from the others.
-  void on_heartbeat(const Heartbeat& heartbeat, Instant now);
+  // Until a queue has shown an undeclared link's size, the others know more about it than we do.
+  void learn_from_peers(Instant now);
+  // The first guess at our downlink would slow every origin down, for the round trip until we know better.
+  bool is_first_guess() const { return downlink_.is_starting() && !has_learned_; }
   Rate uplink_recalled(const Peer& peer, Instant now) const;
   void on_probe(Measured& sender, MemberId from, const Probe& probe, Instant arrived, Instant now);
 
@@ -62,7 +65,6 @@ class Links {
   std::uint64_t bytes_sent() const;
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
-  void choose_probe_peers();
   void send_probes(Instant now);
 
   const Context& context_;
@@ -74,9 +76,9 @@ class Links {
   measure::DownlinkGauge downlink_gauge_;
   measure::LossySenders lossy_senders_;
   measure::SendDelays send_delays_;
-  std::vector<MemberId> probe_peers_;
+  ProbePeers probe_peers_{context_};
   Instant probe_due_;
-  Instant first_heard_ = kNever;
+  bool has_learned_ = false;
   Duration probe_interval_{};
   Duration probe_peer_round_trip_{};
   Instant uplink_clear_until_ = kLongAgo;

@@ -22,7 +22,9 @@ Planner::Network Planner::live_network(Instant now) const {
   Network network;
   const auto add = [&](const Peer& peer, const Report& report) {
     network.members.push_back(peer.id);
-    network.sites.push_back({report.output, report.intake + report.reserved, report.demand, peer.weight});
+    network.sites.push_back({report.output, report.intake, report.demand, peer.weight});
+    network.at_best.push_back({report.output_untried ? kUnlimited : report.output,
+                               report.intake_untried ? kUnlimited : report.intake, report.demand});
     if (report.intake_limit != IntakeLimit::kLink)
       network.hampered.emplace_back(network.sites.size() - 1, report.downlink * context_.efficiency());
   };
@@ -38,6 +40,7 @@ void Planner::solve(Instant now) {
   const std::size_t live = network.sites.size();
   plan_.copies = std::max<std::size_t>(1, live - 1);
   for (plan::Site& site : network.sites) site.demand = std::min(site.demand, stream_max(site));
+  for (plan::Site& site : network.at_best) site.demand = std::min(site.demand, stream_max(site));
 
   apply_floor(network, now);
   plan_.unhindered = floor_.unhindered();
@@ -48,19 +51,18 @@ void Planner::solve(Instant now) {
   find_headroom(network.sites, own_max);
   discount_idle_demands(std::move(network));
   if (plan_.squeezed_to) plan_.ceiling = std::min(plan_.ceiling, std::max(*plan_.squeezed_to, plan_.rate));
-  hold_back_if_isolated(live, now);
+  hold_back_if_isolated(now);
   name_limit();
   plan_.relay_capacity = live == 1 ? kUnlimited : relay_capacity();
 }
 
 // Leaves each site with the downlink that the live streams must fit.
 void Planner::apply_floor(Network& network, Instant now) {
-  floor_.update(network.members, network.sites, plan_.limit == Limit::kDownlink, context_.group,
-                context_.timing, now);
+  floor_.update({network.members, network.sites, network.at_best}, plan_.limit == Limit::kDownlink,
+                context_.group, context_.timing, now);
   for (std::size_t i = 0; i < network.sites.size(); ++i) {
-    const Report& report = i == 0 ? context_.report : context_.peer(network.members[i]).report;
-    network.sites[i].downlink =
-        floor_.is_absent(network.members[i]) ? kUnlimited : std::max(report.intake, floor_.rate());
+    Rate& downlink = network.sites[i].downlink;
+    downlink = floor_.is_absent(network.members[i]) ? kUnlimited : std::max(downlink, floor_.rate());
   }
 }
 
@@ -157,12 +159,12 @@ void Planner::find_headroom(std::vector<plan::Site> sites, Rate own_max) {
 
 // While this node is starting or cut off, it admits little. Later it may have to send all of that to each of
 // the others itself, on top of its live stream.
-void Planner::hold_back_if_isolated(std::size_t live, Instant now) {
+void Planner::hold_back_if_isolated(Instant now) {
   const std::size_t others = context_.group.members.size() - 1;
   // The far members' keys come last, and in a small network each of them is much of the plan.
   const bool starting = now - started_ < context_.timing.first_meetings() &&
                         context_.neighbours.size() < std::min(others, kNeighboursEnough);
-  if (2 * live > others + 1 && !starting) return;
+  if (context_.hears_majority(now) && !starting) return;
 
   plan_.isolated_at = now;
   const Rate affordable =

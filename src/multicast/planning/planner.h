@@ -45,6 +45,7 @@ class Planner {
   struct Network {
     std::vector<MemberId> members;
     std::vector<plan::Site> sites;
+    std::vector<plan::Site> at_best;                     // with no limit on the links that are untried
     std::vector<std::pair<std::size_t, Rate>> hampered;  // catching up or slow: with their whole downlink
   };
 
@@ -57,7 +58,7 @@ class Planner {
   void share_out(const Network& network);
   void find_headroom(std::vector<plan::Site> sites, Rate own_max);
   void find_squeeze(const Network& network);
-  void hold_back_if_isolated(std::size_t live, Instant now);
+  void hold_back_if_isolated(Instant now);
   Rate relay_capacity() const;
   void name_limit();
 

@@ -3,6 +3,8 @@
 //
 // The floor comes from the members' reports, and fewer than a third of them may be false. So a link counts
 // only as far as others' links are like it, and a demand only as far as the member's stream bears it out.
+// An undeclared link that has never been full limits nothing, since it is the slow receiver that keeps it
+// untried.
 #pragma once
 
 #include <map>
@@ -22,11 +24,14 @@ class ReceiverFloor {
   static constexpr Rate kTrickle{100};
 
   void on_stream_bytes(MemberId origin, std::size_t bytes) { members_[origin].bytes += bytes; }
-  // `sites`: the live members, this node first, each with all that it can take in as its downlink.
+  // The live members, this node first, each with its intake as its downlink.
+  struct Members {
+    std::span<const MemberId> ids;
+    std::span<const plan::Site> reported, at_best;
+  };
   // `held_back`: a receiver limits this origin. Clients that wait for receipts then offer less than they
   // would.
-  void update(std::span<const MemberId> ids, std::span<const plan::Site> sites, bool held_back,
-              const Group& group, const Timing& timing, Instant now);
+  void update(const Members& members, bool held_back, const Group& group, const Timing& timing, Instant now);
 
   Rate rate() const { return rate_; }
   // What the origins would carry without the slowest receivers.
@@ -45,10 +50,14 @@ class ReceiverFloor {
     Rate missed;                   // the floor that it last fell short of
   };
 
-  static void judge(Member& member, Rate intake, Rate needed, const Timing& timing, Instant now);
+  Rate trial_floor(const Members& members, Rate known, const Group& group, const Timing& timing, Instant now);
+  static void judge(Member& member, Rate intake, Rate needed, bool is_trial, const Timing& timing,
+                    Instant now);
 
   std::map<MemberId, Member> members_;
   Rate offered_, unhindered_, rate_ = kTrickle;
+  Duration untried_for_{};
+  Instant updated_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::multicast

@@ -25,17 +25,14 @@ void find_neighbours(const Context& context, NetworkSurvey& survey, Instant now)
   }
 }
 
-// The longest of the live members' figures. Those that may be false count up to `plausible(the next
-// longest)`.
+// The longest of the live members' figures. Those that may be false count up to `plausible(the vouched one)`.
 template <typename Figure, typename Plausible>
 Duration longest_credible(const Context& context, Instant now, Figure figure, Plausible plausible) {
-  std::vector<Duration> figures(context.group.hostile_max() + 1);
+  Duration longest{};
   for (const Peer& peer : context.peers) {
-    if (context.is_live(peer, now)) figures.push_back(figure(peer));
+    if (context.is_live(peer, now)) longest = std::max(longest, figure(peer));
   }
-  const auto honest = figures.begin() + static_cast<std::ptrdiff_t>(context.group.hostile_max());
-  std::ranges::nth_element(figures, honest, std::greater{});
-  return std::min(std::ranges::max(figures), plausible(*honest));
+  return std::min(longest, plausible(context.vouched(figure, now)));
 }
 
 // A hub should reach everyone, and any other member the hubs.

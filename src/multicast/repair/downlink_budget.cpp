@@ -15,8 +15,9 @@ constexpr double kCatchUpPerAbsence = 4.0 / 3;
 constexpr double kLiveCatchingUp = kUse * kCatchUpPerAbsence / (1 + kCatchUpPerAbsence);
 constexpr double kRepairsMin = 0.1;  // or a lost datagram would wait for a lull
 constexpr double kRepairsBehind = 0.3;
-constexpr double kEveryday = 0.8;  // a live rate above this part of the link needs no other reason
-constexpr double kNoise = 1.03;    // rates that differ by less count as equal
+constexpr double kEveryday = 0.8;      // a live rate above this part of the link needs no other reason
+constexpr double kFloorMargin = 1.25;  // each member works the floor out for itself
+constexpr double kNoise = 1.03;        // rates that differ by less count as equal
 
 // At this part of the intake, the live chunks that come while the backlog is fetched just fit the room.
 double fitting_part(double room, std::uint64_t missing) {
@@ -136,14 +137,16 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
                  felt_age = age - timing.one_way();  // once the others have heard
   const bool clearing = age < timing.clearing(behind_);
   const Rate beside_backlog = live_beside_backlog(intake, inputs.asking, timing);
-  const Rate live = clearing ? std::min(beside_backlog, intake * kLiveMin) : beside_backlog;
+  const Rate wanted = clearing ? std::min(beside_backlog, intake * kLiveMin) : beside_backlog;
+  // Repairs give way before we report less than the floor.
+  const Rate live = std::max(wanted, std::min({inputs.floor * kFloorMargin, intake, wanted / kLiveMin}));
   const IntakeLimit reason = live >= inputs.link * kEveryday        ? IntakeLimit::kLink
                              : clearing                             ? IntakeLimit::kCollapse
                              : intake - live < inputs.link - intake ? IntakeLimit::kHost
                                                                     : IntakeLimit::kBacklog;
   const Decision before = std::exchange(decision_, {.live = live,
                                                     .reason = reason,
-                                                    .reserved = std::min(intake, live / kLiveMin) - live,
+
                                                     .behind = behind_,
                                                     .muted = muted_,
                                                     .flooded = age < timing.withholding(),

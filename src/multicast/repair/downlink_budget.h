@@ -25,8 +25,9 @@ class DownlinkBudget {
     Rate link;
     Instant collapsed = kLongAgo, congested = kLongAgo;  // when the link last was
     Rate planned, planned_own;                           // for all origins, and for this node's own stream
-    Rate asking;                                         // for repairs, lately
-    Duration answer_time{};                              // of the nearest holder
+    Rate floor;              // below which the origins would count this node as absent
+    Rate asking;             // for repairs, lately
+    Duration answer_time{};  // of the nearest holder
   };
   struct Backlog {
     std::uint64_t bytes = 0;       // missing and overdue
@@ -39,7 +40,6 @@ class DownlinkBudget {
   struct Decision {
     Rate live, repairs;
     IntakeLimit reason = IntakeLimit::kLink;  // for the live rate
-    Rate reserved;                            // what the live rate would gain without the backlog
     bool behind = false, muted = false;
     bool flooded = false;  // the relays should only announce what they would have sent
     bool losing = false;   // a gap is a loss, and not a chunk on a slower way

@@ -63,9 +63,15 @@ TEST_F(Budget, InvitesNoStreamsIntoWhatItIsStillAskingFor) {
   inputs.asking = kLink / 2;
   EXPECT_EQ(pass(10ms).live, kLink / 2);
   inputs.asking = kLink;
-  const auto decision = pass(10ms);
-  EXPECT_EQ(decision.live, kLink * 0.35);
-  EXPECT_NEAR((decision.live + decision.reserved) / kLink, 1, 1e-9);
+  EXPECT_EQ(pass(10ms).live, kLink * 0.35);
+}
+
+TEST_F(Budget, DoesNotFallBelowTheFloorForTheSakeOfRepairs) {
+  inputs.asking = kLink;
+  inputs.floor = kLink / 2;
+  EXPECT_GT(pass(10ms).live, inputs.floor);
+  inputs.floor = kLink * 2;
+  EXPECT_NEAR(pass(10ms).live / kLink, 1, 1e-9);
 }
 
 TEST_F(Budget, AsksForWhatSlowerOriginsWillFreeBeforeTheMeterShowsIt) {

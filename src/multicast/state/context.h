@@ -62,6 +62,25 @@ struct Context {
     return peer.in_group &&
            waking_time_since(peer.path.confirmed(), now) < timing.liveness() + timing.heartbeat;
   }
+  bool hears_majority(Instant now) const {
+    const auto others = std::ranges::count_if(peers, [&](const Peer& peer) { return is_live(peer, now); });
+    return 2 * (others + 1) > std::ssize(group.members);
+  }
+
+  // For what only neighbours can tell. In a large network they are the hubs.
+  std::size_t hostile_neighbours_max() const { return neighbours.size() / 3; }
+  // A member's word counts only about itself. For anything else, this is the rule: the largest `figure(peer)`
+  // that more live members reach than may be lying, so that an honest one stands behind it.
+  template <typename Figure>
+  auto vouched(Figure figure, Instant now) const {
+    const std::size_t liars = group.hostile_max();
+    std::vector<std::decay_t<std::invoke_result_t<Figure, const Peer&>>> figures(liars + 1);
+    for (const Peer& peer : peers) {
+      if (is_live(peer, now)) figures.push_back(std::invoke(figure, peer));
+    }
+    std::ranges::nth_element(figures, figures.begin() + static_cast<std::ptrdiff_t>(liars), std::greater{});
+    return figures[liars];
+  }
 
   std::size_t datagram_bytes_within(std::size_t mtu) const {
     return std::min(settings.datagram_bytes, mtu - settings.datagram_overhead);

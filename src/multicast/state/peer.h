@@ -10,10 +10,13 @@
 
 namespace tallyrun::multicast {
 
-// What it last said of itself.
+// What it last said.
 struct Reported {
   Report report;
   Rate planned;  // of its stream, through this node
+  // What it says of this node, which counts only as far as it is vouched for. See Heartbeat.
+  Rate uplink_recalled;
+  Offset held_end = 0;
   Instant reported = kLongAgo;
   bool hears_us = false;  // as of that report
   bool follows_us = false;
@@ -22,8 +25,15 @@ struct Reported {
 
   void on_heartbeat(const Heartbeat& heartbeat, bool echoes_us, Instant now) {
     const RelayTerms terms = heartbeat.report.terms.value_or(RelayTerms{});
-    *this = {heartbeat.report,  heartbeat.planned, now,          echoes_us,
-             heartbeat.follows, terms.queue,       terms.penalty};
+    *this = {heartbeat.report,
+             heartbeat.planned,
+             heartbeat.uplink_recalled,
+             heartbeat.held_end,
+             now,
+             echoes_us,
+             heartbeat.follows,
+             terms.queue,
+             terms.penalty};
   }
   void on_receipt(const RelayReceipt& receipt) {
     relay_queue = receipt.queue;

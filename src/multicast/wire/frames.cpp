@@ -91,6 +91,9 @@ struct FrameWriter {
   }
 };
 
+// Each item takes a byte or more, so a list gets no memory that the datagram does not bear out.
+std::size_t read_count(Reader& in) { return in.varint(std::min<std::uint64_t>(kListMax, in.left())); }
+
 Chunk read_chunk(Reader& in, Leg leg) {
   // A receipt must be able to name the number after it.
   const SequenceNumber sequence = leg == Leg::kFirstHop ? in.varint(kOffsetMax - 1) : 0;
@@ -105,7 +108,7 @@ RelayReceipt read_receipt(Reader& in) {
   const Range open = read_range(in);
   RelayReceipt receipt{
       .seen_end = open.end, .done_end = open.begin, .queue = read_duration(in), .penalty = read_duration(in)};
-  receipt.missing.resize(in.varint(kListMax));
+  receipt.missing.resize(read_count(in));
   for (Range& sequences : receipt.missing) sequences = read_range(in);
   return receipt;
 }
@@ -132,7 +135,7 @@ ControlMessage read_message(Reader& in) {
 
 Holdings read_holdings(Reader& in) {
   Holdings holdings{read_member(in)};
-  holdings.ends.resize(in.varint(kListMax));
+  holdings.ends.resize(read_count(in));
   for (Offset& end : holdings.ends) end = in.varint(kOffsetMax);
   return holdings;
 }

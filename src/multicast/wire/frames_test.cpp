@@ -91,8 +91,8 @@ TEST(Quantity, IsKeptToAFewPartsInTenThousand) {
 }
 
 TEST(Heartbeat, KeepsItsFieldsApart) {
-  Heartbeat sent{7, 8, {{1e3}, {2e3}, {3e3}, {4e3}, {5e3}, {6e3}, {7e3}, {8e3}, 99, 300ms}, {9e3}, 55, kText};
-  sent.report.terms = RelayTerms{{{10e3}, {11e3}, 0.75, 40ms}, 20ms};
+  Heartbeat sent{7, 8, {{1e3}, {2e3}, {3e3}, {4e3}, {5e3}, {6e3}, {7e3}, 99, 300ms}, {8e3}, 55, kText};
+  sent.report.terms = RelayTerms{{{9e3}, {10e3}, 0.75, 40ms}, 20ms};
   sent.report.intake_limit = IntakeLimit::kBacklog;
   const Bytes bytes = encode(sent);
   const Heartbeat heard = decode_heartbeat(bytes).value();
@@ -104,7 +104,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
   double expected = 0;
   for (const Rate rate :
        {report.uplink, report.uplink_used, report.downlink, report.downlink_used, report.output,
-        report.intake, report.demand, report.reserved, heard.planned, terms.capacity, terms.spare})
+        report.intake, report.demand, heard.planned, terms.capacity, terms.spare})
     EXPECT_NEAR(rate.bytes_per_second, expected += 1e3, 5);
   EXPECT_EQ(report.intake_limit, IntakeLimit::kBacklog);
   EXPECT_NEAR(terms.pressure, 0.75, 1e-3);
@@ -114,9 +114,9 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
 }
 
 TEST(Heartbeat, KeepsItsFlagsApart) {
-  constexpr std::array kFlags{&Report::catching_up,        &Report::muted,
-                              &Report::gathering,          &Report::sees_loss,
-                              &Report::downlink_congested, &Report::meeting};
+  constexpr std::array kFlags{
+      &Report::catching_up,        &Report::muted,   &Report::gathering,      &Report::sees_loss,
+      &Report::downlink_congested, &Report::meeting, &Report::output_untried, &Report::intake_untried};
   for (const auto raised : kFlags) {
     Heartbeat sent;
     sent.report.*raised = true;

@@ -6,7 +6,7 @@ namespace tallyrun::multicast {
 namespace {
 
 constexpr std::array kRates{&Report::uplink, &Report::uplink_used, &Report::downlink, &Report::downlink_used,
-                            &Report::output, &Report::intake,      &Report::demand,   &Report::reserved};
+                            &Report::output, &Report::intake,      &Report::demand};
 // From bit 1 up; bit 0 says that relay terms follow.
 constexpr std::array kFlags{&Report::catching_up,
                             &Report::muted,
@@ -17,6 +17,7 @@ constexpr std::array kFlags{&Report::catching_up,
                             &Report::respreading,
                             &Report::flooded,
                             &Report::stranded};
+constexpr std::uint64_t kOutputUntried = 1 << 14, kIntakeUntried = 1 << 15;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
@@ -51,6 +52,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
   flags |= (static_cast<std::uint64_t>(report.intake_limit) & kIntakeLimitMask) << kIntakeLimitShift;
   if (heartbeat.follows) flags |= kFollows;
+  flags |= (report.output_untried ? kOutputUntried : 0) | (report.intake_untried ? kIntakeUntried : 0);
   out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
   if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
   for (const auto rate : kRates) write(out, report.*rate);
@@ -73,6 +75,8 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   Report& report = heartbeat.report;
   const std::uint64_t flags = in.varint();
   heartbeat.follows = (flags & kFollows) != 0;
+  report.output_untried = flags & kOutputUntried;
+  report.intake_untried = flags & kIntakeUntried;
   if ((flags & kAwaitsSerial) != 0) heartbeat.serial_awaited = in.varint();
   for (std::size_t i = 0; i < kFlags.size(); ++i) report.*kFlags[i] = (flags & 2U << i) != 0;
   report.intake_limit = static_cast<IntakeLimit>(flags >> kIntakeLimitShift & kIntakeLimitMask);

@@ -22,7 +22,6 @@ struct Report {
   Rate uplink, uplink_used, downlink, downlink_used;
   // Stream bytes, for the plan: what it can send, what it can take in, and what its clients offer.
   Rate output, intake, demand;
-  Rate reserved;          // what it could take in besides, but keeps for catching up
   Offset stream_end = 0;  // the end of its last block that is wholly on its way
   Duration round_trip_farthest{};
   Duration lateness{};              // how long a datagram may wait in its host
@@ -38,6 +37,8 @@ struct Report {
   bool meeting = false;      // a new hub, which has no keys yet for some members
   bool sees_loss = false;
   bool downlink_congested = false;
+  // The link is undeclared and has never been full, so the figure only follows its use.
+  bool output_untried = false, intake_untried = false;
 
   // Hubs, and only they, offer to relay.
   bool is_hub() const { return terms.has_value(); }

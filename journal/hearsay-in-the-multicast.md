@@ -1,0 +1,42 @@
+# What the multicast believes
+
+## The problem
+
+Two attacks by one member of five worked on real nodes at `c2b03ca`. Reading every use of a peer's word found more of the kind.
+
+| a member said | and at `c2b03ca` | now |
+| --- | --- | --- |
+| no intake, but a huge reserve | 3% of 8 MB/s was delivered, and nobody was absent | all is delivered, and it is absent |
+| an intake of 400 kB/s, on undeclared links | 5% | the same |
+| for one second, that a restarted node has 8 Tbit/s | believed for good | not believed |
+| as two of three probe peers, that our uplink loses nine in ten | the estimate stays at 0.2% (a model of one link, six liars of nineteen) | over 70% on average |
+| with one other, that a relay withholds | it was shunned | more must complain than may be lying |
+| that it holds all of our stream | no tail was sent through the relays again | as above |
+| with a few others, that its uplink is vast | the honest hubs stepped down | twelve stay, by lot |
+
+## The rule
+
+Of anything but itself, a member's word counts only as far as more members say so than may be lying: `Context::vouched`. That replaced the six round trips in which
+a starting node believed anybody. `reserved` left the report: a receiver now raises its own intake to the floor if it can, so absence and the plan read one figure.
+
+## Wrong guesses
+
+**More than a third must ask for the same chunk.** Then a relay that withheld everything was never named among 22 members, and a subscriber was two minutes behind. Of 4,397 such chunks, only 44
+drew eight requests, for the first to get one from the origin pass it on. Now complainers are counted over all of a relay's recent chunks.
+
+**An undeclared link that was never full has no limit, for the floor.** That stopped the throttling, but a slow receiver and a liar look alike until the origins are let go, and the trial costs
+an honest one a backlog. Simulated, one run each, share and p99:
+
+| | random network 203 | random network 274 |
+| --- | --- | --- |
+| before | 0.958, 554 ms | 0.781, 243 ms |
+| a trial at once | 0.855, never caught up | not run |
+| only after 60 round trips, and the member is back as soon as it is over | 0.958, 542 ms | 0.867, 17,360 ms |
+| **and not while the links meet short queues** | 0.961, 543 ms | 0.780, 244 ms |
+
+**Checking the probe peers against everybody's echoes** was designed, and not built: each peer echoes once a heartbeat, too seldom to refute a short burst of loss. Putting a fall to other probe peers needs no
+thresholds. Its price is slower echoes for some minutes after a real collapse. `drift` did not show it: p99 375 ms before and 362 after, simulated, one run.
+
+## Left
+
+[The bounds](../docs/control.md#members-that-lie) name what remains. A sample of the downlink could wait for a third of the senders instead of three, but among sixty that would take up to 200 ms in place of 30.
