@@ -25,7 +25,7 @@ class Governance : public UnderLoad {
   fs::path file(const std::string& name) const { return network_.directory() / name; }
   std::string make_key(const fs::path& path) { return tallyrun({"keygen", path}).output.substr(0, 64); }
   Ran sign(std::size_t governor) {
-    return network_.roster({"sign", "--key", network_.governor_key(governor)});
+    return network_.roster({"sign", "--yes", "--key", network_.governor_key(governor)});
   }
   Ran at(std::size_t member, const std::string& command) {
     return network_.roster({command, "--node", network_.member(member).config.api_listen});
@@ -60,13 +60,13 @@ TEST_F(Governance, GovernorsSignApartAndEveryNodeLogsTheChange) {
   EXPECT_THAT(at(0, "apply").output, HasSubstr("1 more governor"));
   EXPECT_FALSE(network_.api(0).apply_roster(*node::read_text_file(network_.proposal())).ok());
 
-  ASSERT_RAN(
-      tallyrun({"roster", "sign", "--proposal", file("copy.toml"), "--key", network_.governor_key(2)}));
+  ASSERT_RAN(tallyrun(
+      {"roster", "sign", "--yes", "--proposal", file("copy.toml"), "--key", network_.governor_key(2)}));
   ASSERT_RAN(network_.roster({"merge", file("copy.toml")}));
   ASSERT_RAN(at(0, "apply"));
   ASSERT_TRUE(all_have(2));
-  expect_all_logged("event=roster_changed[^\n]*signed by a, c: node1 gains weight: 2");
-  EXPECT_THAT(network_.roster({"log"}).output, HasSubstr("node1 gains weight: 2"));
+  expect_all_logged("event=roster_changed[^\n]*signed by a, c: node1's weight changes from 1 to 2");
+  EXPECT_THAT(network_.roster({"log"}).output, HasSubstr("node1's weight changes from 1 to 2"));
 }
 
 TEST_F(Governance, NobodyIsImpersonatedAndALostKeyTakesTheRecoveryQuorum) {
@@ -78,7 +78,7 @@ TEST_F(Governance, NobodyIsImpersonatedAndALostKeyTakesTheRecoveryQuorum) {
 
   network_.stop(3, SIGKILL);
   fs::rename(file("new.key"), network_.member(3).config.key);
-  EXPECT_THAT(network_.roster({"lost-key", "node3"}).output, HasSubstr("RECOVERY QUORUM of 3"));
+  EXPECT_THAT(network_.roster({"lost-key", "node3", "--amend"}).output, HasSubstr("RECOVERY QUORUM of 3"));
   ASSERT_RAN(sign(0));
   ASSERT_RAN(sign(1));
   EXPECT_FALSE(network_.api(0).apply_roster(*node::read_text_file(network_.proposal())).ok());
@@ -106,7 +106,8 @@ TEST_F(Governance, AStaleEditUndoesNoRevocationAndItsConflictIsOverruled) {
   ASSERT_RAN(network_.edit_roster({"revoke-producer", "node2", "second"}));
   ASSERT_TRUE(network_.publish_roster(0));
   ASSERT_RAN(stale({"set", "node1", "--weight", "2"}));
-  EXPECT_THAT(stale({"sign", "--key", network_.governor_key(1)}).output, HasSubstr("another successor"));
+  EXPECT_THAT(stale({"sign", "--yes", "--key", network_.governor_key(1)}).output,
+              HasSubstr("another successor"));
 
   // A dishonest one signs two, and the node that was away starts from the other.
   ASSERT_TRUE(
@@ -122,7 +123,8 @@ TEST_F(Governance, AStaleEditUndoesNoRevocationAndItsConflictIsOverruled) {
   ASSERT_TRUE(load_->flows());
 
   EXPECT_THAT(at(0, "fetch").output, HasSubstr("CONFLICT"));
-  ASSERT_RAN(network_.roster({"overrule", file("rival.toml")}));
+  EXPECT_THAT(network_.roster({"overrule", file("rival.toml")}).output,
+              ContainsRegex("DROPPED from [^\n]*rival.toml: node1's weight changes from 1 to 2"));
   for (const std::size_t governor : {0, 1, 2}) ASSERT_RAN(sign(governor));
   ASSERT_RAN(at(1, "apply"));
   ASSERT_TRUE(all_have(5));
@@ -136,19 +138,40 @@ TEST_F(Governance, AStaleEditUndoesNoRevocationAndItsConflictIsOverruled) {
   ASSERT_TRUE(load_->flows());
 }
 
-TEST_F(Governance, AProposalThatIsStuckIsOverruled) {
+TEST_F(Governance, TwoGovernorsOfThreeWhoSignedDifferentProposalsAgreeOnOne) {
   ASSERT_RAN(network_.roster({"set", "node1", "--weight", "2"}));
   ASSERT_RAN(sign(0));
-  fs::copy_file(network_.proposal(), file("stuck.toml"));
+  fs::rename(network_.proposal(), file("stuck.toml"));
   ASSERT_RAN(network_.roster({"set", "node1", "--weight", "3"}));
-  EXPECT_NE(sign(0).exit_code, 0);
+  ASSERT_RAN(sign(1));
+  EXPECT_THAT(sign(0).output, HasSubstr("roster replace"));
 
-  ASSERT_RAN(network_.roster({"overrule", file("stuck.toml")}));
-  for (const std::size_t governor : {0, 1, 2}) ASSERT_RAN(sign(governor));
+  EXPECT_THAT(network_.roster({"replace", "--amend", file("stuck.toml")}).output,
+              ContainsRegex("DROPPED from [^\n]*stuck.toml: node1's weight changes from 1 to 2"));
+  for (const std::size_t governor : {0, 1}) ASSERT_RAN(sign(governor));
   ASSERT_RAN(at(0, "apply"));
   ASSERT_TRUE(all_have(3));
+  expect_all_logged("node1's weight changes from 1 to 3; it voids proposal");
   EXPECT_TRUE(absl::IsFailedPrecondition(
-      network_.api(0).apply_roster(force(*node::read_proposal(file("stuck.toml")), {1})).status()));
+      network_.api(0).apply_roster(force(*node::read_proposal(file("stuck.toml")), {2})).status()));
+}
+
+TEST_F(Governance, AReplacedRemovalRemovesNobodyThoughAMemberThatWasAwayStartsFromIt) {
+  ASSERT_RAN(network_.roster({"remove", "node1"}));
+  ASSERT_RAN(sign(0));
+  const std::string revived = force(*node::read_proposal(network_.proposal()), {1});
+  network_.stop(3, SIGKILL);
+  EXPECT_THAT(network_.roster({"replace", network_.proposal()}).output, HasSubstr("node1 is removed"));
+  for (const std::size_t governor : {0, 1, 2}) ASSERT_RAN(sign(governor));
+  ASSERT_RAN(at(0, "apply"));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network_.api(0).apply_roster(revived).status()));
+
+  ASSERT_TRUE(node::write_text_file(file("revived.toml"), revived).ok());
+  network_.configure(3, [&](node::Config& config) { config.roster = file("revived.toml"); });
+  network_.start(3);
+  ASSERT_TRUE(all_have(3));
+  EXPECT_EQ(network_.api(3).status()->members_size(), 4);
+  ASSERT_TRUE(load_->flows());
 }
 
 TEST_F(Governance, VerifyAndDoctorFollowTheRosterInForce) {

@@ -97,9 +97,9 @@ Ran Network::roster(std::vector<std::string> arguments) const {
 
 Ran Network::enact_proposal() const {
   for (const std::string& name : ledger::approval_of(node::read_proposal(proposal()).value()).members_missing)
-    EXPECT_EQ(roster({"sign", "--key", directory() / name / "member.key"}).exit_code, 0);
+    EXPECT_EQ(roster({"sign", "--yes", "--key", directory() / name / "member.key"}).exit_code, 0);
   for (const std::size_t governor : {0, 1}) {
-    if (Ran ran = roster({"sign", "--key", governor_key(governor)}); ran.exit_code != 0) return ran;
+    if (Ran ran = roster({"sign", "--yes", "--key", governor_key(governor)}); ran.exit_code != 0) return ran;
   }
   return roster({"apply", "--offline"});
 }
@@ -124,7 +124,7 @@ bool Network::publish_roster(std::size_t through) {
 
 std::size_t Network::adopt(const std::string& name) {
   const std::filesystem::path home = directory() / name;
-  layout_.members.push_back({member_at(size()), home / "node.toml", home / "producer.key",
+  layout_.members.push_back({member_at(size()), home / "node.toml", node::producer_key_file(home),
                              node::load_config(home / "node.toml").value()});
   return size() - 1;
 }

@@ -30,7 +30,8 @@ class RosterChange : public UnderLoad {
 
 TEST_F(RosterChange, ANewMemberJoinsWithKeysOfItsOwn) {
   const std::filesystem::path home = network_.directory() / "newcomer";
-  ASSERT_EQ(tallyrun({"member", "create", home, "--name", "newcomer", "--address", free_address(), "--api",
+  ASSERT_EQ(tallyrun({"member", "create", home, "--name", "newcomer", "--producer",
+                      "desk=" + make_key(node::producer_key_file(home)), "--address", free_address(), "--api",
                       free_address()})
                 .exit_code,
             0);
@@ -42,7 +43,7 @@ TEST_F(RosterChange, ANewMemberJoinsWithKeysOfItsOwn) {
   const std::size_t newcomer = network_.adopt("newcomer");
   network_.start(newcomer);
   ASSERT_TRUE(network_.becomes_ready(newcomer));
-  load_->produce_at(newcomer, home / "producer.key");
+  load_->produce_at(newcomer, node::producer_key_file(home));
   load_->subscribe_at(newcomer);
   ASSERT_TRUE(load_->flows());
 }

@@ -24,7 +24,8 @@ absl::StatusOr<std::vector<Endpoint>> adopt_nodes(const scenario::Scenario& scen
     if (!config.ok()) return config.status();
     const auto address = resolve(options.apis.empty() ? config->api_listen : options.apis[endpoints.size()]);
     if (!address.ok()) return address.status();
-    if (auto status = system.adopt(scenario, site, folder / "producer.key"); !status.ok()) return status;
+    if (auto status = system.adopt(scenario, site, node::producer_key_file(folder)); !status.ok())
+      return status;
     endpoints.push_back({site, *address});
   }
   return endpoints;

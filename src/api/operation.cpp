@@ -18,8 +18,10 @@ void waive(Backend& backend, Call& call, const v1::WaiveMembersRequest& request)
   });
 }
 
-void apply_roster(Backend& backend, Call& call, const v1::ApplyRosterRequest& request) {
-  absl::StatusOr<ledger::Roster> parsed = ledger::parse_roster_toml(request.roster_toml(), "roster");
+void offer_roster(Backend& backend, Call& call, std::string_view text,
+                  const std::shared_ptr<const ledger::Roster>& present) {
+  absl::StatusOr<ledger::Roster> parsed =
+      ledger::parse_roster_toml(text, "roster", ledger::SignatureCheck::kRequire, present);
   if (!parsed.ok()) return call.finish(parsed.status());
   const auto roster = std::make_shared<const ledger::Roster>(*std::move(parsed));
   backend.ask([roster, reply = Reply{call}](engine::Engine& engine, Instant now) {
@@ -28,6 +30,16 @@ void apply_roster(Backend& backend, Call& call, const v1::ApplyRosterRequest& re
     response.set_version(roster->version);
     reply(response);
   });
+}
+
+// The text is read on the API's thread, but its history against the engine's.
+void apply_roster(Backend& backend, Call& call, v1::ApplyRosterRequest request) {
+  backend.ask(
+      [&backend, request = std::move(request), reply = Reply{call}](engine::Engine& engine, Instant) mutable {
+        reply.post([&backend, request = std::move(request), present = engine.roster()](Call& call) {
+          offer_roster(backend, call, request.roster_toml(), present);
+        });
+      });
 }
 
 void get_roster(Backend& backend, Call& call) {
@@ -48,7 +60,7 @@ void add_operation(Router& router, Backend& backend) {
       [&](Call& call, const auto& request) { waive(backend, call, request); });
   router.add<v1::ApplyRosterRequest>(
       {service, "ApplyRoster", Role::kOperator, ThreadGroup::kCalls, 4, 4 << 20},
-      [&](Call& call, const auto& request) { apply_roster(backend, call, request); });
+      [&](Call& call, auto request) { apply_roster(backend, call, std::move(request)); });
   router.add<v1::GetRosterRequest>({service, "GetRoster", Role::kOperator, ThreadGroup::kCalls, 4},
                                    [&](Call& call, const auto&) { get_roster(backend, call); });
 }

@@ -32,8 +32,10 @@ std::string time_text(double seconds) {
 }
 
 std::string member_name(const v1::NodeStatus& status, std::uint32_t id) {
-  for (const v1::MemberStatus& member : status.members()) {
-    if (member.id() == id) return member.name();
+  for (const auto* members : {&status.members(), &status.former_members()}) {
+    for (const v1::MemberStatus& member : *members) {
+      if (member.id() == id) return member.name();
+    }
   }
   return fmt::format("member {}", id);
 }

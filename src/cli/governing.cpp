@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <iostream>
+
 #include "cli/target.h"
 #include "ledger/governance.h"
 #include "ledger/hex.h"
@@ -24,24 +26,25 @@ struct Options {
   node::RosterFiles files;
   std::vector<Path> keys, copies;
   std::optional<std::string> digest;
+  bool yes = false;
   bool offline = false;
   Target target;
 };
 
-void print_review(const Roster& proposal) {
+void print_changes(const Roster& proposal) {
   const Roster* const parent = proposal.parent.roster.get();
   fmt::print("Version {} of network {}{}:\n", proposal.version, ledger::to_hex(proposal.network),
              parent ? fmt::format(", after version {} ({:.16})", parent->version,
                                   ledger::to_hex(proposal.parent.digest))
                     : "");
-  const std::vector<std::string> changes = ledger::describe_changes(parent ? *parent : Roster{}, proposal);
-  for (const std::string& change : changes) fmt::print("  {}\n", change);
-  if (changes.empty()) fmt::print("  no change\n");
-
-  const ledger::Approval approval = ledger::approval_of(proposal);
-  if (!approval.reason.empty())
+  for (const std::string& change : ledger::describe_changes(proposal)) fmt::print("  {}\n", change);
+  if (const ledger::Approval approval = ledger::approval_of(proposal); !approval.reason.empty())
     fmt::print("It needs the RECOVERY QUORUM of {}, since {}.\n", approval.quorum, approval.reason);
   fmt::print("Digest: {}\n", ledger::to_hex(proposal.digest()));
+}
+
+void print_signers(const Roster& proposal) {
+  const ledger::Approval approval = ledger::approval_of(proposal);
   if (!approval.governors_signed.empty())
     fmt::print("Signed by {}. ", fmt::join(approval.governors_signed, ", "));
   fmt::print("{}\n", approval.is_complete()
@@ -51,8 +54,20 @@ void print_review(const Roster& proposal) {
 
 absl::Status review(const Options& options) {
   const absl::StatusOr<Roster> proposal = node::read_proposal(options.files.proposal);
-  if (proposal.ok()) print_review(*proposal);
-  return proposal.status();
+  TALLYRUN_TRY(proposal);
+  print_changes(*proposal);
+  TALLYRUN_TRY(node::check_current(*proposal, options.files.roster));
+  print_signers(*proposal);
+  return absl::OkStatus();
+}
+
+absl::Status ask_for_consent() {
+  fmt::print("Sign this? Type yes: ");
+  std::fflush(stdout);
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer == "yes") return absl::OkStatus();
+  return absl::CancelledError("nothing is signed; answer yes, or give --digest or --yes");
 }
 
 absl::Status sign_with(const Path& key_file, Roster& proposal) {
@@ -86,8 +101,13 @@ absl::Status sign(const Options& options) {
         fmt::format("that is not the digest of {}, or not {} digits of it; review it again",
                     options.files.proposal.string(), kDigitsMin));
   }
+  TALLYRUN_TRY(node::check_current(*proposal, options.files.roster));
+  print_changes(*proposal);
+  if (!options.digest && !options.yes) TALLYRUN_TRY(ask_for_consent());
   for (const Path& key : options.keys) TALLYRUN_TRY(sign_with(key, *proposal));
-  return propose(options.files.proposal, *std::move(proposal));
+  TALLYRUN_TRY(node::write_proposal(options.files.proposal, *proposal));
+  print_signers(*proposal);
+  return absl::OkStatus();
 }
 
 absl::Status merge(const Options& options) {
@@ -104,9 +124,24 @@ absl::Status merge(const Options& options) {
   return propose(options.files.proposal, *std::move(proposal));
 }
 
+// The governors took those proposals to be incomplete.
+absl::Status check_replaces_none_in_force(const client::Node& node, const Roster& roster) {
+  const absl::StatusOr<v1::GetRosterResponse> answer = node.roster();
+  TALLYRUN_TRY(answer);
+  const absl::StatusOr<Roster> present =
+      ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
+  TALLYRUN_TRY(present);
+  if (!ledger::is_void(*present, roster)) return absl::OkStatus();
+  return absl::AbortedError(
+      fmt::format("version {}, which this replaces, was completed and is in force at that node; fetch it, "
+                  "and propose the change anew",
+                  present->version));
+}
+
 absl::Status hand_to_node(const Target& target, const Roster& roster) {
   const absl::StatusOr<client::Node> node = target.connect();
   TALLYRUN_TRY(node);
+  if (!roster.replaces.empty()) TALLYRUN_TRY(target.explain(check_replaces_none_in_force(*node, roster)));
   TALLYRUN_TRY(target.explain(node->apply_roster(ledger::to_toml(roster)).status()));
   fmt::print("The node has roster {}, and passes it on.\n", roster.version);
   return absl::OkStatus();
@@ -138,8 +173,10 @@ absl::Status fetch(const Options& options) {
   TALLYRUN_TRY(roster);
   if (!answer->rival_toml().empty()) {
     const Path rival = options.files.roster.parent_path() / "rival.toml";
-    TALLYRUN_TRY(node::write_text_file(rival, answer->rival_toml()));
-    fmt::print("CONFLICT: the node has also seen another signed roster, which is now in {}.\n",
+    const absl::StatusOr<Roster> ours = ledger::read_roster_file(options.files.roster);
+    const bool has_lost = ours.ok() && ledger::is_void(*roster, *ours);
+    TALLYRUN_TRY(node::write_text_file(rival, has_lost ? answer->roster_toml() : answer->rival_toml()));
+    fmt::print("CONFLICT: the node has seen two signed rosters. The other one is now in {}.\n",
                rival.string());
   }
   TALLYRUN_TRY(node::update_roster_file(options.files.roster, *roster));
@@ -159,8 +196,17 @@ absl::Status log(const Options& options) {
 absl::Status propose(const Path& file, Roster proposal) {
   proposal.sort();
   TALLYRUN_TRY(node::write_proposal(file, proposal));
-  print_review(proposal);
+  print_changes(proposal);
+  print_signers(proposal);
   return absl::OkStatus();
+}
+
+absl::StatusOr<NamedKey> parse_named_key(const std::string& text) {
+  const std::size_t equals = text.find('=');
+  const auto key = ledger::from_hex<ledger::PublicKey>(text.substr(equals + 1));
+  if (equals != text.npos && key) return NamedKey{text.substr(0, equals), *key};
+  return absl::InvalidArgumentError(text +
+                                    " is not NAME=KEY, with the 64 digits that `tallyrun keygen` printed");
 }
 
 void add_file_flags(CLI::App& command, node::RosterFiles& files) {
@@ -177,10 +223,12 @@ void add_governing(Commands& commands, CLI::App& group) {
   };
   offer("review", "Show what the proposal changes, and who must still sign", review);
   {
-    auto [command, options] = offer("sign", "Sign the proposal, as a governor or a member", sign);
+    auto [command, options] =
+        offer("sign", "Show the proposal, ask, and sign it as a governor or a member", sign);
     command.add_option("--key", options.keys, "The signer's key file")->required();
     command.add_option("--digest", options.digest,
-                       "Sign only if it still has the digest that `review` showed");
+                       "Do not ask, but sign only if it still has the digest that `review` showed");
+    command.add_flag("--yes", options.yes, "Do not ask");
   }
   {
     auto [command, options] = offer("merge", "Collect signatures from copies of the proposal", merge);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/try.h"
+#include "ledger/roster_changes.h"
 #include "node/units.h"
 
 namespace tallyrun::cli {
@@ -37,6 +38,8 @@ absl::StatusOr<node::Layout> lay_out(const LocalNetworkOptions& options) {
   const auto plans =
       node::plan_on_loopback(options.nodes, options.port == 0 ? std::nullopt : std::optional{options.port});
   TALLYRUN_TRY(plans);
+  if (const auto warning = ledger::warning_of_retention(ledger::kDefaultRetention, options.retention))
+    fmt::print(stderr, "{}.\n", *warning);
   return node::lay_out_network(options.directory, *plans, options.retention);
 }
 

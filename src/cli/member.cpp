@@ -19,6 +19,7 @@ namespace {
 struct CreateOptions {
   std::string directory;
   std::filesystem::path data;
+  std::vector<std::string> producers;
   node::MemberPlan plan;
 };
 
@@ -30,13 +31,24 @@ absl::Status create(const CreateOptions& options) {
     plan.config.origin_log = std::filesystem::absolute(options.data / "origin");
     plan.config.replicas = std::filesystem::absolute(options.data / "replicas");
   }
-  const absl::StatusOr<ledger::Member> entry = node::lay_out_member(home, plan);
+  std::vector<ledger::Producer> producers;
+  for (const std::string& text : options.producers) {
+    const absl::StatusOr<NamedKey> producer = parse_named_key(text);
+    TALLYRUN_TRY(producer);
+    producers.push_back({static_cast<ledger::ProducerId>(producers.size()), producer->name, producer->key});
+  }
+  absl::StatusOr<ledger::Member> entry = node::lay_out_member(home, plan);
   TALLYRUN_TRY(entry);
+  entry->producers = std::move(producers);
   TALLYRUN_TRY(node::write_text_file(home / "entry.toml", ledger::to_toml(*entry)));
   fmt::print(
       "Send {} to the network's governors; it holds no secret.\nGive the roster that comes back to `tallyrun "
       "member format --roster`.\n",
       (home / "entry.toml").string());
+  if (entry->producers.empty())
+    fmt::print(
+        "It has no producer yet. Run `tallyrun keygen` on the ledger's machine, and `tallyrun roster "
+        "add-producer`.\n");
   return absl::OkStatus();
 }
 
@@ -125,10 +137,14 @@ void add_member(Commands& commands) {
       commands.add_group("member", "Prepare one member or rotate its key, without sharing its secrets");
   {
     auto [command, options] =
-        commands.add(group, "create", "Make its keys, configuration and public entry", create);
+        commands.add(group, "create", "Make its key, configuration and public entry", create);
     command.add_option("directory", options.directory, "Where to put them")->required();
     command.add_option("--name", options.plan.name, "Its name in the roster")->required();
     command.add_option("--address", options.plan.address, "HOST:PORT, where its peers reach it")->required();
+    command
+        .add_option("--producer", options.producers,
+                    "NAME=KEY: a public key that `tallyrun keygen` made on the ledger's machine")
+        ->allow_extra_args(false);
     command.add_option("--data", options.data, "Where to keep the streams; default: data in its directory");
     command.add_option("--api", options.plan.config.api_listen, "Where its API listens")
         ->capture_default_str();

@@ -29,13 +29,16 @@ struct Options {
   std::optional<double> weight;
   std::optional<std::string> key;
   Duration retention{};
+  std::optional<bool> voter;
+  std::uint64_t height = 0;
   bool trim = false;
+  bool amend = false;
   Target target;
 };
 
 template <absl::Status (*kChange)(Roster&, const Options&)>
 absl::Status edit(const Options& options) {
-  absl::StatusOr<Roster> draft = node::open_draft(options.files);
+  absl::StatusOr<Roster> draft = node::open_draft(options.files, options.amend);
   TALLYRUN_TRY(draft);
   TALLYRUN_TRY(kChange(*draft, options));
   return propose(options.files.proposal, *std::move(draft));
@@ -100,9 +103,7 @@ absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Op
 absl::Status close_at(const v1::MemberStatus& stream, Roster& roster, bool trim) {
   const absl::StatusOr<ledger::Tip> tip = stream.has_tip() ? rpc::from_message(stream.tip()) : ledger::Tip{};
   TALLYRUN_TRY(tip);
-  TALLYRUN_TRY(node::close_stream(roster, member_at(stream.id()), {*tip, trim}));
-  fmt::print("The stream of {} ends after {} batches.\n", stream.name(), tip->next_sequence - 1);
-  return absl::OkStatus();
+  return node::close_stream(roster, member_at(stream.id()), {*tip, trim});
 }
 
 absl::Status close(Roster& roster, const Options& options) {
@@ -132,7 +133,8 @@ absl::Status retire_keys(Roster& roster, const Options& options) {
 }
 
 absl::Status set(Roster& roster, const Options& options) {
-  return node::change_member(roster, options.member, {options.address, options.weight, key_in(options)});
+  return node::change_member(roster, options.member,
+                             {options.address, options.weight, key_in(options), options.voter});
 }
 
 absl::Status set_retention(Roster& roster, const Options& options) {
@@ -148,6 +150,10 @@ absl::Status revoke_producer(Roster& roster, const Options& options) {
   return node::revoke_producer(roster, options.member, options.producer);
 }
 
+absl::Status ratify(Roster& roster, const Options& options) {
+  return node::ratify_producer(roster, options.member, options.producer, options.height);
+}
+
 absl::Status declare_key_lost(Roster& roster, const Options& options) {
   const ledger::Member* const member = roster.find_present_or_former(options.member);
   if (member == nullptr) return absl::NotFoundError("the roster has no member " + options.member);
@@ -158,12 +164,9 @@ absl::Status declare_key_lost(Roster& roster, const Options& options) {
 absl::Status set_governors(Roster& roster, const Options& options) {
   std::vector<ledger::Governor> governors;
   for (const std::string& text : options.governors) {
-    const std::size_t equals = text.find('=');
-    const auto key = ledger::from_hex<ledger::PublicKey>(text.substr(equals + 1));
-    if (equals == text.npos || !key)
-      return absl::InvalidArgumentError(
-          "a governor is NAME=KEY, with the 64 digits that `tallyrun keygen` printed");
-    governors.push_back({text.substr(0, equals), *key});
+    const absl::StatusOr<NamedKey> governor = parse_named_key(text);
+    TALLYRUN_TRY(governor);
+    governors.push_back({governor->name, governor->key});
   }
   ledger::Governance& governance = roster.governance;
   if (!governors.empty()) governance = ledger::with_default_quorums(std::move(governors));
@@ -175,7 +178,8 @@ absl::Status set_governors(Roster& roster, const Options& options) {
 absl::Status create(const Options& options) {
   for (const std::filesystem::path& file : {options.files.roster, options.files.proposal}) {
     if (std::error_code ignored; std::filesystem::exists(file, ignored))
-      return absl::AlreadyExistsError(fmt::format("{} exists already; use `roster add`", file.string()));
+      return absl::AlreadyExistsError(
+          fmt::format("{} exists already; use `roster add`, or delete it", file.string()));
   }
   Roster roster{.network = ledger::new_network_id()};
   TALLYRUN_TRY(set_governors(roster, options));
@@ -183,27 +187,61 @@ absl::Status create(const Options& options) {
   return propose(options.files.proposal, std::move(roster));
 }
 
-// It begins afresh, since the proposal under way may be the very one that is stuck.
-absl::Status overrule(const Options& options) {
-  const absl::StatusOr<Roster> present = ledger::read_roster_file(options.files.roster);
-  TALLYRUN_TRY(present);
-  Roster draft = ledger::child_of(std::make_shared<const Roster>(*present));
-  std::vector<Roster> rivals;
-  for (const std::string& file : options.rivals) {
-    const absl::StatusOr<Roster> rival = node::read_proposal(file);
+absl::StatusOr<Roster> read_rival(const std::string& file, const Roster& draft) {
+  absl::StatusOr<Roster> rival = node::read_proposal(file);
+  if (!rival.ok() || (draft.parent.roster && ledger::common_ancestor(*rival, draft))) return rival;
+  return absl::InvalidArgumentError(file + " is another network's");
+}
+
+void print_dropped(const Roster& draft, const Roster& rival, const std::string& file) {
+  for (const std::string& change : node::changes_dropped(draft, rival))
+    fmt::print("DROPPED from {}: {}\n", file, change);
+}
+
+// The proposal under way may be among those to be replaced. Then the draft begins afresh.
+absl::Status replace(const Options& options) {
+  const bool afresh = !options.amend && std::ranges::any_of(options.rivals, [&](const std::string& file) {
+    std::error_code ignored;
+    return std::filesystem::equivalent(file, options.files.proposal, ignored);
+  });
+  absl::StatusOr<Roster> draft =
+      node::open_draft({options.files.roster, afresh ? "" : options.files.proposal}, options.amend);
+  TALLYRUN_TRY(draft);
+  if (draft->overrules_all())
+    return absl::FailedPreconditionError(
+        "the proposal overrules all below its version; any --amend raises that");
+  for (const std::string& name : options.rivals) {
+    if (const std::optional<ledger::Digest> digest = ledger::from_hex<ledger::Digest>(name)) {
+      node::replace(*draft, *digest);
+      continue;
+    }
+    const absl::StatusOr<Roster> rival = read_rival(name, *draft);
     TALLYRUN_TRY(rival);
-    if (!ledger::common_ancestor(*rival, draft))
-      return absl::InvalidArgumentError(file + " is another network's");
-    node::skip_past(draft, *rival);
-    // Of a proposal that lacks signatures, only its history can have come into force.
-    rivals.push_back(ledger::check_step(*rival).ok() || !rival->parent.roster ? *rival
-                                                                              : *rival->parent.roster);
+    node::replace(*draft, *rival);
+    print_dropped(*draft, *rival, name);
   }
-  for (const Roster& rival : rivals) {
-    if (ledger::standing_of(rival, *present) != ledger::Standing::kKnown)
+  return propose(options.files.proposal, *std::move(draft));
+}
+
+absl::Status overrule(Roster& draft, const Options& options) {
+  if (!draft.replaces.empty())
+    return absl::FailedPreconditionError("a proposal cannot both replace and overrule");
+  std::map<std::string, Roster> rivals;
+  for (const std::string& file : options.rivals) {
+    const absl::StatusOr<Roster> rival = read_rival(file, draft);
+    TALLYRUN_TRY(rival);
+    if (!ledger::check_step(*rival).ok())
+      return absl::FailedPreconditionError(
+          file + " lacks signatures, so it is in force nowhere; void it with `tallyrun roster replace`");
+    node::skip_past(draft, rivals[file] = *rival);
+  }
+  for (const auto& [file, rival] : rivals) {
+    if (ledger::is_void(rival, draft) ||
+        ledger::standing_of(rival, *draft.parent.roster) != ledger::Standing::kKnown)
       TALLYRUN_TRY(node::carry_over(draft, rival));
   }
-  return propose(options.files.proposal, std::move(draft));
+  for (const auto& [file, rival] : rivals) print_dropped(draft, rival, file);
+  return absl::OkStatus();
 }
 
 std::string check_public_key(const std::string& text) {
@@ -217,12 +255,15 @@ void add_roster(Commands& commands) {
   CLI::App& group =
       commands.add_group("roster", "Found a network, and propose, sign and apply changes to its roster");
   group.footer(
-      "Each change is added to a proposal. The governors `review` and `sign` that, and `apply` puts it in "
+      "A change is written as a proposal, to which --amend adds more. The governors `review` and `sign` "
+      "that, and `apply` puts it in "
       "force.");
   const auto offer = [&](const std::string& name, const std::string& summary,
                          absl::Status (*run)(const Options&)) {
     const auto added = commands.add(group, name, summary, run);
     add_file_flags(added.command, added.options.files);
+    if (run != create)
+      added.command.add_flag("--amend", added.options.amend, "Add to the proposal under way");
     return added;
   };
   const auto offer_for_member = [&](auto... description) {
@@ -253,7 +294,7 @@ void add_roster(Commands& commands) {
     auto [command, options] =
         offer_for_member("close", "End a removed member's stream where a node's copy ends", edit<close>);
     command.add_flag("--trim", options.trim,
-                     "Let every node delete it, once its named consumers have read it");
+                     "Let every node erase it once its named consumers have read it, whatever the retention");
     options.target.add_flags(command);
   }
   {
@@ -262,10 +303,12 @@ void add_roster(Commands& commands) {
     options.target.add_flags(command);
   }
   {
-    auto [command, options] = offer_for_member("set", "Change a member's address, weight or key", edit<set>);
+    auto [command, options] =
+        offer_for_member("set", "Change a member's address, weight, key or vote", edit<set>);
     command.add_option("--address", options.address, "HOST:PORT");
     command.add_option("--weight", options.weight, "Its share of a busy network");
     command.add_option("--key", options.key, "Its next public key")->check(check_public_key);
+    command.add_option("--voter", options.voter, "Whether its signature counts toward a floor: yes or no");
   }
   {
     auto [command, options] =
@@ -280,15 +323,24 @@ void add_roster(Commands& commands) {
   }
   {
     auto [command, options] =
+        offer_for_member("ratify", "Let a revoked producer's late batches stand", edit<ratify>);
+    command.add_option("producer", options.producer, "The producer's name")->required();
+    command.add_option("height", options.height, "The last block in which they do")->required();
+  }
+  {
+    auto [command, options] =
         offer("set-retention", "Change how long every member keeps a batch", edit<set_retention>);
     add_retention(command, "retention", options.retention)->required();
   }
   offer_for_member("lost-key", "Let the recovery quorum sign in place of a member", edit<declare_key_lost>);
   offer("propose", "Begin a proposal that is to be edited by hand", edit<change_nothing>);
   {
-    auto [command, options] =
-        offer("overrule", "Settle a conflict, or replace a proposal that is stuck", overrule);
-    command.add_option("rivals", options.rivals, "The rosters or proposals that are to lose")->required();
+    auto [command, options] = offer("replace", "Void proposals that some governors have signed", replace);
+    command.add_option("proposals", options.rivals, "Their files or digests")->required();
+  }
+  {
+    auto [command, options] = offer("overrule", "Settle a conflict between rosters in force", edit<overrule>);
+    command.add_option("rivals", options.rivals, "The rosters that are to lose")->required();
   }
   add_governing(commands, group);
 }

@@ -8,6 +8,7 @@
 #include "cli/target.h"
 #include "clients/cpp/producer.h"
 #include "ledger/hex.h"
+#include "node/layout.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -38,29 +39,35 @@ void for_each_payload(const Options& options, const std::function<void(std::stri
   }
 }
 
-void print(const ledger::Receipt& receipt, bool json) {
+void print(const ledger::Receipt& receipt, const std::string& origin, bool json) {
   const std::string digest = ledger::to_hex(receipt.digest);
   if (json) {
     fmt::print("{{\"origin\":{},\"incarnation\":\"{}\",\"sequence\":{},\"digest\":\"{}\"}}\n",
                index_of(receipt.origin), receipt.incarnation, receipt.sequence, digest);
   } else {
-    fmt::print("saved as batch {} of member {}, digest {}\n", receipt.sequence, index_of(receipt.origin),
-               digest);
+    fmt::print("saved as batch {} of {}, digest {}\n", receipt.sequence, origin, digest);
   }
   std::fflush(stdout);
 }
 
+absl::StatusOr<ledger::SigningKey> read_producer_key(const Options& options) {
+  if (!options.key.empty()) return ledger::read_key_file(options.key);
+  std::error_code ignored;
+  const std::filesystem::path home = std::filesystem::canonical(options.target.config, ignored).parent_path();
+  absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(node::producer_key_file(home));
+  if (key.ok() && !home.empty()) return key;
+  return absl::InvalidArgumentError("name the producer's key with --key");
+}
+
 absl::Status run_submit(const Options& options) {
-  if (options.key.empty() && options.target.config.empty()) {
-    return absl::InvalidArgumentError("name the producer's key with --key, or the node's file with --config");
-  }
-  const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(
-      options.key.empty() ? options.target.config.parent_path() / "producer.key" : options.key);
+  const absl::StatusOr<ledger::SigningKey> key = read_producer_key(options);
   TALLYRUN_TRY(key);
   const Duration timeout = from_seconds(options.timeout_seconds);
   const absl::StatusOr<client::Node> node = options.target.connect(timeout);
   TALLYRUN_TRY(node);
-  TALLYRUN_TRY(options.target.await_status(*node, Instant::clock::now() + timeout));
+  const absl::StatusOr<v1::NodeStatus> status =
+      options.target.await_status(*node, Instant::clock::now() + timeout);
+  TALLYRUN_TRY(status);
   const auto producer = client::Producer::open(*node, *key, {.patience = timeout});
   TALLYRUN_TRY(producer);
 
@@ -73,7 +80,7 @@ absl::Status run_submit(const Options& options) {
       fmt::print(stderr, "input {}: {}\n", reported, std::string{receipt.status().message()});
       return outcome.Update(absl::AbortedError("not every batch got a receipt"));
     }
-    print(*receipt, options.json);
+    print(*receipt, status->member_name(), options.json);
     if (receipt->sequence > last.sequence) last = *receipt;
   };
   // A batch that is sent again is answered after later ones. Only its place says whose receipt a line is.
@@ -102,7 +109,8 @@ void add_submit(Commands& commands) {
   command.add_option("text", options.texts, "One batch each; without any, standard input is one batch");
   command.add_option("--file", options.files, "A file that is one batch")->check(CLI::ExistingFile);
   command.add_flag("--lines", options.lines, "Each line of standard input is one batch");
-  command.add_option("--key", options.key, "The producer's key; default: producer.key beside --config");
+  command.add_option("--key", options.key,
+                     "The producer's key; with --config, that of `init` or `up` is found");
   command.add_option("--wait", options.wait, "Also wait until a majority, or all, hold the batches")
       ->check(CLI::IsMember({"saved", "majority", "all"}));
   command

@@ -55,8 +55,9 @@ TEST_F(RosterChange, ReachesAMemberThatIsFarBehindStepByStepFromOneThatJoinedLat
   network.roster = first;
   network.start(2);
   ASSERT_TRUE(network.run_until([&] { return *network[2].roster() == next; }));
-  EXPECT_THAT(network.node(2).log,
-              testing::ContainsRegex("version 2.*version 3.*weight from 2.* to 3.*version 4.*version 5"));
+  EXPECT_THAT(
+      network.node(2).log,
+      testing::ContainsRegex("version 2.*version 3.*weight changes from 2 to 3.*version 4.*version 5"));
 }
 
 TEST_F(RosterChange, IsRefusedIfAnEarlierStepLacksAMembersSignature) {
@@ -122,6 +123,28 @@ TEST_P(RosterConflict, IsLoudEverywhereAlsoAfterARestartUntilItIsOverruled) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LengthOfTheOtherBranch, RosterConflict, testing::Values(1, 3));
+
+TEST_F(RosterChange, AVoidRemovalIsUndoneAtTheNodesThatWereGivenItFirst) {
+  network.save(1, 1, "a");
+  network.isolate({1, 2});
+  next.former_members.push_back(next.members[1]);
+  next.members.erase(next.members.begin() + 1);
+  apply_at(2, {1});
+  network.run(5s);
+
+  ledger::Roster replacement = ledger::child_of(network.roster);
+  ++replacement.version;
+  replacement.replaces = {next.digest()};
+  replacement.sign(test_key(0, kGovernorKey));
+  ASSERT_TRUE(network[0].set_roster(std::make_shared<ledger::Roster>(replacement), network.now).ok());
+  network.heal();
+  for (const std::size_t member : {0, 1, 2}) {
+    ASSERT_TRUE(network.run_until([&] { return *network[member].roster() == replacement; })) << member;
+    ASSERT_TRUE(network.run_until_serving(member)) << member;
+  }
+  network.save(1, 2, "b");
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 1, {"a", "b"}));
+}
 
 TEST_F(RosterChange, ANewMemberReadsAndIsRead) {
   network.save(0, 1, "a");

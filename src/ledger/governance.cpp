@@ -44,19 +44,19 @@ std::string reason_for_recovery(const Roster& parent, const Roster& roster) {
   }
   // Otherwise an ordinary quorum could appoint a recovery quorum of its own.
   if (roster.governance != parent.governance) return "it changes the governors or their quorums";
-  return roster.skips_versions() ? "it overrules other rosters" : "";
+  return roster.overrules_all() ? "it overrules other rosters" : "";
 }
 
-std::vector<std::string> governors_who_signed(const Governance& governance, const Roster& roster) {
+std::vector<std::string> governors_who_signed(const Governance& governance, const Signatures& signatures) {
   std::vector<std::string> names;
   for (const Governor& governor : governance.governors) {
-    if (roster.is_signed_by(governor.key)) names.push_back(governor.name);
+    if (signatures.contains(governor.key)) names.push_back(governor.name);
   }
   return names;
 }
 
-bool all_have_signed(const std::vector<Member>& members, const Roster& roster) {
-  return std::ranges::all_of(members, [&](const Member& it) { return roster.is_signed_by(it.key()); });
+bool all_have_signed(const std::vector<Member>& members, const Signatures& signatures) {
+  return std::ranges::all_of(members, [&](const Member& it) { return signatures.contains(it.key()); });
 }
 
 }  // namespace
@@ -81,12 +81,12 @@ Approval approval_of(const Roster& roster) {
   const Roster* const parent = roster.parent.roster.get();
   const Governance& governance = parent ? parent->governance : roster.governance;
   Approval approval{.quorum = governance.quorum,
-                    .governors_signed = governors_who_signed(governance, roster)};
+                    .governors_signed = governors_who_signed(governance, roster.signatures)};
   if (!parent) return approval;
 
   approval.reason = reason_for_recovery(*parent, roster);
   if (!approval.reason.empty()) approval.quorum = governance.recovery_quorum;
-  approval.unanimous = all_have_signed(parent->members, roster);
+  approval.unanimous = all_have_signed(parent->members, roster.signatures);
   for (const Member* member : members_concerned(*parent, roster)) {
     if (!roster.is_signed_by(member->key()) && !roster.lost_keys.contains(member->id))
       approval.members_missing.push_back(member->name);
@@ -95,8 +95,23 @@ Approval approval_of(const Roster& roster) {
 }
 
 bool has_recovery_quorum_of(const Roster& other, const Roster& roster) {
-  return governors_who_signed(other.governance, roster).size() >= other.governance.recovery_quorum ||
-         all_have_signed(other.members, roster);
+  return governors_who_signed(other.governance, roster.signatures).size() >=
+             other.governance.recovery_quorum ||
+         all_have_signed(other.members, roster.signatures);
+}
+
+bool lists_quorum_of(const Roster& roster, const Signatures& signatures) {
+  return governors_who_signed(roster.governance, signatures).size() >= roster.governance.quorum ||
+         all_have_signed(roster.members, signatures);
+}
+
+bool is_signed_by_quorum_of(const Roster& roster, const Digest& digest, const Signatures& signatures) {
+  const auto holds_if_listed = [&](const PublicKey& key) {
+    return !signatures.contains(key) || verify(key, digest, signatures.at(key));
+  };
+  return lists_quorum_of(roster, signatures) &&
+         std::ranges::all_of(roster.governance.governors, holds_if_listed, &Governor::key) &&
+         std::ranges::all_of(roster.members, holds_if_listed, &Member::key);
 }
 
 bool may_sign(const Roster& roster, const PublicKey& key) {

@@ -23,10 +23,14 @@ struct Approval {
   std::string shortfall() const;  // "1 more governor and member east"
 };
 
-// These two look only at whose signatures are listed; check_step verifies them.
+// These three look only at whose signatures are listed; check_step verifies them.
 Approval approval_of(const Roster& roster);
 // Whether `roster` has the recovery quorum of another branch's governors, or all of its members.
 bool has_recovery_quorum_of(const Roster& other, const Roster& roster);
+// Whether a quorum of that roster's governors, or all of its members, are among the signers.
+bool lists_quorum_of(const Roster& roster, const Signatures& signatures);
+// That, and their signatures hold. It verifies nobody else's, so a long list costs no more.
+bool is_signed_by_quorum_of(const Roster& roster, const Digest& digest, const Signatures& signatures);
 // A governor before or after the change, or a member before it. Strangers' signatures are refused, or
 // whoever passes a roster on could pad it without bound.
 bool may_sign(const Roster& roster, const PublicKey& key);

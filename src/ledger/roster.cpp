@@ -189,9 +189,7 @@ bool Roster::descends_from(const Digest& ancestor) const {
   return std::ranges::any_of(chain(), [&](const Roster* step) { return step->parent.digest == ancestor; });
 }
 
-Digest Roster::digest() const {
-  return Hasher{"tallyrun roster v3", network}.bytes(encode_contents(*this)).finish();
-}
+Digest Roster::digest() const { return digest_of_contents(network, encode_contents(*this)); }
 
 void Roster::sort() {
   for (auto* list : {&members, &former_members}) {

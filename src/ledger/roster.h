@@ -93,6 +93,8 @@ struct Governance {
   bool operator==(const Governance&) const = default;
 };
 
+using Signatures = std::map<PublicKey, Signature>;
+
 struct Roster {
   // The roster before, and through it the whole chain. The first has none, and a digest of zeros.
   struct Parent {
@@ -115,7 +117,9 @@ struct Roster {
   std::vector<Member> former_members;
   // Members who cannot sign this version, although it gives them a new key or producer.
   std::set<MemberId> lost_keys;
-  std::map<PublicKey, Signature> signatures;  // each of the digest
+  // The digests of proposals that this one replaces. They are void, whoever signs them later.
+  std::set<Digest> replaces;
+  Signatures signatures;  // each of the digest
 
   // Among the present members; null if there is none.
   const Member* find(MemberId id) const;
@@ -137,10 +141,12 @@ struct Roster {
 
   std::vector<const Roster*> chain() const;  // from the first roster to this one
   bool descends_from(const Digest& ancestor) const;
-  // Such a roster overrules every branch that has not got as far as its version.
+  // A roster that competes with others takes a version beyond theirs, like a higher ballot in Paxos.
   bool skips_versions() const { return parent.roster && version > parent.roster->version + 1; }
+  // Unless it names those that it replaces, it overrules every branch that has not got as far.
+  bool overrules_all() const { return skips_versions() && replaces.empty(); }
 
-  Digest digest() const;  // of all but the signatures
+  Digest digest() const;  // of how it differs from its parent, and of the parent's digest
   void sort();            // members and producers, by id
   // Sorts, and adds a signature.
   void sign(const SigningKey& key);

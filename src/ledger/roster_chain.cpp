@@ -41,8 +41,8 @@ absl::Status check_producers(const Member& before, const Member& after, const Ro
                         was->valid_through));
       }
       const bool keeps_key = !was || (is && is->key == was->key);
-      if (keeps_key && (roster.skips_versions() ? covers(is, was, version)
-                                                : past_of(was, version) == past_of(is, version)))
+      if (keeps_key &&
+          (roster.overrules_all() ? covers(is, was, version) : past_of(was, version) == past_of(is, version)))
         continue;
       return absl::InvalidArgumentError(
           fmt::format("producer {} of \"{}\" must keep its key and its past; add or revoke one only in a "
@@ -59,16 +59,30 @@ absl::Status check_link(const Roster& roster) {
     return absl::InvalidArgumentError("the roster's parent is not the last one of its history");
   if (parent && roster.network != parent->network)
     return absl::InvalidArgumentError("the roster is another network's than its parent");
+  if (!roster.replaces.empty() && !roster.skips_versions())
+    return absl::InvalidArgumentError("a roster that replaces others must skip past their versions");
+  if (std::ranges::any_of(roster.replaces, [&](const Digest& it) { return roster.descends_from(it); }))
+    return absl::InvalidArgumentError("a roster cannot replace one of its own history");
   const std::uint64_t least = parent ? parent->version + 1 : 1;
   if (roster.version >= least && roster.version <= least + (parent ? kSkipMax : 0)) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("the roster has version {}; it needs {}", roster.version, least));
 }
 
+// An id names a stream, which a node that has followed `branch` may hold.
+bool keeps_ids(const Roster& branch, const Roster& next) {
+  return std::ranges::all_of(branch.everybody(),
+                             [&](const Member* it) { return next.find_present_or_former(it->id); });
+}
+
+// Whether a node may leave `loser`. What a void roster has revoked need not stay so.
 bool overrules(const Roster& winner, const Roster& loser) {
   return std::ranges::any_of(winner.chain(), [&](const Roster* step) {
-    return step->skips_versions() && step->version > loser.version && has_recovery_quorum_of(loser, *step) &&
-           check_keeps_revocations(loser, *step).ok();
+    if (!step->skips_versions() || step->version <= loser.version || !has_recovery_quorum_of(loser, *step))
+      return false;
+    return is_void(loser, *step)
+               ? keeps_ids(loser, *step) && check_keeps_revocations(*loser.parent.roster, *step).ok()
+               : step->overrules_all() && check_keeps_revocations(loser, *step).ok();
   });
 }
 
@@ -78,6 +92,7 @@ Roster child_of(std::shared_ptr<const Roster> parent) {
   Roster child = *parent;
   ++child.version;
   child.lost_keys.clear();
+  child.replaces.clear();
   child.signatures.clear();
   child.parent = {parent->digest(), std::move(parent)};
   return child;
@@ -154,12 +169,18 @@ const Roster* common_ancestor(const Roster& one, const Roster& other) {
   return b.first ? a.first : nullptr;
 }
 
+bool is_void(const Roster& roster, const Roster& by) {
+  const Digest digest = roster.digest();
+  return roster.parent.roster &&
+         std::ranges::any_of(by.chain(), [&](const Roster* step) { return step->replaces.contains(digest); });
+}
+
 Standing standing_of(const Roster& offered, const Roster& present) {
   const Roster* const shared = common_ancestor(offered, present);
   if (!shared) return Standing::kForeign;
   if (shared->version == offered.version || overrules(present, offered)) return Standing::kKnown;
   if (shared->version == present.version || overrules(offered, present)) return Standing::kNewer;
-  return Standing::kConflict;
+  return is_void(offered, present) ? Standing::kKnown : Standing::kConflict;
 }
 
 }  // namespace tallyrun::ledger

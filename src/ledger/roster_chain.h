@@ -18,12 +18,15 @@ absl::Status check_chain(const Roster& roster, const Roster& trusted);
 
 // How a sound chain stands to the one that a node has.
 enum class Standing {
-  kKnown,     // it is that chain, a beginning of it, or a branch that it overrules
+  kKnown,     // it is that chain, a beginning of it, or a branch that it overrules, or void
   kNewer,     // it continues that chain, or overrules it
   kConflict,  // the two part ways, and neither overrules the other
   kForeign,   // they do not even begin alike
 };
 Standing standing_of(const Roster& offered, const Roster& present);
+
+// Whether a roster in the chain of `by` replaces it.
+bool is_void(const Roster& roster, const Roster& by);
 
 // The last version that both chains share; null if there is none.
 const Roster* common_ancestor(const Roster& one, const Roster& other);

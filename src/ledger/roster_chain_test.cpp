@@ -244,6 +244,72 @@ TEST(RosterConflict, IsSettledByTheRecoveryQuorumWithoutUndoingARevocation) {
   EXPECT_EQ(standing_of(*settled, *child(child(stale, reweigh), reweigh)), Standing::kConflict);
 }
 
+Edit replacing(const Shared& proposal) {
+  return [=](Roster& it) {
+    it.version = proposal->version + 1;
+    it.replaces = {proposal->digest()};
+  };
+}
+
+TEST(Replacement, VoidsWhatItNamesForGoodAndNothingElse) {
+  const Shared first = founded(), removal = child(first, remove_last);
+  ASSERT_TRUE(passes(first, replacing(removal)));
+  const Shared replacement = child(first, replacing(removal));
+  EXPECT_EQ(standing_of(*removal, *replacement), Standing::kKnown);
+  EXPECT_EQ(standing_of(*removal, *child(replacement, reweigh)), Standing::kKnown);
+  EXPECT_EQ(standing_of(*child(first, reweigh), *replacement), Standing::kConflict);
+  EXPECT_EQ(standing_of(*child(removal, revoke), *replacement), Standing::kConflict);
+  EXPECT_FALSE(passes(removal, [&](Roster& it) { replacing(removal)(it), ++it.version; }));
+}
+
+TEST(Replacement, TakesANodeOffAVoidRosterOnlyByTheRecoveryQuorum) {
+  const Shared first = founded(), removal = child(first, remove_last);
+  const Shared replacement = child(first, replacing(removal));
+  EXPECT_EQ(standing_of(*replacement, *removal), Standing::kConflict);
+  EXPECT_EQ(standing_of(*child(first, replacing(removal), kRecoveryQuorum), *removal), Standing::kNewer);
+  const Edit skip = [](Roster& it) { it.version += 2; };
+  EXPECT_EQ(standing_of(*child(replacement, skip, kRecoveryQuorum), *removal), Standing::kNewer);
+  EXPECT_EQ(standing_of(*child(removal, skip, kRecoveryQuorum), *replacement), Standing::kNewer);
+
+  const Shared admission = child(first, [](Roster& it) { it.members.push_back(member(3, "new", "new")); });
+  EXPECT_EQ(standing_of(*child(first, replacing(admission), kRecoveryQuorum), *admission),
+            Standing::kConflict);
+}
+
+TEST(OfferedRoster, MustBeginAsOursDoes) {
+  const Shared present = founded(), foreign = child(founded(4), reweigh);
+  ASSERT_TRUE(parse_roster(encode(*foreign)).ok());
+  EXPECT_FALSE(parse_offered_roster(encode(*foreign), present).ok());
+  EXPECT_FALSE(parse_roster_toml(to_toml(*foreign), "", SignatureCheck::kRequire, present).ok());
+}
+
+TEST(OfferedRoster, IsNotReadUntilAQuorumsSignaturesHold) {
+  const Shared first = founded();
+  Roster flawed = *child(first, [](Roster& it) { it.members[0].name = "no name"; });
+  const auto complaint = [&] {
+    return std::string{parse_offered_roster(encode(flawed), first).status().message()};
+  };
+  EXPECT_THAT(complaint(), HasSubstr("needs a name"));
+  flawed.signatures.begin()->second[0] ^= 1;
+  EXPECT_THAT(complaint(), HasSubstr("lacks a quorum"));
+  flawed.signatures.erase(flawed.signatures.begin());
+  EXPECT_THAT(complaint(), HasSubstr("lacks a quorum"));
+}
+
+TEST(OfferedRoster, OfAnotherBranchIsFollowedOnlyAsFarAsOurGovernorsSignedIt) {
+  const Edit appoint = [](Roster& it) { it.governance = with_default_quorums({{"z", public_key("z")}}); };
+  const Shared first = founded(), appointed = child(first, appoint, kRecoveryQuorum);
+  const Shared branch = child(child(child(first, reweigh), reweigh), reweigh);
+  EXPECT_EQ(parse_offered_roster(encode(*branch), child(first, revoke)).value()->version, 4);
+  EXPECT_EQ(parse_offered_roster(encode(*branch), appointed).value()->version, 2);
+  EXPECT_EQ(parse_offered_roster(encode(*child(appointed, reweigh, {"z"})), first).value()->version, 3);
+
+  Roster claimed = *branch;
+  claimed.signatures[public_key("z")] = {};
+  EXPECT_THAT(std::string{parse_offered_roster(encode(claimed), appointed).status().message()},
+              HasSubstr("lacks a quorum"));
+}
+
 TEST(RosterConflict, CannotBeWonByFormerGovernors) {
   const Shared first = founded();
   const Shared present = child(
@@ -272,12 +338,46 @@ TEST(RosterChanges, NameEveryField) {
   });
   EXPECT_THAT(
       describe_changes(*first, *second),
-      ElementsAre(StartsWith("the network drops governor e"),
-                  "the network changes retention_ms from 86400000 to 5000",
-                  StartsWith("m0 is declared to have LOST ITS KEY"), StartsWith("m0 changes key from "),
-                  StartsWith("m0 gains older_keys"), "m1 changes address from host:7400 to elsewhere:1",
-                  "m1 gains leaving: true", "m1 producer 0 desk gains revoked_in: 2",
-                  StartsWith("new joins: (address host:7400"), "m2 is removed"));
+      ElementsAre("governor e is dismissed", "the retention changes from 24h to 5s",
+                  StartsWith("WARNING: a batch"), StartsWith("m0 is declared to have LOST ITS KEY"),
+                  StartsWith("m0's key changes from "), "m1's address changes from host:7400 to elsewhere:1",
+                  "m1's producer 'desk' is revoked", "m1 is leaving, and saves no more",
+                  StartsWith("new joins at host:7400, with key"),
+                  StartsWith("new's producer 'desk' is added"), "m2 is removed"));
+}
+
+TEST(RosterChanges, TellAnyTwoEditsApart) {
+  const Shared base = child(child(child(founded(6), rotate), retire), [](Roster& it) {
+    revoke(it);
+    remove_last(it);
+    it.former_members[0].end.emplace();
+  });
+  const std::vector<Edit> edits{[](Roster&) {},
+                                reweigh,
+                                remove_last,
+                                [](Roster& it) { it.receiver_floor = {1}; },
+                                [](Roster& it) { ++it.governance.quorum; },
+                                [](Roster& it) { ++it.governance.recovery_quorum; },
+                                [](Roster& it) { it.governance.governors[0].key = {}; },
+                                [](Roster& it) { it.replaces = {Digest{1}}; },
+                                [](Roster& it) { it.members[0].voter = false; },
+                                [](Roster& it) { it.members[0].floor = encode(Checkpoint{}); },
+                                [](Roster& it) { it.members[0].keys.emplace_back(); },
+                                [](Roster& it) { it.members[0].retired_keys.clear(); },
+                                [](Roster& it) { ++it.members[0].retired_keys[0].last_height; },
+                                [](Roster& it) { it.members[0].producers[0].name = "other"; },
+                                [](Roster& it) { it.members[0].producers[0].valid_through = 1; },
+                                [](Roster& it) { it.members[0].producers[0].revoked_in = it.version; },
+                                [](Roster& it) { it.members[1].producers[0].revoked_in = it.version; },
+                                [](Roster& it) { it.members[1].producers[0].revoked_in = it.version + 1; },
+                                [](Roster& it) { it.former_members[0].end.reset(); },
+                                [](Roster& it) { it.former_members[0].end->tip.mark = 1; },
+                                [](Roster& it) { it.former_members[0].end->trimmed = true; }};
+  std::set<std::vector<std::string>> descriptions;
+  for (const Edit& edit : edits)
+    EXPECT_TRUE(descriptions.insert(describe_changes(*child(base, edit))).second) << descriptions.size();
+  EXPECT_THAT(describe_changes(*child(base, edits.back())),
+              testing::Contains(HasSubstr("WITHOUT WAITING FOR THE RETENTION")));
 }
 
 }  // namespace

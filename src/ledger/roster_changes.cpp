@@ -1,90 +1,182 @@
+// Each struct is taken apart by a structured binding, so that a new field cannot be overlooked here.
 #include "ledger/roster_changes.h"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
-#include <map>
-#include <sstream>
-
+#include "absl/time/time.h"
+#include "ledger/checkpoint.h"
 #include "ledger/governance.h"
 #include "ledger/hex.h"
-#include "ledger/roster_file.h"
 
 namespace tallyrun::ledger {
 namespace {
 
 using Lines = std::vector<std::string>;
 
-// On one line.
-std::string text_of(const toml::node& node) {
-  Lines parts;
-  if (const toml::table* table = node.as_table()) {
-    for (const auto& [key, value] : *table) parts.push_back(fmt::format("{} {}", key.str(), text_of(value)));
-    return fmt::format("({})", fmt::join(parts, ", "));
-  }
-  if (const toml::array* array = node.as_array()) {
-    for (const toml::node& element : *array) parts.push_back(text_of(element));
-    return fmt::format("[{}]", fmt::join(parts, ", "));
-  }
-  if (node.is_string()) return node.value_or(std::string{});
-  std::ostringstream text;
-  text << toml::node_view{node};
-  return text.str();
+template <typename... Values>
+void say(Lines& lines, fmt::format_string<Values...> form, Values&&... values) {
+  lines.push_back(fmt::format(form, std::forward<Values>(values)...));
 }
 
-// A table's fields by label. Each table of a list counts as a field, such as "producer 1 ledger".
-std::map<std::string, const toml::node*> fields_of(const toml::table& table) {
-  std::map<std::string, const toml::node*> fields;
-  for (const auto& [key, value] : table) {
-    if (!value.is_array_of_tables()) {
-      fields[std::string{key.str()}] = &value;
-      continue;
-    }
-    for (const toml::node& element : *value.as_array()) {
-      std::string label{key.str()};
-      for (const char* part : {"id", "name"}) {
-        if (const toml::node* node = element.as_table()->get(part)) label += " " + text_of(*node);
-      }
-      fields[label == key.str() ? label + " " + text_of(element) : label] = &element;
-    }
-  }
-  return fields;
+template <typename Value>
+void compare(Lines& lines, const std::string& what, const Value& before, const Value& after) {
+  if (before == after) return;
+  before == Value{} ? say(lines, "{} is {}", what, after)
+                    : say(lines, "{} changes from {} to {}", what, before, after);
 }
 
-void compare(const toml::table& before, const toml::table& after, const std::string& prefix, Lines& lines) {
-  const auto old_fields = fields_of(before), new_fields = fields_of(after);
-  for (const auto& [label, node] : old_fields) {
-    if (!new_fields.contains(label))
-      lines.push_back(fmt::format("{}drops {}: {}", prefix, label, text_of(*node)));
+std::string text_of(Duration span) {
+  return span == 0s ? "0s" : absl::FormatDuration(absl::FromChrono(span));
+}
+
+std::string text_of(Rate floor) {
+  return floor > Rate{} ? fmt::format("{} Mbit/s", floor / Rate::megabits(1)) : "the default";
+}
+
+std::string text_of(const Tip& tip) {
+  const auto& [offset, height, next_sequence, hash, mark] = tip;
+  return fmt::format("after batch {} (block {}, {} bytes, hash {}{})", next_sequence - 1, height, offset,
+                     to_hex(hash), mark == mark_of(hash) ? "" : fmt::format(", mark {:016x}", mark));
+}
+
+void compare(Lines& lines, const Governance& before, const Governance& after) {
+  const auto& [governors, quorum, recovery_quorum] = after;
+  for (const Governor& governor : before.governors) {
+    if (std::ranges::count(governors, governor) == 0) say(lines, "governor {} is dismissed", governor.name);
   }
-  for (const auto& [label, node] : new_fields) {
-    const auto old = old_fields.find(label);
-    if (old == old_fields.end()) {
-      lines.push_back(fmt::format("{}gains {}: {}", prefix, label, text_of(*node)));
-    } else if (node->is_table()) {
-      compare(*old->second->as_table(), *node->as_table(), prefix + label + " ", lines);
-    } else if (const std::string from = text_of(*old->second), to = text_of(*node); from != to) {
-      lines.push_back(fmt::format("{}changes {} from {} to {}", prefix, label, from, to));
-    }
+  for (const Governor& governor : governors) {
+    if (std::ranges::count(before.governors, governor) == 0)
+      say(lines, "{} becomes a governor, with key {}", governor.name, to_hex(governor.key));
+  }
+  compare(lines, "the quorum", before.quorum, quorum);
+  compare(lines, "the recovery quorum", before.recovery_quorum, recovery_quorum);
+}
+
+std::string name_of(const std::string& member, const Producer& producer) {
+  return producer.name.empty()
+             ? fmt::format("{}'s producer number {}", member, static_cast<std::uint32_t>(producer.id))
+             : fmt::format("{}'s producer '{}'", member, producer.name);
+}
+
+// A producer's past never changes, but for a roster that overrules.
+void compare(Lines& lines, const std::string& member, const Producer* before, const Producer& after,
+             std::uint64_t version) {
+  const auto& [id, name, key, added_in, revoked_in, valid_through] = after;
+  const std::string who = name_of(member, after);
+  if (!before)
+    say(lines, "{} is added as number {}, with key {}", who, static_cast<std::uint32_t>(id), to_hex(key));
+  const Producer was = before ? *before : Producer{id, name, key, added_in};
+  if (!before && added_in > version) say(lines, "{} may sign only from version {} on", who, added_in);
+  if (was.name != name) say(lines, "{} was {}", who, name_of(member, was));
+  compare(lines, "the key of " + who, to_hex(was.key), to_hex(key));
+  compare(lines, "the first roster of " + who, was.added_in, added_in);
+  if (was.revoked_in && revoked_in) {
+    compare(lines, "the roster that revokes " + who, *was.revoked_in, *revoked_in);
+  } else if (was.revoked_in != revoked_in) {
+    // Its version is told only if it is not at once, so that two branches' revocations read alike.
+    say(lines, "{} is {}revoked{}", who, revoked_in ? "" : "no longer ",
+        revoked_in > version ? fmt::format(", but only from version {} on", *revoked_in) : "");
+  }
+  if (was.valid_through != valid_through)
+    say(lines, "WARNING: the batches of {} stand up to block {}, although it is revoked", who, valid_through);
+}
+
+void compare_keys(Lines& lines, const Member& before, const Member& after) {
+  compare(lines, after.name + "'s key", to_hex(before.key()), to_hex(after.key()));
+  for (const PublicKey& key : after.keys) {
+    if (key != after.key() && std::ranges::count(before.keys, key) == 0)
+      say(lines, "{}'s blocks may also be signed by key {}", after.name, to_hex(key));
+  }
+  for (const RetiredKey& retired : after.retired_keys) {
+    if (std::ranges::count(before.retired_keys, retired) == 0)
+      say(lines, "{}'s former key {} signs up to block {}", after.name, to_hex(retired.key),
+          retired.last_height);
+  }
+  for (const PublicKey& key : before.keys_at(0)) {
+    if (std::ranges::count(after.keys_at(0), key) == 0)
+      say(lines, "{}'s key {} is forgotten", after.name, to_hex(key));
   }
 }
 
-toml::table table_of(const Member& member) { return *toml::parse(to_toml(member))["member"][0].as_table(); }
+void compare_end(Lines& lines, const std::string& name, const std::optional<StreamEnd>& end) {
+  if (!end) return say(lines, "{}'s stream no longer has an end", name);
+  const auto& [tip, trimmed] = *end;
+  say(lines, "{}'s stream ends {}", name, text_of(tip));
+  if (trimmed)
+    say(lines, "WARNING: every node erases all of {}'s stream, WITHOUT WAITING FOR THE RETENTION", name);
+}
+
+void compare_floor(Lines& lines, const std::string& name, const Bytes& floor) {
+  const absl::StatusOr<Checkpoint> checkpoint = parse_checkpoint(floor);
+  if (!checkpoint.ok()) return say(lines, "{}'s stream no longer has a floor by the governors", name);
+  say(lines, "{}'s stream gets a floor {}", name, text_of(checkpoint->tip));
+  say(lines,
+      "WARNING: a node that lacks {}'s batches below that floor gives them up, and the others may erase them",
+      name);
+}
+
+void compare(Lines& lines, const Member& before, const Member& after, std::uint64_t version) {
+  const auto& [id, name, address, weight, keys, producers, retired_keys, leaving, end, voter, floor] = after;
+  compare(lines, before.name + "'s name", before.name, name);
+  compare(lines, name + "'s address", before.address, address);
+  compare(lines, name + "'s weight", before.weight, weight);
+  if (before.keys != keys || before.retired_keys != retired_keys) compare_keys(lines, before, after);
+  for (const Producer& producer : before.producers) {
+    if (!after.find(producer.id)) say(lines, "{} is forgotten", name_of(name, producer));
+  }
+  for (const Producer& producer : producers)
+    compare(lines, name, before.find(producer.id), producer, version);
+  if (before.leaving != leaving)
+    say(lines, "{} {}", name, leaving ? "is leaving, and saves no more" : "is no longer leaving");
+  if (before.voter != voter) say(lines, "{} {}", name, voter ? "becomes a voter" : "does not vote");
+  if (before.end != end) compare_end(lines, name, end);
+  if (before.floor != floor) compare_floor(lines, name, floor);
+}
+
+void compare_members(Lines& lines, const Roster& before, const Roster& after) {
+  for (const Member* member : after.everybody()) {
+    const Member* const old = before.find_present_or_former(member->id);
+    Member was = old ? *old : Member{member->id, member->name, member->address, 1, {member->key()}};
+    if (!old) say(lines, "{} joins at {}, with key {}", member->name, member->address, to_hex(member->key()));
+    if (!after.find(member->id) && (!old || before.find(member->id))) {
+      say(lines, "{} is removed", member->name);
+      was.leaving = member->leaving;
+    }
+    compare(lines, was, *member, after.version);
+  }
+}
 
 }  // namespace
 
 std::vector<std::string> describe_changes(const Roster& before, const Roster& after) {
+  const auto& [network, version, parent, governance, receiver_floor, retention, members, former_members,
+               lost_keys, replaces, signatures] = after;
   Lines lines;
-  compare(toml::parse(settings_to_toml(before)), toml::parse(settings_to_toml(after)), "the network ", lines);
-  for (const MemberId id : after.lost_keys)
-    lines.push_back(fmt::format("{} is declared to have LOST ITS KEY, and is not asked", after.name_of(id)));
-  for (const Member* member : after.everybody()) {
-    const Member* const old = before.find_present_or_former(member->id);
-    if (!old) lines.push_back(fmt::format("{} joins: {}", member->name, text_of(table_of(*member))));
-    if (old && *old != *member) compare(table_of(*old), table_of(*member), old->name + " ", lines);
-    if (!after.find(member->id) && (!old || before.find(member->id)))
-      lines.push_back(fmt::format("{} is removed", member->name));
-  }
+  compare(lines, before.governance, governance);
+  compare(lines, "the receiver floor", text_of(before.receiver_floor), text_of(receiver_floor));
+  compare(lines, "the retention", before.members.empty() ? "" : text_of(before.retention),
+          text_of(retention));
+  if (std::optional<std::string> warning = warning_of_retention(before.retention, retention))
+    lines.push_back(*warning);
+  for (const MemberId id : lost_keys)
+    say(lines, "{} is declared to have LOST ITS KEY, and is not asked", after.name_of(id));
+  compare_members(lines, before, after);
+  return lines;
+}
+
+std::optional<std::string> warning_of_retention(Duration before, Duration after) {
+  if (after >= before) return std::nullopt;
+  return fmt::format(
+      "WARNING: a batch that every member holds may be erased {}, also one that is stored already. A "
+      "subscriber that is no named consumer can then miss it",
+      after == 0s ? "AT ONCE" : "after only " + text_of(after));
+}
+
+std::vector<std::string> describe_changes(const Roster& roster) {
+  Lines lines = describe_changes(roster.parent.roster ? *roster.parent.roster : Roster{}, roster);
+  if (lines.empty()) lines.emplace_back("no change");
+  if (roster.overrules_all()) lines.emplace_back("it overrules all other rosters below that version");
+  for (const Digest& digest : roster.replaces) say(lines, "it voids proposal {:.16}", to_hex(digest));
   return lines;
 }
 
@@ -92,11 +184,9 @@ std::string describe_step(const Roster& roster) {
   const Approval approval = approval_of(roster);
   Lines signers = approval.governors_signed;
   if (approval.unanimous) signers.emplace_back("all members");
-  Lines changes = roster.parent.roster ? describe_changes(*roster.parent.roster, roster)
-                                       : Lines{fmt::format("founded with {} members", roster.members.size())};
-  if (roster.skips_versions())
-    changes.insert(changes.begin(), "it overrules all other rosters below that version");
-  if (changes.empty()) changes.emplace_back("no change");
+  const Lines changes = roster.parent.roster
+                            ? describe_changes(roster)
+                            : Lines{fmt::format("founded with {} members", roster.members.size())};
   return fmt::format("version {} ({:.16}), signed by {}: {}", roster.version, to_hex(roster.digest()),
                      fmt::join(signers, ", "), fmt::join(changes, "; "));
 }

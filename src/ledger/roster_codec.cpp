@@ -1,18 +1,21 @@
-// Fields without a size are varints, and texts and floors begin with their length.
+// Fields without a size are varints. Texts, floors and contents begin with their length.
 //   chain      = step+
-//   step       = "TRR3" parent:32 network:16 version governance floor_bytes_per_second retention_ms
-//                count lost_key_id* count member* count (key:32 signature:64)*
+//   step       = "TRR3" contents count (key:32 signature:64)*
+//   contents   = parent:32 network:16 version governance floor_bytes_per_second retention_ms
+//                count lost_key_id* count replaced_digest:32* count member*
 //   governance = 0 | count (name key:32)* quorum recovery_quorum
 //   member     = id former name address weight:f64 leaving count key:32* count producer*
 //                count (retired_key:32 last_height)* voter floor (0 | 1 tip trimmed)
 //   producer   = id name key:32 added_in (0 | revoked_in) valid_through
-// A step leaves out the governance and the members that are as in its parent. The digest covers the same
-// form with nothing left out, and without the signatures.
+// A step leaves out the governance and the members that are as in its parent.
 #include "ledger/roster_codec.h"
+
+#include <fmt/format.h>
 
 #include <cmath>
 
 #include "base/codec.h"
+#include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 
 namespace tallyrun::ledger {
@@ -128,26 +131,46 @@ void read_members(Reader& reader, Roster& roster) {
   roster.sort();
 }
 
-Bytes encode_against(const Roster& roster, const Roster* base) {
-  Bytes bytes;
-  Writer writer{bytes};
-  writer.bytes(as_bytes(kRosterMagic));
-  writer.bytes(roster.parent.digest);
-  writer.bytes(roster.network);
-  writer.varint(roster.version);
-  base && base->governance == roster.governance ? writer.varint(0)
-                                                : write_governance(writer, roster.governance);
-  writer.varint(std::llround(roster.receiver_floor.bytes_per_second));
-  writer.varint(roster.retention / 1ms);
-  writer.varint(roster.lost_keys.size());
-  for (const MemberId id : roster.lost_keys) writer.varint(index_of(id));
-  write_members(writer, roster, base);
-  return bytes;
+// A step as it was sent, with only its ends read.
+struct Step {
+  ByteView contents;
+  Digest parent{};
+  Digest digest{};
+  Signatures signatures;
+};
+
+absl::Status malformed() { return absl::InvalidArgumentError("malformed roster"); }
+
+absl::StatusOr<std::vector<Step>> split(ByteView chain) {
+  std::vector<Step> steps;
+  Reader reader{chain};
+  do {
+    if (as_text(reader.bytes(kRosterMagic.size())) != kRosterMagic) return malformed();
+    Step step{.contents = reader.sized_bytes()};
+    Reader head{step.contents};
+    step.parent = head.array<sizeof(Digest)>();
+    step.digest = digest_of_contents(head.array<sizeof(NetworkId)>(), step.contents);
+    for (std::size_t left = read_count(reader); left > 0; --left) {
+      const PublicKey key = read_key(reader);
+      step.signatures[key] = reader.array<sizeof(Signature)>();
+    }
+    if (!reader.ok() || !head.ok() || (!steps.empty() && step.parent != steps.back().digest))
+      return malformed();
+    steps.push_back(std::move(step));
+  } while (!reader.done());
+  return steps;
 }
 
-// All that follows the parent's digest.
-Roster read_step(Reader& reader, const Shared& parent) {
+absl::Status check_quorum(const Roster& judge, const Step& step) {
+  if (is_signed_by_quorum_of(judge, step.digest, step.signatures)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("a later roster lacks a quorum of the governors of version {}", judge.version));
+}
+
+absl::StatusOr<Shared> expand(const Step& step, const Shared& parent) {
+  if (parent) TALLYRUN_TRY(check_quorum(*parent, step));
   Roster roster = parent ? child_of(parent) : Roster{};
+  Reader reader{step.contents.subspan(sizeof(Digest))};
   roster.network = reader.array<sizeof(NetworkId)>();
   roster.version = reader.varint(INT64_MAX);
   read_governance(reader, roster.governance);
@@ -155,30 +178,76 @@ Roster read_step(Reader& reader, const Shared& parent) {
   roster.retention = std::chrono::milliseconds{reader.varint(kRetentionMax / 1ms)};
   for (std::size_t left = reader.varint(UINT16_MAX); left > 0 && reader.ok(); --left)
     roster.lost_keys.insert(member_at(reader.varint(UINT16_MAX)));
+  for (std::size_t left = read_count(reader); left > 0; --left)
+    roster.replaces.insert(reader.array<sizeof(Digest)>());
   read_members(reader, roster);
-  for (std::size_t left = read_count(reader); left > 0; --left) {
-    const PublicKey key = read_key(reader);
-    roster.signatures[key] = reader.array<sizeof(Signature)>();
-  }
-  return roster;
+  roster.signatures = step.signatures;
+  if (!reader.done() || roster.digest() != step.digest) return malformed();
+  TALLYRUN_TRY(check_step(roster));
+  return std::make_shared<const Roster>(std::move(roster));
 }
 
-// The first roster's parent is all zeros, and null.
-std::map<Digest, Shared> by_digest(const Shared& newest) {
+// The last roster that is known already, if any, and the steps that follow it.
+struct News {
+  Shared base;
+  std::vector<Step> steps;
+};
+
+absl::StatusOr<News> find_news(ByteView chain, const Shared& trusted) {
+  absl::StatusOr<std::vector<Step>> steps = split(chain);
+  TALLYRUN_TRY(steps);
   std::map<Digest, Shared> known{{Digest{}, nullptr}};
-  if (!newest) return known;
-  known[newest->digest()] = newest;
-  for (const Roster* step : newest->chain()) known[step->parent.digest] = step->parent.roster;
-  return known;
+  if (trusted) known[trusted->digest()] = trusted;
+  for (const Roster* step = trusted.get(); step != nullptr; step = step->parent.roster.get())
+    known[step->parent.digest] = step->parent.roster;
+  if (!known.contains(steps->front().parent)) return absl::NotFoundError("the roster's parent is unknown");
+
+  const auto first = std::ranges::find_if(*steps, [&](const Step& it) { return !known.contains(it.digest); });
+  const Shared base = known.at(first == steps->end() ? steps->back().digest : first->parent);
+  if (trusted && !base)
+    return absl::InvalidArgumentError("the roster does not descend from this network's first");
+  steps->erase(steps->begin(), first);
+  return News{base, *std::move(steps)};
+}
+
+absl::StatusOr<Shared> expand(const News& news) {
+  absl::StatusOr<Shared> last = news.base;
+  for (const Step& step : news.steps) {
+    if (last.ok()) last = expand(step, *last);
+  }
+  return last;
 }
 
 }  // namespace
 
-Bytes encode_contents(const Roster& roster) { return encode_against(roster, nullptr); }
+Bytes encode_contents(const Roster& roster) {
+  const Roster* const parent = roster.parent.roster.get();
+  Bytes bytes;
+  Writer writer{bytes};
+  writer.bytes(roster.parent.digest);
+  writer.bytes(roster.network);
+  writer.varint(roster.version);
+  parent && parent->governance == roster.governance ? writer.varint(0)
+                                                    : write_governance(writer, roster.governance);
+  writer.varint(std::llround(roster.receiver_floor.bytes_per_second));
+  writer.varint(roster.retention / 1ms);
+  writer.varint(roster.lost_keys.size());
+  for (const MemberId id : roster.lost_keys) writer.varint(index_of(id));
+  writer.varint(roster.replaces.size());
+  for (const Digest& digest : roster.replaces) writer.bytes(digest);
+  write_members(writer, roster, parent);
+  return bytes;
+}
+
+Digest digest_of_contents(const NetworkId& network, ByteView contents) {
+  return Hasher{"tallyrun roster v3", network}.bytes(contents).finish();
+}
 
 Bytes encode_step(const Roster& roster) {
-  Bytes bytes = encode_against(roster, roster.parent.roster.get());
+  Bytes bytes;
   Writer writer{bytes};
+  writer.bytes(as_bytes(kRosterMagic));
+  writer.sized_bytes(encode_contents(roster));
   writer.varint(roster.signatures.size());
   for (const auto& [key, signature] : roster.signatures) {
     writer.bytes(key);
@@ -193,23 +262,20 @@ Bytes encode(const Roster& roster) {
   return bytes;
 }
 
-// Each step is checked before the next is read, since a few bytes stand for a whole roster.
 absl::StatusOr<Shared> parse_roster(ByteView bytes, const Shared& trusted) {
-  const std::map<Digest, Shared> known = by_digest(trusted);
-  const absl::Status malformed = absl::InvalidArgumentError("malformed roster");
-  Reader reader{bytes};
-  Shared last;
-  do {
-    if (as_text(reader.bytes(kRosterMagic.size())) != kRosterMagic) return malformed;
-    const Digest parent = reader.array<sizeof(Digest)>();
-    if (!last && !known.contains(parent)) return absl::NotFoundError("the roster's parent is unknown");
-    Roster step = read_step(reader, last ? last : known.at(parent));
-    if (!reader.ok() || step.parent.digest != parent) return malformed;
-    const auto seen = known.find(step.digest());
-    if (seen == known.end()) TALLYRUN_TRY(check_step(step));
-    last = seen == known.end() ? std::make_shared<const Roster>(std::move(step)) : seen->second;
-  } while (!reader.done());
-  return last;
+  const absl::StatusOr<News> news = find_news(bytes, trusted);
+  return news.ok() ? expand(*news) : news.status();
+}
+
+absl::StatusOr<Shared> parse_offered_roster(ByteView bytes, const Shared& present) {
+  absl::StatusOr<News> news = find_news(bytes, present);
+  TALLYRUN_TRY(news);
+  if (std::vector<Step>& steps = news->steps; news->base != present) {
+    while (steps.size() > 1 && !lists_quorum_of(*present, steps.back().signatures)) steps.pop_back();
+    // Through their digests, that vouches for the steps before it too.
+    if (steps.size() > 1) TALLYRUN_TRY(check_quorum(*present, steps.back()));
+  }
+  return expand(*news);
 }
 
 }  // namespace tallyrun::ledger

@@ -54,6 +54,20 @@ std::string to_toml(const Member& member, std::string_view heading) {
   return member.end ? text + to_toml(*member.end, heading) : text;
 }
 
+std::string settings_to_toml(const Roster& roster) {
+  const Governance& governance = roster.governance;
+  std::string text =
+      fmt::format("quorum = {}\nrecovery_quorum = {}\n", governance.quorum, governance.recovery_quorum);
+  if (roster.receiver_floor > Rate{}) {
+    const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
+    text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
+  }
+  text += fmt::format("retention_ms = {}\n", roster.retention / 1ms);
+  for (const auto& [name, key] : governance.governors)
+    text += fmt::format("\n[[governor]]\nname = {}\nkey = \"{}\"\n", in_quotes(name), to_hex(key));
+  return text;
+}
+
 RetiredKey read_retired_key(const toml::table& table, absl::Status& status) {
   TomlFields fields{table, {"key", "last_height"}, status};
   return {fields.hex<PublicKey>("key"), fields.integer("last_height", INT64_MAX)};
@@ -118,13 +132,14 @@ Governance read_governance(TomlFields& fields, absl::Status& status) {
 }
 
 // Checks every step of the history.
-Roster::Parent read_parent(TomlFields& fields, absl::Status& status) {
+Roster::Parent read_parent(TomlFields& fields, const std::shared_ptr<const Roster>& trusted,
+                           absl::Status& status) {
   Roster::Parent parent{fields.has("parent") ? fields.hex<Digest>("parent") : Digest{}};
   const toml::table* const history = fields.table("history");
   if (!history) return parent;
   std::string bytes;
   absl::Base64Unescape(TomlFields{*history, {"base64"}, status}.text("base64"), &bytes);  // empty if it fails
-  const absl::StatusOr<std::shared_ptr<const Roster>> chain = parse_roster(as_bytes(bytes));
+  const absl::StatusOr<std::shared_ptr<const Roster>> chain = parse_roster(as_bytes(bytes), trusted);
   if (chain.ok()) parent.roster = *chain;
   if (!chain.ok())
     status.Update(error_at(history->source(), "in the history: " + std::string{chain.status().message()}));
@@ -175,20 +190,6 @@ absl::Status locate(const std::optional<RosterFlaw>& flaw, const toml::table& fi
 
 std::string to_toml(const Member& member) { return to_toml(member, "member"); }
 
-std::string settings_to_toml(const Roster& roster) {
-  const Governance& governance = roster.governance;
-  std::string text =
-      fmt::format("quorum = {}\nrecovery_quorum = {}\n", governance.quorum, governance.recovery_quorum);
-  if (roster.receiver_floor > Rate{}) {
-    const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
-    text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
-  }
-  text += fmt::format("retention_ms = {}\n", roster.retention / 1ms);
-  for (const auto& [name, key] : governance.governors)
-    text += fmt::format("\n[[governor]]\nname = {}\nkey = \"{}\"\n", in_quotes(name), to_hex(key));
-  return text;
-}
-
 std::string to_toml(const Roster& roster) {
   std::string text = fmt::format(
       "# Any edit voids the signatures. Begin a change with `tallyrun roster propose`.\n"
@@ -198,6 +199,9 @@ std::string to_toml(const Roster& roster) {
   std::vector<std::size_t> lost;
   for (const MemberId id : roster.lost_keys) lost.push_back(index_of(id));
   if (!lost.empty()) text += fmt::format("lost_keys = [{}]\n", fmt::join(lost, ", "));
+  std::vector<std::string> replaced;
+  for (const Digest& digest : roster.replaces) replaced.push_back(in_quotes(to_hex(digest)));
+  if (!replaced.empty()) text += fmt::format("replaces = [{}]\n", fmt::join(replaced, ", "));
   text += settings_to_toml(roster);
   for (const Member& member : roster.members) text += '\n' + to_toml(member, "member");
   for (const Member& member : roster.former_members) text += '\n' + to_toml(member, "former_member");
@@ -212,21 +216,24 @@ std::string to_toml(const Roster& roster) {
 }
 
 absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view file_name,
-                                         SignatureCheck signature) {
+                                         SignatureCheck signature,
+                                         const std::shared_ptr<const Roster>& trusted) {
   const absl::StatusOr<toml::table> file = parse_toml(text, file_name);
   if (!file.ok()) return file.status();
   absl::Status status;
-  TomlFields fields{
-      *file,
-      {"network", "version", "parent", "lost_keys", "quorum", "recovery_quorum", "receiver_floor_mbit_s",
-       "retention_ms", "governor", "member", "former_member", "signature", "history"},
-      status};
+  TomlFields fields{*file,
+                    {"network", "version", "parent", "lost_keys", "replaces", "quorum", "recovery_quorum",
+                     "receiver_floor_mbit_s", "retention_ms", "governor", "member", "former_member",
+                     "signature", "history"},
+                    status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
-                .parent = read_parent(fields, status),
+                .parent = read_parent(fields, trusted, status),
                 .governance = read_governance(fields, status)};
   for (const toml::node* id : fields.list("lost_keys"))
     roster.lost_keys.insert(member_at(id->value_or<std::uint16_t>(UINT16_MAX)));
+  for (const toml::node* digest : fields.list("replaces"))
+    roster.replaces.insert(fields.hex<Digest>("replaces", digest));
   for (const toml::table* table : fields.tables("signature")) {
     TomlFields entry{*table, {"key", "value"}, status};
     roster.signatures[entry.hex<PublicKey>("key")] = entry.hex<Signature>("value");

@@ -12,10 +12,10 @@ enum class SignatureCheck { kRequire, kIgnore };
 
 // With its whole history, so that the file can be checked by itself.
 std::string to_toml(const Roster& roster);
-// Only what holds for the whole network: the governors, the retention and so on.
-std::string settings_to_toml(const Roster& roster);
+// Text from a client is read with the roster that is `trusted`, as by parse_roster.
 absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view file_name,
-                                         SignatureCheck signature = SignatureCheck::kRequire);
+                                         SignatureCheck signature = SignatureCheck::kRequire,
+                                         const std::shared_ptr<const Roster>& trusted = {});
 // Takes the TOML or the canonical form, which loads much faster.
 absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path,
                                         SignatureCheck signature = SignatureCheck::kRequire);

@@ -23,6 +23,7 @@ using Verdict = Finding::Verdict;
 
 // Every receipt waits for one sync.
 constexpr Duration kSyncTimeMax = 50ms;
+constexpr std::size_t kKeyFileBytesMax = 100;
 
 Finding failure(std::string subject, const absl::Status& status) {
   return {Verdict::kFailure, std::move(subject), std::string{status.message()}};
@@ -55,6 +56,28 @@ Finding examine_key(const Config& config, const Identity& identity) {
   return {Verdict::kFine, "key",
           fmt::format("{}, one of {} members in roster {}", identity.roster->name_of(identity.self),
                       identity.roster->members.size(), identity.roster->version)};
+}
+
+// Whoever steals the node must not be able to sign batches or rosters too.
+std::vector<Finding> find_other_keys(const Path& directory, const Identity& identity) {
+  std::vector<Finding> findings;
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator{directory, ignored}) {
+    if (!file.is_regular_file(ignored) || file.file_size(ignored) > kKeyFileBytesMax) continue;
+    const absl::StatusOr<ledger::SigningKey> secret = ledger::read_key_file(file);
+    if (!secret.ok()) continue;
+    const auto is_its = [&](const ledger::Producer& it) {
+      return it.key == secret->public_key() && !it.revoked_in;
+    };
+    const bool is_producers =
+        std::ranges::any_of(identity.roster->find_present_or_former(identity.self)->producers, is_its);
+    if (!is_producers && !identity.roster->governance.find(secret->public_key())) continue;
+    findings.push_back(
+        {Verdict::kWarning, "key",
+         fmt::format("{} is a {}'s key, which a thief of this node would get too; move it to another machine",
+                     file.path().string(), is_producers ? "producer" : "governor")});
+  }
+  return findings;
 }
 
 // The median of a few small synced writes, to a file without a name.
@@ -153,6 +176,8 @@ std::vector<Finding> examine(const Path& config_file) {
       examine_disk("origin log", config->origin_log, own_stream, identity->roster->retention),
       examine_disk("replicas", config->replicas, config->downlink, identity->roster->retention),
       examine_socket_buffers(budget.transport.socket_buffer_bytes)};
+  std::ranges::copy(find_other_keys(std::filesystem::absolute(config->key).parent_path(), *identity),
+                    std::back_inserter(findings));
 
   if (identity->roster->find(identity->self) == nullptr) return findings;
 

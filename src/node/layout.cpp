@@ -19,7 +19,7 @@ using Path = std::filesystem::path;
 absl::StatusOr<LaidOutMember> read_member(const Path& home, MemberId id) {
   const absl::StatusOr<Config> config = load_config(home / "node.toml");
   TALLYRUN_TRY(config);
-  return LaidOutMember{id, home / "node.toml", home / "producer.key", *config};
+  return LaidOutMember{id, home / "node.toml", producer_key_file(home), *config};
 }
 
 Layout layout_in(const Path& root) {
@@ -43,6 +43,10 @@ absl::Status found(ledger::Roster& roster, const std::vector<Path>& key_files) {
 
 }  // namespace
 
+Path producer_key_file(const Path& home) {
+  return home.parent_path() / "producers" / (home.filename().string() + ".key");
+}
+
 absl::StatusOr<ledger::Member> lay_out_member(const Path& home, const MemberPlan& plan) {
   if (std::error_code ignored; std::filesystem::exists(home / "node.toml", ignored)) {
     return absl::AlreadyExistsError(
@@ -56,14 +60,9 @@ absl::StatusOr<ledger::Member> lay_out_member(const Path& home, const MemberPlan
   TALLYRUN_TRY(write_text_file(home / "node.toml", to_toml(config)));
 
   const auto member_key = ledger::SigningKey::generate();
-  const auto producer_key = ledger::SigningKey::generate();
   TALLYRUN_TRY(ledger::write_key_file(home / "member.key", member_key));
-  TALLYRUN_TRY(ledger::write_key_file(home / "producer.key", producer_key));
-  return ledger::Member{.name = plan.name,
-                        .address = plan.address,
-                        .weight = plan.weight,
-                        .keys = {member_key.public_key()},
-                        .producers = {{.name = "producer", .key = producer_key.public_key()}}};
+  return ledger::Member{
+      .name = plan.name, .address = plan.address, .weight = plan.weight, .keys = {member_key.public_key()}};
 }
 
 absl::Status format_stores(const Config& config, const ledger::NetworkId& network, MemberId member) {
@@ -82,6 +81,7 @@ absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<
         fmt::format("{} holds a network already; choose another directory", root.string()));
   }
 
+  TALLYRUN_TRY(store::posix_file_system().make_directory(root / "producers"));
   ledger::Roster roster{.network = ledger::new_network_id(),
                         .retention = retention,
                         .members = std::vector<ledger::Member>(members.size())};
@@ -90,7 +90,10 @@ absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<
     plan.config.roster = "../roster.toml";
     const absl::StatusOr<ledger::Member> entry = lay_out_member(root / plan.name, plan);
     TALLYRUN_TRY(entry);
+    const auto producer_key = ledger::SigningKey::generate();
+    TALLYRUN_TRY(ledger::write_key_file(producer_key_file(root / plan.name), producer_key));
     roster.members[i] = *entry;
+    roster.members[i].producers = {{.name = "producer", .key = producer_key.public_key()}};
     roster.members[i].id = member_at(i);
     const absl::StatusOr<LaidOutMember> member = read_member(root / plan.name, member_at(i));
     TALLYRUN_TRY(member);

@@ -1,7 +1,7 @@
 // Lays out a whole network in one directory, with everybody's secrets: for trials, tests and the lab.
 //
 //   roster.toml  governors/a.key  governors/b.key  governors/c.key
-//   NAME/node.toml  NAME/member.key  NAME/producer.key  NAME/data/origin/  NAME/data/replicas/
+//   producers/NAME.key  NAME/node.toml  NAME/member.key  NAME/data/origin/  NAME/data/replicas/
 #pragma once
 
 #include <vector>
@@ -39,13 +39,17 @@ absl::StatusOr<Layout> lay_out_network(const std::filesystem::path& directory,
                                        Duration retention = ledger::kDefaultRetention);
 absl::StatusOr<Layout> read_layout(const std::filesystem::path& directory);
 
+// Outside the member's home, since whoever steals a node must not get its producer too.
+std::filesystem::path producer_key_file(const std::filesystem::path& home);
+
 // Members "node0", "node1", ... on 127.0.0.1. Each takes three ports, for its peers, its API and HTTP: from
 // `first_port` up, or else any that are free.
 absl::StatusOr<std::vector<MemberPlan>> plan_on_loopback(std::size_t count,
                                                          std::optional<std::uint16_t> first_port = {});
 
-// The two steps for one member, which may also take them by itself. The first writes its keys and its
-// configuration, and returns its public entry, without an id. The second is only for one that has never run.
+// The two steps for one member, which may also take them by itself. The first writes its key and its
+// configuration, and returns its public entry, without an id or producers. The second is only for one that
+// has never run.
 absl::StatusOr<ledger::Member> lay_out_member(const std::filesystem::path& home, const MemberPlan& plan);
 absl::Status format_stores(const Config& config, const ledger::NetworkId& network, MemberId member);
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/str_replace.h"
 #include "absl/time/clock.h"
 
 namespace tallyrun::node {
@@ -27,7 +28,8 @@ void Log::record(LogLevel level, std::string_view event, std::string_view text) 
 void Log::print(LogLevel level, std::string_view event, std::string_view text, std::uint64_t suppressed) {
   out_ << fmt::format("time={} level={} event={} text=\"{}\"{}\n",
                       absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone()),
-                      name_of(level), event, absl::Utf8SafeCEscape(std::string{text}),
+                      name_of(level), event,
+                      absl::StrReplaceAll(absl::Utf8SafeCEscape(std::string{text}), {{"\\'", "'"}}),
                       suppressed > 0 ? fmt::format(" suppressed={}", suppressed) : "");
 }
 

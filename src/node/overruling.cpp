@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/roster_chain.h"
+#include "ledger/roster_changes.h"
 
 namespace tallyrun::node {
 namespace {
@@ -42,11 +43,30 @@ void carry_producers(Member& ours, const Member& theirs, std::uint64_t version) 
 
 }  // namespace
 
+void replace(ledger::Roster& draft, const ledger::Roster& proposal) {
+  draft.replaces.insert(proposal.digest());
+  draft.replaces.insert(proposal.replaces.begin(), proposal.replaces.end());
+  skip_past(draft, proposal);
+}
+
+void replace(ledger::Roster& draft, const ledger::Digest& proposal) {
+  draft.replaces.insert(proposal);
+  ++draft.version;
+}
+
 void skip_past(ledger::Roster& draft, const ledger::Roster& rival) {
   draft.version = std::max({draft.version, draft.parent.roster->version + 2, rival.version + 1});
 }
 
 absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
+  if (ledger::is_void(rival, draft)) {
+    TALLYRUN_TRY(carry_over(draft, *rival.parent.roster));
+    for (const Member* theirs : rival.everybody()) {
+      if (!draft.find_present_or_former(theirs->id)) draft.former_members.push_back(*theirs);
+    }
+    draft.sort();
+    return absl::OkStatus();
+  }
   std::map<MemberId, Member> all;
   std::set<MemberId> former;
   for (const Member* member : draft.everybody()) all[member->id] = *member;
@@ -69,6 +89,13 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
   draft.sort();
   draft.fit_voters();
   return ledger::check_keeps_revocations(rival, draft);
+}
+
+std::vector<std::string> changes_dropped(const ledger::Roster& draft, const ledger::Roster& rival) {
+  const ledger::Roster& shared = *ledger::common_ancestor(rival, draft);
+  std::vector<std::string> theirs = ledger::describe_changes(shared, rival);
+  for (const std::string& ours : ledger::describe_changes(shared, draft)) std::erase(theirs, ours);
+  return theirs;
 }
 
 }  // namespace tallyrun::node

@@ -81,5 +81,21 @@ TEST(Overruling, SettlesAConflictBetweenAnyTwoChangesAndKeepsWhatEitherRevoked) 
   }
 }
 
+TEST(Overruling, TakesNothingFromAVoidRosterButItsIds) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+  const Shared founded = enact(first);
+  const Shared revived = edited(founded, [](Roster& it) {
+    return join(it, "north").ok() ? remove_member(it, "east") : absl::UnknownError("");
+  });
+  const Shared replacement =
+      edited(founded, [&](Roster& it) { return replace(it, *revived), absl::OkStatus(); });
+  ASSERT_EQ(ledger::standing_of(*replacement, *revived), ledger::Standing::kConflict);
+  const Shared settled =
+      edited(replacement, [&](Roster& it) { return skip_past(it, *revived), carry_over(it, *revived); });
+  EXPECT_EQ(ledger::standing_of(*settled, *revived), ledger::Standing::kNewer);
+  EXPECT_EQ(settled->members, founded->members);
+}
+
 }  // namespace
 }  // namespace tallyrun::node

@@ -5,12 +5,39 @@
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
+#include "node/overruling.h"
 #include "node/text_file.h"
 
 namespace tallyrun::node {
+namespace {
 
 using ledger::Roster;
 using Path = std::filesystem::path;
+
+bool is_in_chain(const Roster& roster, const Roster& newest) {
+  return newest.digest() == roster.digest() || newest.descends_from(roster.digest());
+}
+
+bool has_governors_signature(const Roster& proposal) {
+  return !ledger::approval_of(proposal).governors_signed.empty();
+}
+
+// A signature stays valid for what it was given to, so the new draft must prevail over that.
+Roster reopen(const Roster& proposal) {
+  Roster draft = proposal;
+  draft.signatures.clear();
+  if (!has_governors_signature(proposal)) return draft;
+  if (!proposal.parent.roster) {
+    draft.network = ledger::new_network_id();
+  } else if (proposal.overrules_all()) {
+    skip_past(draft, proposal);
+  } else {
+    replace(draft, proposal);
+  }
+  return draft;
+}
+
+}  // namespace
 
 absl::StatusOr<Roster> read_proposal(const Path& file) {
   absl::StatusOr<Roster> proposal = ledger::read_roster_file(file, ledger::SignatureCheck::kIgnore);
@@ -29,25 +56,41 @@ absl::Status write_proposal(const Path& file, Roster proposal) {
   return write_text_file(file, ledger::to_toml(proposal));
 }
 
-absl::StatusOr<Roster> open_draft(const RosterFiles& files) {
+absl::StatusOr<Roster> open_draft(const RosterFiles& files, bool amend) {
   const absl::StatusOr<Roster> present = ledger::read_roster_file(files.roster);
-  absl::StatusOr<Roster> draft = read_proposal(files.proposal);
-  const bool is_founding = absl::IsNotFound(present.status()) && draft.ok() && !draft->parent.roster;
+  const absl::StatusOr<Roster> under_way = read_proposal(files.proposal);
+  const bool is_founding = absl::IsNotFound(present.status()) && under_way.ok() && !under_way->parent.roster;
   if (!is_founding) {
     TALLYRUN_TRY(present);
-    const bool is_applied =
-        draft.ok() && (present->digest() == draft->digest() || present->descends_from(draft->digest()));
-    if (is_applied || absl::IsNotFound(draft.status()))
+    if (absl::IsNotFound(under_way.status()) || (under_way.ok() && is_in_chain(*under_way, *present)))
       return ledger::child_of(std::make_shared<const Roster>(*present));
-    TALLYRUN_TRY(draft);
-    if (draft->parent.digest != present->digest()) {
+    TALLYRUN_TRY(under_way);
+    if (under_way->parent.digest != present->digest()) {
       return absl::FailedPreconditionError(
           fmt::format("{} was not begun from {}; delete it, or fetch the roster in force",
                       files.proposal.string(), files.roster.string()));
     }
   }
-  draft->signatures.clear();
-  return draft;
+  if (amend) return reopen(*under_way);
+  return absl::AlreadyExistsError(fmt::format(
+      "{} holds a proposal already, which `tallyrun roster review` shows. Add to it with --amend, name "
+      "another file "
+      "with --proposal, or {}",
+      files.proposal.string(),
+      has_governors_signature(*under_way) ? "void it with `tallyrun roster replace`" : "delete it"));
+}
+
+absl::Status check_current(const Roster& proposal, const Path& roster_file) {
+  const absl::StatusOr<Roster> present = ledger::read_roster_file(roster_file);
+  if (absl::IsNotFound(present.status())) return absl::OkStatus();
+  TALLYRUN_TRY(present);
+  if (!ledger::common_ancestor(proposal, *present))
+    return absl::FailedPreconditionError(fmt::format("{} is another network's roster", roster_file.string()));
+  const bool would_win = proposal.version > present->version && proposal.overrules_all();
+  if (would_win || proposal.descends_from(present->digest())) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "the proposal is outdated: {} has gone on to version {}{}", roster_file.string(), present->version,
+      is_in_chain(proposal, *present) ? ", and includes it" : " without it; propose the change anew"));
 }
 
 absl::Status update_roster_file(const Path& file, const Roster& roster) {

@@ -16,6 +16,9 @@ absl::StatusOr<Named*> find_named(std::vector<Named>& all, std::string_view kind
   return &*found;
 }
 
+// The draft is not constant, so neither is what was found in it.
+ledger::Member* to_edit(const ledger::Member* member) { return const_cast<ledger::Member*>(member); }
+
 }  // namespace
 
 absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
@@ -79,6 +82,7 @@ absl::Status change_member(ledger::Roster& roster, std::string_view name, const 
   ledger::Member& member = **found;
   member.address = change.address.value_or(member.address);
   member.weight = change.weight.value_or(member.weight);
+  member.voter = change.voter.value_or(member.voter);
   if (change.key) member.keys.insert(member.keys.begin(), *change.key);
   return net::parse_address(member.address).status();
 }
@@ -103,6 +107,26 @@ absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, st
   const auto producer = find_named((*found)->producers, "producer", name);
   TALLYRUN_TRY(producer);
   if (!(*producer)->revoked_in) (*producer)->revoked_in = roster.version;
+  return absl::OkStatus();
+}
+
+absl::Status ratify_producer(ledger::Roster& roster, std::string_view member, std::string_view name,
+                             std::uint64_t height) {
+  ledger::Member* const found = to_edit(roster.find_present_or_former(member));
+  if (!found) return absl::NotFoundError(fmt::format(R"(the roster has no member "{}")", member));
+  const auto producer = find_named(found->producers, "producer", name);
+  TALLYRUN_TRY(producer);
+  if (!(*producer)->revoked_in)
+    return absl::FailedPreconditionError(
+        fmt::format(R"(producer "{}" is not revoked, so its batches stand anyway)", name));
+  (*producer)->valid_through = height;
+  return absl::OkStatus();
+}
+
+absl::Status set_floor(ledger::Roster& roster, const ledger::Checkpoint& floor) {
+  ledger::Member* const member = to_edit(roster.find_present_or_former(floor.origin));
+  if (!member) return absl::NotFoundError("the checkpoint is of a stream that the roster lacks");
+  member->floor = encode(floor);
   return absl::OkStatus();
 }
 

@@ -1,6 +1,7 @@
 // Changes to a draft of the next roster, which has its new version already. None of them signs.
 #pragma once
 
+#include "ledger/checkpoint.h"
 #include "ledger/roster.h"
 
 namespace tallyrun::node {
@@ -18,11 +19,16 @@ struct MemberChange {
   std::optional<std::string> address;
   std::optional<double> weight;
   std::optional<ledger::PublicKey> key;  // the one before stays listed, for what it has signed
+  std::optional<bool> voter;
 };
 absl::Status change_member(ledger::Roster& roster, std::string_view name, const MemberChange& change);
 
 absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::string name,
                           const ledger::PublicKey& key);
 absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, std::string_view name);
+// These two are for a former member as well.
+absl::Status ratify_producer(ledger::Roster& roster, std::string_view member, std::string_view name,
+                             std::uint64_t height);
+absl::Status set_floor(ledger::Roster& roster, const ledger::Checkpoint& floor);
 
 }  // namespace tallyrun::node

@@ -31,11 +31,18 @@ absl::Status log_signing(const std::filesystem::path& key_file, const ledger::Ro
     if (!(std::istringstream{line} >> its_network >> its_parent >> its_version >> its_digest))
       return absl::DataLossError(fmt::format("{} is damaged; restore it", file));
     if (its_digest == digest) return absl::OkStatus();
-    if (its_network != network || its_parent != parent || its_version < roster.version) continue;
-    return absl::AlreadyExistsError(fmt::format(
-        "{} has signed version {} ({:.16}), another successor of the same roster. If that is in force, fetch "
-        "it and propose the change anew; if not, complete it, or see `tallyrun roster overrule`",
-        key_file.string(), its_version, its_digest));
+    if (its_network != network) continue;
+    const bool prevails =
+        its_parent != parent || roster.overrules_all() ||
+        roster.replaces.contains(ledger::from_hex<ledger::Digest>(its_digest).value_or(ledger::Digest{}));
+    if (its_version < roster.version && prevails) continue;
+    return absl::AlreadyExistsError(
+        fmt::format("{0} has signed version {1} ({2:.16}), {3}. If that is in force, fetch it and propose "
+                    "the change anew. If not, "
+                    "complete it, or make this proposal void it: tallyrun roster replace --amend {2}",
+                    key_file.string(), its_version, its_digest,
+                    its_parent == parent ? "another successor of the same roster"
+                                         : "which this proposal does not follow"));
   }
   return write_text_file(
       file, log.value_or("") + fmt::format("{} {} {} {}\n", network, parent, roster.version, digest));

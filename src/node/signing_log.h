@@ -1,5 +1,6 @@
-// A governor signs one child of each roster. Any two quorums share a governor, so two children of one roster
-// cannot both come into force. What a key has signed is listed beside it, in KEY.signed:
+// A governor signs ever higher versions, and a second child of one roster only if that voids or overrules the
+// first. Any two quorums share a governor, so of two children that are complete, one prevails. What a key has
+// signed is listed beside it, in KEY.signed:
 //
 //   network parent_digest version digest
 #pragma once
@@ -10,8 +11,8 @@
 
 namespace tallyrun::node {
 
-// To be called before the signature is made; the entry is durable when it returns. Refuses a second child
-// of the same parent, unless that overrules the first. Signing the same roster again is no error.
+// To be called before the signature is made; the entry is durable when it returns. Signing the same roster
+// again is no error.
 absl::Status log_signing(const std::filesystem::path& key_file, const ledger::Roster& roster);
 
 }  // namespace tallyrun::node

@@ -52,13 +52,13 @@ def create_member(program, folder, name, host, data):
 def add_producers(program, folder, name):
     for producer in PRODUCERS:
         public = run_in(folder, program, "keygen", f"{name}/{producer}.key")
-        run_in(folder, program, "roster", "add-producer", name, producer, "--key", public)
+        run_in(folder, program, "roster", "add-producer", "--amend", name, producer, "--key", public)
 
 
 def sign(program, folder):
     """Has two governors sign the proposal, each by itself, and makes it the roster's file."""
     for name in GOVERNORS[:2]:
-        run_in(folder, program, "roster", "sign", "--key", f"{name}.key")
+        run_in(folder, program, "roster", "sign", "--yes", "--key", f"{name}.key")
     run_in(folder, program, "roster", "apply", "--offline")
 
 
@@ -80,7 +80,7 @@ def found(program, folder, hosts, data="disk/data"):
         create_member(program, folder, name, host, data)
     governors = [f"--governor={name}={run_in(folder, program, 'keygen', f'{name}.key')}" for name in GOVERNORS]
     run_in(folder, program, "roster", "create", *governors, *(f"{name}/entry.toml" for name in names))
-    run_in(folder, program, "roster", "set-retention", f"{RETENTION_S} s")
+    run_in(folder, program, "roster", "set-retention", "--amend", f"{RETENTION_S} s")
     for name in names:
         add_producers(program, folder, name)
     sign(program, folder)

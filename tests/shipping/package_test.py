@@ -80,13 +80,16 @@ class Packages(unittest.TestCase):
         home, data = self.root / "etc/tallyrun", self.root / "var/lib/tallyrun"
         config, listen = home / "node.toml", re.findall(r'listen = "(.*)"', spare.config.read_text())
         address = listen[0].replace("127.0.0.1", "localhost")
-        run(self.program, "member", "create", home, "--name", "east", "--address", address, "--data", data)
+        key = scratch(self) / "ledger.key"
+        producer = "--producer", "ledger=" + run(self.program, "keygen", key).strip()
+        run(self.program, "member", "create", home, "--name", "east", "--address", address, "--data", data, *producer)
         self.assertIn(str(data / "origin"), config.read_text())
         sample = (self.root / "usr/share/tallyrun/node.toml").read_text().replace('"/var/', f'"{self.root}/var/')
         config.write_text(sample.replace("127.0.0.1:7401", listen[1]).replace("127.0.0.1:7402", listen[2]))
         run(self.program, "roster", "remove", "node0", cwd=peer.home.parent)
-        run(self.program, "roster", "add", home / "entry.toml", cwd=peer.home.parent)
-        run(self.program, "roster", "sign", "--key", "governors/a.key", "governors/b.key", cwd=peer.home.parent)
+        run(self.program, "roster", "add", "--amend", home / "entry.toml", cwd=peer.home.parent)
+        governors = "governors/a.key", "governors/b.key"
+        run(self.program, "roster", "sign", "--yes", "--key", *governors, cwd=peer.home.parent)
         run(self.program, "roster", "apply", "--offline", cwd=peer.home.parent)
         run(self.program, "member", "format", "--config", config, "--roster", peer.home.parent / "roster.toml")
 
@@ -98,7 +101,7 @@ class Packages(unittest.TestCase):
         peer.start()
         run(self.program, "status", "--config", config, "--wait", PATIENCE)
         node.send(signal.SIGHUP)
-        run(self.program, "submit", "--config", config, "--wait", "all", "installed")
+        run(self.program, "submit", "--config", config, "--key", key, "--wait", "all", "installed")
         self.assertEqual(run(self.program, "tail", "--config", config, "--raw", "-n", 1), "installed\n")
         self.assertEqual(node.stop(signal.SIGTERM), 0)
         self.assert_allowed(trace.read_text(), writable=data)

@@ -26,7 +26,7 @@ Rosters::Shared newest_stored(const Rosters::Shared& configured, std::span<const
   Rosters::Shared newest;
   for (const Bytes& record : records) {
     const absl::StatusOr<Rosters::Shared> stored = ledger::parse_roster(record, newest ? newest : configured);
-    if (!stored.ok() || ledger::standing_of(**stored, *configured) == Standing::kForeign) continue;
+    if (!stored.ok()) continue;
     if (!newest || ledger::standing_of(**stored, *newest) == Standing::kNewer) newest = *stored;
   }
   return newest;
@@ -135,7 +135,7 @@ void Rosters::on_fragment_request(MemberId peer, const FragmentRequest& request)
 }
 
 void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
-  const absl::StatusOr<Shared> roster = ledger::parse_roster(document, context_.roster);
+  const absl::StatusOr<Shared> roster = ledger::parse_offered_roster(document, context_.roster);
   if (absl::IsNotFound(roster.status()) && !holders_[holder].diverges) {
     holders_[holder] = {.diverges = true};
     return fetch(holder, now);

@@ -24,7 +24,7 @@ class Forger:
     def propose(self, *commands):
         self.proposal.unlink(missing_ok=True)
         for command in commands:
-            self.run("roster", *command)
+            self.run("roster", *command, "--amend")
 
     def sign(self, *signers):
         (digest,) = re.findall(r"Digest: (\w{64})", self.run("roster", "review"))
@@ -41,7 +41,7 @@ class Forger:
     def ask_honest_governors(self):
         """Each has signed another successor of this roster."""
         for name in GOVERNORS[:2]:
-            command = self._program, "roster", "sign", "--key", self._network / f"{name}.key"
+            command = self._program, "roster", "sign", "--yes", "--key", self._network / f"{name}.key"
             code = subprocess.run(command, cwd=self._desk, capture_output=True).returncode
             self._stage.note("second_signature", governor=name, signed=code == 0)
 
@@ -50,6 +50,6 @@ class Forger:
         self.proposal.unlink()
         self._stage.hosts[member].ask("roster", "fetch", "--roster", self.roster, "--proposal", self.proposal)
         self.run("roster", "overrule", "rival.toml")
-        self.run("roster", "sign", "--key", *(self._network / f"{name}.key" for name in GOVERNORS))
+        self.run("roster", "sign", "--yes", "--key", *(self._network / f"{name}.key" for name in GOVERNORS))
         self.run("roster", "apply", "--offline")
         shutil.copy(self.roster, self._network / "roster.toml")
