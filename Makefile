@@ -75,7 +75,7 @@ calibrate: test-packages configure
 planted-bugs: checkers packages
 	@tools/plant-bugs $(BUILD) $(JOBS)
 
-# The rules of votes and certificates, under SPIN.
+# The rules of floors, votes and certificates, under SPIN.
 model: checkers
 	@JOBS=$(JOBS) model/check
 
