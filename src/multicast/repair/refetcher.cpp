@@ -9,7 +9,9 @@ constexpr int kAttemptsInVain = 5;
 
 bool is_refused_by_all(const Refetcher::Job& job) {
   const Gap* first = job.gaps.after(0);
-  return job.bytes_fetched == 0 && first != nullptr && !first->asked && first->attempts >= kAttemptsInVain;
+  // Attempts also fail through loss, which must not cost what has been fetched.
+  const bool is_fruitless = job.bytes_fetched == 0 || job.refusals >= kAttemptsInVain;
+  return is_fruitless && first != nullptr && !first->asked && first->attempts >= kAttemptsInVain;
 }
 
 }  // namespace
@@ -34,6 +36,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
                   gap.range.size());
       job.bytes_fetched += gap.range.size();
       job.progressed = now;
+      job.refusals = 0;
       job.suppliers.on_useful(from, /*is_repair=*/true, now);
       return true;
     });

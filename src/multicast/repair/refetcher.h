@@ -19,6 +19,7 @@ class Refetcher {
     Instant progressed;
     Suppliers suppliers;
     std::uint64_t bytes_fetched = 0;
+    int refusals = 0;  // since it last progressed, by members that were not busy
   };
 
   Refetcher(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}

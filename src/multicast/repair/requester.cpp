@@ -58,7 +58,9 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   if (reassembler_.has_stream(lack.origin))
     give_up_in(reassembler_.gaps(lack.origin), reassembler_.suppliers(lack.origin));
   for (Refetcher::Job& job : refetcher_.running()) {
+    const double before = bytes;
     if (job.origin == lack.origin) give_up_in(job.gaps, job.suppliers);
+    job.refusals += bytes > before && !lack.busy ? 1 : 0;
   }
   if (bytes == 0) return;
   if (bytes >= context_.datagram_payload()) pacer_.charge(-bytes, now);

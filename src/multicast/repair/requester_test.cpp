@@ -37,6 +37,33 @@ TEST(Refetcher, ARangeThatAllHaveRefusedMakesWayAtOnce) {
   EXPECT_EQ(refetcher.running().front().origin, kBob);
 }
 
+// Once it kept its memory if a part had come, although nobody had the rest.
+TEST(Refetcher, ARangeWhoseEndAllHaveRefusedMakesWayToo) {
+  TestContext context{2, kAnn};
+  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Refetcher refetcher{context, context.outbox};
+  Requester requester{context, reassembler, refetcher, context.outbox, context.random};
+  context.allowance_left = [&] { return 1000 - refetcher.memory(); };
+  context.meet(kBob, kStart, 10ms);
+  reassembler.on_group(kStart);
+  requester.on_group();
+  requester.set_downlink(TestNode::kLink, 0s, kStart);
+  refetcher.add(kAnn, {0, 1000});
+  refetcher.add(kBob, {0, 1000});
+
+  const Bytes beginning(500);
+  bool has_made_way = false;
+  for (Instant now = kStart; now < kStart + context.timing.settling() && !has_made_way; now += 5ms) {
+    requester.poll(now);
+    for (const Request& request : context.take<Request>(kBob)) {
+      has_made_way |= request.origin == kBob;
+      if (request.range.begin == 0) refetcher.on_chunk(kBob, {Leg::kRepair, kAnn, 0, beginning}, now);
+      requester.on_lack(kBob, {kAnn, {500, 1000}}, now);
+    }
+  }
+  EXPECT_TRUE(has_made_way);
+}
+
 TEST(Holders, TellsALostAnswerFromASlowOne) {
   TestContext context{2, kAnn};
   Holders holders{context, context.random};
