@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(tallyrun VERSION 0.1.0 LANGUAGES C CXX)
 
 include(cmake/Toolchain.cmake)
+include(cmake/Hardening.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Folder.cmake)
 enable_testing()

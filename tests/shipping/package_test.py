@@ -1,6 +1,7 @@
 """Installs the Debian packages into a scratch root with dpkg, and runs what they hold."""
 
 import os
+import platform
 import re
 import signal
 import sys
@@ -58,6 +59,21 @@ class Packages(unittest.TestCase):
         self.assertRegex((self.root / "etc/passwd").read_text(), "(?m)^tallyrun:.*nologin$")
         self.assertEqual((self.root / "var/lib/tallyrun").stat().st_mode & 0o777, 0o700)
         self.assertRegex(run("dpkg-deb", "--field", self.package, "Depends"), "libgrpc.*libsodium")
+
+    def test_the_program_is_hardened(self):
+        layout = run("readelf", "--wide", "--program-headers", "--dynamic", self.program)
+        self.assertRegex(layout, r"FLAGS_1.*\bNOW\b.*\bPIE\b")
+        self.assertIn("GNU_RELRO", layout)
+        self.assertRegex(layout, r"GNU_STACK.* RW +0x")
+        imports = run("nm", "--dynamic", "--undefined-only", self.program)
+        self.assertIn("__stack_chk_fail", imports)
+        self.assertIn("__memcpy_chk", imports)
+        # The power-loss tests watch `open`, and would not see the fortified variant.
+        self.assertNotRegex(imports, r"__open(at)?(64)?_2")
+        if platform.machine() == "x86_64":
+            code = run("objdump", "--disassemble", "--no-show-raw-insn", self.program)
+            self.assertTrue(re.search(r"sub +\$0x1000,%rsp\n.*\torq +\$0x0,\(%rsp\)", code), "no stack is probed")
+            self.assertGreater(code.count("endbr64"), 1000)
 
     def test_a_purge_keeps_keys_and_data(self):
         root = scratch(self)
