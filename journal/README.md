@@ -46,6 +46,8 @@ before any code. To begin, read the first three.
 | [Where a removed member's stream ends](removed-members.md) | Who may say that a stream, or a key, is over? |
 | [An origin only proposes a trim](who-may-trim.md) | What keeps a false checkpoint from erasing a stream, or hiding a fork? |
 | [Who may change the roster](governing-the-roster.md) | What stops one key from impersonating a bank, or two rosters from coexisting? |
+| [Check a roster, then parse it](check-then-parse.md) | How does a node read a chain of rosters from a rival without being killed by it? |
+| [Withdrawing a proposal](withdrawing-a-proposal.md) | A signature cannot be taken back. What keeps a replaced proposal from coming into force? |
 | [The short rewind cannot be closed](short-rewinds.md) | Can a node always tell that its disk is old? |
 | [A block that was replaced is still signed](replaced-blocks.md) | How does a member tell it from the true one? |
 | [What a model found in the rules for votes](modelling-votes.md) | Do certificates survive lost disks and new voters? |

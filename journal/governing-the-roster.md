@@ -28,8 +28,8 @@ The fourth rule has a price: three governors, whose recovery quorum is three, ca
 the signatures of all members can stand in for the governors'. That replaces the old way out, in which each member swapped its file for one with
 another operator's key. It leaves one gap: a quorum that removes every honest member owns the network that remains.
 
-The difference that signers review is computed from the two TOML files, field by field. A list of sentences, one for each kind of change, reads
-better. But the roster gained three fields while this was written, and one that such a list forgot would be a place to hide a change.
+The difference that signers review was first computed from the two TOML files, field by field, since a field that a list of sentences forgot would be a
+place to hide a change. New users could not read it. It is now such a list, and takes each struct apart by a structured binding, so a new field does not compile until it is named there.
 
 ## Where the chain lives
 
@@ -69,7 +69,7 @@ make both rosters can find a collision of eight bytes. So each node sends its wh
 - **Each node stays where it is and raises an alarm, until the recovery quorum overrules.** We chose this.
 
 An overruling roster is simply one that skips version numbers, past both branches, like a higher ballot in Paxos. Nodes hear of it as of
-any newer roster. It also frees governors who have spent their one signature on a proposal that will never be complete. Two checks had to be added:
+any newer roster. (It also served for stuck proposals, [which was a mistake](withdrawing-a-proposal.md).) Two checks had to be added:
 
 - Governors who were dismissed long ago still hold a recovery quorum *of their old roster*, and could overrule everything since. So a node
   leaves its branch only for signatures of that branch's own governors (`RosterConflict.CannotBeWonByFormerGovernors`).
