@@ -10,16 +10,20 @@ namespace tallyrun::fuzz {
 std::vector<Bytes> examples() {
   using namespace custody;
   const ledger::Seal seal = sample_blocks(1).front().seal();
-  Memory memory{.incarnation = 9, .peers = {{.promised = 4}}, .forks = {{member_at(0), {seal, seal}}}};
-  memory.consumers["ledger"].cursor.positions[member_at(1)] = {3, 5};
-  return {encode(Note{.counter = 3, .claim = Claim{8, 100}, .answer = Answer{.end = 100}}),
-          encode(Message{ChainQuery{member_at(1), {2, 3}}}),
+  Memory memory{.own = {9},
+                .peers = {{.promised = 4, .served = Attestation{4}}},
+                .forks = {{member_at(0), {seal, seal}}}};
+  memory.consumers.named["ledger"].cursor.positions[member_at(1)] = {3, 5};
+  return {encode(Note{.claim = Claim{8, 100},
+                      .attestation = Attestation{8},
+                      .answer = Answer{.end = 100},
+                      .kept = Attestation{}}),
+          encode(Message{ChainQuery{member_at(1), {2, {3}}}}),
           encode(Message{ChainReply{.instead = seal}}),
           encode(Message{Fork{seal, seal}}),
-          encode(Message{FragmentRequest{member_at(1), 900}}),
-          encode(Message{Confirmations{{{member_at(1), {2, 1}}}, true}}),
-          encode(Message{GapQuery{{{member_at(1), 2}}}}),
-          encode(Message{GapReply{{{member_at(1), {2, GapReply::Finding::kTrimmed}}}}}),
+          encode(Message{FragmentRequest{{Subject::Kind::kFloor, member_at(1)}, 900}}),
+          encode(Message{Confirmations{7, {{member_at(1), 2}}, true}}),
+          encode(Message{Endorsement{}}),
           encode(Message{Fragment{.version = 2, .size = 3, .bytes = {1, 2, 3}}}),
           encode(memory)};
 }

@@ -26,6 +26,9 @@ class Writer {
     for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<std::uint8_t>(value | 0x80));
     out_.push_back(static_cast<std::uint8_t>(value));
   }
+  void varints(std::initializer_list<std::uint64_t> values) {
+    for (const std::uint64_t value : values) varint(value);
+  }
   void bytes(ByteView view) { out_.insert(out_.end(), view.begin(), view.end()); }
   void sized_bytes(ByteView view) {
     varint(view.size());

@@ -2,6 +2,7 @@
 
 #include "custody/keeping/memory.h"
 #include "custody/talking/message.h"
+#include "streams/carrier.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -16,47 +17,81 @@ void expect_round_trip_and_no_prefix(const Value& value, std::optional<Value> (*
   for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(parse({bytes.data(), size}));
 }
 
+const Attestation kAttestation{1, 2, 3, {4}};
+
 TEST(Note, SurvivesEncoding) {
-  expect_round_trip_and_no_prefix(Note{1, 2, 3, 4, 17, true, Claim{5, 6, true}, true, true, 7, 8, 9, 10, 11,
-                                       Answer{12, {13, 14}, 15, true, 16}},
-                                  parse_note);
+  Note note{1,
+            2,
+            3,
+            4,
+            true,
+            Claim{5, 6, true},
+            7,
+            true,
+            true,
+            std::nullopt,
+            8,
+            9,
+            {11, 12},
+            10,
+            13,
+            14,
+            Answer{15, {16, {17}}, true},
+            kAttestation};
+  expect_round_trip_and_no_prefix(note, parse_note);
+  note.attestation = kAttestation;
+  EXPECT_EQ(parse_note(encode(note)), note);
 }
 
+TEST(Note, TakesItsAttestationFromAPostscriptUnlessItHasOne) {
+  for (const Note& note : {Note{}, Note{.attestation = Attestation{9}}}) {
+    Bytes bytes = encode(note);
+    Writer{bytes}.bytes(encode_postscript(kAttestation));
+    EXPECT_EQ(parse_note(bytes).value().attestation, note.attestation.value_or(kAttestation));
+  }
+}
+
+// Eight of its bytes are the mark of what is held.
 TEST(Note, IsSmallAfterAnHourOfService) {
   const Note note{.roster_version = 3,
-                  .counter = 3600,
-                  .consumers = 1,
-                  .checkpoint = 15'000,
+                  .floor = 15'000,
                   .promised = 5 << 24,
                   .counter_synced = 3600,
+                  .held = {40'000, UINT64_MAX},
                   .consumed = 39'980,
-                  .held = 40'000,
                   .received = 40'010};
-  EXPECT_LE(encode(note).size(), 18);
+  EXPECT_LE(encode(note).size(), 18 + sizeof(ledger::Mark));
 }
 
 TEST(Message, SurvivesEncoding) {
-  const ChainQuery query{kOrigin, {1, 2}};
+  const ChainQuery query{kOrigin, {1, {2}}};
+  const Subject subject{Subject::Kind::kProposal, kOrigin};
   for (const Message& message : std::vector<Message>{
            query, ChainReply{query, true, {}, 3, 4, 5}, ChainReply{query, false, kFork.one, 3, 4, 5}, kFork,
-           FragmentRequest{{}, 1, 2}, RosterDigest{3, {4}}, Fragment{kOrigin, 1, 2, 3, {4, 5}},
-           Confirmations{{{kOrigin, {1, 2}}}, true}, GapQuery{{{kOrigin, 1}}},
-           GapReply{{{kOrigin, {1, GapReply::Finding::kTrimmed, {2}}}}}}) {
+           FragmentRequest{{}, 1, 2}, RosterDigest{3, {4}}, Fragment{subject, 1, 2, 3, {4, 5}},
+           Confirmations{1, {{kOrigin, 2}}, true}, Endorsement{{1}}, Removal{1}, IncarnationQuery{1},
+           IncarnationEnd{1, 2}}) {
     expect_round_trip_and_no_prefix(message, parse_message);
   }
 }
 
+TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
+  Confirmations confirmations;
+  while (confirmations.proposals.size() < Confirmations::kStreamsMax)
+    confirmations.proposals[member_at(UINT16_MAX - confirmations.proposals.size())];
+  EXPECT_LE(encode(confirmations).size(), streams::kMessageBytesMax);
+}
+
 TEST(Memory, SurvivesEncoding) {
-  Memory memory{1, 2, 3, true, {{4, 5, true, 6, 7, true}, {}}};
-  memory.consumers["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, true};
-  memory.consumers_lost = 10;
+  const ledger::Checkpoint waypoint{kOrigin, {12, 13, 14}, {15}};
+  Memory memory{.own = {1, 2, true}, .log_end = 3};
+  memory.peers = {{4, 5, true, true, kAttestation}, {.claimed = kAttestation}};
   memory.forks[kOrigin] = kFork;
-  memory.uptime = 11h;
-  memory.replay_from = {kOrigin, {12, 13, 14}, {15}};
-  memory.waypoints.push_back({memory.replay_from, 16s});
-  memory.recovered_at = 1h;
-  memory.snapshots.push_back({17s, {18, 19}});
-  memory.replicas_in_doubt = {kOrigin};
+  memory.ages = {11h, 1h, {{17s, {18, 19}}}};
+  memory.waypoints = {{waypoint}, waypoint};
+  memory.left_behind[kOrigin] = kFork.one;
+  memory.consumers.named["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, true};
+  memory.consumers.lost = 10;
   expect_round_trip_and_no_prefix(memory, parse_memory);
 }
 

@@ -1,6 +1,7 @@
 // Runs custody's parts in order, and hands each event to the parts that it concerns.
 #pragma once
 
+#include "engine/inbox.h"
 #include "engine/status.h"
 
 namespace tallyrun::engine {
@@ -25,9 +26,6 @@ class Coordinator {
   void tell_of_absent(Instant now);
   void serve(const multicast::Read& read);
   void on_note(MemberId peer, const custody::Note& note, Instant now);
-  void on_message(MemberId peer, const custody::Message& message, Instant now);
-  void on_former_members_message(MemberId former, const custody::Message& message);
-  void on_checkpoint(ByteView document, Instant now);
   void on_growth(MemberId origin, const ledger::Tip& end);
   void follow_catch_up(MemberId origin);
   void on_contradiction(const custody::Fork& fork, Instant now);
@@ -35,9 +33,11 @@ class Coordinator {
   void halt(MemberId origin, Instant now);
 
   Parts parts_;
-  custody::Context& context_ = parts_.context;
+  const custody::Context& context_ = parts_.context;
+  custody::Outbox& outbox_ = parts_.outbox;
   Service service_{parts_};
   Notes notes_;
+  Inbox inbox_{parts_, service_, std::bind_front(&Coordinator::on_fork, this)};
   Instant tick_at_;
   std::vector<MemberId> absent_;  // as last told
 };

@@ -1,5 +1,6 @@
 #include "engine/engine.h"
 
+#include "custody/talking/compare.h"
 #include "engine/coordinator.h"
 
 namespace tallyrun::engine {
@@ -53,7 +54,7 @@ Output Engine::poll(Instant now) {
     std::move(actions.trains.begin(), actions.trains.end(), std::back_inserter(output.trains));
   }
   parts_.feed.wake_subscribers();
-  output.notices = std::exchange(parts_.context.notices, {});
+  output.notices = parts_.outbox.take_notices();
   if (announced_roster_ != parts_.context.roster) {
     output.roster = announced_roster_ = parts_.context.roster;
   }
@@ -87,7 +88,7 @@ void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant
 
 absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) const {
   if (!coordinator_->service().has_begun()) return absl::UnavailableError("the node has not recovered yet");
-  if (parts_.keeper.latest().forks.contains(parts_.context.self))
+  if (parts_.keeper.has_forked(parts_.context.self))
     return absl::FailedPreconditionError(
         "this member's stream has forked, and each history has its own numbers");
   return parts_.retries.numbers().highest(producer).value_or(0);
@@ -118,7 +119,7 @@ absl::StatusOr<ledger::Cursor> Engine::resume(const std::string& consumer) const
 std::vector<custody::Consumer> Engine::consumers() const { return parts_.consumers.list(); }
 
 absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
-  custody::Context& context = parts_.context;
+  const custody::Context& context = parts_.context;
   if (coordinator_->service().has_begun())
     return absl::FailedPreconditionError("the node is not waiting for any member");
   for (const MemberId member : members) {
@@ -127,8 +128,26 @@ absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
     }
   }
   for (const MemberId member : members) parts_.startup.waive(member, now);
-  context.warn("recovery", fmt::format("the operator has waived {}", context.names_of(members)));
+  parts_.outbox.warn("recovery", fmt::format("the operator has waived {}", context.names_of(members)));
   return absl::OkStatus();
+}
+
+absl::StatusOr<ledger::Checkpoint> Engine::checkpoint(MemberId origin, bool at_end) const {
+  const custody::Context& context = parts_.context;
+  if (!context.roster->find_present_or_former(origin)) return absl::NotFoundError("there is no such member");
+  const ledger::Checkpoint& floor = parts_.floors.stored(origin).checkpoint;
+  const ledger::Tip end = parts_.archive->extent(origin).end;
+  if (floor.is_sound(context.network) && (!at_end || floor.tip.height >= end.height)) return floor;
+  if (end.height == 0) return absl::FailedPreconditionError("this node holds nothing of that stream");
+  if (origin == context.self && coordinator_->service().has_begun()) return parts_.saver.checkpoint();
+
+  const std::optional<ledger::Seal> seal =
+      custody::seal_at(*parts_.archive, context.network, origin, end.height);
+  const ledger::StreamState* state = parts_.states.state_at(origin, end);
+  if (!seal || state == nullptr)
+    return absl::UnavailableError(
+        "this node cannot vouch for the end of that stream now; ask again, or ask another");
+  return ledger::Checkpoint{origin, end, state->numbers.encode(), *seal};
 }
 
 absl::Status Engine::set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now) {

@@ -10,7 +10,7 @@
 #include "custody/interface/status.h"
 #include "custody/interface/workers.h"
 #include "engine/memory_limit.h"
-#include "ledger/roster.h"
+#include "ledger/checkpoint.h"
 #include "multicast/multicast.h"
 #include "store/archive.h"
 
@@ -102,6 +102,9 @@ class Engine {
   // Lets this recovery go on without these members. If one holds more of this node's stream than all the
   // others, and is not back before the next batch is saved, the stream forks.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
+  // For the governors to make a floor of: the one that this node has stored or, if there is none or `at_end`,
+  // the end of what it holds. It may read the disk.
+  absl::StatusOr<ledger::Checkpoint> checkpoint(MemberId origin, bool at_end) const;
   // Checks every step up to a newer roster, stores it and spreads it. FAILED_PRECONDITION: it is outdated.
   // ABORTED: it conflicts with the one in force.
   absl::Status set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now);

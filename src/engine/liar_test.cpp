@@ -3,7 +3,7 @@
 
 #include "custody/talking/message.h"
 #include "engine/test_network.h"
-#include "ledger/checkpoint.h"
+#include "ledger/floor.h"
 #include "multicast/wire/frames.h"
 #include "multicast/wire/report.h"
 
@@ -82,7 +82,7 @@ TEST_F(Liar, CannotKeepAnothersCheckpointFromAWipedNode) {
   for (const std::size_t member : {0, 1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(member, 0, 2));
   liar = &network.turn_liar(4);
   network.node(4).on_liar_polled = [this](const multicast::Actions&) {
-    write(member_at(1), custody::ChainReply{.query = {member_at(0)}, .checkpoint = 99});
+    write(member_at(1), custody::ChainReply{.query = {member_at(0)}, .floor = 99});
   };
   network.wipe(1);
   network.isolate({1, 4});
@@ -113,13 +113,16 @@ class LiarAboutNumbers : public Liar, public testing::WithParamInterface<std::ui
 INSTANTIATE_TEST_SUITE_P(AtEachLimit, LiarAboutNumbers, testing::Values(1ULL << 56, 1ULL << 63, UINT64_MAX));
 
 TEST_P(LiarAboutNumbers, CannotUseUpAnothersIncarnations) {
-  tell(0, {.promised = GetParam()});
+  tell(0, {.promised = GetParam(), .kept = custody::Attestation{GetParam()}});
   restart(0);
   expect_no_lasting_harm();
 }
 
 TEST_P(LiarAboutNumbers, CannotUseUpAnothersCounter) {
-  answer_claims([](Note& note) { note.counter_synced = GetParam(); });
+  answer_claims([](Note& note) {
+    note.counter_synced = GetParam();
+    note.kept = {.counter = GetParam()};
+  });
   restart(0);
   expect_no_lasting_harm();
 }
@@ -145,20 +148,23 @@ TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
   EXPECT_FALSE(network.status(2).streams[1].forked);
 }
 
-// It needs a stolen key of m0. Once, m0 stored such a checkpoint, and then aborted at every start.
-TEST_F(Liar, CannotMakeANodeTakeAnUnreadableCheckpointOfItsOwn) {
+// It needs the keys of two voters. Once, m0 stored such a checkpoint, and then aborted at every start.
+TEST_F(Liar, CannotMakeANodeTakeAnUnreadableFloorOfItsOwn) {
   network.save(0, 1, "a");
   const ledger::Tip tip = network.status(0).streams[0].tip;
-  ledger::Checkpoint forged{.origin = member_at(0), .tip = tip, .producers = {0xff}};
-  forged.sign(network.roster->network, test_key(0));
+  ledger::Floor forged{{.origin = member_at(0), .tip = tip, .producers = {0xff}}};
+  for (const std::size_t voter : {0, 4})
+    forged.signatures[member_at(voter)] =
+        test_key(voter).sign(forged.checkpoint.digest(network.roster->network));
   const Bytes document = encode(forged);
+  const custody::Subject subject{custody::Subject::Kind::kFloor, member_at(0)};
   network.node(4).on_liar_polled = [&](const multicast::Actions&) {
-    write(member_at(0), custody::ChainReply{.query = {member_at(0)}, .checkpoint = tip.height});
-    write(member_at(0), custody::Fragment{member_at(0), tip.height, document.size(), 0, document});
+    tell(0, {.floor_held = tip.height});
+    write(member_at(0), custody::Fragment{subject, tip.height, document.size(), 0, document});
   };
   restart(0);
   ASSERT_TRUE(network.run_until_serving(0));
-  EXPECT_GT(network.status(0).counters.malformed_messages, 0);
+  EXPECT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > 0; }));
   EXPECT_EQ(network.save(0, 1, "a").sequence, 1);
 }
 
@@ -254,54 +260,81 @@ TEST(FalseClaim, FencesTheStreamOffOnlyWhileItIsRepeated) {
 }
 
 TEST_F(Liar, DoesNotMakeItsConsumersForgottenWithAnOldNote) {
-  std::optional<custody::Answer> answer;
+  using custody::Attestation;
+  Note heard;
   network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
     for (const auto& [peer, text] : actions.notes) {
-      if (peer == member_at(0)) answer = custody::parse_note(text).value().answer;
+      if (peer == member_at(0)) heard = custody::parse_note(text).value();
     }
   };
-  for (const Note& note : {Note{.counter = 100, .consumers = 1}, Note{.counter = 99},
-                           Note{.claim = custody::Claim{.incarnation = 1ULL << 40}}}) {
+  network.run(1s);
+  const ledger::Incarnation next = 1ULL << 40;
+  for (Note note : {Note{.attestation = Attestation{heard.promised, 100, 1}},
+                    Note{.attestation = Attestation{heard.promised, 99}},
+                    Note{.claim = custody::Claim{next}, .attestation = Attestation{next}}}) {
+    note.attestation->signature = test_key(4).sign(note.attestation->digest(network.roster->network, kLiar));
     tell(0, note);
     network.run(2s);
   }
-  EXPECT_EQ(answer.value().consumers, 1);
+  EXPECT_EQ(heard.kept.value().consumers, 1);
 }
 
-TEST_F(Liar, IsNamedIfAStartWaitsForItsRoster) {
-  answer_claims([](Note& note) { note.roster_version = 99; });
-  restart(0);
-  network.run(20s);
-  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
-  ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
-  EXPECT_TRUE(network.run_until_serving(0));
+TEST_F(Liar, CannotStopANodeThatHasSavedNothingYet) {
+  const ledger::Incarnation incarnation = network.status(0).incarnation;
+  const custody::Answer more{.end = 1000, .landmark = {5}};
+  for (const Note& note :
+       {Note{.promised = 1ULL << 50}, Note{.promised = 1ULL << 50, .kept = custody::Attestation{1ULL << 50}},
+        Note{.promised = incarnation, .answer = more}}) {
+    tell(0, note);
+    network.run(2s);
+  }
+  network.kill(4);
+  network.run(10s);
+  EXPECT_EQ(network.status(0).incarnation, incarnation);
+  EXPECT_EQ(network.state(0), custody::State::kServing);
 }
 
-// Once status named only the absent member, whom the start could well do without.
-TEST_F(Liar, IsNamedIfAStartWaitsForItWhileAnotherIsAway) {
-  answer_claims([](Note& note) { note.roster_version = 99; });
+// What it says in its answer to m0's start.
+class LiarInAnAnswer : public Liar, public testing::WithParamInterface<void (*)(Note&)> {};
+
+INSTANTIATE_TEST_SUITE_P(OfEachKind, LiarInAnAnswer,
+                         testing::Values([](Note& note) { note.roster_version = 99; },
+                                         [](Note& note) {
+                                           note.answer = {1000, {5}, true}, note.floor_held = 5;
+                                         },
+                                         [](Note& note) { note.kept = {++note.promised}; }));
+
+TEST_P(LiarInAnAnswer, DoesNotHoldUpAnOrdinaryStartAlsoWhileAnotherIsAway) {
+  answer_claims(GetParam());
   network.kill(3);
   restart(0);
-  network.run(20s);
-  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
+  EXPECT_TRUE(network.run_until_serving(0));
+  EXPECT_THAT(network.node(0).log, testing::Not(testing::HasSubstr("every member must answer")));
 }
 
-TEST_F(Liar, IsNamedIfAStartWaitsForItsCheckpoint) {
-  answer_claims([](Note& note) { note.answer->checkpoint = 99; });
-  restart(0);
+TEST_P(LiarInAnAnswer, IsNamedIfARecoveryWaitsForIt) {
+  answer_claims(GetParam());
+  network.wipe(0);
+  network.start(0);
   network.run(20s);
   EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
   ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
-TEST_F(Liar, IsNamedIfItOutbidsEveryClaim) {
-  answer_claims([](Note& note) { ++note.promised; });
-  restart(0);
-  network.run(20s);
-  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
-  ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
-  EXPECT_TRUE(network.run_until_serving(0));
+TEST_F(Liar, CannotCountAsAHolderWithAnotherHistory) {
+  network.isolate({0, 1, 4});
+  const ledger::Receipt receipt = network.save(0, 1, "a");
+  const ledger::Position true_one = ledger::Position::at(network.status(0).streams[0].tip);
+  for (const ledger::Position held : {ledger::Position{true_one.next, true_one.mark + 1}, true_one}) {
+    tell(0, {.promised = network.status(0).incarnation, .held = held, .received = held.next});
+    std::optional<absl::Status> result;
+    network[0].await(
+        receipt, custody::Level::kHeldByMajority, network.now + 2s,
+        [&](absl::Status status) { result = status; }, network.now);
+    ASSERT_TRUE(network.run_until([&] { return result.has_value(); }));
+    EXPECT_EQ(result->ok(), held == true_one);
+  }
 }
 
 TEST_F(Liar, CannotUseUpTheAnswersThatOthersNeed) {

@@ -4,9 +4,9 @@ namespace tallyrun::engine {
 
 void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
   Correspondent& correspondent = correspondents_[index_of(peer)];
-  // A counter that this node never reached renews no lease, and only a settled claim takes it back.
-  const bool needs_claim = note.answer || note.counter_synced > parts_.keeper.latest().counter;
-  correspondent.settled_on = needs_claim ? 0 : note.promised;
+  correspondent.settled_on = note.answer ? 0 : note.promised;
+  correspondent.counter_synced = note.counter_synced;
+  correspondent.floor = note.floor;
   correspondent.claims = note.claim.has_value();
   correspondent.wants_prompt = note.prompt;
   // A start waits for promises. Only a client waits for blocks to be synced.
@@ -62,16 +62,14 @@ custody::Note Notes::note_for(MemberId peer) const {
   const store::Extent extent = parts_.archive->extent(peer);
   custody::Note note{
       .roster_version = headline_.roster_version,
-      .counter = headline_.counter,
-      .consumers = parts_.consumers.count(),
-      .checkpoint = parts_.checkpoints.of(context_.self).tip.height,
+      .floor = parts_.floors.stored(context_.self).checkpoint.tip.height,
       .final = headline_.final,
       .hurry = headline_.hurry,
       .prompt = std::find(prompt_peers_.begin(), prompt_peers_.end(), peer) != prompt_peers_.end(),
-      .held = extent.durable.next_sequence,
+      .held = ledger::Position::at(extent.durable),
       .received = std::max(extent.durable.next_sequence, extent.end.next_sequence)};
   // Until it has settled, this node cannot tell whether it has lost consumers.
-  note.consumed = service_.has_begun() ? std::min(note.held, parts_.consumers.passed(peer)) : 0;
+  note.consumed = service_.has_begun() ? std::min(note.held.next, parts_.consumers.passed(peer)) : 0;
   const Correspondent& correspondent = correspondents_[index_of(peer)];
   if (!service_.has_begun() || correspondent.settled_on != parts_.startup.incarnation() ||
       !parts_.catch_up.has_heard(peer))
@@ -80,7 +78,15 @@ custody::Note Notes::note_for(MemberId peer) const {
     note.saved = parts_.saver.saved().next_sequence;
   if (note.tells_previous()) note.previous = parts_.startup.seal().incarnation;
   parts_.fences.describe(peer, note);
-  if (note.answer) note.answer->checkpoint = parts_.checkpoints.height_known(peer);
+  if (note.claim || (note.hurry && correspondent.counter_synced < attestation_.counter))
+    note.attestation = attestation_;
+
+  if (service_.has_begun() && parts_.proposer.proposal())
+    note.proposal = parts_.proposer.proposal()->tip.height;
+  const ledger::Tip& floor = parts_.floors.known(peer).checkpoint.tip;
+  if (floor.height > correspondent.floor) note.floor_held = floor.height;
+  if (note.answer && floor.may_follow(parts_.replicator.taken(peer)))
+    note.answer = {floor.offset, custody::Landmark::at(floor), note.answer->intact};
   return note;
 }
 
@@ -102,11 +108,22 @@ void Notes::post_all() {
 // While members start, all others write again and again, and each write concerns only a few of their notes.
 void Notes::on_stored(const custody::Memory& before) {
   const custody::Memory& stored = parts_.keeper.stored();
-  if (stored.consumers != before.consumers || stored.consumers_lost != before.consumers_lost)
-    return post_all();
+  if (stored.consumers != before.consumers) return post_all();
   for (const MemberId peer : context_.peers) {
     if (stored.peer(peer) != before.peer(peer)) post(peer, correspondents_[index_of(peer)].hurried);
   }
+}
+
+// With each heartbeat it would be half of the control traffic. If this one is lost, the next rise makes up
+// for it.
+void Notes::attest(const Headline& next) {
+  const ledger::SigningKey* key = context_.signing_key();
+  attestation_ = next.attestation;
+  if (key != nullptr)
+    attestation_.signature = key->sign(attestation_.digest(context_.network, context_.self));
+  if (!service_.has_begun()) return;
+  const Bytes postscript = custody::encode_postscript(attestation_);
+  for (const MemberId peer : context_.peers) parts_.multicast.set_postscript(peer, postscript);
 }
 
 void Notes::post_headline(Instant now) {
@@ -114,14 +131,17 @@ void Notes::post_headline(Instant now) {
   const bool lease_is_short = !service_.has_begun() || now - service_.renewal().at > periods.lease() * 3 / 4;
   // When a large network is founded all start together, and hurrying would only be a storm.
   const bool founding = service_.is_first_start() && periods.heartbeat > 1s && !service_.was_leased();
+  const custody::OwnMemory& own = parts_.keeper.stored().own;
   const Headline next{
       .roster_version = context_.roster->version,
-      .counter = parts_.keeper.stored().counter,
+      .attestation = {own.incarnation, own.counter, parts_.consumers.count()},
       .claim = parts_.startup.claim(),
       .hurry = !founding && (lease_is_short || now - service_.awaited_at() < periods.background()),
       .final = service_.has_begun() && service_.state(now) == custody::State::kLeaving &&
                parts_.saver.idle() && parts_.handover.is_done(parts_.saver.saved().next_sequence)};
   if (next == headline_) return;
+  if (next.attestation != headline_.attestation || next.roster_version != headline_.roster_version)
+    attest(next);
   headline_ = next;
   for (const MemberId peer : context_.peers) post(peer, headline_.hurry);
 }

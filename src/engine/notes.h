@@ -28,7 +28,8 @@ class Notes {
  private:
   // What this node says to every peer alike.
   struct Headline {
-    std::uint64_t roster_version = 0, counter = 0;
+    std::uint64_t roster_version = 0;
+    custody::Attestation attestation;  // not signed
     std::optional<custody::Claim> claim;
     bool hurry = false, final = false;
 
@@ -38,6 +39,8 @@ class Notes {
     Bytes note;  // the last that was posted
     bool sent_at_once = false;
     ledger::Incarnation settled_on = 0;
+    std::uint64_t counter_synced = 0;  // of this node
+    std::uint64_t floor = 0;           // of its own stream
     bool heard = false, claims = false, hurried = false, wants_sync = false, wants_prompt = false;
   };
 
@@ -45,6 +48,7 @@ class Notes {
   void on_first_note(MemberId peer, Instant now);
   custody::Note note_for(MemberId peer) const;
   void post(MemberId peer, bool urgent);
+  void attest(const Headline& next);
   void post_headline(Instant now);
   void remind_silent_peers(Instant now);
   void choose_prompt_peers(Instant now);
@@ -53,6 +57,7 @@ class Notes {
   const custody::Context& context_;
   const Service& service_;
   Headline headline_;
+  custody::Attestation attestation_;
   std::vector<Correspondent> correspondents_;  // by member
   std::vector<MemberId> prompt_peers_;
   custody::Reminders reminders_;

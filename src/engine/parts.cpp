@@ -37,12 +37,27 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
               .archive = *archive,
               .carrier = multicast,
               .workers = host.workers,
-              .random = Random{~host.seed},
               .keys = std::move(host.keys),
-              .periods = {multicast.heartbeat_period(), multicast.round_trip_max()}} {
+              .periods = {multicast.heartbeat_period(), multicast.round_trip_max()}},
+      random{~host.seed} {
   context.use(std::move(host.roster));
 }
 
 multicast::Group Parts::group() const { return group_of(*context.roster, context.self, &context); }
+
+std::function<void(MemberId origin, Instant now)> Parts::wake() {
+  return [this](MemberId origin, Instant now) { replicator.wake(origin, now); };
+}
+
+void Parts::endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now) {
+  origin == context.self ? proposer.on_endorsement(origin, endorsement, now)
+                         : outbox.send(origin, endorsement);
+}
+
+void Parts::on_recovered(std::uint32_t consumers_had, Instant now) {
+  consumers.on_recovered(consumers_had, now);
+  ages.on_recovered(now);
+  proposer.on_recovered(now);
+}
 
 }  // namespace tallyrun::engine

@@ -1,4 +1,5 @@
-// The engine's wiring. Each part may use only those declared before it.
+// The engine's wiring. Each part may use only those declared before it, and tells later ones through a
+// callback.
 #pragma once
 
 #include "custody/checking/mender.h"
@@ -9,8 +10,9 @@
 #include "custody/saving/drafter.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
-#include "custody/trimming/jumps.h"
+#include "custody/trimming/proposer.h"
 #include "custody/trimming/trimmer.h"
+#include "custody/trimming/voter.h"
 #include "engine/engine.h"
 
 namespace tallyrun::engine {
@@ -19,9 +21,10 @@ struct Parts {
   // What parts tell whoever coordinates them.
   struct Events {
     custody::Keeper::OnStored on_stored;
-    std::function<void(Instant now)> on_synced, on_roster;
+    std::function<void(Instant now)> on_synced;
+    custody::Rosters::OnChange on_roster;
     std::function<void(MemberId origin, const ledger::Tip& end)> on_growth;
-    custody::OnFork on_contradiction;
+    custody::ForkDetector::OnContradiction on_contradiction;
   };
 
   Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive> opened, Events listener,
@@ -34,36 +37,72 @@ struct Parts {
   std::unique_ptr<store::Archive> archive;
   multicast::Multicast multicast;
   custody::Context context;
+  Random random;
+  custody::Outbox outbox{multicast};
+  custody::Keeper keeper{context, outbox, events.on_stored};
+  custody::Disks disks{context, outbox, events.on_synced};
+  custody::Downloads downloads{context, outbox, random};
+  custody::Rosters rosters{context, outbox, random, downloads, events.on_roster};
+  custody::RosterAgreement agreement{context};
+
+  custody::RetryState retries{0};
+  custody::Saver saver{context, outbox, retries};
+  custody::Triage triage{context, outbox, retries, saver};
+  custody::Drafter drafter{context, triage, saver};
+
   custody::Feed feed{*archive};
   custody::CatchUp catch_up;
-  custody::RetryState retries{0};
-  custody::Keeper keeper{context, events.on_stored};
-  custody::Disks disks{context, events.on_synced};
-  custody::Saver saver{context, retries};
-  custody::Triage triage{context, retries, saver};
-  custody::Drafter drafter{context, triage, saver};
-  custody::StreamStates states{context, [this](MemberId origin) { return checkpoints.of(origin); },
-                               [this](MemberId origin, Instant now) { replicator.wake(origin, now); }};
-  custody::IncarnationEnds incarnation_ends{
-      context, [this](MemberId origin, Instant now) { replicator.wake(origin, now); }};
-  custody::Replicator replicator{context, states, incarnation_ends, feed, events.on_growth};
-  custody::Mender mender{context, feed};
-  custody::Consumers consumers{context, keeper};
+  custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin).checkpoint; },
+                               wake()};
+  custody::IncarnationEnds incarnation_ends{context, outbox, wake()};
+  custody::Revocations revocations{context, outbox, agreement, wake()};
+  custody::Replicator replicator{context,     outbox, states,          incarnation_ends,
+                                 revocations, feed,   events.on_growth};
   custody::Fences fences{context, keeper, replicator};
-  custody::Downloads downloads{context};
-  custody::Rosters rosters{context, downloads, events.on_roster};
-  custody::OnMismatch on_mismatch = [this](const ledger::Seal& seal) { fork_detector.examine(seal); };
-  custody::Checkpoints checkpoints{context, downloads, replicator, consumers, on_mismatch};
+
+  custody::Consumers consumers{context, outbox, keeper};
+  custody::Spread spread{context, retries, saver};
   custody::Ages ages{context, keeper};
-  custody::Clearance clearance{context, keeper, consumers, ages, checkpoints, on_mismatch};
-  custody::Jumps jumps{context, keeper, ages, clearance, checkpoints};
-  custody::ForkDetector fork_detector{context, keeper,      replicator,
-                                      fences,  checkpoints, events.on_contradiction};
-  custody::Startup startup{context, keeper, replicator, checkpoints, consumers, fork_detector, retries};
-  custody::Handover handover{context};
-  custody::Removals removals{context};
-  custody::Spread spread{context, retries};
-  custody::Trimmer trimmer{context, keeper, saver, spread, consumers, checkpoints};
+  custody::Floors floors{context, downloads};
+  custody::FloorFetcher floor_fetcher{context, outbox, downloads, agreement, floors};
+  custody::Proposer proposer{context, random, keeper, saver, spread, consumers, ages, downloads, floors};
+  custody::Voter voter{context,
+                       outbox,
+                       random,
+                       keeper,
+                       consumers,
+                       ages,
+                       downloads,
+                       floors,
+                       std::bind_front(&Parts::endorse, this),
+                       [this](const ledger::Seal& seal) { fork_detector.examine(seal); }};
+  custody::Trimmer trimmer{
+      context,    outbox,
+      keeper,     consumers,
+      ages,       floors,
+      replicator, [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
+
+  custody::Mender mender{context, outbox, random, feed};
+  custody::ForkDetector fork_detector{
+      context, outbox, random, keeper, replicator, fences, floors, floor_fetcher, events.on_contradiction};
+  custody::Startup startup{context,
+                           outbox,
+                           random,
+                           keeper,
+                           saver,
+                           replicator,
+                           fences,
+                           floors,
+                           fork_detector,
+                           retries,
+                           std::bind_front(&Parts::on_recovered, this)};
+  custody::Handover handover{context, spread};
+  custody::Removals removals{context, outbox};
+
+ private:
+  std::function<void(MemberId origin, Instant now)> wake();
+  void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);
+  void on_recovered(std::uint32_t consumers_had, Instant now);
 };
 
 }  // namespace tallyrun::engine

@@ -247,7 +247,8 @@ std::optional<Bytes> with_counter(ByteView datagram, std::uint64_t counter) {
     if (message == nullptr || message->kind != multicast::ControlMessage::Kind::kHeartbeat) continue;
     multicast::Heartbeat heartbeat = multicast::decode_heartbeat(message->body).value();
     custody::Note note = custody::parse_note(heartbeat.note).value();
-    note.counter = counter;
+    if (!note.attestation) continue;
+    note.attestation->counter = counter;
     const Bytes text = encode(note);
     heartbeat.note = text;
     const Bytes body = encode(heartbeat);

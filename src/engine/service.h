@@ -1,5 +1,5 @@
-// A node is in service from when its start has settled. This keeps its lease from then on, takes it out of
-// service again if a late peer knows more of its stream, and says whether it may save now.
+// A node is in service from when its start has settled. This keeps its lease from then on, and says whether
+// it may save now.
 #pragma once
 
 #include "custody/starting/lease.h"
@@ -19,7 +19,7 @@ class Service {
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void retire() { retiring_ = true; }
 
-  bool has_begun() const { return term_.has_value(); }
+  bool has_begun() const { return term_ && parts_.startup.settled(); }
   bool is_retiring() const { return retiring_; }
   bool is_first_start() const { return first_start_; }
   bool was_leased() const { return term_ && term_->was_leased; }
@@ -40,14 +40,11 @@ class Service {
     bool was_leased = false;
   };
 
-  bool is_astray(const custody::Answer& answer) const;
-  void inquire_of(MemberId peer, const custody::Answer& answer, Instant now);
-  void complain(MemberId peer, std::string_view what, Instant now);
-  void on_late_news(MemberId peer, const custody::Note& note, Instant now);
+  void on_more_held(MemberId peer, const custody::Answer& answer, Instant now);
 
   Parts& parts_;
-  custody::Context& context_;
-  const bool first_start_ = parts_.keeper.latest().counter == 0 && !parts_.keeper.latest().recovering;
+  const custody::Context& context_;
+  const bool first_start_ = parts_.keeper.latest().own.counter == 0 && !parts_.keeper.latest().own.recovering;
   std::optional<Term> term_;
   custody::Lease lease_;
   Instant awaited_at_ = kLongAgo;

@@ -9,7 +9,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
                                     MemberId origin) {
   const store::Extent extent = parts.archive->extent(origin);
   const bool own = origin == parts.context.self;
-  const custody::PeerMemory memory = parts.keeper.latest().peer(origin);
+  const custody::PeerMemory& memory = parts.keeper.latest().peer(origin);
   const ledger::Sequence offered = std::max(parts.feed.offered(origin), extent.begin.next_sequence);
   // Its own batches are here from their receipt on, but offered only once a peer has them too.
   const ledger::Sequence next =
@@ -20,9 +20,11 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
                                .next_offered = offered,
                                .retained = {extent.begin.offset, extent.end.offset},
                                .tip = extent.end,
+                               .floor = parts.floors.stored(origin).checkpoint.tip,
                                .synced = extent.durable.offset,
+                               .floor_unproven = parts.floor_fetcher.awaits_proof(origin),
                                .fenced = !own && memory.promised != 0 && !memory.settled,
-                               .forked = parts.keeper.latest().forks.contains(origin),
+                               .forked = parts.keeper.has_forked(origin),
                                .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
                                .invalid = parts.replicator.flaw(origin).has_value()};
   if (!parts.context.is_peer(origin) || !service.has_begun()) return status;
@@ -107,7 +109,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
                          .waiting_batches = parts.triage.room().size(),
                          .waiting_bytes = parts.triage.room().bytes(),
                          .last_refusal = parts.triage.last_refusal(),
-                         .counters = parts.context.counters};
+                         .counters = parts.outbox.counters};
   status.detail = explain(parts, service, notes, status, now);
   if (!service.has_begun() && status.state <= State::kRecovering) {
     custody::Hindrance hindrance = parts.startup.hindrance(now);
@@ -115,11 +117,8 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
     status.waiting_for = std::move(hindrance.members);
   }
   parts.disks.report(status);
-  if (service.has_begun()) {
-    std::set<MemberId> pinned_by = parts.clearance.pinned_by();
-    for (const MemberId member : parts.trimmer.pinned_by()) pinned_by.insert(member);
-    status.pinned_by.assign(pinned_by.begin(), pinned_by.end());
-  }
+  if (service.has_begun())
+    status.pinned_by.assign(parts.voter.pinned_by().begin(), parts.voter.pinned_by().end());
 
   std::map<MemberId, std::uint64_t> damaged_bytes;
   for (const store::Damage& damage : parts.archive->damage())

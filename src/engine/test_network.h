@@ -95,6 +95,11 @@ class TestNetwork {
     if (seed_ == 0) enacted_ = nullptr;
     roster = enact(next);
   }
+  // In place of the first roster, before any node has started.
+  void found(ledger::Roster& first) {
+    enacted_ = nullptr;
+    roster = enact(first);
+  }
 
   void add_node() {
     const store::Owner owner{roster->network, member_at(nodes_.size())};

@@ -147,8 +147,7 @@ TEST(WipedMember, DoesNotKeepOldBlocksForAWholeRetentionMore) {
   EXPECT_EQ(network.status(2).streams[0].first_sequence, 2);
 }
 
-// m1 syncs a batch and is rewound before its counter rises again, so nothing gives the old disk away.
-TEST(UnnoticedRewind, InANetworkOfTwoGetsPastWhatTheOriginHasTrimmedAndSaysSo) {
+TEST(Rewind, InANetworkOfTwoGetsPastWhatTheOriginHasTrimmedAndSaysSo) {
   TestNetwork network{2};
   network.set_retention(1ms);
   network.start_all();
@@ -156,19 +155,14 @@ TEST(UnnoticedRewind, InANetworkOfTwoGetsPastWhatTheOriginHasTrimmedAndSaysSo) {
   ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
   network.run(10s);
   const auto image = network.node(1).disk.snapshot();
-  bool is_held = false;
-  const ledger::Receipt receipt = network.save(0, 2, "b");
-  network[0].await(
-      receipt, custody::Level::kHeldByMajority, network.now + 10s,
-      [&](const absl::Status& status) { is_held = status.ok(); }, network.now);
-  ASSERT_TRUE(network.run_until([&] { return is_held; }));
-  network.rewind(1, *image);
+  network.save(0, 2, "b");
   ASSERT_TRUE(network.run_until_trimmed(0, 0, 3));
+  network.rewind(1, *image);
   network.start(1);
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 3, "c");
   EXPECT_TRUE(network.run_until_read({1}, 0, {"c"}, {3}));
-  EXPECT_THAT(network.node(1).log, testing::HasSubstr("knows of no loss"));
+  EXPECT_THAT(network.node(1).log, testing::HasSubstr("before batch 2 cannot be verified"));
 }
 
 // The newcomer fetches what the old disk has. Neither may then take the other for an intact member.
@@ -279,30 +273,32 @@ TEST_F(Trimming, AWipedNodeThatReachesNoHolderOfItsGapGoesOnFromTheCheckpoint) {
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}, {2}));
 }
 
-// The origin keeps those blocks again, and could not mend them if the others trimmed.
-TEST_F(Trimming, ACheckpointThatItsOriginHasRecoveredWithoutIsNotCarriedOut) {
-  network.save(0, 1, "a");
-  ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
-  commit(2, 1);
-  network.run(2s);
-  network.wipe(0);
-  network.start(0);
-  ASSERT_TRUE(network.run_until_serving(0));
-  ASSERT_EQ(oldest(0), 1);
-  commit(0, 1);
-  commit(2, 2);
-  network.run(20s);
-  for (std::size_t node = 0; node < 3; ++node) EXPECT_EQ(oldest(node), 1);
+// A consumer that came after the floor keeps m2 from trimming, but nobody could mend those blocks any more.
+TEST_F(Trimming, DamageBelowTheFloorIsGivenUpWhileTheOriginIsAway) {
+  for (std::uint64_t number = 1; number <= 4; ++number) network.save(0, number, std::string(5000, 'a'));
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 5));
+  ASSERT_TRUE(network[2].enrol("late", {}, custody::Scope::kAllStreams, network.now).ok());
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 5));
+  network.run(3s);
+  ASSERT_LT(oldest(2), 5);
+  for (const std::size_t node : {0, 2}) network.kill(node);
+  for (const auto& [path, size] : network.node(2).disk.files()) {
+    if (path.starts_with("replicas") && path.ends_with(".segment") && size > 5000)
+      network.node(2).disk.flip_bit(path, size / 2 * 8);
+  }
+  network.start(2);
+  EXPECT_TRUE(network.run_until_trimmed(2, 0, 5));
+  EXPECT_EQ(network.status(2).streams[0].damaged_bytes, 0);
 }
 
-TEST_F(Trimming, AnOriginThatLosesTheOnlyCheckpointSaysWhatToDo) {
+TEST_F(Trimming, AnOriginThatLosesTheOnlyFloorSaysWhatToDo) {
   network.save(0, 1, "a");
-  network.run(5s);
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].floor.height > 0; }));
   network.isolate({0});
   ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
   network.run(2s);
   network.kill(0);
-  for (const char* path : {"origin/record-checkpoints.0", "origin/record-checkpoints.1"})
+  for (const char* path : {"origin/record-floors.0", "origin/record-floors.1"})
     network.node(0).disk.lose_file(path);
   network.heal();
   network.start(0);

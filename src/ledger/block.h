@@ -1,8 +1,8 @@
 // One group commit of batches, chained to the block before and signed by its origin.
 //
 // Checking takes three steps of rising price: parse (structure), HashedBlock (every byte), and
-// signed_by. A block's hash covers its signature too, so when each of a run of blocks follows the one
-// before, the last signature vouches for every byte of them all.
+// signed_by. A block's hash covers its signature too, so bytes with the hash of a checked block need no
+// second check.
 #pragma once
 
 #include <vector>

@@ -81,16 +81,6 @@ TEST(Seal, ProvesItsHeightWithoutTheBlock) {
   EXPECT_FALSE(seal.signed_by(kAuthor.network, kKeys));
 }
 
-TEST(Checkpoint, SurvivesEncodingButNoChange) {
-  Checkpoint checkpoint{kAuthor.origin, block_after({}).tip_after({}), {1, 2, 3}};
-  checkpoint.sign(kAuthor.network, kKey);
-  Checkpoint parsed = parse_checkpoint(encode(checkpoint)).value();
-  EXPECT_EQ(parsed, checkpoint);
-  EXPECT_TRUE(parsed.signed_by(kAuthor.network, kKeys));
-  parsed.producers[0] = 0;
-  EXPECT_FALSE(parsed.signed_by(kAuthor.network, kKeys));
-}
-
 TEST(Checkpoint, IsRefusedBeyondWhatMembersCanTellEachOther) {
   for (const auto field : {&Tip::offset, &Tip::height, &Tip::next_sequence}) {
     Checkpoint checkpoint{kAuthor.origin, block_after({}).tip_after({})};

@@ -1,10 +1,9 @@
-// checkpoint = origin tip producers_length producers seal signature:64. Fields without a size are varints.
+// checkpoint = origin tip producers_length producers seal. Fields without a size are varints.
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::ledger {
-namespace {
 
-Bytes encode_contents(const Checkpoint& checkpoint) {
+Bytes encode(const Checkpoint& checkpoint) {
   Bytes bytes;
   Writer writer{bytes};
   writer.varint(index_of(checkpoint.origin));
@@ -14,15 +13,13 @@ Bytes encode_contents(const Checkpoint& checkpoint) {
   return bytes;
 }
 
-}  // namespace
-
 Digest Checkpoint::digest(const NetworkId& network) const {
-  return Hasher{"tallyrun checkpoint v1", network}.bytes(encode_contents(*this)).finish();
+  return Hasher{"tallyrun checkpoint v1", network}.bytes(encode(*this)).finish();
 }
 
-bool Checkpoint::is_consistent(const NetworkId& network) const {
-  return seal.origin == origin && seal.height == tip.height && seal.hash(network) == tip.hash &&
-         tip.mark == mark_of(tip.hash);
+bool Checkpoint::is_sound(const NetworkId& network) const {
+  return seal.origin == origin && seal.height == tip.height && tip.mark == mark_of(tip.hash) &&
+         state(network).has_value();
 }
 
 std::optional<StreamState> Checkpoint::state(const NetworkId& network) const {
@@ -30,20 +27,6 @@ std::optional<StreamState> Checkpoint::state(const NetworkId& network) const {
   if (!numbers || seal.hash(network) != tip.hash || numbers->digest() != seal.terms.numbers)
     return std::nullopt;
   return StreamState{seal.terms.roster_version, *std::move(numbers)};
-}
-
-void Checkpoint::sign(const NetworkId& network, const SigningKey& key) {
-  signature = key.sign(digest(network));
-}
-
-bool Checkpoint::signed_by(const NetworkId& network, std::span<const PublicKey> origin_keys) const {
-  return verify(origin_keys, digest(network), signature);
-}
-
-Bytes encode(const Checkpoint& checkpoint) {
-  Bytes bytes = encode_contents(checkpoint);
-  Writer{bytes}.bytes(checkpoint.signature);
-  return bytes;
 }
 
 absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes) {
@@ -55,7 +38,6 @@ absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes) {
   const ByteView producers = reader.sized_bytes();
   checkpoint.producers.assign(producers.begin(), producers.end());
   checkpoint.seal = read_seal(reader);
-  checkpoint.signature = reader.array<sizeof(Signature)>();
   if (!reader.done()) return absl::InvalidArgumentError("malformed checkpoint");
   return checkpoint;
 }

@@ -6,8 +6,7 @@
 
 namespace tallyrun::ledger {
 
-// An origin's word that its stream before `tip` may be forgotten, with all that is needed to go on from
-// there.
+// A point of a stream, with all that is needed to go on from there without the blocks before it.
 struct Checkpoint {
   MemberId origin{};
   Tip tip;
@@ -15,21 +14,19 @@ struct Checkpoint {
   Bytes producers;
   // Of the block before `tip`: a member that holds another there can prove the fork, though all have trimmed.
   Seal seal;
-  Signature signature{};
 
-  // What the origin signs.
+  // What voters sign. See floor.h.
   Digest digest(const NetworkId& network) const;
-  // Whether the seal proves the tip's height, hash and mark. A cursor with that mark has then read the very
-  // block that the stream goes on from. An honest origin saves no block without batches, so it always does.
-  [[nodiscard]] bool is_consistent(const NetworkId& network) const;
+  // Whether the seal proves the tip's height, hash and mark, and `producers`. A cursor with that mark has
+  // then read the very block that the stream goes on from. An honest origin saves no block without batches,
+  // so it always does.
+  [[nodiscard]] bool is_sound(const NetworkId& network) const;
   // The state of the stream at `tip`. Nothing unless the tip's hash proves it, through the seal.
   std::optional<StreamState> state(const NetworkId& network) const;
-  void sign(const NetworkId& network, const SigningKey& key);
-  [[nodiscard]] bool signed_by(const NetworkId& network, std::span<const PublicKey> origin_keys) const;
   bool operator==(const Checkpoint&) const = default;
 };
 
-// About 260 bytes, besides `producers`.
+// About 200 bytes, besides `producers`.
 inline constexpr std::size_t kCheckpointOverheadMax = 320;
 Bytes encode(const Checkpoint& checkpoint);
 absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes);

@@ -62,7 +62,7 @@ struct Member {
   Bytes floor;
 
   const PublicKey& key() const { return keys.front(); }
-  // Those that may have signed the block of this height, or a checkpoint after it.
+  // Those that may have signed the block of this height.
   std::vector<PublicKey> keys_at(std::uint64_t height) const;
   const Producer* find(ProducerId producer) const;
   bool operator==(const Member&) const = default;

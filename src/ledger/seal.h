@@ -13,8 +13,8 @@ struct Terms {
   bool operator==(const Terms&) const = default;
 };
 
-// An origin's signature on one block, which can be checked without that block. Two seals of one height
-// with different contents prove that the origin signed two histories.
+// An origin's signature on one block, which can be checked without that block. Two different seals of
+// one height prove that the origin signed two histories.
 struct Seal {
   MemberId origin{};
   Incarnation incarnation = 0;

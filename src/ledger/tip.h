@@ -19,6 +19,10 @@ struct Tip {
   Digest hash{};  // of the block before
   Mark mark = 0;  // of the last block before that has batches
 
+  // Whether more blocks could lead from there to here.
+  bool may_follow(const Tip& earlier) const {
+    return height > earlier.height && offset > earlier.offset && next_sequence >= earlier.next_sequence;
+  }
   bool operator==(const Tip&) const = default;
 };
 

@@ -134,6 +134,10 @@ void Multicast::set_note(MemberId peer, Bytes note, bool urgent) {
   if (parts_->context.knows(peer)) parts_->heartbeats.set_note(peer, std::move(note), urgent);
 }
 
+void Multicast::set_postscript(MemberId peer, Bytes postscript) {
+  if (parts_->context.knows(peer)) parts_->heartbeats.set_postscript(peer, std::move(postscript));
+}
+
 void Multicast::repeat_note(MemberId peer) {
   if (parts_->context.knows(peer)) parts_->heartbeats.hurry(peer);
 }
@@ -158,10 +162,7 @@ std::vector<MemberId> Multicast::absent_members(Instant now) const {
   return absent;
 }
 
-bool Multicast::is_neighbour(MemberId peer, Instant now) const {
-  const Context& context = parts_->context;
-  return context.knows(peer) && context.is_direct(context.peer(peer), now);
-}
+Rate Multicast::receiver_floor() const { return parts_->planner.floor().rate(); }
 
 bool Multicast::is_live(MemberId peer, Instant now) const {
   const Context& context = parts_->context;

@@ -14,7 +14,7 @@
 
 namespace tallyrun::multicast {
 
-inline constexpr std::size_t kNoteBytesMax = 200;
+inline constexpr std::size_t kNoteBytesMax = 400;
 
 struct Parts;
 class Controller;
@@ -54,7 +54,7 @@ class Multicast final : public streams::Carrier {
   bool has_room_to_publish(std::size_t bytes) const override;
   void send_message(MemberId peer, Bytes text) override;
   bool is_live(MemberId peer, Instant now) const override;
-  bool is_neighbour(MemberId peer, Instant now) const override;
+  Rate receiver_floor() const override;
 
   // The range that a Read asked for, a prefix of it, or nothing if it is trimmed or damaged.
   void on_read(std::uint64_t id, Slice bytes, Instant now);
@@ -66,6 +66,8 @@ class Multicast final : public streams::Carrier {
   // The note goes out with every heartbeat to that peer, directly or through a third member, until it is
   // replaced; if `urgent`, also at once. Keep it to a few dozen bytes: all pairs exchange one.
   void set_note(MemberId peer, Bytes note, bool urgent);
+  // Is appended to the note in the next heartbeat to that peer, and in no other.
+  void set_postscript(MemberId peer, Bytes postscript);
   // Sends the note at once, although it has been sent before.
   void repeat_note(MemberId peer);
   // A quarter of a second in a small network, and several seconds among a thousand members.

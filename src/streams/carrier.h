@@ -58,6 +58,8 @@ class Carrier {
   virtual void cancel_refetch(MemberId origin, Range range) = 0;
   // How much of such a range has come so far.
   virtual std::uint64_t bytes_refetched(MemberId origin, Range range) const = 0;
+  // The least rate to which a slow receiver may hold the origins back.
+  virtual Rate receiver_floor() const = 0;
 
   // Sending.
 
@@ -78,8 +80,6 @@ class Carrier {
   // Sent once, best effort.
   virtual void send_message(MemberId peer, Bytes text) = 0;
   virtual bool is_live(MemberId peer, Instant now) const = 0;
-  // Only such a peer can be asked for bytes.
-  virtual bool is_neighbour(MemberId peer, Instant now) const = 0;
 };
 
 }  // namespace tallyrun::streams

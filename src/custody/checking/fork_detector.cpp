@@ -1,6 +1,6 @@
 #include "custody/checking/fork_detector.h"
 
-#include "custody/checking/compare.h"
+#include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -8,26 +8,29 @@ namespace {
 constexpr int kInquiriesPerTick = 16;
 // Whatever others ask, they cannot keep the disk busy.
 constexpr int kReadsPerTick = 4 * kInquiriesPerTick;
-// A peer's own inquiries, its answers to ours, and a few more.
-constexpr int kMessagesPerTick = 2 * kInquiriesPerTick + 4;
 
 }  // namespace
 
-ForkDetector::ForkDetector(Context& context, const Keeper& keeper, Replicator& replicator, Fences& fences,
-                           const Checkpoints& checkpoints, OnFork on_fork)
+ForkDetector::ForkDetector(const Context& context, Outbox& outbox, Random& random,
+                           Kept<&Memory::forks> memory, Replicator& replicator, const Fences& fences,
+                           const Floors& floors, const FloorFetcher& fetcher,
+                           OnContradiction on_contradiction)
     : context_{context},
-      keeper_{keeper},
+      outbox_{outbox},
+      random_{random},
+      memory_{memory},
       replicator_{replicator},
       fences_{fences},
-      checkpoints_{checkpoints},
-      on_fork_{std::move(on_fork)} {}
+      floors_{floors},
+      fetcher_{fetcher},
+      on_contradiction_{std::move(on_contradiction)} {}
 
 void ForkDetector::tick(Instant now) {
   reads_left_ = kReadsPerTick;
-  letters_.clear();
   damaged_.clear();
   for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
-  const std::vector<MemberId>& origins = context_.origins;
+  std::vector<MemberId> origins = context_.origins;
+  origins.push_back(context_.self);
   int inquiries = 0;
   for (std::size_t seen = 0; seen < origins.size() && inquiries < kInquiriesPerTick; ++seen) {
     const MemberId origin = origins[turn_++ % origins.size()];
@@ -39,30 +42,29 @@ void ForkDetector::tick(Instant now) {
 
   if (now < audit_at_) return;
   audit_at_ = now + context_.periods.background();
-  const std::optional<MemberId> peer = context_.random_live_peer(now);
+  const std::optional<MemberId> peer = context_.random_live_peer(random_, now);
   if (!peer) return;
-  inquire(origins[context_.random.below(origins.size())], *peer);
-  for (const auto& [origin, fork] : keeper_.latest().forks)
-    context_.carrier.send_message(*peer, encode(fork));
+  inquire(context_.origins[random_.below(context_.origins.size())], *peer);
+  for (const auto& [origin, fork] : memory_.latest()) outbox_.send(*peer, fork);
 }
 
 std::optional<MemberId> ForkDetector::whom_to_ask(MemberId origin, Instant now) {
-  if (keeper_.latest().forks.contains(origin)) return std::nullopt;
+  if (memory_.latest().contains(origin)) return std::nullopt;
+  if (fetcher_.is_unproven(origin)) return context_.random_live_peer(random_, now);
+  if (origin == context_.self) return std::nullopt;
   if (replicator_.is_complete(origin) && !damaged_.contains(origin)) return std::nullopt;
-  if (fences_.is_silent(origin, now) || !context_.is_peer(origin)) return context_.random_live_peer(now);
+  if (fences_.is_silent(origin, now) || !context_.is_peer(origin))
+    return context_.random_live_peer(random_, now);
   if (fences_.in_doubt(origin)) return origin;
-  if (replicator_.stuck(origin) || damaged_.contains(origin)) return context_.random_live_peer(now);
+  if (replicator_.stuck(origin) || damaged_.contains(origin)) return context_.random_live_peer(random_, now);
   return std::nullopt;
 }
 
-// Any block differs from a mark of zero, so the peer answers with its seal.
-void ForkDetector::inquire(MemberId origin, MemberId peer, std::uint64_t height) {
-  const Landmark end = Landmark::at(context_.archive.extent(origin).end);
-  context_.carrier.send_message(peer,
-                                encode(ChainQuery{origin, height < end.height ? Landmark{height, 0} : end}));
+// Any block differs from a hash of zeros, so the peer answers with its seal.
+void ForkDetector::inquire(MemberId origin, MemberId peer, std::optional<std::uint64_t> height) {
+  outbox_.send(peer, ChainQuery{origin, height ? Landmark{*height}
+                                               : Landmark::at(context_.archive.extent(origin).end)});
 }
-
-bool ForkDetector::has_time_for(MemberId peer) { return ++letters_[peer] <= kMessagesPerTick; }
 
 bool ForkDetector::may_read() { return reads_left_ > 0 && reads_left_-- > 0; }
 
@@ -71,11 +73,11 @@ void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query) {
   if (!context_.roster->find_present_or_former(origin) || !may_read()) return;
   ChainReply reply{.query = query,
                    .synced = context_.archive.extent(origin).durable.offset,
-                   .checkpoint = checkpoints_.of(origin).tip.height,
-                   .promised = keeper_.stored().peer(origin).promised};
+                   .floor = floors_.height(origin),
+                   .promised = memory_.keeper().stored().peer(origin).promised};
   context_.run(
       Executor::kReads,
-      [&context = context_, origin, reply, oldest = checkpoints_.of(origin).seal]() mutable {
+      [&context = context_, origin, reply, oldest = floors_.known(origin).checkpoint.seal]() mutable {
         const Landmark landmark = reply.query.landmark;
         const Comparison comparison = compare(context.archive, origin, landmark);
         reply.agrees = comparison == Comparison::kAgrees;
@@ -87,15 +89,13 @@ void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query) {
         if (comparison == Comparison::kNotHeld && landmark.height < last)
           reply.instead = seal_at(context.archive, context.network, origin, last);
         if (!reply.agrees && !reply.instead && oldest.height >= landmark.height) reply.instead = oldest;
-        return encode(reply);
+        return reply;
       },
-      [this, peer](Bytes message, Instant) { context_.carrier.send_message(peer, std::move(message)); });
+      [this, peer](const ChainReply& found, Instant) { outbox_.send(peer, found); });
 }
 
-void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
+void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
-  if (!context_.roster->find_present_or_former(origin)) return;
-  fences_.on_chain_reply(peer, reply, now);
   if (reply.instead && reply.instead->origin == origin && may_read()) examine(*reply.instead);
   const bool is_disowned = peer == origin && fences_.in_doubt(origin) && !reply.agrees && !reply.instead;
   if (is_disowned && damaged_.contains(origin) && may_read()) give_up_damaged_end(origin);
@@ -112,29 +112,57 @@ void ForkDetector::give_up_damaged_end(MemberId origin) {
 }
 
 void ForkDetector::give_up(MemberId origin, const ledger::Tip& from, Instant now) {
-  context_.alarm("fork",
-                 fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
-                             "up from batch {}",
-                             context_.name_of(origin), from.next_sequence));
+  outbox_.alarm("fork",
+                fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
+                            "up from batch {}",
+                            context_.name_of(origin), from.next_sequence));
   replicator_.cut(origin, from, now);
 }
 
 void ForkDetector::examine(const ledger::Seal& other) {
-  using Findings = std::pair<std::optional<Fork>, std::optional<ledger::Tip>>;
+  // Of blocks that it does not hold, a node may still have a seal.
+  std::vector<ledger::Seal> kept{floors_.known(other.origin).checkpoint.seal};
+  const auto& left_behind = memory_.keeper().latest().left_behind;
+  if (left_behind.contains(other.origin)) kept.push_back(left_behind.at(other.origin));
+
   context_.run(
       Executor::kReads,
-      [&archive = context_.archive, roster = context_.roster, other,
-       oldest = checkpoints_.of(other.origin).seal] {
-        // Of the last block that was trimmed, the checkpoint has kept the seal.
-        if (const Fork fork{oldest, other}; oldest.height == other.height && fork.is_proven(*roster))
-          return Findings{fork, std::nullopt};
-        return Findings{find_fork(archive, *roster, other), before_stray_damage(archive, *roster, other)};
+      [&archive = context_.archive, roster = context_.roster, other, kept = std::move(kept)] {
+        Findings findings{find_fork(archive, *roster, other), before_stray_damage(archive, *roster, other)};
+        for (const ledger::Seal& seal : kept) {
+          if (const Fork fork{seal, other}; !findings.fork && fork.is_proven(*roster)) findings.fork = fork;
+        }
+        return findings;
       },
-      [this, origin = other.origin](const Findings& findings, Instant now) {
-        const auto& [fork, intact_until] = findings;
-        if (fork) return on_fork_(*fork, now);
-        if (intact_until && origin != context_.self) give_up(origin, *intact_until, now);
-      });
+      std::bind_front(&ForkDetector::act_on, this, other.origin));
+}
+
+void ForkDetector::on_stray_floor(const ledger::Checkpoint& floor) {
+  if (floor.seal.height == 0 || !may_read()) return;  // the end of a closed stream has no seal
+  context_.run(
+      Executor::kReads,
+      [&context = context_, origin = floor.origin, tip = floor.tip, other = floor.seal]() -> Findings {
+        const ledger::Tip end = context.archive.extent(origin).end;
+        const auto held = seal_at(context.archive, context.network, origin, std::min(tip.height, end.height));
+        if (!held) return {std::nullopt, before_damaged_end(context.archive, origin)};
+        const Fork fork{*held, other};
+        const bool contradicts =
+            fork.is_contradiction() || (held->height < tip.height && !tip.may_follow(end));
+        return {contradicts ? std::optional{fork} : std::nullopt, std::nullopt};
+      },
+      std::bind_front(&ForkDetector::act_on, this, floor.origin));
+}
+
+void ForkDetector::act_on(MemberId origin, const Findings& findings, Instant now) {
+  if (findings.fork) return on_contradiction_(*findings.fork, now);
+  if (findings.intact_until && origin != context_.self) give_up(origin, *findings.intact_until, now);
+}
+
+bool ForkDetector::record(const Fork& fork, Instant now) {
+  if (memory_.latest().contains(fork.one.origin)) return false;
+  memory_.change(now)[fork.one.origin] = fork;
+  outbox_.send(fork.one.origin, fork);
+  return true;
 }
 
 }  // namespace tallyrun::custody

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "custody/delivering/fences.h"
-#include "custody/trimming/checkpoints.h"
+#include "custody/trimming/floor_fetcher.h"
 
 namespace tallyrun::custody {
 
@@ -12,35 +12,50 @@ namespace tallyrun::custody {
 // at random. That finds forks, and tells what a silent origin cannot. Only signed evidence halts a stream.
 class ForkDetector {
  public:
-  ForkDetector(Context& context, const Keeper& keeper, Replicator& replicator, Fences& fences,
-               const Checkpoints& checkpoints, OnFork on_fork);
+  // This node holds `fork.one`, where another member or a floor has `fork.other`.
+  using OnContradiction = std::function<void(const Fork& fork, Instant now)>;
 
-  // Asks about the end of the stream or, from a peer that holds less, about its block at `height`.
-  void inquire(MemberId origin, MemberId peer, std::uint64_t height = UINT64_MAX);
-  // Each query, reply or proof may cost a read or a signature check, so each peer has a ration.
-  [[nodiscard]] bool has_time_for(MemberId peer);
+  ForkDetector(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::forks> memory,
+               Replicator& replicator, const Fences& fences, const Floors& floors,
+               const FloorFetcher& fetcher, OnContradiction on_contradiction);
+
+  // Asks about the end of the stream, or for the peer's seal at `height`.
+  void inquire(MemberId origin, MemberId peer, std::optional<std::uint64_t> height = std::nullopt);
   void on_chain_query(MemberId peer, const ChainQuery& query);
-  void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
+  void on_chain_reply(MemberId peer, const ChainReply& reply);
   // Finds out whether a seal contradicts what this node has of that stream.
   void examine(const ledger::Seal& other);
+  // A true floor that is not on this node's chain shows a fork, even where two seals cannot prove it to
+  // others.
+  void on_stray_floor(const ledger::Checkpoint& floor);
+  // False if one is known already.
+  bool record(const Fork& fork, Instant now);
   void tick(Instant now);
 
  private:
+  struct Findings {
+    std::optional<Fork> fork;
+    std::optional<ledger::Tip> intact_until;  // after that lies damage of another history
+  };
+
   bool may_read();
+  void act_on(MemberId origin, const Findings& findings, Instant now);
   void give_up_damaged_end(MemberId origin);
   void give_up(MemberId origin, const ledger::Tip& from, Instant now);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
 
-  Context& context_;
-  const Keeper& keeper_;
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
+  Kept<&Memory::forks> memory_;
   Replicator& replicator_;
-  Fences& fences_;
-  const Checkpoints& checkpoints_;
-  OnFork on_fork_;
-  std::size_t turn_ = 0;             // among the origins
-  std::set<MemberId> damaged_;       // streams, as of the last tick
-  int reads_left_ = 0;               // until the next tick
-  std::map<MemberId, int> letters_;  // since the last tick
+  const Fences& fences_;
+  const Floors& floors_;
+  const FloorFetcher& fetcher_;
+  const OnContradiction on_contradiction_;
+  std::size_t turn_ = 0;        // among the origins
+  std::set<MemberId> damaged_;  // streams, as of the last tick
+  int reads_left_ = 0;          // until the next tick
   Instant audit_at_ = kLongAgo;
 };
 

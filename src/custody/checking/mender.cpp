@@ -25,21 +25,23 @@ void Mender::tick(Instant now) {
       continue;
     }
     if (wanted) {
-      context_.alarm("damage",
-                     fmt::format("no member has yet supplied the damaged bytes {} to {} of the stream of {}",
-                                 repair.wanted.begin, repair.wanted.end, context_.name_of(origin)));
+      outbox_.alarm(
+          "damage",
+          fmt::format("no member has yet supplied the damaged bytes {} to {} of the stream of {}; "
+                      "if none has them, the governors can give them up with `tallyrun roster floor`",
+                      repair.wanted.begin, repair.wanted.end, context_.name_of(origin)));
     }
     context_.carrier.cancel_refetch(origin, repair.wanted);
     feed_.set_unmended(origin, wanted);
     next = repairs_.erase(next);
   }
 
-  const std::size_t first = damage.empty() ? 0 : context_.random.below(damage.size());
+  const std::size_t first = damage.empty() ? 0 : random_.below(damage.size());
   for (std::size_t seen = 0; seen < damage.size() && repairs_.size() < kRepairsMax; ++seen) {
     const auto& [origin, range] = damage[(first + seen) % damage.size()];
     if (repairs_.contains(origin)) continue;
-    context_.warn("damage", fmt::format("fetching the damaged bytes {} to {} of the stream of {} again",
-                                        range.begin, range.end, context_.name_of(origin)));
+    outbox_.warn("damage", fmt::format("fetching the damaged bytes {} to {} of the stream of {} again",
+                                       range.begin, range.end, context_.name_of(origin)));
     fetch(origin, repairs_[origin] = {.damage = range},
           std::clamp(std::exchange(next_steps_[origin], 0), kFirstStepBytes, kStepBytes), now);
   }
@@ -80,7 +82,7 @@ void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now)
   Repair& repair = repairs_.at(origin);
   repair.writing = false;
   if (status.ok()) {
-    ++context_.counters.blocks_mended;
+    ++outbox_.counters.blocks_mended;
     next_steps_[origin] = 8 * repair.wanted.size();
     repairs_.erase(origin);
     feed_.set_unmended(origin, false);

@@ -4,6 +4,7 @@
 
 #include "custody/delivering/feed.h"
 #include "custody/state/context.h"
+#include "custody/talking/outbox.h"
 
 namespace tallyrun::custody {
 
@@ -11,7 +12,8 @@ namespace tallyrun::custody {
 // the block after it.
 class Mender {
  public:
-  Mender(Context& context, Feed& feed) : context_{context}, feed_{feed} {}
+  Mender(const Context& context, Outbox& outbox, Random& random, Feed& feed)
+      : context_{context}, outbox_{outbox}, random_{random}, feed_{feed} {}
 
   void tick(Instant now);
   void on_refetched(streams::Extract extract);
@@ -29,7 +31,9 @@ class Mender {
   bool deserves_time(MemberId origin, Repair& repair, Instant now);
   void on_mended(MemberId origin, const absl::Status& status, Instant now);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
   Feed& feed_;
   std::map<MemberId, Repair> repairs_;
   std::map<MemberId, std::uint64_t> next_steps_;  // after one that succeeded

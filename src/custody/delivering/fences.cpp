@@ -4,41 +4,68 @@ namespace tallyrun::custody {
 
 void Fences::follow_roster(Instant now) {
   peers_.resize(std::max(peers_.size(), context_.id_limit()), {now, now});
+  std::vector<PeerMemory>& memories = memory_.change(kNever);
+  memories.resize(std::max(memories.size(), peers_.size()),
+                  {.intact = !memory_.keeper().latest().own.recovering});
   for (const MemberId peer : context_.origins) {
-    const PeerMemory memory = keeper_.latest().peer(peer);
+    const PeerMemory& memory = memories[index_of(peer)];
     replicator_.set_gate(peer, {memory.promised, memory.limit}, now);
   }
 }
 
+void Fences::distrust(Instant now) {
+  for (PeerMemory& memory : memory_.change(now)) memory.intact = false;
+}
+
 void Fences::on_note(MemberId peer, const Note& note, Instant now) {
-  const PeerMemory before = keeper_.latest().peer(peer);
-  PeerMemory memory = before;
+  PeerMemory memory = memory_.latest().at(index_of(peer));
   at(peer).heard_at = now;
   at(peer).roster_version = note.roster_version;
-  if (note.claim && !hear_claim(peer, *note.claim, memory, now)) return;
+  at(peer).outbid = note.claim && !hear_claim(peer, *note.claim, memory, now);
+  if (at(peer).outbid) return;
   at(peer).promise_heard_at = now;
-
-  // A counter goes back only by the word of an incarnation that has heard everyone, or waived this node.
-  memory.counter = note.claim && note.claim->settled ? note.counter : std::max(memory.counter, note.counter);
-  const bool is_late = note.counter < memory.counter;
-  if ((!note.claim || note.claim->settled) && !is_late) {
-    memory.consumers = note.consumers;
-    memory.forgotten = false;
-  }
+  if (note.attestation) keep(peer, *note.attestation, !note.claim || note.claim->settled, memory);
   replicator_.set_gate(peer, {memory.promised, memory.limit}, now);
-  if (memory == before) return;
+  if (memory == memory_.latest()[index_of(peer)]) return;
   const Periods& periods = context_.periods;
-  keeper_.change(now + (note.claim ? periods.heartbeat : periods.background())).set_peer(peer, memory);
+  memory_.change(now + (note.claim ? periods.heartbeat : periods.background()))[index_of(peer)] = memory;
+}
+
+// Only their owner relies on them, so a signature is checked here only where one stands in another's way.
+void Fences::keep(MemberId peer, const Attestation& attestation, bool in_service, PeerMemory& memory) const {
+  if (attestation.incarnation != memory.promised) return;
+  const bool has_served = memory.served && memory.served->incarnation == memory.promised;
+  if (!in_service) {
+    if (!has_served) memory.claimed = attestation;
+    return;
+  }
+  if (has_served && attestation.counter < memory.served->counter &&
+      memory.served->is_signed_by(peer, *context_.roster))
+    return;
+  memory.served = attestation;
+  memory.claimed.reset();
+  memory.intact = true;
+}
+
+// The peer believes nothing else, so it could not outbid such a promise.
+void Fences::forget_unproven(MemberId peer, PeerMemory& memory) const {
+  const std::optional<Attestation>& proof = memory.proof_of_promise();
+  if (proof && proof->incarnation == memory.promised && proof->is_signed_by(peer, *context_.roster)) return;
+  memory.intact &= memory.promised == 0;
+  memory.promised = 0;
 }
 
 bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, Instant now) {
+  const bool may_be_retired =
+      claim.incarnation != memory.promised && !context_.roster->find(peer)->retired_keys.empty();
+  if (claim.incarnation < memory.promised || may_be_retired) forget_unproven(peer, memory);
   // A lower claim is a late note, or a start that must bid higher. But one that has settled without this
   // node, and outlasts the promised incarnation, is the truth: that one never got a majority.
   const bool outlasted = claim.settled && now - at(peer).promise_heard_at > context_.periods.lease();
   if (claim.incarnation < memory.promised && !outlasted) return false;
 
   if (claim.incarnation != memory.promised) {
-    if (memory.promised != 0) replicator_.restart(peer, now);
+    if (memory.proof_of_promise()) replicator_.restart(peer, now);
     memory.promised = claim.incarnation;
     memory.settled = false;
   }
@@ -56,11 +83,11 @@ bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, I
 // An origin that dies while starting must not keep its stream from evening out. So once it is silent, the
 // gate opens to what another member has synced: that member's own answer covers it. The origin, for its
 // part, counts no answer that is half as old as that silence.
-void Fences::on_chain_reply(MemberId fork_detector, const ChainReply& reply, Instant now) {
+void Fences::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   if (origin == context_.self) return;
-  PeerMemory memory = keeper_.latest().peer(origin);
-  if (fork_detector == origin && reply.agrees && at(origin).in_doubt) at(origin).confirmed = memory.promised;
+  const PeerMemory& memory = memory_.latest().at(index_of(origin));
+  if (peer == origin && reply.agrees && at(origin).in_doubt) at(origin).confirmed = memory.promised;
   if (reply.synced <= std::max(memory.limit, replicator_.taken(origin).offset)) return;
   // The claim may have been false, and must not fence the stream off until its origin's next start.
   at(origin).wants_claim |= replicator_.stuck(origin);
@@ -69,22 +96,22 @@ void Fences::on_chain_reply(MemberId fork_detector, const ChainReply& reply, Ins
     // It may have settled without that member. This node then answers it anew, in case it comes back.
     // But under a roster that this node lacks, that member may have left, and rightly have been left out.
     if (!replicator_.stuck(origin) || at(origin).roster_version > context_.roster->version) return;
-    memory.settled = false;
-    keeper_.change(now).set_peer(origin, memory);
+    memory_.change(now)[index_of(origin)].settled = false;
   }
   replicator_.set_gate(origin, {memory.promised, reply.synced}, now);
 }
 
 void Fences::describe(MemberId peer, Note& note) const {
-  const PeerMemory stored = keeper_.stored().peer(peer);
+  const PeerMemory& stored = memory_.keeper().stored().peer(peer);
   note.promised = stored.promised;
-  note.counter_synced = stored.counter;
+  if (stored.served && stored.served->incarnation == stored.promised)
+    note.counter_synced = stored.served->counter;
+  if (at(peer).outbid) note.kept = stored.proof_of_promise();
   if (stored.settled && !at(peer).wants_claim) return;
   const ledger::Tip& tip = replicator_.taken(peer);
-  note.answer = Answer{.end = tip.offset,
-                       .landmark = Landmark::at(tip),
-                       .intact = !keeper_.latest().peer(peer).forgotten && !stored.forgotten,
-                       .consumers = stored.consumers};
+  note.answer =
+      Answer{tip.offset, Landmark::at(tip), stored.intact && memory_.latest()[index_of(peer)].intact};
+  if (!at(peer).outbid) note.kept = stored.served;
 }
 
 bool Fences::is_silent(MemberId peer, Instant now) const {

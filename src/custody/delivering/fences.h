@@ -6,18 +6,20 @@
 
 namespace tallyrun::custody {
 
-// This node's part in the starts of others. It remembers their counters, and promises each new incarnation
+// This node's part in the starts of others. It keeps their attestations, and promises each new incarnation
 // to take no more of the old ones than the new one adopts. Only a synced promise is answered.
 class Fences {
  public:
-  Fences(Context& context, Keeper& keeper, Replicator& replicator)
-      : context_{context}, keeper_{keeper}, replicator_{replicator} {}
+  Fences(const Context& context, Kept<&Memory::peers> memory, Replicator& replicator)
+      : context_{context}, memory_{memory}, replicator_{replicator} {}
 
   void follow_roster(Instant now);
+  // The disk is not what it was: nothing that it says of others can be relied on.
+  void distrust(Instant now);
   void on_note(MemberId peer, const Note& note, Instant now);
-  void on_chain_reply(MemberId fork_detector, const ChainReply& reply, Instant now);
+  void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
 
-  // Fills in `promised`, `counter_synced` and, but for its checkpoint, `answer`.
+  // Fills in `promised`, `counter_synced`, `answer` and `kept`.
   void describe(MemberId peer, Note& note) const;
   bool is_silent(MemberId peer, Instant now) const;
   // This node holds more than the peer adopted, and cannot tell yet whether the peer wrote it since.
@@ -29,6 +31,7 @@ class Fences {
     Instant promise_heard_at;  // when the promised incarnation last spoke
     std::uint64_t roster_version = 0;
     bool in_doubt = false;
+    bool outbid = false;                // its last claim was below the promise
     bool wants_claim = false;           // once more, which an origin says to whoever answers it
     ledger::Incarnation confirmed = 0;  // the incarnation that has agreed with what this node holds
   };
@@ -36,9 +39,11 @@ class Fences {
   const Peer& at(MemberId peer) const { return peers_.at(index_of(peer)); }
   Peer& at(MemberId peer) { return peers_.at(index_of(peer)); }
   [[nodiscard]] bool hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, Instant now);
+  void keep(MemberId peer, const Attestation& attestation, bool in_service, PeerMemory& memory) const;
+  void forget_unproven(MemberId peer, PeerMemory& memory) const;
 
-  Context& context_;
-  Keeper& keeper_;
+  const Context& context_;
+  Kept<&Memory::peers> memory_;
   Replicator& replicator_;
   std::vector<Peer> peers_;
 };

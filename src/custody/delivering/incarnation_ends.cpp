@@ -35,7 +35,7 @@ void IncarnationEnds::on_note(MemberId origin, const Note& note, bool is_fresh, 
   Stream& stream = at(origin);
   if (note.claim) stream.previous.reset();
   if (note.tells_previous()) stream.previous = note.previous;
-  if ((is_fresh || note.claim) && !std::exchange(stream.heard, true)) release(origin, now);
+  if (is_fresh && !std::exchange(stream.heard, true)) release(origin, now);
 }
 
 void IncarnationEnds::on_reply(MemberId origin, const IncarnationEnd& reply, Instant now) {
@@ -50,7 +50,7 @@ void IncarnationEnds::on_query(MemberId peer, const IncarnationQuery& query) {
       Executor::kReads,
       [&context = context_, query] { return find_end(context.archive, context.self, query.incarnation); },
       [this, peer, query](Offset end, Instant) {
-        context_.carrier.send_message(peer, encode(IncarnationEnd{query.incarnation, end}));
+        outbox_.send(peer, IncarnationEnd{query.incarnation, end});
       });
 }
 
@@ -70,7 +70,7 @@ std::optional<Offset> IncarnationEnds::limit(MemberId origin, ledger::Incarnatio
   if (!question || question->about != incarnation || question->present != present)
     question = Question{incarnation, present, now};
   if (question->answer || now - question->first_asked > patience) return question->answer.value_or(kNoLimit);
-  context_.carrier.send_message(origin, encode(IncarnationQuery{incarnation}));
+  outbox_.send(origin, IncarnationQuery{incarnation});
   stream.waits = true;
   return std::nullopt;
 }

@@ -7,21 +7,23 @@
 #pragma once
 
 #include "custody/state/context.h"
-#include "custody/talking/message.h"
+#include "custody/talking/outbox.h"
 
 namespace tallyrun::custody {
 
 class IncarnationEnds {
  public:
   // `restart` is called for a stream that has waited, once it need wait no longer.
-  IncarnationEnds(Context& context, std::function<void(MemberId origin, Instant now)> restart)
-      : context_{context}, restart_{std::move(restart)} {}
+  IncarnationEnds(const Context& context, Outbox& outbox,
+                  std::function<void(MemberId origin, Instant now)> restart)
+      : context_{context}, outbox_{outbox}, restart_{std::move(restart)} {}
 
-  // While a node starts, the fences on its disk may be old. So each stream waits until its origin is heard,
-  // or until the start has settled without it.
+  // While a node starts, the fences and the roster on its disk may be old. So each stream waits until its
+  // origin is heard, or until the start has settled without it.
   void begin_start(Instant now);
   void end_start(Instant now);
-  // After the fence has followed the note. `is_fresh`: it was written since this node's start.
+  // After the fence has followed the note. `is_fresh`: it was written since this node's start, and the
+  // node's roster is current.
   void on_note(MemberId origin, const Note& note, bool is_fresh, Instant now);
   void on_reply(MemberId origin, const IncarnationEnd& reply, Instant now);
   // At the origin, once it is in service.
@@ -46,7 +48,8 @@ class IncarnationEnds {
   Stream& at(MemberId origin);
   void release(MemberId origin, Instant now);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   const std::function<void(MemberId, Instant)> restart_;
   std::vector<Stream> streams_;  // by member
   Instant starting_since_ = kLongAgo;

@@ -7,7 +7,7 @@
 namespace tallyrun::custody {
 namespace {
 
-// A run shares one signature check, but only separate runs are hashed in parallel.
+// Only separate runs are checked in parallel.
 constexpr std::size_t kRunBytesMax = 1 << 20;
 // After this many, fetching again is unlikely to help soon: the roster may be old, or the stream forked.
 constexpr int kRejectsInARow = 4;
@@ -104,16 +104,23 @@ Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<
     const ledger::Incarnation author = (adopted ? blocks.back() : blocks[count]).header.incarnation;
     const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end;
     if (is_fenced || tip.offset > ends_.limit(origin, author, stream.gate.incarnation, now).value_or(0)) {
-      ++context_.counters.blocks_fenced;
+      ++outbox_.counters.blocks_fenced;
       return Verdict::kPause;
     }
     if (count == sound && !flaw) {
       await_roster(origin, blocks[count].header.terms.roster_version);
       return Verdict::kPause;
     }
+    const bool is_plainly_flawed =
+        count == sound ||
+        blocks[count].header.terms.roster_version < states_.state_at(origin, stream.taken)->roster_version;
+    if (!is_plainly_flawed && !revocations_.admits(blocks[count], stream.taken, now)) {
+      set_flaw(origin, revocations_.objection(origin, now));
+      return Verdict::kPause;
+    }
     set_flaw(origin, count == sound ? flaw : states_.advance(blocks[count], tip));
     if (stream.flaw) {
-      ++context_.counters.blocks_rejected;
+      ++outbox_.counters.blocks_rejected;
       return Verdict::kPause;
     }
     stream.taken = tip;
@@ -122,15 +129,15 @@ Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<
     taken.push_back(std::move(blocks[count]));
   }
   if (count == check.candidates) return Verdict::kNone;
-  ++context_.counters.blocks_rejected;
+  ++outbox_.counters.blocks_rejected;
   return Verdict::kReject;
 }
 
 void Replicator::await_roster(MemberId origin, std::uint64_t version) {
   // A hostile origin could name another version each time.
   if (std::exchange(at(origin).awaited_roster, version) != 0) return;
-  context_.warn("roster", fmt::format("the stream of {} waits for roster {}, which its next block names",
-                                      context_.name_of(origin), version));
+  outbox_.warn("roster", fmt::format("the stream of {} waits for roster {}, which its next block names",
+                                     context_.name_of(origin), version));
 }
 
 void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
@@ -140,7 +147,7 @@ void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
   const std::string text =
       fmt::format("{} has signed a block that is not valid, and its stream stops before it: {}",
                   context_.name_of(origin), *at(origin).flaw);
-  context_.alarm("invalid", text);
+  outbox_.alarm("invalid", text);
   feed_.set_invalid(origin, text);
 }
 
@@ -159,8 +166,8 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
       [this, origin, end, batches, bytes](const absl::Status& status, Instant now) {
         if (status.ok()) {
           at(origin).pauses = 0;
-          context_.counters.batches_received += batches;
-          context_.counters.bytes_received += bytes;
+          outbox_.counters.batches_received += batches;
+          outbox_.counters.bytes_received += bytes;
           context_.carrier.accept(origin, end.offset, now);
           on_growth_(origin, end);
         }
@@ -173,8 +180,8 @@ void Replicator::on_written(MemberId origin, const absl::Status& status, Instant
   at(origin).last_write_failed = !status.ok();
   if (status.ok()) return conclude(origin, now);
   if (now - complained_at_ > context_.periods.lease()) {
-    context_.alarm("disk", fmt::format("cannot store the stream of {}: {}", context_.name_of(origin),
-                                       status.ToString()));
+    outbox_.alarm("disk", fmt::format("cannot store the stream of {}: {}", context_.name_of(origin),
+                                      status.ToString()));
     complained_at_ = now;
   }
   interrupt(origin, Verdict::kPause, now);
@@ -239,7 +246,7 @@ void Replicator::conclude(MemberId origin, Instant now) {
 
 void Replicator::write_jump(MemberId origin, const Jump& jump) {
   ++at(origin).writes;
-  ++context_.counters.jumps;
+  ++outbox_.counters.jumps;
   context_.run(
       executor_of(origin),
       [&archive = context_.archive, origin, own = origin == context_.self, jump] {

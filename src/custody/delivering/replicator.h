@@ -4,6 +4,7 @@
 
 #include "custody/delivering/feed.h"
 #include "custody/delivering/incarnation_ends.h"
+#include "custody/delivering/revocations.h"
 #include "custody/delivering/stream_states.h"
 #include "custody/delivering/verify.h"
 
@@ -23,8 +24,15 @@ class Replicator {
   };
   using OnGrowth = std::function<void(MemberId origin, const ledger::Tip& end)>;
 
-  Replicator(Context& context, StreamStates& states, IncarnationEnds& ends, Feed& feed, OnGrowth on_growth)
-      : context_{context}, states_{states}, ends_{ends}, feed_{feed}, on_growth_{std::move(on_growth)} {}
+  Replicator(const Context& context, Outbox& outbox, StreamStates& states, IncarnationEnds& ends,
+             Revocations& revocations, Feed& feed, OnGrowth on_growth)
+      : context_{context},
+        outbox_{outbox},
+        states_{states},
+        ends_{ends},
+        revocations_{revocations},
+        feed_{feed},
+        on_growth_{std::move(on_growth)} {}
 
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
@@ -108,9 +116,11 @@ class Replicator {
   void conclude(MemberId origin, Instant now);
   void write_jump(MemberId origin, const Jump& jump);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   StreamStates& states_;
   IncarnationEnds& ends_;
+  Revocations& revocations_;
   Feed& feed_;
   OnGrowth on_growth_;
   std::vector<Stream> streams_;

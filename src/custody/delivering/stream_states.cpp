@@ -10,8 +10,8 @@ constexpr std::size_t kStepBytes = 4 << 20;
 
 }  // namespace
 
-StreamStates::StreamStates(Context& context, CheckpointOf checkpoint_of, OnRebuilt on_rebuilt)
-    : context_{context}, checkpoint_of_{std::move(checkpoint_of)}, on_rebuilt_{std::move(on_rebuilt)} {
+StreamStates::StreamStates(const Context& context, FloorOf floor_of, OnRebuilt on_rebuilt)
+    : context_{context}, floor_of_{std::move(floor_of)}, on_rebuilt_{std::move(on_rebuilt)} {
   const Bytes record = context.archive.get(kRecord, store::Store::kReplicas).value_or(Bytes{});
   for (Reader reader{record}; reader.left() > 0;) {
     const MemberId origin = member_at(reader.varint(UINT16_MAX));
@@ -40,11 +40,17 @@ ledger::BlockFlaw StreamStates::advance(const ledger::Block& block, const ledger
   return flaw;
 }
 
+const ledger::StreamState* StreamStates::state_at(MemberId origin, const ledger::Tip& end) const {
+  const auto found = streams_.find(origin);
+  return found != streams_.end() && found->second.end == end && found->second.state ? &*found->second.state
+                                                                                    : nullptr;
+}
+
 // The points from which a replay could reach the end, the nearest first.
 std::vector<StreamStates::Snapshot> StreamStates::bases_of(MemberId origin) const {
   const Stream& stream = streams_.at(origin);
   std::vector<Snapshot> bases{Snapshot{}};
-  const ledger::Checkpoint checkpoint = checkpoint_of_(origin);
+  const ledger::Checkpoint checkpoint = floor_of_(origin);
   if (std::optional<ledger::StreamState> state = checkpoint.state(context_.network))
     bases.push_back({checkpoint.tip, *std::move(state)});
   if (stream.synced) bases.push_back(*stream.synced);

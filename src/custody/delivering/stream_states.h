@@ -9,20 +9,22 @@ namespace tallyrun::custody {
 
 // The state of each stream at its end, against which the next block is judged.
 //
-// It follows from a checkpoint and the blocks after it. That can be hours of traffic, so every few seconds a
+// It follows from a floor and the blocks after it. That can be hours of traffic, so every few seconds a
 // snapshot is stored, and a start reads only what came after. A lost snapshot costs time and nothing else.
 class StreamStates {
  public:
-  using CheckpointOf = std::function<ledger::Checkpoint(MemberId origin)>;
+  using FloorOf = std::function<ledger::Checkpoint(MemberId origin)>;
   using OnRebuilt = std::function<void(MemberId origin, Instant now)>;
 
-  StreamStates(Context& context, CheckpointOf checkpoint_of, OnRebuilt on_rebuilt);
+  StreamStates(const Context& context, FloorOf floor_of, OnRebuilt on_rebuilt);
 
   // Whether it has the state at `end`, where the stored stream ends or is about to. If not, it begins to
   // rebuild it. Damage holds that up until it is mended.
   bool prepare(MemberId origin, const ledger::Tip& end);
   // Judges the block after a prepared end. The state then stands at `tip`, or is gone if there is a flaw.
   ledger::BlockFlaw advance(const ledger::Block& block, const ledger::Tip& tip);
+  // Null unless it is prepared for that end.
+  const ledger::StreamState* state_at(MemberId origin, const ledger::Tip& end) const;
   void tick(Instant now);
 
  private:
@@ -50,8 +52,8 @@ class StreamStates {
   void take_snapshots();
   void store_snapshots();
 
-  Context& context_;
-  CheckpointOf checkpoint_of_;
+  const Context& context_;
+  FloorOf floor_of_;
   OnRebuilt on_rebuilt_;
   std::map<MemberId, Stream> streams_;
   Instant snapshot_at_ = kLongAgo;

@@ -9,15 +9,10 @@ std::vector<ledger::HashedBlock> verify_run(const ledger::NetworkId& network, co
     absl::StatusOr<ledger::Block> block = ledger::parse_block(candidate);
     if (!block.ok() || block->header.origin != origin.id) break;
     if (!blocks.empty() && !block->header.follows(blocks.back().tip_after({}))) break;
-    blocks.push_back(ledger::hash_block(network, *std::move(block)));
+    ledger::HashedBlock hashed = ledger::hash_block(network, *std::move(block));
+    if (!hashed.signed_by(origin.keys_at(hashed.header.height))) break;
+    blocks.push_back(std::move(hashed));
   }
-  // Anybody can make a chain of thousands of unsigned blocks, so a bad end is searched by halves.
-  std::size_t good = 0;
-  for (std::size_t count = blocks.size(), bad = count + 1; count > good; count = (good + bad) / 2) {
-    const ledger::HashedBlock& last = blocks[count - 1];
-    (last.signed_by(origin.keys_at(last.header.height)) ? good : bad) = count;
-  }
-  blocks.resize(good);
   return blocks;
 }
 

@@ -4,8 +4,9 @@
 
 namespace tallyrun::custody {
 
-// The longest beginning of `candidates` that is a chain of blocks by `origin`. If all is well, that takes
-// one signature check. Whether the first follows what the node holds is left to the caller.
+// The longest beginning of `candidates` that is a chain of blocks, each signed by `origin`: whatever a ledger
+// reads, its node can prove against the origin. Whether the first follows what the node holds is left to the
+// caller.
 std::vector<ledger::HashedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
                                             std::span<const Slice> candidates);
 

@@ -28,7 +28,7 @@ TEST(VerifyRun, StopsBeforeTheBlockInWhichAnyByteWasChanged) {
   }
 }
 
-TEST(VerifyRun, FindsWhereAChainOfForgeriesBeginsWithoutCheckingEach) {
+TEST(VerifyRun, StopsAtTheFirstBlockThatItsOriginHasNotSigned) {
   const ledger::SigningKey forger{ledger::Seed{99}}, owner = store::key_of(store::kPeer);
   const auto chain = [&](auto is_genuine) {
     std::vector<Slice> run;
@@ -43,7 +43,8 @@ TEST(VerifyRun, FindsWhereAChainOfForgeriesBeginsWithoutCheckingEach) {
   for (std::size_t genuine = 0; genuine <= 33; ++genuine) {
     EXPECT_EQ(count_verified(chain([&](std::size_t index) { return index < genuine; })), genuine);
   }
-  EXPECT_EQ(count_verified(chain([](std::size_t index) { return index == 31; })), 0) << "it looked there";
+  for (std::size_t forged = 0; forged < 33; ++forged)
+    EXPECT_EQ(count_verified(chain([&](std::size_t index) { return index != forged; })), forged);
 }
 
 }  // namespace

@@ -36,9 +36,11 @@ struct StreamStatus {
   ledger::Sequence next_sequence = 0;   // the first that is not here
   ledger::Sequence next_offered = 0;    // the first that subscribers cannot have yet
   Range retained;
-  ledger::Tip tip;  // after what is retained
+  ledger::Tip tip;    // after what is retained
+  ledger::Tip floor;  // the one that is stored
   Offset synced = 0;
-  bool fenced = false;  // its origin has restarted, and not yet said where it goes on
+  bool floor_unproven = false;  // a member has shown a higher floor, which too few voters have signed
+  bool fenced = false;          // its origin has restarted, and not yet said where it goes on
   bool forked = false;
   bool handed_over = false;         // its origin is leaving, and this is all of it
   bool invalid = false;             // its next block breaks the rules

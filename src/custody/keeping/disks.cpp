@@ -56,9 +56,9 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
   gauge.usage = usage;
   const absl::Status failure = context_.archive.failure(store);
   if (failure.ok() || std::exchange(gauge.failed, true)) return;
-  context_.alarm("disk",
-                 fmt::format("the {} takes no more writes until the node is restarted: {}",
-                             store == Store::kOrigin ? "origin log" : "replica store", failure.ToString()));
+  outbox_.alarm("disk",
+                fmt::format("the {} takes no more writes until the node is restarted: {}",
+                            store == Store::kOrigin ? "origin log" : "replica store", failure.ToString()));
 }
 
 bool Disks::is_nearly_full() const {

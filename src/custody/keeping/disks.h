@@ -1,14 +1,15 @@
 #pragma once
 
 #include "custody/state/context.h"
+#include "custody/talking/outbox.h"
 
 namespace tallyrun::custody {
 
 // The stores' background work: syncing replicas, looking for damage, and watching the room that is left.
 class Disks {
  public:
-  Disks(Context& context, std::function<void(Instant now)> on_synced)
-      : context_{context}, on_synced_{std::move(on_synced)} {}
+  Disks(const Context& context, Outbox& outbox, std::function<void(Instant now)> on_synced)
+      : context_{context}, outbox_{outbox}, on_synced_{std::move(on_synced)} {}
 
   // Somebody waits for what has been appended.
   void hurry() { hurried_ = true; }
@@ -29,7 +30,8 @@ class Disks {
 
   void read_gauge(store::Store store, const store::Usage& usage, Duration span);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   std::function<void(Instant now)> on_synced_;
   Gauge origin_, replicas_;
   Instant began_at_ = kLongAgo, rounded_at_ = kLongAgo;

@@ -7,15 +7,12 @@ constexpr std::string_view kRecord = "custody";
 
 }  // namespace
 
-Keeper::Keeper(Context& context, OnStored on_stored) : context_{context}, on_stored_{std::move(on_stored)} {
+Keeper::Keeper(const Context& context, Outbox& outbox, OnStored on_stored)
+    : context_{context}, outbox_{outbox}, on_stored_{std::move(on_stored)} {
   const absl::StatusOr<Bytes> record = context.archive.get(kRecord);
   const std::optional<Memory> memory = record.ok() ? parse_memory(*record) : std::nullopt;
-  latest_ = memory.value_or(Memory{.recovering = true});
-  stored_ = memory.value_or(Memory{});
-  if (context.archive.extent(context.self).end.offset < latest_.log_end) {
-    latest_.recovering = true;
-    latest_.doubt_is_unproven = false;
-  }
+  latest_ = stored_ = memory.value_or(Memory{});
+  latest_.own.recovering |= !memory || context.archive.extent(context.self).end.offset < latest_.log_end;
 }
 
 absl::Status Keeper::format(store::Archive& archive) {
@@ -24,20 +21,8 @@ absl::Status Keeper::format(store::Archive& archive) {
   return archive.put(kRecord, encode(Memory{}));
 }
 
-Memory& Keeper::change(Instant due) {
-  due_ = std::min(due_, due);
-  return latest_;
-}
-
 void Keeper::hurry(Instant now) {
-  if (due_ != kNever) change(now);
-}
-
-void Keeper::distrust(Instant now) {
-  Memory& memory = change(now);
-  if (!memory.recovering && memory.replicas_in_doubt.empty()) memory.doubt_is_unproven = true;
-  memory.recovering = true;
-  for (PeerMemory& peer : memory.peers) peer.forgotten = true;
+  if (due_ != kNever) due_ = std::min(due_, now);
 }
 
 Duration Keeper::write_time(Instant now) const {
@@ -65,7 +50,7 @@ void Keeper::on_written(Memory memory, const absl::Status& status, Instant now) 
   const bool failed_before = std::exchange(failing_, !status.ok());
   if (status.ok()) return on_stored_(std::exchange(stored_, std::move(memory)));
   if (!failed_before)
-    context_.alarm("disk", fmt::format("cannot store the node's state: {}", status.ToString()));
+    outbox_.alarm("disk", fmt::format("cannot store the node's state: {}", status.ToString()));
   due_ = not_before_ = now + context_.periods.background();
 }
 

@@ -2,6 +2,7 @@
 
 #include "custody/keeping/memory.h"
 #include "custody/state/context.h"
+#include "custody/talking/outbox.h"
 
 namespace tallyrun::custody {
 
@@ -11,20 +12,16 @@ class Keeper {
   using OnStored = std::function<void(const Memory& before)>;
 
   // Reads the record. If it is missing, or the log is shorter than it says, the node is recovering.
-  Keeper(Context& context, OnStored on_stored);
+  Keeper(const Context& context, Outbox& outbox, OnStored on_stored);
 
   // Writes the record of a member that has no past.
   static absl::Status format(store::Archive& archive);
 
   const Memory& latest() const { return latest_; }
   const Memory& stored() const { return stored_; }
-  // The change will be on its way to the disk by `due`, with all others made until then.
-  Memory& change(Instant due);
+  bool has_forked(MemberId origin) const { return latest_.forks.contains(origin); }
   // Brings forward the write of what has changed, if anything has.
   void hurry(Instant now);
-
-  // The disk is not what it was: nothing that it says of others can be relied on.
-  void distrust(Instant now);
 
   // How long the last write took or, if that is longer, the one under way has taken.
   Duration write_time(Instant now) const;
@@ -33,9 +30,13 @@ class Keeper {
   Instant next_deadline() const;
 
  private:
+  template <auto kSection>
+  friend class Kept;
+
   void on_written(Memory memory, const absl::Status& status, Instant now);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   OnStored on_stored_;
   Memory latest_, stored_;
   Instant due_ = kNever;
@@ -43,6 +44,26 @@ class Keeper {
   std::optional<Instant> writing_since_;
   Duration last_write_time_{};
   bool failing_ = false;
+};
+
+// The right to change one section of the Memory, and to read all of it.
+template <auto kSection>
+class Kept {
+ public:
+  Kept(Keeper& keeper) : keeper_{keeper} {}
+
+  const Keeper& keeper() const { return keeper_; }
+  const auto& latest() const { return keeper_.latest_.*kSection; }
+  const auto& stored() const { return keeper_.stored_.*kSection; }
+  // The change will be on its way to the disk by `due`, with all others made until then. kNever leaves it to
+  // the next rise of the counter.
+  auto& change(Instant due) {
+    keeper_.due_ = std::min(keeper_.due_, due);
+    return keeper_.latest_.*kSection;
+  }
+
+ private:
+  Keeper& keeper_;
 };
 
 }  // namespace tallyrun::custody

@@ -1,25 +1,35 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "custody/interface/delivery.h"
+#include "custody/talking/attestation.h"
 #include "custody/talking/fork.h"
 #include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
 
 namespace tallyrun::custody {
 
+// Where this node stands in its own life.
+struct OwnMemory {
+  ledger::Incarnation incarnation = 0;
+  std::uint64_t counter = 0;
+  bool recovering = false;  // so that a crash does not pass an old disk off as a current one
+
+  bool operator==(const OwnMemory&) const = default;
+};
+
 struct PeerMemory {
   // The fence: of the peer's incarnations before `promised`, blocks are taken only as far as `limit`.
   ledger::Incarnation promised = 0;
   Offset limit = 0;
   bool settled = false;  // the limit is final, and nothing past it was taken
+  bool intact =
+      false;  // unless this disk was lost or rewound, and the peer has not been seen in service since
+  // The peer's latest word in service, and that of a start which has not got so far.
+  std::optional<Attestation> served, claimed;
 
-  std::uint64_t counter = 0;
-  std::uint32_t consumers = 0;
-  bool forgotten = false;  // this disk was lost or rewound, and the peer has not been seen in service since
-
+  const std::optional<Attestation>& proof_of_promise() const { return claimed ? claimed : served; }
   bool operator==(const PeerMemory&) const = default;
 };
 
@@ -31,15 +41,14 @@ struct NamedCursor {
   bool operator==(const NamedCursor&) const = default;
 };
 
-// A point of the node's own stream that may become a checkpoint.
-struct Waypoint {
-  ledger::Checkpoint unsigned_checkpoint;
-  Duration uptime{};  // by when it was saved
+struct ConsumerMemory {
+  std::map<std::string, NamedCursor> named;
+  std::uint32_t lost = 0;
 
-  bool operator==(const Waypoint&) const = default;
+  bool operator==(const ConsumerMemory&) const = default;
 };
 
-// How far this node had synced the others' streams at some time.
+// How far this node had synced the streams at some time.
 struct Snapshot {
   Duration uptime{};
   std::vector<std::uint64_t> heights;  // by origin
@@ -50,34 +59,38 @@ struct Snapshot {
   bool operator==(const Snapshot&) const = default;
 };
 
-// All that custody keeps on disk besides blocks, checkpoints and the roster. It is one record, so that a
-// node needs one write a period however many members there are.
-struct Memory {
-  ledger::Incarnation incarnation = 0;
-  std::uint64_t counter = 0;
-  Offset log_end = 0;             // a log that ends before this has lost its tail
-  bool recovering = false;        // so that a crash does not pass an old disk off as a current one
-  std::vector<PeerMemory> peers;  // by member
-  std::map<std::string, NamedCursor> consumers;
-  std::uint32_t consumers_lost = 0;
-  std::map<MemberId, Fork> forks;
-  // The time for which the node has run, over all runs: retention is counted in it, since the wall clock may
-  // step.
+// Retention is counted in the time for which the node has run, over all runs, since the wall clock may step.
+struct AgeMemory {
   Duration uptime{};
-  std::vector<Waypoint> waypoints;
-  ledger::Checkpoint replay_from;        // unsigned: a start need not read the log before it
-  Duration recovered_at{};               // the uptime at the end of the last recovery
-  std::vector<Snapshot> snapshots;       // the oldest first
-  std::set<MemberId> replicas_in_doubt;  // streams that may have been trimmed beyond this node's copy
-  // Only the word of too few members says that this disk is old, and they may all be lying.
-  bool doubt_is_unproven = false;
+  Duration recovered_at{};          // the uptime at the end of the last recovery
+  std::vector<Snapshot> snapshots;  // the oldest first
 
-  PeerMemory peer(MemberId member) const {
-    return index_of(member) < peers.size() ? peers[index_of(member)] : PeerMemory{.forgotten = recovering};
-  }
-  void set_peer(MemberId member, const PeerMemory& peer) {
-    peers.resize(std::max(peers.size(), index_of(member) + 1), {.forgotten = recovering});
-    peers[index_of(member)] = peer;
+  bool operator==(const AgeMemory&) const = default;
+};
+
+// Points of the node's own stream.
+struct WaypointMemory {
+  std::vector<ledger::Checkpoint> to_propose;  // the oldest first
+  ledger::Checkpoint replay_from;              // a start need not read the log before it
+
+  bool operator==(const WaypointMemory&) const = default;
+};
+
+// All that custody keeps on disk besides blocks, floors and the roster. It is one record, so that a node
+// needs one write a period however many members there are. Each section has one writer.
+struct Memory {
+  OwnMemory own;                                 // Startup
+  std::vector<PeerMemory> peers;                 // Fences; by member
+  ConsumerMemory consumers;                      // Consumers
+  std::map<MemberId, Fork> forks;                // ForkDetector
+  AgeMemory ages;                                // Ages
+  WaypointMemory waypoints;                      // Proposer
+  std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
+  Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail
+
+  const PeerMemory& peer(MemberId member) const {
+    static constexpr PeerMemory kUnknown;
+    return index_of(member) < peers.size() ? peers[index_of(member)] : kUnknown;
   }
   bool operator==(const Memory&) const = default;
 };

@@ -2,10 +2,9 @@
 
 namespace tallyrun::custody {
 
-void Handover::on_note(MemberId peer, const Note& note, bool settled) {
+void Handover::on_note(MemberId peer, const Note& note) {
   peers_.resize(std::max(peers_.size(), index_of(peer) + 1));
-  peers_[index_of(peer)] = {note.roster_version, settled ? note.held : 0,
-                            note.final ? note.saved : std::nullopt};
+  peers_[index_of(peer)] = {note.roster_version, note.final ? note.saved : std::nullopt};
 }
 
 bool Handover::is_leaving(MemberId member) const {
@@ -16,7 +15,7 @@ bool Handover::is_leaving(MemberId member) const {
 // The majority must have the roster too. Should this node restart without it, its start then hears of it.
 bool Handover::is_done(ledger::Sequence next) const {
   const auto holds_all = [&](MemberId peer) {
-    return index_of(peer) < peers_.size() && peers_[index_of(peer)].held >= next &&
+    return index_of(peer) < peers_.size() && spread_.of(peer).held >= next &&
            peers_[index_of(peer)].roster_version >= context_.roster->version;
   };
   return std::cmp_greater_equal(std::ranges::count_if(context_.peers, holds_all), context_.majority_peers());

@@ -3,17 +3,15 @@
 // stream exactly there, so no saved batch is lost.
 #pragma once
 
-#include "custody/state/context.h"
-#include "custody/talking/note.h"
+#include "custody/trimming/spread.h"
 
 namespace tallyrun::custody {
 
 class Handover {
  public:
-  explicit Handover(const Context& context) : context_{context} {}
+  Handover(const Context& context, const Spread& spread) : context_{context}, spread_{spread} {}
 
-  // `settled`: on this node's present incarnation. Until then, what the peer holds may be of another history.
-  void on_note(MemberId peer, const Note& note, bool settled);
+  void on_note(MemberId peer, const Note& note);
 
   bool is_leaving(MemberId member) const;
   // Whether this node, which saves no more and has saved the batches before `next`, may call that final.
@@ -24,11 +22,11 @@ class Handover {
  private:
   struct Peer {
     std::uint64_t roster_version = 0;
-    ledger::Sequence held = 0;                   // of this node's stream
-    std::optional<ledger::Sequence> final_next;  // of its own
+    std::optional<ledger::Sequence> final_next;  // of its stream
   };
 
   const Context& context_;
+  const Spread& spread_;
   std::vector<Peer> peers_;  // by member
 };
 

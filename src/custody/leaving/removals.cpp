@@ -1,14 +1,12 @@
 #include "custody/leaving/removals.h"
 
-#include "custody/talking/message.h"
-
 namespace tallyrun::custody {
 
 void Removals::on_heard_from(MemberId former, Instant now) {
   Instant& told_at = told_at_.try_emplace(former, kLongAgo).first->second;
   if (now - told_at < context_.periods.heartbeat) return;
   told_at = now;
-  context_.carrier.send_message(former, encode(Removal{context_.roster->version}));
+  outbox_.send(former, Removal{context_.roster->version});
 }
 
 std::optional<Sequences> Removals::beyond_end() const {

@@ -4,12 +4,13 @@
 #pragma once
 
 #include "custody/state/context.h"
+#include "custody/talking/outbox.h"
 
 namespace tallyrun::custody {
 
 class Removals {
  public:
-  explicit Removals(Context& context) : context_{context} {}
+  Removals(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
 
   void on_heard_from(MemberId former, Instant now);
 
@@ -17,7 +18,8 @@ class Removals {
   std::optional<Sequences> beyond_end() const;
 
  private:
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   std::map<MemberId, Instant> told_at_;
 };
 

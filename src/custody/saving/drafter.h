@@ -8,7 +8,7 @@ namespace tallyrun::custody {
 
 class Drafter {
  public:
-  Drafter(Context& context, Triage& triage, Saver& saver)
+  Drafter(const Context& context, Triage& triage, Saver& saver)
       : context_{context}, triage_{triage}, room_{triage.room()}, saver_{saver} {}
 
   void poll(Instant now);
@@ -22,7 +22,7 @@ class Drafter {
   Instant draft_at(const streams::Admission& admission);
   void draft(std::size_t block_bytes, Instant now);
 
-  Context& context_;
+  const Context& context_;
   Triage& triage_;
   WaitingRoom& room_;
   Saver& saver_;

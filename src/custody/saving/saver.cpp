@@ -8,6 +8,8 @@ constexpr Duration kReceiptPatience = 500ms;
 
 constexpr Duration kRoomPatience = 5ms;
 constexpr std::size_t kBlockOverheadUsual = 145;
+// More blocks than are saved while a peer that keeps up syncs one and says so.
+constexpr std::size_t kEndsMax = 4096;
 
 }  // namespace
 
@@ -16,8 +18,14 @@ void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const
   incarnation_ = incarnation;
   saved_ = tip;
   seal_ = seal;
+  ends_ = {ledger::Position::at(tip)};
   published_ = tip.next_sequence;
   forget_drafts();
+}
+
+std::optional<ledger::Mark> Saver::mark_before(ledger::Sequence next) const {
+  const auto end = std::ranges::lower_bound(ends_, next, {}, &ledger::Position::next);
+  return end != ends_.end() && end->next == next ? std::optional{end->mark} : std::nullopt;
 }
 
 void Saver::forget_drafts() { drafted_ = {seal_.terms.roster_version, retries_.numbers()}; }
@@ -126,10 +134,12 @@ void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::siz
     }
     saved_ = block.tip_after(saved_);
     seal_ = block.seal();
+    ends_.push_back(ledger::Position::at(saved_));
+    if (ends_.size() > kEndsMax) ends_.pop_front();
     commit.blocks.push_back(block.bytes);
-    context_.counters.blocks_saved += 1;
-    context_.counters.batches_saved += block.batches.size();
-    context_.counters.bytes_saved += block.bytes.size();
+    outbox_.counters.blocks_saved += 1;
+    outbox_.counters.batches_saved += block.batches.size();
+    outbox_.counters.bytes_saved += block.bytes.size();
   }
 }
 
@@ -140,14 +150,14 @@ void Saver::give_up(const Written& written, Instant now) {
   if (!failed_) full_until_ = now + context_.periods.background();
   const Reason reason = failed_ ? Reason::kDiskFailed : Reason::kDiskFull;
   const absl::Status& cause = written.appended.ok() ? written.synced : written.appended;
-  context_.alarm("disk", fmt::format("cannot save: {}", cause.ToString()));
+  outbox_.alarm("disk", fmt::format("cannot save: {}", cause.ToString()));
 
   // In the order of their numbers, since a hash table's differs from run to run.
   std::map<ledger::Number, Submission*> ordered;
   for (auto& [number, submission] : saving_) ordered[number] = &submission;
   for (const auto& [number, submission] : ordered)
     submission->answer(Refusal{reason, context_.periods.background()});
-  context_.counters.refusals.at(static_cast<std::size_t>(reason)) += saving_.size();
+  outbox_.counters.refusals.at(static_cast<std::size_t>(reason)) += saving_.size();
   if (failed_) return;
   saving_.clear();
   forget_drafts();

@@ -6,7 +6,9 @@
 #include "custody/saving/retry_state.h"
 #include "custody/saving/submission.h"
 #include "custody/state/context.h"
+#include "custody/talking/outbox.h"
 #include "ledger/checkpoint.h"
+#include "ledger/cursor.h"
 
 namespace tallyrun::custody {
 
@@ -14,7 +16,8 @@ namespace tallyrun::custody {
 // Blocks that are drafted during one sync share the next.
 class Saver {
  public:
-  Saver(Context& context, RetryState& retries) : context_{context}, retries_{retries} {}
+  Saver(const Context& context, Outbox& outbox, RetryState& retries)
+      : context_{context}, outbox_{outbox}, retries_{retries} {}
 
   // The log ends at `tip` with the block of `seal`, and the retry state has caught up with it.
   void begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal);
@@ -37,7 +40,9 @@ class Saver {
   Submission* find_saving(ledger::Number number);
 
   const ledger::Tip& saved() const { return saved_; }
-  // Of all that is saved, and not signed.
+  // Of the block that ends before this sequence, if that is one of the latest.
+  std::optional<ledger::Mark> mark_before(ledger::Sequence next) const;
+  // Of all that is saved.
   ledger::Checkpoint checkpoint() const {
     return {context_.self, saved_, retries_.numbers().encode(), seal_};
   }
@@ -78,13 +83,15 @@ class Saver {
   void give_up(const Written& written, Instant now);
   ForwardingHold hold_until_dropped(ledger::Sequence next_sequence);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   RetryState& retries_;
   ledger::Incarnation incarnation_ = 0;
   ledger::Tip saved_;
   ledger::Seal seal_;
-  ledger::StreamState drafted_;     // after all that was added
-  ledger::Sequence published_ = 0;  // the first that is not
+  std::deque<ledger::Position> ends_;  // of the latest blocks
+  ledger::StreamState drafted_;        // after all that was added
+  ledger::Sequence published_ = 0;     // the first that is not
   absl::node_hash_map<ledger::Number, Submission> saving_;
   std::vector<ledger::HashedBatch> open_block_;
   Commit next_commit_;

@@ -16,8 +16,8 @@ std::optional<ledger::Digest> UncheckedBatch::digest_if_signed(const Context& co
   return digest;
 }
 
-Triage::Triage(Context& context, const RetryState& retries, Saver& saver)
-    : context_{context}, retries_{retries}, saver_{saver} {}
+Triage::Triage(const Context& context, Outbox& outbox, const RetryState& retries, Saver& saver)
+    : context_{context}, outbox_{outbox}, retries_{retries}, saver_{saver} {}
 
 void Triage::set_door(Door door) {
   const Door before = std::exchange(door_, door);
@@ -94,14 +94,14 @@ void Triage::answer_retry(Submission submission) {
   const ledger::Number number = submission.number();
   if (const ledger::Receipt* receipt = retries_.receipt_of(number)) {
     if (receipt->digest != submission.digest) return refuse(std::move(submission), Reason::kConflict);
-    ++context_.counters.retries_answered;
+    ++outbox_.counters.retries_answered;
     return submission.answer(Saved{*receipt});
   }
   if (Submission* first = saver_.find_saving(number);
       first != nullptr && first->callbacks.size() < kAttemptsMax) {
     // A rival is no conflict yet: its write may fail.
     if (first->digest != submission.digest) return refuse(std::move(submission), Reason::kUnchecked);
-    ++context_.counters.retries_answered;
+    ++outbox_.counters.retries_answered;
     return first->join(std::move(submission));
   }
   // A receipt names its history. A bare "already saved" would be true of only one side of a fork.
@@ -134,7 +134,7 @@ void Triage::refuse(Submission submission, Reason reason) {
     refusal.retry_after = context_.periods.heartbeat;
   }
   last_refusal_ = reason;
-  ++context_.counters.refusals.at(static_cast<std::size_t>(reason));
+  ++outbox_.counters.refusals.at(static_cast<std::size_t>(reason));
   submission.answer(refusal);
 }
 

@@ -26,7 +26,7 @@ class Triage {
     bool forked = false;
   };
 
-  Triage(Context& context, const RetryState& retries, Saver& saver);
+  Triage(const Context& context, Outbox& outbox, const RetryState& retries, Saver& saver);
 
   // Before submit, and before the Drafter is polled.
   void set_door(Door door);
@@ -52,7 +52,8 @@ class Triage {
   bool has_room_for(const Submission& submission) const;
   void check_retry(Submission submission);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
   const RetryState& retries_;
   Saver& saver_;
   Door door_;

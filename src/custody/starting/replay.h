@@ -9,7 +9,7 @@ namespace tallyrun::custody {
 // Rebuilds the retry state from the node's own checkpoint and the log after it.
 class Replay {
  public:
-  Replay(Context& context, RetryState& retries) : context_{context}, retries_{retries} {}
+  Replay(const Context& context, RetryState& retries) : context_{context}, retries_{retries} {}
 
   // Takes the next step, and says whether the retry state has reached `end`. Damage holds it up until it
   // is mended.
@@ -27,7 +27,7 @@ class Replay {
   };
   static Stretch read(const Context& context, Offset from, std::size_t bytes);
 
-  Context& context_;
+  const Context& context_;
   RetryState& retries_;
   std::optional<Offset> reached_;
   ledger::Seal seal_;

@@ -1,102 +1,104 @@
 #include "custody/starting/startup.h"
 
-#include "custody/checking/compare.h"
+#include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
 namespace {
 
 // An incarnation is a count of starts, above random bits that tell apart two starts from copies of one disk.
 constexpr int kRandomBits = 24;
-// A waived member may be the only one to know of earlier starts. A recovery leaps over 65,536 of them, so
-// that its first block proves a fork at once, whatever the heights.
-constexpr ledger::Incarnation kLeap = ledger::Incarnation{1} << (kRandomBits + 16);
+// A member that was not heard may be the only one to know of earlier starts, and of higher counters. So a
+// recovery leaps over this many of both. Its first block then proves a fork at once, whatever the heights.
+constexpr std::uint64_t kLeap = 1 << 16;
 
 }  // namespace
 
-Startup::Startup(Context& context, Keeper& keeper, Replicator& replicator, Checkpoints& checkpoints,
-                 Consumers& consumers, ForkDetector& fork_detector, RetryState& retries)
+Startup::Startup(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::own> memory,
+                 const Saver& saver, Replicator& replicator, Fences& fences, const Floors& floors,
+                 ForkDetector& fork_detector, RetryState& retries, OnRecovered on_recovered)
     : context_{context},
-      keeper_{keeper},
+      outbox_{outbox},
+      random_{random},
+      memory_{memory},
+      saver_{saver},
       replicator_{replicator},
-      checkpoints_{checkpoints},
-      consumers_{consumers},
+      fences_{fences},
+      floors_{floors},
       fork_detector_{fork_detector},
+      on_recovered_{std::move(on_recovered)},
       replay_{context, retries} {}
 
 void Startup::begin(Instant now) {
   phase_ = Phase::kSurveying;
-  checkpoints_.recover_own(true);
-  outbids_.clear();
-  accusers_.clear();
   began_at_ = survey_at_ = inquire_at_ = now;
-  if (keeper_.latest().recovering) {
-    context_.warn("recovery",
-                  "the disk is empty, old or damaged: every member must answer before this node saves");
-  }
-  bid_above(incarnation(), now);
+  if (recovering())
+    outbox_.warn("recovery",
+                 "the disk is empty, old or damaged: every member must answer before this node saves");
+  bid_above(evidence_.incarnation(), now);
 }
 
 void Startup::bid_above(ledger::Incarnation known, Instant now) {
-  keeper_.change(now).incarnation =
-      ((known >> kRandomBits) + 1) << kRandomBits | context_.random.below(1 << kRandomBits);
+  const std::uint64_t starts = (std::max(known, incarnation()) >> kRandomBits) + (recovering() ? kLeap : 1);
+  memory_.change(now).incarnation = starts << kRandomBits | random_.below(1 << kRandomBits);
   survey_.forget();
   adopted_ = 0;
-  majority_since_.reset();
   spreading_until_.reset();
 }
 
 std::optional<Claim> Startup::claim() const {
-  if (keeper_.stored().incarnation != incarnation()) return std::nullopt;
+  if (memory_.stored().incarnation != incarnation()) return std::nullopt;
   return Claim{incarnation(), adopted_, settled()};
 }
 
+// Once it has saved, the stream has gone on, and what contradicts that is a fork.
+bool Startup::may_doubt() const {
+  return phase_ == Phase::kSurveying || (saver_.idle() && end().offset == adopted_);
+}
+
+bool Startup::listens_to(MemberId peer) const {
+  return !overruled_.contains(peer) && (phase_ == Phase::kSurveying || !late_witnesses_.contains(peer)) &&
+         may_doubt();
+}
+
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
-  if (phase_ != Phase::kSurveying || ignores(peer)) return;
+  const bool shows_past = note.kept && note.kept->incarnation != incarnation();
+  if (shows_past && listens_to(peer) && evidence_.add(*note.kept, recovering())) on_evidence(peer, now);
+  if (phase_ != Phase::kSurveying || overruled_.contains(peer)) return;
   survey_.unwaive(peer);
-  if (!believes(peer, note)) return;
-  const bool outbid = note.promised > incarnation();
-  if (outbid || note.counter_synced > keeper_.latest().counter) distrust(peer, now);
-  if (outbid) {
-    outbids_[peer] = std::min(outbids_[peer], kOutbidsHonestMax) + 1;
-    bid_above(note.promised, now);
-  }
   if (note.promised != incarnation() || !note.answer) return;
-
-  if (note.answer->end > end().offset) distrust(peer, now);
   if (awaits(peer)) survey_at_ = std::min(survey_at_, now + context_.periods.round_trip / 4);
-  survey_.add(peer, {*note.answer, note.counter_synced, note.roster_version, now});
-  checkpoints_.on_heard_of(context_.self, note.answer->checkpoint, peer, now);
+  survey_.add(peer, *note.answer, note.roster_version, now);
 }
 
-bool Startup::believes(MemberId peer, const Note& note) {
-  const Memory& stored = keeper_.stored();
-  const auto is_counted = [&](MemberId other) { return !survey_.is_waived(other); };
-  return plausibility_.believes(peer, std::max(note.promised, note.counter_synced),
-                                std::max(stored.incarnation, stored.counter),
-                                std::count_if(context_.peers.begin(), context_.peers.end(), is_counted));
+void Startup::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
+  if (listens_to(peer) && evidence_.add(seal)) on_evidence(peer, now);
 }
 
-void Startup::distrust(MemberId peer, Instant now) {
-  const bool was_recovering = keeper_.latest().recovering;
-  if (!was_recovering) keeper_.distrust(now);
-  accusers_.insert(peer);
-  if (keeper_.latest().doubt_is_unproven && accusers_.size() > context_.faulty_max())
-    keeper_.change(now).doubt_is_unproven = false;
-  if (was_recovering) return;
-  context_.warn("recovery",
-                fmt::format("{} knows more of this node than its disk does: every member must answer "
-                            "before this node saves",
-                            context_.name_of(peer)));
+void Startup::on_evidence(MemberId peer, Instant now) {
+  if (phase_ != Phase::kSurveying) late_witnesses_.insert(peer);
+  doubt(context_.name_of(peer) + " knows more of this node than its disk does", now);
+  if ((incarnation() >> kRandomBits) < (evidence_.incarnation() >> kRandomBits) + kLeap / 2)
+    bid_above(evidence_.incarnation(), now);
+}
+
+void Startup::doubt(std::string_view why, Instant now) {
+  if (std::exchange(memory_.change(now).recovering, true)) return;
+  outbox_.warn("recovery", std::string{why});
+  fences_.distrust(now);
+  begin(now);
 }
 
 // An old copy of the disk may end in blocks that were never forwarded, and that a later start did without.
-bool Startup::yield_to_peers(Instant now) {
-  if (phase_ != Phase::kSurveying || !keeper_.latest().recovering) return false;
-  if (!replicator_.idle(context_.self)) return true;
+bool Startup::yields(const Fork& fork, Instant now) {
+  if (fork.other.incarnation <= fork.one.incarnation) return false;
+  if (may_doubt() && evidence_.add(fork.other))
+    doubt("a later start has gone on without this disk's last blocks", now);
+  if (phase_ != Phase::kSurveying || !recovering()) return false;
+  if (!replicator_.idle(context_.self) || !memory_.stored().recovering) return true;
   if (std::exchange(yielded_, true)) return false;
-  context_.warn("recovery",
-                "the old disk ends in blocks that the stream went on without: fetching the log anew");
-  replicator_.jump(context_.self, checkpoints_.of(context_.self).tip, now);
+  outbox_.warn("recovery",
+               "the old disk ends in blocks that the stream went on without: fetching the log anew");
+  replicator_.jump(context_.self, floors_.stored(context_.self).checkpoint.tip, now);
   replay_.forget();
   survey_.forget();
   adopted_ = 0;
@@ -107,39 +109,41 @@ void Startup::waive(MemberId peer, Instant now) {
   survey_.waive(peer);
   if (context_.carrier.is_live(peer, now)) overruled_.insert(peer);
   survey_at_ = now;
-  if (phase_ == Phase::kSurveying && keeper_.latest().recovering && !std::exchange(leapt_, true))
-    bid_above(incarnation() + kLeap, now);
 }
 
 void Startup::poll(Instant now) {
-  if (phase_ == Phase::kStoring && keeper_.stored().counter == keeper_.latest().counter)
+  const std::uint64_t floor_height = floor().tip.height;
+  if (std::exchange(floor_seen_, floor_height) != floor_height && floor_height > end().height && may_doubt())
+    doubt("the floor of this node's stream lies beyond its log", now);
+  if (phase_ == Phase::kStoring && memory_.stored().counter == memory_.latest().counter)
     phase_ = Phase::kSettled;
   if (phase_ != Phase::kSurveying || now < survey_at_) return;
   survey_at_ = now + context_.periods.hurried();
   survey(now);
 }
 
-Instant Startup::next_deadline() const { return phase_ == Phase::kSurveying ? survey_at_ : kNever; }
-
 void Startup::survey(Instant now) {
-  const Survey::Tally tally = survey_.tally(context_.peers, context_.periods, now);
-  if (keeper_.stored().recovering) fetch_own_stream(tally.end, now);
-  const bool heard_enough = has_heard_enough(tally, now);
+  const Survey::Tally tally = survey_.tally(now);
+  if (memory_.stored().recovering) fetch_own_stream(std::max(tally.end_named, floor().tip.offset), now);
+  const bool everybody = recovering() || context_.settings.restart_needs_everyone;
+  const bool may_settle =
+      survey_.is_enough(tally, everybody, now) && has_roster_spread(tally, now) && claim();
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
-  if (overdue) adopted_ = std::max(adopted_, tally.end);
+  if (overdue)
+    adopted_ = std::max(adopted_, recovering() ? tally.end_named : std::min(tally.end_counted, end().offset));
   if (!replicator_.idle(context_.self)) return;
-  confirm(tally, now);
-  if (!has_latest_checkpoint(tally)) return;
-  if (!tally.unconfirmed.empty()) return;
+  inquire(tally, now);
+  confirm(tally);
+  if (!stands_on_floor()) return;
   // Damage may keep the log from being read for ever. What lies before it must not depend on this disk alone.
-  const bool may_settle = heard_enough && claim() && tally.roster_version <= context_.roster->version;
-  const bool is_vouched_for = !keeper_.latest().recovering && (tally.intact > 0 || tally.absent.empty());
+  const bool is_vouched_for =
+      !recovering() && tally.ahead.empty() && (tally.intact > 0 || tally.silent.empty());
   if (overdue && (may_settle || is_vouched_for)) adopted_ = end().offset;
 
   if (!replay_.advance(replay_from(), end().offset, now)) return;
   // Peers that have lost their promises may still hold the blocks.
-  if (replay_.seal().incarnation >= incarnation()) return bid_above(replay_.seal().incarnation, now);
+  if (seal().incarnation >= incarnation()) return bid_above(seal().incarnation, now);
   if (may_settle) settle(tally, now);
 }
 
@@ -149,37 +153,38 @@ void Startup::fetch_own_stream(Offset until, Instant now) {
   replicator_.set_open(context_.self, end().offset < until, now);
 }
 
-// It must be stored, and lie on this node's log.
-bool Startup::has_latest_checkpoint(const Survey::Tally& tally) const {
-  const MemberId self = context_.self;
-  const ledger::Tip& held = checkpoints_.of(self).tip;
-  const std::uint64_t needed = std::max(
-      {tally.checkpoint, checkpoints_.height_known(self), context_.archive.extent(self).begin.height});
-  return held.height >= needed && confirmed_checkpoint_ == Landmark::at(held);
+// Its floor must be stored, and lie on its log.
+bool Startup::stands_on_floor() const {
+  const ledger::Tip& tip = floor().tip;
+  return floors_.stored(context_.self).checkpoint.tip == tip && confirmed_floor_ == Landmark::at(tip) &&
+         tip.height >= context_.archive.extent(context_.self).begin.height;
 }
 
-// A disk that is trusted may know of a later point than the checkpoint.
+// A disk that is trusted may know of a later point than the floor.
 const ledger::Checkpoint& Startup::replay_from() const {
-  const ledger::Checkpoint& checkpoint = checkpoints_.of(context_.self);
-  const Memory& memory = keeper_.latest();
-  const bool has_shortcut = !memory.recovering && memory.replay_from.tip.offset > checkpoint.tip.offset;
-  return has_shortcut ? memory.replay_from : checkpoint;
+  const ledger::Checkpoint& waypoint = memory_.keeper().latest().waypoints.replay_from;
+  return !recovering() && waypoint.tip.offset > floor().tip.offset ? waypoint : floor();
 }
 
-// Checks that the peers' ends and the checkpoint lie on this node's log. Where one does not, or not yet, an
-// query will bring proof if the two histories differ.
-void Startup::confirm(const Survey::Tally& tally, Instant now) {
-  if (!tally.unconfirmed.empty() && now >= inquire_at_) {
-    const auto drawn = static_cast<std::ptrdiff_t>(context_.random.below(tally.unconfirmed.size()));
-    const auto& [peer, landmark] = *std::next(tally.unconfirmed.begin(), drawn);
-    fork_detector_.inquire(context_.self, peer, std::min(landmark.height, end().height));
-    inquire_at_ = now + context_.periods.heartbeat;
+// A peer that is ahead is asked for a seal, which proves that the disk is old or that the histories differ.
+void Startup::inquire(const Survey::Tally& tally, Instant now) {
+  constexpr double kInquiriesMax = 8;
+  if (tally.ahead.empty() || now < inquire_at_) return;
+  inquire_at_ = now + context_.periods.heartbeat;
+  for (const auto& [peer, landmark] : tally.ahead) {
+    if (random_.chance(kInquiriesMax / static_cast<double>(tally.ahead.size())))
+      fork_detector_.inquire(context_.self, peer,
+                             std::min(landmark.height, end().height + (recovering() ? 0 : 1)));
   }
-  const Landmark checkpoint = Landmark::at(checkpoints_.of(context_.self).tip);
-  if (confirming_ || (tally.unconfirmed.empty() && confirmed_checkpoint_ == checkpoint)) return;
+}
 
-  std::map<Landmark, Comparison> findings{{checkpoint, {}}};
-  for (const auto& [peer, landmark] : tally.unconfirmed) findings[landmark];
+// Checks which of the peers' ends lie on this node's log, and that the floor does.
+void Startup::confirm(const Survey::Tally& tally) {
+  const Landmark at_floor = Landmark::at(floor().tip);
+  if (confirming_ || (tally.ahead.empty() && confirmed_floor_ == at_floor)) return;
+
+  std::map<Landmark, Comparison> findings{{at_floor, {}}};
+  for (const auto& [peer, landmark] : tally.ahead) findings[landmark];
   confirming_ = true;
   context_.run(
       Executor::kOriginLog,
@@ -187,35 +192,21 @@ void Startup::confirm(const Survey::Tally& tally, Instant now) {
         for (auto& [landmark, finding] : findings) finding = compare(context.archive, context.self, landmark);
         return std::move(findings);
       },
-      [this, checkpoint, yielded = yielded_](const std::map<Landmark, Comparison>& found, Instant then) {
+      [this, at_floor, yielded = yielded_](const std::map<Landmark, Comparison>& found, Instant) {
         confirming_ = false;
         if (yielded != yielded_) return;
         for (const auto& [landmark, finding] : found) {
           if (finding == Comparison::kAgrees || finding == Comparison::kTrimmed) survey_.confirm(landmark);
         }
-        if (found.at(checkpoint) == Comparison::kAgrees) confirmed_checkpoint_ = checkpoint;
-        if (found.at(checkpoint) == Comparison::kDiffers) std::ignore = yield_to_peers(then);
+        if (found.at(at_floor) == Comparison::kAgrees) confirmed_floor_ = at_floor;
+        if (found.at(at_floor) == Comparison::kDiffers) fork_detector_.on_stray_floor(floor());
       });
-}
-
-bool Startup::has_heard_enough(const Survey::Tally& tally, Instant now) {
-  if (tally.absent.empty()) return has_roster_spread(tally, now);
-  if (keeper_.latest().recovering || context_.settings.restart_needs_everyone) return false;
-  std::optional<Duration> grace = Survey::grace(tally.intact, context_.peers.size(), context_.periods);
-  if (!grace) {
-    majority_since_.reset();
-    return false;
-  }
-  const auto is_live = [&](MemberId peer) { return context_.carrier.is_live(peer, now); };
-  if (std::any_of(tally.absent.begin(), tally.absent.end(), is_live)) grace = context_.periods.lease();
-  majority_since_ = majority_since_.value_or(now);
-  return now - *majority_since_ >= *grace;
 }
 
 // A recovery goes on without what only a removed member holds, and a peer that still listens to that member
 // would find a fork. It is given time to ask for the roster twice.
 bool Startup::has_roster_spread(const Survey::Tally& tally, Instant now) {
-  if (!keeper_.latest().recovering || tally.roster_version_least >= context_.roster->version) {
+  if (!recovering() || tally.with_older_roster.empty()) {
     spreading_until_.reset();
     return true;
   }
@@ -225,39 +216,46 @@ bool Startup::has_roster_spread(const Survey::Tally& tally, Instant now) {
 
 void Startup::settle(const Survey::Tally& tally, Instant now) {
   replicator_.set_open(context_.self, false, now);
-  checkpoints_.recover_own(false);
-  Memory& memory = keeper_.change(now);
-  if (memory.recovering) {
-    consumers_.on_recovered(tally.consumers, now);
-    memory.waypoints.clear();
-    memory.replay_from = {};
-    memory.recovered_at = memory.uptime;
+  OwnMemory& memory = memory_.change(now);
+  memory.counter = std::max(memory.counter, evidence_.counter()) + (memory.recovering ? kLeap : 1);
+  if (std::exchange(memory.recovering, false)) {
+    on_recovered_(evidence_.consumers(), now);
+    evidence_.on_recovered(memory);
   }
-  for (const MemberId peer : context_.peers) memory.set_peer(peer, memory.peer(peer));
-  memory.recovering = false;
-  memory.counter = std::max(memory.counter, tally.counter) + 1;
   adopted_ = end().offset;
   phase_ = Phase::kStoring;
-  context_.inform(
-      "start",
-      fmt::format("incarnation {} goes on from sequence {}{}{}", incarnation(), end().next_sequence,
-                  tally.absent.empty() ? "" : ", without an answer from ", context_.names_of(tally.absent)));
+  const std::vector<MemberId> missing = tally.missing();
+  outbox_.inform(
+      "start", fmt::format("incarnation {} goes on from sequence {}{}{}", incarnation(), end().next_sequence,
+                           missing.empty() ? "" : ", without an answer from ", context_.names_of(missing)));
 }
 
 Hindrance Startup::hindrance(Instant now) const {
-  StartProgress progress{.tally = survey_.tally(context_.peers, context_.periods, now),
-                         .recovering = keeper_.latest().recovering,
-                         .awaits_roster_spread = now < spreading_until_.value_or(now),
-                         .checkpoint_height_known = checkpoints_.height_known(context_.self)};
-  // The start would go on without the absent by now, so it is something else that holds it up.
-  if (!progress.recovering && now - majority_since_.value_or(now) >= context_.periods.lease())
-    progress.tally.absent.clear();
-  for (const auto& [peer, count] : outbids_) {
-    if (!progress.outbidder && count > kOutbidsHonestMax && context_.is_peer(peer) &&
-        !survey_.is_waived(peer))
-      progress.outbidder = peer;
+  const Survey::Tally tally = survey_.tally(now);
+  const auto blame = [&](std::string_view what, const std::vector<MemberId>& members,
+                         std::string_view advice = "") {
+    return Hindrance{fmt::format("{} {}{}", what, context_.names_of(members), advice), members};
+  };
+  const bool awaits_missing = survey_.awaits_missing(now);
+  if (awaits_missing && !tally.silent.empty())
+    return blame("waiting for an answer from", tally.silent,
+                 recovering() ? "; an operator may waive members that are gone for good" : "");
+  if (awaits_missing && !tally.with_newer_roster.empty())
+    return blame("fetching a newer roster from", tally.with_newer_roster);
+  if (now < spreading_until_.value_or(now))
+    return blame("waiting for its roster to reach", tally.with_older_roster);
+  if (std::ranges::count(context_.archive.damage(), context_.self, &store::Damage::origin) > 0) {
+    return {
+        "fetching damaged parts of its log; if no member has them, move the origin log aside and restart, "
+        "which gives up those batches and all after them"};
   }
-  return find_hindrance(progress, context_);
+  if (floor().tip.height < context_.archive.extent(context_.self).begin.height) {
+    return {
+        "its floor is lost, and no member has it; move the origin log aside and restart, which gives up "
+        "the batches that no other member holds"};
+  }
+  if (awaits_missing && !tally.ahead.empty()) return blame("fetching its own stream from", tally.missing());
+  return {"reading its log"};
 }
 
 }  // namespace tallyrun::custody

@@ -1,78 +1,98 @@
 #pragma once
 
 #include "custody/checking/fork_detector.h"
-#include "custody/starting/hindrance.h"
-#include "custody/starting/plausibility.h"
+#include "custody/saving/saver.h"
+#include "custody/starting/evidence.h"
 #include "custody/starting/replay.h"
+#include "custody/starting/survey.h"
 
 namespace tallyrun::custody {
 
+// What a start is waiting for, in words for the operator.
+struct Hindrance {
+  std::string text;
+  std::vector<MemberId> members;
+};
+
 // Finds out where this node's stream ends, which its own disk cannot say.
 //
-// It claims a new incarnation, and peers answer with what they know. If an intact majority knows nothing
+// It claims a new incarnation, and peers answer with what they know. If an intact majority shows nothing
 // newer than the disk, the start is ordinary. Otherwise the node is recovering: it hears every member and
-// fetches the longest tail. Then it rebuilds the retry state, and settles.
+// fetches the longest tail. Then it rebuilds the retry state, and settles. Evidence that comes later, but
+// before the first save, makes it begin again.
 class Startup {
  public:
-  Startup(Context& context, Keeper& keeper, Replicator& replicator, Checkpoints& checkpoints,
-          Consumers& consumers, ForkDetector& fork_detector, RetryState& retries);
+  // The disk was old or empty, and the node had this many named consumers.
+  using OnRecovered = std::function<void(std::uint32_t consumers, Instant now)>;
 
-  // Also for a second time, provided that nothing has been saved since the first.
+  Startup(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::own> memory,
+          const Saver& saver, Replicator& replicator, Fences& fences, const Floors& floors,
+          ForkDetector& fork_detector, RetryState& retries, OnRecovered on_recovered);
+
   void begin(Instant now);
   void on_note(MemberId peer, const Note& note, Instant now);
-  // A peer holds another block than this node does. True if the node's own has been given up for it.
-  [[nodiscard]] bool yield_to_peers(Instant now);
+  // A peer shows this as a block of this node's.
+  void on_seal(MemberId peer, const ledger::Seal& seal, Instant now);
+  // True if the node has given up its own block, `fork.one`, for the other.
+  [[nodiscard]] bool yields(const Fork& fork, Instant now);
   // A member that is absent counts again if it turns up. One that is present is disbelieved for good.
   void waive(MemberId peer, Instant now);
+  // Once it has settled.
+  std::uint64_t raise_counter(Instant now) { return ++memory_.change(now).counter; }
   void poll(Instant now);
-  Instant next_deadline() const;
+  Instant next_deadline() const { return phase_ == Phase::kSurveying ? survey_at_ : kNever; }
 
   // Nothing until the incarnation is stored.
   std::optional<Claim> claim() const;
-  ledger::Incarnation incarnation() const { return keeper_.latest().incarnation; }
+  ledger::Incarnation incarnation() const { return memory_.latest().incarnation; }
   bool settled() const { return phase_ == Phase::kSettled; }
   // Of the last block that it has adopted.
   const ledger::Seal& seal() const { return replay_.seal(); }
   bool awaits(MemberId peer) const { return phase_ == Phase::kSurveying && !survey_.has_heard(peer); }
-  bool ignores(MemberId peer) const { return overruled_.contains(peer); }
   Hindrance hindrance(Instant now) const;
 
  private:
   enum class Phase { kSurveying, kStoring, kSettled };
-  // An honest member knows of one higher incarnation, and is content once that is outbid.
-  static constexpr int kOutbidsHonestMax = 3;
 
+  bool recovering() const { return memory_.latest().recovering; }
+  bool may_doubt() const;
+  bool listens_to(MemberId peer) const;
+  void on_evidence(MemberId peer, Instant now);
+  void doubt(std::string_view why, Instant now);
   void bid_above(ledger::Incarnation known, Instant now);
-  bool believes(MemberId peer, const Note& note);
-  void distrust(MemberId peer, Instant now);
   void survey(Instant now);
   void fetch_own_stream(Offset until, Instant now);
-  bool has_latest_checkpoint(const Survey::Tally& tally) const;
+  bool stands_on_floor() const;
   const ledger::Checkpoint& replay_from() const;
-  void confirm(const Survey::Tally& tally, Instant now);
-  bool has_heard_enough(const Survey::Tally& tally, Instant now);
+  void inquire(const Survey::Tally& tally, Instant now);
+  void confirm(const Survey::Tally& tally);
   bool has_roster_spread(const Survey::Tally& tally, Instant now);
   void settle(const Survey::Tally& tally, Instant now);
+  const ledger::Checkpoint& floor() const { return floors_.known(context_.self).checkpoint; }
   ledger::Tip end() const { return context_.archive.extent(context_.self).end; }
 
-  Context& context_;
-  Keeper& keeper_;
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
+  Kept<&Memory::own> memory_;
+  const Saver& saver_;
   Replicator& replicator_;
-  Checkpoints& checkpoints_;
-  Consumers& consumers_;
+  Fences& fences_;
+  const Floors& floors_;
   ForkDetector& fork_detector_;
+  const OnRecovered on_recovered_;
   Replay replay_;
-  Survey survey_;
-  PlausibilityBound plausibility_;
-  std::map<MemberId, int> outbids_;
+  Survey survey_{context_};
+  Evidence evidence_{context_, memory_.latest()};
   std::set<MemberId> overruled_;
-  std::set<MemberId> accusers_;  // they know more of this node than its disk does
+  std::set<MemberId> late_witnesses_;  // each may make the node begin again only once
   Phase phase_ = Phase::kSurveying;
   Offset adopted_ = 0;
+  std::uint64_t floor_seen_ = 0;
   Instant began_at_, survey_at_, inquire_at_;
-  std::optional<Instant> majority_since_, spreading_until_;
-  std::optional<Landmark> confirmed_checkpoint_;
-  bool confirming_ = false, yielded_ = false, leapt_ = false;
+  std::optional<Instant> spreading_until_;
+  std::optional<Landmark> confirmed_floor_;
+  bool confirming_ = false, yielded_ = false;
 };
 
 }  // namespace tallyrun::custody

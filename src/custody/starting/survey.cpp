@@ -2,42 +2,70 @@
 
 namespace tallyrun::custody {
 
+std::vector<MemberId> Survey::Tally::missing() const {
+  std::set<MemberId> members{silent.begin(), silent.end()};
+  members.insert(with_newer_roster.begin(), with_newer_roster.end());
+  for (const auto& [peer, landmark] : ahead) members.insert(peer);
+  return {members.begin(), members.end()};
+}
+
+void Survey::add(MemberId peer, const Answer& answer, std::uint64_t roster_version, Instant now) {
+  Reply& reply = replies_.try_emplace(peer, Reply{.first_at = now}).first->second;
+  reply = {answer, roster_version, reply.first_at, now};
+}
+
 void Survey::forget() {
   replies_.clear();
   confirmed_.clear();
+  majority_since_.reset();
 }
 
-Survey::Tally Survey::tally(std::span<const MemberId> peers, const Periods& periods, Instant now) const {
+Survey::Tally Survey::tally(Instant now) const {
   Tally tally;
-  for (const MemberId peer : peers) {
-    if (is_waived(peer)) continue;
+  for (const MemberId peer : context_.peers) {
+    if (waived_.contains(peer)) continue;
     const auto found = replies_.find(peer);
     // A fence gives way after a lease of silence.
-    if (found == replies_.end() || now - found->second.at > periods.lease() / 2) {
-      tally.absent.push_back(peer);
+    if (found == replies_.end() || now - found->second.at > context_.periods.lease() / 2) {
+      tally.silent.push_back(peer);
       continue;
     }
-    const Reply& reply = found->second;
-    tally.intact += reply.answer.intact ? 1 : 0;
-    tally.end = std::max(tally.end, reply.answer.end);
-    tally.counter = std::max(tally.counter, reply.counter);
-    if (reply.answer.checkpoint > tally.checkpoint) tally.checkpoint_holder = peer;
-    if (reply.roster_version > tally.roster_version) tally.roster_holder = peer;
-    if (reply.roster_version < tally.roster_version_least) tally.roster_laggard = peer;
-    tally.roster_version_least = std::min(tally.roster_version_least, reply.roster_version);
-    tally.checkpoint = std::max(tally.checkpoint, reply.answer.checkpoint);
-    tally.roster_version = std::max(tally.roster_version, reply.roster_version);
-    tally.consumers = std::max(tally.consumers, reply.answer.consumers);
-    if (!confirmed_.contains(reply.answer.landmark)) tally.unconfirmed[peer] = reply.answer.landmark;
+    const auto& [answer, roster_version, first_at, at] = found->second;
+    tally.end_named = std::max(tally.end_named, answer.end);
+    const bool is_ahead = !confirmed_.contains(answer.landmark),
+               is_newer = roster_version > context_.roster->version;
+    if (is_ahead) tally.ahead[peer] = answer.landmark;
+    if (is_newer) tally.with_newer_roster.push_back(peer);
+    if (roster_version < context_.roster->version) tally.with_older_roster.push_back(peer);
+    if (is_ahead || is_newer) {
+      tally.contested_at = std::max(tally.contested_at, first_at);
+      continue;
+    }
+    tally.intact += answer.intact ? 1 : 0;
+    tally.end_counted = std::max(tally.end_counted, answer.end);
   }
   return tally;
 }
 
-// In a network of odd size, exactly half of the peers make a majority with the origin, and so does the other
-// half, which may have renewed its lease. The two share only the origin, whose disk is what is in question.
-std::optional<Duration> Survey::grace(std::size_t intact, std::size_t peers, const Periods& periods) {
-  if (2 * intact < peers) return std::nullopt;
-  return 2 * intact == peers ? periods.lease() : periods.exchange();
+bool Survey::is_enough(const Tally& tally, bool everybody, Instant now) {
+  const std::vector<MemberId> missing = tally.missing();
+  const std::size_t peers = context_.peers.size();
+  if (everybody || 2 * tally.intact < peers) majority_since_.reset();
+  if (missing.empty()) return true;
+  if (everybody || 2 * tally.intact < peers) return false;
+  majority_since_ = majority_since_.value_or(now);
+
+  // Stragglers get longer if they are alive. So they do in a network of odd size, where exactly half of the
+  // peers make a majority with the origin, and so does the other half, which may have renewed its lease.
+  const Periods& periods = context_.periods;
+  const auto is_live = [&](MemberId peer) { return context_.carrier.is_live(peer, now); };
+  const bool is_patient = 2 * tally.intact == peers || std::ranges::any_of(missing, is_live);
+  return now - *majority_since_ >= (is_patient ? periods.lease() : periods.exchange()) &&
+         now - tally.contested_at >= periods.exchange();
+}
+
+bool Survey::awaits_missing(Instant now) const {
+  return now - majority_since_.value_or(now) < context_.periods.lease();
 }
 
 }  // namespace tallyrun::custody

@@ -3,54 +3,58 @@
 #include <map>
 #include <set>
 
-#include "custody/state/periods.h"
+#include "custody/state/context.h"
 #include "custody/talking/note.h"
 
 namespace tallyrun::custody {
 
 // The answers that a starting origin has had, and whether they are enough.
+//
+// An answer counts only once this node has all that it names: the roster and the blocks. So a member that
+// names what does not exist has no more power than one that is silent.
 class Survey {
  public:
-  struct Reply {
-    Answer answer;
-    std::uint64_t counter = 0;
-    std::uint64_t roster_version = 0;
-    Instant at;
-  };
   struct Tally {
-    std::vector<MemberId> absent;  // neither answered lately nor waived
-    std::size_t intact = 0;
-    // The most that any answer says.
-    Offset end = 0;
-    std::uint64_t counter = 0, checkpoint = 0, roster_version = 0;
-    std::uint32_t consumers = 0;
-    MemberId checkpoint_holder{}, roster_holder{};
-    // Of those who answered, the one whose roster is oldest.
-    std::uint64_t roster_version_least = UINT64_MAX;
-    MemberId roster_laggard{};
-    // Whose end is not known to lie on this node's log.
-    std::map<MemberId, Landmark> unconfirmed;
+    // Of the members that are not waived, those whose answers do not count.
+    std::vector<MemberId> silent, with_newer_roster;
+    std::map<MemberId, Landmark> ahead;  // their ends are not known to lie on this node's log
+    Instant contested_at = kLongAgo;     // when the last of those who name more first answered
+
+    std::size_t intact = 0;  // of the answers that count
+    Offset end_counted = 0, end_named = 0;
+    std::vector<MemberId> with_older_roster;
+
+    std::vector<MemberId> missing() const;
   };
 
-  void add(MemberId peer, const Reply& reply) { replies_[peer] = reply; }
+  explicit Survey(const Context& context) : context_{context} {}
+
+  void add(MemberId peer, const Answer& answer, std::uint64_t roster_version, Instant now);
   bool has_heard(MemberId peer) const { return replies_.contains(peer); }
   void confirm(Landmark landmark) { confirmed_.insert(landmark); }
   void waive(MemberId peer) { waived_.insert(peer); }
   void unwaive(MemberId peer) { waived_.erase(peer); }
-  bool is_waived(MemberId peer) const { return waived_.contains(peer); }
   // For another incarnation, or another log. Waivers last.
   void forget();
 
-  Tally tally(std::span<const MemberId> peers, const Periods& periods, Instant now) const;
-
-  // How long to wait for stragglers after `intact` of `peers` have found nothing newer than the disk, or
-  // nothing if they are too few.
-  static std::optional<Duration> grace(std::size_t intact, std::size_t peers, const Periods& periods);
+  Tally tally(Instant now) const;
+  // Whether it may go on now. `everybody`: a majority will not do.
+  bool is_enough(const Tally& tally, bool everybody, Instant now);
+  // False once it would go on without them.
+  bool awaits_missing(Instant now) const;
 
  private:
+  struct Reply {
+    Answer answer;
+    std::uint64_t roster_version = 0;
+    Instant first_at, at;
+  };
+
+  const Context& context_;
   std::map<MemberId, Reply> replies_;
   std::set<Landmark> confirmed_;
   std::set<MemberId> waived_;
+  std::optional<Instant> majority_since_;
 };
 
 }  // namespace tallyrun::custody

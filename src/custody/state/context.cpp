@@ -19,6 +19,11 @@ const ledger::StreamEnd* Context::end_of(MemberId origin) const {
   return member != nullptr && member->end ? &*member->end : nullptr;
 }
 
+bool Context::is_voter(MemberId member) const {
+  const ledger::Member* entry = roster->find(member);
+  return entry != nullptr && entry->voter;
+}
+
 const ledger::SigningKey* Context::signing_key() const {
   const ledger::Member* member = roster->find(self);
   if (member == nullptr) return nullptr;
@@ -30,7 +35,7 @@ const ledger::SigningKey* Context::signing_key() const {
   return nullptr;
 }
 
-std::optional<MemberId> Context::random_live_peer(Instant now) {
+std::optional<MemberId> Context::random_live_peer(Random& random, Instant now) const {
   for (int draw = 0; draw < 8 && !peers.empty(); ++draw) {
     const MemberId peer = peers[random.below(peers.size())];
     if (carrier.is_live(peer, now)) return peer;
@@ -46,18 +51,6 @@ std::string Context::names_of(std::span<const MemberId> members) const {
   }
   if (members.size() > kNamesMax) text += fmt::format(" and {} more", members.size() - kNamesMax);
   return text;
-}
-
-void Context::inform(std::string_view topic, std::string text) {
-  notices.push_back({Notice::Severity::kInfo, topic, std::move(text)});
-}
-
-void Context::warn(std::string_view topic, std::string text) {
-  notices.push_back({Notice::Severity::kWarning, topic, std::move(text)});
-}
-
-void Context::alarm(std::string_view topic, std::string text) {
-  notices.push_back({Notice::Severity::kError, topic, std::move(text)});
 }
 
 }  // namespace tallyrun::custody

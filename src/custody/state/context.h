@@ -1,4 +1,4 @@
-// What all parts of custody share.
+// What all parts of custody read. None of them can change it.
 #pragma once
 
 #include <fmt/format.h>
@@ -22,14 +22,11 @@ struct Context {
   store::Archive& archive;
   streams::Carrier& carrier;
   Workers& workers;
-  Random random;
   std::vector<ledger::SigningKey> keys;
   std::shared_ptr<const ledger::Roster> roster;
   std::vector<MemberId> peers;    // the roster's members, but for this one
   std::vector<MemberId> origins;  // whose streams it keeps copies of: the peers, and former members
   Periods periods;
-  Counters counters;
-  std::vector<Notice> notices;
 
   void use(std::shared_ptr<const ledger::Roster> next);
   // Members' ids are below this, so it is the size of a table by member.
@@ -39,23 +36,18 @@ struct Context {
   const ledger::StreamEnd* end_of(MemberId origin) const;
   // How many peers make a majority together with this node.
   std::size_t majority_peers() const { return (peers.size() + 1) / 2; }
-  // So many members that at least one is honest, if fewer than a third are not. Never a single one.
-  std::size_t weak_quorum() const { return std::max<std::size_t>(2, faulty_max() + 1); }
-  std::size_t faulty_max() const { return (roster->members.size() - 1) / 3; }
+  bool is_voter(MemberId member) const;
   // The newest of this member's keys that it has the secret of. Null once it has left the roster.
   const ledger::SigningKey* signing_key() const;
   // Nothing if a few draws find none.
-  std::optional<MemberId> random_live_peer(Instant now);
+  std::optional<MemberId> random_live_peer(Random& random, Instant now) const;
 
   std::string name_of(MemberId member) const { return roster->name_of(member); }
   std::string names_of(std::span<const MemberId> members) const;
-  void inform(std::string_view topic, std::string text);
-  void warn(std::string_view topic, std::string text);
-  void alarm(std::string_view topic, std::string text);
 
   // Runs `work()` on an executor, and then `finish(result, now)` on the engine's thread.
   template <typename Work, typename Finish>
-  void run(Executor executor, Work work, Finish finish) {
+  void run(Executor executor, Work work, Finish finish) const {
     workers.run(executor, [work = std::move(work), finish = std::move(finish)]() mutable -> Completion {
       return [result = work(), finish = std::move(finish)](Instant now) mutable {
         finish(std::move(result), now);

@@ -31,8 +31,7 @@ void Downloads::begin(Source source, const Transfer& fresh, Instant now) {
 void Downloads::ask(Source source, Transfer& transfer, Instant now) {
   transfer.asked_until = transfer.bytes.size() + kWindowBytes;
   transfer.asked_at = now;
-  context_.carrier.send_message(source.second,
-                                encode(FragmentRequest{source.first, transfer.bytes.size(), transfer.since}));
+  outbox_.send(source.second, FragmentRequest{source.first, transfer.bytes.size(), transfer.since});
 }
 
 // A liar could send for ever, or always be the first to offer. So one of the others is drawn by lot.
@@ -40,8 +39,7 @@ void Downloads::call_on_bystanders(Instant now) {
   std::erase_if(bystanders_, [&](const auto& entry) {
     const auto& [since, offers] = entry.second;
     if (now - since < context_.periods.lease()) return false;
-    const auto drawn =
-        std::next(offers.begin(), static_cast<std::ptrdiff_t>(context_.random.below(offers.size())));
+    const auto drawn = std::next(offers.begin(), static_cast<std::ptrdiff_t>(random_.below(offers.size())));
     if (context_.is_peer(drawn->first)) begin({entry.first, drawn->first}, drawn->second, now);
     return true;
   });
@@ -55,8 +53,7 @@ void Downloads::serve(MemberId peer, const FragmentRequest& request, std::uint64
        from += kFragmentBytes) {
     const ByteView part = document.subspan(from, std::min(kFragmentBytes, document.size() - from));
     served += part.size();
-    context_.carrier.send_message(
-        peer, encode(Fragment{request.subject, version, document.size(), from, {part.begin(), part.end()}}));
+    outbox_.send(peer, Fragment{request.subject, version, document.size(), from, {part.begin(), part.end()}});
   }
 }
 

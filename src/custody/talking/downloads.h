@@ -3,15 +3,16 @@
 #include <map>
 
 #include "custody/state/context.h"
-#include "custody/talking/message.h"
+#include "custody/talking/outbox.h"
 
 namespace tallyrun::custody {
 
-// Carries rosters and checkpoints in messages. The one who lacks a document pulls it, a few fragments at a
-// time.
+// Carries rosters, floors and proposals in messages. The one who lacks a document pulls it, a few fragments
+// at a time.
 class Downloads {
  public:
-  explicit Downloads(Context& context) : context_{context} {}
+  Downloads(const Context& context, Outbox& outbox, Random& random)
+      : context_{context}, outbox_{outbox}, random_{random} {}
 
   // False while that subject is being fetched. If that takes long, this holder may be asked as well.
   bool fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now, std::uint64_t since = 0);
@@ -41,7 +42,9 @@ class Downloads {
   void ask(Source source, Transfer& transfer, Instant now);
   void call_on_bystanders(Instant now);
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
   std::map<Source, Transfer> transfers_;
   std::map<Subject, Bystanders> bystanders_;
   std::map<MemberId, std::size_t> served_bytes_;  // since the last tick

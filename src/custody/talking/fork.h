@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <tuple>
 
 #include "ledger/roster.h"
 #include "ledger/seal.h"
@@ -11,21 +11,19 @@ namespace tallyrun::custody {
 struct Fork {
   ledger::Seal one, other;
 
+  // Along one history there is one seal for each height, down to its signature, and incarnations never fall.
+  bool is_contradiction() const {
+    if (one.height == other.height) return one != other;
+    const auto& [lower, higher] = one.height < other.height ? std::tie(one, other) : std::tie(other, one);
+    return lower.incarnation > higher.incarnation;
+  }
   bool is_proven(const ledger::Roster& roster) const {
     const std::span<const ledger::PublicKey> keys = roster.keys_of(one.origin);
-    // Along one history, incarnations never fall.
-    const bool contradict = one.height == other.height
-                                ? one.content != other.content
-                                : one.incarnation != other.incarnation &&
-                                      (one.height < other.height) != (one.incarnation < other.incarnation);
-    return one.origin == other.origin && contradict && one.signed_by(roster.network, keys) &&
+    return one.origin == other.origin && is_contradiction() && one.signed_by(roster.network, keys) &&
            other.signed_by(roster.network, keys);
   }
   bool operator==(const Fork&) const = default;
 };
-
-// Is given proof that this node holds `fork.one` where another holds `fork.other`.
-using OnFork = std::function<void(const Fork& fork, Instant now)>;
 
 inline void write_fork(Writer& writer, const Fork& fork) {
   ledger::write_seal(writer, fork.one);

@@ -1,35 +1,33 @@
 // message       = 0 chain_query | 1 chain_reply | 2 seal seal (a fork) | 3 request | 4 fragment
-//               | 5 confirmations | 6 gap_query | 7 gap_reply
-//               | 8 roster_version (to a removed member) | 9 roster_version digest:32
-//               | 10 incarnation (where does it end?) | 11 incarnation end
-// chain_query   = origin height mark:8
-// chain_reply   = chain_query synced checkpoint promised (0 | 1 if it agrees | 2 seal)
+//               | 5 confirmations | 6 signature:64 (an endorsement)
+//               | 7 roster_version (to a removed member) | 8 roster_version digest:32
+//               | 9 incarnation (where does it end?) | 10 incarnation end
+// chain_query   = origin height hash:32
+// chain_reply   = chain_query synced floor promised (0 | 1 if it agrees | 2 seal)
 // request       = subject from since
 // fragment      = subject version size from length bytes
-// confirmations = count (origin confirmed trimmed)* wants_reply
-// gap_query     = count (origin offset)*
-// gap_reply     = count (origin offset (0 not trimmed | 1 cannot say | 2 checkpoint_digest:32))*
-// Fields without a size are varints. A subject is 0 for the roster, or 1 + a checkpoint's origin.
+// subject       = (0 roster | 1 floor | 2 proposal) origin
+// confirmations = salt:8 count (origin tag:8)* wants_reply
+// Fields without a size are varints.
 #include "custody/talking/message.h"
 
 namespace tallyrun::custody {
 namespace {
 
+MemberId read_member(Reader& reader) { return member_at(reader.varint(UINT16_MAX)); }
+
 void write(Writer& writer, const ChainQuery& query) {
-  writer.varint(index_of(query.origin));
-  writer.varint(query.landmark.height);
-  writer.fixed(query.landmark.mark);
+  writer.varints({index_of(query.origin), query.landmark.height});
+  writer.bytes(query.landmark.hash);
 }
 
 ChainQuery read_chain_query(Reader& reader) {
-  return {member_at(reader.varint(UINT16_MAX)), {reader.varint(), reader.fixed<ledger::Mark>()}};
+  return {read_member(reader), {reader.varint(), reader.array<sizeof(ledger::Digest)>()}};
 }
 
 void write(Writer& writer, const ChainReply& reply) {
   write(writer, reply.query);
-  writer.varint(reply.synced);
-  writer.varint(reply.checkpoint);
-  writer.varint(reply.promised);
+  writer.varints({reply.synced, reply.floor, reply.promised});
   writer.varint(reply.instead ? 2 : reply.agrees ? 1 : 0);
   if (reply.instead) ledger::write_seal(writer, *reply.instead);
 }
@@ -37,7 +35,7 @@ void write(Writer& writer, const ChainReply& reply) {
 ChainReply read_chain_reply(Reader& reader) {
   ChainReply reply{.query = read_chain_query(reader),
                    .synced = reader.varint(),
-                   .checkpoint = reader.varint(),
+                   .floor = reader.varint(),
                    .promised = reader.varint()};
   const std::uint64_t finding = reader.varint(2);
   reply.agrees = finding == 1;
@@ -47,22 +45,22 @@ ChainReply read_chain_reply(Reader& reader) {
 
 void write(Writer& writer, const Fork& fork) { write_fork(writer, fork); }
 
-void write_subject(Writer& writer, Subject subject) { writer.varint(subject ? index_of(*subject) + 1 : 0); }
+void write(Writer& writer, Subject subject) {
+  writer.varints({static_cast<std::uint64_t>(subject.kind), index_of(subject.origin)});
+}
 
 Subject read_subject(Reader& reader) {
-  const std::uint64_t code = reader.varint(UINT16_MAX + 1);
-  return code == 0 ? Subject{} : member_at(code - 1);
+  return {static_cast<Subject::Kind>(reader.varint(2)), read_member(reader)};
 }
 
 void write(Writer& writer, const FragmentRequest& request) {
-  write_subject(writer, request.subject);
-  writer.varint(request.from);
-  writer.varint(request.since);
+  write(writer, request.subject);
+  writer.varints({request.from, request.since});
 }
 
 void write(Writer& writer, const Fragment& fragment) {
-  write_subject(writer, fragment.subject);
-  for (const std::uint64_t field : {fragment.version, fragment.size, fragment.from}) writer.varint(field);
+  write(writer, fragment.subject);
+  writer.varints({fragment.version, fragment.size, fragment.from});
   writer.sized_bytes(fragment.bytes);
 }
 
@@ -73,58 +71,28 @@ Fragment read_fragment(Reader& reader) {
   return fragment;
 }
 
-void write(Writer& writer, std::uint64_t number) { writer.varint(number); }
-
-std::uint64_t read_number(Reader& reader) { return reader.varint(); }
-
-void write(Writer& writer, const Confirmations::Heights& heights) {
-  writer.varint(heights.confirmed);
-  writer.varint(heights.trimmed);
-}
-
-Confirmations::Heights read_heights(Reader& reader) { return {reader.varint(), reader.varint()}; }
-
-void write(Writer& writer, const GapReply::Answer& answer) {
-  writer.varint(answer.from);
-  writer.varint(static_cast<std::uint64_t>(answer.finding));
-  if (answer.finding >= GapReply::Finding::kTrimmed) writer.bytes(answer.checkpoint);
-}
-
-GapReply::Answer read_gap_answer(Reader& reader) {
-  GapReply::Answer answer{reader.varint(), static_cast<GapReply::Finding>(reader.varint(3))};
-  if (answer.finding >= GapReply::Finding::kTrimmed)
-    answer.checkpoint = reader.array<sizeof(ledger::Digest)>();
-  return answer;
-}
-
-template <typename Value>
-void write_by_origin(Writer& writer, const std::map<MemberId, Value>& values) {
-  writer.varint(values.size());
-  for (const auto& [origin, value] : values) {
-    writer.varint(index_of(origin));
-    write(writer, value);
-  }
-}
-
-template <typename Value>
-std::map<MemberId, Value> read_by_origin(Reader& reader, std::size_t count_max,
-                                         Value (*read_value)(Reader&)) {
-  std::map<MemberId, Value> values;
-  for (auto left = reader.varint(count_max); left > 0 && reader.ok(); --left) {
-    const MemberId origin = member_at(reader.varint(UINT16_MAX));
-    values[origin] = read_value(reader);
-  }
-  return values;
-}
-
 void write(Writer& writer, const Confirmations& confirmations) {
-  write_by_origin(writer, confirmations.heights);
+  writer.fixed(confirmations.salt);
+  writer.varint(confirmations.proposals.size());
+  for (const auto& [origin, tag] : confirmations.proposals) {
+    writer.varint(index_of(origin));
+    writer.fixed(tag);
+  }
   writer.varint(confirmations.wants_reply);
 }
 
-void write(Writer& writer, const GapQuery& query) { write_by_origin(writer, query.gaps); }
+Confirmations read_confirmations(Reader& reader) {
+  Confirmations confirmations{reader.fixed<std::uint64_t>()};
+  for (auto left = reader.varint(Confirmations::kStreamsMax); left > 0 && reader.ok(); --left) {
+    const MemberId origin = read_member(reader);
+    confirmations.proposals[origin] = reader.fixed<Confirmations::Tag>();
+  }
+  confirmations.wants_reply = reader.varint(1) == 1;
+  return confirmations;
+}
 
-void write(Writer& writer, const GapReply& reply) { write_by_origin(writer, reply.answers); }
+void write(Writer& writer, const Endorsement& endorsement) { writer.bytes(endorsement.signature); }
+
 void write(Writer& writer, const Removal& removal) { writer.varint(removal.roster_version); }
 
 void write(Writer& writer, const RosterDigest& roster) {
@@ -134,10 +102,7 @@ void write(Writer& writer, const RosterDigest& roster) {
 
 void write(Writer& writer, const IncarnationQuery& query) { writer.varint(query.incarnation); }
 
-void write(Writer& writer, const IncarnationEnd& reply) {
-  writer.varint(reply.incarnation);
-  writer.varint(reply.end);
-}
+void write(Writer& writer, const IncarnationEnd& reply) { writer.varints({reply.incarnation, reply.end}); }
 
 Message read_message(Reader& reader) {
   switch (reader.varint(std::variant_size_v<Message> - 1)) {
@@ -152,17 +117,14 @@ Message read_message(Reader& reader) {
     case 4:
       return read_fragment(reader);
     case 5:
-      return Confirmations{read_by_origin(reader, Confirmations::kStreamsMax, read_heights),
-                           reader.varint(1) == 1};
+      return read_confirmations(reader);
     case 6:
-      return GapQuery{read_by_origin(reader, GapQuery::kStreamsMax, read_number)};
+      return Endorsement{reader.array<sizeof(ledger::Signature)>()};
     case 7:
-      return GapReply{read_by_origin(reader, GapReply::kStreamsMax, read_gap_answer)};
-    case 8:
       return Removal{reader.varint()};
-    case 9:
+    case 8:
       return RosterDigest{reader.varint(), reader.array<sizeof(ledger::Digest)>()};
-    case 10:
+    case 9:
       return IncarnationQuery{reader.varint()};
     default:
       return IncarnationEnd{reader.varint(), reader.varint()};

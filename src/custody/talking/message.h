@@ -20,16 +20,22 @@ struct ChainQuery {
 struct ChainReply {
   ChainQuery query;
   bool agrees = false;
-  std::optional<ledger::Seal> instead;  // its block there if that is another or, if trimmed, its checkpoint's
+  std::optional<ledger::Seal> instead;  // its block there if that is another or, if trimmed, its floor's
   Offset synced = 0;
-  std::uint64_t checkpoint = 0;  // the height of the latest that it holds
+  std::uint64_t floor = 0;  // its height
   ledger::Incarnation promised = 0;
 
   bool operator==(const ChainReply&) const = default;
 };
 
-// Names a document that may be too large for one message: a member's checkpoint, or else the roster.
-using Subject = std::optional<MemberId>;
+// Names a document that may be too large for one message.
+struct Subject {
+  enum class Kind { kRoster, kFloor, kProposal };
+  Kind kind = Kind::kRoster;
+  MemberId origin{};  // of the stream
+
+  auto operator<=>(const Subject&) const = default;
+};
 
 struct FragmentRequest {
   Subject subject;
@@ -47,50 +53,29 @@ struct Fragment {
   bool operator==(const Fragment&) const = default;
 };
 
-// "As far as I am concerned, these streams may be trimmed up to these heights."
+// "I have synced these streams up to these proposals, and my named consumers have passed them."
 struct Confirmations {
-  static constexpr std::size_t kStreamsMax = 40;
+  static constexpr std::size_t kStreamsMax = 80;
+  // Eight bytes of a digest that the sender has salted, so that no origin can make two proposals agree in
+  // them.
+  using Tag = std::uint64_t;
+  static constexpr Tag kNotProposed = 0;  // in a reply: the sender knows of no such proposal
 
-  struct Heights {
-    std::uint64_t confirmed = 0;
-    std::uint64_t trimmed = 0;  // by the sender itself
+  std::uint64_t salt = 0;
+  std::map<MemberId, Tag> proposals;  // by origin
+  bool wants_reply = false;           // about the same streams
 
-    bool operator==(const Heights&) const = default;
-  };
-  std::map<MemberId, Heights> heights;
-  bool wants_reply = false;  // with the recipient's heights of the same streams
-
+  Tag tag_of(const ledger::Digest& proposal) const {
+    return ledger::mark_of(ledger::Hasher{}.fixed(salt).bytes(proposal).finish());
+  }
   bool operator==(const Confirmations&) const = default;
 };
 
-// "I lack these streams from these offsets on. Have you trimmed that?"
-struct GapQuery {
-  static constexpr std::size_t kStreamsMax = 64;
+// From a voter to an origin: its signature on that origin's proposal.
+struct Endorsement {
+  ledger::Signature signature{};
 
-  std::map<MemberId, Offset> gaps;
-
-  bool operator==(const GapQuery&) const = default;
-};
-
-struct GapReply {
-  static constexpr std::size_t kStreamsMax = 20;
-
-  enum class Finding {
-    kNotTrimmed,  // the sender holds the gap, or would have had to confirm its trimming and has not
-    kCannotSay,   // the sender is new, or has lost data of that stream too
-    kTrimmed,
-    kCouldTrim,  // the sender holds the gap, and lacks only others' confirmations to trim it
-  };
-  struct Answer {
-    Offset from = 0;  // as it was asked
-    Finding finding{};
-    ledger::Digest checkpoint{};  // at which it was trimmed, or could be
-
-    bool operator==(const Answer&) const = default;
-  };
-  std::map<MemberId, Answer> answers;
-
-  bool operator==(const GapReply&) const = default;
+  bool operator==(const Endorsement&) const = default;
 };
 
 // To a former member: "You are no longer in the roster, which now has this version."
@@ -122,8 +107,8 @@ struct IncarnationEnd {
   bool operator==(const IncarnationEnd&) const = default;
 };
 
-using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, GapQuery,
-                             GapReply, Removal, RosterDigest, IncarnationQuery, IncarnationEnd>;
+using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
+                             Endorsement, Removal, RosterDigest, IncarnationQuery, IncarnationEnd>;
 
 Bytes encode(const Message& message);
 std::optional<Message> parse_message(ByteView bytes);

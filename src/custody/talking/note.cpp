@@ -1,87 +1,89 @@
-// note   = flags:1 roster_version counter consumers checkpoint
-//          promised counter_synced held (held - consumed) (received - held) [saved] [claim] [answer]
-//          [previous]
+// note   = flags roster_version floor proposal promised counter_synced
+//          held mark:8 (held - consumed) (received - held) floor_held
+//          [saved] [claim] [previous] [answer] [kept] attestation*
 // claim  = incarnation adopted
-// answer = end height mark:8 checkpoint consumers
-// Fields without a size are varints. Later versions may append fields.
+// answer = end height hash:32
+// Fields without a size are varints. Of several attestations, the first counts.
 #include "custody/talking/note.h"
 
 namespace tallyrun::custody {
 namespace {
 
-enum Flag : std::uint8_t {
-  kClaim = 1,
-  kSettled = 2,
-  kAnswer = 4,
-  kIntact = 8,
-  kHurry = 16,
-  kPrompt = 32,
-  kFinal = 64,
-  kSaved = 128
+// Those of a quiet network come first, and so take one byte.
+enum Flag : std::uint16_t {
+  kHurry = 1,
+  kPrompt = 2,
+  kFinal = 4,
+  kSaved = 8,
+  kClaim = 16,
+  kSettled = 32,
+  kAnswer = 64,
+  kIntact = 128,
+  kKept = 256
 };
 
-std::uint8_t flags_of(const Note& note) {
-  const auto flag = [](bool set, Flag value) { return set ? int{value} : 0; };
+std::uint64_t flags_of(const Note& note) {
+  const auto flag = [](bool set, Flag value) { return set ? std::uint64_t{value} : 0; };
   return flag(note.claim.has_value(), kClaim) | flag(note.claim && note.claim->settled, kSettled) |
          flag(note.answer.has_value(), kAnswer) | flag(note.answer && note.answer->intact, kIntact) |
          flag(note.hurry, kHurry) | flag(note.prompt, kPrompt) | flag(note.final, kFinal) |
-         flag(note.saved.has_value(), kSaved);
+         flag(note.saved.has_value(), kSaved) | flag(note.kept.has_value(), kKept);
 }
 
 }  // namespace
 
 Bytes encode(const Note& note) {
-  TALLYRUN_CHECK(note.consumed <= note.held && note.held <= note.received);
+  const ledger::Sequence held = note.held.next;
+  TALLYRUN_CHECK(note.consumed <= held && held <= note.received);
   Bytes bytes;
-  bytes.reserve(32);
+  bytes.reserve(40);
   Writer writer{bytes};
-  writer.fixed(flags_of(note));
-  for (const std::uint64_t field :
-       {note.roster_version, note.counter, std::uint64_t{note.consumers}, note.checkpoint, note.promised,
-        note.counter_synced, note.held, note.held - note.consumed, note.received - note.held}) {
-    writer.varint(field);
-  }
+  writer.varints({flags_of(note), note.roster_version, note.floor, note.proposal, note.promised,
+                  note.counter_synced, held});
+  writer.fixed(note.held.mark);
+  writer.varints({held - note.consumed, note.received - held, note.floor_held});
   if (note.saved) writer.varint(*note.saved);
-  if (note.claim) {
-    writer.varint(note.claim->incarnation);
-    writer.varint(note.claim->adopted);
-  }
-  if (note.answer) {
-    writer.varint(note.answer->end);
-    writer.varint(note.answer->landmark.height);
-    writer.fixed(note.answer->landmark.mark);
-    writer.varint(note.answer->checkpoint);
-    writer.varint(note.answer->consumers);
-  }
+  if (note.claim) writer.varints({note.claim->incarnation, note.claim->adopted});
   if (note.tells_previous()) writer.varint(note.previous);
+  if (note.answer) {
+    writer.varints({note.answer->end, note.answer->landmark.height});
+    writer.bytes(note.answer->landmark.hash);
+  }
+  if (note.kept) write_attestation(writer, *note.kept);
+  if (note.attestation) write_attestation(writer, *note.attestation);
+  return bytes;
+}
+
+Bytes encode_postscript(const Attestation& attestation) {
+  Bytes bytes;
+  Writer writer{bytes};
+  write_attestation(writer, attestation);
   return bytes;
 }
 
 std::optional<Note> parse_note(ByteView bytes) {
   Reader reader{bytes};
-  const auto flags = reader.fixed<std::uint8_t>();
+  const auto has = [flags = reader.varint()](Flag flag) { return (flags & flag) != 0; };
   Note note{.roster_version = reader.varint(),
-            .counter = reader.varint(),
-            .consumers = static_cast<std::uint32_t>(reader.varint(UINT16_MAX)),
-            .checkpoint = reader.varint(),
-            .final = (flags & kFinal) != 0,
-            .hurry = (flags & kHurry) != 0,
-            .prompt = (flags & kPrompt) != 0,
+            .floor = reader.varint(),
+            .proposal = reader.varint(),
+            .final = has(kFinal),
+            .hurry = has(kHurry),
+            .prompt = has(kPrompt),
             .promised = reader.varint(),
             .counter_synced = reader.varint(),
-            .held = reader.varint()};
-  note.consumed = note.held - reader.varint(note.held);
-  note.received = note.held + reader.varint(UINT64_MAX - note.held);
-  if ((flags & kSaved) != 0) note.saved = reader.varint();
-  if ((flags & kClaim) != 0) note.claim = Claim{reader.varint(), reader.varint(), (flags & kSettled) != 0};
-  if ((flags & kAnswer) != 0) {
-    note.answer = Answer{.end = reader.varint(),
-                         .landmark = {reader.varint(), reader.fixed<ledger::Mark>()},
-                         .checkpoint = reader.varint(),
-                         .intact = (flags & kIntact) != 0,
-                         .consumers = static_cast<std::uint32_t>(reader.varint(UINT16_MAX))};
-  }
+            .held = {reader.varint(), reader.fixed<ledger::Mark>()}};
+  note.consumed = note.held.next - reader.varint(note.held.next);
+  note.received = note.held.next + reader.varint(UINT64_MAX - note.held.next);
+  note.floor_held = reader.varint();
+  if (has(kSaved)) note.saved = reader.varint();
+  if (has(kClaim)) note.claim = Claim{reader.varint(), reader.varint(), has(kSettled)};
   if (note.tells_previous()) note.previous = reader.varint();
+  if (has(kAnswer))
+    note.answer =
+        Answer{reader.varint(), {reader.varint(), reader.array<sizeof(ledger::Digest)>()}, has(kIntact)};
+  if (has(kKept)) note.kept = read_attestation(reader);
+  if (reader.left() > 0) note.attestation = read_attestation(reader);
   if (!reader.ok()) return std::nullopt;
   return note;
 }

@@ -2,16 +2,17 @@
 
 #include <optional>
 
-#include "ledger/tip.h"
+#include "custody/talking/attestation.h"
+#include "ledger/cursor.h"
 
 namespace tallyrun::custody {
 
-// A point of a stream, with enough of the hash before it to tell one history from another.
+// Names one block, and with it the whole history before it.
 struct Landmark {
   std::uint64_t height = 0;
-  ledger::Mark mark = 0;
+  ledger::Digest hash{};
 
-  static Landmark at(const ledger::Tip& tip) { return {tip.height, ledger::mark_of(tip.hash)}; }
+  static Landmark at(const ledger::Tip& tip) { return {tip.height, tip.hash}; }
   auto operator<=>(const Landmark&) const = default;
 };
 
@@ -25,47 +26,48 @@ struct Claim {
   bool operator==(const Claim&) const = default;
 };
 
-// What a peer that has synced a fence knows of the claimant.
+// How much of the claimant's stream a peer has, once it has synced a fence. A floor counts as had.
 struct Answer {
   Offset end = 0;
-  Landmark landmark;             // at `end`
-  std::uint64_t checkpoint = 0;  // the height of the claimant's latest
-  bool intact = false;           // it has not lost its memory of the claimant
-  std::uint32_t consumers = 0;   // how many named consumers the claimant had
+  Landmark landmark;    // at `end`
+  bool intact = false;  // it has not lost its memory of the claimant
 
   bool operator==(const Answer&) const = default;
 };
 
 // All that one member says to another with every heartbeat. It states, and never asks, so that losing or
-// repeating one is harmless. About 16 bytes when it has neither claim nor answer.
+// repeating one is harmless. About 25 bytes without its optional parts.
 struct Note {
   // Of the sender.
   std::uint64_t roster_version = 0;
-  std::uint64_t counter = 0;
-  std::uint32_t consumers = 0;
-  std::uint64_t checkpoint = 0;  // the height of its latest
+  std::uint64_t floor = 0, proposal = 0;  // their heights, or zero
   // The first sequence that it has not saved. Only in service, and in reply to a claim or with `final`.
   std::optional<ledger::Sequence> saved;
   bool final = false;  // it is leaving, and will save no more
   std::optional<Claim> claim;
-  bool hurry = false;   // somebody waits: sync and reply at once
-  bool prompt = false;  // say at once when more of its stream has been received
+  ledger::Incarnation previous = 0;  // which wrote the last block that the present one adopted
+  bool hurry = false;                // somebody waits: sync and reply at once
+  bool prompt = false;               // say at once when more of its stream has been received
+  // With a claim or in a hurry, and otherwise once for each rise of the counter.
+  std::optional<Attestation> attestation;
 
   // Of the recipient and its stream. All but `received` is synced.
   ledger::Incarnation promised = 0;
-  std::uint64_t counter_synced = 0;
+  std::uint64_t counter_synced = 0;  // as attested by that incarnation
+  ledger::Position held{.next = 0};
   // The first sequences that are not: consumed <= held <= received.
-  ledger::Sequence consumed = 0, held = 0, received = 0;
-  std::optional<Answer> answer;  // until the fence is settled
-
-  // The sender's incarnation that wrote the last block which its present one adopted.
-  ledger::Incarnation previous = 0;
+  ledger::Sequence consumed = 0, received = 0;
+  std::uint64_t floor_held = 0;     // its height, if that is more than the recipient has named
+  std::optional<Answer> answer;     // until the fence is settled
+  std::optional<Attestation> kept;  // while the recipient starts
 
   bool tells_previous() const { return saved || (claim && claim->settled); }
   bool operator==(const Note&) const = default;
 };
 
 Bytes encode(const Note& note);
+// What may be appended to any note, in place of its `attestation`.
+Bytes encode_postscript(const Attestation& attestation);
 std::optional<Note> parse_note(ByteView bytes);
 
 }  // namespace tallyrun::custody

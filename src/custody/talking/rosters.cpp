@@ -70,17 +70,16 @@ absl::Status Rosters::adopt(Shared roster, Instant now) {
     case Standing::kNewer:
       break;
   }
-  context_.use(std::move(roster));
+  on_change_(std::move(roster), now);
   log_changes(*before);
   if (rival_ && ledger::standing_of(*rival_, *context_.roster) == Standing::kKnown) {
     rival_ = nullptr;
-    context_.inform("roster", "the conflict is resolved");
+    outbox_.inform("roster", "the conflict is resolved");
   }
   holders_.clear();
   encode_chain();
   unstored_ = {kStores.begin(), kStores.end()};
   store_chain();
-  on_change_(now);
   return absl::OkStatus();
 }
 
@@ -88,11 +87,11 @@ absl::Status Rosters::adopt(Shared roster, Instant now) {
 void Rosters::log_changes(const ledger::Roster& before) {
   const ledger::Roster* const shared = ledger::common_ancestor(before, *context_.roster);
   if (shared->version != before.version) {
-    context_.warn(kRosterChanged,
-                  fmt::format("the rosters after {} that this node followed are overruled", shared->version));
+    outbox_.warn(kRosterChanged,
+                 fmt::format("the rosters after {} that this node followed are overruled", shared->version));
   }
   for (const ledger::Roster* step : context_.roster->chain()) {
-    if (step->version > shared->version) context_.warn(kRosterChanged, ledger::describe_step(*step));
+    if (step->version > shared->version) outbox_.warn(kRosterChanged, ledger::describe_step(*step));
   }
 }
 
@@ -104,7 +103,7 @@ absl::Status Rosters::report_conflict(Shared rival) {
       ledger::to_hex(context_.roster->digest()), rival->version, ledger::to_hex(rival->digest()));
   if (!rival_ || rival->version > rival_->version) {
     rival_ = std::move(rival);
-    context_.alarm("roster_conflict", text);
+    outbox_.alarm("roster_conflict", text);
   }
   return absl::AbortedError(text);
 }
@@ -124,7 +123,8 @@ void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) 
 void Rosters::fetch(MemberId holder, Instant now) {
   auto& [asked_at, diverges] = holders_[holder];
   if (now - asked_at <= context_.periods.lease()) return;
-  if (downloads_.fetch({}, holder, kFetchBytesMax, now, diverges ? 0 : context_.roster->version))
+  if (downloads_.fetch({Subject::Kind::kRoster}, holder, kFetchBytesMax, now,
+                       diverges ? 0 : context_.roster->version))
     asked_at = now;
 }
 
@@ -142,9 +142,9 @@ void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
   }
   const absl::Status status = roster.ok() ? adopt(*roster, now) : roster.status();
   if (status.ok() || absl::IsFailedPrecondition(status) || absl::IsAborted(status)) return;
-  ++context_.counters.malformed_messages;
-  context_.warn("roster",
-                fmt::format("{} sent a bad roster: {}", context_.name_of(holder), status.ToString()));
+  ++outbox_.counters.malformed_messages;
+  outbox_.warn("roster",
+               fmt::format("{} sent a bad roster: {}", context_.name_of(holder), status.ToString()));
 }
 
 // A note has room only for the version. The digest goes to one peer at a time.
@@ -152,8 +152,8 @@ void Rosters::tick(Instant now) {
   store_chain();
   if (now < tell_at_) return;
   tell_at_ = now + context_.periods.background();
-  if (const std::optional<MemberId> peer = context_.random_live_peer(now))
-    context_.carrier.send_message(*peer, encode(RosterDigest{context_.roster->version, digest_}));
+  if (const std::optional<MemberId> peer = context_.random_live_peer(random_, now))
+    outbox_.send(*peer, RosterDigest{context_.roster->version, digest_});
 }
 
 void Rosters::encode_chain() {

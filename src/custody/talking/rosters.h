@@ -11,6 +11,8 @@ namespace tallyrun::custody {
 class Rosters {
  public:
   using Shared = std::shared_ptr<const ledger::Roster>;
+  // Puts that roster into the context.
+  using OnChange = std::function<void(Shared roster, Instant now)>;
 
   // The record that holds the chain, in both stores.
   static constexpr std::string_view kRecord = "roster";
@@ -20,8 +22,12 @@ class Rosters {
   static Shared in_force(const Shared& configured, std::span<const Bytes> records);
   static Shared in_force(const Shared& configured, const store::Archive& archive);
 
-  Rosters(Context& context, Downloads& downloads, std::function<void(Instant now)> on_change)
-      : context_{context}, downloads_{downloads}, on_change_{std::move(on_change)} {}
+  Rosters(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, OnChange on_change)
+      : context_{context},
+        outbox_{outbox},
+        random_{random},
+        downloads_{downloads},
+        on_change_{std::move(on_change)} {}
 
   // At the start: logs what the file changes, or that it conflicts with the stored chain.
   void begin(const Shared& configured);
@@ -29,6 +35,10 @@ class Rosters {
   absl::Status adopt(Shared roster, Instant now);
   // A validly signed roster that contradicts the one in force, until one of them is overruled. Else null.
   const Shared& rival() const { return rival_; }
+  // The highest that it has seen, on either side of a conflict.
+  std::uint64_t version_seen() const {
+    return std::max(context_.roster->version, rival_ ? rival_->version : 0);
+  }
 
   void on_heard_of(std::uint64_t version, MemberId holder, Instant now);
   void on_digest(MemberId holder, const RosterDigest& held, Instant now);
@@ -49,9 +59,11 @@ class Rosters {
   void encode_chain();
   void store_chain();
 
-  Context& context_;
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
   Downloads& downloads_;
-  std::function<void(Instant now)> on_change_;
+  OnChange on_change_;
   Shared rival_;
   std::map<MemberId, Holder> holders_;
   Instant tell_at_ = kLongAgo;

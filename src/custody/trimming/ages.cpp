@@ -3,7 +3,7 @@
 namespace tallyrun::custody {
 
 void Ages::tick(Instant now) {
-  Memory& memory = keeper_.change(kNever);  // goes to the disk with the counter
+  AgeMemory& memory = memory_.change(kNever);
   memory.uptime += now - std::exchange(ticked_at_, now).value_or(now);
   take_snapshot(memory);
   // Of the snapshots that are past the retention, the newest says all.
@@ -12,36 +12,36 @@ void Ages::tick(Instant now) {
     snapshots.erase(snapshots.begin());
 }
 
-// The last snapshot is kept up to date until it is a whole step after the one before it.
-void Ages::take_snapshot(Memory& memory) const {
-  Snapshot next{memory.uptime, std::vector<std::uint64_t>(context_.id_limit())};
-  bool has_grown = false;
-  for (const MemberId origin : context_.origins) {
-    const std::uint64_t synced = context_.archive.extent(origin).durable.height;
-    has_grown |= synced > height_reached(origin);
-    next.heights[index_of(origin)] = std::max(synced, height_reached(origin));
+void Ages::on_end(MemberId origin, std::uint64_t height) {
+  const std::vector<Snapshot>& snapshots = memory_.latest().snapshots;
+  if (snapshots.empty() || snapshots.back().height_of(origin) <= height) return;
+  for (Snapshot& snapshot : memory_.change(kLongAgo).snapshots) {
+    if (snapshot.height_of(origin) > height) snapshot.heights[index_of(origin)] = height;
   }
-  if (!has_grown) return;
+}
+
+// The last snapshot is kept up to date until it is a whole step after the one before it.
+void Ages::take_snapshot(AgeMemory& memory) const {
+  Snapshot next{memory.uptime, std::vector<std::uint64_t>(context_.id_limit())};
+  for (std::size_t index = 0; index < next.heights.size(); ++index)
+    next.heights[index] = context_.archive.extent(member_at(index)).durable.height;
   std::vector<Snapshot>& snapshots = memory.snapshots;
+  if (!snapshots.empty() && snapshots.back().heights == next.heights) return;
   const Duration step = context_.roster->retention / Periods::kStepsInRetention;
   if (snapshots.size() > 1 && memory.uptime - snapshots[snapshots.size() - 2].uptime < step)
     snapshots.pop_back();
   snapshots.push_back(std::move(next));
 }
 
-bool Ages::is_past_retention(MemberId origin, std::uint64_t height) const {
-  const Memory& memory = keeper_.latest();
-  return !memory.snapshots.empty() && memory.snapshots.front().height_of(origin) >= height &&
-         memory.uptime - memory.snapshots.front().uptime >= context_.roster->retention;
+std::uint64_t Ages::height_past_retention(MemberId origin) const {
+  const AgeMemory& memory = memory_.latest();
+  if (memory.snapshots.empty()) return 0;
+  const Snapshot& oldest = memory.snapshots.front();
+  return memory.uptime - oldest.uptime >= context_.roster->retention ? oldest.height_of(origin) : 0;
 }
 
 bool Ages::has_short_memory() const {
-  return keeper_.latest().uptime - keeper_.latest().recovered_at < context_.roster->retention;
-}
-
-std::uint64_t Ages::height_reached(MemberId origin) const {
-  const std::vector<Snapshot>& snapshots = keeper_.latest().snapshots;
-  return snapshots.empty() ? 0 : snapshots.back().height_of(origin);
+  return memory_.latest().uptime - memory_.latest().recovered_at < context_.roster->retention;
 }
 
 }  // namespace tallyrun::custody

@@ -4,28 +4,29 @@
 
 namespace tallyrun::custody {
 
-// How long this node has held each part of the others' streams, by its own clock.
+// How long this node has held each part of each stream, by its own clock.
 //
 // The clock is the node's uptime, summed over all its runs. It is stored together with some sixteen snapshots
-// of how far the replicas reached. A crash or an old disk can only make a block seem younger than it is.
+// of how far the streams reached. A crash or an old disk can only make a block seem younger than it is.
 class Ages {
  public:
-  Ages(const Context& context, Keeper& keeper) : context_{context}, keeper_{keeper} {}
+  Ages(const Context& context, Kept<&Memory::ages> memory) : context_{context}, memory_{memory} {}
 
   void tick(Instant now);
+  // The stream ends at this height now. Whatever comes after it is new, even at a height that it once had.
+  void on_end(MemberId origin, std::uint64_t height);
+  void on_recovered(Instant now) { memory_.change(now).recovered_at = memory_.latest().uptime; }
 
-  // Whether the block of this height was synced here at least the roster's retention ago.
-  bool is_past_retention(MemberId origin, std::uint64_t height) const;
+  // The blocks up to this height were synced here at least the roster's retention ago.
+  std::uint64_t height_past_retention(MemberId origin) const;
   // Whether the node is new or has recovered within the retention. It may then have fetched old blocks.
   bool has_short_memory() const;
-  // The greatest height that this node remembers having synced.
-  std::uint64_t height_reached(MemberId origin) const;
 
  private:
-  void take_snapshot(Memory& memory) const;
+  void take_snapshot(AgeMemory& memory) const;
 
   const Context& context_;
-  Keeper& keeper_;
+  Kept<&Memory::ages> memory_;
   std::optional<Instant> ticked_at_;
 };
 

@@ -9,10 +9,10 @@ constexpr std::size_t kConsumersMax = 64;
 constexpr std::size_t kNameBytesMax = 64;
 constexpr std::size_t kCommitsWaitingMax = 4096;
 
-ledger::Sequence passed_in(const Memory& memory, MemberId origin) {
-  if (memory.consumers_lost > 0) return 0;
+ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) {
+  if (memory.lost > 0) return 0;
   ledger::Sequence passed = UINT64_MAX;
-  for (const auto& [name, consumer] : memory.consumers) {
+  for (const auto& [name, consumer] : memory.named) {
     if (consumer.scope == Scope::kNamedStreams && !consumer.cursor.positions.contains(origin)) continue;
     passed = std::min(passed, consumer.cursor.of(origin).next);
   }
@@ -27,10 +27,11 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
   }
   if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit()) {
     // A node that recovers may have lost a newer roster.
-    return {keeper_.latest().recovering ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument,
+    return {memory_.keeper().latest().own.recovering ? absl::StatusCode::kUnavailable
+                                                     : absl::StatusCode::kInvalidArgument,
             "the cursor names a member that is not in the roster"};
   }
-  const auto& consumers = keeper_.latest().consumers;
+  const auto& consumers = memory_.latest().named;
   if (consumers.size() >= kConsumersMax && !consumers.contains(name)) {
     return absl::ResourceExhaustedError(fmt::format("a node keeps at most {} consumers", kConsumersMax));
   }
@@ -42,10 +43,10 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
 absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope,
                               Instant now) {
   TALLYRUN_TRY(check(name, cursor));
-  const bool is_new = !keeper_.latest().consumers.contains(name);
-  Memory& memory = keeper_.change(is_new ? now : now + context_.periods.background());
-  if (is_new && memory.consumers_lost > 0) --memory.consumers_lost;
-  NamedCursor& consumer = memory.consumers.try_emplace(name, NamedCursor{.scope = scope}).first->second;
+  const bool is_new = !memory_.latest().named.contains(name);
+  ConsumerMemory& memory = memory_.change(is_new ? now : now + context_.periods.background());
+  if (is_new && memory.lost > 0) --memory.lost;
+  NamedCursor& consumer = memory.named.try_emplace(name, NamedCursor{.scope = scope}).first->second;
   for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
   if (!cursor.positions.empty()) {
     consumer.rewound = false;
@@ -56,17 +57,17 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
 
 void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
                        Instant now) {
-  const bool is_new = !keeper_.latest().consumers.contains(name);
+  const bool is_new = !memory_.latest().named.contains(name);
   if (const absl::Status status = enrol(name, cursor, scope, now); !status.ok()) return on_done(status);
   hurry_ |= is_new;
   await_confirmation(std::move(on_done), now);
 }
 
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
-  if (name == kLostConsumers && keeper_.latest().consumers_lost > 0) {
-    keeper_.change(now).consumers_lost = 0;
-  } else if (keeper_.latest().consumers.contains(name)) {
-    keeper_.change(now).consumers.erase(name);
+  if (name == kLostConsumers && memory_.latest().lost > 0) {
+    memory_.change(now).lost = 0;
+  } else if (memory_.latest().named.contains(name)) {
+    memory_.change(now).named.erase(name);
     committed_.erase(name);
   } else {
     return on_done(absl::NotFoundError(fmt::format("there is no consumer '{}'", name)));
@@ -76,7 +77,8 @@ void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
 }
 
 void Consumers::await_confirmation(OnDone on_done, Instant now) {
-  unconfirmed_.push_back({keeper_.latest().counter + 1, now + context_.periods.lease(), std::move(on_done)});
+  unconfirmed_.push_back(
+      {memory_.keeper().latest().own.counter + 1, now + context_.periods.lease(), std::move(on_done)});
 }
 
 void Consumers::confirm(std::uint64_t counter, Instant now) {
@@ -91,44 +93,43 @@ void Consumers::confirm(std::uint64_t counter, Instant now) {
 }
 
 absl::StatusOr<ledger::Cursor> Consumers::resume(const std::string& name) const {
-  const Memory& memory = keeper_.latest();
-  const auto found = memory.consumers.find(name);
-  if (found == memory.consumers.end() ? memory.consumers_lost > 0 : found->second.rewound) {
+  const ConsumerMemory& memory = memory_.latest();
+  const auto found = memory.named.find(name);
+  if (found == memory.named.end() ? memory.lost > 0 : found->second.rewound) {
     return absl::FailedPreconditionError(fmt::format(
         "this node's disk was lost or rewound, so it cannot tell how far '{}' has read; commit a cursor",
         name));
   }
-  if (found == memory.consumers.end())
-    return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
+  if (found == memory.named.end()) return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
   return found->second.cursor;
 }
 
 std::vector<Consumer> Consumers::list() const {
   std::vector<Consumer> consumers;
-  if (keeper_.latest().consumers_lost > 0) consumers.push_back({std::string{kLostConsumers}, {}, true});
-  for (const auto& [name, consumer] : keeper_.latest().consumers) {
+  if (memory_.latest().lost > 0) consumers.push_back({std::string{kLostConsumers}, {}, true});
+  for (const auto& [name, consumer] : memory_.latest().named) {
     consumers.push_back({name, consumer.cursor, consumer.rewound});
   }
   return consumers;
 }
 
 void Consumers::on_recovered(std::uint32_t remembered, Instant now) {
-  Memory& memory = keeper_.change(now);
-  for (auto& [name, consumer] : memory.consumers) consumer.rewound = !committed_.contains(name);
+  ConsumerMemory& memory = memory_.change(now);
+  for (auto& [name, consumer] : memory.named) consumer.rewound = !committed_.contains(name);
   const std::size_t expected = std::min<std::size_t>(remembered, kConsumersMax);
-  memory.consumers_lost = static_cast<std::uint32_t>(expected - std::min(expected, memory.consumers.size()));
-  if (memory.consumers_lost == 0) return;
-  context_.warn("consumers", fmt::format("{} named consumers were lost with the disk; no member trims until "
-                                         "they are back, or the consumer '{}' is removed",
-                                         memory.consumers_lost, kLostConsumers));
+  memory.lost = static_cast<std::uint32_t>(expected - std::min(expected, memory.named.size()));
+  if (memory.lost == 0) return;
+  outbox_.warn("consumers", fmt::format("{} named consumers were lost with the disk; no member trims until "
+                                        "they are back, or the consumer '{}' is removed",
+                                        memory.lost, kLostConsumers));
 }
 
 std::uint32_t Consumers::count() const {
-  return static_cast<std::uint32_t>(keeper_.stored().consumers.size()) + keeper_.stored().consumers_lost;
+  return static_cast<std::uint32_t>(memory_.stored().named.size()) + memory_.stored().lost;
 }
 
 ledger::Sequence Consumers::passed(MemberId origin) const {
-  return std::min(passed_in(keeper_.stored(), origin), passed_in(keeper_.latest(), origin));
+  return std::min(passed_in(memory_.stored(), origin), passed_in(memory_.latest(), origin));
 }
 
 }  // namespace tallyrun::custody

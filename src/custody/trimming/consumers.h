@@ -12,7 +12,8 @@ namespace tallyrun::custody {
 // value of the counter, so that it cannot be undone unnoticed.
 class Consumers {
  public:
-  Consumers(Context& context, Keeper& keeper) : context_{context}, keeper_{keeper} {}
+  Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory)
+      : context_{context}, outbox_{outbox}, memory_{memory} {}
 
   // A commit that nobody waits for.
   absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
@@ -45,8 +46,9 @@ class Consumers {
   void await_confirmation(OnDone on_done, Instant now);
   absl::Status check(const std::string& name, const ledger::Cursor& cursor) const;
 
-  Context& context_;
-  Keeper& keeper_;
+  const Context& context_;
+  Outbox& outbox_;
+  Kept<&Memory::consumers> memory_;
   std::set<std::string> committed_;  // in this run
   std::deque<Change> unconfirmed_;
   bool hurry_ = false;

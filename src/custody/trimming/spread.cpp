@@ -21,17 +21,47 @@ absl::Status match_in_log(const Context& context, const ledger::Receipt& receipt
                          ledger::batch_digest(context.network, context.self, batch)});
 }
 
+bool is_on_log(const Context& context, ledger::Position position) {
+  if (position == ledger::Position::at(context.archive.extent(context.self).begin)) return true;
+  const auto blocks = context.archive.read_batches(context.self, position.next - 1, 1);
+  return blocks.ok() && !blocks->empty() && blocks->front().header.next_sequence() == position.next &&
+         ledger::mark_of(blocks->front().hash) == position.mark;
+}
+
 }  // namespace
 
 void Spread::on_note(MemberId peer, const Note& note, bool settled) {
   peers_.resize(std::max(peers_.size(), index_of(peer) + 1));
-  Progress& progress = peers_[index_of(peer)];
-  if (!settled) {
-    progress = {};
+  const ledger::Sequence next = note.held.next;
+  if (!settled || next < ledger::kFirstSequence || next > saver_.saved().next_sequence)
+    return credit(peer, note, false);
+  if (note.held == peers_[index_of(peer)].on_log) return credit(peer, note, true);
+  const std::optional<ledger::Mark> mark = saver_.mark_before(next);
+  mark ? credit(peer, note, mark == note.held.mark) : look_up(peer, note);
+}
+
+// Of a peer that is far behind. Its notes go on coming, so it does not matter that some are passed over.
+void Spread::look_up(MemberId peer, const Note& note) {
+  Peer& known = peers_[index_of(peer)];
+  if (note.held.next < known.progress.held) known.progress = {};
+  if (std::exchange(known.looking_up, true)) return;
+  context_.run(
+      Executor::kReads, [&context = context_, held = note.held] { return is_on_log(context, held); },
+      [this, peer, note](bool found, Instant) {
+        if (std::exchange(peers_[index_of(peer)].looking_up, false)) credit(peer, note, found);
+      });
+}
+
+void Spread::credit(MemberId peer, const Note& note, bool is_on_log) {
+  Peer& known = peers_[index_of(peer)];
+  known.looking_up = false;  // this is later news
+  if (!is_on_log) {
+    known.progress = {};
     return;
   }
-  changed_ |= note.held > progress.held;
-  progress = {note.consumed, note.held};
+  changed_ |= note.held.next > known.progress.held;
+  known.progress = {note.consumed, note.held.next};
+  known.on_log = note.held;
   received_ = std::max(received_, note.received);
 }
 

@@ -2,22 +2,23 @@
 
 #include <map>
 
-#include "custody/saving/retry_state.h"
-#include "custody/state/context.h"
+#include "custody/saving/saver.h"
 #include "custody/talking/note.h"
 
 namespace tallyrun::custody {
 
 // How far this node's stream has spread, by its peers' notes, and who waits for it to spread further.
+// A note counts only if the block that it names is on this node's log.
 class Spread {
  public:
   struct Progress {
     ledger::Sequence consumed = 0, held = 0;
   };
 
-  Spread(Context& context, const RetryState& retries) : context_{context}, retries_{retries} {}
+  Spread(const Context& context, const RetryState& retries, const Saver& saver)
+      : context_{context}, retries_{retries}, saver_{saver} {}
 
-  // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
+  // `settled`: on this incarnation. Until then, what the peer has received may be of another history.
   void on_note(MemberId peer, const Note& note, bool settled);
   // For a batch that the log has reached.
   void await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done);
@@ -25,26 +26,34 @@ class Spread {
   Instant next_deadline() const { return expiry_; }
 
   Progress of(MemberId peer) const {
-    return index_of(peer) < peers_.size() ? peers_[index_of(peer)] : Progress{};
+    return index_of(peer) < peers_.size() ? peers_[index_of(peer)].progress : Progress{};
   }
   // The first sequence that no other member has received.
   ledger::Sequence received_by_any() const { return context_.peers.empty() ? UINT64_MAX : received_; }
   bool is_awaited() const { return !for_majority_.empty() || !for_all_.empty(); }
 
  private:
+  struct Peer {
+    Progress progress;
+    std::optional<ledger::Position> on_log;  // the last that it named, if that was
+    bool looking_up = false;
+  };
   struct Waiter {
     Instant deadline;
     OnDone on_done;
   };
   using Waiters = std::multimap<ledger::Sequence, Waiter>;
 
+  void look_up(MemberId peer, const Note& note);
+  void credit(MemberId peer, const Note& note, bool is_on_log);
   void add_waiter(ledger::Sequence sequence, Level level, Waiter waiter);
   void release(Waiters& waiters, std::size_t peers_needed);
   void expire(Waiters& waiters, Instant now);
 
-  Context& context_;
+  const Context& context_;
   const RetryState& retries_;
-  std::vector<Progress> peers_;
+  const Saver& saver_;
+  std::vector<Peer> peers_;
   ledger::Sequence received_ = 0;
   Waiters for_majority_, for_all_;
   std::size_t lookups_ = 0;

@@ -1,93 +1,134 @@
 #include "custody/trimming/trimmer.h"
 
-namespace tallyrun::custody {
+#include "custody/talking/compare.h"
 
-Trimmer::Trimmer(Context& context, Keeper& keeper, const Saver& saver, const Spread& spread,
-                 const Consumers& consumers, Checkpoints& checkpoints)
+namespace tallyrun::custody {
+namespace {
+
+std::uint64_t bytes_missing(const ledger::Checkpoint& floor, const ledger::Tip& end,
+                            std::span<const store::Damage> damage) {
+  const Offset offset = floor.tip.offset;
+  std::uint64_t bytes = offset - std::min(offset, end.offset);
+  for (const auto& [origin, range] : damage) {
+    if (origin == floor.origin) bytes += std::min(offset, range.end) - std::min(offset, range.begin);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Trimmer::Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
+                 const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
+                 OnMismatch on_mismatch)
     : context_{context},
-      keeper_{keeper},
-      saver_{saver},
-      spread_{spread},
+      outbox_{outbox},
+      memory_{memory},
       consumers_{consumers},
-      checkpoints_{checkpoints} {}
+      ages_{ages},
+      floors_{floors},
+      replicator_{replicator},
+      on_mismatch_{std::move(on_mismatch)} {}
 
 void Trimmer::tick(Instant now) {
-  Memory& memory = keeper_.change(kNever);  // goes to the disk with the counter
-  add_waypoint(memory);
-  shorten_replay(memory);
-  sign_checkpoint(memory, now);
-}
-
-Waypoint Trimmer::waypoint_here() const { return {saver_.checkpoint(), keeper_.latest().uptime}; }
-
-void Trimmer::add_waypoint(Memory& memory) {
-  constexpr std::size_t kWaypointsMax = 32;
-  std::vector<Waypoint>& waypoints = memory.waypoints;
-  const ledger::Checkpoint& last =
-      waypoints.empty() ? checkpoints_.of(context_.self) : waypoints.back().unsigned_checkpoint;
-  if (saver_.saved().height <= last.tip.height) return;
-  const Duration period =
-      context_.periods.checkpoint(context_.roster->retention, saver_.saved().offset - last.tip.offset);
-  // Every member fetches each checkpoint, so origins that began together should not sign together.
-  if (!added_at_) added_at_ = memory.uptime + context_.random.up_to(period) - period;
-  if (memory.uptime - *added_at_ < period) return;
-  added_at_ = memory.uptime;
-  waypoints.push_back(waypoint_here());
-  // While a member is away they pile up. Doing without one only makes a step of trimming larger.
-  if (waypoints.size() > kWaypointsMax) {
-    waypoints.erase(waypoints.begin() + 1 +
-                    static_cast<std::ptrdiff_t>(context_.random.below(kWaypointsMax - 1)));
+  if (jobs_ > 0) return;
+  const std::vector<store::Damage> damage = context_.archive.damage();
+  for (const auto& [origin, stored] : floors_.all_stored()) {
+    const ledger::Checkpoint& floor = stored.checkpoint;
+    const store::Extent extent = context_.archive.extent(origin);
+    const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);
+    if (floor.tip.height <= extent.begin.height || is_kept ||
+        !context_.roster->find_present_or_former(origin)) {
+      gaps_.erase(origin);
+      continue;
+    }
+    const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage), now);
+    if (floor.tip.may_follow(extent.end)) {
+      if (has_waited) jump(floor);
+    } else if (floor.tip.height > extent.end.height) {
+      on_mismatch_(floor);
+    } else if (has_waited || may_trim(floor)) {
+      trim(floor);
+    }
   }
 }
 
-// A replay begins between one and two steps before the end, and so finds every receipt still on its way.
-void Trimmer::shorten_replay(Memory& memory) {
-  if (next_replay_from_) {
-    const auto& [checkpoint, uptime] = *next_replay_from_;
-    if (saver_.saved().offset - checkpoint.tip.offset < context_.settings.replay_bytes ||
-        memory.uptime - uptime < context_.periods.lease())
-      return;
-    memory.replay_from = checkpoint;
+// By the governors' order to trim a removed member's stream.
+bool Trimmer::is_closed_at(const ledger::Checkpoint& floor) const {
+  const ledger::StreamEnd* end = context_.end_of(floor.origin);
+  return end != nullptr && end->trimmed && end->tip == floor.tip;
+}
+
+// While it recovers, a node cannot tell whether it has lost consumers.
+bool Trimmer::may_trim(const ledger::Checkpoint& floor) const {
+  if (memory_.keeper().latest().own.recovering || consumers_.passed(floor.origin) < floor.tip.next_sequence)
+    return false;
+  return floor.tip.height <= ages_.height_past_retention(floor.origin) || ages_.has_short_memory() ||
+         is_closed_at(floor);
+}
+
+// A trickle does not count, or a hostile holder could keep this node behind for ever.
+bool Trimmer::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now) {
+  if (missing_bytes == 0) {
+    gaps_.erase(origin);
+    return false;
   }
-  next_replay_from_ = waypoint_here();
+  Gap& gap = gaps_.try_emplace(origin, Gap{missing_bytes, now}).first->second;
+  if (now - gap.since < context_.periods.lease()) return false;
+  const double fetched = static_cast<double>(gap.missing_bytes) - static_cast<double>(missing_bytes);
+  const double due =
+      context_.carrier.receiver_floor().bytes_in(now - gap.since) / static_cast<double>(gaps_.size());
+  gap = {missing_bytes, now};
+  return fetched < due;
 }
 
-void Trimmer::sign_checkpoint(Memory& memory, Instant now) {
-  std::vector<Waypoint>& waypoints = memory.waypoints;
-  const ledger::SigningKey* key = context_.signing_key();
-  if (key == nullptr || waypoints.empty() || overdue(waypoints.front()) < 0s) return;
-
-  ledger::Sequence passed = passed_by(context_.self);
-  for (const MemberId peer : context_.peers) passed = std::min(passed, passed_by(peer));
-  const auto kept = std::partition_point(waypoints.begin(), waypoints.end(), [&](const Waypoint& waypoint) {
-    return overdue(waypoint) >= 0s && waypoint.unsigned_checkpoint.tip.next_sequence <= passed;
-  });
-  if (kept == waypoints.begin()) return;
-  ledger::Checkpoint checkpoint = std::move(std::prev(kept)->unsigned_checkpoint);
-  waypoints.erase(waypoints.begin(), kept);
-
-  checkpoint.sign(context_.network, *key);
-  checkpoints_.add(std::move(checkpoint), now);
-  ++context_.counters.checkpoints_signed;
+void Trimmer::trim(const ledger::Checkpoint& floor) {
+  ++jobs_;
+  context_.run(
+      Executor::kSync,
+      [&archive = context_.archive, origin = floor.origin, tip = floor.tip] {
+        if (tip.offset > archive.extent(origin).end.offset) return false;
+        const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, tip.offset);
+        if (held.ok() ? *held != tip : !absl::IsDataLoss(held.status())) return false;
+        archive.trim(origin, tip);
+        return true;
+      },
+      [this, floor](bool is_trimmed, Instant) {
+        --jobs_;
+        if (!is_trimmed) on_mismatch_(floor);
+      });
 }
 
-std::vector<MemberId> Trimmer::pinned_by() const {
-  const std::vector<Waypoint>& waypoints = keeper_.latest().waypoints;
-  std::vector<MemberId> members;
-  if (waypoints.empty() || overdue(waypoints.front()) < context_.periods.lease()) return members;
-  for (const ledger::Member& member : context_.roster->members) {
-    if (passed_by(member.id) < waypoints.front().unsigned_checkpoint.tip.next_sequence)
-      members.push_back(member.id);
+void Trimmer::jump(const ledger::Checkpoint& floor) {
+  ++jobs_;
+  context_.run(
+      Executor::kReads,
+      [&context = context_, origin = floor.origin] {
+        return seal_at(context.archive, context.network, origin, context.archive.extent(origin).end.height);
+      },
+      [this, floor](const std::optional<ledger::Seal>& last, Instant now) {
+        --jobs_;
+        if (last && Fork{*last, floor.seal}.is_proven(*context_.roster)) return on_mismatch_(floor);
+        go_on_from(floor, last, now);
+      });
+}
+
+void Trimmer::go_on_from(const ledger::Checkpoint& floor, const std::optional<ledger::Seal>& last,
+                         Instant now) {
+  const MemberId origin = floor.origin;
+  const ledger::Tip end = context_.archive.extent(origin).end;
+  if (!floor.tip.may_follow(end) || !replicator_.idle(origin)) return;
+  // Only a recovery may move the end of the node's own log.
+  const Keeper& keeper = memory_.keeper();
+  if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;
+  if (last) memory_.change(now)[origin] = *last;
+  if (end.height > 0) {
+    outbox_.warn(
+        "jump",
+        fmt::format("the stream of {} goes on from its floor, batch {}; what this node held before batch {} "
+                    "cannot be verified against that history any more",
+                    context_.name_of(origin), floor.tip.next_sequence, end.next_sequence));
   }
-  return members;
-}
-
-ledger::Sequence Trimmer::passed_by(MemberId member) const {
-  return member == context_.self ? consumers_.passed(member) : spread_.of(member).consumed;
-}
-
-Duration Trimmer::overdue(const Waypoint& waypoint) const {
-  return keeper_.latest().uptime - waypoint.uptime - context_.roster->retention;
+  replicator_.jump(origin, floor.tip, now);
 }
 
 }  // namespace tallyrun::custody

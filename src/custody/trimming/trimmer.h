@@ -1,39 +1,52 @@
 #pragma once
 
-#include "custody/saving/saver.h"
-#include "custody/trimming/checkpoints.h"
-#include "custody/trimming/spread.h"
+#include "custody/delivering/replicator.h"
+#include "custody/trimming/ages.h"
+#include "custody/trimming/consumers.h"
+#include "custody/trimming/floors.h"
 
 namespace tallyrun::custody {
 
-// Signs this origin's checkpoints. A waypoint becomes one when the retention is over, every member has
-// synced all before it, and every named consumer has passed it.
+// Forgets what lies below the stored floors. Nothing else erases or skips a block of a stream that goes on.
+//
+//   - It trims blocks that it holds once its named consumers have passed them, and its own retention is over.
+//     A node that is new or has recovered fetched blocks that were old already, so it takes the floor's word
+//     for their age.
+//   - It jumps over blocks that it lacks, or has damaged, once they have not come for a lease.
 class Trimmer {
  public:
-  Trimmer(Context& context, Keeper& keeper, const Saver& saver, const Spread& spread,
-          const Consumers& consumers, Checkpoints& checkpoints);
+  // The floor does not lie on this node's chain.
+  using OnMismatch = std::function<void(const ledger::Checkpoint& floor)>;
 
-  // These two only in service.
+  Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
+          const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
+          OnMismatch on_mismatch);
+
   void tick(Instant now);
-  // Who keeps the oldest waypoint from becoming a checkpoint, well after its retention.
-  std::vector<MemberId> pinned_by() const;
 
  private:
-  Waypoint waypoint_here() const;
-  void add_waypoint(Memory& memory);
-  void shorten_replay(Memory& memory);
-  void sign_checkpoint(Memory& memory, Instant now);
-  ledger::Sequence passed_by(MemberId member) const;
-  Duration overdue(const Waypoint& waypoint) const;
+  struct Gap {
+    std::uint64_t missing_bytes = 0;
+    Instant since;
+  };
 
-  Context& context_;
-  Keeper& keeper_;
-  const Saver& saver_;
-  const Spread& spread_;
+  bool is_closed_at(const ledger::Checkpoint& floor) const;
+  bool may_trim(const ledger::Checkpoint& floor) const;
+  bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
+  void trim(const ledger::Checkpoint& floor);
+  void jump(const ledger::Checkpoint& floor);
+  void go_on_from(const ledger::Checkpoint& floor, const std::optional<ledger::Seal>& last, Instant now);
+
+  const Context& context_;
+  Outbox& outbox_;
+  Kept<&Memory::left_behind> memory_;
   const Consumers& consumers_;
-  Checkpoints& checkpoints_;
-  std::optional<Duration> added_at_;  // in uptime
-  std::optional<Waypoint> next_replay_from_;
+  const Ages& ages_;
+  const Floors& floors_;
+  Replicator& replicator_;
+  const OnMismatch on_mismatch_;
+  std::map<MemberId, Gap> gaps_;  // by origin
+  int jobs_ = 0;                  // in progress
 };
 
 }  // namespace tallyrun::custody

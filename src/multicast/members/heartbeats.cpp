@@ -129,7 +129,9 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
       .run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = known.note};
   if (!context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_awaited;
   compose_(peer, heartbeat, now);
-  router_.send(to, ControlMessage::Kind::kHeartbeat, encode(heartbeat), urgent, now);
+  Bytes body = encode(heartbeat);  // which ends in the note
+  Writer{body}.bytes(std::exchange(known.postscript, {}));
+  router_.send(to, ControlMessage::Kind::kHeartbeat, body, urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.
   if (router_.writes_directly(peer, now))
     outbox_.send(to, peer.path.probe(!context_.is_direct(peer, now), now));

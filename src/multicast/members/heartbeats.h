@@ -20,6 +20,9 @@ class Heartbeats {
   void on_group();
 
   void set_note(MemberId peer, Bytes note, bool urgent);
+  void set_postscript(MemberId peer, Bytes text) {
+    correspondents_[index_of(peer)].postscript = std::move(text);
+  }
   // For news that should not wait for its turn.
   void hurry(MemberId peer) { urgent_.add(peer); }
   void hurry_all();
@@ -35,7 +38,7 @@ class Heartbeats {
     std::uint64_t serial_heard = 0;
   };
   struct Correspondent {
-    Bytes note;
+    Bytes note, postscript;
     std::uint64_t serial_sent = 0;
     std::optional<std::uint32_t> run;
     std::uint64_t serial_heard = 0;

@@ -1,4 +1,4 @@
-#include "custody/checking/compare.h"
+#include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
 
@@ -10,7 +10,7 @@ Comparison compare(store::Archive& archive, MemberId origin, Landmark landmark) 
   }
   if (landmark.height < extent.begin.height) return Comparison::kTrimmed;
   const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, landmark.height);
-  return block.ok() ? agrees_if(ledger::mark_of(block->hash) == landmark.mark) : Comparison::kNotHeld;
+  return block.ok() ? agrees_if(block->hash == landmark.hash) : Comparison::kNotHeld;
 }
 
 std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::NetworkId& network,

@@ -1,0 +1,43 @@
+// A node's signed word on what its own disk has synced. Peers keep the latest and hand it back at its next
+// start, which is how a node learns that its disk is old. They can withhold it, but not invent it.
+#pragma once
+
+#include "ledger/roster.h"
+
+namespace tallyrun::custody {
+
+struct Attestation {
+  ledger::Incarnation incarnation = 0;
+  std::uint64_t counter = 0;
+  std::uint32_t consumers = 0;  // how many have a name
+  ledger::Signature signature{};
+
+  ledger::Digest digest(const ledger::NetworkId& network, MemberId member) const {
+    return ledger::Hasher{"tallyrun attestation v1", network}
+        .fixed(static_cast<std::uint32_t>(member))
+        .fixed(incarnation)
+        .fixed(counter)
+        .fixed(consumers)
+        .finish();
+  }
+  // By a key that is not retired.
+  [[nodiscard]] bool is_signed_by(MemberId member, const ledger::Roster& roster) const {
+    return ledger::verify(roster.keys_of(member), digest(roster.network, member), signature);
+  }
+  bool operator==(const Attestation&) const = default;
+};
+
+// attestation = incarnation counter consumers signature:64
+inline void write_attestation(Writer& writer, const Attestation& attestation) {
+  writer.varint(attestation.incarnation);
+  writer.varint(attestation.counter);
+  writer.varint(attestation.consumers);
+  writer.bytes(attestation.signature);
+}
+
+inline Attestation read_attestation(Reader& reader) {
+  return {reader.varint(), reader.varint(), static_cast<std::uint32_t>(reader.varint(UINT16_MAX)),
+          reader.array<sizeof(ledger::Signature)>()};
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,38 @@
+// Where the parts of custody put what they have to say: to peers, to the log, and to the metrics.
+#pragma once
+
+#include "custody/interface/status.h"
+#include "custody/talking/message.h"
+#include "streams/carrier.h"
+
+namespace tallyrun::custody {
+
+class Outbox {
+ public:
+  explicit Outbox(streams::Carrier& carrier) : carrier_{carrier} {}
+
+  void send(MemberId peer, const Message& message) { carrier_.send_message(peer, encode(message)); }
+
+  void inform(std::string_view topic, std::string text) {
+    log(Notice::Severity::kInfo, topic, std::move(text));
+  }
+  void warn(std::string_view topic, std::string text) {
+    log(Notice::Severity::kWarning, topic, std::move(text));
+  }
+  void alarm(std::string_view topic, std::string text) {
+    log(Notice::Severity::kError, topic, std::move(text));
+  }
+  std::vector<Notice> take_notices() { return std::exchange(notices_, {}); }
+
+  Counters counters;
+
+ private:
+  void log(Notice::Severity severity, std::string_view topic, std::string text) {
+    notices_.push_back({severity, topic, std::move(text)});
+  }
+
+  streams::Carrier& carrier_;
+  std::vector<Notice> notices_;
+};
+
+}  // namespace tallyrun::custody

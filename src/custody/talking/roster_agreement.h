@@ -1,0 +1,47 @@
+// Whether this node's roster is the newest that its peers have. A roster says whose signatures count, so an
+// old one may trust keys that have been stolen since. One member's word of a newer one proves nothing, so the
+// test is a majority's word that they have none.
+#pragma once
+
+#include "custody/state/context.h"
+
+namespace tallyrun::custody {
+
+class RosterAgreement {
+ public:
+  explicit RosterAgreement(const Context& context) : context_{context} {}
+
+  void on_note(MemberId peer, std::uint64_t version, Instant now) {
+    if (version > context_.roster->version) return;
+    agreed_at_.resize(std::max(agreed_at_.size(), context_.id_limit()), kLongAgo);
+    agreed_at_[index_of(peer)] = now;
+    if (!is_current(now)) tick(now);
+  }
+  void tick(Instant now) {
+    std::vector<Instant> times{now};
+    for (const MemberId peer : context_.peers)
+      times.push_back(index_of(peer) < agreed_at_.size() ? agreed_at_[index_of(peer)] : kLongAgo);
+    const auto last = times.begin() + static_cast<std::ptrdiff_t>(context_.majority_peers());
+    std::ranges::nth_element(times, last, std::greater{});
+    if (!is_current(now)) current_since_ = now;
+    majority_at_ = *last;
+    everybody_at_ = std::ranges::min(times);
+  }
+
+  // When a majority last had no newer roster than this node then had.
+  Instant majority_at() const { return majority_at_; }
+  bool is_current(Instant now) const { return now - majority_at_ < context_.periods.lease(); }
+  // Stolen keys and this node may be a majority of an old roster. So unless all agree, those who have a newer
+  // one get the time to hand it over, even past a liar that offers its own.
+  bool is_beyond_doubt(Instant now) const {
+    const Duration lease = context_.periods.lease();
+    return now - everybody_at_ < lease || (is_current(now) && now - current_since_ >= 2 * lease);
+  }
+
+ private:
+  const Context& context_;
+  std::vector<Instant> agreed_at_;  // by member
+  Instant majority_at_ = kLongAgo, everybody_at_ = kLongAgo, current_since_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

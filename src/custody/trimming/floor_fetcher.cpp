@@ -1,0 +1,90 @@
+#include "custody/trimming/floor_fetcher.h"
+
+namespace tallyrun::custody {
+
+void FloorFetcher::on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now) {
+  const bool is_wanted = height > floors_.height(origin) ||
+                         (height > 0 && height == floors_.height(origin) && is_unproven(origin));
+  if (!is_wanted || !agreement_.is_beyond_doubt(now)) return;
+  if (const auto asked = asked_.find(origin); asked != asked_.end() && asked->second.contains(holder)) return;
+  downloads_.fetch({Subject::Kind::kFloor, origin}, holder, floors_.size_max(origin), now);
+}
+
+void FloorFetcher::on_fetched(MemberId holder, MemberId origin, ByteView document) {
+  asked_[origin].insert(holder);
+  absl::StatusOr<ledger::Floor> floor = ledger::parse_floor(document);
+  if (!floor.ok() || floor->checkpoint.origin != origin || !floor->checkpoint.is_sound(context_.network)) {
+    ++outbox_.counters.malformed_messages;
+    return;
+  }
+  check(holder, *std::move(floor));
+}
+
+void FloorFetcher::check(MemberId holder, ledger::Floor floor) {
+  context_.run(
+      Executor::kCompute,
+      [roster = context_.roster, floor = std::move(floor)]() mutable {
+        floor.drop_invalid(*roster);
+        return std::move(floor);
+      },
+      [this, roster = context_.roster, holder](ledger::Floor checked, Instant now) {
+        if (roster == context_.roster) on_checked(holder, std::move(checked), now);
+      });
+}
+
+void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now) {
+  const MemberId origin = floor.checkpoint.origin;
+  if (floor.checkpoint.tip.height < floors_.height(origin)) return;
+  const ledger::Digest digest = floor.checkpoint.digest(context_.network);
+  const bool is_news = holder == context_.self || floor.checkpoint.tip.height > floors_.height(origin);
+  if (!is_news && !is_unproven(origin)) return;
+  Unproven& unproven = unproven_[origin];
+  // Only its own: with another's older signature, a holder could push out the one that is needed.
+  if (floor.signatures.contains(holder))
+    unproven.countersignatures[holder] = {digest, floor.signatures.at(holder)};
+  for (const auto& [voter, countersignature] : unproven.countersignatures) {
+    if (countersignature.of == digest && !floor.counts(*context_.roster))
+      floor.signatures.emplace(voter, countersignature.signature);
+  }
+  if (!floor.counts(*context_.roster)) {
+    unproven.shown = floor.checkpoint.tip;
+    unproven.is_held |= holder == context_.self;
+    return;
+  }
+  unproven_.erase(origin);
+  if (holder == context_.self) return;
+  if (floor.checkpoint.tip.height > floors_.height(origin)) asked_.erase(origin);
+  floors_.add(std::move(floor), now);
+}
+
+void FloorFetcher::follow_roster() {
+  asked_.clear();
+  unproven_.clear();
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    if (floors_.known(member->id).checkpoint.seal.height > 0) check(context_.self, floors_.known(member->id));
+  }
+}
+
+void FloorFetcher::tick(Instant now) {
+  if (now < ask_again_at_) return;
+  ask_again_at_ = now + context_.periods.lease();
+  std::erase_if(unproven_, [&](const auto& entry) {
+    const auto& [origin, unproven] = entry;
+    return unproven.shown.height < floors_.height(origin) || !(unproven.is_held || asked_.contains(origin));
+  });
+  for (auto& [origin, unproven] : unproven_) {
+    const ledger::Tip end = context_.archive.extent(origin).end;
+    if (std::exchange(unproven.end_before, end) != end || unproven.shown.height <= end.height ||
+        !awaits_proof(origin))
+      continue;
+    outbox_.warn(
+        "floor",
+        fmt::format("the stream of {} is said to be trimmed before batch {}, which this node has not "
+                    "reached, but too few voters have signed that; if no member has the batches, "
+                    "the governors can end the wait with `tallyrun roster floor`",
+                    context_.name_of(origin), unproven.shown.next_sequence));
+  }
+  asked_.clear();
+}
+
+}  // namespace tallyrun::custody

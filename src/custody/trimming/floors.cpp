@@ -1,0 +1,128 @@
+// Each store has a record of its streams' floors, so that losing the other disk cannot leave them trimmed
+// without one. It is (length floor)*.
+#include "custody/trimming/floors.h"
+
+namespace tallyrun::custody {
+namespace {
+
+using store::Store;
+
+constexpr std::string_view kRecord = "floors";
+constexpr std::array kStores{Store::kOrigin, Store::kReplicas};
+
+// A disk that fills must have room for the record already, or nothing could be trimmed. The room grows with
+// the store, to spare a large and idle network.
+void set_room_aside(store::Archive& archive, Store store, std::size_t record_bytes_max) {
+  const std::size_t affordable = std::max<std::size_t>(32'000, archive.usage(store).used_bytes / 4);
+  if (record_bytes_max > 0)
+    archive.reserve(kRecord, std::min(record_bytes_max, affordable), store).IgnoreError();
+}
+
+}  // namespace
+
+Floors::Floors(const Context& context, Downloads& downloads) : context_{context}, downloads_{downloads} {
+  for (const Store store : kStores) {
+    const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
+    for (Reader reader{record}; reader.left() > 0;) {
+      const absl::StatusOr<ledger::Floor> floor = ledger::parse_floor(reader.sized_bytes());
+      if (floor.ok()) stored_[floor->checkpoint.origin] = *floor;
+    }
+  }
+}
+
+const ledger::Floor& Floors::stored(MemberId origin) const {
+  static const ledger::Floor kBeginning;
+  const auto found = stored_.find(origin);
+  return found == stored_.end() ? kBeginning : found->second;
+}
+
+const ledger::Floor& Floors::known(MemberId origin) const {
+  const auto found = unstored_.find(origin);
+  return found == unstored_.end() ? stored(origin) : found->second;
+}
+
+std::size_t Floors::size_max(MemberId origin) const {
+  const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
+  const std::size_t signatures = std::min(context_.id_limit(), ledger::kVotersMax) / 3 + 3;
+  return ledger::kCheckpointOverheadMax + producers * ledger::SavedNumbers::kProducerBytesMax +
+         signatures * ledger::kFloorBytesPerSignature;
+}
+
+// So that the floor outlives the voters who made it: each holder's copy brings one signature that counts.
+void Floors::countersign(ledger::Floor& floor) const {
+  const ledger::SigningKey* key = context_.signing_key();
+  if (key != nullptr && context_.is_voter(context_.self))
+    floor.signatures[context_.self] = key->sign(floor.checkpoint.digest(context_.network));
+}
+
+void Floors::add(ledger::Floor floor, Instant now) {
+  const MemberId origin = floor.checkpoint.origin;
+  const ledger::Tip& tip = floor.checkpoint.tip;
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  const bool is_renewal = floor.checkpoint == known(origin).checkpoint && !floor.signatures.empty();
+  if ((tip.height <= height(origin) && !is_renewal) || (end && tip.offset > end->tip.offset)) return;
+  if (origin == context_.self || tip.height > context_.archive.extent(origin).end.height)
+    store_at_ = std::min(store_at_, now + context_.periods.hurried());
+  countersign(floor);
+  unstored_[origin] = std::move(floor);
+}
+
+void Floors::follow_roster(Instant now) {
+  for (auto* floors : {&stored_, &unstored_}) {
+    for (auto& [origin, floor] : *floors) countersign(floor);
+  }
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    absl::StatusOr<ledger::Checkpoint> decreed = ledger::parse_checkpoint(member->floor);
+    if (decreed.ok() && decreed->is_sound(context_.network)) add({*std::move(decreed)}, now);
+    if (member->end && member->end->trimmed && member->id != context_.self)
+      add({{member->id, member->end->tip}}, now);
+  }
+}
+
+void Floors::on_fragment_request(MemberId peer, const FragmentRequest& request) {
+  const MemberId origin = request.subject.origin;
+  if (height(origin) > 0) downloads_.serve(peer, request, height(origin), ledger::encode(known(origin)));
+}
+
+void Floors::poll(Instant now) {
+  if (now < next_deadline()) return;
+  store_at_ = now + context_.periods.background();
+  for (const Store store : kStores) write(store);
+}
+
+void Floors::write(Store store) {
+  const auto is_elsewhere = [&](const auto& entry) {
+    return context_.archive.store_of(entry.first) != store;
+  };
+  std::map<MemberId, ledger::Floor> fresh = unstored_;
+  std::erase_if(fresh, is_elsewhere);
+  Bytes record;
+  for (const auto& entry : fresh) Writer{record}.sized_bytes(ledger::encode(entry.second));
+  for (const auto& entry : stored_) {
+    if (!fresh.empty() && !is_elsewhere(entry) && !fresh.contains(entry.first))
+      Writer{record}.sized_bytes(ledger::encode(entry.second));
+  }
+  std::size_t record_bytes_max = 0;
+  if (store == Store::kReplicas) {
+    for (const MemberId origin : context_.origins) record_bytes_max += size_max(origin);
+  }
+  if (record.empty() && record_bytes_max == 0) return;
+
+  ++writes_;
+  context_.run(
+      Executor::kSync,
+      [&archive = context_.archive, store, record = std::move(record), record_bytes_max] {
+        set_room_aside(archive, store, record_bytes_max);
+        return !record.empty() && archive.put(kRecord, record, store).ok();
+      },
+      [this, fresh = std::move(fresh)](bool is_written, Instant) {
+        --writes_;
+        if (!is_written) return;
+        for (const auto& [origin, floor] : fresh) {
+          stored_[origin] = floor;
+          if (unstored_.at(origin) == floor) unstored_.erase(origin);
+        }
+      });
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "custody/talking/downloads.h"
+#include "ledger/floor.h"
+
+namespace tallyrun::custody {
+
+// The highest floor of each stream that this node has seen proven, by the voters or by the governors. It is
+// stored before anything is trimmed, since it may be the last copy. It is handed to whoever asks, so that a
+// stream outlives its origin and an origin outlives its disk.
+class Floors {
+ public:
+  Floors(const Context& context, Downloads& downloads);
+
+  // The stored one, or the stream's beginning. Nothing is done with one before it is stored.
+  const ledger::Floor& stored(MemberId origin) const;
+  // Also one that is not stored yet. The node will go on from it, so a starting origin must know of it.
+  const ledger::Floor& known(MemberId origin) const;
+  std::uint64_t height(MemberId origin) const { return known(origin).checkpoint.tip.height; }
+  const std::map<MemberId, ledger::Floor>& all_stored() const { return stored_; }
+  // Of an encoded floor of that stream.
+  std::size_t size_max(MemberId origin) const;
+
+  // A lower one is ignored.
+  void add(ledger::Floor floor, Instant now);
+  // Takes the governors' floors, and signs all again with this node's present key.
+  void follow_roster(Instant now);
+  void on_fragment_request(MemberId peer, const FragmentRequest& request);
+  void poll(Instant now);
+  Instant next_deadline() const { return writes_ > 0 ? kNever : store_at_; }
+
+ private:
+  void countersign(ledger::Floor& floor) const;
+  void write(store::Store store);
+
+  const Context& context_;
+  Downloads& downloads_;
+  std::map<MemberId, ledger::Floor> stored_, unstored_;
+  int writes_ = 0;  // in progress
+  Instant store_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "custody/trimming/ages.h"
+#include "custody/trimming/consumers.h"
+#include "custody/trimming/floors.h"
+#include "custody/trimming/spread.h"
+
+namespace tallyrun::custody {
+
+// Proposes the floors of this node's own stream, one at a time, and collects the voters' signatures.
+// A proposal is a waypoint: a checkpoint that was noted when the stream ended there.
+class Proposer {
+ public:
+  Proposer(const Context& context, Random& random, Kept<&Memory::waypoints> memory, const Saver& saver,
+           const Spread& spread, const Consumers& consumers, const Ages& ages, Downloads& downloads,
+           Floors& floors);
+
+  // Only in service.
+  void tick(Instant now);
+  // Its waypoints may be of blocks that it no longer has.
+  void on_recovered(Instant now);
+  void on_fragment_request(MemberId peer, const FragmentRequest& request);
+  void on_endorsement(MemberId voter, const Endorsement& endorsement, Instant now);
+
+  // Null if there is none.
+  const ledger::Checkpoint* proposal() const { return proposal_ ? &proposal_->checkpoint : nullptr; }
+
+ private:
+  void add_waypoint(std::vector<ledger::Checkpoint>& waypoints, Instant now);
+  void shorten_replay(WaypointMemory& memory, Instant now);
+  void propose_waypoint(const std::vector<ledger::Checkpoint>& waypoints);
+  void follow_roster();
+
+  const Context& context_;
+  Random& random_;
+  Kept<&Memory::waypoints> memory_;
+  const Saver& saver_;
+  const Spread& spread_;
+  const Consumers& consumers_;
+  const Ages& ages_;
+  Downloads& downloads_;
+  Floors& floors_;
+  std::optional<ledger::Floor> proposal_;  // with the signatures so far
+  std::shared_ptr<const ledger::Roster> checked_under_;
+  std::optional<Instant> added_at_;
+  std::optional<std::pair<ledger::Checkpoint, Instant>> next_replay_from_;
+};
+
+}  // namespace tallyrun::custody

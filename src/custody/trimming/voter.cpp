@@ -1,0 +1,185 @@
+#include "custody/trimming/voter.h"
+
+namespace tallyrun::custody {
+
+Voter::Voter(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper,
+             const Consumers& consumers, const Ages& ages, Downloads& downloads, const Floors& floors,
+             OnEndorsed on_endorsed, OnMismatch on_mismatch)
+    : context_{context},
+      outbox_{outbox},
+      random_{random},
+      keeper_{keeper},
+      consumers_{consumers},
+      ages_{ages},
+      downloads_{downloads},
+      floors_{floors},
+      on_endorsed_{std::move(on_endorsed)},
+      on_mismatch_{std::move(on_mismatch)} {}
+
+// After a start, the same height may be of another history.
+void Voter::on_note(MemberId origin, const Note& note, Instant now) {
+  const std::uint64_t height = note.claim ? 0 : note.proposal;
+  const auto held = proposals_.find(origin);
+  if (held != proposals_.end() && held->second.checkpoint.tip.height == height) return;
+  proposals_.erase(origin);
+  if (height > 0) downloads_.fetch({Subject::Kind::kProposal, origin}, origin, floors_.size_max(origin), now);
+}
+
+void Voter::on_fetched(MemberId origin, ByteView document) {
+  const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(document);
+  if (checkpoint.ok() && checkpoint->origin == origin && checkpoint->is_sound(context_.network))
+    return set_proposal(origin, &*checkpoint);
+  ++outbox_.counters.malformed_messages;
+}
+
+void Voter::set_proposal(MemberId origin, const ledger::Checkpoint* checkpoint) {
+  if (checkpoint == nullptr) {
+    proposals_.erase(origin);
+  } else if (Proposal& proposal = proposals_[origin]; proposal.checkpoint != *checkpoint) {
+    proposal = {*checkpoint, checkpoint->digest(context_.network)};
+  }
+}
+
+// Again if the stream has been cut since.
+void Voter::compare_with_chain(Proposal& proposal) {
+  const ledger::Checkpoint& checkpoint = proposal.checkpoint;
+  if (context_.archive.extent(checkpoint.origin).end.height < checkpoint.tip.height) {
+    proposal.place = Place::kUnknown;
+    return;
+  }
+  if (proposal.place != Place::kUnknown) return;
+  proposal.place = Place::kComparing;
+  context_.run(
+      Executor::kReads,
+      [&archive = context_.archive, origin = checkpoint.origin, offset = checkpoint.tip.offset] {
+        return archive.tip_at(origin, offset);
+      },
+      [this, checkpoint](const absl::StatusOr<ledger::Tip>& held, Instant) {
+        const auto found = proposals_.find(checkpoint.origin);
+        if (found == proposals_.end() || found->second.checkpoint != checkpoint) return;
+        Place& place = found->second.place;
+        place = held.ok() && *held == checkpoint.tip ? Place::kOnChain : Place::kOffChain;
+        if (absl::IsDataLoss(held.status())) place = Place::kUnknown;  // until the damage is mended
+        if (place == Place::kOffChain) on_mismatch_(checkpoint.seal);
+      });
+}
+
+bool Voter::is_floor_already(const Proposal& proposal) const {
+  return floors_.known(proposal.checkpoint.origin).checkpoint == proposal.checkpoint;
+}
+
+// A stream that has forked is evidence, and stays as it is.
+bool Voter::confirms(const Proposal& proposal) const {
+  const MemberId origin = proposal.checkpoint.origin;
+  const ledger::Tip& tip = proposal.checkpoint.tip;
+  if (keeper_.has_forked(origin)) return false;
+  if (is_floor_already(proposal)) return true;
+  return proposal.place == Place::kOnChain && context_.archive.extent(origin).durable.height >= tip.height &&
+         consumers_.passed(origin) >= tip.next_sequence;
+}
+
+bool Voter::is_due(const Proposal& proposal) const {
+  return proposal.checkpoint.tip.height <= ages_.height_past_retention(proposal.checkpoint.origin);
+}
+
+std::vector<MemberId> Voter::unconfirmed_by(const Proposal& proposal) const {
+  std::vector<MemberId> members = context_.peers;
+  std::erase_if(members, [&](MemberId peer) { return proposal.confirmed_by.contains(peer); });
+  return members;
+}
+
+void Voter::tick(Instant now) {
+  std::erase_if(proposals_, [&](const auto& entry) {
+    return entry.first != context_.self &&
+           !(context_.is_peer(entry.first) && context_.carrier.is_live(entry.first, now));
+  });
+  const bool votes = context_.is_voter(context_.self);
+  std::vector<const Proposal*> due;
+  for (auto& [origin, proposal] : proposals_) {
+    compare_with_chain(proposal);
+    if (!confirms(proposal)) continue;
+    if (is_due(proposal) && (votes || origin == context_.self)) due.push_back(&proposal);
+    if (votes && (is_floor_already(proposal) || (is_due(proposal) && unconfirmed_by(proposal).empty())))
+      endorse(proposal, now);
+  }
+  ask_for_confirmations(due);
+
+  pinned_by_.clear();
+  find_who_pins(context_.self, now);
+  if (!votes) return;
+  for (const MemberId origin : context_.peers) find_who_pins(origin, now);
+}
+
+void Voter::endorse(Proposal& proposal, Instant now) {
+  const ledger::SigningKey* key = context_.signing_key();
+  if (key == nullptr || now < proposal.endorse_at) return;
+  proposal.endorse_at = now + context_.periods.exchange();
+  ++outbox_.counters.checkpoints_signed;
+  on_endorsed_(proposal.checkpoint.origin, {key->sign(proposal.digest)}, now);
+}
+
+// A few peers at each tick, about all streams together.
+void Voter::ask_for_confirmations(std::span<const Proposal* const> due) {
+  constexpr std::size_t kPeersMin = 8, kTicksForAll = 8;
+  const std::vector<MemberId>& peers = context_.peers;
+  const std::size_t count = std::min(peers.size(), std::max(kPeersMin, peers.size() / kTicksForAll + 1));
+  for (std::size_t asked = 0; asked < count && !due.empty(); ++asked) {
+    const MemberId peer = peers[(index_of(context_.self) + turn_++) % peers.size()];
+    std::vector<const Proposal*> lacking;
+    std::ranges::copy_if(due, std::back_inserter(lacking),
+                         [&](const Proposal* it) { return !it->confirmed_by.contains(peer); });
+    ask(peer, lacking);
+  }
+}
+
+void Voter::on_confirmations(MemberId peer, const Confirmations& confirmations) {
+  Confirmations reply{.salt = random_.next()};
+  for (const auto& [origin, tag] : confirmations.proposals) {
+    const auto found = proposals_.find(origin);
+    if (found == proposals_.end() || tag != confirmations.tag_of(found->second.digest)) {
+      reply.proposals[origin] = Confirmations::kNotProposed;
+      if (found != proposals_.end()) found->second.unaware.insert(peer);
+      continue;
+    }
+    found->second.unaware.erase(peer);
+    found->second.confirmed_by.insert(peer);
+    if (confirms(found->second)) reply.proposals[origin] = reply.tag_of(found->second.digest);
+  }
+  if (confirmations.wants_reply && !reply.proposals.empty()) outbox_.send(peer, reply);
+}
+
+void Voter::ask(MemberId peer, std::span<const Proposal* const> proposals) {
+  Confirmations message{.salt = random_.next(), .wants_reply = true};
+  for (const Proposal* proposal : proposals) {
+    message.proposals[proposal->checkpoint.origin] = message.tag_of(proposal->digest);
+    if (message.proposals.size() < Confirmations::kStreamsMax && proposal != proposals.back()) continue;
+    outbox_.send(peer, message);
+    message.proposals.clear();
+  }
+}
+
+// Those who have not confirmed the proposal; and its origin, if that has made none that will do, or not to
+// all.
+void Voter::find_who_pins(MemberId origin, Instant now) {
+  const std::uint64_t floor = floors_.height(origin);
+  if (ages_.height_past_retention(origin) <= floor || keeper_.has_forked(origin)) {
+    overdue_.erase(origin);
+    return;
+  }
+  Overdue& overdue = overdue_.try_emplace(origin, Overdue{floor, now}).first->second;
+  if (overdue.floor != floor) overdue = {floor, now};
+  const Periods& periods = context_.periods;
+  if (now - overdue.since <
+      periods.checkpoint(context_.roster->retention, context_.roster->members.size()) + periods.lease())
+    return;
+
+  const auto found = proposals_.find(origin);
+  std::vector<MemberId> members;
+  if (found != proposals_.end() && found->second.place == Place::kOnChain && is_due(found->second))
+    members = confirms(found->second) ? unconfirmed_by(found->second) : std::vector{context_.self};
+  if (origin != context_.self && (members.empty() || !found->second.unaware.empty()))
+    members.push_back(origin);
+  pinned_by_.insert(members.begin(), members.end());
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <set>
+
+#include "custody/trimming/ages.h"
+#include "custody/trimming/consumers.h"
+#include "custody/trimming/floors.h"
+
+namespace tallyrun::custody {
+
+// This node's say on the origins' proposals, its own included.
+//
+//   - Every member confirms a proposal that lies on the chain that it has synced, once its named consumers
+//     have passed it.
+//   - A voter endorses it once every member has confirmed it, and the voter has held it for the retention.
+//
+// Nothing here is stored. After a restart the proposals are fetched and the members are asked again.
+class Voter {
+ public:
+  using OnEndorsed = std::function<void(MemberId origin, const Endorsement& endorsement, Instant now)>;
+  // Is given the seal of a proposal that does not lie on this node's chain. It may prove a fork.
+  using OnMismatch = std::function<void(const ledger::Seal& seal)>;
+
+  Voter(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper,
+        const Consumers& consumers, const Ages& ages, Downloads& downloads, const Floors& floors,
+        OnEndorsed on_endorsed, OnMismatch on_mismatch);
+
+  void on_note(MemberId origin, const Note& note, Instant now);
+  void on_fetched(MemberId origin, ByteView document);
+  // Null if there is none.
+  void set_proposal(MemberId origin, const ledger::Checkpoint* checkpoint);
+
+  // These two only in service, since until then the node cannot tell whether it has lost consumers.
+  void on_confirmations(MemberId peer, const Confirmations& confirmations);
+  void tick(Instant now);
+
+  // Who has kept a stream from being trimmed, for a while past its retention.
+  const std::set<MemberId>& pinned_by() const { return pinned_by_; }
+
+ private:
+  enum class Place { kUnknown, kComparing, kOnChain, kOffChain };
+  struct Proposal {
+    ledger::Checkpoint checkpoint;
+    ledger::Digest digest{};
+    Place place = Place::kUnknown;
+    std::set<MemberId> confirmed_by;
+    std::set<MemberId> unaware;  // they say that the origin has not proposed it to them
+    Instant endorse_at = kLongAgo;
+  };
+  struct Overdue {
+    std::uint64_t floor = 0;
+    Instant since;
+  };
+
+  void compare_with_chain(Proposal& proposal);
+  bool is_floor_already(const Proposal& proposal) const;
+  bool confirms(const Proposal& proposal) const;
+  bool is_due(const Proposal& proposal) const;
+  std::vector<MemberId> unconfirmed_by(const Proposal& proposal) const;
+  void endorse(Proposal& proposal, Instant now);
+  void ask_for_confirmations(std::span<const Proposal* const> due);
+  void ask(MemberId peer, std::span<const Proposal* const> proposals);
+  void find_who_pins(MemberId origin, Instant now);
+
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
+  const Keeper& keeper_;
+  const Consumers& consumers_;
+  const Ages& ages_;
+  Downloads& downloads_;
+  const Floors& floors_;
+  const OnEndorsed on_endorsed_;
+  const OnMismatch on_mismatch_;
+  std::map<MemberId, Proposal> proposals_;  // by origin
+  std::map<MemberId, Overdue> overdue_;     // by origin
+  std::set<MemberId> pinned_by_;
+  std::size_t turn_ = 0;  // among the peers
+};
+
+}  // namespace tallyrun::custody

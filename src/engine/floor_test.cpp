@@ -1,0 +1,93 @@
+// Floors among honest members whose roster changes, or whose disks are lost.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using testing::HasSubstr;
+
+class Floor : public testing::Test {
+ protected:
+  void begin(std::size_t members) {
+    network = std::make_unique<TestNetwork>(members);
+    network->set_retention(1s);
+    network->start_all();
+    network->save(0, 1, "a");
+    for (std::size_t node = 0; node < members; ++node) ASSERT_TRUE(network->run_until_trimmed(node, 0, 2));
+  }
+  void enact(std::size_t at, const std::function<void(ledger::Roster&)>& change) {
+    ledger::Roster next = *network->roster;
+    change(next);
+    network->roster = network->enact(next);
+    ASSERT_TRUE((*network)[at].set_roster(network->roster, network->now).ok());
+  }
+  void remove(std::size_t member, std::size_t at) {
+    enact(at, [&](ledger::Roster& roster) {
+      roster.former_members.push_back(*roster.find(member_at(member)));
+      std::erase(roster.members, roster.former_members.back());
+    });
+    network->kill(member);
+  }
+  void wipe_and_start(const Members& members) {
+    for (const std::size_t member : members) network->wipe(member);
+    for (const std::size_t member : members) network->start(member);
+  }
+
+  std::unique_ptr<TestNetwork> network;
+};
+
+TEST_F(Floor, OneCopyIsEnoughForAllOthersAlsoItsOrigin) {
+  begin(4);
+  wipe_and_start({0, 1, 2});
+  ASSERT_TRUE(network->run_until_serving(0));
+  EXPECT_EQ(network->refusal(0, network->batch(0, 1, "a")), custody::Reason::kAlreadySaved);
+  network->save(0, 2, "b");
+  EXPECT_TRUE(network->run_until_read({0, 1, 2, 3}, 0, {"b"}, {2}));
+}
+
+TEST_F(Floor, OutlivesItsOriginsRemovalAndThenEitherHoldersDisk) {
+  for (const std::size_t wiped : {1, 2}) {
+    begin(3);
+    remove(0, 1);
+    network->run(20s);
+    wipe_and_start({wiped});
+    EXPECT_TRUE(network->run_until_trimmed(wiped, 0, 2)) << wiped;
+  }
+}
+
+TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernors) {
+  begin(2);
+  enact(0, [](ledger::Roster& roster) {
+    while (roster.members.size() < 7) roster.members.push_back(test_member(roster.members.size()));
+  });
+  for (std::size_t joiner = 2; joiner < 7; ++joiner) {
+    network->add_node();
+    network->start(joiner);
+  }
+  network->run(30s);
+  EXPECT_TRUE(network->status(6).streams[0].floor_unproven);
+  EXPECT_THAT(network->node(6).log, HasSubstr("tallyrun roster floor"));
+
+  enact(0, [&](ledger::Roster& roster) {
+    roster.members[0].floor = encode((*network)[1].checkpoint(member_at(0), false).value());
+  });
+  network->save(0, 2, "b");
+  EXPECT_TRUE(network->run_until_read({2, 6}, 0, {"b"}, {2}));
+}
+
+TEST_F(Floor, IsNotTrimmedBeforeANodesOwnNewConsumerHasPassedIt) {
+  begin(3);
+  network->save(0, 2, "b");
+  ASSERT_TRUE(network->run_until([&] { return network->status(0).streams[0].floor.height == 2; }));
+  ASSERT_TRUE(
+      (*network)[2].enrol("late", {{{member_at(0), {2}}}}, custody::Scope::kAllStreams, network->now).ok());
+  network->run(30s);
+  EXPECT_EQ(network->status(2).streams[0].floor.height, 2);
+  EXPECT_EQ(network->read(2, 0, {2}).value(), Payloads{"b"});
+  EXPECT_EQ(network->status(1).streams[0].first_sequence, 3);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

@@ -1,0 +1,88 @@
+#include "engine/inbox.h"
+
+namespace tallyrun::engine {
+
+using Kind = custody::Subject::Kind;
+
+void Inbox::on_message(MemberId peer, const custody::Message& message, Instant now) {
+  // Each may cost a read or a signature check. Downloads have a ration of their own.
+  constexpr int kMessagesPerTick = 36;
+  const auto* request = std::get_if<custody::FragmentRequest>(&message);
+  // A former member may have the rosters, and nothing else.
+  if (!parts_.context.is_peer(peer) && !(request && request->subject.kind == Kind::kRoster)) return;
+  if (!request && !std::holds_alternative<custody::Fragment>(message) && ++handled_[peer] > kMessagesPerTick)
+    return;
+  std::visit([&](const auto& contents) { on(peer, contents, now); }, message);
+}
+
+// Until it has settled, this node cannot vouch for its own log.
+void Inbox::on(MemberId peer, const custody::ChainQuery& query, Instant) {
+  if (query.origin != parts_.context.self || service_.has_begun())
+    parts_.fork_detector.on_chain_query(peer, query);
+}
+
+void Inbox::on(MemberId peer, const custody::ChainReply& reply, Instant now) {
+  const MemberId origin = reply.query.origin;
+  if (!parts_.context.roster->find_present_or_former(origin)) return;
+  if (reply.instead && reply.instead->origin == parts_.context.self)
+    parts_.startup.on_seal(peer, *reply.instead, now);
+  parts_.fences.on_chain_reply(peer, reply, now);
+  parts_.revocations.on_chain_reply(peer, reply, now);
+  parts_.fork_detector.on_chain_reply(peer, reply);
+  parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
+}
+
+void Inbox::on(MemberId, const custody::Fork& fork, Instant now) {
+  if (!parts_.keeper.has_forked(fork.one.origin) && fork.is_proven(*parts_.context.roster))
+    on_fork_(fork, now);
+}
+
+void Inbox::on(MemberId peer, const custody::FragmentRequest& request, Instant) {
+  switch (request.subject.kind) {
+    case Kind::kRoster:
+      return parts_.rosters.on_fragment_request(peer, request);
+    case Kind::kFloor:
+      return parts_.floors.on_fragment_request(peer, request);
+    case Kind::kProposal:
+      return parts_.proposer.on_fragment_request(peer, request);
+  }
+}
+
+void Inbox::on(MemberId peer, const custody::Fragment& fragment, Instant now) {
+  const std::optional<Bytes> document = parts_.downloads.on_fragment(peer, fragment, now);
+  if (!document) return;
+  switch (fragment.subject.kind) {
+    case Kind::kRoster:
+      return parts_.rosters.on_fetched(peer, *document, now);
+    case Kind::kFloor:
+      return parts_.floor_fetcher.on_fetched(peer, fragment.subject.origin, *document);
+    case Kind::kProposal:
+      return parts_.voter.on_fetched(peer, *document);
+  }
+}
+
+void Inbox::on(MemberId peer, const custody::Confirmations& confirmations, Instant) {
+  if (service_.has_begun()) parts_.voter.on_confirmations(peer, confirmations);
+}
+
+void Inbox::on(MemberId peer, const custody::Endorsement& endorsement, Instant now) {
+  if (service_.has_begun()) parts_.proposer.on_endorsement(peer, endorsement, now);
+}
+
+void Inbox::on(MemberId peer, const custody::Removal& removal, Instant now) {
+  parts_.rosters.on_heard_of(removal.roster_version, peer, now);
+}
+
+void Inbox::on(MemberId peer, const custody::RosterDigest& held, Instant now) {
+  parts_.rosters.on_digest(peer, held, now);
+}
+
+void Inbox::on(MemberId peer, const custody::IncarnationQuery& query, Instant) {
+  if (service_.has_begun()) parts_.incarnation_ends.on_query(peer, query);
+}
+
+void Inbox::on(MemberId peer, const custody::IncarnationEnd& reply, Instant now) {
+  parts_.incarnation_ends.on_reply(peer, reply, now);
+}
+
+}  // namespace tallyrun::engine

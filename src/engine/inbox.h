@@ -1,0 +1,37 @@
+// Hands peers' messages to the parts that they concern.
+#pragma once
+
+#include "engine/service.h"
+
+namespace tallyrun::engine {
+
+class Inbox {
+ public:
+  using OnFork = std::function<void(const custody::Fork& fork, Instant now)>;
+
+  Inbox(Parts& parts, const Service& service, OnFork on_fork)
+      : parts_{parts}, service_{service}, on_fork_{std::move(on_fork)} {}
+
+  void on_message(MemberId peer, const custody::Message& message, Instant now);
+  void tick() { handled_.clear(); }
+
+ private:
+  void on(MemberId peer, const custody::ChainQuery& query, Instant now);
+  void on(MemberId peer, const custody::ChainReply& reply, Instant now);
+  void on(MemberId peer, const custody::Fork& fork, Instant now);
+  void on(MemberId peer, const custody::FragmentRequest& request, Instant now);
+  void on(MemberId peer, const custody::Fragment& fragment, Instant now);
+  void on(MemberId peer, const custody::Confirmations& confirmations, Instant now);
+  void on(MemberId peer, const custody::Endorsement& endorsement, Instant now);
+  void on(MemberId peer, const custody::Removal& removal, Instant now);
+  void on(MemberId peer, const custody::RosterDigest& held, Instant now);
+  void on(MemberId peer, const custody::IncarnationQuery& query, Instant now);
+  void on(MemberId peer, const custody::IncarnationEnd& reply, Instant now);
+
+  Parts& parts_;
+  const Service& service_;
+  const OnFork on_fork_;
+  std::map<MemberId, int> handled_;  // since the last tick
+};
+
+}  // namespace tallyrun::engine

@@ -1,0 +1,98 @@
+// The governors revoke the producer of m4.
+#include "engine/test_hostile_origin.h"
+
+namespace tallyrun::engine {
+namespace {
+
+class Revocation : public HostileOrigin {
+ protected:
+  void enact(const std::function<void(ledger::Producer&)>& change) {
+    ledger::Roster next = *network[0].roster();
+    change(next.members[4].producers[0]);
+    ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  }
+  void revoke() {
+    enact([&](ledger::Producer& producer) { producer.revoked_in = network[0].roster()->version + 1; });
+  }
+  // A thief has the node's key and the producer's, and goes on naming the roster before.
+  void expect_thief_stopped(const History& before, const Payloads& payloads) {
+    const History theft = extend(before, {"pay the thief"});
+    for (const Instant end = network.now + 15s; network.now < end;) hand(kHonest, theft);
+    for (const std::size_t member : kHonest) {
+      EXPECT_EQ(stream_at(member).next_sequence, 1 + payloads.size()) << member;
+      EXPECT_TRUE(stream_at(member).invalid) << member;
+    }
+    EXPECT_THAT(network.node(0).log, testing::HasSubstr("tallyrun roster ratify"));
+  }
+
+  static constexpr Duration kBound = 20s;  // three leases
+};
+
+TEST_F(Revocation, BindsAStolenNode) {
+  begin(24h);
+  const History before = extend({}, {"a"});
+  hand(kHonest, before);
+  revoke();
+  network.run(kBound);
+  expect_thief_stopped(before, {"a"});
+}
+
+TEST_F(Revocation, IsNotReopenedByALaterRosterOrARestart) {
+  begin(24h);
+  revoke();
+  network.run(kBound);
+  enact([](ledger::Producer& producer) { producer.name = "stolen"; });
+  network.kill(1);
+  network.start(1);
+  expect_thief_stopped({}, {});
+}
+
+TEST_F(Revocation, BindsAtANodeThatWasDownMeanwhile) {
+  begin(24h);
+  network.kill(1);
+  revoke();
+  network.run(kBound);
+  network.start(1);
+  liar->set_note(member_at(1),
+                 encode(custody::Note{.roster_version = 1, .claim = custody::Claim{incarnation, 0, true}}),
+                 true);
+  expect_thief_stopped({}, {});
+}
+
+TEST_F(Revocation, LetsPassWhatTheOriginSavedBeforeItKnew) {
+  network.start_all();
+  network.isolate({4});
+  revoke();
+  network.save(4, 1, "a");
+  network.run(3s);
+  network.heal();
+  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+}
+
+TEST_F(Revocation, LetsAWipedMemberAndAWipedOriginFetchOldBatches) {
+  network.start_all();
+  network.save(4, 1, "a");
+  revoke();
+  network.run(kBound);
+  network.roster = network[0].roster();
+  for (const std::size_t member : {1, 4}) {
+    network.wipe(member);
+    network.start(member);
+  }
+  EXPECT_TRUE(network.run_until_read({1, 4}, 4, {"a"}));
+}
+
+TEST_F(Revocation, OfBatchesThatWereNotForwardedInTimeWaitsForTheGovernors) {
+  network.start_all();
+  network.isolate({4});
+  network.save(4, 1, "a");
+  revoke();
+  network.run(kBound);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  enact([](ledger::Producer& producer) { producer.valid_through = 1; });
+  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

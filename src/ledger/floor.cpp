@@ -1,0 +1,46 @@
+// floor = length checkpoint count (voter signature:64)*. Fields without a size are varints.
+#include "ledger/floor.h"
+
+namespace tallyrun::ledger {
+
+bool is_signed_by_voter(const Roster& roster, MemberId voter, const Digest& digest,
+                        const Signature& signature) {
+  const Member* member = roster.find(voter);
+  return member != nullptr && member->voter && verify(member->keys, digest, signature);
+}
+
+void Floor::drop_invalid(const Roster& roster) {
+  const Digest digest = checkpoint.digest(roster.network);
+  const std::size_t needed = roster.weak_quorum();
+  for (const auto& [voter, signature] : std::exchange(signatures, {})) {
+    if (signatures.size() < needed && is_signed_by_voter(roster, voter, digest, signature))
+      signatures[voter] = signature;
+  }
+}
+
+Bytes encode(const Floor& floor) {
+  Bytes bytes;
+  Writer writer{bytes};
+  writer.sized_bytes(encode(floor.checkpoint));
+  writer.varint(floor.signatures.size());
+  for (const auto& [voter, signature] : floor.signatures) {
+    writer.varint(index_of(voter));
+    writer.bytes(signature);
+  }
+  return bytes;
+}
+
+absl::StatusOr<Floor> parse_floor(ByteView bytes) {
+  Reader reader{bytes};
+  absl::StatusOr<Checkpoint> checkpoint = parse_checkpoint(reader.sized_bytes());
+  TALLYRUN_TRY(checkpoint);
+  Floor floor{*std::move(checkpoint)};
+  for (auto left = reader.varint(kVotersMax); left > 0 && reader.ok(); --left) {
+    const MemberId voter = member_at(reader.varint(UINT16_MAX));
+    floor.signatures[voter] = reader.array<sizeof(Signature)>();
+  }
+  if (!reader.done()) return absl::InvalidArgumentError("malformed floor");
+  return floor;
+}
+
+}  // namespace tallyrun::ledger
