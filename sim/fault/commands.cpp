@@ -12,7 +12,7 @@ namespace tallyrun::sim::fault {
 namespace {
 
 struct Options {
-  std::string seeds;
+  std::string seeds, profile;
   Campaign campaign{.processes = std::max(1U, std::thread::hardware_concurrency())};
   int detail = 0;
   bool coverage = false;
@@ -32,16 +32,25 @@ int run(Options options) {
   }
   const auto detail = static_cast<Detail>(std::min(options.detail, static_cast<int>(Detail::kDatagrams)));
   if (detail != Detail::kSilent) options.campaign.processes = 1;
+  const auto* named = std::ranges::find(kProfiles, options.profile, &Profile::name);
+  const Profile* forced = named == kProfiles.end() ? nullptr : named;
   const Summary summary =
-      conduct(options.campaign, [detail](std::uint64_t seed) { return simulate(seed, detail); });
+      conduct(options.campaign, [=](std::uint64_t seed) { return simulate(seed, detail, forced); });
 
   if (options.coverage) {
     for (const auto& [what, seeds] : summary.seeds_reaching) fmt::print("{:8}  {}\n", seeds, what);
   }
   if (!summary.failures.empty() && detail == Detail::kSilent) {
-    fmt::print("To see what happened: tallyrun-sim --seeds {} --trace\n", summary.failures.begin()->first);
+    fmt::print("To see what happened: tallyrun-sim --seeds {}{}{} --trace\n", summary.failures.begin()->first,
+               forced != nullptr ? " --profile " : "", options.profile);
   }
   const auto seeds = static_cast<double>(summary.passed + summary.failures.size());
+  const auto percent = [&](std::string_view what) {
+    const auto found = summary.seeds_reaching.find(std::string{what});
+    return found == summary.seeds_reaching.end() ? 0 : 100 * static_cast<double>(found->second) / seeds;
+  };
+  fmt::print("{:.1f}% of the seeds met a stated limit, and {:.1f}% were partly unjudged\n", percent(kLimit),
+             percent(kUnjudged));
   fmt::print("{:.3f} s of processor time a seed\n{} passed, {} failed\n",
              to_seconds(summary.processor_time) / seeds, summary.passed, summary.failures.size());
   return summary.failures.empty() ? 0 : 1;
@@ -53,6 +62,10 @@ void add_options(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<Options>();
   app.add_option("--seeds", options->seeds, "Check every promise under the faults that these seeds draw")
       ->type_name("A..B");
+  std::vector<std::string> profiles;
+  for (const Profile& profile : kProfiles) profiles.emplace_back(profile.name);
+  app.add_option("--profile", options->profile, "Draw every seed from this profile, instead of from all by lot")
+      ->check(CLI::IsMember(profiles));
   app.add_option("-j,--jobs", options->campaign.processes, "Seeds to run at a time")
       ->check(CLI::PositiveNumber);
   app.add_option("--stop-after", options->campaign.failures_max, "Begin no more seeds after so many failures")

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "sim/fault/chronicle.h"
+#include "sim/fault/oracle/chronicle.h"
 
 namespace tallyrun::sim::fault {
 namespace {
@@ -63,7 +63,7 @@ void Disk::synced(const std::string& path, store::File& file, bool succeeded) {
   for (Copy& copy : copies_) {
     if (copy.state != Copy::State::kDirty || copy.path != path) continue;
     copy.state = succeeded ? Copy::State::kSynced : Copy::State::kStranded;
-    if (succeeded && (copy.damaged || is_in(file, copy))) watchers_.on_sync(*copy.entry);
+    if (succeeded && (copy.damaged || is_in(file, copy))) watchers_.on_sync(*copy.entry, copy.torn || copy.damaged);
   }
 }
 
@@ -71,6 +71,10 @@ bool Disk::holds(const Entry& entry) {
   return std::any_of(copies_.begin(), copies_.end(), [&](const Copy& copy) {
     return copy.entry == &entry && !copy.damaged && !copy.torn && is_intact(copy);
   });
+}
+
+bool Disk::has_bytes_of(const Entry& entry) {
+  return std::ranges::any_of(copies_, [&](const Copy& copy) { return copy.entry == &entry && is_intact(copy); });
 }
 
 std::set<Entry*> Disk::blocks() {

@@ -17,7 +17,7 @@ class Disk {
  public:
   struct Watchers {
     std::function<Entry*(ByteView bytes)> on_write;  // null unless the bytes are a block
-    std::function<void(Entry&)> on_sync;
+    std::function<void(Entry&, bool is_torn)> on_sync;
   };
   struct Copy {
     // Stranded: its sync failed, so no later one will write it.
@@ -40,7 +40,9 @@ class Disk {
   absl::StatusOr<std::unique_ptr<store::File>> open(const std::string& path, store::Access access);
   // Whether the store certainly has this block, synced or not.
   bool holds(const Entry& entry);
-  // Those of which the bytes are there, whether or not the store will find them.
+  // Whether its bytes are there, whether or not the store will find them.
+  bool has_bytes_of(const Entry& entry);
+  // All of which that is so.
   std::set<Entry*> blocks();
 
   void lose_power();

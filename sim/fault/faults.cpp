@@ -47,8 +47,7 @@ void Faults::kill_for_good(MemberId member) {
 void Faults::wipe(MemberId member, Disks disks, Duration length) {
   note(member, fmt::format("loses {}", name_of(disks)), length);
   hold(member, length);
-  replace(member, disks);
-  if (disks != Disks::kReplicas) world_.oracle.record(member).damaged_checkpoints.clear();
+  replace(member, disks, Record::kNone);
   for (Disk* disk : disks_of(member, disks)) disk->wipe();
 }
 
@@ -56,18 +55,15 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
   std::vector<std::pair<Disk*, Disk::Backup>> backups;
   for (Disk* disk : disks_of(member, disks)) backups.emplace_back(disk, disk->backup());
   world_.trace.say(Detail::kFaults, "{} is backed up", member);
-  later(age, [=, this, taken_at = world_.timeline.now(), roster = world_.machine(member).roster(),
-              replacements = replacements_[member]] {
+  later(age, [=, this, taken_at = world_.timeline.now(), replacements = replacements_[member]] {
     if (replacements != replacements_[member]) return;
     note(member, fmt::format("has {} rewound", name_of(disks)), length);
     hold(member, length);
-    replace(member, disks);
+    replace(member, disks, taken_at);
     for (const auto& [disk, backup] : backups) restore(member, *disk, backup);
     if (disks == Disks::kReplicas) return;
     world_.oracle.record(member).rewound_at = world_.timeline.now();
     world_.oracle.record(member).rewound_to = taken_at;
-    world_.oracle.record(member).rewound_roster = roster;
-    world_.oracle.record(member).rewinds.emplace(world_.timeline.now(), taken_at);
   });
 }
 
@@ -94,11 +90,8 @@ void Faults::damage(MemberId member, Disks disks) {
     if (const Machine& machine = world_.machine(member);
         machine.is_up() && disks != Disks::kOriginLog && spoils_later_writes)
       world_.oracle.record(member).replicas_damaged_in_run = machine.run();
-    for (const std::string path : {"origin/record-checkpoints.0", "origin/record-checkpoints.1"}) {
-      if (what.find(path) != std::string::npos) world_.oracle.record(member).damaged_checkpoints.insert(path);
-    }
     if (what.find("origin/record") != std::string::npos)
-      world_.oracle.record(member).forgot_at = world_.timeline.now();
+      world_.oracle.record(member).lapses.push_back({world_.timeline.now(), Record::kNone});
   }
 }
 
@@ -160,20 +153,25 @@ void Faults::flap(MemberId one, MemberId other, Duration length) {
 
 void Faults::spread_roster() {
   const std::shared_ptr<const ledger::Roster> roster = world_.registry.roster();
-  std::vector<Machine*> behind;
-  bool known = false;
-  for (const MemberId member : world_.members()) {
-    Machine& machine = world_.machine(member);
-    if (world_.oracle.record(member).dead || index_of(member) >= world_.setup.founders) continue;
-    known |= machine.is_up() && machine.roster()->version == roster->version;
-    if (machine.is_up() && machine.roster()->version < roster->version) behind.push_back(&machine);
+  std::vector<MemberId> running = world_.members();
+  std::erase_if(running, [&](MemberId member) {
+    return !world_.machine(member).is_up() || world_.oracle.record(member).has_lied;
+  });
+  // Whoever knows an honest member that has the roster, or that will get it, needs no help.
+  std::set<MemberId> informed;
+  for (std::size_t round = 0; round < running.size(); ++round) {
+    for (const MemberId member : running) {
+      const ledger::Roster& held = *world_.machine(member).roster();
+      const auto is_known = [&](MemberId other) { return held.find(other) != nullptr; };
+      if (held.version == roster->version || std::ranges::any_of(informed, is_known)) informed.insert(member);
+    }
   }
-  if (!known && !behind.empty()) {
-    Machine& machine = *dice_.pick(behind);
-    world_.trace.say(Detail::kFaults, "{} is given roster {}", machine.id(), roster->version);
-    machine.enter(
-        0s, [&machine, roster](Instant now) { machine.engine().set_roster(roster, now).IgnoreError(); });
-  }
+  std::erase_if(running, [&](MemberId member) { return informed.contains(member); });
+  if (running.empty()) return;
+  Machine& machine = world_.machine(dice_.pick(running));
+  world_.trace.say(Detail::kFaults, "{} is given roster {}", machine.id(), roster->version);
+  machine.enter(0s,
+                [&machine, roster](Instant now) { machine.engine().set_roster(roster, now).IgnoreError(); });
 }
 
 void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
@@ -182,10 +180,9 @@ void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
     if (!machine.engine().waive(absent, now).ok()) return;
     note(member, "may go on without the absent", 0s);
     // The dead cannot contradict it, so they are no excuse for a fork.
-    const auto is_dead = [&](MemberId other) { return world_.oracle.record(other).dead; };
-    if (std::all_of(absent.begin(), absent.end(), is_dead)) return;
-    world_.oracle.record(member).waived_at = world_.timeline.now();
-    world_.oracle.record(member).waived.insert(absent.begin(), absent.end());
+    for (const MemberId other : absent) {
+      if (!world_.oracle.record(other).dead) world_.oracle.record(member).waived_at[other] = world_.timeline.now();
+    }
   });
 }
 
@@ -203,8 +200,9 @@ void Faults::note(MemberId member, std::string_view what, Duration length) {
 }
 
 void Faults::disturb(MemberId member, Duration length) {
-  Moment& until = world_.oracle.record(member).disturbed_until;
-  until = std::max(until, world_.timeline.now() + length);
+  Record& record = world_.oracle.record(member);
+  record.disturbances.emplace(world_.timeline.now(), world_.timeline.now() + length);
+  record.disturbed_until = std::max(record.disturbed_until, world_.timeline.now() + length);
   later(length, [] {});
 }
 
@@ -221,15 +219,18 @@ void Faults::hold(MemberId member, Duration length) {
 }
 
 void Faults::harm(MemberId member, Disks disks) {
-  if (disks != Disks::kReplicas) world_.oracle.record(member).harmed_at = world_.timeline.now();
-  if (disks != Disks::kOriginLog) world_.oracle.record(member).replicas_harmed_at = world_.timeline.now();
+  Record& record = world_.oracle.record(member);
+  if (disks != Disks::kReplicas) record.harmed_at = world_.timeline.now();
+  if (disks != Disks::kOriginLog) record.replicas_harmed_at = world_.timeline.now();
+  std::erase_if(record.extents, [&](const auto& extent) {
+    return disks != (extent.first == member ? Disks::kReplicas : Disks::kOriginLog);
+  });
 }
 
-void Faults::replace(MemberId member, Disks disks) {
+void Faults::replace(MemberId member, Disks disks, Moment back_to) {
   harm(member, disks);
   ++replacements_[member];
-  if (disks != Disks::kOriginLog) world_.oracle.record(member).needs_wiping = false;
-  if (disks != Disks::kReplicas) world_.oracle.record(member).forgot_at = world_.timeline.now();
+  if (disks != Disks::kReplicas) world_.oracle.record(member).lapses.push_back({world_.timeline.now(), back_to});
 }
 
 std::vector<Disk*> Faults::disks_of(MemberId member, Disks disks) {

@@ -36,7 +36,7 @@ class Faults {
   void partition(const std::vector<MemberId>& side, Duration length);
   void flap(MemberId one, MemberId other, Duration length);
 
-  // Gives the newest roster to some member, unless one has it.
+  // Gives the newest roster to some member, unless all can get it from each other.
   void spread_roster();
   void waive(MemberId member, const std::vector<MemberId>& absent);
 
@@ -48,7 +48,7 @@ class Faults {
   void cut_off(MemberId member, Duration length);
   void hold(MemberId member, Duration length);
   void harm(MemberId member, Disks disks);
-  void replace(MemberId member, Disks disks);
+  void replace(MemberId member, Disks disks, Moment back_to);
   std::vector<Disk*> disks_of(MemberId member, Disks disks);
 
   World& world_;

@@ -1,5 +1,6 @@
 #include "sim/fault/machine.h"
 
+#include "sim/fault/allocations.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -41,13 +42,10 @@ Machine::~Machine() {
 
 Disk::Watchers Machine::watchers() {
   return {[this](ByteView bytes) { return world_.oracle.on_write(id_, bytes); },
-          [this](Entry& entry) { world_.oracle.on_sync(id_, entry); }};
+          [this](Entry& entry, bool is_torn) { world_.oracle.on_sync(id_, entry, is_torn); }};
 }
 
 const engine::Settings& Machine::settings() const { return world_.setup.settings[index_of(id_)]; }
-bool Machine::holds(const Entry& entry) {
-  return (entry.origin() == id_ ? origin_log_ : replicas_).holds(entry);
-}
 bool Machine::is_awake() const { return process_ && process_->paused_until <= world_.timeline.now(); }
 engine::Engine& Machine::engine() { return *process_->engine; }
 engine::Status Machine::status() { return engine().status(now()); }
@@ -110,13 +108,17 @@ void Machine::start() {
   world_.trace.say(Detail::kFaults, "{} starts: {}", id_, opened.status().ToString());
   if (opened.ok()) {
     process_->engine = *std::move(opened);
-    roster_ = engine().roster();
+    follow(engine().roster());
     poll_at(started_at_);
   } else {
     process_.reset();
     world_.timeline.after(500ms, [this] { start(); });
   }
   died();
+}
+
+void Machine::follow(std::shared_ptr<const ledger::Roster> roster) {
+  world_.oracle.record(id_).rosters[world_.timeline.now()] = roster_ = std::move(roster);
 }
 
 void Machine::stop() {
@@ -135,14 +137,16 @@ void Machine::perform(std::uint64_t run, const Action& action) {
   if (!process_ || run != run_) return;
   const Moment now = world_.timeline.now();
   if (!is_awake()) return enter(process_->paused_until - now, action);
+  const std::uint64_t allocated = bytes_allocated();
   action(clock_.read(now));
+  world_.oracle.on_work(id_, bytes_allocated() - allocated);
   if (!died()) poll_at(now + dice_.up_to(500us));
 }
 
 void Machine::receive(const Datagram& datagram) {
   if (!process_ || process_->datagrams_waiting == kSocketDatagramsMax) return;
-  // The transport has keys only for the members of its roster.
-  if (!roster_->find(datagram.from)) return;
+  // The transport has sessions only with the members of its roster, and none outlives a restart.
+  if (!roster_->find(datagram.from) || datagram.sent_at < started_at_) return;
   world_.oracle.on_received(datagram);
   ++process_->datagrams_waiting;
   perform(run_, [this, datagram, at = clock_.read(world_.timeline.now())](Instant now) {
@@ -163,8 +167,10 @@ void Machine::poll_at(Moment moment) {
 }
 
 void Machine::poll(Instant now) {
+  const std::uint64_t allocated = bytes_allocated();
   const engine::Output output = engine().poll(now);
-  if (output.roster) roster_ = output.roster;
+  world_.oracle.on_work(id_, bytes_allocated() - allocated);
+  if (output.roster) follow(output.roster);
   for (const custody::Notice& notice : output.notices) world_.oracle.on_notice(id_, notice);
   for (const Train& train : output.trains) send(train);
 

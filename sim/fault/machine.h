@@ -5,6 +5,7 @@
 #include "sim/fault/crew.h"
 #include "sim/fault/disk.h"
 #include "sim/fault/network.h"
+#include "sim/fault/oracle/chronicle.h"
 
 namespace tallyrun::sim::fault {
 
@@ -22,7 +23,8 @@ class Machine {
   const engine::Settings& settings() const;
   Disk& origin_log() { return origin_log_; }
   Disk& replicas() { return replicas_; }
-  bool holds(const Entry& entry);
+  bool holds(const Entry& entry) { return disk_for(entry.origin()).holds(entry); }
+  bool has_bytes_of(const Entry& entry) { return disk_for(entry.origin()).has_bytes_of(entry); }
 
   // Kills the process, and keeps it from starting.
   void hold();
@@ -55,6 +57,8 @@ class Machine {
   struct Process;
 
   Disk::Watchers watchers();
+  Disk& disk_for(MemberId origin) { return origin == id_ ? origin_log_ : replicas_; }
+  void follow(std::shared_ptr<const ledger::Roster> roster);
   void start();
   void stop();
   bool died();

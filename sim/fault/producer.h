@@ -3,7 +3,7 @@
 #pragma once
 
 #include "custody/interface/outcome.h"
-#include "sim/fault/chronicle.h"
+#include "sim/fault/oracle/chronicle.h"
 #include "sim/fault/dice.h"
 
 namespace tallyrun::sim::fault {

@@ -94,7 +94,7 @@ TEST(RestoredBackup, BringsALostBlockBackAndEveryMemberSaysSo) {
   world.run_for(8s);
   world.settle();
   ASSERT_TRUE(world.has_met("limit: saved batches lost with a disk"));
-  ASSERT_FALSE(world.chronicle.stream(kOrigin).may_fork);
+  ASSERT_FALSE(world.chronicle.stream(kOrigin).may_fork());
 
   world.faults.kill(kPeer, 100ms);
   world.faults.restore(kPeer, replicas, backup);

@@ -7,8 +7,10 @@ namespace {
 
 // Keeps a seed cheap: a run moves about this much, counting every copy.
 constexpr std::size_t kBytesInRun = 3 << 20;
+constexpr std::size_t kMemoryBytesLeast = 64 << 10;
 
-std::size_t draw_founders(Dice& dice) {
+std::size_t draw_founders(const Profile& profile, Dice& dice) {
+  if (profile.founders_most > 0) return dice.between(profile.founders_least, profile.founders_most);
   if (dice.chance(0.04)) return dice.between(10, 16);
   return dice.chance(0.18) ? dice.between(6, 9) : dice.between(2, 5);
 }
@@ -27,7 +29,7 @@ Load draw_load(Dice& dice, std::size_t founders) {
 engine::Settings draw_settings(Dice& dice, const Load& load, Duration& retention) {
   engine::Settings settings;
   settings.multicast.datagram_bytes = dice.chance(0.7) ? 1449 : dice.between(1229, 8949);
-  settings.multicast.memory_bytes = dice.size(64 << 10, 8 << 20);
+  settings.multicast.memory_bytes = dice.size(kMemoryBytesLeast, 8 << 20);
   settings.multicast.relaying = dice.chance(0.95);
   settings.custody.memory_bytes = dice.size(32 << 10, 8 << 20);
   settings.custody.payload_bytes_max = load.payload_bytes_max;
@@ -48,8 +50,16 @@ Rate draw_hint(Dice& dice, Rate truth) {
 
 }  // namespace
 
-Setup draw_setup(Dice& dice) {
-  Setup setup{.founders = draw_founders(dice)};
+const Profile& draw_profile(Dice& dice) {
+  double lot = dice.fraction();
+  for (const Profile& profile : kProfiles) {
+    if ((lot -= profile.share) < 0) return profile;
+  }
+  return kProfiles.front();
+}
+
+Setup draw_setup(const Profile& profile, Dice& dice) {
+  Setup setup{.profile = profile, .founders = draw_founders(profile, dice)};
   setup.load = draw_load(dice, setup.founders);
   setup.storm = dice.spread(4s, 25s);
   setup.weather = {.loss = dice.sometimes(0.5, 0.001, 0.2),
@@ -58,11 +68,15 @@ Setup draw_setup(Dice& dice) {
                    .jitter = from_seconds(dice.sometimes(0.4, 1e-4, 0.03))};
 
   engine::Settings settings = draw_settings(dice, setup.load, setup.retention);
-  // From a copy, so that each seed keeps the links and the storm that it had before hubs were drawn.
-  if (Dice{dice}.split().chance(0.15)) settings.multicast.all_hubs_up_to = 2;
+  if (dice.chance(0.15)) settings.multicast.all_hubs_up_to = 2;
+  if (profile.is_scarce) {
+    setup.weather.loss = dice.spread(0.01, 0.1);
+    const std::size_t block_bytes = settings.multicast.block_bytes_max;
+    settings.multicast.memory_bytes = std::max(kMemoryBytesLeast, dice.between(block_bytes, 2 * block_bytes));
+  }
   const Rate slowest = Rate::megabits(dice.spread(0.2, 20) * static_cast<double>(setup.founders));
   const Duration farthest = dice.spread(1ms, 100ms);
-  for (std::size_t index = 0; index <= setup.founders; ++index) {
+  for (std::size_t index = 0; index < setup.founders + profile.newcomers; ++index) {
     const Site& site = setup.sites.emplace_back(Site{.uplink = slowest * dice.spread(1, 10),
                                                      .downlink = slowest * dice.spread(1, 10),
                                                      .buffer = dice.spread(20ms, 500ms),
@@ -93,10 +107,10 @@ Setup plain_setup(std::size_t founders) {
 std::string describe(const Setup& setup) {
   const engine::Settings& settings = setup.settings.front();
   std::string text = fmt::format(
-      "{} members, {} batches a producer of up to {} bytes, a storm of {:.1f} s\n"
+      "{}: {} members, {} batches a producer of up to {} bytes, a storm of {:.1f} s\n"
       "  loss {:.3f}, duplication {:.3f}, straggling {:.3f}, jitter {:.4f} s\n"
       "  memory {} + {}, segments {}, blocks up to {}, retention {:.3f} s{}{}{}",
-      setup.founders, setup.load.batches, setup.load.payload_bytes_max, to_seconds(setup.storm),
+      setup.profile.name, setup.founders, setup.load.batches, setup.load.payload_bytes_max, to_seconds(setup.storm),
       setup.weather.loss, setup.weather.duplication, setup.weather.straggling,
       to_seconds(setup.weather.jitter), settings.multicast.memory_bytes, settings.custody.memory_bytes,
       settings.store.segment_bytes, settings.multicast.block_bytes_max, to_seconds(setup.retention),

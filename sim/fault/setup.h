@@ -4,6 +4,7 @@
 #include "engine/engine.h"
 #include "sim/fault/crew.h"
 #include "sim/fault/network.h"
+#include "sim/fault/profile.h"
 
 namespace tallyrun::sim::fault {
 
@@ -15,8 +16,9 @@ struct Load {
 };
 
 struct Setup {
+  Profile profile;
   std::size_t founders = 0;
-  // One more than the founders: the last may join later.
+  // Of the founders, and then of those who may join later.
   std::vector<Site> sites;
   std::vector<Pace> paces;
   std::vector<engine::Settings> settings;
@@ -26,7 +28,8 @@ struct Setup {
   Duration storm{};  // how long faults keep coming
 };
 
-Setup draw_setup(Dice& dice);
+const Profile& draw_profile(Dice& dice);
+Setup draw_setup(const Profile& profile, Dice& dice);
 // A small, fast network in good weather, for tests that bring their own faults.
 Setup plain_setup(std::size_t founders);
 std::string describe(const Setup& setup);

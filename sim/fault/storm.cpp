@@ -6,33 +6,39 @@ namespace tallyrun::sim::fault {
 
 Storm::Storm(World& world, Faults& faults)
     : world_{world}, faults_{faults}, dice_{world.dice.split()}, length_max_{dice_.spread(500ms, 8s)} {
-  // With the part of all seeds that have each kind.
-  constexpr std::array<std::pair<Strike, double>, 19> kKinds{{
-      {&Storm::kill, 0.4},
-      {&Storm::cut_power, 0.4},
-      {&Storm::pause, 0.3},
-      {&Storm::crash_in_a_write, 0.4},
-      {&Storm::black_out, 0.1},
-      {&Storm::kill_for_good, 0.15},
-      {&Storm::wipe, 0.3},
-      {&Storm::rewind, 0.3},
-      {&Storm::damage, 0.25},
-      {&Storm::rewind_out_of_sight, 0.1},
-      {&Storm::fill, 0.15},
-      {&Storm::fail_syncs, 0.15},
-      {&Storm::cut, 0.3},
-      {&Storm::partition, 0.3},
-      {&Storm::flap, 0.15},
-      {&Storm::change_roster, 0.15},
-      {&Storm::waive_rashly, 0.05},
-      {&Storm::corrupt, 0.25},
-      {&Storm::corrupt_several, 0.3},
+  struct Kind {
+    Strike strike;
+    Family family;
+    double share;  // of the plain seeds that have it
+  };
+  constexpr std::array<Kind, 20> kKinds{{
+      {&Storm::kill, kProcessFaults, 0.4},
+      {&Storm::cut_power, kProcessFaults, 0.4},
+      {&Storm::pause, kProcessFaults, 0.3},
+      {&Storm::crash_in_a_write, kProcessFaults, 0.4},
+      {&Storm::black_out, kProcessFaults, 0.1},
+      {&Storm::kill_for_good, kProcessFaults, 0.15},
+      {&Storm::wipe, kDiskFaults, 0.3},
+      {&Storm::rewind, kDiskFaults, 0.3},
+      {&Storm::damage, kDiskFaults, 0.25},
+      {&Storm::rewind_out_of_sight, kDiskFaults, 0.1},
+      {&Storm::fill, kDiskFaults, 0.15},
+      {&Storm::fail_syncs, kDiskFaults, 0.15},
+      {&Storm::cut, kNetworkFaults, 0.3},
+      {&Storm::partition, kNetworkFaults, 0.3},
+      {&Storm::flap, kNetworkFaults, 0.15},
+      {&Storm::change_roster, kRosterChanges, 0.15},
+      {&Storm::waive_rashly, kProcessFaults, 0.05},
+      {&Storm::corrupt, kHostility, 0.25},
+      {&Storm::corrupt_several, kHostility, 0.3},
+      {&Storm::ambush, kHostility, 0.1},
   }};
+  const Profile& profile = world.setup.profile;
   std::vector<Strike> strikes;
-  for (const auto& [strike, share] : kKinds) {
-    if (dice_.chance(share)) strikes.push_back(strike);
+  for (const auto& [strike, family, share] : kKinds) {
+    if (dice_.chance((profile.favoured & family) != 0 ? 0.7 : share)) strikes.push_back(strike);
   }
-  for (std::size_t count = dice_.size(2, 30); count > 0 && !strikes.empty();) {
+  for (std::size_t count = dice_.size(profile.faults_least, 30); count > 0 && !strikes.empty();) {
     // Faults come in bunches, so that one often meets the recovery from another.
     Duration when = dice_.up_to(world.setup.storm);
     for (std::size_t bunch = std::min(count, dice_.size(1, 4)); bunch > 0; --bunch, --count) {
@@ -129,16 +135,22 @@ void Storm::flap(MemberId member) {
   if (other != member) faults_.flap(member, other, length());
 }
 
+bool Storm::admit() {
+  const auto newcomer = std::ranges::find(world_.machines, 0U, &Machine::run);
+  if (newcomer == world_.machines.end()) return false;
+  world_.trace.say(Detail::kFaults, "*** {} joins", newcomer->id());
+  world_.trace.count("roster: a member joins");
+  world_.registry.admit(newcomer->id());
+  world_.oracle.record(newcomer->id()).joined_at = world_.timeline.now();
+  world_.open(newcomer->id());
+  faults_.spread_roster();
+  return true;
+}
+
 void Storm::change_roster(MemberId member) {
-  const MemberId newcomer = member_at(world_.setup.founders);
   const std::uint64_t change = dice_.below(3);
-  if (change == 0 && world_.machine(newcomer).run() == 0) {
-    world_.trace.say(Detail::kFaults, "*** {} joins", newcomer);
-    world_.trace.count("roster: a member joins");
-    world_.registry.admit(newcomer);
-    world_.oracle.record(newcomer).joined_at = world_.timeline.now();
-    world_.open(newcomer);
-  } else if (change == 1 && member != newcomer && can_bear(world_, {}, {member})) {
+  if (change == 0 && admit()) return;
+  if (change == 1 && can_bear(world_, {}, {member})) {
     world_.trace.say(Detail::kFaults, "*** {} is dismissed", member);
     world_.trace.count("roster: a member leaves");
     world_.registry.dismiss(member);
@@ -171,6 +183,29 @@ void Storm::corrupt(MemberId member) {
 void Storm::corrupt_several(MemberId) {
   conspire(world_, recruit(world_, dice_), dice_);
   faults_.later(dice_.spread(1s, 15s), [this] { world_.saboteur.reform(); });
+}
+
+// Members turn into liars just as the honest ones know least: they are new, have just started, or are away.
+void Storm::ambush(MemberId) {
+  while (dice_.chance(0.85) && admit()) continue;
+  const std::vector<MemberId> liars = recruit(world_, dice_);
+  if (liars.empty()) return;
+  world_.trace.count("hostile: an ambush");
+  for (std::size_t rounds = dice_.between(1, 3); rounds > 0; --rounds) conspire(world_, liars, dice_);
+  const Duration how_long = dice_.spread(3s, 20s);
+  faults_.later(how_long, [this] { world_.saboteur.reform(); });
+  for (Producer& producer : world_.producers) {
+    if (std::ranges::count(liars, producer.origin()) > 0) producer.produce(3, how_long / 2);
+  }
+  for (const MemberId member : world_.members()) {
+    const bool is_new = world_.oracle.record(member).joined_at == world_.timeline.now();
+    if (std::ranges::count(liars, member) > 0 || dice_.chance(is_new ? 0.9 : 0.5)) continue;
+    const std::array<std::function<void()>, 3> weaknesses{[=, this] { faults_.kill(member, how_long); },
+                                                          [=, this] { cut_power(member); },
+                                                          [=, this] { faults_.wipe(member, disks(), 100ms); }};
+    const Duration delay = dice_.spread(1ms, 3s);
+    faults_.later(delay, dice_.pick(weaknesses));
+  }
 }
 
 }  // namespace tallyrun::sim::fault

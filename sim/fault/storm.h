@@ -16,6 +16,8 @@ class Storm {
   Duration length();
   Disks disks();
   MemberId anybody();
+  // False if all have joined.
+  bool admit();
 
   void kill(MemberId member) { faults_.kill(member, length()); }
   void cut_power(MemberId member) { faults_.cut_power(member, length()); }
@@ -36,6 +38,7 @@ class Storm {
   void waive_rashly(MemberId member);
   void corrupt(MemberId member);
   void corrupt_several(MemberId member);
+  void ambush(MemberId member);
 
   World& world_;
   Faults& faults_;

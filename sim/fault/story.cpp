@@ -2,7 +2,7 @@
 
 #include "sim/fault/adversary/conspiracy.h"
 #include "sim/fault/adversary/sounding.h"
-#include "sim/fault/progress.h"
+#include "sim/fault/oracle/progress.h"
 #include "sim/fault/storm.h"
 
 namespace tallyrun::sim::fault {
@@ -33,11 +33,8 @@ class Story {
         break;
     }
     audit();
-    if (dice_.chance(0.2) && world_.setup.retention < 1min && is_unscathed() &&
-        running() == world_.members()) {
-      remove_invented_consumers();
+    if (dice_.chance(0.5) && world_.setup.retention < 1min && is_unscathed() && running() == world_.members())
       world_.expect_soon("logs are trimmed", [this] { return lack_of_trimming(world_); });
-    }
   }
 
  private:
@@ -47,7 +44,7 @@ class Story {
       producer.produce(dice_.below(2 * world_.setup.load.batches), world_.setup.storm);
     world_.run_for(world_.setup.storm);
     while (!faults_.are_over() && !world_.trace.failed()) world_.run_for(200ms);
-    if (dice_.chance(0.7)) world_.network.set_weather({});
+    if (dice_.chance(0.7) && !world_.setup.profile.is_scarce) world_.network.set_weather({});
   }
 
   // Adds a little load, and plays the operator until all is delivered.
@@ -60,11 +57,11 @@ class Story {
       if (is_overdue) end_hostility_beyond_limits();
       if (world_.timeline.now() < deadline) return lack_of_progress(world_);
       if (const std::optional<MemberId> starter = starter_beyond_hubs()) {
-        world_.trace.count("limit: no hub led to a member that a start needed");
+        world_.trace.limit(true, "no hub led to a member that a start needed");
         return lack_of_progress(world_, starter);
       }
       if (!babbler) return lack_of_progress(world_);
-      world_.trace.count("limit: a babbler held up its own stream");
+      world_.trace.limit(true, "a babbler held up its own stream");
       return lack_of_progress(world_, babbler);
     });
     if (!lack_of_alarms(world_).empty())
@@ -79,14 +76,14 @@ class Story {
     };
     if (are_hubs_elected() && std::ranges::any_of(world_.members(), is_lying) &&
         std::ranges::none_of(members, [&](MemberId member) { return is_hub(member); })) {
-      world_.trace.count("limit: every hub was a liar");
+      world_.trace.limit(true, "every hub was a liar");
       world_.saboteur.reform();
     }
     // Its own requests wait behind its flood. In a network of two, its peer can do nothing without it.
     for (const MemberId member : members) {
       if (world_.saboteur.zeal(member, Vice::kFloods) == 0 || lack_of_progress(world_).empty()) continue;
       if (members.size() > 2 && !lack_of_progress_without(world_, member).empty()) continue;
-      world_.trace.count("limit: a flooder starved itself");
+      world_.trace.limit(true, "a flooder starved itself");
       world_.saboteur.reform();
     }
   }
@@ -131,14 +128,10 @@ class Story {
       if (serves && producer.is_done() && is_behind_its_chain(producer.origin())) producer.produce(1, 0s);
     }
     for (const MemberId member : running()) {
-      if (is_overdue) wipe_if_astray(member);
-    }
-    for (const MemberId member : running()) {
       const custody::Status status = world_.machine(member).status().custody;
       std::vector<MemberId> dead = status.waiting_for;
       std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
       if (is_overdue) waive_holders_of_ruins(member, status);
-      if (is_overdue) replace_log_without_checkpoint(member, status);
       if (is_overdue) waive_liars(member, status);
       if (!dead.empty() && (status.state == custody::State::kRecovering || lacks_witnesses(member)))
         faults_.waive(member, dead);
@@ -186,21 +179,8 @@ class Story {
     const MemberId starter = dice_.pick(members);
     faults_.cut_power(starter, 100ms);
     world_.run_for(200ms);
-    const auto has_returned = std::make_shared<bool>();
-    const auto let_return = [=, this] {
-      if (std::exchange(*has_returned, true)) return;
-      for (const MemberId member : absent) world_.machine(member).release();
-    };
-    // What a straggling datagram says can make a start doubt its disk, and then it needs every member.
-    world_.timeline.after(kPatience / 2, [=, this] {
-      const Record& record = world_.oracle.record(starter);
-      if (*has_returned || record.state != custody::State::kRecovering) return;
-      if (!record.was_misled && !world_.oracle.has_heard_from_before_total_loss()) return;
-      world_.trace.count("limit: a straggler made a start need everyone");
-      let_return();
-    });
     settle("progress with a minority absent");
-    let_return();
+    for (const MemberId member : absent) world_.machine(member).release();
   }
 
   void endure_hostility() {
@@ -269,7 +249,7 @@ class Story {
   void waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
     // The damaged end may also be one that an earlier start went on without.
     const Stream& stream = world_.chronicle.stream(origin);
-    const bool is_astray = status.state == custody::State::kStarting && stream.may_fork;
+    const bool is_astray = status.state == custody::State::kStarting && stream.may_fork();
     if (status.state != custody::State::kRecovering && !is_astray) return;
     const Offset end = stream_in(status, origin).retained.end;
     for (const Entry& entry : stream.entries) {
@@ -285,52 +265,25 @@ class Story {
       return !machine.is_up() || stream_in(machine.status().custody, origin).damaged_bytes == 0;
     });
     if (holders.empty()) return;
-    world_.trace.count("limit: the only copy of a tail was damaged");
+    world_.trace.limit(true, "the only copy of a tail was damaged");
     faults_.waive(origin, holders);
   }
 
-  // No fork can be proven with a block whose height its origin has trimmed. An alarm names the holder
-  // instead.
-  void wipe_if_astray(MemberId member) {
-    const auto is_unprovable = [&](const Entry* entry) {
-      const Stream& stream = world_.chronicle.stream(entry->origin());
-      return stream.may_fork && !stream.has(*entry) && entry->height() <= stream.chain.size() &&
-             stream.chain[entry->height() - 1]->trimmed;
-    };
-    if (!world_.oracle.record(member).needs_wiping ||
-        std::ranges::none_of(world_.machine(member).replicas().blocks(), is_unprovable))
-      return;
-    world_.trace.count("limit: a fork at a trimmed height");
-    faults_.wipe(member, Disks::kReplicas, 100ms);
-  }
-
-  // An origin that has lost both copies of a checkpoint that no peer has asks for an empty disk.
-  void replace_log_without_checkpoint(MemberId origin, const custody::Status& status) {
-    const auto has_it = [&](MemberId peer) {
-      return peer != origin &&
-             world_.oracle.record(peer).trimmed_until[origin] >= stream_in(status, origin).retained.begin;
-    };
-    if (!status.detail.starts_with("its checkpoint is lost") ||
-        world_.oracle.record(origin).damaged_checkpoints.size() < 2 || std::ranges::any_of(running(), has_it))
-      return;
-    world_.trace.count("limit: every copy of a checkpoint was lost");
-    faults_.wipe(origin, Disks::kOriginLog, 100ms);
-  }
-
-  // A liar can keep a start waiting, but status names it.
+  // A liar can keep a start waiting that needs its word, but status names it.
   void waive_liars(MemberId origin, const custody::Status& status) {
+    if (status.state != custody::State::kRecovering && !lacks_witnesses(origin)) return;
     std::vector<MemberId> liars = status.waiting_for;
     std::erase_if(liars, [&](MemberId other) { return !world_.oracle.record(other).has_lied; });
     if (liars.empty()) return;
-    world_.trace.count("limit: a liar held up a start");
+    world_.trace.limit(true, "a liar held up a start");
     faults_.waive(origin, liars);
   }
 
-  // A member that has lost its memory, or doubted it, is no witness of another's start.
+  // A member that has lost its memory is no witness of another's start.
   bool lacks_witnesses(MemberId starter) {
     const auto witnesses = std::ranges::count_if(running(), [&](MemberId member) {
       const Record& record = world_.oracle.record(member);
-      return member != starter && record.harmed_at < 0s && !record.was_misled;
+      return member != starter && record.harmed_at < 0s;
     });
     return world_.setup.settings[0].custody.restart_needs_everyone ||
            2 * witnesses < std::ssize(world_.members()) - 1;
@@ -341,22 +294,6 @@ class Story {
     return !chain.empty() && !chain.back()->trimmed &&
            chain.back()->sealed_in_run != world_.machine(origin).run() &&
            world_.oracle.holders_of(*chain.back()).empty();
-  }
-
-  // A liar can invent consumers that a recovering node then waits for.
-  void remove_invented_consumers() {
-    for (const MemberId member : running()) {
-      Machine& machine = world_.machine(member);
-      if (!world_.oracle.record(member).has_met_lies) continue;
-      machine.enter(0s, [&, this](Instant now) {
-        machine.engine().remove_consumer(
-            std::string{custody::kLostConsumers},
-            [this](const absl::Status& status) {
-              if (status.ok()) world_.trace.count("limit: a lie held back trimming");
-            },
-            now);
-      });
-    }
   }
 
   bool is_unscathed() {
@@ -382,10 +319,12 @@ class Story {
 
 }  // namespace
 
-Verdict simulate(std::uint64_t seed, Detail detail) {
+Verdict simulate(std::uint64_t seed, Detail detail, const Profile* forced) {
   Dice dice{Dice{seed}.next()};
-  Setup setup = draw_setup(dice);
+  const Profile& drawn = draw_profile(dice);
+  Setup setup = draw_setup(forced != nullptr ? *forced : drawn, dice);
   World world{std::move(setup), dice.split(), detail};
+  world.trace.count(fmt::format("profile: {}", world.setup.profile.name));
   Story story{world, dice};
   story.tell();
   return world.trace.verdict();

@@ -26,19 +26,16 @@ MemberId Subscriber::home() const { return machine_.id(); }
 
 bool Subscriber::pins(const Entry& entry) const {
   if (!registered_at_ || entry.sealed_at < *registered_at_ || entry.block.batches.empty()) return false;
-  if (may_be_forgotten(first_began_at_, *registered_at_)) return false;
   const auto furthest = furthest_committed_.find(entry.origin());
-  return furthest == furthest_committed_.end() || furthest->second < entry.tip.next_sequence;
+  if (furthest != furthest_committed_.end() && furthest->second >= entry.tip.next_sequence) return false;
+  return !is_forgotten(first_began_at_, *registered_at_);
 }
 
 // A commit is confirmed once a majority would notice its loss.
-bool Subscriber::may_be_forgotten(Moment committed_at, Moment confirmed_at) const {
-  const Record& record = world_.oracle.record(home());
-  return record.forgot_at >= committed_at &&
-         (record.waived_at >= committed_at ||
-          world_.oracle.may_have_met_the_other_half(home(), committed_at) ||
-          world_.oracle.may_have_met_rewound_witnesses(home(), committed_at, confirmed_at) ||
-          world_.oracle.most_were_harmed_since(committed_at));
+bool Subscriber::is_forgotten(Moment committed_at, Moment confirmed_at) const {
+  return world_.oracle.record(home()).has_lied ||
+         world_.trace.unjudged(world_.oracle.may_have_forgotten(home(), committed_at, confirmed_at),
+                               "a named consumer whose witnesses cannot speak");
 }
 
 ledger::Position Subscriber::position(MemberId origin) const {
@@ -71,22 +68,17 @@ bool Subscriber::resume() {
   const absl::StatusOr<ledger::Cursor> kept = machine_.engine().resume(kName);
   if (absl::IsUnavailable(kept.status())) return false;
   if (must_commit_) return true;
-  const bool excused =
-      may_be_forgotten(confirmed_at_, last_ended_at_) || world_.oracle.record(home()).has_lied;
   if (!kept.ok()) {
-    // A liar can make a node doubt its disk.
-    const bool told =
-        absl::IsFailedPrecondition(kept.status()) &&
-        (world_.oracle.record(home()).harmed_at >= 0s || world_.oracle.record(home()).was_misled);
-    world_.trace.expect(told || excused, "a cursor is kept", "{} says {}", home(), kept.status().ToString());
-    world_.trace.count("limit: a named cursor lost, and said so");
+    const bool is_told = absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).harmed_at >= 0s;
+    world_.trace.expect(
+        world_.trace.limit(is_told, "a named cursor lost, and said so") || is_forgotten(confirmed_at_, last_ended_at_),
+        "a cursor is kept", "{} says {}", home(), kept.status().ToString());
     return must_commit_ = true;
   }
   for (const Machine& origin : world_.machines) {
     const ledger::Sequence next = kept->of(origin.id()).next, least = confirmed_.of(origin.id()).next;
-    if (next < least) world_.trace.count("limit: a named cursor rewound unnoticed");
     world_.trace.expect(
-        (next >= least || excused) && next <= std::max(furthest_committed_[origin.id()], least),
+        (next >= least || is_forgotten(confirmed_at_, last_ended_at_)) && next <= std::max(furthest_committed_[origin.id()], least),
         "a cursor is kept", "{} resumes {} at {}, after a commit of {}", home(), origin.id(), next, least);
     // A later commit than the confirmed one may still be undone.
     if (next < least) confirmed_.positions[origin.id()] = kept->of(origin.id());
@@ -122,12 +114,16 @@ void Subscriber::take(const custody::Run& run) {
                    run.first_sequence + run.batches.size(), origin);
   if (kind_ == Kind::kAuditor && !cursor_.positions.contains(origin)) {
     world_.oracle.inspect(machine_);
-    const bool untracked = world_.chronicle.stream(origin).may_fork;
-    const ledger::Sequence oldest = untracked ? run.first_sequence : position(origin).next;
+    const ledger::Sequence oldest = is_beyond_promises(origin) ? run.first_sequence : position(origin).next;
     cursor_.positions[origin] = {std::min(run.first_sequence, oldest)};
   }
   world_.oracle.on_delivery(home(), cursor_.of(origin), run);
   cursor_.positions[origin] = {run.first_sequence + run.batches.size(), run.mark};
+}
+
+// A liar's node may have been given what was forged in a liar's name.
+bool Subscriber::is_beyond_promises(MemberId origin) const {
+  return world_.oracle.record(home()).has_lied && world_.oracle.record(origin).has_lied;
 }
 
 bool Subscriber::is_true(const custody::StreamFault& fault) const {
@@ -135,17 +131,16 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   const Stream& stream = world_.chronicle.stream(fault.origin);
   const ledger::Position at = cursor_.of(fault.origin);
   const Record& own = world_.oracle.record(home());
-  // A liar's node may have been given a checkpoint that was forged in a liar's name.
-  if (own.has_lied && world_.oracle.record(fault.origin).has_lied) return true;
+  if (is_beyond_promises(fault.origin)) return true;
   switch (fault.kind) {
     case Kind::kTrimmed:
-      return at.next < stream.first_untrimmed() || at.next >= stream.first_in_doubt();
+      return at.next < stream.first_untrimmed();
     case Kind::kOtherHistory:
-      return world_.oracle.is_astray(fault.origin, at) || at.next >= stream.first_in_doubt();
+      return is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip));
     case Kind::kForked:
-      return stream.may_fork;
+      return stream.may_fork() || (!world_.registry.is_member(home()) && stream.has_branches());
     case Kind::kDamaged:
-      return told_of(fault.origin).damaged_bytes > 0 && std::max(own.harmed_at, own.replicas_harmed_at) >= 0s;
+      return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kInvalid:
       break;
   }
@@ -169,9 +164,8 @@ void Subscriber::on_fault(const custody::StreamFault& fault) {
   world_.trace.expect(is_true(fault), "an error is true", "a subscriber at {} is told: {}", home(),
                       fault.message);
   if (fault.kind != Kind::kTrimmed && fault.kind != Kind::kOtherHistory) return;
-  const Stream& stream = world_.chronicle.stream(fault.origin);
   cursor_.positions[fault.origin] = {
-      std::max(told_of(fault.origin).first_sequence, stream.may_fork ? 0 : stream.first_untrimmed())};
+      std::max(told_of(fault.origin).first_sequence, world_.chronicle.stream(fault.origin).first_untrimmed())};
   must_commit_ = true;
   subscription_.reset();
 }

@@ -3,7 +3,7 @@
 
 #include "custody/interface/delivery.h"
 #include "custody/interface/status.h"
-#include "sim/fault/chronicle.h"
+#include "sim/fault/oracle/chronicle.h"
 #include "sim/fault/dice.h"
 
 namespace tallyrun::sim::fault {
@@ -28,7 +28,8 @@ class Subscriber {
   ledger::Position position(MemberId origin) const;
 
  private:
-  bool may_be_forgotten(Moment committed_at, Moment confirmed_at) const;
+  bool is_forgotten(Moment committed_at, Moment confirmed_at) const;
+  bool is_beyond_promises(MemberId origin) const;
   bool is_true(const custody::StreamFault& fault) const;
   custody::StreamStatus told_of(MemberId origin) const;
   void connect_soon();

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/fault/faults.h"
-#include "sim/fault/progress.h"
+#include "sim/fault/oracle/progress.h"
 
 namespace tallyrun::sim::fault {
 

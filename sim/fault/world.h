@@ -3,7 +3,7 @@
 
 #include "sim/fault/adversary/saboteur.h"
 #include "sim/fault/machine.h"
-#include "sim/fault/oracle.h"
+#include "sim/fault/oracle/oracle.h"
 #include "sim/fault/producer.h"
 #include "sim/fault/registry.h"
 #include "sim/fault/setup.h"

@@ -2,21 +2,27 @@
 
 namespace tallyrun::sim::fault {
 
-// In every roster, old or new, most members must be honest and alive.
+// Most members must be honest and alive, and once one lies, fewer than a third hostile. A roster that some
+// member still holds must have too few of them to sign a floor.
 bool can_bear(World& world, const std::set<MemberId>& liars, const std::set<MemberId>& gone) {
-  std::size_t lost = 0, hostile = 0, left = world.setup.founders;
-  bool has_liar = false;
-  for (const Machine& machine : world.machines) {
-    const MemberId id = machine.id();
-    const Record& record = world.oracle.record(id);
-    const bool lies = liars.contains(id) || record.has_lied;
-    const bool dismissed = index_of(id) < world.setup.founders && !world.registry.is_member(id);
-    lost += lies || dismissed || gone.contains(id) || record.dead ? 1 : 0;
-    hostile += lies || record.hostile ? 1 : 0;
-    left -= dismissed || gone.contains(id) ? 1 : 0;
-    has_liar |= lies;
-  }
-  return 2 * lost < world.setup.founders && (!has_liar || 3 * hostile < left);
+  const auto lies = [&](MemberId id) { return liars.contains(id) || world.oracle.record(id).has_lied; };
+  const auto is_hostile = [&](MemberId id) { return lies(id) || world.oracle.record(id).hostile; };
+  const auto is_lost = [&](MemberId id) {
+    return lies(id) || gone.contains(id) || world.oracle.record(id).dead || !world.registry.is_member(id);
+  };
+  const auto count = [](const auto& members, const auto& predicate) {
+    return std::ranges::count_if(members, [&](const ledger::Member& member) { return predicate(member.id); });
+  };
+  const ledger::Roster& newest = *world.registry.roster();
+  const std::ptrdiff_t everybody = std::ssize(newest.members) + std::ssize(newest.former_members);
+  if (2 * (count(newest.members, is_lost) + std::ssize(newest.former_members)) >= everybody) return false;
+  if (count(newest.members, lies) + count(newest.former_members, lies) == 0) return true;
+  const std::ptrdiff_t hostile = count(newest.members, is_hostile) + count(newest.former_members, is_hostile);
+  return 3 * hostile < std::ssize(newest.members) - std::ssize(gone) &&
+         std::ranges::all_of(world.members(), [&](MemberId member) {
+           const std::vector<ledger::Member>& held = world.machine(member).roster()->members;
+           return count(held, is_hostile) <= std::max<std::ptrdiff_t>(1, (std::ssize(held) - 1) / 3);
+         });
 }
 
 std::vector<MemberId> recruit(World& world, Dice& dice) {
@@ -33,10 +39,13 @@ std::vector<MemberId> recruit(World& world, Dice& dice) {
 
 void conspire(World& world, const std::vector<MemberId>& members, Dice& dice) {
   // With the part of all conspiracies that have each.
-  constexpr std::array<std::pair<Vice, double>, 12> kVices{{
+  constexpr std::array<std::pair<Vice, double>, 15> kVices{{
       {Vice::kLies, 0.6},
       {Vice::kInvents, 0.3},
       {Vice::kForgesBlocks, 0.35},
+      {Vice::kForgesSignatures, 0.2},
+      {Vice::kKeepsBlocksBack, 0.15},
+      {Vice::kNeverSettles, 0.15},
       {Vice::kForgesCheckpoints, 0.35},
       {Vice::kForgesRosters, 0.1},
       {Vice::kRepairsUnasked, 0.1},

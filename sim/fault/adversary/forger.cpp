@@ -1,6 +1,9 @@
 #include "sim/fault/adversary/forger.h"
 
+#include "ledger/governance.h"
 #include "ledger/roster_chain.h"
+#include "ledger/roster_codec.h"
+#include "sim/fault/adversary/second_signature.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -9,12 +12,17 @@ Forger::Forger(World& world, Mutator& mutator) : world_{world}, mutator_{mutator
   mutator.after_changing<ledger::Seal>([this](ledger::Seal& seal) { sign(seal); });
 }
 
-void Forger::split(MemberId origin, bool freely) {
+void Forger::split(MemberId origin, Manner manner) {
   Split split{world_.chronicle.stream(origin).chain.size() + 1};
-  if (freely) {
+  if (manner != Manner::kPayloads) {
     split.sides = dice_.between(1, 3);
     split.true_side = split.sides == 1 ? 1 : dice_.below(split.sides + 1);
-    split.breadth = dice_.sometimes(0.7, 0.02, 0.3);
+  }
+  if (manner == Manner::kAnyField) split.breadth = dice_.sometimes(0.7, 0.02, 0.3);
+  if (manner == Manner::kSignatures) {
+    split.differs_only_in_signatures = dice_.chance(0.5);
+    split.unsigned_share = split.differs_only_in_signatures ? 0 : dice_.spread(0.2, 0.7);
+    if (split.differs_only_in_signatures) split.end = split.height + 1;
   }
   splits_.try_emplace(origin, split);
 }
@@ -40,20 +48,40 @@ const Forger::Version& Forger::version_of(const Entry& entry, std::size_t side) 
   Version version{entry.block, entry.tip, entry.parent ? &version_of(*entry.parent, side) : nullptr};
   if (version.parent) version.numbers = version.parent->numbers;
   const auto split = splits_.find(entry.origin());
-  if (split != splits_.end() && entry.height() >= split->second.height && side != split->second.true_side) {
+  if (split != splits_.end() && entry.height() >= split->second.height && entry.height() < split->second.end &&
+      side != split->second.true_side) {
     const ledger::Tip before = version.parent ? version.parent->tip : ledger::Tip{};
-    version.block = forge_block(entry, before, version.numbers);
+    version.block = split->second.differs_only_in_signatures ? sign_anew(entry.block, true)
+                                                             : forge_block(entry, before, version.numbers);
+    if (dice_.chance(split->second.unsigned_share)) version.block = sign_anew(version.block, false);
     version.tip = version.block.tip_after(before);
-    Entry* twin = world_.chronicle.find_block(version.block.bytes.view());
-    if (!twin && version.block.header.origin == entry.origin()) twin = world_.chronicle.add(version.block);
-    if (twin) {
-      twin->sealed_at = entry.sealed_at;
-      twin->synced_by.insert(entry.origin());
-    }
-    world_.chronicle.stream(entry.origin()).may_fork = true;
+    enter(version.block, entry);
   }
   for (const ledger::Batch& batch : version.block.batches) version.numbers.add(ledger::number_of(batch));
   return versions_[{&entry, side}] = std::move(version);
+}
+
+void Forger::enter(const ledger::HashedBlock& forged, const Entry& model) {
+  if (world_.chronicle.find_block(forged.bytes.view()) != nullptr) return;
+  Entry* twin = forged.header.origin == model.origin() ? world_.chronicle.add(forged) : nullptr;
+  if (twin == nullptr) {
+    world_.chronicle.stream(model.origin()).has_stray_seal = true;
+    return;
+  }
+  twin->sealed_at = model.sealed_at;
+  twin->audience = model.audience;
+  twin->synced_by.insert(model.origin());
+  twin->is_signed = forged.signed_by(world_.registry.roster()->keys_of(model.origin()));
+  twin->may_be_held = twin->may_be_shown = twin->is_signed;
+}
+
+ledger::HashedBlock Forger::sign_anew(const ledger::HashedBlock& block, bool validly) {
+  const ledger::SigningKey& key = world_.registry.keys_of(block.header.origin).back();
+  ledger::Signature signature = sign_with_fresh_nonce(key, block.seal().digest(block.network), dice_);
+  if (!validly) dice_.pick(signature) ^= 1;
+  Bytes bytes(block.bytes.view().begin(), block.bytes.view().end());
+  std::ranges::copy(signature, bytes.end() - sizeof signature);
+  return ledger::hash_block(block.network, *ledger::parse_block(Slice::adopt(std::move(bytes))));
 }
 
 // It has the true block's size where that can be, since it travels in that block's chunks.
@@ -126,7 +154,36 @@ std::optional<ledger::Checkpoint> Forger::forge_checkpoint(MemberId forger, Memb
   return checkpoint;
 }
 
-ledger::Roster Forger::roster(MemberId forger) {
+const Bytes& Forger::rosters(MemberId forger, bool anew) {
+  Bytes& chain = rosters_[forger];
+  if (anew) chain = dice_.chance(0.3) ? forge_bomb(forger) : encode_step(forge_successor(forger));
+  return chain;
+}
+
+// A chain that is sound in itself, under a first roster of the forger's own making. Each step takes a few
+// bytes, and stands for a roster of many producers.
+Bytes Forger::forge_bomb(MemberId forger) {
+  constexpr std::uint32_t kProducers = 600, kSteps = 150;
+  const ledger::SigningKey& key = key_of(forger);
+  ledger::Roster roster = *world_.registry.roster()->chain().front();
+  roster.signatures.clear();
+  roster.governance = ledger::with_default_quorums({{"forger", key.public_key()}});
+  std::vector<ledger::Producer>& producers = roster.members.front().producers;
+  for (std::uint32_t id = producers.size(); id < kProducers; ++id) {
+    producers.push_back({.id = ledger::ProducerId{id},
+                         .name = fmt::format("p{}", id),
+                         .key = {Reader{dice_.bytes(32)}.array<32>()}});
+  }
+  Bytes chain;
+  for (std::uint32_t step = 0; step < kSteps; ++step) {
+    roster.sign(key);
+    Writer{chain}.bytes(encode_step(roster));
+    roster = ledger::child_of(std::make_shared<const ledger::Roster>(std::move(roster)));
+  }
+  return chain;
+}
+
+ledger::Roster Forger::forge_successor(MemberId forger) {
   ledger::Roster roster = ledger::child_of(world_.registry.roster());
   // It may try to make itself a governor.
   if (dice_.chance(0.3)) dice_.pick(roster.governance.governors).key = key_of(forger).public_key();
@@ -137,6 +194,7 @@ ledger::Roster Forger::roster(MemberId forger) {
 
 void Forger::sign(ledger::Seal& seal) {
   if (!world_.saboteur.is_hostile(seal.origin) || !world_.oracle.record(seal.origin).has_lied) return;
+  world_.chronicle.stream(seal.origin).has_stray_seal = true;
   seal.signature = key_of(seal.origin).sign(seal.digest(world_.registry.network()));
 }
 

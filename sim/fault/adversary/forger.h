@@ -5,7 +5,7 @@
 #include "ledger/checkpoint.h"
 #include "ledger/roster.h"
 #include "sim/fault/adversary/mutator.h"
-#include "sim/fault/chronicle.h"
+#include "sim/fault/oracle/chronicle.h"
 
 namespace tallyrun::sim::fault {
 
@@ -17,16 +17,21 @@ class Forger {
   Forger(World& world, Mutator& mutator);
 
   // The origin's next blocks exist in several versions, and which one a member gets depends on who it is.
-  // They differ in a bit of each payload, and if `freely` in any field.
-  void split(MemberId origin, bool freely);
+  enum class Manner {
+    kPayloads,  // differ in a bit
+    kAnyField,
+    kSignatures,  // are false on some blocks, or one block has a second true one
+  };
+  void split(MemberId origin, Manner manner);
   // Replaces bytes of the origin's stream with those of the history that the victim is to have.
   void substitute(MemberId origin, MemberId victim, Offset offset, MutableByteView bytes);
 
   // At any block of any version of the stream, whether or not that may be trimmed. Nothing if it is empty.
   // For a while all forgers give a victim the same one, so that they can vouch for it together.
   const std::optional<ledger::Checkpoint>& checkpoint(MemberId forger, MemberId origin, MemberId victim);
-  // One that poses as the successor of the newest.
-  ledger::Roster roster(MemberId forger);
+  // An encoded chain of rosters: a false successor of the newest, or a whole chain of its own. It is the same
+  // one until the next `anew`.
+  const Bytes& rosters(MemberId forger, bool anew);
 
  private:
   struct Version {
@@ -40,6 +45,9 @@ class Forger {
     std::size_t sides = 2;
     std::size_t true_side = 0;  // if there is no such side, nobody gets the blocks that the origin has
     double breadth = 0;
+    double unsigned_share = 0;
+    std::uint64_t end = UINT64_MAX;  // the height at which every side has the true blocks again
+    bool differs_only_in_signatures = false;
   };
 
   struct Offer {
@@ -50,6 +58,10 @@ class Forger {
   std::size_t side_of(MemberId origin, MemberId victim) const;
   const Version& version_of(const Entry& entry, std::size_t side);
   ledger::HashedBlock forge_block(const Entry& entry, ledger::Tip before, ledger::SavedNumbers numbers);
+  ledger::HashedBlock sign_anew(const ledger::HashedBlock& block, bool validly);
+  void enter(const ledger::HashedBlock& forged, const Entry& model);
+  ledger::Roster forge_successor(MemberId forger);
+  Bytes forge_bomb(MemberId forger);
   std::optional<ledger::Checkpoint> forge_checkpoint(MemberId forger, MemberId origin, MemberId victim);
   ledger::HashedBatch hash(MemberId origin, const ledger::Batch& batch, bool sign);
   void sign(ledger::Seal& seal);
@@ -62,6 +74,7 @@ class Forger {
   std::map<MemberId, Split> splits_;
   std::map<std::pair<const Entry*, std::size_t>, Version> versions_;
   std::map<std::pair<MemberId, MemberId>, Offer> offers_;  // by origin and victim
+  std::map<MemberId, Bytes> rosters_;                      // by forger
 };
 
 }  // namespace tallyrun::sim::fault

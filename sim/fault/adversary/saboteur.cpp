@@ -1,6 +1,5 @@
 #include "sim/fault/adversary/saboteur.h"
 
-#include "ledger/roster_codec.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -18,6 +17,9 @@ std::string_view name_of(Vice vice) {
                                                             "lies in any field",
                                                             "invents messages",
                                                             "forges blocks",
+"forges signatures",
+"keeps its blocks back",
+"never ends its start",
                                                             "forges checkpoints",
                                                             "forges rosters",
                                                             "sends false repairs unasked",
@@ -36,13 +38,14 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   world_.trace.say(Detail::kFaults, "*** {} {}, with zeal {:.2f}", member, name_of(vice), zeal);
   world_.trace.count(fmt::format("hostile: {}", name_of(vice)));
   world_.oracle.record(member).hostile = true;
-  if (makes_a_liar(vice)) world_.oracle.on_liar(member);
+  world_.oracle.record(member).has_lied |= makes_a_liar(vice);
   members_.insert(member);
   if (members_.size() > 1) world_.trace.count("hostile: several members together");
 
   if (vice == Vice::kLies) liar_.change_story();
-  if (vice == Vice::kSignsTwoHistories || vice == Vice::kForgesBlocks)
-    forger_.split(member, makes_a_liar(vice));
+  if (vice == Vice::kSignsTwoHistories) forger_.split(member, Forger::Manner::kPayloads);
+  if (vice == Vice::kForgesBlocks) forger_.split(member, Forger::Manner::kAnyField);
+  if (vice == Vice::kForgesSignatures) forger_.split(member, Forger::Manner::kSignatures);
   if (vices_[member].insert_or_assign(vice, zeal).second) harass(member, vice, spell_);
 }
 
@@ -54,6 +57,10 @@ void Saboteur::reform() {
 double Saboteur::zeal(MemberId member, Vice vice) const {
   const auto vices = vices_.find(member);
   return vices != vices_.end() && vices->second.contains(vice) ? vices->second.at(vice) : 0;
+}
+
+bool Saboteur::forges_history(MemberId origin) const {
+  return zeal(origin, Vice::kForgesBlocks) + zeal(origin, Vice::kForgesSignatures) > 0;
 }
 
 // A datagram straggles for up to five seconds.
@@ -100,7 +107,8 @@ void Saboteur::rewrite(MemberId from, MemberId to, Frame frame, Writer& out) {
 bool Saboteur::rewrite_chunk(MemberId from, MemberId to, Chunk& chunk, Bytes& bytes) {
   bytes.assign(chunk.bytes.begin(), chunk.bytes.end());
   chunk.bytes = bytes;
-  if (zeal(chunk.origin, Vice::kSignsTwoHistories) + zeal(chunk.origin, Vice::kForgesBlocks) > 0)
+  if (tempted(chunk.origin, Vice::kKeepsBlocksBack)) return false;
+  if (zeal(chunk.origin, Vice::kSignsTwoHistories) > 0 || forges_history(chunk.origin))
     forger_.substitute(chunk.origin, to, chunk.offset, bytes);
   if (chunk.origin == from) return true;
   if (tempted(from, Vice::kAlters)) {
@@ -125,6 +133,8 @@ bool Saboteur::rewrite_contents(MemberId from, MemberId to, Contents& contents) 
 }
 
 void Saboteur::announce_forgeries(MemberId from, MemberId to, custody::Note& note) {
+  if (zeal(from, Vice::kNeverSettles) > 0 && !note.claim)
+    note.claim = {world_.oracle.record(from).incarnation, 0, true};
   if (tempted(from, Vice::kForgesRosters)) note.roster_version = world_.registry.roster()->version + 1;
   if (!tempted(from, Vice::kForgesCheckpoints)) return;
   if (const auto& own = forger_.checkpoint(from, from, to)) note.checkpoint = own->tip.height;
@@ -135,12 +145,11 @@ void Saboteur::announce_forgeries(MemberId from, MemberId to, custody::Note& not
 
 // A forger keeps its engine from giving it away, and from serving the true documents.
 bool Saboteur::rewrite_message(MemberId from, MemberId to, custody::Message& message) {
-  const auto forges_blocks = [&](MemberId origin) { return zeal(origin, Vice::kForgesBlocks) > 0; };
-  if (const auto* fork = std::get_if<custody::Fork>(&message)) return !forges_blocks(fork->one.origin);
+  if (const auto* fork = std::get_if<custody::Fork>(&message)) return !forges_history(fork->one.origin);
   if (const auto* piece = std::get_if<custody::Fragment>(&message))
     return zeal(from, piece->subject ? Vice::kForgesCheckpoints : Vice::kForgesRosters) == 0;
   auto* reply = std::get_if<custody::ChainReply>(&message);
-  if (reply && forges_blocks(reply->query.origin)) {
+  if (reply && forges_history(reply->query.origin)) {
     reply->agrees = true;
     reply->instead.reset();
   }
@@ -179,15 +188,16 @@ void Saboteur::overhear(const Datagram& datagram) {
 }
 
 void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request) {
-  constexpr std::size_t kFragmentBytes = 900;
+  constexpr std::size_t kFragmentBytes = 900, kWindowBytes = 10 * kFragmentBytes;
   if (zeal(from, request.subject ? Vice::kForgesCheckpoints : Vice::kForgesRosters) == 0) return;
   Bytes document;
   if (!request.subject) {
-    document = encode_step(forger_.roster(from));
+    document = forger_.rosters(from, request.from == 0);
   } else if (const auto& checkpoint = forger_.checkpoint(from, *request.subject, to)) {
     document = encode(*checkpoint);
   }
-  for (std::size_t at = 0; at < document.size(); at += kFragmentBytes) {
+  const std::size_t end = std::min<std::size_t>(document.size(), request.from + kWindowBytes);
+  for (std::size_t at = request.from; at < end; at += kFragmentBytes) {
     const ByteView part = ByteView{document}.subspan(at, std::min(kFragmentBytes, document.size() - at));
     const custody::Fragment piece{request.subject, 1, document.size(), at, {part.begin(), part.end()}};
     Bytes bytes;

@@ -20,12 +20,15 @@ enum class Vice {
   kLies,          // in any field of what its engine sends
   kInvents,       // frames and messages of any kind
   kForgesBlocks,  // and does not own up to it
+  kForgesSignatures,  // of its own blocks: false ones, and second true ones
+  kKeepsBlocksBack,
+  kNeverSettles,  // it claims a start for ever
   kForgesCheckpoints,
   kForgesRosters,
   kRepairsUnasked,
   kHoards,  // sends a block that never ends
 };
-inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 14;
+inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 17;
 constexpr bool makes_a_liar(Vice vice) { return vice >= Vice::kLies; }
 std::string_view name_of(Vice vice);
 
@@ -53,6 +56,7 @@ class Saboteur {
   void overhear(const Datagram& datagram);
 
  private:
+  bool forges_history(MemberId origin) const;
   bool tempted(MemberId member, Vice vice) { return dice_.chance(zeal(member, vice)); }
 
   // saboteur.cpp: what the engine sends.

@@ -35,11 +35,8 @@ void Saboteur::harass(MemberId member, Vice vice, std::uint64_t spell) {
   for (int victims = 0; vice == Vice::kHoards && victims < 2; ++victims)
     hoard({member, dice_.pick(members), spell, end_of(world_.chronicle.stream(member))});
   if (spell != spell_ || std::ranges::count(kRestless, vice) == 0) return;
-  if (victim != member && world_.machine(member).is_awake() && !recorded_.empty() && tempted(member, vice)) {
-    for (const MemberId party : {member, victim})
-      world_.oracle.record(party).has_met_lies |= vice != Vice::kFloods;
+  if (victim != member && world_.machine(member).is_awake() && !recorded_.empty() && tempted(member, vice))
     send(member, victim, invent(member, victim, vice));
-  }
   world_.timeline.after(dice_.up_to(scaled(40ms, 1 / std::max(1.0, zeal(member, vice)))),
                         [=, this] { harass(member, vice, spell); });
 }

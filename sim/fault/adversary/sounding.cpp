@@ -1,6 +1,6 @@
 #include "sim/fault/adversary/sounding.h"
 
-#include "sim/fault/progress.h"
+#include "sim/fault/oracle/progress.h"
 
 namespace tallyrun::sim::fault {
 namespace {
@@ -28,7 +28,7 @@ std::vector<Producer*> sound_producers(World& world) {
     const MemberId origin = producer.origin();
     const Stream& stream = world.chronicle.stream(origin);
     if (world.registry.is_member(origin) && world.machine(origin).is_up() &&
-        !world.saboteur.is_hostile(origin) && !stream.has_branches() && !stream.may_fork &&
+        !world.saboteur.is_hostile(origin) && !stream.has_branches() && !stream.may_fork() &&
         !world.oracle.first_hole(origin)) {
       producers.push_back(&producer);
     }

@@ -50,7 +50,7 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       true_answer = !submission.genuine;
       break;
     default:
-      true_answer = stream.may_fork || !world_.registry.is_member(origin);
+      true_answer = stream.may_fork() || !world_.registry.is_member(origin);
   }
   // A liar's node may have fetched blocks that were forged in its name.
   true_answer |= record(origin).has_lied;
@@ -71,14 +71,11 @@ bool Oracle::has_held(MemberId member, const Entry& entry) {
 
 void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
   const Stream& stream = world_.chronicle.stream(receipt.origin);
-  const Entry* entry = stream.block_of(receipt.sequence);
-  if (stream.may_fork || level == custody::Level::kSaved) return;
-  if (!world_.trace.expect(
-          entry &&
-              entry->block.digests[receipt.sequence - entry->block.header.first_sequence] == receipt.digest,
-          "a receipt is true", "{} confirms a batch {} that it has lost", receipt.origin, receipt.sequence)) {
+  const Entry* entry = stream.block_of(receipt);
+  if (level == custody::Level::kSaved || record(receipt.origin).has_lied) return;
+  if (!world_.trace.expect(entry != nullptr && (stream.has(*entry) || entry->may_be_held), "a receipt is true",
+                           "{} confirms a batch {} that it has lost", receipt.origin, receipt.sequence))
     return;
-  }
   const auto held = [&](MemberId member) { return has_held(member, *entry); };
   const std::vector<MemberId> audience = audience_of(*entry);
   const auto holders =
@@ -96,9 +93,10 @@ void Oracle::on_high_water(MemberId origin, ledger::ProducerId producer, std::ui
   const Stream& stream = world_.chronicle.stream(origin);
   world_.trace.expect(high_water == 0 || stream.block_of(producer, high_water), "retry state is kept",
                       "{} has saved no number {}", origin, high_water);
-  const Entry* hole = first_hole(origin);
   for (const Entry* entry : stream.chain) {
-    if (entry == hole || stream.may_fork || may_fork(*entry, {})) return;
+    // Until the origin replaces what it has lost with its disk, the chain still has it.
+    const bool is_lost = was_harmed(*entry) && !entry->trimmed && !world_.machine(origin).has_bytes_of(*entry);
+    if (is_lost && entry->written_in_run != world_.machine(origin).run()) return;
     for (const ledger::Batch& batch : entry->block.batches) {
       world_.trace.expect(
           !entry->acknowledged || batch.producer != producer || batch.producer_sequence <= high_water,
@@ -117,7 +115,8 @@ void Oracle::on_delivery(MemberId member, const ledger::Position& before, const 
     return;
   }
   const Stream& stream = world_.chronicle.stream(origin);
-  trace.expect(stream.has(*entry) || stream.may_fork || !world_.registry.is_member(member),
+  trace.expect(stream.has(*entry) || entry->may_be_held || record(member).has_lied ||
+                   trace.unjudged(!world_.registry.is_member(member), "the history of a removed member"),
                "no sequence reused", "{} delivers a block {} that {} has replaced", member, entry->height(),
                origin);
   trace.expect(run.first_sequence == before.next && !run.batches.empty(), "no gap and no duplicate",
@@ -137,12 +136,6 @@ void Oracle::on_delivery(MemberId member, const ledger::Position& before, const 
                  origin);
     ++index;
   }
-}
-
-bool Oracle::is_astray(MemberId origin, const ledger::Position& position) {
-  if (position.next == ledger::kFirstSequence) return false;
-  const Entry* entry = world_.chronicle.stream(origin).block_of(position.next - 1);
-  return !entry || (position.mark != 0 && entry->tip.mark != position.mark);
 }
 
 }  // namespace tallyrun::sim::fault

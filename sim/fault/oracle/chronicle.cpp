@@ -1,6 +1,19 @@
-#include "sim/fault/chronicle.h"
+#include "sim/fault/oracle/chronicle.h"
 
 namespace tallyrun::sim::fault {
+
+const Entry* Entry::ancestor(std::uint64_t wanted) const {
+  const Entry* entry = this;
+  while (entry != nullptr && entry->height() > wanted) entry = entry->parent;
+  return wanted <= height() ? entry : nullptr;
+}
+
+bool is_astray(const ledger::Position& position, const Entry* end) {
+  if (position.next == ledger::kFirstSequence) return false;
+  if (end == nullptr || end->tip.next_sequence < position.next) return true;
+  while (end->block.header.first_sequence >= position.next) end = end->parent;
+  return position.mark != 0 && end->tip.mark != position.mark;
+}
 
 Entry* Stream::block_of(ledger::Sequence sequence) const {
   const auto found = std::partition_point(
@@ -17,10 +30,18 @@ const Entry* Stream::block_of(ledger::ProducerId producer, std::uint64_t number)
   return nullptr;
 }
 
+const Entry* Stream::block_of(const ledger::Receipt& receipt) const {
+  const auto found = std::ranges::find_if(entries, [&](const Entry& entry) {
+    const std::uint64_t index = receipt.sequence - entry.block.header.first_sequence;
+    return index < entry.block.batches.size() && entry.block.receipt(index) == receipt;
+  });
+  return found == entries.end() ? nullptr : &*found;
+}
+
 ledger::Sequence Stream::first_untrimmed() const {
-  const auto last =
-      std::find_if(chain.rbegin(), chain.rend(), [](const Entry* entry) { return entry->trimmed; });
-  return last == chain.rend() ? ledger::kFirstSequence : (*last)->tip.next_sequence;
+  ledger::Sequence first = ledger::kFirstSequence;
+  for (const Entry& entry : entries) first = std::max(first, entry.trimmed ? entry.tip.next_sequence : 0);
+  return first;
 }
 
 bool Stream::had_synced(Offset offset, ByteView bytes) const {
@@ -38,12 +59,9 @@ bool Stream::has_branches() const {
   return std::any_of(entries.begin(), entries.end(), [&](const Entry& entry) { return !has(entry); });
 }
 
-ledger::Sequence Stream::first_in_doubt() const {
-  ledger::Sequence first = UINT64_MAX;
-  for (const Entry& entry : entries) {
-    if (may_fork && !has(entry)) first = std::min(first, entry.block.header.first_sequence);
-  }
-  return first;
+bool Stream::may_fork() const {
+  return has_stray_seal ||
+         std::ranges::any_of(entries, [&](const Entry& entry) { return entry.may_be_shown && !has(entry); });
 }
 
 Submission& Chronicle::add(ledger::HashedBatch hashed) {
@@ -74,6 +92,11 @@ Entry* Chronicle::find_block(ByteView bytes) {
   const auto found = by_signature_.find(Reader{bytes.last(sizeof(ledger::Signature))}.array<64>());
   if (found == by_signature_.end()) return nullptr;
   return as_text(found->second->block.bytes.view()) == as_text(bytes) ? found->second : nullptr;
+}
+
+Entry* Chronicle::find_block(const ledger::Tip& tip) {
+  const auto found = by_hash_.find(tip.hash);
+  return found == by_hash_.end() ? nullptr : found->second;
 }
 
 }  // namespace tallyrun::sim::fault

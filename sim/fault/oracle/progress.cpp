@@ -1,4 +1,4 @@
-#include "sim/fault/progress.h"
+#include "sim/fault/oracle/progress.h"
 
 namespace tallyrun::sim::fault {
 namespace {
@@ -33,17 +33,16 @@ std::string lack_of_alarm(World& world, const Statuses& statuses, MemberId origi
                       (member != origin || status.state == custody::State::kHalted);
     if (!loud) return fmt::format("{} does not report that {} has forked", member, origin);
   }
-  world.trace.count("limit: a fork, reported by all");
+  world.trace.limit(true, "a fork, reported by all");
   return "";
 }
 
 // A member has taken the other side of a fork and lost it to damage, so all that it can report is the damage.
 bool has_unprovable_fork(const Stream& stream, MemberId member, const custody::StreamStatus& told) {
   const auto was_its_own = [&](const Entry& entry) {
-    return !stream.has(entry) && entry.synced_by.contains(member);
+    return !stream.has(entry) && entry.may_be_held && entry.synced_by.contains(member);
   };
-  return stream.may_fork && told.damaged_bytes > 0 &&
-         std::any_of(stream.entries.begin(), stream.entries.end(), was_its_own);
+  return told.damaged_bytes > 0 && std::ranges::any_of(stream.entries, was_its_own);
 }
 
 std::string lack_of_saving(World& world, const custody::Status& status, MemberId origin) {
@@ -65,7 +64,7 @@ std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId or
     if (named && statuses.at(subscriber.home()).state != custody::State::kServing) continue;
     const ledger::Position position = subscriber.position(origin);
     // A ledger that has read a history which was then lost waits until the new one is as long.
-    if (position.next > end || (position.next == end && !world.oracle.is_astray(origin, position))) continue;
+    if (position.next > end || (position.next == end && !is_astray(position, world.chronicle.stream(origin).end()))) continue;
     return fmt::format("a subscriber at {} is at batch {} of {}, and not at {}", subscriber.home(),
                        position.next, origin, end);
   }
@@ -92,10 +91,29 @@ const Entry* first_not_held_by_all(World& world, const Statuses& members, const 
   return &hole;
 }
 
+// It may stop anywhere. But what one honest member has, each other must get, or say why not.
+std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, MemberId origin) {
+  const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
+  if (std::ranges::any_of(statuses, reports_fork) || world.oracle.do_honest_members_differ(origin)) return "";
+  if (world.saboteur.controls(origin)) return "";
+  std::uint64_t height = 0;
+  for (const auto& [member, status] : statuses) {
+    const custody::StreamStatus told = stream_in(status, origin);
+    if (told.damaged_bytes > 0) return "";
+    height = std::max(height, told.tip.height);
+  }
+  for (const auto& [member, status] : statuses) {
+    const custody::StreamStatus told = stream_in(status, origin);
+    if (told.tip.height < height && !world.trace.limit(told.fenced || told.invalid, "a liar stopped its own stream"))
+      return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member, origin);
+  }
+  return "";
+}
+
 std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
-  if (world.oracle.record(origin).has_lied) return "";
-  if (world.chronicle.stream(origin).may_fork &&
+  if (world.oracle.record(origin).has_lied) return lack_in_stream_of_liar(world, statuses, origin);
+  if (world.chronicle.stream(origin).may_fork() &&
       (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
     return lack_of_alarm(world, statuses, origin);
   }
@@ -105,10 +123,12 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
     return has_unprovable_fork(world.chronicle.stream(origin), told.first, stream_in(told.second, origin));
   };
   if (std::erase_if(statuses, is_stranded) > 0) {
-    world.trace.count("limit: a fork that only damage tells of");
+    world.trace.limit(true, "a fork that only damage tells of");
     return lack_in_stream(world, statuses, origin);
   }
-  const Entry* hole = world.oracle.first_hole(origin);
+  std::vector<MemberId> running = world.members();
+  std::erase_if(running, [&](MemberId member) { return !world.machine(member).is_up(); });
+  const Entry* hole = world.oracle.first_hole(origin, running);
   if (!hole) return lack;
 
   // Those that report damage may be stuck, and an origin that cannot start keeps its stream from spreading.
@@ -123,8 +143,9 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
       hole = first_not_held_by_all(world, unhurt, *hole);
     }
   }
-  world.trace.count("limit: no copy of a block is left");
-  return lack_of_delivery(world, unhurt, origin, hole->block.header.first_sequence);
+  lack = lack_of_delivery(world, unhurt, origin, hole->block.header.first_sequence);
+  world.trace.limit(lack.empty(), "no copy of a block is left");
+  return lack;
 }
 
 std::string lack_among(World& world, const Statuses& statuses, std::optional<MemberId> except_origin) {
@@ -174,8 +195,7 @@ std::string lack_of_alarms(World& world) {
 std::string lack_of_trimming(World& world) {
   for (const auto& [member, status] : statuses_of_running(world)) {
     for (const custody::StreamStatus& told : status.streams) {
-      const Stream& stream = world.chronicle.stream(told.origin);
-      if (stream.has_branches() || !world.registry.is_member(told.origin) ||
+      if (told.forked || !world.registry.is_member(told.origin) ||
           world.oracle.first_hole(told.origin))
         continue;
       if (told.first_sequence < told.next_sequence)

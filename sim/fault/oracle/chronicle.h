@@ -6,6 +6,7 @@
 #include <set>
 
 #include "ledger/block.h"
+#include "ledger/cursor.h"
 #include "sim/fault/timeline.h"
 
 namespace tallyrun::sim::fault {
@@ -32,37 +33,49 @@ struct Entry {
   Moment sealed_at{};
   std::uint64_t sealed_in_run = 0;
   std::uint64_t written_in_run = 0;       // the last in which its origin sealed or fetched it
-  std::vector<MemberId> audience;         // the origin's roster when it sealed it
-  std::set<MemberId> synced_by;           // at any time, whatever became of their disks
-  std::optional<Moment> brought_back_at;  // to a peer, when no member was sure to have it
-  std::optional<Moment> unfenced_at;      // a peer got it anew after every member had lost its memory
-  std::set<MemberId> trimmed_by;          // only of a liar's block
+  std::vector<MemberId> audience;    // the origin's roster when it sealed it
+  std::set<MemberId> synced_by;      // at any time, whatever became of their disks
+  std::map<MemberId, Moment> kept_since;  // by those who have synced it where they will find it again
   bool acknowledged = false, forwarded = false, trimmed = false;
+  bool is_signed = true;  // a forged one need not be
+
+  // Off the chain, a block may show up only by a limit of the design, or because its origin is hostile.
+  bool may_be_shown = false;              // its seal, which proves a fork
+  bool may_be_held = false;               // by honest members, who must then report the fork
+  std::optional<Moment> brought_back_at;  // to a peer, when no member was sure to have it
 
   MemberId origin() const { return block.header.origin; }
   std::uint64_t height() const { return block.header.height; }
   Range range() const { return {tip.offset - block.bytes.size(), tip.offset}; }
+  // The block of that height in this one's history, which may be this one; null if there is none.
+  const Entry* ancestor(std::uint64_t wanted) const;
+  bool descends_from(const Entry& other) const { return ancestor(other.height()) == &other; }
 };
+
+// Whether a reader at this position has read another history than that which ends in `end`, or more of it.
+bool is_astray(const ledger::Position& position, const Entry* end);
 
 // A stream is a tree of blocks. Other branches than its chain were lost with a disk, or are forks.
 struct Stream {
   std::deque<Entry> entries;
   std::vector<Entry*> chain;  // up to the newest block that the origin has synced
-  // The design allows a fork here, provided that it is reported: see Oracle::may_fork.
-  bool may_fork = false;
+  bool has_stray_seal = false;  // which a hostile origin has signed without a block
 
   bool has(const Entry& entry) const {
     return entry.height() <= chain.size() && chain[entry.height() - 1] == &entry;
   }
+  const Entry* end() const { return chain.empty() ? nullptr : chain.back(); }
   // Of the chain; null if there is none.
   Entry* block_of(ledger::Sequence sequence) const;
   const Entry* block_of(ledger::ProducerId producer, std::uint64_t number) const;
+  // Of any branch.
+  const Entry* block_of(const ledger::Receipt& receipt) const;
   ledger::Sequence first_untrimmed() const;
   // Whether blocks that the origin has synced, of any branch, have these bytes there.
   bool had_synced(Offset offset, ByteView bytes) const;
   bool has_branches() const;
-  // The first sequence on which members may differ, if the stream may have forked.
-  ledger::Sequence first_in_doubt() const;
+  // Whether a member may rightly come upon two seals that contradict each other.
+  bool may_fork() const;
 };
 
 class Chronicle {
@@ -77,6 +90,8 @@ class Chronicle {
   Entry* add(ledger::HashedBlock block);
   // By the whole encoding.
   Entry* find_block(ByteView bytes);
+  // The block before a tip.
+  Entry* find_block(const ledger::Tip& tip);
 
  private:
   std::vector<Stream> streams_;

@@ -1,0 +1,190 @@
+#include "multicast/wire/frames.h"
+#include "sim/fault/frame_text.h"
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+Entry* Oracle::on_write(MemberId member, ByteView bytes) {
+  Entry* entry = world_.chronicle.find_block(bytes);
+  if (!entry) {
+    if (Reader{bytes}.fixed<std::uint32_t>() != bytes.size()) return nullptr;
+    absl::StatusOr<ledger::Block> block = ledger::parse_block(Slice::copy_of(bytes));
+    if (!block.ok()) return nullptr;
+    const MemberId origin = block->header.origin;
+    if (origin == member) return on_sealed(origin, *std::move(block));
+    world_.trace.expect(false, "no forgery", "{} stores a block {} that {} never wrote", member,
+                        block->header.height, origin);
+    return nullptr;
+  }
+  world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
+  if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
+  if (record(member).has_lied) return entry;
+  if (record(entry->origin()).hostile) check_validity(member, *entry);
+  if (member != entry->origin()) check_history(member, *entry);
+  return entry;
+}
+
+Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
+  Entry* entry = world_.chronicle.add(ledger::hash_block(world_.registry.network(), std::move(block)));
+  if (!entry && record(origin).has_lied) {
+    // Its node has gone on from a forgery, and the chronicle cannot follow. So this liar falls silent.
+    record(origin).dead = true;
+    world_.timeline.after(0s, [this, origin] { world_.machine(origin).hold(); });
+    return nullptr;
+  }
+  if (!world_.trace.expect(entry != nullptr, "no gap", "{} writes a block that follows nothing", origin))
+    return nullptr;
+  const ledger::BlockHeader& header = entry->block.header;
+  world_.trace.say(Detail::kBatches, "{} seals block {} [{},{}) of incarnation {} with batches [{},{})",
+                   origin, header.height, entry->range().begin, entry->range().end, header.incarnation,
+                   header.first_sequence, header.next_sequence());
+  const Machine& machine = world_.machine(origin);
+  entry->sealed_at = world_.timeline.now();
+  entry->sealed_in_run = entry->written_in_run = machine.run();
+  for (const ledger::Member& member : machine.roster()->members) entry->audience.push_back(member.id);
+  return entry;
+}
+
+void Oracle::on_sync(MemberId member, Entry& entry, bool is_torn) {
+  entry.synced_by.insert(member);
+  if (!is_torn && record(member).replicas_damaged_in_run != world_.machine(member).run())
+    entry.kept_since[member] = world_.timeline.now();
+  if (member != entry.origin()) return;
+  // A backup may hold an unsynced block that was replaced since. Opening the disk syncs it, but does not yet
+  // go on from it.
+  const std::vector<Entry*>& chain = world_.chronicle.stream(member).chain;
+  const bool is_exhumed = entry.written_in_run != world_.machine(member).run() && !chain.empty() &&
+                          chain.back()->sealed_at > entry.sealed_at;
+  if (!is_exhumed) adopt(entry);
+}
+
+// Makes the chain lead to a block that its origin has synced.
+void Oracle::adopt(Entry& entry) {
+  Stream& stream = world_.chronicle.stream(entry.origin());
+  if (stream.has(entry)) return;
+  if (entry.parent) adopt(*entry.parent);
+  if (stream.chain.size() >= entry.height()) abandon(*stream.chain[entry.height() - 1], entry);
+  stream.chain.resize(entry.height() - 1);
+  if (!record(entry.origin()).has_lied) check_contents(entry);
+  stream.chain.push_back(&entry);
+}
+
+// A restored origin log may end in a block that was replaced since. If nobody has the newer one any more, the
+// origin settles on the old one without writing anything.
+void Oracle::adopt_exhumed(MemberId origin, ledger::Sequence next) {
+  const Stream& stream = world_.chronicle.stream(origin);
+  Entry* end = nullptr;
+  for (Entry* entry : world_.machine(origin).origin_log().blocks()) {
+    if (entry->tip.next_sequence != next) continue;
+    if (stream.has(*entry)) return;
+    if (end == nullptr || entry->sealed_at > end->sealed_at) end = entry;
+  }
+  if (end != nullptr && record(origin).rewound_at > end->sealed_at) adopt(*end);
+}
+
+// The origin goes on without this block, and so without all that follow it.
+void Oracle::abandon(Entry& entry, const Entry& successor) {
+  const MemberId origin = entry.origin();
+  Trace& trace = world_.trace;
+  const std::span<Entry*> lost = std::span{world_.chronicle.stream(origin).chain}.subspan(entry.height() - 1);
+  trace.say(Detail::kFaults, "{} replaces its blocks {} to {}", origin, entry.height(), lost.back()->height());
+
+  // A recovery may fetch the other side of a fork that is there already.
+  bool may_fork = record(origin).has_lied || successor.may_be_held;
+  if (!may_fork) {
+    const bool was_saved = std::ranges::any_of(lost, &Entry::acknowledged);
+    trace.expect(!was_saved || trace.limit(was_harmed(entry), "saved batches lost with a disk"),
+                 "no saved batch lost", "{} replaces block {}, although its disk has come to no harm", origin,
+                 entry.height());
+    std::vector<MemberId> holders = holders_of(entry);
+    std::erase(holders, origin);
+    may_fork = may_replace(entry, holders);
+    if (!holders.empty()) {
+      trace.expect(trace.limit(may_fork, "a held block replaced"), "no sequence reused",
+                   "{} replaces block {}, which {} holds", origin, entry.height(), holders.front());
+    }
+  }
+  for (Entry* block : lost) {
+    block->may_be_held |= may_fork;
+    block->may_be_shown |= may_fork;
+  }
+}
+
+bool Oracle::was_harmed(const Entry& entry) {
+  const Record& origin = record(entry.origin());
+  return origin.harmed_at >= entry.sealed_at || origin.damaged_in_run == entry.sealed_in_run;
+}
+
+void Oracle::check_contents(const Entry& entry) {
+  const MemberId origin = entry.origin();
+  std::set<std::pair<ledger::ProducerId, std::uint64_t>> numbers;
+  for (const Submission* submission : entry.submissions) {
+    if (!world_.trace.expect(submission && submission->genuine, "no forgery",
+                             "{} saves a batch that no producer signed", origin)) {
+      return;
+    }
+    const ledger::Batch& batch = submission->hashed.batch;
+    world_.trace.expect(submission->attempts_open > 0 || submission->may_be_saved, "refused is not saved",
+                        "{} saves number {} after refusing it", origin, batch.producer_sequence);
+    const bool is_new = numbers.emplace(batch.producer, batch.producer_sequence).second &&
+                        !world_.chronicle.stream(origin).block_of(batch.producer, batch.producer_sequence);
+    world_.trace.expect(is_new, "nothing saved twice", "{} saves number {} again, in block {}", origin,
+                        batch.producer_sequence, entry.height());
+  }
+}
+
+void Oracle::on_sent(const Datagram& datagram) {
+  for (Reader in{datagram.bytes.view()}; in.left() > 0;) {
+    const std::optional<multicast::Frame> frame = multicast::read_frame(in);
+    if (!world_.trace.expect(frame.has_value(), "well-formed datagrams", "{} sends nonsense:{}",
+                             datagram.from, frame ? "" : frames_as_text(datagram.bytes.view())))
+      return;
+    const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
+    if (!chunk || chunk->leg == multicast::Leg::kUnverifiedRepair) continue;
+    const bool own = chunk->origin == datagram.from;
+    if (!own && chunk->leg != multicast::Leg::kRepair) continue;
+
+    const Stream& stream = world_.chronicle.stream(chunk->origin);
+    world_.trace.expect(stream.had_synced(chunk->offset, chunk->bytes),
+                        own ? "nothing forwarded before its sync" : "nothing wrong served",
+                        "{} vouches for bytes from {} that {} has not synced", datagram.from, chunk->offset,
+                        chunk->origin);
+    for (Entry* entry : stream.chain) {
+      if (!own || entry->forwarded || entry->range().within(chunk->range()).empty()) continue;
+      entry->forwarded = true;
+      const bool clients_left = entry->sealed_in_run != world_.machine(datagram.from).run();
+      const bool answered = std::all_of(entry->submissions.begin(), entry->submissions.end(),
+                                        [](const Submission* submission) { return submission->receipt; });
+      world_.trace.expect(answered || clients_left, "nothing forwarded before its receipt",
+                          "{} forwards block {}", datagram.from, entry->height());
+    }
+  }
+}
+
+bool Oracle::stands_on(MemberId member, const Entry& entry) {
+  const Entry* floor = record(member).extents[entry.origin()].floor;
+  return entry.trimmed && floor != nullptr && floor->descends_from(entry);
+}
+
+std::vector<MemberId> Oracle::holders_of(const Entry& entry) {
+  std::vector<MemberId> holders = world_.members();
+  std::erase_if(holders, [&](MemberId member) {
+    return record(member).dead || !(stands_on(member, entry) || world_.machine(member).holds(entry));
+  });
+  return holders;
+}
+
+const Entry* Oracle::first_hole(MemberId origin) { return first_hole(origin, world_.members()); }
+
+const Entry* Oracle::first_hole(MemberId origin, const std::vector<MemberId>& among) {
+  for (const Entry* entry : world_.chronicle.stream(origin).chain) {
+    const auto holds = [&](MemberId member) {
+      return !record(member).dead && !world_.saboteur.controls(member) && !record(member).has_lied &&
+             (stands_on(member, *entry) || world_.machine(member).holds(*entry));
+    };
+    if (std::ranges::none_of(among, holds)) return entry;
+  }
+  return nullptr;
+}
+
+}  // namespace tallyrun::sim::fault

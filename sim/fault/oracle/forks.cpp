@@ -1,0 +1,124 @@
+// An honest origin signs two histories only if it has lost a block with its disk, and no start could have found
+// the copy that is left. Each such block is marked, so that all others are still judged.
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+// Whether the origin's last start could not have known of these copies.
+bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders) {
+  const MemberId origin = lost.origin();
+  Record& own = record(origin);
+  // Its holder got it only after it had answered.
+  if (lost.brought_back_at > world_.machine(origin).started_at()) return true;
+  const auto has_lied = [&](MemberId member) { return record(member).has_lied; };
+  const auto was_waived = [&](MemberId member) {
+    return own.waived_at.contains(member) && own.waived_at.at(member) >= lost.sealed_at;
+  };
+  // A member that did not count may hand the block to one that joined later, or has lost its promise since.
+  const auto could_not_tell = [&](MemberId holder) {
+    return !own.heard.contains(holder) || has_lied(holder) || was_waived(holder) ||
+           record(holder).forgot_at() > world_.machine(origin).started_at();
+  };
+  if (!std::ranges::all_of(holders, could_not_tell)) return false;
+  const auto did_not_count = [&](MemberId member) {
+    return member != origin && (was_waived(member) || has_lied(member)) &&
+           (lost.synced_by.contains(member) || world_.machine(member).has_bytes_of(lost));
+  };
+  if (std::ranges::any_of(world_.members(), did_not_count)) return true;
+  if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;
+  const auto was_disturbed = [&](MemberId member) { return record(member).disturbed_until > own.rewound_at; };
+  return own.cut_off_until > own.rewound_at || world_.setup.weather.loss > 0 || holders.empty() ||
+         std::ranges::any_of(holders, was_disturbed);
+}
+
+// A node saves only under a lease, so its last block tells how long it went on after the copy was made. A
+// batch that was admitted at the lease's end is sealed a little later.
+bool Oracle::may_have_missed_rewind(MemberId member, Moment deed) {
+  const Record& own = record(member);
+  if (own.rewound_at < deed || world_.machine(member).settings().custody.restart_needs_everyone) return false;
+  const Moment noticeable_at = own.rewound_to + std::min<Duration>(own.lease_max + 1s, 10s);
+  return world_.chronicle.stream(member).end()->sealed_at < noticeable_at ||
+         may_have_forgotten(member, own.rewound_to, noticeable_at);
+}
+
+void Oracle::on_restored(MemberId member, Entry& entry) {
+  std::vector<MemberId> holders = holders_of(entry);
+  std::erase(holders, member);
+  if (holders.empty() && world_.registry.is_member(member)) bring_back(entry);
+}
+
+// A hostile member's recording, or a datagram on its way, can outlast every disk that held a block.
+void Oracle::on_received(const Datagram& datagram) {
+  const Record& sender = record(datagram.from);
+  const bool is_late = std::max(sender.harmed_at, sender.replicas_harmed_at) >= datagram.sent_at;
+  if (!is_late && !sender.hostile) return;
+  for (const Machine& origin : world_.machines) {
+    if (record(origin.id()).harmed_at < 0s) continue;
+    for (Entry& entry : world_.chronicle.stream(origin.id()).entries) {
+      if (entry.may_be_shown || !entry.synced_by.contains(origin.id()) || !was_harmed(entry)) continue;
+      if (as_text(datagram.bytes.view()).find(as_text(entry.block.signature)) == std::string_view::npos)
+        continue;
+      entry.may_be_shown = holders_of(entry).empty();
+    }
+  }
+}
+
+// The member is about to store the block.
+void Oracle::check_history(MemberId member, Entry& entry) {
+  const Stream& stream = world_.chronicle.stream(entry.origin());
+  const bool is_lost = have_all_forgotten(entry) && (!stream.has(entry) || holders_of(entry).empty());
+  if ((is_lost && passes_for_new(entry)) || (!stream.has(entry) && passes_its_fence(member, entry)))
+    bring_back(entry);
+  Trace& trace = world_.trace;
+  // It may have the block from another that has left.
+  trace.expect(stream.has(entry) || entry.may_be_held ||
+                   trace.unjudged(!world_.registry.is_member(member), "the history of a removed member"),
+               "no sequence reused", "{} accepts a block {} that {} has replaced", member, entry.height(),
+               entry.origin());
+}
+
+bool Oracle::have_all_forgotten(const Entry& entry) {
+  return std::ranges::all_of(audience_of(entry), [&](MemberId member) {
+    return record(member).dead || record(member).has_lied || record(member).forgot_at() >= entry.sealed_at;
+  });
+}
+
+// Once every member has lost its memory, an origin may draw a lower incarnation than it had before.
+bool Oracle::passes_for_new(const Entry& entry) {
+  const Record& origin = record(entry.origin());
+  return entry.block.header.incarnation > origin.incarnation || origin.settled_at < origin.forgot_at();
+}
+
+// Only the origin can say where an old incarnation ends. A member waits a lease for that, and may take as
+// long to hear that the origin is back.
+bool Oracle::cannot_ask_origin(MemberId member, const Entry& entry) {
+  const Record& origin = record(entry.origin());
+  const Moment since = world_.timeline.now() - 2 * record(member).lease_max;
+  return origin.state != custody::State::kServing || !world_.registry.is_member(entry.origin()) ||
+         std::max(origin.disturbed_until, record(member).cut_off_until) >= since;
+}
+
+// A member cannot tell a replaced block in a recording from the true one if it has lost its promise, or if a
+// later start has adopted as many bytes.
+bool Oracle::passes_its_fence(MemberId member, const Entry& entry) {
+  const Stream& stream = world_.chronicle.stream(entry.origin());
+  if (stream.chain.size() < entry.height()) return false;
+  const auto is_adopted_in_its_place = [&](const Entry* other) {
+    return other->tip.offset >= entry.tip.offset &&
+           other->block.header.incarnation != record(entry.origin()).incarnation;
+  };
+  const bool has_no_fence = record(member).forgot_at() >= stream.chain[entry.height() - 1]->sealed_at ||
+                            std::ranges::any_of(stream.chain, is_adopted_in_its_place);
+  return has_no_fence && cannot_ask_origin(member, entry) &&
+         world_.saboteur.has_just_replayed(entry.block.signature, member);
+}
+
+// The stream has forked if the origin has replaced the block, and will if it has been answered without it.
+void Oracle::bring_back(Entry& entry) {
+  if (!was_harmed(entry)) return;
+  entry.brought_back_at = world_.timeline.now();
+  if (world_.trace.limit(!world_.chronicle.stream(entry.origin()).has(entry), "a replaced block came back"))
+    entry.may_be_held = entry.may_be_shown = true;
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,104 @@
+// Checks safety at every write, sync, datagram, answer and delivery. It judges by the chronicle and by the
+// bytes on the disks, and shares no logic with the nodes. docs/simulator.md lists what it checks and what it
+// excuses.
+#pragma once
+
+#include "custody/interface/delivery.h"
+#include "engine/engine.h"
+#include "sim/fault/network.h"
+#include "sim/fault/oracle/record.h"
+
+namespace tallyrun::sim::fault {
+
+class Machine;
+struct World;
+
+class Oracle {
+ public:
+  explicit Oracle(World& world) : world_{world} {}
+
+  Record& record(MemberId member) { return records_[member]; }
+
+  // blocks.cpp: what reaches disks and wires.
+
+  Entry* on_write(MemberId member, ByteView bytes);
+  // If it is torn, the store may not find it again.
+  void on_sync(MemberId member, Entry& entry, bool is_torn);
+  void on_sent(const Datagram& datagram);
+  // The living members that certainly have the block, or a floor that stands for it.
+  std::vector<MemberId> holders_of(const Entry& entry);
+  // The first block of the chain of which no honest member has a certain copy; null if there is none.
+  const Entry* first_hole(MemberId origin);
+  const Entry* first_hole(MemberId origin, const std::vector<MemberId>& among);
+
+  // forks.cpp: when an honest origin's stream may fork.
+
+  // A backup has put the block among the member's replicas again.
+  void on_restored(MemberId member, Entry& entry);
+  void on_received(const Datagram& datagram);
+
+  // witnesses.cpp: what a member may forget without anybody noticing.
+
+  // Of a deed that the member began to tell at `from`, and that a majority had synced by `until`.
+  bool may_have_forgotten(MemberId member, Moment from, Moment until);
+
+  // replicas.cpp: what members keep and drop, whoever the origin is.
+
+  // Whether living honest members keep different blocks of one height.
+  bool do_honest_members_differ(MemberId origin);
+
+  // answers.cpp: what clients are told.
+
+  void on_receipt(MemberId origin, Submission& submission, const ledger::Receipt& receipt);
+  void on_refusal(MemberId origin, Submission& submission, custody::Reason reason);
+  void on_spread(const ledger::Receipt& receipt, custody::Level level);
+  void on_high_water(MemberId origin, ledger::ProducerId producer, std::uint64_t high_water);
+  void on_delivery(MemberId member, const ledger::Position& before, const custody::Run& run);
+
+  // status.cpp: what operators are told.
+
+  void inspect(Machine& machine);
+  void on_notice(MemberId member, const custody::Notice& notice);
+  // One job, completion, datagram or poll has taken so many bytes from the allocator.
+  void on_work(MemberId member, std::uint64_t bytes);
+
+ private:
+  Entry* on_sealed(MemberId origin, ledger::Block block);
+  void adopt(Entry& entry);
+  void adopt_exhumed(MemberId origin, ledger::Sequence next);
+  void abandon(Entry& entry, const Entry& successor);
+  void check_contents(const Entry& entry);
+  bool was_harmed(const Entry& entry);
+  bool stands_on(MemberId member, const Entry& entry);
+
+  bool may_replace(const Entry& lost, const std::vector<MemberId>& holders);
+  bool may_have_missed_rewind(MemberId member, Moment deed);
+  void check_history(MemberId member, Entry& entry);
+  bool have_all_forgotten(const Entry& entry);
+  bool passes_for_new(const Entry& entry);
+  bool cannot_ask_origin(MemberId member, const Entry& entry);
+  bool passes_its_fence(MemberId member, const Entry& entry);
+  void bring_back(Entry& entry);
+
+  bool is_blind(MemberId witness, MemberId member, Moment from, Moment until);
+  bool has_surely_seen(MemberId witness, MemberId member, Moment from);
+
+  void check_validity(MemberId member, const Entry& entry);
+  void check_extent(MemberId member, const custody::StreamStatus& told);
+  void check_floor(MemberId trimmer, Entry& last);
+  void check_trim(MemberId trimmer, const Entry& entry);
+  void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);
+  bool has_kept(MemberId member, const Entry& entry);
+
+  // Those who had to hold the block, and are still members.
+  std::vector<MemberId> audience_of(const Entry& entry);
+  bool has_held(MemberId member, const Entry& entry);
+
+  void on_settled(MemberId member, std::string_view text);
+  void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
+
+  World& world_;
+  std::map<MemberId, Record> records_;
+};
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "custody/interface/status.h"
+#include "ledger/roster.h"
+#include "sim/fault/oracle/chronicle.h"
+
+namespace tallyrun::sim::fault {
+
+// What was done to a member, and what it has said.
+struct Record {
+  static constexpr Moment kNone = -1s;
+
+  // The records on its origin log were wiped, damaged or rewound.
+  struct Lapse {
+    Moment at, back_to;
+  };
+
+  // Its disks.
+  Moment harmed_at = kNone;  // its origin log was wiped, rewound or damaged
+  Moment replicas_harmed_at = kNone;
+  std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
+  std::uint64_t replicas_damaged_in_run = 0;      // likewise
+  Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of its origin log
+  std::vector<Lapse> lapses;
+
+  // Its place in the network.
+  Moment joined_at = kNone;        // unless it is a founder
+  Moment disturbed_until = kNone;  // down, paused or cut off from somebody
+  Moment cut_off_until = kNone;
+  std::multimap<Moment, Moment> disturbances;  // from when, and until when
+  bool dead = false;      // for good
+  bool hostile = false;   // at any time
+  bool has_lied = false;  // with a vice that makes it a liar
+  bool was_named = false;  // for misconduct, in an honest member's status
+
+  // Its starts.
+  Moment settled_at = kNone;
+  ledger::Incarnation incarnation = 0;    // in which it last settled
+  std::set<MemberId> heard;               // by its own word, when it last settled
+  std::map<MemberId, Moment> unheard_at;  // the last time that it settled without each
+  std::map<MemberId, Moment> waived_at;   // by its operator, while alive
+
+  // Its status and its log.
+  custody::State state{};
+  Duration lease_max{};
+  bool has_complained = false;  // with a notice of severity error
+  std::map<Moment, std::shared_ptr<const ledger::Roster>> rosters;  // since when it has had each
+  struct Extent {
+    Offset begin = 0;
+    ledger::Digest end{};
+    const Entry* floor = nullptr;  // the block before `begin`
+  };
+  std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
+
+  Moment forgot_at() const { return lapses.empty() ? kNone : lapses.back().at; }
+  bool was_disturbed(Moment from, Moment until) const {
+    return std::any_of(disturbances.begin(), disturbances.upper_bound(until),
+                       [&](const auto& span) { return span.second >= from; });
+  }
+  bool was_ever_harmed() const { return std::max(harmed_at, replicas_harmed_at) >= 0s; }
+};
+
+}  // namespace tallyrun::sim::fault

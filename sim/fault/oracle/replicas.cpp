@@ -1,0 +1,107 @@
+// What an honest member may store, and what it may drop. The same rules hold for every branch of every stream,
+// so a hostile origin is no excuse.
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+void Oracle::check_validity(MemberId member, const Entry& entry) {
+  world_.trace.expect(entry.is_signed, "no forgery", "{} stores block {} of {}, whose signature is false", member,
+                      entry.height(), entry.origin());
+  std::map<std::pair<ledger::ProducerId, std::uint64_t>, int> uses;
+  for (const Entry* it = &entry; it != nullptr; it = it->parent) {
+    for (const ledger::Batch& batch : it->block.batches) ++uses[{batch.producer, batch.producer_sequence}];
+  }
+  for (const ledger::Batch& batch : entry.block.batches) {
+    const bool is_signed =
+        static_cast<std::size_t>(batch.producer) < Registry::kProducersOfMember &&
+        ledger::verify(world_.registry.producer_key(batch.producer).public_key(),
+                       ledger::batch_digest(world_.registry.network(), entry.origin(), batch),
+                       batch.signature);
+    world_.trace.expect(is_signed && uses.at({batch.producer, batch.producer_sequence}) == 1,
+                        "only valid batches are taken", "{} stores block {} of {}, with a batch that {}",
+                        member, entry.height(), entry.origin(),
+                        is_signed ? "repeats a number" : "no producer signed");
+  }
+}
+
+// Whether it has synced another's block, on a disk that has come to no harm since.
+bool Oracle::has_kept(MemberId member, const Entry& entry) {
+  const auto kept = entry.kept_since.find(member);
+  return kept != entry.kept_since.end() && kept->second > record(member).replicas_harmed_at &&
+         member != entry.origin() && !record(member).has_lied;
+}
+
+bool Oracle::do_honest_members_differ(MemberId origin) {
+  std::set<std::uint64_t> heights;
+  const std::vector<MemberId> members = world_.members();
+  return std::ranges::any_of(world_.chronicle.stream(origin).entries, [&](const Entry& entry) {
+    const auto keeps = [&](MemberId member) { return !record(member).dead && has_kept(member, entry); };
+    return std::ranges::any_of(members, keeps) && !heights.insert(entry.height()).second;
+  });
+}
+
+void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
+  Record::Extent& known = record(member).extents[told.origin];
+  if (known.begin == told.retained.begin && known.end == told.tip.hash) return;
+  Entry* end = world_.chronicle.find_block(told.tip);
+  Entry* floor = end;
+  while (floor != nullptr && floor->tip.offset > told.retained.begin) floor = floor->parent;
+  const bool is_found = (floor != nullptr ? floor->tip.offset : 0) == told.retained.begin;
+  // The hash of a damaged end may be unknown.
+  if (end == nullptr && told.damaged_bytes > 0) return;
+  if (!world_.trace.expect(is_found, "no early trim", "{} begins the stream of {} at byte {}, where no block ends",
+                           member, told.origin, told.retained.begin))
+    return;
+  if (floor != nullptr) check_floor(member, *floor);
+  check_kept(member, told, end);
+
+  // A run whose files were deleted under it still knows what the next will not.
+  const Record& own = record(member);
+  const bool is_unsure =
+      (member == told.origin ? own.damaged_in_run : own.replicas_damaged_in_run) == world_.machine(member).run();
+  known = {told.retained.begin, told.tip.hash, is_unsure ? nullptr : floor};
+}
+
+// Whether by a trim or by a jump, a member begins after this block.
+void Oracle::check_floor(MemberId trimmer, Entry& last) {
+  for (Entry* entry = &last; entry != nullptr && !std::exchange(entry->trimmed, true); entry = entry->parent)
+    check_trim(trimmer, *entry);
+}
+
+void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
+  Trace& trace = world_.trace;
+  const MemberId origin = entry.origin();
+  trace.count("repair: a block trimmed");
+  trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
+  trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(world_.setup.retention, 0.99), "no early trim",
+               "{} trims block {} of {} within its retention", trimmer, entry.height(), origin);
+  const std::vector<MemberId> audience = audience_of(entry);
+  for (const MemberId member : audience) {
+    trace.expect(has_held(member, entry), "no early trim",
+                 "{} trims block {} of {}, which {} has never synced", trimmer, entry.height(), origin,
+                 member);
+  }
+  for (const Subscriber& subscriber : world_.subscribers) {
+    const MemberId home = subscriber.home();
+    if (record(home).hostile || std::ranges::count(audience, home) == 0) continue;
+    trace.expect(!subscriber.pins(entry), "no early trim",
+                 "{} trims block {} of {}, which the named consumer at {} has not passed", trimmer,
+                 entry.height(), origin, home);
+  }
+}
+
+// What it has kept must be part of the history that it now has. A jump cannot compare the two, and says so.
+void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end) {
+  std::set<const Entry*> history;
+  for (const Entry* entry = end; entry != nullptr; entry = entry->parent) history.insert(entry);
+  for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
+    if (history.contains(&entry) || !has_kept(member, entry)) continue;
+    const bool has_jumped = entry.tip.offset <= told.retained.begin && record(member).has_complained;
+    world_.trace.expect(world_.trace.limit(has_jumped, "a jump left another history behind"),
+                        "no fork is hidden", "{} has given up block {} of {} for another history", member,
+                        entry.height(), told.origin);
+    entry.kept_since.erase(member);
+  }
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,102 @@
+#include "custody/state/periods.h"
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
+  world_.trace.say(Detail::kFaults, "{} logs: {}", member, notice.text);
+  world_.trace.count(fmt::format("notice: {}", notice.topic));
+  if (notice.topic == "start") on_settled(member, notice.text);
+  record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
+}
+
+// Far above what the largest read takes, and far below what a document takes that stands for much more than
+// its bytes.
+void Oracle::on_work(MemberId member, std::uint64_t bytes) {
+  constexpr std::uint64_t kBytesMax = 16 << 20;
+  const std::uint64_t bytes_max = kBytesMax + 16 * world_.machine(member).settings().custody.block_bytes_max();
+  if (bytes > (1<<20)) world_.trace.count(fmt::format("WORK {:3}", std::bit_ceil(bytes >> 20)));
+  world_.trace.expect(bytes <= bytes_max, "bounded work", "{} allocates {} bytes in one step", member, bytes);
+}
+
+// The text names the incarnation and the next sequence. It ends with the names of those who did not answer,
+// or with the first few of them.
+void Oracle::on_settled(MemberId member, std::string_view text) {
+  Record& own = record(member);
+  own.incarnation = std::stoull(std::string{text.substr(text.find(' '))});
+  own.settled_at = world_.timeline.now();
+  adopt_exhumed(member, std::stoull(std::string{text.substr(text.find("sequence ") + 9)}));
+  own.heard.clear();
+  for (const ledger::Member& peer : world_.machine(member).roster()->members) {
+    const bool named = text.ends_with(" " + peer.name) || text.find(" " + peer.name + ",") != text.npos;
+    if (named || text.ends_with(" more")) {
+      own.unheard_at[peer.id] = world_.timeline.now();
+    } else {
+      own.heard.insert(peer.id);
+    }
+  }
+}
+
+void Oracle::inspect(Machine& machine) {
+  Trace& trace = world_.trace;
+  const MemberId member = machine.id();
+  const engine::Status status = machine.status();
+  if (std::exchange(record(member).state, status.custody.state) != status.custody.state) {
+    trace.say(Detail::kFaults, "{} is {}: {}", member, name_of(status.custody.state), status.custody.detail);
+    trace.count(fmt::format("state: {}", name_of(status.custody.state)));
+  }
+  if (status.custody.counters.jumps > 0) trace.count("repair: a jump to a checkpoint");
+  if (status.custody.counters.blocks_mended > 0) trace.count("repair: a block mended");
+  if (status.custody.counters.blocks_rejected > 0) trace.count("repair: a block rejected");
+  if (status.multicast.counters.bytes_dropped_for_memory > 0) trace.count("repair: bytes dropped for memory");
+
+  const custody::Periods periods{status.multicast.heartbeat_period, status.multicast.round_trip_max};
+  record(member).lease_max = std::max(record(member).lease_max, periods.lease());
+
+  trace.expect(status.custody.state != custody::State::kRecovering || record(member).harmed_at >= 0s ||
+                   record(member).has_lied,
+               "no doubt without evidence", "{} doubts a disk that has come to no harm", member);
+  trace.expect(world_.registry.has_issued(*machine.roster()), "no forgery",
+               "{} holds a roster {} that was never issued", member, machine.roster()->version);
+
+  const engine::Settings& settings = machine.settings();
+  trace.expect(
+      status.multicast.memory_bytes <= settings.multicast.memory_bytes + settings.multicast.block_bytes_max,
+      "bounded memory", "the multicast of {} has {} bytes", member, status.multicast.memory_bytes);
+  trace.expect(
+      status.custody.waiting_bytes <= settings.custody.memory_bytes + settings.custody.payload_bytes_max,
+      "bounded memory", "{} bytes of batches wait at {}", status.custody.waiting_bytes, member);
+
+  for (const custody::StreamStatus& told : status.custody.streams) {
+    // A liar's node may be given what was forged in a liar's name.
+    if (record(told.origin).has_lied && record(member).has_lied) continue;
+    // One that has left may hold a history that the others have since lost and replaced.
+    const Stream& stream = world_.chronicle.stream(told.origin);
+    trace.expect(!told.forked || stream.may_fork() ||
+                     trace.unjudged(!world_.registry.is_member(member) && stream.has_branches(),
+                                    "the history of a removed member"),
+                 "no false alarm", "{} says that {} has forked", member, told.origin);
+    check_extent(member, told);
+  }
+  for (const multicast::MemberStatus& accused : status.multicast.members) check_accusations(member, accused);
+}
+
+// Slowness can look like withholding, so only the charges that need proof must never fall on the honest.
+void Oracle::check_accusations(MemberId accuser, const multicast::MemberStatus& accused) {
+  const bool proven = accused.altered_chunks > 0 || accused.malformed_datagrams > 0;
+  const bool suspected =
+      accused.withheld_chunks > 0 || accused.excess_requests > 0 || accused.overstates_capacity;
+  if (record(accused.id).hostile) {
+    record(accused.id).was_named |= proven || suspected;
+    return;
+  }
+  // While two histories are about, an honest relay's bytes may be those of the other.
+  const bool confusing =
+      std::any_of(world_.machines.begin(), world_.machines.end(), [&](const Machine& machine) {
+        return record(machine.id()).hostile || world_.chronicle.stream(machine.id()).has_branches();
+      });
+  world_.trace.expect(!proven || (confusing && accused.malformed_datagrams == 0), "no false alarm",
+                      "{} accuses the honest {}", accuser, accused.id);
+}
+
+}  // namespace tallyrun::sim::fault

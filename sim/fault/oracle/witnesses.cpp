@@ -1,0 +1,51 @@
+// A node that has lost its memory learns of its past only from witnesses. A majority has seen each deed that
+// counts, but nobody knows which. So a deed may be forgotten if those who cannot speak make a majority.
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+bool has_lapsed(const Record& record, Moment from, Moment until) {
+  return std::ranges::any_of(
+      record.lapses, [&](const Record::Lapse& lapse) { return lapse.at >= from && lapse.back_to <= until; });
+}
+
+}  // namespace
+
+bool Oracle::may_have_forgotten(MemberId member, Moment from, Moment until) {
+  const Record& own = record(member);
+  if (!has_lapsed(own, from, until)) return false;
+  const auto is_outvoted = [&](const auto& entry) {
+    const std::vector<ledger::Member>& members = entry.second->members;
+    const auto blind = std::ranges::count_if(
+        members, [&](const ledger::Member& it) { return is_blind(it.id, member, from, until); });
+    return 2 * blind > std::ssize(members) && std::ranges::none_of(members, [&](const ledger::Member& it) {
+             return !is_blind(it.id, member, from, until) && has_surely_seen(it.id, member, from);
+           });
+  };
+  // The majority was one of a roster that the member had at the time.
+  auto first = own.rosters.upper_bound(from);
+  if (first != own.rosters.begin()) --first;
+  return std::any_of(first, own.rosters.upper_bound(until), is_outvoted);
+}
+
+bool Oracle::is_blind(MemberId witness, MemberId member, Moment from, Moment until) {
+  const Record& past = record(witness);
+  const auto was_left_out = [&](const std::map<MemberId, Moment>& when) {
+    return when.contains(witness) && when.at(witness) >= from;
+  };
+  return witness == member || past.dead || past.has_lied || !world_.registry.is_member(witness) ||
+         has_lapsed(past, from, until) || was_left_out(record(member).unheard_at) ||
+         was_left_out(record(member).waived_at);
+}
+
+// Nothing came between the two for a whole lease.
+bool Oracle::has_surely_seen(MemberId witness, MemberId member, Moment from) {
+  const Record& own = record(member);
+  const Moment until = from + own.lease_max;
+  const Record& past = record(witness);
+  return until < world_.timeline.now() && past.joined_at < from && past.forgot_at() < from &&
+         !past.was_disturbed(from, until) && !own.was_disturbed(from, until);
+}
+
+}  // namespace tallyrun::sim::fault
