@@ -63,7 +63,7 @@ void Disk::synced(const std::string& path, store::File& file, bool succeeded) {
   for (Copy& copy : copies_) {
     if (copy.state != Copy::State::kDirty || copy.path != path) continue;
     copy.state = succeeded ? Copy::State::kSynced : Copy::State::kStranded;
-    if (succeeded && (copy.damaged || is_in(file, copy))) watchers_.on_sync(*copy.entry, copy.torn || copy.damaged);
+    if (succeeded && (copy.damaged || is_in(file, copy))) watchers_.on_sync(*copy.entry);
   }
 }
 

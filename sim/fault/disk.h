@@ -17,7 +17,7 @@ class Disk {
  public:
   struct Watchers {
     std::function<Entry*(ByteView bytes)> on_write;  // null unless the bytes are a block
-    std::function<void(Entry&, bool is_torn)> on_sync;
+    std::function<void(Entry&)> on_sync;
   };
   struct Copy {
     // Stranded: its sync failed, so no later one will write it.

@@ -81,6 +81,8 @@ void Faults::damage(MemberId member, Disks disks) {
   if (const Machine& machine = world_.machine(member); machine.is_up() && disks != Disks::kReplicas) {
     world_.oracle.record(member).damaged_in_run = machine.run();
   }
+  if (const Machine& machine = world_.machine(member); machine.is_up() && disks != Disks::kOriginLog)
+    world_.oracle.record(member).replicas_touched_in_run = machine.run();
   for (Disk* disk : disks_of(member, disks)) {
     const std::string what = disk->damage(dice_);
     world_.trace.say(Detail::kFaults, "    {}", what);

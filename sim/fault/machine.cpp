@@ -42,7 +42,7 @@ Machine::~Machine() {
 
 Disk::Watchers Machine::watchers() {
   return {[this](ByteView bytes) { return world_.oracle.on_write(id_, bytes); },
-          [this](Entry& entry, bool is_torn) { world_.oracle.on_sync(id_, entry, is_torn); }};
+          [this](Entry& entry) { world_.oracle.on_sync(id_, entry); }};
 }
 
 const engine::Settings& Machine::settings() const { return world_.setup.settings[index_of(id_)]; }

@@ -39,14 +39,15 @@ std::vector<MemberId> recruit(World& world, Dice& dice) {
 
 void conspire(World& world, const std::vector<MemberId>& members, Dice& dice) {
   // With the part of all conspiracies that have each.
-  constexpr std::array<std::pair<Vice, double>, 15> kVices{{
+  constexpr std::array<std::pair<Vice, double>, 16> kVices{{
       {Vice::kLies, 0.6},
       {Vice::kInvents, 0.3},
       {Vice::kForgesBlocks, 0.35},
       {Vice::kForgesSignatures, 0.2},
       {Vice::kKeepsBlocksBack, 0.15},
       {Vice::kNeverSettles, 0.15},
-      {Vice::kForgesCheckpoints, 0.35},
+      {Vice::kDredgesUp, 0.2},
+{Vice::kForgesFloors, 0.35},
       {Vice::kForgesRosters, 0.1},
       {Vice::kRepairsUnasked, 0.1},
       {Vice::kHoards, 0.05},

@@ -69,7 +69,7 @@ void Forger::enter(const ledger::HashedBlock& forged, const Entry& model) {
     return;
   }
   twin->sealed_at = model.sealed_at;
-  twin->audience = model.audience;
+  twin->roster = model.roster;
   twin->synced_by.insert(model.origin());
   twin->is_signed = forged.signed_by(world_.registry.roster()->keys_of(model.origin()));
   twin->may_be_held = twin->may_be_shown = twin->is_signed;
@@ -129,17 +129,40 @@ ledger::HashedBatch Forger::hash(MemberId origin, const ledger::Batch& batch, bo
   return hashed;
 }
 
-const std::optional<ledger::Checkpoint>& Forger::checkpoint(MemberId forger, MemberId origin,
-                                                            MemberId victim) {
+const std::optional<ledger::Checkpoint>& Forger::checkpoint(MemberId origin, MemberId victim) {
+  const Moment now = world_.timeline.now();
   Offer& offer = offers_[{origin, victim}];
-  if (world_.timeline.now() < offer.until || index_of(origin) >= world_.machines.size())
-    return offer.checkpoint;
-  offer.until = world_.timeline.now() + dice_.spread(100ms, 5s);
-  return offer.checkpoint = forge_checkpoint(forger, origin, victim);
+  if (now < offer.until || index_of(origin) >= world_.machines.size()) return offer.checkpoint;
+  offer = {now + dice_.spread(100ms, 15s), forge_checkpoint(origin, victim)};
+  // Voters sign only what every member has confirmed.
+  if (dice_.chance(0.6)) {
+    for (const Machine& other : world_.machines) offers_[{origin, other.id()}] = offer;
+  }
+  return offer.checkpoint;
 }
 
-std::optional<ledger::Checkpoint> Forger::forge_checkpoint(MemberId forger, MemberId origin,
-                                                           MemberId victim) {
+ledger::Floor Forger::floor(const ledger::Checkpoint& checkpoint) {
+  const ledger::Digest digest = checkpoint.digest(world_.registry.network());
+  const MemberId accomplice = dice_.pick(world_.saboteur.members());
+  ledger::Floor floor{checkpoint};
+  for (const ledger::Member* member : world_.registry.roster()->everybody()) {
+    const MemberId voter = member->id;
+    const auto fits = [&](const ledger::Signature& it) { return ledger::verify(member->keys, digest, it); };
+    const std::set<ledger::Signature>& known = collected_[voter];
+    if (world_.oracle.record(voter).has_lied) {
+      floor.signatures[voter] = sign(voter, digest);
+    } else if (const auto found = std::ranges::find_if(known, fits); found != known.end()) {
+      floor.signatures[voter] = *found;
+    } else if (!member->retired_keys.empty()) {
+      floor.signatures[voter] = world_.registry.keys_of(voter).back().sign(digest);
+    } else if (floor.signatures.size() < world_.registry.roster()->weak_quorum() && dice_.chance(0.5)) {
+      floor.signatures[voter] = known.empty() ? sign(accomplice, digest) : dice_.pick(known);
+    }
+  }
+  return floor;
+}
+
+std::optional<ledger::Checkpoint> Forger::forge_checkpoint(MemberId origin, MemberId victim) {
   const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
   if (chain.empty()) return std::nullopt;
   const Entry& entry = *chain[chain.size() - dice_.size(1, chain.size())];
@@ -148,16 +171,15 @@ std::optional<ledger::Checkpoint> Forger::forge_checkpoint(MemberId forger, Memb
   ledger::Checkpoint checkpoint{
       .origin = origin, .tip = last.tip, .producers = last.numbers.encode(), .seal = last.block.seal()};
   mutator_.mutate(checkpoint, draw_slant(dice_.sometimes(0.4, 0.05, 0.3)));
-  if (dice_.chance(0.85))
-    checkpoint.sign(world_.registry.network(),
-                    key_of(world_.oracle.record(origin).has_lied ? origin : forger));
   return checkpoint;
 }
 
 const Bytes& Forger::rosters(MemberId forger, bool anew) {
   Bytes& chain = rosters_[forger];
-  if (anew) chain = dice_.chance(0.3) ? forge_bomb(forger) : encode_step(forge_successor(forger));
-  return chain;
+  if (!anew) return chain;
+  if (dice_.chance(0.8)) return chain = encode_step(forge_successor(forger));
+  if (!bombs_.contains(forger)) bombs_[forger] = forge_bomb(forger);
+  return chain = bombs_[forger];
 }
 
 // A chain that is sound in itself, under a first roster of the forger's own making. Each step takes a few

@@ -1,8 +1,9 @@
-// Makes the signed documents of hostile members: blocks, seals, checkpoints and rosters. It has their keys
+// Makes the signed documents of hostile members: blocks, seals, floors and rosters. It has their keys
 // and those of their producers, and no others.
 #pragma once
 
-#include "ledger/checkpoint.h"
+#include "custody/talking/attestation.h"
+#include "ledger/floor.h"
 #include "ledger/roster.h"
 #include "sim/fault/adversary/mutator.h"
 #include "sim/fault/oracle/chronicle.h"
@@ -28,7 +29,12 @@ class Forger {
 
   // At any block of any version of the stream, whether or not that may be trimmed. Nothing if it is empty.
   // For a while all forgers give a victim the same one, so that they can vouch for it together.
-  const std::optional<ledger::Checkpoint>& checkpoint(MemberId forger, MemberId origin, MemberId victim);
+  const std::optional<ledger::Checkpoint>& checkpoint(MemberId origin, MemberId victim);
+  // With every signature that the liars have or can make, and false ones in the other voters' names.
+  ledger::Floor floor(const ledger::Checkpoint& checkpoint);
+  ledger::Signature sign(MemberId liar, const ledger::Digest& digest) { return key_of(liar).sign(digest); }
+  // An honest voter's, on whatever it may be.
+  void collect(MemberId voter, const ledger::Signature& signature) { collected_[voter].insert(signature); }
   // An encoded chain of rosters: a false successor of the newest, or a whole chain of its own. It is the same
   // one until the next `anew`.
   const Bytes& rosters(MemberId forger, bool anew);
@@ -62,7 +68,7 @@ class Forger {
   void enter(const ledger::HashedBlock& forged, const Entry& model);
   ledger::Roster forge_successor(MemberId forger);
   Bytes forge_bomb(MemberId forger);
-  std::optional<ledger::Checkpoint> forge_checkpoint(MemberId forger, MemberId origin, MemberId victim);
+  std::optional<ledger::Checkpoint> forge_checkpoint(MemberId origin, MemberId victim);
   ledger::HashedBatch hash(MemberId origin, const ledger::Batch& batch, bool sign);
   void sign(ledger::Seal& seal);
   const ledger::SigningKey& key_of(MemberId member);
@@ -74,7 +80,8 @@ class Forger {
   std::map<MemberId, Split> splits_;
   std::map<std::pair<const Entry*, std::size_t>, Version> versions_;
   std::map<std::pair<MemberId, MemberId>, Offer> offers_;  // by origin and victim
-  std::map<MemberId, Bytes> rosters_;                      // by forger
+  std::map<MemberId, std::set<ledger::Signature>> collected_;  // by voter
+  std::map<MemberId, Bytes> rosters_, bombs_;  // by forger
 };
 
 }  // namespace tallyrun::sim::fault

@@ -17,9 +17,10 @@ Liar::Liar(Dice dice, Mutator& mutator, const Registry& registry)
     if (range.end < range.begin) std::swap(range.begin, range.end);
   });
   mutator.after_changing<custody::Note>([this](custody::Note& note) {
-    if (dice_.chance(0.5)) note.held = std::max(note.held, note.consumed);
-    note.consumed = std::min(note.consumed, note.held);
-    note.received = std::max(note.received, note.held);
+    ledger::Sequence& held = note.held.next;
+    if (dice_.chance(0.5)) held = std::max(held, note.consumed);
+    note.consumed = std::min(note.consumed, held);
+    note.received = std::max(note.received, held);
   });
 }
 

@@ -20,7 +20,8 @@ std::string_view name_of(Vice vice) {
 "forges signatures",
 "keeps its blocks back",
 "never ends its start",
-                                                            "forges checkpoints",
+                                                            "dredges up old evidence",
+"forges floors",
                                                             "forges rosters",
                                                             "sends false repairs unasked",
                                                             "sends a block that never ends"};
@@ -129,82 +130,22 @@ bool Saboteur::rewrite_contents(MemberId from, MemberId to, Contents& contents) 
   if (contents.note) announce_forgeries(from, to, *contents.note);
   if (contents.message && !rewrite_message(from, to, *contents.message)) return false;
   const double lying = zeal(from, Vice::kLies);
-  return lying == 0 || liar_.falsify(contents, to, lying);
-}
-
-void Saboteur::announce_forgeries(MemberId from, MemberId to, custody::Note& note) {
-  if (zeal(from, Vice::kNeverSettles) > 0 && !note.claim)
-    note.claim = {world_.oracle.record(from).incarnation, 0, true};
-  if (tempted(from, Vice::kForgesRosters)) note.roster_version = world_.registry.roster()->version + 1;
-  if (!tempted(from, Vice::kForgesCheckpoints)) return;
-  if (const auto& own = forger_.checkpoint(from, from, to)) note.checkpoint = own->tip.height;
-  if (!note.answer || dice_.chance(0.9)) return;
-  if (const auto& own_of_victim = forger_.checkpoint(from, to, to))
-    note.answer->checkpoint = own_of_victim->tip.height;
+  if (lying == 0) return true;
+  const std::optional<custody::Attestation> truth = contents.note ? contents.note->attestation : std::nullopt;
+  if (!liar_.falsify(contents, to, lying)) return false;
+  if (contents.note && contents.note->attestation && contents.note->attestation != truth && dice_.chance(0.8)) {
+    custody::Attestation& attestation = *contents.note->attestation;
+    attestation.signature = forger_.sign(from, attestation.digest(world_.registry.network(), from));
+  }
+  return true;
 }
 
 // A forger keeps its engine from giving it away, and from serving the true documents.
 bool Saboteur::rewrite_message(MemberId from, MemberId to, custody::Message& message) {
   if (const auto* fork = std::get_if<custody::Fork>(&message)) return !forges_history(fork->one.origin);
-  if (const auto* piece = std::get_if<custody::Fragment>(&message))
-    return zeal(from, piece->subject ? Vice::kForgesCheckpoints : Vice::kForgesRosters) == 0;
-  auto* reply = std::get_if<custody::ChainReply>(&message);
-  if (reply && forges_history(reply->query.origin)) {
-    reply->agrees = true;
-    reply->instead.reset();
-  }
-  if (tempted(from, Vice::kForgesCheckpoints)) vouch_for_forgeries(from, to, message);
+  if (const auto* piece = std::get_if<custody::Fragment>(&message)) return zeal(from, vice_for(piece->subject)) == 0;
+  if (auto* reply = std::get_if<custody::ChainReply>(&message)) show_evidence(from, to, *reply);
   return true;
-}
-
-void Saboteur::vouch_for_forgeries(MemberId from, MemberId to, custody::Message& message) {
-  if (auto* reply = std::get_if<custody::ChainReply>(&message)) {
-    if (const auto& forged = forger_.checkpoint(from, reply->query.origin, to))
-      reply->checkpoint = forged->tip.height;
-  } else if (auto* confirmations = std::get_if<custody::Confirmations>(&message)) {
-    for (auto& [origin, heights] : confirmations->heights) heights = {kOffsetMax, kOffsetMax};
-  } else if (auto* reply = std::get_if<custody::GapReply>(&message)) {
-    for (auto& [origin, answer] : reply->answers) {
-      if (const auto& forged = forger_.checkpoint(from, origin, to))
-        answer = {answer.from, custody::GapReply::Finding::kTrimmed,
-                  forged->digest(world_.registry.network())};
-    }
-  }
-}
-
-void Saboteur::overhear(const Datagram& datagram) {
-  if (!controls(datagram.to) || !world_.machine(datagram.to).is_awake()) return;
-  liar_.remember(datagram.bytes);
-  for (Reader in{datagram.bytes.view()}; in.left() > 0;) {
-    const std::optional<Frame> frame = read_frame(in);
-    const ControlMessage* envelope = frame ? std::get_if<ControlMessage>(&*frame) : nullptr;
-    if (!envelope || envelope->kind != ControlMessage::Kind::kOneOff ||
-        envelope->route != ControlMessage::Route::kDirect)
-      continue;
-    const std::optional<custody::Message> message = contents_of(*envelope).message;
-    if (const auto* request = message ? std::get_if<custody::FragmentRequest>(&*message) : nullptr)
-      serve_forgery(datagram.to, datagram.from, *request);
-  }
-}
-
-void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request) {
-  constexpr std::size_t kFragmentBytes = 900, kWindowBytes = 10 * kFragmentBytes;
-  if (zeal(from, request.subject ? Vice::kForgesCheckpoints : Vice::kForgesRosters) == 0) return;
-  Bytes document;
-  if (!request.subject) {
-    document = forger_.rosters(from, request.from == 0);
-  } else if (const auto& checkpoint = forger_.checkpoint(from, *request.subject, to)) {
-    document = encode(*checkpoint);
-  }
-  const std::size_t end = std::min<std::size_t>(document.size(), request.from + kWindowBytes);
-  for (std::size_t at = request.from; at < end; at += kFragmentBytes) {
-    const ByteView part = ByteView{document}.subspan(at, std::min(kFragmentBytes, document.size() - at));
-    const custody::Fragment piece{request.subject, 1, document.size(), at, {part.begin(), part.end()}};
-    Bytes bytes;
-    Writer out{bytes};
-    write_with(out, {.kind = ControlMessage::Kind::kOneOff}, {.message = piece}, from, world_.registry);
-    send(from, to, std::move(bytes));
-  }
 }
 
 }  // namespace tallyrun::sim::fault

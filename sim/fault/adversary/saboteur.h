@@ -23,14 +23,19 @@ enum class Vice {
   kForgesSignatures,  // of its own blocks: false ones, and second true ones
   kKeepsBlocksBack,
   kNeverSettles,  // it claims a start for ever
-  kForgesCheckpoints,
+  kDredgesUp,  // what a member once signed, to make it doubt its disk
+  kForgesFloors,
   kForgesRosters,
   kRepairsUnasked,
   kHoards,  // sends a block that never ends
 };
-inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 17;
+inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 18;
 constexpr bool makes_a_liar(Vice vice) { return vice >= Vice::kLies; }
 std::string_view name_of(Vice vice);
+
+constexpr Vice vice_for(const custody::Subject& subject) {
+  return subject.kind == custody::Subject::Kind::kRoster ? Vice::kForgesRosters : Vice::kForgesFloors;
+}
 
 class Saboteur {
  public:
@@ -65,9 +70,14 @@ class Saboteur {
   bool rewrite_chunk(MemberId from, MemberId to, multicast::Chunk& chunk, Bytes& bytes);
   bool rewrite_contents(MemberId from, MemberId to, Contents& contents);
   bool rewrite_message(MemberId from, MemberId to, custody::Message& message);
+
+  // saboteur_documents.cpp: the evidence that it shows.
+
   void announce_forgeries(MemberId from, MemberId to, custody::Note& note);
-  void vouch_for_forgeries(MemberId from, MemberId to, custody::Message& message);
+  void show_evidence(MemberId from, MemberId to, custody::ChainReply& reply);
+  void answer(MemberId from, MemberId to, const custody::Message& message);
   void serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request);
+  void tell(MemberId from, MemberId to, custody::Message message);
 
   // saboteur_unasked.cpp: what the engine never made.
 
@@ -93,6 +103,7 @@ class Saboteur {
   std::map<MemberId, std::map<Vice, double>> vices_;  // with their zeal
   std::uint64_t spell_ = 0;                           // counts the reforms
 
+  std::map<MemberId, std::vector<custody::Attestation>> attestations_;  // that it has overheard, by signer
   std::vector<Slice> recorded_;
   struct Replay {
     Moment at;

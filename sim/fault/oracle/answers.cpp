@@ -59,8 +59,10 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
 }
 
 std::vector<MemberId> Oracle::audience_of(const Entry& entry) {
-  std::vector<MemberId> audience = entry.audience;
-  std::erase_if(audience, [&](MemberId member) { return !world_.registry.is_member(member); });
+  std::vector<MemberId> audience;
+  for (const ledger::Member& member : entry.roster->members) {
+    if (world_.registry.is_member(member.id)) audience.push_back(member.id);
+  }
   return audience;
 }
 
@@ -73,7 +75,7 @@ void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
   const Stream& stream = world_.chronicle.stream(receipt.origin);
   const Entry* entry = stream.block_of(receipt);
   if (level == custody::Level::kSaved || record(receipt.origin).has_lied) return;
-  if (!world_.trace.expect(entry != nullptr && (stream.has(*entry) || entry->may_be_held), "a receipt is true",
+  if (!world_.trace.expect(entry != nullptr, "a receipt is true",
                            "{} confirms a batch {} that it has lost", receipt.origin, receipt.sequence))
     return;
   const auto held = [&](MemberId member) { return has_held(member, *entry); };

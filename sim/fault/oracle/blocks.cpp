@@ -41,13 +41,13 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
   const Machine& machine = world_.machine(origin);
   entry->sealed_at = world_.timeline.now();
   entry->sealed_in_run = entry->written_in_run = machine.run();
-  for (const ledger::Member& member : machine.roster()->members) entry->audience.push_back(member.id);
+  entry->roster = machine.roster();
   return entry;
 }
 
-void Oracle::on_sync(MemberId member, Entry& entry, bool is_torn) {
+void Oracle::on_sync(MemberId member, Entry& entry) {
   entry.synced_by.insert(member);
-  if (!is_torn && record(member).replicas_damaged_in_run != world_.machine(member).run())
+  if (record(member).replicas_damaged_in_run != world_.machine(member).run())
     entry.kept_since[member] = world_.timeline.now();
   if (member != entry.origin()) return;
   // A backup may hold an unsynced block that was replaced since. Opening the disk syncs it, but does not yet
@@ -163,7 +163,7 @@ void Oracle::on_sent(const Datagram& datagram) {
 
 bool Oracle::stands_on(MemberId member, const Entry& entry) {
   const Entry* floor = record(member).extents[entry.origin()].floor;
-  return entry.trimmed && floor != nullptr && floor->descends_from(entry);
+  return floor != nullptr && floor->descends_from(entry);
 }
 
 std::vector<MemberId> Oracle::holders_of(const Entry& entry) {
@@ -177,14 +177,38 @@ std::vector<MemberId> Oracle::holders_of(const Entry& entry) {
 const Entry* Oracle::first_hole(MemberId origin) { return first_hole(origin, world_.members()); }
 
 const Entry* Oracle::first_hole(MemberId origin, const std::vector<MemberId>& among) {
-  for (const Entry* entry : world_.chronicle.stream(origin).chain) {
-    const auto holds = [&](MemberId member) {
-      return !record(member).dead && !world_.saboteur.controls(member) && !record(member).has_lied &&
-             (stands_on(member, *entry) || world_.machine(member).holds(*entry));
-    };
-    if (std::ranges::none_of(among, holds)) return entry;
+  std::vector<MemberId> honest = among;
+  std::erase_if(honest, [&](MemberId member) {
+    return record(member).dead || record(member).has_lied || world_.saboteur.controls(member);
+  });
+  std::uint64_t floor = 0;
+  for (const MemberId member : honest) {
+    const Entry* held = record(member).extents[origin].floor;
+    if (held != nullptr && world_.chronicle.stream(origin).has(*held) && still_counts(*held, honest))
+      floor = std::max(floor, held->height());
+  }
+  const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
+  for (auto entry = chain.rbegin(); entry != chain.rend() && (*entry)->height() > floor; ++entry) {
+    if ((*entry)->is_decreed) floor = (*entry)->height();
+  }
+  for (const Entry* entry : std::span{chain}.subspan(floor)) {
+    if (std::ranges::none_of(honest, [&](MemberId member) { return world_.machine(member).holds(*entry); }))
+      return entry;
   }
   return nullptr;
+}
+
+// Its signers are still voters, and still enough; or its holders are.
+bool Oracle::still_counts(const Entry& floor, const std::vector<MemberId>& honest) {
+  const ledger::Roster &then = *floor.roster, &now = *world_.registry.roster();
+  const auto holds_it = [&](MemberId member) { return record(member).extents[floor.origin()].floor == &floor; };
+  const auto has_retired_a_key = [&](const ledger::Member& member) {
+    const ledger::Member* before = then.find(member.id);
+    return member.retired_keys.size() > (before != nullptr ? before->retired_keys.size() : 0);
+  };
+  return (now.former_members.size() == then.former_members.size() && now.weak_quorum() == then.weak_quorum() &&
+          std::ranges::none_of(now.members, has_retired_a_key)) ||
+         std::cmp_greater_equal(std::ranges::count_if(honest, holds_it), now.weak_quorum());
 }
 
 }  // namespace tallyrun::sim::fault

@@ -31,10 +31,12 @@ const Entry* Stream::block_of(ledger::ProducerId producer, std::uint64_t number)
 }
 
 const Entry* Stream::block_of(const ledger::Receipt& receipt) const {
-  const auto found = std::ranges::find_if(entries, [&](const Entry& entry) {
+  const auto has_it = [&](const Entry& entry) {
     const std::uint64_t index = receipt.sequence - entry.block.header.first_sequence;
     return index < entry.block.batches.size() && entry.block.receipt(index) == receipt;
-  });
+  };
+  if (const Entry* entry = block_of(receipt.sequence); entry != nullptr && has_it(*entry)) return entry;
+  const auto found = std::ranges::find_if(entries, [&](const Entry& it) { return it.may_be_held && has_it(it); });
   return found == entries.end() ? nullptr : &*found;
 }
 

@@ -7,6 +7,7 @@
 
 #include "ledger/block.h"
 #include "ledger/cursor.h"
+#include "ledger/roster.h"
 #include "sim/fault/timeline.h"
 
 namespace tallyrun::sim::fault {
@@ -33,10 +34,12 @@ struct Entry {
   Moment sealed_at{};
   std::uint64_t sealed_in_run = 0;
   std::uint64_t written_in_run = 0;       // the last in which its origin sealed or fetched it
-  std::vector<MemberId> audience;    // the origin's roster when it sealed it
+  std::shared_ptr<const ledger::Roster> roster;  // its origin's, when it sealed it
   std::set<MemberId> synced_by;      // at any time, whatever became of their disks
-  std::map<MemberId, Moment> kept_since;  // by those who have synced it where they will find it again
-  bool acknowledged = false, forwarded = false, trimmed = false;
+  std::map<MemberId, Moment> kept_since;  // when each last synced it, until it drops it
+  bool acknowledged = false, forwarded = false;
+  bool trimmed = false;     // some member has a floor above it
+  bool is_decreed = false;  // the governors have signed a floor after it
   bool is_signed = true;  // a forged one need not be
 
   // Off the chain, a block may show up only by a limit of the design, or because its origin is hostile.
@@ -68,7 +71,7 @@ struct Stream {
   // Of the chain; null if there is none.
   Entry* block_of(ledger::Sequence sequence) const;
   const Entry* block_of(ledger::ProducerId producer, std::uint64_t number) const;
-  // Of any branch.
+  // Of the chain, or of a branch that members may hold.
   const Entry* block_of(const ledger::Receipt& receipt) const;
   ledger::Sequence first_untrimmed() const;
   // Whether blocks that the origin has synced, of any branch, have these bytes there.

@@ -22,12 +22,12 @@ class Oracle {
   // blocks.cpp: what reaches disks and wires.
 
   Entry* on_write(MemberId member, ByteView bytes);
-  // If it is torn, the store may not find it again.
-  void on_sync(MemberId member, Entry& entry, bool is_torn);
+  void on_sync(MemberId member, Entry& entry);
   void on_sent(const Datagram& datagram);
   // The living members that certainly have the block, or a floor that stands for it.
   std::vector<MemberId> holders_of(const Entry& entry);
-  // The first block of the chain of which no honest member has a certain copy; null if there is none.
+  // The first block of the chain of which no honest member has a certain copy, and for which no floor stands
+  // that is sure to count; null if there is none.
   const Entry* first_hole(MemberId origin);
   const Entry* first_hole(MemberId origin, const std::vector<MemberId>& among);
 
@@ -46,6 +46,8 @@ class Oracle {
 
   // Whether living honest members keep different blocks of one height.
   bool do_honest_members_differ(MemberId origin);
+  // The governors have signed a floor after this block.
+  void on_decreed(Entry& last);
 
   // answers.cpp: what clients are told.
 
@@ -70,6 +72,7 @@ class Oracle {
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);
   bool stands_on(MemberId member, const Entry& entry);
+  bool still_counts(const Entry& floor, const std::vector<MemberId>& honest);
 
   bool may_replace(const Entry& lost, const std::vector<MemberId>& holders);
   bool may_have_missed_rewind(MemberId member, Moment deed);
@@ -85,7 +88,7 @@ class Oracle {
 
   void check_validity(MemberId member, const Entry& entry);
   void check_extent(MemberId member, const custody::StreamStatus& told);
-  void check_floor(MemberId trimmer, Entry& last);
+  const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trim(MemberId trimmer, const Entry& entry);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);
   bool has_kept(MemberId member, const Entry& entry);

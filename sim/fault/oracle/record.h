@@ -20,6 +20,7 @@ struct Record {
   Moment replicas_harmed_at = kNone;
   std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
   std::uint64_t replicas_damaged_in_run = 0;      // likewise
+  std::uint64_t replicas_touched_in_run = 0;      // if only by a flipped bit
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of its origin log
   std::vector<Lapse> lapses;
 
@@ -44,11 +45,12 @@ struct Record {
   custody::State state{};
   Duration lease_max{};
   bool has_complained = false;  // with a notice of severity error
+  bool has_told_of_a_jump = false;
   std::map<Moment, std::shared_ptr<const ledger::Roster>> rosters;  // since when it has had each
   struct Extent {
-    Offset begin = 0;
+    Offset begin = 0, synced = 0;
     ledger::Digest end{};
-    const Entry* floor = nullptr;  // the block before `begin`
+    const Entry* floor = nullptr;  // the block before the floor that it has stored
   };
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
 

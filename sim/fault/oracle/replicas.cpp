@@ -41,31 +41,41 @@ bool Oracle::do_honest_members_differ(MemberId origin) {
 }
 
 void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
-  Record::Extent& known = record(member).extents[told.origin];
-  if (known.begin == told.retained.begin && known.end == told.tip.hash) return;
-  Entry* end = world_.chronicle.find_block(told.tip);
-  Entry* floor = end;
-  while (floor != nullptr && floor->tip.offset > told.retained.begin) floor = floor->parent;
-  const bool is_found = (floor != nullptr ? floor->tip.offset : 0) == told.retained.begin;
-  // The hash of a damaged end may be unknown.
-  if (end == nullptr && told.damaged_bytes > 0) return;
-  if (!world_.trace.expect(is_found, "no early trim", "{} begins the stream of {} at byte {}, where no block ends",
-                           member, told.origin, told.retained.begin))
-    return;
-  if (floor != nullptr) check_floor(member, *floor);
-  check_kept(member, told, end);
-
-  // A run whose files were deleted under it still knows what the next will not.
   const Record& own = record(member);
-  const bool is_unsure =
-      (member == told.origin ? own.damaged_in_run : own.replicas_damaged_in_run) == world_.machine(member).run();
-  known = {told.retained.begin, told.tip.hash, is_unsure ? nullptr : floor};
+  Record::Extent& known = record(member).extents[told.origin];
+  const Entry* floor = check_floor(member, told);
+  const Entry* end = world_.chronicle.find_block(told.tip);
+  // The hash of a damaged end may be unknown.
+  if ((known.begin != told.retained.begin || known.end != told.tip.hash) && (end || told.damaged_bytes == 0)) {
+    const Entry* last = end;
+    while (last != nullptr && last->tip.offset > told.retained.begin) last = last->parent;
+    world_.trace.expect(told.retained.begin == 0 ||
+                            (last != nullptr && last->tip.offset == told.retained.begin && last->trimmed),
+                        "no early trim", "{} begins the stream of {} at byte {}, without a floor", member,
+                        told.origin, told.retained.begin);
+    check_kept(member, told, end);
+  }
+  // A run whose files were damaged under it still knows what the next will not.
+  const bool is_unsure = (member == told.origin ? own.damaged_in_run : own.replicas_touched_in_run) ==
+                         world_.machine(member).run();
+  known = {told.retained.begin, told.synced, told.tip.hash, is_unsure ? nullptr : floor};
 }
 
-// Whether by a trim or by a jump, a member begins after this block.
-void Oracle::check_floor(MemberId trimmer, Entry& last) {
-  for (Entry* entry = &last; entry != nullptr && !std::exchange(entry->trimmed, true); entry = entry->parent)
-    check_trim(trimmer, *entry);
+// A floor must be true as soon as anybody has stored it, since it lets everybody jump.
+const Entry* Oracle::check_floor(MemberId member, const custody::StreamStatus& told) {
+  if (told.floor == ledger::Tip{}) return nullptr;
+  Entry* last = world_.chronicle.find_block(told.floor);
+  if (!world_.trace.expect(last != nullptr && last->tip == told.floor, "no early trim",
+                           "{} has a floor of {} at which no block ends", member, told.origin))
+    return nullptr;
+  for (Entry* entry = last; entry != nullptr && !std::exchange(entry->trimmed, true); entry = entry->parent)
+    check_trim(member, *entry);
+  return last;
+}
+
+void Oracle::on_decreed(Entry& last) {
+  last.is_decreed = true;
+  for (Entry* entry = &last; entry != nullptr; entry = entry->parent) entry->trimmed = true;
 }
 
 void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
@@ -96,11 +106,13 @@ void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, cons
   for (const Entry* entry = end; entry != nullptr; entry = entry->parent) history.insert(entry);
   for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
     if (history.contains(&entry) || !has_kept(member, entry)) continue;
-    const bool has_jumped = entry.tip.offset <= told.retained.begin && record(member).has_complained;
+    entry.kept_since.erase(member);
+    // One of its files was synced, but a power loss came before all that leads to it was.
+    if (entry.tip.offset > record(member).extents[told.origin].synced) continue;
+    const bool has_jumped = entry.tip.offset <= told.retained.begin && record(member).has_told_of_a_jump;
     world_.trace.expect(world_.trace.limit(has_jumped, "a jump left another history behind"),
                         "no fork is hidden", "{} has given up block {} of {} for another history", member,
                         entry.height(), told.origin);
-    entry.kept_since.erase(member);
   }
 }
 

@@ -6,6 +6,7 @@ namespace tallyrun::sim::fault {
 void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
   world_.trace.say(Detail::kFaults, "{} logs: {}", member, notice.text);
   world_.trace.count(fmt::format("notice: {}", notice.topic));
+  record(member).has_told_of_a_jump |= notice.topic == "jump";
   if (notice.topic == "start") on_settled(member, notice.text);
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }
@@ -13,9 +14,8 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
 // Far above what the largest read takes, and far below what a document takes that stands for much more than
 // its bytes.
 void Oracle::on_work(MemberId member, std::uint64_t bytes) {
-  constexpr std::uint64_t kBytesMax = 16 << 20;
+  constexpr std::uint64_t kBytesMax = 8 << 20;
   const std::uint64_t bytes_max = kBytesMax + 16 * world_.machine(member).settings().custody.block_bytes_max();
-  if (bytes > (1<<20)) world_.trace.count(fmt::format("WORK {:3}", std::bit_ceil(bytes >> 20)));
   world_.trace.expect(bytes <= bytes_max, "bounded work", "{} allocates {} bytes in one step", member, bytes);
 }
 

@@ -1,0 +1,92 @@
+// Nodes act only on evidence, so this is what liars announce, show and serve as evidence.
+#include "sim/fault/world.h"
+
+namespace tallyrun::sim::fault {
+
+using namespace multicast;
+
+void Saboteur::announce_forgeries(MemberId from, MemberId to, custody::Note& note) {
+  if (zeal(from, Vice::kNeverSettles) > 0 && !note.claim)
+    note.claim = {world_.oracle.record(from).incarnation, 0, true};
+  if (tempted(from, Vice::kForgesRosters)) note.roster_version = world_.registry.roster()->version + 1;
+  if (note.answer && !attestations_[to].empty() && tempted(from, Vice::kDredgesUp)) {
+    note.kept = dice_.pick(attestations_[to]);
+    ++note.answer->end;
+    ++note.answer->landmark.height;
+  }
+  if (!tempted(from, Vice::kForgesFloors)) return;
+  if (const auto& own = forger_.checkpoint(from, to)) note.floor = note.proposal = own->tip.height;
+  if (const auto& victims = forger_.checkpoint(to, to)) note.floor_held = victims->tip.height;
+}
+
+void Saboteur::show_evidence(MemberId from, MemberId to, custody::ChainReply& reply) {
+  const MemberId origin = reply.query.origin;
+  if (index_of(origin) >= world_.machines.size()) return;
+  if (forges_history(origin)) {
+    reply.agrees = true;
+    reply.instead.reset();
+  }
+  const std::deque<Entry>& entries = world_.chronicle.stream(origin).entries;
+  if (!entries.empty() && tempted(from, Vice::kDredgesUp)) {
+    if (const Entry& entry = dice_.pick(entries); entry.synced_by.contains(from))
+      reply.instead = entry.block.seal();
+  }
+  if (!tempted(from, Vice::kForgesFloors)) return;
+  if (const auto& forged = forger_.checkpoint(origin, to)) reply.floor = forged->tip.height;
+}
+
+void Saboteur::overhear(const Datagram& datagram) {
+  constexpr std::size_t kAttestationsMax = 32;
+  if (!controls(datagram.to) || !world_.machine(datagram.to).is_awake()) return;
+  liar_.remember(datagram.bytes);
+  for (Reader in{datagram.bytes.view()}; in.left() > 0;) {
+    const std::optional<Frame> frame = read_frame(in);
+    const ControlMessage* envelope = frame ? std::get_if<ControlMessage>(&*frame) : nullptr;
+    if (!envelope || envelope->route != ControlMessage::Route::kDirect || controls(datagram.from)) continue;
+    const Contents contents = contents_of(*envelope);
+    if (contents.message) answer(datagram.to, datagram.from, *contents.message);
+    if (!contents.note || !contents.note->attestation) continue;
+    std::vector<custody::Attestation>& known = attestations_[datagram.from];
+    (known.size() < kAttestationsMax ? known.emplace_back() : dice_.pick(known)) = *contents.note->attestation;
+  }
+}
+
+// A forger of floors confirms and endorses whatever it hears of, and keeps every signature.
+void Saboteur::answer(MemberId from, MemberId to, const custody::Message& message) {
+  if (const auto* request = std::get_if<custody::FragmentRequest>(&message)) serve_forgery(from, to, *request);
+  if (zeal(from, Vice::kForgesFloors) == 0) return;
+  if (const auto* asked = std::get_if<custody::Confirmations>(&message); asked && asked->wants_reply)
+    tell(from, to, custody::Confirmations{asked->salt, asked->proposals});
+  if (const auto* endorsement = std::get_if<custody::Endorsement>(&message))
+    forger_.collect(to, endorsement->signature);
+  const auto* piece = std::get_if<custody::Fragment>(&message);
+  if (piece == nullptr || piece->subject.kind != custody::Subject::Kind::kProposal) return;
+  if (const absl::StatusOr<ledger::Checkpoint> proposal = ledger::parse_checkpoint(piece->bytes); proposal.ok())
+    tell(from, to, custody::Endorsement{forger_.sign(from, proposal->digest(world_.registry.network()))});
+}
+
+void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request) {
+  using Kind = custody::Subject::Kind;
+  constexpr std::size_t kFragmentBytes = 900, kWindowBytes = 10 * kFragmentBytes;
+  if (zeal(from, vice_for(request.subject)) == 0) return;
+  Bytes document;
+  if (request.subject.kind == Kind::kRoster) {
+    document = forger_.rosters(from, request.from == 0);
+  } else if (const auto& checkpoint = forger_.checkpoint(request.subject.origin, to)) {
+    document = request.subject.kind == Kind::kFloor ? encode(forger_.floor(*checkpoint)) : encode(*checkpoint);
+  }
+  const std::size_t end = std::min<std::size_t>(document.size(), request.from + kWindowBytes);
+  for (std::size_t at = request.from; at < end; at += kFragmentBytes) {
+    const ByteView part = ByteView{document}.subspan(at, std::min(kFragmentBytes, document.size() - at));
+    tell(from, to, custody::Fragment{request.subject, 1, document.size(), at, {part.begin(), part.end()}});
+  }
+}
+
+void Saboteur::tell(MemberId from, MemberId to, custody::Message message) {
+  Bytes bytes;
+  Writer out{bytes};
+  write_with(out, {.kind = ControlMessage::Kind::kOneOff}, {.message = std::move(message)}, from, world_.registry);
+  send(from, to, std::move(bytes));
+}
+
+}  // namespace tallyrun::sim::fault
