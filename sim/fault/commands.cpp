@@ -64,7 +64,8 @@ void add_options(CLI::App& app, int& exit_code) {
       ->type_name("A..B");
   std::vector<std::string> profiles;
   for (const Profile& profile : kProfiles) profiles.emplace_back(profile.name);
-  app.add_option("--profile", options->profile, "Draw every seed from this profile, instead of from all by lot")
+  app.add_option("--profile", options->profile,
+                 "Draw every seed from this profile, instead of from all by lot")
       ->check(CLI::IsMember(profiles));
   app.add_option("-j,--jobs", options->campaign.processes, "Seeds to run at a time")
       ->check(CLI::PositiveNumber);

@@ -74,7 +74,8 @@ bool Disk::holds(const Entry& entry) {
 }
 
 bool Disk::has_bytes_of(const Entry& entry) {
-  return std::ranges::any_of(copies_, [&](const Copy& copy) { return copy.entry == &entry && is_intact(copy); });
+  return std::ranges::any_of(copies_,
+                             [&](const Copy& copy) { return copy.entry == &entry && is_intact(copy); });
 }
 
 std::set<Entry*> Disk::blocks() {

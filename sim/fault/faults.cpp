@@ -69,6 +69,7 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
 
 void Faults::restore(MemberId member, Disk& disk, const Disk::Backup& backup) {
   const std::set<Entry*> before = disk.blocks();
+  harm(member, &disk == &world_.machine(member).replicas() ? Disks::kReplicas : Disks::kOriginLog);
   disk.restore(backup);
   for (Entry* entry : disk.blocks()) {
     if (entry->origin() != member && !before.contains(entry)) world_.oracle.on_restored(member, *entry);
@@ -183,7 +184,8 @@ void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
     note(member, "may go on without the absent", 0s);
     // The dead cannot contradict it, so they are no excuse for a fork.
     for (const MemberId other : absent) {
-      if (!world_.oracle.record(other).dead) world_.oracle.record(member).waived_at[other] = world_.timeline.now();
+      if (!world_.oracle.record(other).dead)
+        world_.oracle.record(member).waived_at[other] = world_.timeline.now();
     }
   });
 }
@@ -232,7 +234,8 @@ void Faults::harm(MemberId member, Disks disks) {
 void Faults::replace(MemberId member, Disks disks, Moment back_to) {
   harm(member, disks);
   ++replacements_[member];
-  if (disks != Disks::kReplicas) world_.oracle.record(member).lapses.push_back({world_.timeline.now(), back_to});
+  if (disks != Disks::kReplicas)
+    world_.oracle.record(member).lapses.push_back({world_.timeline.now(), back_to});
 }
 
 std::vector<Disk*> Faults::disks_of(MemberId member, Disks disks) {

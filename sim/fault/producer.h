@@ -3,8 +3,8 @@
 #pragma once
 
 #include "custody/interface/outcome.h"
-#include "sim/fault/oracle/chronicle.h"
 #include "sim/fault/dice.h"
+#include "sim/fault/oracle/chronicle.h"
 
 namespace tallyrun::sim::fault {
 

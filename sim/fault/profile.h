@@ -8,15 +8,21 @@
 namespace tallyrun::sim::fault {
 
 // Of faults.
-enum Family : unsigned { kProcessFaults = 1, kDiskFaults = 2, kNetworkFaults = 4, kRosterChanges = 8, kHostility = 16 };
+enum Family : unsigned {
+  kProcessFaults = 1,
+  kDiskFaults = 2,
+  kNetworkFaults = 4,
+  kRosterChanges = 8,
+  kHostility = 16
+};
 
 struct Profile {
   std::string_view name;
-  double share = 0;                                // of all seeds
+  double share = 0;                                   // of all seeds
   std::size_t founders_least = 0, founders_most = 0;  // zeros for the usual sizes
-  std::size_t newcomers = 1;                       // who may join
+  std::size_t newcomers = 1;                          // who may join
   std::size_t faults_least = 2;
-  unsigned favoured = 0;  // the families of which most of its seeds have each fault
+  unsigned favoured = 0;   // the families of which most of its seeds have each fault
   bool is_scarce = false;  // memory for a block or two, and loss that lasts
 };
 

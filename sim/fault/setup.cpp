@@ -110,8 +110,8 @@ std::string describe(const Setup& setup) {
       "{}: {} members, {} batches a producer of up to {} bytes, a storm of {:.1f} s\n"
       "  loss {:.3f}, duplication {:.3f}, straggling {:.3f}, jitter {:.4f} s\n"
       "  memory {} + {}, segments {}, blocks up to {}, retention {:.3f} s{}{}{}",
-      setup.profile.name, setup.founders, setup.load.batches, setup.load.payload_bytes_max, to_seconds(setup.storm),
-      setup.weather.loss, setup.weather.duplication, setup.weather.straggling,
+      setup.profile.name, setup.founders, setup.load.batches, setup.load.payload_bytes_max,
+      to_seconds(setup.storm), setup.weather.loss, setup.weather.duplication, setup.weather.straggling,
       to_seconds(setup.weather.jitter), settings.multicast.memory_bytes, settings.custody.memory_bytes,
       settings.store.segment_bytes, settings.multicast.block_bytes_max, to_seconds(setup.retention),
       settings.multicast.relaying ? "" : ", no relaying",

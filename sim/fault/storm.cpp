@@ -200,9 +200,9 @@ void Storm::ambush(MemberId) {
   for (const MemberId member : world_.members()) {
     const bool is_new = world_.oracle.record(member).joined_at == world_.timeline.now();
     if (std::ranges::count(liars, member) > 0 || dice_.chance(is_new ? 0.9 : 0.5)) continue;
-    const std::array<std::function<void()>, 3> weaknesses{[=, this] { faults_.kill(member, how_long); },
-                                                          [=, this] { cut_power(member); },
-                                                          [=, this] { faults_.wipe(member, disks(), 100ms); }};
+    const std::array<std::function<void()>, 3> weaknesses{
+        [=, this] { faults_.kill(member, how_long); }, [=, this] { cut_power(member); },
+        [=, this] { faults_.wipe(member, disks(), 100ms); }};
     const Duration delay = dice_.spread(1ms, 3s);
     faults_.later(delay, dice_.pick(weaknesses));
   }

@@ -69,17 +69,19 @@ bool Subscriber::resume() {
   if (absl::IsUnavailable(kept.status())) return false;
   if (must_commit_) return true;
   if (!kept.ok()) {
-    const bool is_told = absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).harmed_at >= 0s;
-    world_.trace.expect(
-        world_.trace.limit(is_told, "a named cursor lost, and said so") || is_forgotten(confirmed_at_, last_ended_at_),
-        "a cursor is kept", "{} says {}", home(), kept.status().ToString());
+    const bool is_told =
+        absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).harmed_at >= 0s;
+    world_.trace.expect(world_.trace.limit(is_told, "a named cursor lost, and said so") ||
+                            is_forgotten(confirmed_at_, last_ended_at_),
+                        "a cursor is kept", "{} says {}", home(), kept.status().ToString());
     return must_commit_ = true;
   }
   for (const Machine& origin : world_.machines) {
     const ledger::Sequence next = kept->of(origin.id()).next, least = confirmed_.of(origin.id()).next;
-    world_.trace.expect(
-        (next >= least || is_forgotten(confirmed_at_, last_ended_at_)) && next <= std::max(furthest_committed_[origin.id()], least),
-        "a cursor is kept", "{} resumes {} at {}, after a commit of {}", home(), origin.id(), next, least);
+    world_.trace.expect((next >= least || is_forgotten(confirmed_at_, last_ended_at_)) &&
+                            next <= std::max(furthest_committed_[origin.id()], least),
+                        "a cursor is kept", "{} resumes {} at {}, after a commit of {}", home(), origin.id(),
+                        next, least);
     // A later commit than the confirmed one may still be undone.
     if (next < least) confirmed_.positions[origin.id()] = kept->of(origin.id());
   }
@@ -164,8 +166,8 @@ void Subscriber::on_fault(const custody::StreamFault& fault) {
   world_.trace.expect(is_true(fault), "an error is true", "a subscriber at {} is told: {}", home(),
                       fault.message);
   if (fault.kind != Kind::kTrimmed && fault.kind != Kind::kOtherHistory) return;
-  cursor_.positions[fault.origin] = {
-      std::max(told_of(fault.origin).first_sequence, world_.chronicle.stream(fault.origin).first_untrimmed())};
+  cursor_.positions[fault.origin] = {std::max(told_of(fault.origin).first_sequence,
+                                              world_.chronicle.stream(fault.origin).first_untrimmed())};
   must_commit_ = true;
   subscription_.reset();
 }

@@ -3,8 +3,8 @@
 
 #include "custody/interface/delivery.h"
 #include "custody/interface/status.h"
-#include "sim/fault/oracle/chronicle.h"
 #include "sim/fault/dice.h"
+#include "sim/fault/oracle/chronicle.h"
 
 namespace tallyrun::sim::fault {
 

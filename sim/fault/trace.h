@@ -53,7 +53,6 @@ class Trace {
   bool expect(bool kept, std::string_view promise, fmt::format_string<Arguments...> format,
               Arguments&&... arguments) {
     if (kept || failed()) return kept;
-    if (const char* ignored = std::getenv("IGNORE"); ignored && std::string_view{ignored}.find(promise) != std::string_view::npos) return false; // TEMP
     verdict_.failure =
         fmt::format("{}: {} (at {:.3f} s)", promise,
                     fmt::format(format, std::forward<Arguments>(arguments)...), to_seconds(timeline_.now()));

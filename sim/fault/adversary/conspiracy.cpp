@@ -47,7 +47,7 @@ void conspire(World& world, const std::vector<MemberId>& members, Dice& dice) {
       {Vice::kKeepsBlocksBack, 0.15},
       {Vice::kNeverSettles, 0.15},
       {Vice::kDredgesUp, 0.2},
-{Vice::kForgesFloors, 0.35},
+      {Vice::kForgesFloors, 0.35},
       {Vice::kForgesRosters, 0.1},
       {Vice::kRepairsUnasked, 0.1},
       {Vice::kHoards, 0.05},

@@ -48,8 +48,8 @@ const Forger::Version& Forger::version_of(const Entry& entry, std::size_t side) 
   Version version{entry.block, entry.tip, entry.parent ? &version_of(*entry.parent, side) : nullptr};
   if (version.parent) version.numbers = version.parent->numbers;
   const auto split = splits_.find(entry.origin());
-  if (split != splits_.end() && entry.height() >= split->second.height && entry.height() < split->second.end &&
-      side != split->second.true_side) {
+  if (split != splits_.end() && entry.height() >= split->second.height &&
+      entry.height() < split->second.end && side != split->second.true_side) {
     const ledger::Tip before = version.parent ? version.parent->tip : ledger::Tip{};
     version.block = split->second.differs_only_in_signatures ? sign_anew(entry.block, true)
                                                              : forge_block(entry, before, version.numbers);

@@ -79,9 +79,9 @@ class Forger {
   Dice dice_;
   std::map<MemberId, Split> splits_;
   std::map<std::pair<const Entry*, std::size_t>, Version> versions_;
-  std::map<std::pair<MemberId, MemberId>, Offer> offers_;  // by origin and victim
+  std::map<std::pair<MemberId, MemberId>, Offer> offers_;      // by origin and victim
   std::map<MemberId, std::set<ledger::Signature>> collected_;  // by voter
-  std::map<MemberId, Bytes> rosters_, bombs_;  // by forger
+  std::map<MemberId, Bytes> rosters_, bombs_;                  // by forger
 };
 
 }  // namespace tallyrun::sim::fault

@@ -7,24 +7,13 @@ namespace tallyrun::sim::fault {
 using namespace multicast;
 
 std::string_view name_of(Vice vice) {
-  constexpr std::array<std::string_view, kViceCount> kNames{"alters what it relays",
-                                                            "withholds what it relays",
-                                                            "replays datagrams",
-                                                            "floods requests",
-                                                            "lies about its links",
-                                                            "sends garbage",
-                                                            "signs two histories",
-                                                            "lies in any field",
-                                                            "invents messages",
-                                                            "forges blocks",
-"forges signatures",
-"keeps its blocks back",
-"never ends its start",
-                                                            "dredges up old evidence",
-"forges floors",
-                                                            "forges rosters",
-                                                            "sends false repairs unasked",
-                                                            "sends a block that never ends"};
+  constexpr std::array<std::string_view, kViceCount> kNames{
+      "alters what it relays", "withholds what it relays",    "replays datagrams",
+      "floods requests",       "lies about its links",        "sends garbage",
+      "signs two histories",   "lies in any field",           "invents messages",
+      "forges blocks",         "forges signatures",           "keeps its blocks back",
+      "never ends its start",  "dredges up old evidence",     "forges floors",
+      "forges rosters",        "sends false repairs unasked", "sends a block that never ends"};
   return kNames.at(static_cast<std::size_t>(vice));
 }
 
@@ -133,7 +122,8 @@ bool Saboteur::rewrite_contents(MemberId from, MemberId to, Contents& contents) 
   if (lying == 0) return true;
   const std::optional<custody::Attestation> truth = contents.note ? contents.note->attestation : std::nullopt;
   if (!liar_.falsify(contents, to, lying)) return false;
-  if (contents.note && contents.note->attestation && contents.note->attestation != truth && dice_.chance(0.8)) {
+  if (contents.note && contents.note->attestation && contents.note->attestation != truth &&
+      dice_.chance(0.8)) {
     custody::Attestation& attestation = *contents.note->attestation;
     attestation.signature = forger_.sign(from, attestation.digest(world_.registry.network(), from));
   }
@@ -143,7 +133,8 @@ bool Saboteur::rewrite_contents(MemberId from, MemberId to, Contents& contents) 
 // A forger keeps its engine from giving it away, and from serving the true documents.
 bool Saboteur::rewrite_message(MemberId from, MemberId to, custody::Message& message) {
   if (const auto* fork = std::get_if<custody::Fork>(&message)) return !forges_history(fork->one.origin);
-  if (const auto* piece = std::get_if<custody::Fragment>(&message)) return zeal(from, vice_for(piece->subject)) == 0;
+  if (const auto* piece = std::get_if<custody::Fragment>(&message))
+    return zeal(from, vice_for(piece->subject)) == 0;
   if (auto* reply = std::get_if<custody::ChainReply>(&message)) show_evidence(from, to, *reply);
   return true;
 }

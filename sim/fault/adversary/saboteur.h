@@ -17,13 +17,13 @@ enum class Vice {
   kBabbles,
   kSignsTwoHistories,
   // These are for fewer than a third of the members. They make a member a liar, who is promised nothing.
-  kLies,          // in any field of what its engine sends
-  kInvents,       // frames and messages of any kind
-  kForgesBlocks,  // and does not own up to it
+  kLies,              // in any field of what its engine sends
+  kInvents,           // frames and messages of any kind
+  kForgesBlocks,      // and does not own up to it
   kForgesSignatures,  // of its own blocks: false ones, and second true ones
   kKeepsBlocksBack,
   kNeverSettles,  // it claims a start for ever
-  kDredgesUp,  // what a member once signed, to make it doubt its disk
+  kDredgesUp,     // what a member once signed, to make it doubt its disk
   kForgesFloors,
   kForgesRosters,
   kRepairsUnasked,

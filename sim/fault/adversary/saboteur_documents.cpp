@@ -47,13 +47,15 @@ void Saboteur::overhear(const Datagram& datagram) {
     if (contents.message) answer(datagram.to, datagram.from, *contents.message);
     if (!contents.note || !contents.note->attestation) continue;
     std::vector<custody::Attestation>& known = attestations_[datagram.from];
-    (known.size() < kAttestationsMax ? known.emplace_back() : dice_.pick(known)) = *contents.note->attestation;
+    (known.size() < kAttestationsMax ? known.emplace_back() : dice_.pick(known)) =
+        *contents.note->attestation;
   }
 }
 
 // A forger of floors confirms and endorses whatever it hears of, and keeps every signature.
 void Saboteur::answer(MemberId from, MemberId to, const custody::Message& message) {
-  if (const auto* request = std::get_if<custody::FragmentRequest>(&message)) serve_forgery(from, to, *request);
+  if (const auto* request = std::get_if<custody::FragmentRequest>(&message))
+    serve_forgery(from, to, *request);
   if (zeal(from, Vice::kForgesFloors) == 0) return;
   if (const auto* asked = std::get_if<custody::Confirmations>(&message); asked && asked->wants_reply)
     tell(from, to, custody::Confirmations{asked->salt, asked->proposals});
@@ -61,7 +63,8 @@ void Saboteur::answer(MemberId from, MemberId to, const custody::Message& messag
     forger_.collect(to, endorsement->signature);
   const auto* piece = std::get_if<custody::Fragment>(&message);
   if (piece == nullptr || piece->subject.kind != custody::Subject::Kind::kProposal) return;
-  if (const absl::StatusOr<ledger::Checkpoint> proposal = ledger::parse_checkpoint(piece->bytes); proposal.ok())
+  if (const absl::StatusOr<ledger::Checkpoint> proposal = ledger::parse_checkpoint(piece->bytes);
+      proposal.ok())
     tell(from, to, custody::Endorsement{forger_.sign(from, proposal->digest(world_.registry.network()))});
 }
 
@@ -73,7 +76,8 @@ void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::Fragment
   if (request.subject.kind == Kind::kRoster) {
     document = forger_.rosters(from, request.from == 0);
   } else if (const auto& checkpoint = forger_.checkpoint(request.subject.origin, to)) {
-    document = request.subject.kind == Kind::kFloor ? encode(forger_.floor(*checkpoint)) : encode(*checkpoint);
+    document =
+        request.subject.kind == Kind::kFloor ? encode(forger_.floor(*checkpoint)) : encode(*checkpoint);
   }
   const std::size_t end = std::min<std::size_t>(document.size(), request.from + kWindowBytes);
   for (std::size_t at = request.from; at < end; at += kFragmentBytes) {
@@ -85,7 +89,8 @@ void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::Fragment
 void Saboteur::tell(MemberId from, MemberId to, custody::Message message) {
   Bytes bytes;
   Writer out{bytes};
-  write_with(out, {.kind = ControlMessage::Kind::kOneOff}, {.message = std::move(message)}, from, world_.registry);
+  write_with(out, {.kind = ControlMessage::Kind::kOneOff}, {.message = std::move(message)}, from,
+             world_.registry);
   send(from, to, std::move(bytes));
 }
 

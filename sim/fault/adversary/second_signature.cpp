@@ -34,7 +34,8 @@ Scalar secret_of(const ledger::SigningKey& key) {
 }  // namespace
 
 // RFC 8032, 5.1.6: R = rB, and S = r + H(R, A, M) s.
-ledger::Signature sign_with_fresh_nonce(const ledger::SigningKey& key, const ledger::Digest& digest, Dice& dice) {
+ledger::Signature sign_with_fresh_nonce(const ledger::SigningKey& key, const ledger::Digest& digest,
+                                        Dice& dice) {
   ledger::Signature signature{};
   const Scalar nonce = reduced(dice.bytes(64));
   TALLYRUN_CHECK(crypto_scalarmult_ed25519_base_noclamp(signature.data(), nonce.data()) == 0);

@@ -75,8 +75,8 @@ void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
   const Stream& stream = world_.chronicle.stream(receipt.origin);
   const Entry* entry = stream.block_of(receipt);
   if (level == custody::Level::kSaved || record(receipt.origin).has_lied) return;
-  if (!world_.trace.expect(entry != nullptr, "a receipt is true",
-                           "{} confirms a batch {} that it has lost", receipt.origin, receipt.sequence))
+  if (!world_.trace.expect(entry != nullptr, "a receipt is true", "{} confirms a batch {} that it has lost",
+                           receipt.origin, receipt.sequence))
     return;
   const auto held = [&](MemberId member) { return has_held(member, *entry); };
   const std::vector<MemberId> audience = audience_of(*entry);
@@ -97,7 +97,8 @@ void Oracle::on_high_water(MemberId origin, ledger::ProducerId producer, std::ui
                       "{} has saved no number {}", origin, high_water);
   for (const Entry* entry : stream.chain) {
     // Until the origin replaces what it has lost with its disk, the chain still has it.
-    const bool is_lost = was_harmed(*entry) && !entry->trimmed && !world_.machine(origin).has_bytes_of(*entry);
+    const bool is_lost =
+        was_harmed(*entry) && !entry->trimmed && !world_.machine(origin).has_bytes_of(*entry);
     if (is_lost && entry->written_in_run != world_.machine(origin).run()) return;
     for (const ledger::Batch& batch : entry->block.batches) {
       world_.trace.expect(

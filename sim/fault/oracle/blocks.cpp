@@ -87,7 +87,8 @@ void Oracle::abandon(Entry& entry, const Entry& successor) {
   const MemberId origin = entry.origin();
   Trace& trace = world_.trace;
   const std::span<Entry*> lost = std::span{world_.chronicle.stream(origin).chain}.subspan(entry.height() - 1);
-  trace.say(Detail::kFaults, "{} replaces its blocks {} to {}", origin, entry.height(), lost.back()->height());
+  trace.say(Detail::kFaults, "{} replaces its blocks {} to {}", origin, entry.height(),
+            lost.back()->height());
 
   // A recovery may fetch the other side of a fork that is there already.
   bool may_fork = record(origin).has_lied || successor.may_be_held;
@@ -161,6 +162,12 @@ void Oracle::on_sent(const Datagram& datagram) {
   }
 }
 
+// A trimmed block may still lie in a file.
+bool Oracle::has_copy(MemberId member, const Entry& entry) {
+  return entry.tip.offset > record(member).extents[entry.origin()].begin &&
+         world_.machine(member).holds(entry);
+}
+
 bool Oracle::stands_on(MemberId member, const Entry& entry) {
   const Entry* floor = record(member).extents[entry.origin()].floor;
   return floor != nullptr && floor->descends_from(entry);
@@ -169,7 +176,7 @@ bool Oracle::stands_on(MemberId member, const Entry& entry) {
 std::vector<MemberId> Oracle::holders_of(const Entry& entry) {
   std::vector<MemberId> holders = world_.members();
   std::erase_if(holders, [&](MemberId member) {
-    return record(member).dead || !(stands_on(member, entry) || world_.machine(member).holds(entry));
+    return record(member).dead || !(stands_on(member, entry) || has_copy(member, entry));
   });
   return holders;
 }
@@ -192,8 +199,7 @@ const Entry* Oracle::first_hole(MemberId origin, const std::vector<MemberId>& am
     if ((*entry)->is_decreed) floor = (*entry)->height();
   }
   for (const Entry* entry : std::span{chain}.subspan(floor)) {
-    if (std::ranges::none_of(honest, [&](MemberId member) { return world_.machine(member).holds(*entry); }))
-      return entry;
+    if (std::ranges::none_of(honest, [&](MemberId member) { return has_copy(member, *entry); })) return entry;
   }
   return nullptr;
 }
@@ -201,13 +207,15 @@ const Entry* Oracle::first_hole(MemberId origin, const std::vector<MemberId>& am
 // Its signers are still voters, and still enough; or its holders are.
 bool Oracle::still_counts(const Entry& floor, const std::vector<MemberId>& honest) {
   const ledger::Roster &then = *floor.roster, &now = *world_.registry.roster();
-  const auto holds_it = [&](MemberId member) { return record(member).extents[floor.origin()].floor == &floor; };
+  const auto holds_it = [&](MemberId member) {
+    return record(member).extents[floor.origin()].floor == &floor;
+  };
   const auto has_retired_a_key = [&](const ledger::Member& member) {
     const ledger::Member* before = then.find(member.id);
     return member.retired_keys.size() > (before != nullptr ? before->retired_keys.size() : 0);
   };
-  return (now.former_members.size() == then.former_members.size() && now.weak_quorum() == then.weak_quorum() &&
-          std::ranges::none_of(now.members, has_retired_a_key)) ||
+  return (now.former_members.size() == then.former_members.size() &&
+          now.weak_quorum() == then.weak_quorum() && std::ranges::none_of(now.members, has_retired_a_key)) ||
          std::cmp_greater_equal(std::ranges::count_if(honest, holds_it), now.weak_quorum());
 }
 

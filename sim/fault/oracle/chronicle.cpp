@@ -36,7 +36,8 @@ const Entry* Stream::block_of(const ledger::Receipt& receipt) const {
     return index < entry.block.batches.size() && entry.block.receipt(index) == receipt;
   };
   if (const Entry* entry = block_of(receipt.sequence); entry != nullptr && has_it(*entry)) return entry;
-  const auto found = std::ranges::find_if(entries, [&](const Entry& it) { return it.may_be_held && has_it(it); });
+  const auto found =
+      std::ranges::find_if(entries, [&](const Entry& it) { return it.may_be_held && has_it(it); });
   return found == entries.end() ? nullptr : &*found;
 }
 

@@ -33,14 +33,14 @@ struct Entry {
 
   Moment sealed_at{};
   std::uint64_t sealed_in_run = 0;
-  std::uint64_t written_in_run = 0;       // the last in which its origin sealed or fetched it
+  std::uint64_t written_in_run = 0;              // the last in which its origin sealed or fetched it
   std::shared_ptr<const ledger::Roster> roster;  // its origin's, when it sealed it
-  std::set<MemberId> synced_by;      // at any time, whatever became of their disks
-  std::map<MemberId, Moment> kept_since;  // when each last synced it, until it drops it
+  std::set<MemberId> synced_by;                  // at any time, whatever became of their disks
+  std::map<MemberId, Moment> kept_since;         // when each last synced it, until it drops it
   bool acknowledged = false, forwarded = false;
   bool trimmed = false;     // some member has a floor above it
   bool is_decreed = false;  // the governors have signed a floor after it
-  bool is_signed = true;  // a forged one need not be
+  bool is_signed = true;    // a forged one need not be
 
   // Off the chain, a block may show up only by a limit of the design, or because its origin is hostile.
   bool may_be_shown = false;              // its seal, which proves a fork
@@ -61,7 +61,7 @@ bool is_astray(const ledger::Position& position, const Entry* end);
 // A stream is a tree of blocks. Other branches than its chain were lost with a disk, or are forks.
 struct Stream {
   std::deque<Entry> entries;
-  std::vector<Entry*> chain;  // up to the newest block that the origin has synced
+  std::vector<Entry*> chain;    // up to the newest block that the origin has synced
   bool has_stray_seal = false;  // which a hostile origin has signed without a block
 
   bool has(const Entry& entry) const {

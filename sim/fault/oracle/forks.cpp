@@ -1,5 +1,5 @@
-// An honest origin signs two histories only if it has lost a block with its disk, and no start could have found
-// the copy that is left. Each such block is marked, so that all others are still judged.
+// An honest origin signs two histories only if it has lost a block with its disk, and no start could have
+// found the copy that is left. Each such block is marked, so that all others are still judged.
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {

@@ -71,6 +71,7 @@ class Oracle {
   void abandon(Entry& entry, const Entry& successor);
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);
+  bool has_copy(MemberId member, const Entry& entry);
   bool stands_on(MemberId member, const Entry& entry);
   bool still_counts(const Entry& floor, const std::vector<MemberId>& honest);
 

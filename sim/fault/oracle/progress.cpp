@@ -64,7 +64,9 @@ std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId or
     if (named && statuses.at(subscriber.home()).state != custody::State::kServing) continue;
     const ledger::Position position = subscriber.position(origin);
     // A ledger that has read a history which was then lost waits until the new one is as long.
-    if (position.next > end || (position.next == end && !is_astray(position, world.chronicle.stream(origin).end()))) continue;
+    if (position.next > end ||
+        (position.next == end && !is_astray(position, world.chronicle.stream(origin).end())))
+      continue;
     return fmt::format("a subscriber at {} is at batch {} of {}, and not at {}", subscriber.home(),
                        position.next, origin, end);
   }
@@ -104,8 +106,10 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
   }
   for (const auto& [member, status] : statuses) {
     const custody::StreamStatus told = stream_in(status, origin);
-    if (told.tip.height < height && !world.trace.limit(told.fenced || told.invalid, "a liar stopped its own stream"))
-      return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member, origin);
+    if (told.tip.height < height &&
+        !world.trace.limit(told.fenced || told.invalid, "a liar stopped its own stream"))
+      return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member,
+                         origin);
   }
   return "";
 }
@@ -195,8 +199,7 @@ std::string lack_of_alarms(World& world) {
 std::string lack_of_trimming(World& world) {
   for (const auto& [member, status] : statuses_of_running(world)) {
     for (const custody::StreamStatus& told : status.streams) {
-      if (told.forked || !world.registry.is_member(told.origin) ||
-          world.oracle.first_hole(told.origin))
+      if (told.forked || !world.registry.is_member(told.origin) || world.oracle.first_hole(told.origin))
         continue;
       if (told.first_sequence < told.next_sequence)
         return fmt::format("{} still keeps batches of {}", member, told.origin);

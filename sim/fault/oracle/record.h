@@ -29,10 +29,10 @@ struct Record {
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
   Moment cut_off_until = kNone;
   std::multimap<Moment, Moment> disturbances;  // from when, and until when
-  bool dead = false;      // for good
-  bool hostile = false;   // at any time
-  bool has_lied = false;  // with a vice that makes it a liar
-  bool was_named = false;  // for misconduct, in an honest member's status
+  bool dead = false;                           // for good
+  bool hostile = false;                        // at any time
+  bool has_lied = false;                       // with a vice that makes it a liar
+  bool was_named = false;                      // for misconduct, in an honest member's status
 
   // Its starts.
   Moment settled_at = kNone;

@@ -1,12 +1,12 @@
-// What an honest member may store, and what it may drop. The same rules hold for every branch of every stream,
-// so a hostile origin is no excuse.
+// What an honest member may store, and what it may drop. The same rules hold for every branch of every
+// stream, so a hostile origin is no excuse.
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
 
 void Oracle::check_validity(MemberId member, const Entry& entry) {
-  world_.trace.expect(entry.is_signed, "no forgery", "{} stores block {} of {}, whose signature is false", member,
-                      entry.height(), entry.origin());
+  world_.trace.expect(entry.is_signed, "no forgery", "{} stores block {} of {}, whose signature is false",
+                      member, entry.height(), entry.origin());
   std::map<std::pair<ledger::ProducerId, std::uint64_t>, int> uses;
   for (const Entry* it = &entry; it != nullptr; it = it->parent) {
     for (const ledger::Batch& batch : it->block.batches) ++uses[{batch.producer, batch.producer_sequence}];
@@ -46,7 +46,8 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
   const Entry* floor = check_floor(member, told);
   const Entry* end = world_.chronicle.find_block(told.tip);
   // The hash of a damaged end may be unknown.
-  if ((known.begin != told.retained.begin || known.end != told.tip.hash) && (end || told.damaged_bytes == 0)) {
+  if ((known.begin != told.retained.begin || known.end != told.tip.hash) &&
+      (end || told.damaged_bytes == 0)) {
     const Entry* last = end;
     while (last != nullptr && last->tip.offset > told.retained.begin) last = last->parent;
     world_.trace.expect(told.retained.begin == 0 ||
@@ -83,8 +84,9 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   const MemberId origin = entry.origin();
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
-  trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(world_.setup.retention, 0.99), "no early trim",
-               "{} trims block {} of {} within its retention", trimmer, entry.height(), origin);
+  trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(world_.setup.retention, 0.99),
+               "no early trim", "{} trims block {} of {} within its retention", trimmer, entry.height(),
+               origin);
   const std::vector<MemberId> audience = audience_of(entry);
   for (const MemberId member : audience) {
     trace.expect(has_held(member, entry), "no early trim",

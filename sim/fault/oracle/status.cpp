@@ -15,7 +15,8 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
 // its bytes.
 void Oracle::on_work(MemberId member, std::uint64_t bytes) {
   constexpr std::uint64_t kBytesMax = 8 << 20;
-  const std::uint64_t bytes_max = kBytesMax + 16 * world_.machine(member).settings().custody.block_bytes_max();
+  const std::uint64_t bytes_max =
+      kBytesMax + 16 * world_.machine(member).settings().custody.block_bytes_max();
   world_.trace.expect(bytes <= bytes_max, "bounded work", "{} allocates {} bytes in one step", member, bytes);
 }
 
