@@ -37,6 +37,13 @@ an honest one a backlog. Simulated, one run each, share and p99:
 **Checking the probe peers against everybody's echoes** was designed, and not built: each peer echoes once a heartbeat, too seldom to refute a short burst of loss. Putting a fall to other probe peers needs no
 thresholds. Its price is slower echoes for some minutes after a real collapse. `drift` did not show it: p99 375 ms before and 362 after, simulated, one run.
 
+## What it costs
+
+Simulated, seed 1, share and p99 before and after: `five-continents` 0.940 and 302 ms both times; `narrow-downlink` 0.935, 275 and 277 ms; `two-hundred` 0.999, 435 and 426 ms. `cold-start` ramps in 5.6 s
+both times, and the bystanders of `untold-restart` keep 0.998. `one-narrow-of-eight` went from 348 to 479 ms, but over 32 more seeds its median went from 299 to 304, and its worst from 732 to 679.
+
+A small member that is drawn as a hub exceeds the 2% of an uplink that control should take: up to 4.5% in `two-hundred`, and 11% in `thousand`. Sparing it would hand the heartbeats back to those who boast.
+
 ## Left
 
 [The bounds](../docs/control.md#members-that-lie) name what remains. A sample of the downlink could wait for a third of the senders instead of three, but among sixty that would take up to 200 ms in place of 30.
