@@ -45,6 +45,8 @@ before any code. To begin, read the first three.
 | [One stream's trouble](stream-faults.md) | How is a reader told, without stopping it? |
 | [Where a removed member's stream ends](removed-members.md) | Who may say that a stream, or a key, is over? |
 | [An origin only proposes a trim](who-may-trim.md) | What keeps a false checkpoint from erasing a stream, or hiding a fork? |
+| [Proof in place of hearsay](proof-in-place-of-hearsay.md) | On whose word may a node erase, skip or doubt? |
+| [Making a revocation bind](binding-a-revocation.md) | How is a thief's block told from a late one? |
 | [Who may change the roster](governing-the-roster.md) | What stops one key from impersonating a bank, or two rosters from coexisting? |
 | [Check a roster, then parse it](check-then-parse.md) | How does a node read a chain of rosters from a rival without being killed by it? |
 | [Withdrawing a proposal](withdrawing-a-proposal.md) | A signature cannot be taken back. What keeps a replaced proposal from coming into force? |
@@ -73,6 +75,7 @@ before any code. To begin, read the first three.
 | [Switching each mechanism off](mechanisms.md) | Which of the multicast's 45 mechanisms does anything need? |
 | [The fault simulator](fault-simulator.md) | What did random faults break? |
 | [An adversary that finds its own lies](the-adversary.md) | How does a simulator find attacks that nobody thought of? |
+| [What the audits found](audits.md) | What did real nodes get wrong, seen from outside? |
 | [A security read](security-read.md) | What can a liar do? |
 | [What the operator's drills found](what-the-drills-found.md) | What broke when the guide was followed? |
 | [An emulator that nodes cannot tell from a network](emulator.md) | How does one machine span the world? |

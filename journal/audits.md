@@ -1,0 +1,116 @@
+# What the audits found
+
+[A black-box audit](../tests/audit) was written from the documents alone, with no sight of the code. It loads real nodes
+unevenly, at times beyond what they admit, injects faults, and checks what the clients saw against
+[a numbered list](../tests/audit/promises.md). `make audit` repeats it. A run on one machine has 5 to 8 members and some 155 faults,
+and takes about twenty minutes. Promises 27 and 31 to 34 are checked since `0254a3c`, 38 since `65e1863`, and 24 and 40 to 50 since seed 205.
+
+| commit | where | batches | outcome |
+| --- | --- | --- | --- |
+| `8ce6044` | seed 1 | 102,658 | all kept |
+| | seed 2 | 121,559 | **9 and 10 broken** |
+| `8e11ffe` | seed 3 | 67,586 | **10 broken**, and the run ended there |
+| | seed 4 | 38,838 | all kept |
+| `a30d9b4` | seed 2 | 44,247 | **9 broken**, not yet fixed there |
+| `4509cc6` | seed 3 | 92,417 | all kept |
+| | the short run of `make test` | 13,750 | **10 broken** |
+| | six separate machines | 100,963 | 1 to 20 kept |
+| `34e5995` | seed 1 | 63,167 | all kept |
+| `4bb8a34` | the short run | | all kept |
+| | seed 2 | 86,000 | all kept |
+| | seed 3 | 17,016 | **10 broken**, and the run ended there |
+| `0254a3c` | seed 1 | 68,087 | all kept |
+| | seed 2 | 85,221 | all kept |
+| | seed 3 | 98,535 | all kept |
+| | seed 4 | 60,163 | all kept |
+| `65e1863` | seed 1 | 119,161 | all kept |
+| | seed 2 | 139,210 | all kept |
+| | seed 3 | 173,482 | all kept |
+| | seed 4 | 95,670 | all kept |
+| | separate machines: faults, then roster changes | 279,970 | 1 to 21 and 31 kept; the roster changes were **spoilt**, and 32 reported broken |
+| | separate machines: the roster changes again | 137,371 | all kept; 6, 11 and 18 not tried |
+| `6b1bea9` | seed 101 | 145,320 | all kept |
+| | seed 102 | 169,637 | all kept |
+| | seed 103 | 202,547 | all kept |
+| | seed 104 | 111,389 | all kept |
+| | separate machines: faults | 133,954 | all kept; 27 and 32 to 34 not tried |
+| | separate machines: roster changes | 175,306 | all kept; 6, 11 and 18 not tried |
+| `ae3f8e2` | seed 201 | 150,668 | **5 broken**, on a starved machine |
+| | seed 202 | 217,369 | **5 broken**, likewise |
+| | seed 205 | 330,004 | **4 and 46 broken**, and 5 likewise |
+| `d24d293` | seed 211 | 528,030 | **34 and 42 broken** |
+| | seed 212 | 299,553 | **42 broken** |
+| | seed 213 | 363,222 | **34 broken** |
+| `0e38e80` | seed 214 | 437,750 | **34 and 42 broken** |
+| | the short run | 16,570 | **19 and 42 broken** |
+| | the planned removal and the expulsions alone | 42,644 | **34 broken** |
+
+Each run was made once. Seeds 211 to 214 were new, ran on a busy machine, and each tried all 39 promises. None of these runs
+was on separate machines. The checks of 34 and 42 have since been corrected, with a second reader (`29950b8`, `78303ab`). Judged again by those,
+the records of all four seeds keep every promise. What the latest reports mean:
+
+- **4** was the product's fault. A removed member that was still starting refused the retry of a saved batch. Fixed in `897b5c1`.
+- **46** was too. A node said `serving` while it lacked batches that it had delivered, when their origin was starting or nothing came
+  through its narrow downlink. Fixed in `8a41f45`. `Fetch` was never wrong.
+- **5**: attempts went unanswered for over 45 s. All began in the same 80 s, in which the clients of three separate audits
+  themselves stood still for up to 19 s at a time. So the record cannot show whether the nodes answered.
+- **42**: once in each of these runs, an unused number was saved in the gap just below its producer's 256th run. `submission.proto` allows that,
+  since only 255 gaps lie above it. The check followed the guarantees, which then said "below the 256 highest runs".
+- **34**: an expelled member that was cut off, and had not been told, trimmed its own log after the retention. Every member kept the stream.
+  The check judged that node as if it had had the roster.
+- **19**: the audit's last reader began again after a trim, and stopped too soon. The node had served those streams to their ends just before. Mended in `01cb292`.
+
+Thirteen short trials were made while the new episodes were written. Two found 46 broken, and one 4. Four failed through the audit's own mistakes: a
+connection that it dropped, a wrong producer's id, and a first version of 42.
+
+The four seeds at `6b1bea9` each tried all 27 promises of that time, and the two runs on separate machines tried them all between them.
+Before `65e1863`, three short trials of the new episodes found nothing in the product. The first reported 31 as broken, because the audit sent an
+unsigned batch and took the answer for a denied role. It now signs that batch.
+
+The separate machines were virtual: six members and two guests in three regions, with their clients on seven more. Round trips were 90, 150 and 240 ms,
+and a node could send 20 Mbit/s to each other region. They had real power losses, also of all six at once, pauses, whole and one-way partitions,
+a rewound disk, wiped disks, a destroyed and replaced machine, and a clock step of two days and back. Progress was due within 30 to 93 s there.
+At `6b1bea9` the faults and the roster changes had a network each, at the same time. The destroyed machine took the record of its node's
+memory and exits with it. (The run at `4509cc6` had 40 ms and 40 Mbit/s, and no guests.)
+
+**The spoilt run.** The audit's certificate did not name the hosts, so no order of the operator's reached a node, and the guests' clients never
+started. Rosters arrived only as files. The checker reported 32 because a guest's stream was empty, and the clients could finish only after
+that dead guest was removed by hand. With the certificate mended, the same changes and faults were played on a new network.
+
+Over all runs:
+
+| promises | outcome |
+| --- | --- |
+| 1, 3, 4, 7: receipts, retries and refusals are true | Kept, apart from 4 at a removed member, as above. Up to 1,759 batches a run had receipts and went with a destroyed disk, as *saved is one disk* allows. |
+| 2, 12, 13: one history, in order, nothing forged or damaged | Kept in every run. |
+| 5, 6: overload is refused with a hint; no saving without a majority | Kept, apart from 5 on the starved machine. |
+| 8: held by a majority | Kept in every run. |
+| 9: delivered to all | Broken twice: just after a restart, `Fetch` said `NOT_FOUND` of the node's own batch. Fixed in `e4f2c6d`. |
+| 10: progress during faults | Broken three times with a member that had one link left. It fell behind without slowing the origins (fixed in `f7d1bf6`); once the whole network then stayed slow after healing; and its own stream did not spread beyond its one peer (fixed in `ca52ffb`). Broken once more when a 16 MiB batch that was saved during a storm of restarts held up its stream for 146 s, most of them on a healed network. `606ace1` was not enough: the simulator reproduced such stalls under load, and `80fe879` fixed [four causes](huge-batches.md). |
+| 11, 14: a dead origin's stream evens out; in the end all have everything | Kept in every run. |
+| 15, 16, 17: true errors, kept commits, no early trim | Kept in every run. |
+| 18, 19: recovery waits for all; damage is mended | Kept, apart from the one report above. |
+| 20: bad input | Kept in every run. |
+| 21: no crash, bounded memory | Kept, with a peak of 146 MB; at `d24d293` 132 MB. |
+| 27: rosters spread; members and keys change without downtime | Kept. A key was rotated and retired, and wiped nodes then recovered. |
+| 31: roles | Kept. |
+| 32, 33, 34: a removed member's stream reaches new and wiped nodes, ends where it is closed, and stays until it is trimmed | Kept, apart from the spoilt run and the reports of 34 above. |
+| 38: no honest member is called suspect | Kept. |
+| 24, 41: a fork, a trimmed position and a foreign one are reported in the subscription, and other streams go on | Kept. |
+| 40: each replica keeps the roster's retention by itself | Kept, with honest origins. |
+| 42: `overtaken` | Never said falsely. It begins one gap later than the check expected, as above. |
+| 43, 49, 50: forged rosters are refused, a revocation lasts, a conflict is loud and can be settled | Kept. |
+| 44, 45: a planned removal loses nothing; an expelled member stops, and lists what is lost | Kept. |
+| 46: "cannot say yet" | Broken in status at `ae3f8e2`, and kept since `8a41f45`. |
+| 47, 48: a receiver below the floor is absent; a slow disk is named | Kept. |
+| reused segments; trimming on full disks; a 16 MiB batch in a storm | No promise was broken. At `6b1bea9`, sixteen power losses were aimed at an origin log that was writing over an old segment. |
+| 22, 23, 25, 26, 28 to 30, 35 to 37, 39, 51 to 56: speed, hostile members, stolen keys, failed syncs, more than 96 members, and the tools | Not audited. Clock steps were tried only on separate machines. |
+
+On separate machines at `65e1863`, status called honest members suspect, for `withheld_chunks` and `overstates_capacity`. The links there were narrowed
+for each region apart, and overloaded at times. Those signs prove nothing, so status now calls such a member
+[strained](../docs/monitoring.md), and only for a minute.
+
+Progress is given two minutes, which is generous: the same 16 MiB batch took about 100 s at `4509cc6`, and passed. The longest wait on one machine at `65e1863`
+was 60 s, with that batch on its way and a member that had one link left. At `6b1bea9`, with other seeds, it was 22 s, and at `d24d293` 43 s.
+To see that the audit can fail, its disks were once made to ignore the origin log's last
+syncs: it reported 1, 2, 10, 14, 15 and 19 as broken. Repeated after the disks had learned of renamings and holes, it reported all of those but 10.
