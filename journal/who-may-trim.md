@@ -1,5 +1,7 @@
 # An origin only proposes a trim
 
+This design has been replaced by [floors](proof-in-place-of-hearsay.md).
+
 ## The problem
 
 A checkpoint was an order. A replica trimmed below it, or jumped to it if it lay ahead, and did not even check the signature if the
