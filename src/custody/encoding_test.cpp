@@ -17,6 +17,8 @@ void expect_round_trip_and_no_prefix(const Value& value, std::optional<Value> (*
   for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(parse({bytes.data(), size}));
 }
 
+ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
+
 const Attestation kAttestation{1, 2, 3, {4}};
 
 TEST(Note, SurvivesEncoding) {
@@ -66,19 +68,22 @@ TEST(Note, IsSmallAfterAnHourOfService) {
 TEST(Message, SurvivesEncoding) {
   const ChainQuery query{kOrigin, {1, {2}}};
   const Subject subject{Subject::Kind::kProposal, kOrigin};
+  Bytes all;
   for (const Message& message : std::vector<Message>{
            query, ChainReply{query, true, {}, 3, 4, 5}, ChainReply{query, false, kFork.one, 3, 4, 5}, kFork,
            FragmentRequest{{}, 1, 2}, RosterDigest{3, {4}}, Fragment{subject, 1, 2, 3, {4, 5}},
            Confirmations{1, {{kOrigin, 2}}, true}, Endorsement{{1}}, Removal{1}, IncarnationQuery{1},
            IncarnationEnd{1, 2}}) {
     expect_round_trip_and_no_prefix(message, parse_message);
+    Writer{all}.bytes(encode(message));
   }
+  EXPECT_EQ(fingerprint(all), 1U) << "the format has changed, and so must the wire's version";
 }
 
 TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
-  Confirmations confirmations;
+  Confirmations confirmations{.salt = UINT64_MAX};
   while (confirmations.proposals.size() < Confirmations::kStreamsMax)
-    confirmations.proposals[member_at(UINT16_MAX - confirmations.proposals.size())];
+    confirmations.proposals.emplace(member_at(UINT16_MAX - confirmations.proposals.size()), UINT64_MAX);
   EXPECT_LE(encode(confirmations).size(), streams::kMessageBytesMax);
 }
 
@@ -93,6 +98,7 @@ TEST(Memory, SurvivesEncoding) {
   memory.consumers.named["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, true};
   memory.consumers.lost = 10;
   expect_round_trip_and_no_prefix(memory, parse_memory);
+  EXPECT_EQ(fingerprint(encode(memory)), 2U) << "the format has changed, and so must the disk's version";
 }
 
 }  // namespace

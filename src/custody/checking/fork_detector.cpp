@@ -11,20 +11,6 @@ constexpr int kReadsPerTick = 4 * kInquiriesPerTick;
 
 }  // namespace
 
-ForkDetector::ForkDetector(const Context& context, Outbox& outbox, Random& random,
-                           Kept<&Memory::forks> memory, Replicator& replicator, const Fences& fences,
-                           const Floors& floors, const FloorFetcher& fetcher,
-                           OnContradiction on_contradiction)
-    : context_{context},
-      outbox_{outbox},
-      random_{random},
-      memory_{memory},
-      replicator_{replicator},
-      fences_{fences},
-      floors_{floors},
-      fetcher_{fetcher},
-      on_contradiction_{std::move(on_contradiction)} {}
-
 void ForkDetector::tick(Instant now) {
   reads_left_ = kReadsPerTick;
   damaged_.clear();

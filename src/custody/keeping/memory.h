@@ -1,3 +1,4 @@
+// These declarations are the format on disk: see base/struct_codec.h.
 #pragma once
 
 #include <map>

@@ -16,9 +16,6 @@ std::optional<ledger::Digest> UncheckedBatch::digest_if_signed(const Context& co
   return digest;
 }
 
-Triage::Triage(const Context& context, Outbox& outbox, const RetryState& retries, Saver& saver)
-    : context_{context}, outbox_{outbox}, retries_{retries}, saver_{saver} {}
-
 void Triage::set_door(Door door) {
   const Door before = std::exchange(door_, door);
   if (before.recovered == door.recovered && (before.closed == door.closed || !is_lasting(door.closed)))

@@ -27,17 +27,4 @@ struct Attestation {
   bool operator==(const Attestation&) const = default;
 };
 
-// attestation = incarnation counter consumers signature:64
-inline void write_attestation(Writer& writer, const Attestation& attestation) {
-  writer.varint(attestation.incarnation);
-  writer.varint(attestation.counter);
-  writer.varint(attestation.consumers);
-  writer.bytes(attestation.signature);
-}
-
-inline Attestation read_attestation(Reader& reader) {
-  return {reader.varint(), reader.varint(), static_cast<std::uint32_t>(reader.varint(UINT16_MAX)),
-          reader.array<sizeof(ledger::Signature)>()};
-}
-
 }  // namespace tallyrun::custody

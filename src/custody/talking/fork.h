@@ -25,11 +25,4 @@ struct Fork {
   bool operator==(const Fork&) const = default;
 };
 
-inline void write_fork(Writer& writer, const Fork& fork) {
-  ledger::write_seal(writer, fork.one);
-  ledger::write_seal(writer, fork.other);
-}
-
-inline Fork read_fork(Reader& reader) { return {ledger::read_seal(reader), ledger::read_seal(reader)}; }
-
 }  // namespace tallyrun::custody

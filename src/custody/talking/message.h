@@ -1,4 +1,5 @@
 // What members say to each other only now and then. Any message may be lost, so the asker repeats.
+// These declarations are the format on the wire: see base/struct_codec.h.
 #pragma once
 
 #include <map>
@@ -55,7 +56,7 @@ struct Fragment {
 
 // "I have synced these streams up to these proposals, and my named consumers have passed them."
 struct Confirmations {
-  static constexpr std::size_t kStreamsMax = 80;
+  static constexpr std::size_t kStreamsMax = 72;
   // Eight bytes of a digest that the sender has salted, so that no origin can make two proposals agree in
   // them.
   using Tag = std::uint64_t;

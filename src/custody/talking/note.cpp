@@ -2,9 +2,10 @@
 //          held mark:8 (held - consumed) (received - held) floor_held
 //          [saved] [claim] [previous] [answer] [kept] attestation*
 // claim  = incarnation adopted
-// answer = end height hash:32
-// Fields without a size are varints. Of several attestations, the first counts.
+// Fields without a size are varints, and the last three are as declared. Of several attestations, the first counts.
 #include "custody/talking/note.h"
+
+#include "base/struct_codec.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -18,14 +19,13 @@ enum Flag : std::uint16_t {
   kClaim = 16,
   kSettled = 32,
   kAnswer = 64,
-  kIntact = 128,
-  kKept = 256
+  kKept = 128
 };
 
 std::uint64_t flags_of(const Note& note) {
   const auto flag = [](bool set, Flag value) { return set ? std::uint64_t{value} : 0; };
   return flag(note.claim.has_value(), kClaim) | flag(note.claim && note.claim->settled, kSettled) |
-         flag(note.answer.has_value(), kAnswer) | flag(note.answer && note.answer->intact, kIntact) |
+         flag(note.answer.has_value(), kAnswer) |
          flag(note.hurry, kHurry) | flag(note.prompt, kPrompt) | flag(note.final, kFinal) |
          flag(note.saved.has_value(), kSaved) | flag(note.kept.has_value(), kKept);
 }
@@ -45,21 +45,13 @@ Bytes encode(const Note& note) {
   if (note.saved) writer.varint(*note.saved);
   if (note.claim) writer.varints({note.claim->incarnation, note.claim->adopted});
   if (note.tells_previous()) writer.varint(note.previous);
-  if (note.answer) {
-    writer.varints({note.answer->end, note.answer->landmark.height});
-    writer.bytes(note.answer->landmark.hash);
-  }
-  if (note.kept) write_attestation(writer, *note.kept);
-  if (note.attestation) write_attestation(writer, *note.attestation);
+  if (note.answer) write_struct(writer, *note.answer);
+  if (note.kept) write_struct(writer, *note.kept);
+  if (note.attestation) write_struct(writer, *note.attestation);
   return bytes;
 }
 
-Bytes encode_postscript(const Attestation& attestation) {
-  Bytes bytes;
-  Writer writer{bytes};
-  write_attestation(writer, attestation);
-  return bytes;
-}
+Bytes encode_postscript(const Attestation& attestation) { return encode_struct(attestation); }
 
 std::optional<Note> parse_note(ByteView bytes) {
   Reader reader{bytes};
@@ -79,11 +71,9 @@ std::optional<Note> parse_note(ByteView bytes) {
   if (has(kSaved)) note.saved = reader.varint();
   if (has(kClaim)) note.claim = Claim{reader.varint(), reader.varint(), has(kSettled)};
   if (note.tells_previous()) note.previous = reader.varint();
-  if (has(kAnswer))
-    note.answer =
-        Answer{reader.varint(), {reader.varint(), reader.array<sizeof(ledger::Digest)>()}, has(kIntact)};
-  if (has(kKept)) note.kept = read_attestation(reader);
-  if (reader.left() > 0) note.attestation = read_attestation(reader);
+  if (has(kAnswer)) note.answer = read_struct<Answer>(reader);
+  if (has(kKept)) note.kept = read_struct<Attestation>(reader);
+  if (reader.left() > 0) note.attestation = read_struct<Attestation>(reader);
   if (!reader.ok()) return std::nullopt;
   return note;
 }

@@ -2,19 +2,6 @@
 
 namespace tallyrun::custody {
 
-Proposer::Proposer(const Context& context, Random& random, Kept<&Memory::waypoints> memory,
-                   const Saver& saver, const Spread& spread, const Consumers& consumers, const Ages& ages,
-                   Downloads& downloads, Floors& floors)
-    : context_{context},
-      random_{random},
-      memory_{memory},
-      saver_{saver},
-      spread_{spread},
-      consumers_{consumers},
-      ages_{ages},
-      downloads_{downloads},
-      floors_{floors} {}
-
 void Proposer::tick(Instant now) {
   WaypointMemory& memory = memory_.change(kNever);
   const std::uint64_t floor = floors_.height(context_.self);

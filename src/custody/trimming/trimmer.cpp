@@ -17,18 +17,6 @@ std::uint64_t bytes_missing(const ledger::Checkpoint& floor, const ledger::Tip& 
 
 }  // namespace
 
-Trimmer::Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
-                 const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
-                 OnMismatch on_mismatch)
-    : context_{context},
-      outbox_{outbox},
-      memory_{memory},
-      consumers_{consumers},
-      ages_{ages},
-      floors_{floors},
-      replicator_{replicator},
-      on_mismatch_{std::move(on_mismatch)} {}
-
 void Trimmer::tick(Instant now) {
   if (jobs_ > 0) return;
   const std::vector<store::Damage> damage = context_.archive.damage();

@@ -2,20 +2,6 @@
 
 namespace tallyrun::custody {
 
-Voter::Voter(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper,
-             const Consumers& consumers, const Ages& ages, Downloads& downloads, const Floors& floors,
-             OnEndorsed on_endorsed, OnMismatch on_mismatch)
-    : context_{context},
-      outbox_{outbox},
-      random_{random},
-      keeper_{keeper},
-      consumers_{consumers},
-      ages_{ages},
-      downloads_{downloads},
-      floors_{floors},
-      on_endorsed_{std::move(on_endorsed)},
-      on_mismatch_{std::move(on_mismatch)} {}
-
 // After a start, the same height may be of another history.
 void Voter::on_note(MemberId origin, const Note& note, Instant now) {
   const std::uint64_t height = note.claim ? 0 : note.proposal;
