@@ -1,5 +1,5 @@
-// Encodes a plain struct as its fields, in the order in which they are declared. The declaration is the format,
-// so writer and reader cannot disagree.
+// Encodes a plain struct as its fields, in the order in which they are declared. The declaration is the
+// format, so writer and reader cannot disagree.
 //
 //   integer, enum, duration   a varint
 //   array of bytes            the bytes
@@ -89,7 +89,8 @@ Value read_struct(Reader& reader) {
     for (auto left = reader.varint(); left > 0 && reader.ok(); --left)
       value.push_back(read_struct<typename Value::value_type>(reader));
   } else {
-    boost::pfr::for_each_field(value, [&]<typename Field>(Field& field) { field = read_struct<Field>(reader); });
+    boost::pfr::for_each_field(value,
+                               [&]<typename Field>(Field& field) { field = read_struct<Field>(reader); });
   }
   return value;
 }

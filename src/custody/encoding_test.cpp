@@ -72,12 +72,13 @@ TEST(Message, SurvivesEncoding) {
   for (const Message& message : std::vector<Message>{
            query, ChainReply{query, true, {}, 3, 4, 5}, ChainReply{query, false, kFork.one, 3, 4, 5}, kFork,
            FragmentRequest{{}, 1, 2}, RosterDigest{3, {4}}, Fragment{subject, 1, 2, 3, {4, 5}},
-           Confirmations{1, {{kOrigin, 2}}, true}, Endorsement{{1}}, Removal{1}, IncarnationQuery{1},
+           Confirmations{1, {{kOrigin, 2}}, true}, Endorsement{{1}}, IncarnationQuery{1},
            IncarnationEnd{1, 2}}) {
     expect_round_trip_and_no_prefix(message, parse_message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 1U) << "the format has changed, and so must the wire's version";
+  EXPECT_EQ(fingerprint(all), 15668737066440999847U)
+      << "the format has changed, and so must the wire's version";
 }
 
 TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
@@ -98,7 +99,8 @@ TEST(Memory, SurvivesEncoding) {
   memory.consumers.named["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, true};
   memory.consumers.lost = 10;
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 2U) << "the format has changed, and so must the disk's version";
+  EXPECT_EQ(fingerprint(encode(memory)), 4215772012071953048U)
+      << "the format has changed, and so must the disk's version";
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ void Coordinator::follow_end(const ledger::Member& former, Instant now) {
                       former.end ? std::optional{ledger::Position::at(former.end->tip)} : std::nullopt);
   if (!former.end) return;
   if (former.id == context_.self) {
-    if (parts_.removals.beyond_end()) outbox_.alarm("roster", status(now).detail);
+    if (parts_.handover.beyond_end()) outbox_.alarm("roster", status(now).detail);
     return;
   }
   if (parts_.archive->extent(former.id).end.offset <= former.end->tip.offset) return;
@@ -144,7 +144,8 @@ void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
     if (message) inbox_.on_message(peer, *message, now);
     if (!message) ++outbox_.counters.malformed_messages;
   }
-  for (const MemberId former : actions.former_members_heard) parts_.removals.on_heard_from(former, now);
+  for (const MemberId former : actions.former_members_heard)
+    parts_.rosters.on_former_member_heard(former, now);
 }
 
 void Coordinator::serve(const multicast::Read& read) {

@@ -69,10 +69,6 @@ void Inbox::on(MemberId peer, const custody::Endorsement& endorsement, Instant n
   if (service_.has_begun()) parts_.proposer.on_endorsement(peer, endorsement, now);
 }
 
-void Inbox::on(MemberId peer, const custody::Removal& removal, Instant now) {
-  parts_.rosters.on_heard_of(removal.roster_version, peer, now);
-}
-
 void Inbox::on(MemberId peer, const custody::RosterDigest& held, Instant now) {
   parts_.rosters.on_digest(peer, held, now);
 }

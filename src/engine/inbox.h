@@ -23,7 +23,6 @@ class Inbox {
   void on(MemberId peer, const custody::Fragment& fragment, Instant now);
   void on(MemberId peer, const custody::Confirmations& confirmations, Instant now);
   void on(MemberId peer, const custody::Endorsement& endorsement, Instant now);
-  void on(MemberId peer, const custody::Removal& removal, Instant now);
   void on(MemberId peer, const custody::RosterDigest& held, Instant now);
   void on(MemberId peer, const custody::IncarnationQuery& query, Instant now);
   void on(MemberId peer, const custody::IncarnationEnd& reply, Instant now);

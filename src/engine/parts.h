@@ -6,7 +6,6 @@
 #include "custody/delivering/catch_up.h"
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
-#include "custody/leaving/removals.h"
 #include "custody/saving/drafter.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
@@ -97,7 +96,6 @@ struct Parts {
                            retries,
                            std::bind_front(&Parts::on_recovered, this)};
   custody::Handover handover{context, spread};
-  custody::Removals removals{context, outbox};
 
  private:
   std::function<void(MemberId origin, Instant now)> wake();

@@ -102,7 +102,7 @@ std::vector<MemberId> catching_up_on(const Parts& parts, Instant now) {
 custody::Status status_of(const Parts& parts, const Service& service, const Notes& notes, Instant now) {
   custody::Status status{.state = service.state(now),
                          .catching_up_on = catching_up_on(parts, now),
-                         .beyond_end = parts.removals.beyond_end(),
+                         .beyond_end = parts.handover.beyond_end(),
                          .incarnation = parts.startup.incarnation(),
                          .roster_version = parts.context.roster->version,
                          .roster_conflict = parts.rosters.rival() != nullptr,

@@ -17,15 +17,16 @@ class ForkDetector {
 
   ForkDetector(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::forks> memory,
                Replicator& replicator, const Fences& fences, const Floors& floors,
-               const FloorFetcher& fetcher, OnContradiction on_contradiction) : context_{context},
-      outbox_{outbox},
-      random_{random},
-      memory_{memory},
-      replicator_{replicator},
-      fences_{fences},
-      floors_{floors},
-      fetcher_{fetcher},
-      on_contradiction_{std::move(on_contradiction)} {}
+               const FloorFetcher& fetcher, OnContradiction on_contradiction)
+      : context_{context},
+        outbox_{outbox},
+        random_{random},
+        memory_{memory},
+        replicator_{replicator},
+        fences_{fences},
+        floors_{floors},
+        fetcher_{fetcher},
+        on_contradiction_{std::move(on_contradiction)} {}
 
   // Asks about the end of the stream, or for the peer's seal at `height`.
   void inquire(MemberId origin, MemberId peer, std::optional<std::uint64_t> height = std::nullopt);

@@ -26,4 +26,11 @@ bool Handover::holds_all_of(MemberId peer) const {
          peers_[index_of(peer)].final_next == context_.archive.extent(peer).durable.next_sequence;
 }
 
+std::optional<Sequences> Handover::beyond_end() const {
+  const ledger::StreamEnd* end = context_.end_of(context_.self);
+  const ledger::Sequence next = context_.archive.extent(context_.self).end.next_sequence;
+  if (end == nullptr || next <= end->tip.next_sequence) return std::nullopt;
+  return Sequences{end->tip.next_sequence, next - 1};
+}
+
 }  // namespace tallyrun::custody

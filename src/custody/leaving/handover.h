@@ -18,6 +18,8 @@ class Handover {
   bool is_done(ledger::Sequence next) const;
   // Whether that peer has called its stream final, and this node has synced all of it.
   bool holds_all_of(MemberId peer) const;
+  // If this node has been removed, and its stream is closed: the batches that it saved beyond the end.
+  std::optional<Sequences> beyond_end() const;
 
  private:
   struct Peer {

@@ -26,7 +26,8 @@ class Triage {
     bool forked = false;
   };
 
-  Triage(const Context& context, Outbox& outbox, const RetryState& retries, Saver& saver) : context_{context}, outbox_{outbox}, retries_{retries}, saver_{saver} {}
+  Triage(const Context& context, Outbox& outbox, const RetryState& retries, Saver& saver)
+      : context_{context}, outbox_{outbox}, retries_{retries}, saver_{saver} {}
 
   // Before submit, and before the Drafter is polled.
   void set_door(Door door);

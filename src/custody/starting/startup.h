@@ -27,17 +27,18 @@ class Startup {
 
   Startup(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::own> memory,
           const Saver& saver, Replicator& replicator, Fences& fences, const Floors& floors,
-          ForkDetector& fork_detector, RetryState& retries, OnRecovered on_recovered) : context_{context},
-      outbox_{outbox},
-      random_{random},
-      memory_{memory},
-      saver_{saver},
-      replicator_{replicator},
-      fences_{fences},
-      floors_{floors},
-      fork_detector_{fork_detector},
-      on_recovered_{std::move(on_recovered)},
-      replay_{context, retries} {}
+          ForkDetector& fork_detector, RetryState& retries, OnRecovered on_recovered)
+      : context_{context},
+        outbox_{outbox},
+        random_{random},
+        memory_{memory},
+        saver_{saver},
+        replicator_{replicator},
+        fences_{fences},
+        floors_{floors},
+        fork_detector_{fork_detector},
+        on_recovered_{std::move(on_recovered)},
+        replay_{context, retries} {}
 
   void begin(Instant now);
   void on_note(MemberId peer, const Note& note, Instant now);

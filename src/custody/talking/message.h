@@ -79,14 +79,7 @@ struct Endorsement {
   bool operator==(const Endorsement&) const = default;
 };
 
-// To a former member: "You are no longer in the roster, which now has this version."
-struct Removal {
-  std::uint64_t roster_version = 0;
-
-  bool operator==(const Removal&) const = default;
-};
-
-// "This is the roster that I follow."
+// "This is the roster that I follow." It is also how a former member learns of its removal.
 struct RosterDigest {
   std::uint64_t version = 0;
   ledger::Digest digest{};
@@ -109,7 +102,7 @@ struct IncarnationEnd {
 };
 
 using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
-                             Endorsement, Removal, RosterDigest, IncarnationQuery, IncarnationEnd>;
+                             Endorsement, RosterDigest, IncarnationQuery, IncarnationEnd>;
 
 Bytes encode(const Message& message);
 std::optional<Message> parse_message(ByteView bytes);

@@ -2,7 +2,8 @@
 //          held mark:8 (held - consumed) (received - held) floor_held
 //          [saved] [claim] [previous] [answer] [kept] attestation*
 // claim  = incarnation adopted
-// Fields without a size are varints, and the last three are as declared. Of several attestations, the first counts.
+// Fields without a size are varints, and the last three are as declared. Of several attestations, the first
+// counts.
 #include "custody/talking/note.h"
 
 #include "base/struct_codec.h"
@@ -25,9 +26,8 @@ enum Flag : std::uint16_t {
 std::uint64_t flags_of(const Note& note) {
   const auto flag = [](bool set, Flag value) { return set ? std::uint64_t{value} : 0; };
   return flag(note.claim.has_value(), kClaim) | flag(note.claim && note.claim->settled, kSettled) |
-         flag(note.answer.has_value(), kAnswer) |
-         flag(note.hurry, kHurry) | flag(note.prompt, kPrompt) | flag(note.final, kFinal) |
-         flag(note.saved.has_value(), kSaved) | flag(note.kept.has_value(), kKept);
+         flag(note.answer.has_value(), kAnswer) | flag(note.hurry, kHurry) | flag(note.prompt, kPrompt) |
+         flag(note.final, kFinal) | flag(note.saved.has_value(), kSaved) | flag(note.kept.has_value(), kKept);
 }
 
 }  // namespace

@@ -113,11 +113,19 @@ void Rosters::on_heard_of(std::uint64_t version, MemberId holder, Instant now) {
 }
 
 void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) {
-  if (held.version > context_.roster->version || held.digest == digest_) return;
+  if (held.version > context_.roster->version) return fetch(holder, now);
+  if (held.digest == digest_) return;
   if (context_.roster->descends_from(held.digest)) return;
   if (rival_ && (rival_->descends_from(held.digest) || rival_->digest() == held.digest)) return;
   holders_[holder].diverges = true;
   fetch(holder, now);
+}
+
+void Rosters::on_former_member_heard(MemberId former, Instant now) {
+  Instant& told_at = former_told_at_.try_emplace(former, kLongAgo).first->second;
+  if (now - told_at < context_.periods.heartbeat) return;
+  told_at = now;
+  outbox_.send(former, RosterDigest{context_.roster->version, digest_});
 }
 
 void Rosters::fetch(MemberId holder, Instant now) {

@@ -42,6 +42,8 @@ class Rosters {
 
   void on_heard_of(std::uint64_t version, MemberId holder, Instant now);
   void on_digest(MemberId holder, const RosterDigest& held, Instant now);
+  // It gets no more notes, so it would not hear of the roster that removes it, or closes its stream.
+  void on_former_member_heard(MemberId former, Instant now);
   void on_fragment_request(MemberId peer, const FragmentRequest& request);
   void on_fetched(MemberId holder, ByteView document, Instant now);
   void tick(Instant now);
@@ -66,6 +68,7 @@ class Rosters {
   OnChange on_change_;
   Shared rival_;
   std::map<MemberId, Holder> holders_;
+  std::map<MemberId, Instant> former_told_at_;
   Instant tell_at_ = kLongAgo;
 
   // Of the roster in force.

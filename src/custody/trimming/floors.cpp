@@ -1,11 +1,14 @@
 // Each store has a record of its streams' floors, so that losing the other disk cannot leave them trimmed
-// without one. It is (length floor)*.
+// without one.
 #include "custody/trimming/floors.h"
+
+#include "base/struct_codec.h"
 
 namespace tallyrun::custody {
 namespace {
 
 using store::Store;
+using Record = std::map<MemberId, ledger::Floor>;
 
 constexpr std::string_view kRecord = "floors";
 constexpr std::array kStores{Store::kOrigin, Store::kReplicas};
@@ -23,10 +26,7 @@ void set_room_aside(store::Archive& archive, Store store, std::size_t record_byt
 Floors::Floors(const Context& context, Downloads& downloads) : context_{context}, downloads_{downloads} {
   for (const Store store : kStores) {
     const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
-    for (Reader reader{record}; reader.left() > 0;) {
-      const absl::StatusOr<ledger::Floor> floor = ledger::parse_floor(reader.sized_bytes());
-      if (floor.ok()) stored_[floor->checkpoint.origin] = *floor;
-    }
+    stored_.merge(parse_struct<Record>(record).value_or(Record{}));
   }
 }
 
@@ -94,14 +94,10 @@ void Floors::write(Store store) {
   const auto is_elsewhere = [&](const auto& entry) {
     return context_.archive.store_of(entry.first) != store;
   };
-  std::map<MemberId, ledger::Floor> fresh = unstored_;
+  Record fresh = unstored_;
   std::erase_if(fresh, is_elsewhere);
-  Bytes record;
-  for (const auto& entry : fresh) Writer{record}.sized_bytes(ledger::encode(entry.second));
-  for (const auto& entry : stored_) {
-    if (!fresh.empty() && !is_elsewhere(entry) && !fresh.contains(entry.first))
-      Writer{record}.sized_bytes(ledger::encode(entry.second));
-  }
+  Record record = fresh;
+  if (!fresh.empty()) std::ranges::remove_copy_if(stored_, std::inserter(record, record.end()), is_elsewhere);
   std::size_t record_bytes_max = 0;
   if (store == Store::kReplicas) {
     for (const MemberId origin : context_.origins) record_bytes_max += size_max(origin);
@@ -113,7 +109,7 @@ void Floors::write(Store store) {
       Executor::kSync,
       [&archive = context_.archive, store, record = std::move(record), record_bytes_max] {
         set_room_aside(archive, store, record_bytes_max);
-        return !record.empty() && archive.put(kRecord, record, store).ok();
+        return !record.empty() && archive.put(kRecord, encode_struct(record), store).ok();
       },
       [this, fresh = std::move(fresh)](bool is_written, Instant) {
         --writes_;

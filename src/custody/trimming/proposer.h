@@ -13,15 +13,16 @@ class Proposer {
  public:
   Proposer(const Context& context, Random& random, Kept<&Memory::waypoints> memory, const Saver& saver,
            const Spread& spread, const Consumers& consumers, const Ages& ages, Downloads& downloads,
-           Floors& floors) : context_{context},
-      random_{random},
-      memory_{memory},
-      saver_{saver},
-      spread_{spread},
-      consumers_{consumers},
-      ages_{ages},
-      downloads_{downloads},
-      floors_{floors} {}
+           Floors& floors)
+      : context_{context},
+        random_{random},
+        memory_{memory},
+        saver_{saver},
+        spread_{spread},
+        consumers_{consumers},
+        ages_{ages},
+        downloads_{downloads},
+        floors_{floors} {}
 
   // Only in service.
   void tick(Instant now);

@@ -20,14 +20,15 @@ class Trimmer {
 
   Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
           const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
-          OnMismatch on_mismatch) : context_{context},
-      outbox_{outbox},
-      memory_{memory},
-      consumers_{consumers},
-      ages_{ages},
-      floors_{floors},
-      replicator_{replicator},
-      on_mismatch_{std::move(on_mismatch)} {}
+          OnMismatch on_mismatch)
+      : context_{context},
+        outbox_{outbox},
+        memory_{memory},
+        consumers_{consumers},
+        ages_{ages},
+        floors_{floors},
+        replicator_{replicator},
+        on_mismatch_{std::move(on_mismatch)} {}
 
   void tick(Instant now);
 

@@ -23,16 +23,17 @@ class Voter {
 
   Voter(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper,
         const Consumers& consumers, const Ages& ages, Downloads& downloads, const Floors& floors,
-        OnEndorsed on_endorsed, OnMismatch on_mismatch) : context_{context},
-      outbox_{outbox},
-      random_{random},
-      keeper_{keeper},
-      consumers_{consumers},
-      ages_{ages},
-      downloads_{downloads},
-      floors_{floors},
-      on_endorsed_{std::move(on_endorsed)},
-      on_mismatch_{std::move(on_mismatch)} {}
+        OnEndorsed on_endorsed, OnMismatch on_mismatch)
+      : context_{context},
+        outbox_{outbox},
+        random_{random},
+        keeper_{keeper},
+        consumers_{consumers},
+        ages_{ages},
+        downloads_{downloads},
+        floors_{floors},
+        on_endorsed_{std::move(on_endorsed)},
+        on_mismatch_{std::move(on_mismatch)} {}
 
   void on_note(MemberId origin, const Note& note, Instant now);
   void on_fetched(MemberId origin, ByteView document);
