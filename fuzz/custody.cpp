@@ -10,9 +10,9 @@ namespace tallyrun::fuzz {
 std::vector<Bytes> examples() {
   using namespace custody;
   const ledger::Seal seal = sample_blocks(1).front().seal();
-  Memory memory{.own = {9},
-                .peers = {{.promised = 4, .served = Attestation{4}}},
-                .forks = {{member_at(0), {seal, seal}}}};
+  Memory memory;
+  memory.peers = {{.promised = 4, .served = Attestation{4}}};
+  memory.forks[member_at(0)] = {seal, seal};
   memory.consumers.named["ledger"].cursor.positions[member_at(1)] = {3, 5};
   return {encode(Note{.claim = Claim{8, 100},
                       .attestation = Attestation{8},

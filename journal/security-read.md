@@ -20,12 +20,12 @@ has a member that says whatever a test likes. The first eight were shown by a te
 | a member | hold off the roster that removes it, by dripping a false one for hours; and keep any checkpoint from a wiped node | after a lease, a second holder is drawn by lot | `Liar.CannotHoldOff…`, `Liar.CannotKeep…` |
 | a client | crash the node with an unsigned roster of one key, `a.a.a.…`, which overflowed the stack in toml++ | dots on a line are bounded | `Hostile.ARosterThatNests…` |
 | an outsider | take all places in the key exchange from 128 addresses | callers from members' addresses displace others | `…StrangersFromManyAddresses…` |
-| a member | hold up a start without being named, so that nobody knew whom to waive | status names it | `Liar.IsNamedIf…` |
+| a member | hold up a start without being named, so that nobody knew whom to waive | status names it | `LiarInAnAnswer.…` |
 | a member | use up the reads with which forks are found, and have any number of proofs checked | a ration for each peer | `Liar.CannotUseUpTheAnswers…` |
 | a client | make the node take 488 MB with a cursor of empty positions | a size limit for each call | `Hostile.ARequestOfMillions…` |
 | the operator | by a slip, free a member's id or bring a former member back | such a roster is refused | `RosterChain.KeepsEveryIdTaken…` |
 | a member | sign a checkpoint at an offset that no frame can carry, so that others' reports of what they hold became malformed | refused | `FalseCheckpoint.BeyondTheEndMovesNobody` |
-| a member | cost 9,000 signature checks with 1 MiB of unsigned blocks | the run is searched by halves | `VerifyRun.FindsWhere…` |
+| a member | cost 9,000 signature checks with 1 MiB of unsigned blocks | the run is searched by halves | `VerifyRun.…` |
 | a local user | read a key file that was opened up by mistake, with only `doctor` to say so | a warning at each start, for the TLS key too | `Secrets.…` |
 
 **A fork behind a waiver** was not always proven. If the holder had trimmed, the proof is a later incarnation at a lower height. But
