@@ -174,6 +174,38 @@ TEST_F(Governance, AReplacedRemovalRemovesNobodyThoughAMemberThatWasAwayStartsFr
   ASSERT_TRUE(load_->flows());
 }
 
+TEST(GovernorsFloor, LetsAStreamGoOnWhenEveryCopyOfItIsLost) {
+  Network network{3};
+  const auto submit = [&](const std::string& text) {
+    return tallyrun({"submit", "--config", network.member(0).config_file, "--wait", "majority", text});
+  };
+  const std::vector<std::string> floor{"floor", "node0", "--at-end", "--node",
+                                       network.member(1).config.api_listen};
+  ASSERT_TRUE(network.start_all());
+  EXPECT_THAT(network.roster(floor).output, HasSubstr("holds nothing"));
+  network.stop(2, SIGKILL);
+  ASSERT_RAN(submit("lost"));
+  ASSERT_TRUE(eventually([&] { return network.roster(floor).exit_code == 0; }));
+  EXPECT_THAT(network.enact_proposal().output, HasSubstr("1 more governor"));
+  EXPECT_THAT(network.roster({"sign", "--yes", "--key", network.governor_key(2)}).output,
+              AllOf(HasSubstr("node0's stream gets a floor after batch 1 "), HasSubstr("WARNING")));
+  ASSERT_RAN(network.roster({"apply", "--offline"}));
+
+  for (const std::size_t member : {0, 1}) network.stop(member, SIGKILL);
+  for (const std::size_t member : {0, 1})
+    fs::remove_all(network.member(member).config.origin_log.parent_path());
+  network.configure(2, [&](node::Config& config) { config.roster = network.edited_roster(); });
+  ASSERT_TRUE(network.start_all());
+  EXPECT_THAT(submit("kept").output, HasSubstr("saved as batch 2 of node0"));
+  for (const std::size_t member : {0, 1, 2}) {
+    EXPECT_THAT(network.log(member), HasSubstr("node0's stream gets a floor"));
+    EXPECT_EQ(tallyrun({"tail", "--config", network.member(member).config_file, "--from", "oldest", "--raw",
+                        "--count", "1"})
+                  .output,
+              "kept\n");
+  }
+}
+
 TEST_F(Governance, VerifyAndDoctorFollowTheRosterInForce) {
   const std::string config = network_.member(1).config_file;
   ASSERT_RAN(tallyrun({"member", "rotate-key", "--config", config, "--proposal", network_.proposal()}));

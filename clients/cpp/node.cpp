@@ -123,4 +123,11 @@ absl::StatusOr<v1::GetRosterResponse> Node::roster() const {
   return call(channel_, timeout_, &v1::Operation::Stub::GetRoster, v1::GetRosterRequest{});
 }
 
+absl::StatusOr<v1::GetCheckpointResponse> Node::checkpoint(MemberId origin, bool at_end) const {
+  v1::GetCheckpointRequest request;
+  request.set_origin(index_of(origin));
+  request.set_at_end(at_end);
+  return call(channel_, timeout_, &v1::Operation::Stub::GetCheckpoint, request);
+}
+
 }  // namespace tallyrun::client

@@ -51,6 +51,19 @@ void get_roster(Backend& backend, Call& call) {
   });
 }
 
+void get_checkpoint(Backend& backend, Call& call, const v1::GetCheckpointRequest& request) {
+  const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
+  if (!origin.ok()) return call.finish(origin.status());
+  backend.ask(
+      [origin = *origin, at_end = request.at_end(), reply = Reply{call}](engine::Engine& engine, Instant) {
+        const absl::StatusOr<ledger::Checkpoint> checkpoint = engine.checkpoint(origin, at_end);
+        if (!checkpoint.ok()) return reply(checkpoint.status());
+        v1::GetCheckpointResponse response;
+        response.set_checkpoint(std::string{as_text(encode(*checkpoint))});
+        reply(response);
+      });
+}
+
 }  // namespace
 
 void add_operation(Router& router, Backend& backend) {
@@ -63,6 +76,9 @@ void add_operation(Router& router, Backend& backend) {
       [&](Call& call, auto request) { apply_roster(backend, call, std::move(request)); });
   router.add<v1::GetRosterRequest>({service, "GetRoster", Role::kOperator, ThreadGroup::kCalls, 4},
                                    [&](Call& call, const auto&) { get_roster(backend, call); });
+  router.add<v1::GetCheckpointRequest>(
+      {service, "GetCheckpoint", Role::kOperator, ThreadGroup::kCalls, 4},
+      [&](Call& call, const auto& request) { get_checkpoint(backend, call, request); });
 }
 
 }  // namespace tallyrun::api

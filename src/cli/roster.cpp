@@ -32,6 +32,7 @@ struct Options {
   std::optional<bool> voter;
   std::uint64_t height = 0;
   bool trim = false;
+  bool at_end = false;
   bool amend = false;
   Target target;
 };
@@ -130,6 +131,20 @@ absl::Status retire_keys(Roster& roster, const Options& options) {
   const absl::StatusOr<v1::MemberStatus> stream = ask_about_stream(roster, options);
   TALLYRUN_TRY(stream);
   return node::retire_keys(roster, stream->name(), stream->tip().height());
+}
+
+// The node need not be ready: the floor may be just what it waits for.
+absl::Status set_floor(Roster& roster, const Options& options) {
+  const ledger::Member* const member = roster.find_present_or_former(options.member);
+  if (member == nullptr) return absl::NotFoundError("the roster has no member " + options.member);
+  const absl::StatusOr<client::Node> node = options.target.connect();
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::GetCheckpointResponse> answer = node->checkpoint(member->id, options.at_end);
+  if (!answer.ok()) return options.target.explain(answer.status());
+  const absl::StatusOr<ledger::Checkpoint> floor = ledger::parse_checkpoint(as_bytes(answer->checkpoint()));
+  if (floor.ok() && floor->origin == member->id && floor->is_sound(roster.network))
+    return node::set_floor(roster, *floor);
+  return absl::DataLossError("the node's answer is no checkpoint of that stream in this network");
 }
 
 absl::Status set(Roster& roster, const Options& options) {
@@ -331,6 +346,12 @@ void add_roster(Commands& commands) {
     auto [command, options] =
         offer("set-retention", "Change how long every member keeps a batch", edit<set_retention>);
     add_retention(command, "retention", options.retention)->required();
+  }
+  {
+    auto [command, options] = offer_for_member(
+        "floor", "Give up a stream below a node's floor, when nobody can supply that part", edit<set_floor>);
+    command.add_flag("--at-end", options.at_end, "Take the end of the node's copy, even if it has a floor");
+    options.target.add_flags(command);
   }
   offer_for_member("lost-key", "Let the recovery quorum sign in place of a member", edit<declare_key_lost>);
   offer("propose", "Begin a proposal that is to be edited by hand", edit<change_nothing>);

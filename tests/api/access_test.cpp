@@ -80,7 +80,8 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
                                                    {"Delivery/RemoveConsumer", "operator"},
                                                    {"Operation/WaiveMembers", "operator"},
                                                    {"Operation/ApplyRoster", "operator"},
-                                                   {"Operation/GetRoster", "operator"}};
+                                                   {"Operation/GetRoster", "operator"},
+                                                   {"Operation/GetCheckpoint", "operator"}};
   for (const std::string name : {"submitter", "reader", "operator", "guest"}) {
     const client::Node node = client_named(name);
     for (const auto& [method, role] : role_of) {
