@@ -38,8 +38,8 @@ absl::StatusOr<node::Layout> lay_out(const LocalNetworkOptions& options) {
   const auto plans =
       node::plan_on_loopback(options.nodes, options.port == 0 ? std::nullopt : std::optional{options.port});
   TALLYRUN_TRY(plans);
-  if (const auto warning = ledger::warning_of_retention(ledger::kDefaultRetention, options.retention))
-    fmt::print(stderr, "{}.\n", *warning);
+  const auto warning = ledger::warning_of_retention(ledger::kDefaultRetention, options.retention);
+  if (warning && !options.json) fmt::print(stderr, "{}.\n", *warning);
   return node::lay_out_network(options.directory, *plans, options.retention);
 }
 
