@@ -174,6 +174,22 @@ TEST_F(Governance, AReplacedRemovalRemovesNobodyThoughAMemberThatWasAwayStartsFr
   ASSERT_TRUE(load_->flows());
 }
 
+TEST_F(Governance, AForgottenProposalThatIsCompletedLaterCanStillBeVoided) {
+  ASSERT_RAN(network_.roster({"remove", "node1"}));
+  ASSERT_RAN(sign(2));
+  const std::string revived = force(*node::read_proposal(network_.proposal()), {1});
+  fs::remove(network_.proposal());
+  ASSERT_RAN(network_.edit_roster({"set", "node1", "--weight", "2"}));
+  ASSERT_TRUE(network_.publish_roster(0));
+  ASSERT_TRUE(absl::IsAborted(network_.api(0).apply_roster(revived).status()));
+
+  EXPECT_THAT(at(0, "fetch").output, HasSubstr("CONFLICT"));
+  ASSERT_RAN(network_.edit_roster({"replace", file("rival.toml")}));
+  ASSERT_TRUE(network_.publish_roster(0));
+  ASSERT_TRUE(all_have(4));
+  EXPECT_EQ(network_.api(0).status()->members_size(), 4);
+}
+
 TEST(GovernorsFloor, LetsAStreamGoOnWhenEveryCopyOfItIsLost) {
   Network network{3};
   const auto submit = [&](const std::string& text) {

@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
   CLI11_PARSE(program, argc, argv);
 
   const absl::Status outcome = commands.run_chosen();
+  std::fflush(stdout);  // so that the error comes last
   if (!outcome.ok()) fmt::print(stderr, "tallyrun: {}\n", std::string{outcome.message()});
   return outcome.ok() ? 0 : 1;
 }

@@ -247,7 +247,7 @@ absl::Status overrule(Roster& draft, const Options& options) {
     TALLYRUN_TRY(rival);
     if (!ledger::check_step(*rival).ok())
       return absl::FailedPreconditionError(
-          file + " lacks signatures, so it is in force nowhere; void it with `tallyrun roster replace`");
+          file + " is a proposal that lacks signatures; void it with `tallyrun roster replace`");
     node::skip_past(draft, rivals[file] = *rival);
   }
   for (const auto& [file, rival] : rivals) {

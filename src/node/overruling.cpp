@@ -95,6 +95,7 @@ std::vector<std::string> changes_dropped(const ledger::Roster& draft, const ledg
   const ledger::Roster& shared = *ledger::common_ancestor(rival, draft);
   std::vector<std::string> theirs = ledger::describe_changes(shared, rival);
   for (const std::string& ours : ledger::describe_changes(shared, draft)) std::erase(theirs, ours);
+  std::erase_if(theirs, [](const std::string& line) { return line.starts_with("WARNING"); });
   return theirs;
 }
 
