@@ -35,7 +35,7 @@ an honest one a backlog. Simulated, one run each, share and p99:
 | **and not while the links meet short queues** | 0.961, 543 ms | 0.780, 244 ms |
 
 **Checking the probe peers against everybody's echoes** was designed, and not built: each peer echoes once a heartbeat, too seldom to refute a short burst of loss. Putting a fall to other probe peers needs no
-thresholds. Its price is slower echoes for some minutes after a real collapse. `drift` did not show it: p99 375 ms before and 362 after, simulated, one run.
+thresholds. Its price is slower echoes for some minutes after a real collapse. `drift` did not show it: p99 375 ms before, and 362 and 379 in two builds after, simulated.
 
 ## What it costs
 

@@ -9,6 +9,7 @@
 #include "lab/html/html.h"
 #include "lab/judge/judge.h"
 #include "lab/load/connection.h"
+#include "lab/member/trial.h"
 #include "lab/nats/nats.h"
 #include "lab/remote/drive.h"
 #include "lab/remote/time_service.h"
@@ -26,6 +27,9 @@ struct Arguments {
   Setup setup;
   RunOptions run;
   DriveOptions drive;
+  member::Options member;
+  member::Options member_on_disk{
+      .on_disk = true, .catching_up_mb_s = 250, .warmup_s = 30, .measure_s = 300, .retention_s = 20};
   std::vector<std::string> histories, hosts;
   double nats_link_use = kNatsLinkUse;
   int port = 7400;
@@ -57,11 +61,23 @@ Result present(const History& history, const Arguments& arguments) {
   return report->violations.count() > 0 ? kViolated : passed_if(status);
 }
 
+fs::path node_program(const Arguments& arguments) {
+  return arguments.program.empty() ? fs::read_symlink("/proc/self/exe").replace_filename("tallyrun")
+                                   : arguments.program;
+}
+
 std::unique_ptr<System> system_for(const Arguments& arguments) {
   if (arguments.setup.system == "nats") return make_nats(arguments.nats_link_use);
-  const fs::path beside = fs::read_symlink("/proc/self/exe").replace_filename("tallyrun");
-  return std::make_unique<TallyrunSystem>(arguments.program.empty() ? beside : arguments.program,
-                                          arguments.setup.system != "direct");
+  return std::make_unique<TallyrunSystem>(node_program(arguments), arguments.setup.system != "direct");
+}
+
+template <member::Options Arguments::*Chosen>
+Result do_member(const Arguments& arguments) {
+  const auto report = member::run_trial(node_program(arguments), arguments.*Chosen);
+  if (!report.ok()) return report.status();
+  fmt::print("{}", member::verdict(*report));
+  const absl::Status written = write_text(arguments.json, report->dump(1) + "\n");
+  return report->at("violations") > 0 ? kViolated : passed_if(written);
 }
 
 Result do_run(const Arguments& arguments) {
@@ -166,6 +182,28 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   command.add_flag("--ignore-syncs", options.ignore_syncs, "Plants a bug: the nodes' syncs do nothing");
 }
 
+void add_member_options(CLI::App& command, Arguments& arguments, member::Options& options) {
+  const auto add = [&](const char* name, auto& value, const char* purpose) {
+    return command.add_option(name, value, purpose)->capture_default_str();
+  };
+  add("--members", options.members, "With the real one")->check(CLI::Range(4, 96));
+  add("--in", options.in_mb_s, "MB/s of all streams together")->check(CLI::PositiveNumber);
+  add("--out", options.out_mbit, "Mbit/s that the node is given to relay, with headers")
+      ->check(CLI::PositiveNumber);
+  add("--catching-up", options.catching_up_mb_s, "MB/s of old batches that one peer fetches besides")
+      ->check(CLI::NonNegativeNumber);
+  add("--batch-least", options.batch_bytes.least, "Bytes")->check(CLI::PositiveNumber);
+  add("--batch-most", options.batch_bytes.most, "Bytes")->check(CLI::Range(1, 4 << 20));
+  add("--warmup", options.warmup_s, "Seconds")->check(CLI::NonNegativeNumber);
+  add("--measure", options.measure_s, "Seconds")->check(CLI::PositiveNumber);
+  add("--retention", options.retention_s, "Seconds")->check(CLI::PositiveNumber);
+  add("--seed", options.seed, "Of the load");
+  add("--directory", options.directory, "A real disk")->check(CLI::ExistingDirectory);
+  add("--log", options.log, "A file for the node's log");
+  command.add_option("--program", arguments.program, "The node's program; default: beside this one");
+  command.add_option("--json", arguments.json, "Writes the report");
+}
+
 void add_drive_options(CLI::App& command, Arguments& arguments) {
   DriveOptions& options = arguments.drive;
   add_scenario_options(command, arguments);
@@ -197,6 +235,13 @@ void add_commands(CLI::App& program, ExitCode& code) {
     });
   };
   add_run_options(add("run", "Plays a scenario on this machine", do_run), *arguments);
+
+  add_member_options(add("member", "What one real member needs at full rate, among stand-ins",
+                         do_member<&Arguments::member>),
+                     *arguments, arguments->member);
+  add_member_options(add("member-on-disk", "The same for five minutes on a disk, with a member catching up",
+                         do_member<&Arguments::member_on_disk>),
+                     *arguments, arguments->member_on_disk);
 
   CLI::App& check = add("check", "Judges a saved history, or the parts of one", do_check);
   check.add_option("histories", arguments->histories)->required();

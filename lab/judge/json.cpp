@@ -7,25 +7,22 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+void add_measured(Json& json, std::initializer_list<std::pair<const char*, double>> figures) {
+  for (const auto& [key, figure] : figures) {
+    if (!std::isnan(figure)) json[key] = figure;
+  }
+}
+
 Json scores_of(const Report& report) {
   Json json = keys_of(report);
   json["plan_churn"] = report.plan_churn;
   json["violations"] = report.violations.count();
   json["lost_with_disk"] = report.lost_with_disk;
-  const Yardstick& machine = report.yardstick;
-  const std::pair<const char*, double> costs[] = {{"wire_expansion", report.wire_expansion},
-                                                  {"peak_rss_mb", report.peak_rss_mb},
-                                                  {"node_cores", report.node_cores},
-                                                  {"all_nodes_cores", report.all_nodes_cores},
-                                                  {"idle_cores", machine.idle_cores},
-                                                  {"stolen_cores", machine.stolen_cores},
-                                                  {"lab_cores", machine.lab_cores},
-                                                  {"others_cores", machine.others_cores},
-                                                  {"signature_checks_per_s", machine.signature_checks_per_s},
-                                                  {"memory_copy_gb_s", machine.memory_copy_gb_s}};
-  for (const auto& [key, cost] : costs) {
-    if (!std::isnan(cost)) json[key] = cost;
-  }
+  add_measured(json, {{"wire_expansion", report.wire_expansion},
+                      {"peak_rss_mb", report.peak_rss_mb},
+                      {"node_cores", report.node_cores},
+                      {"all_nodes_cores", report.all_nodes_cores}});
+  json.update(keys_of(report.yardstick));
   json["lab_valid"] = report.lab_valid;
   json["storage"] = report.setup.storage;
   return json;
@@ -84,6 +81,17 @@ Json details_of(const Report& report) {
 }
 
 }  // namespace
+
+Json keys_of(const Yardstick& machine) {
+  Json json = Json::object();
+  add_measured(json, {{"idle_cores", machine.idle_cores},
+                      {"stolen_cores", machine.stolen_cores},
+                      {"lab_cores", machine.lab_cores},
+                      {"others_cores", machine.others_cores},
+                      {"signature_checks_per_s", machine.signature_checks_per_s},
+                      {"memory_copy_gb_s", machine.memory_copy_gb_s}});
+  return json;
+}
 
 std::string to_json(const Report& report) {
   Json json = run_of(report);

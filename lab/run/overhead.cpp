@@ -7,7 +7,8 @@ namespace tallyrun::lab {
 void Overhead::note(const scenario::Scenario& scenario, double nodes_seconds, Duration now) {
   std::optional<Reading>& reading = first_ ? last_ : first_;
   if (reading || now < (first_ ? scenario.load_end() : scenario.warmup)) return;
-  reading = {now, unused_seconds(), nodes_seconds, cpu_seconds_of(::getpid()), cpu_seconds_by_thread()};
+  reading = {now, unused_seconds(), nodes_seconds, cpu_seconds_of(::getpid()),
+             cpu_seconds_by_thread(::getpid())};
 }
 
 void Overhead::account(Yardstick& yardstick) const {

@@ -37,9 +37,11 @@ double cpu_seconds_of(pid_t process) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
 
-std::map<std::string, double> cpu_seconds_by_thread() {
+std::map<std::string, double> cpu_seconds_by_thread(pid_t process) {
+  std::error_code gone;
   std::map<std::string, double> seconds;
-  for (const auto& thread : std::filesystem::directory_iterator{"/proc/self/task"}) {
+  for (const auto& thread :
+       std::filesystem::directory_iterator{"/proc/" + std::to_string(process) + "/task", gone}) {
     std::string name;
     double nanoseconds = 0;
     if (std::ifstream{thread.path() / "comm"} >> name &&

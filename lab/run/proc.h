@@ -12,8 +12,8 @@ namespace tallyrun::lab {
 
 // Of all its threads, in user and kernel mode.
 double cpu_seconds_of(pid_t process);
-// Of our own living threads, by their names.
-std::map<std::string, double> cpu_seconds_by_thread();
+// Of its living threads, by their names.
+std::map<std::string, double> cpu_seconds_by_thread(pid_t process);
 // The cores that this program was started on.
 const cpu_set_t& allowed_cores();
 // Of all those together. Waiting for a disk counts as idle.

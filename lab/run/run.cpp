@@ -205,7 +205,7 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   measure_machine(yardstick);
   catch_interrupts();
   wan::divide_cores(scenario->sites.size());
-  const auto workspace = Workspace::create(*scenario, options.directory);
+  const auto workspace = Workspace::create(Workspace::needs_of(*scenario), options.directory);
   TALLYRUN_TRY(workspace);
 
   const std::filesystem::path logs = options.keep.empty() ? (*workspace)->disk() / "logs" : options.keep;

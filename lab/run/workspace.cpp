@@ -85,13 +85,22 @@ bool is_memory_backed(const fs::path& folder) {
          (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
 }
 
-absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const scenario::Scenario& scenario,
-                                                             const fs::path& parent) {
-  const double sites = static_cast<double>(scenario.sites.size());
-  const double own = bytes_held(scenario), all = own * sites;
+Workspace::Needs Workspace::needs_of(const scenario::Scenario& scenario) {
+  const auto sites = static_cast<double>(scenario.sites.size());
+  const double own = bytes_held(scenario);
+  return {.replica_bytes = own * (sites - 1),
+          .origin_log_bytes = own,
+          .node_bytes = sites * kNodeBytes,
+          .logs_may_use_memory = origin_logs_may_be_in_memory(scenario),
+          .is_fast = plan::optimum(scenario.plan_at({})) * sites > kColdMemoryRate};
+}
+
+absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const Needs& needs, const fs::path& parent) {
+  const double all = needs.replica_bytes + needs.origin_log_bytes;
   const bool in_memory =
-      all + kReserveBytes < std::min(room_in(kMemory), memory_available() - sites * kNodeBytes);
-  const double on_disk = !in_memory ? all : origin_logs_may_be_in_memory(scenario) ? 0 : own;
+      needs.may_use_memory &&
+      all + kReserveBytes < std::min(room_in(kMemory), memory_available() - needs.node_bytes);
+  const double on_disk = !in_memory ? all : needs.logs_may_use_memory ? 0 : needs.origin_log_bytes;
   if (on_disk + kReserveBytes > room_in(parent)) {
     return absl::ResourceExhaustedError(fmt::format(
         "the scenario needs {:.1f} GB in {}, which has {:.1f} GB free; see --directory and --scale",
@@ -109,8 +118,7 @@ absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const scenario::Sce
   const auto memory = new_folder_in(in_memory ? kMemory : *disk);
   workspace->disk_ = *disk;
   workspace->memory_ = memory.value_or(*disk);
-  const bool fast = plan::optimum(scenario.plan_at({})) * sites > kColdMemoryRate;
-  workspace->memory_bytes_ = in_memory && fast ? static_cast<std::size_t>(kWarmFactor * all) : 0;
+  workspace->memory_bytes_ = in_memory && needs.is_fast ? static_cast<std::size_t>(kWarmFactor * all) : 0;
   workspace->janitor_ = ::fork();
   if (workspace->janitor_ < 0) return absl::ErrnoToStatus(errno, "fork");
   if (workspace->janitor_ == 0) {

@@ -12,8 +12,15 @@ namespace tallyrun::lab {
 
 class Workspace {
  public:
-  // Checks that the scenario will fit. Call it before any thread is started.
-  static absl::StatusOr<std::unique_ptr<Workspace>> create(const scenario::Scenario& scenario,
+  struct Needs {
+    double replica_bytes = 0, origin_log_bytes = 0;  // at any one time
+    double node_bytes = 0;                           // of memory, for the processes
+    bool may_use_memory = true, logs_may_use_memory = false;
+    bool is_fast = false;  // the stores grow faster than memory can be touched for the first time
+  };
+  static Needs needs_of(const scenario::Scenario& scenario);
+  // Checks that they will fit. Call it before any thread is started.
+  static absl::StatusOr<std::unique_ptr<Workspace>> create(const Needs& needs,
                                                            const std::filesystem::path& parent);
   ~Workspace();
 

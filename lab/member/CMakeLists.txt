@@ -1,0 +1,1 @@
+tallyrun_library(lab_member USES lab_run)

@@ -1,0 +1,84 @@
+#include "lab/member/custodian.h"
+
+#include "custody/state/periods.h"
+#include "streams/carrier.h"
+
+namespace tallyrun::lab::member {
+
+using custody::Subject;
+
+Bytes Custodian::note(Instant now) {
+  propose(now);
+  custody::Note note{.roster_version = roster_.version,
+                     .floor = floor_.checkpoint.tip.height,
+                     .proposal = proposal_ ? proposal_->tip.height : 0,
+                     .promised = promised_,
+                     .counter_synced = counter_,
+                     .held = {},
+                     .consumed = ledger::kFirstSequence,
+                     .received = ledger::kFirstSequence};
+  if (!is_ready()) note.claim = {.incarnation = kIncarnation, .settled = true};
+  if (heard_ && heard_->claim) note.saved = own_.end().next_sequence;
+  if (!node_settled_) note.answer = {.intact = true};
+  return custody::encode(note);
+}
+
+void Custodian::on_note(ByteView bytes) {
+  const std::optional<custody::Note> note = custody::parse_note(bytes);
+  if (!note) return;
+  heard_ = note;
+  if (note->claim) promised_ = note->claim->incarnation;
+  node_settled_ |= note->claim && note->claim->settled;
+  if (note->attestation) counter_ = note->attestation->counter;
+}
+
+// As often as a real origin would.
+void Custodian::propose(Instant now) {
+  const ledger::Tip& last = waypoints_.empty() ? floor_.checkpoint.tip : waypoints_.back().checkpoint.tip;
+  const Duration period = custody::Periods{.round_trip = 300ms}.checkpoint(
+      roster_.retention, roster_.members.size(), own_.end().offset - last.offset);
+  if (own_.end().height > last.height && (waypoints_.empty() || now - waypoints_.back().at >= period))
+    waypoints_.push_back({own_.checkpoint(), now});
+  if (proposal_) return;
+  for (; waypoints_.size() > 1 && now - waypoints_.front().at > roster_.retention; waypoints_.pop_front())
+    proposal_ = waypoints_.front().checkpoint;
+}
+
+std::vector<Bytes> Custodian::on_message(ByteView bytes) {
+  std::optional<custody::Message> message = custody::parse_message(bytes);
+  if (!message) return {};
+  if (const auto* request = std::get_if<custody::FragmentRequest>(&*message)) return fragments_for(*request);
+  if (const auto* endorsement = std::get_if<custody::Endorsement>(&*message))
+    make_floor(endorsement->signature);
+  auto* confirmations = std::get_if<custody::Confirmations>(&*message);
+  if (confirmations == nullptr || !std::exchange(confirmations->wants_reply, false)) return {};
+  return {custody::encode(*message)};
+}
+
+void Custodian::make_floor(const ledger::Signature& nodes) {
+  if (!proposal_) return;
+  const ledger::Digest digest = proposal_->digest(roster_.network);
+  if (!ledger::is_signed_by_voter(roster_, kNode, digest, nodes)) return;
+  floor_ = {*std::exchange(proposal_, std::nullopt), {{kNode, nodes}}};
+  for (const MemberId voter : roster_.voters()) {
+    if (voter != kNode && !floor_.counts(roster_))
+      floor_.signatures[voter] = streams_[index_of(voter)]->keys().member.sign(digest);
+  }
+}
+
+std::vector<Bytes> Custodian::fragments_for(const custody::FragmentRequest& request) const {
+  constexpr std::size_t kFragmentBytes = streams::kMessageBytesMax - 40;
+  const bool is_floor = request.subject.kind == Subject::Kind::kFloor;
+  if (!is_floor && !proposal_) return {};
+  const Bytes document = is_floor ? ledger::encode(floor_) : ledger::encode(*proposal_);
+  const std::uint64_t version = (is_floor ? floor_.checkpoint : *proposal_).tip.height;
+  std::vector<Bytes> fragments;
+  for (std::size_t from = request.from; from < document.size(); from += kFragmentBytes) {
+    const ByteView part = ByteView{document}.subspan(from, std::min(kFragmentBytes, document.size() - from));
+    fragments.push_back(custody::encode(
+        custody::Fragment{request.subject, version, document.size(), from, {part.begin(), part.end()}}));
+  }
+  return fragments;
+}
+
+}  // namespace tallyrun::lab::member

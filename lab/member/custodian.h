@@ -1,0 +1,54 @@
+// The least that a peer must say to the node's custody: it answers the node's start, renews its lease,
+// confirms every proposal, and proposes the floors of its own stream. Once the node has endorsed one, it
+// signs for all the other voters.
+#pragma once
+
+#include "custody/talking/message.h"
+#include "lab/member/stream.h"
+#include "ledger/floor.h"
+
+namespace tallyrun::lab::member {
+
+class Custodian {
+ public:
+  // `streams`: by member, with the keys. The node's is null.
+  Custodian(const ledger::Roster& roster, std::span<const std::unique_ptr<Stream>> streams, MemberId self)
+      : roster_{roster}, streams_{streams}, own_{*streams[index_of(self)]} {}
+
+  // Once a heartbeat.
+  Bytes note(Instant now);
+  void on_note(ByteView bytes);
+  // Returns the replies.
+  std::vector<Bytes> on_message(ByteView bytes);
+
+  // The node counts this peer's stream as begun, and has itself settled.
+  bool is_ready() const {
+    return heard_ && heard_->promised == kIncarnation && !heard_->answer && node_settled_;
+  }
+  Offset floor() const { return floor_.checkpoint.tip.offset; }
+  // Where the oldest part of the stream begins that the node must still hold for a while.
+  Offset oldest_kept() const { return waypoints_.size() < 3 ? 0 : waypoints_[2].checkpoint.tip.offset; }
+
+ private:
+  struct Waypoint {
+    ledger::Checkpoint checkpoint;
+    Instant at;
+  };
+
+  void propose(Instant now);
+  void make_floor(const ledger::Signature& nodes);
+  std::vector<Bytes> fragments_for(const custody::FragmentRequest& request) const;
+
+  const ledger::Roster& roster_;
+  const std::span<const std::unique_ptr<Stream>> streams_;
+  const Stream& own_;
+  std::optional<custody::Note> heard_;
+  ledger::Incarnation promised_ = 0;
+  std::uint64_t counter_ = 0;
+  bool node_settled_ = false;
+  std::deque<Waypoint> waypoints_;
+  std::optional<ledger::Checkpoint> proposal_;
+  ledger::Floor floor_;
+};
+
+}  // namespace tallyrun::lab::member

@@ -1,0 +1,67 @@
+// A stand-in's own stream: real batches in real blocks, made as they fall due and never stored.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "lab/load/payloads.h"
+#include "ledger/block.h"
+#include "ledger/checkpoint.h"
+#include "scenario/load.h"
+
+namespace tallyrun::lab::member {
+
+inline constexpr MemberId kNode{0};                     // the real one
+inline constexpr ledger::Incarnation kIncarnation = 1;  // of every stand-in
+
+struct Piece {
+  MemberId origin{};
+  Offset offset = 0;
+  Slice bytes;
+  Serial block = 0;  // which is also that of its one batch
+};
+
+// Any thread may call the const methods, and one the others.
+class Stream {
+ public:
+  struct Keys {
+    ledger::SigningKey member, producer;
+  };
+  Stream(const scenario::Scenario& scenario, const ledger::Roster& roster, MemberId origin, Keys keys);
+
+  // The next block, if it is due at this time of the run.
+  std::optional<Piece> next_block(Duration now);
+  void on_sent(const Piece& piece, Instant now);
+  void on_first_hop(const Piece& piece, Instant now);
+  // The node has verified it this far, and will ask for no more of that.
+  void forget(Offset end);
+
+  // As much of the range as one block holds. Empty if it is forgotten or not made yet.
+  Slice read(Range range) const;
+  // When the node was given this byte to relay.
+  std::optional<Instant> first_hop_of(Offset offset) const;
+
+  const Keys& keys() const { return keys_; }
+  const ledger::Tip& end() const { return end_; }
+  ledger::Checkpoint checkpoint() const { return {author_.origin, end_, numbers_.encode(), seal_}; }
+  // By block: when the last of its pieces was sent.
+  const std::deque<Instant>& sent_at() const { return sent_at_; }
+
+ private:
+  const ledger::Author author_;
+  const Keys keys_;
+  const std::uint64_t roster_version_;
+  const Payloads payloads_;
+  scenario::Load load_;
+  std::optional<scenario::Offer> upcoming_;
+  ledger::Tip end_;
+  ledger::Seal seal_;
+  ledger::SavedNumbers numbers_;
+  std::deque<Instant> sent_at_;
+
+  mutable std::mutex mutex_;
+  std::map<Offset, Slice> blocks_;        // by their ends
+  std::map<Offset, Instant> first_hops_;  // likewise
+};
+
+}  // namespace tallyrun::lab::member

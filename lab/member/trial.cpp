@@ -1,0 +1,246 @@
+#include "lab/member/trial.h"
+
+#include <fmt/format.h>
+
+#include "base/try.h"
+#include "lab/client/conversations.h"
+#include "lab/judge/judge.h"
+#include "lab/load/loop.h"
+#include "lab/member/delays.h"
+#include "lab/member/disk.h"
+#include "lab/member/peers.h"
+#include "lab/run/overhead.h"
+#include "lab/run/progress.h"
+#include "lab/run/workspace.h"
+#include "lab/run/yardstick.h"
+#include "lab/wan/privileges.h"
+#include "lab/wan/process.h"
+
+namespace tallyrun::lab::member {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kPatience = 30s;
+constexpr Duration kDiskTrial = 10s;
+constexpr double kOfSlowDisk = 0.8;
+constexpr Duration kTrimLag = 15s;     // at most, beyond the retention
+constexpr double kEfficiency = 0.958;  // of full datagrams
+
+// The streams differ as the members' do: by up to 150 to 20.
+scenario::Scenario load_of(const Options& options, Rate total) {
+  scenario::Scenario scenario{.seed = options.seed,
+                              .warmup = from_seconds(options.warmup_s),
+                              .measure = from_seconds(options.measure_s),
+                              .retention = from_seconds(options.retention_s),
+                              .sites = std::vector<scenario::Site>(options.members)};
+  Random random{options.seed};
+  Rate drawn;
+  for (scenario::Site& site : scenario.sites) {
+    site.batch_bytes = {std::min(options.batch_bytes.least, options.batch_bytes.most), options.batch_bytes.most};
+    if (&site != &scenario.sites[index_of(kNode)])
+      drawn += site.offered = Rate::megabytes(20 + 130 * random.fraction());
+  }
+  for (scenario::Site& site : scenario.sites) site.offered = site.offered * (total / drawn);
+  return scenario;
+}
+
+absl::StatusOr<node::Layout> lay_out(const scenario::Scenario& scenario, const Workspace& workspace) {
+  absl::StatusOr<std::vector<node::MemberPlan>> plans = node::plan_on_loopback(scenario.sites.size());
+  TALLYRUN_TRY(plans);
+  node::Config& config = plans->at(index_of(kNode)).config;
+  config.uplink = config.downlink = kLink;
+  config.mtu = kMtu;
+  config.replicas = workspace.memory() / "replicas";
+  return node::lay_out_network(workspace.disk() / "network", *plans, scenario.retention);
+}
+
+class Trial {
+ public:
+  Trial(const scenario::Scenario& scenario, const Workspace& workspace, Peers& peers, wan::Process& node,
+        bool on_disk)
+      : scenario_{scenario}, workspace_{workspace}, peers_{peers}, node_{node}, on_disk_{on_disk} {}
+
+  absl::Status play(const sockaddr_in& api) {
+    for (const Instant began = Instant::clock::now(); !peers_.are_ready();) {
+      TALLYRUN_TRY(pass_until(Instant::clock::now() + 100ms));
+      if (Instant::clock::now() > began + kPatience)
+        return absl::DeadlineExceededError("the node did not start");
+    }
+    clock_.zero = Instant::clock::now() + 1s;
+    Loop loop{clock_, 1ms};
+    loop.add({open_tcp_socket(), api,
+              consuming(subscriber_, {std::clamp<Duration>(scenario_.retention / 4, 250ms, 5s)})});
+    loop.start();
+    peers_.begin_load(clock_.zero);
+
+    TALLYRUN_TRY(watch_until(scenario_.warmup));
+    first_ = read();
+    TALLYRUN_TRY(watch_until(scenario_.load_end()));
+    last_ = read();
+    for (std::uint64_t count = 0; std::exchange(count, subscriber_.count()) != subscriber_.count();)
+      TALLYRUN_TRY(pass_until(Instant::clock::now() + 3s));
+    peers_.stop();
+    return absl::OkStatus();
+  }
+
+  void report(Json& json, Yardstick yardstick) {
+    const double seconds = to_seconds(last_.at - first_.at);
+    const auto megabytes = [&](std::uint64_t Reading::*total) {
+      return static_cast<double>(last_.*total - first_.*total) / seconds / 1e6;
+    };
+    json["in_mb_s"] = megabytes(&Reading::delivered);
+    json["out_mbit"] = 8 * megabytes(&Reading::wire_out);
+    json["relayed_share"] = megabytes(&Reading::relayed) / megabytes(&Reading::first_hops) /
+                            static_cast<double>(scenario_.sites.size() - 2);
+    json["catching_up_mb_s"] = megabytes(&Reading::fetched);
+    json["repaired_mb_s"] = megabytes(&Reading::repaired);
+    json["node_cores"] = (last_.cpu_seconds - first_.cpu_seconds) / seconds;
+    for (const auto& [name, used] : last_.by_thread)
+      json["cores_by_thread"][name] = (used - first_.by_thread[name]) / seconds;
+    json["peak_rss_mb"] = static_cast<double>(rss_peak_of(node_.id())) / 1e6;
+    json["peak_stored_mb"] = static_cast<double>(stored_peak_) / 1e6;
+    Offset trimmed = 0;
+    for (const StandIn& peer : peers_.stand_ins()) trimmed += peer.floor();
+    json["below_floors_mb"] = static_cast<double>(trimmed) / 1e6;
+    json.update(judge_delays(scenario_, clock_, peers_.stand_ins(), history_));
+    json["violations"] = json["violations"].get<std::size_t>() + subscriber_.complaints().size();
+    for (const Failure& failure : subscriber_.complaints()) json["complaints"].push_back(failure.what);
+    overhead_.account(yardstick);
+    json.update(keys_of(yardstick));
+  }
+
+ private:
+  struct Reading {
+    Instant at;
+    double cpu_seconds = 0;
+    std::map<std::string, double> by_thread;
+    std::uint64_t delivered = 0, wire_out = 0, first_hops = 0, relayed = 0, fetched = 0, repaired = 0;
+  };
+
+  Reading read() const {
+    using Totals = StandIn::Totals;
+    return {Instant::clock::now(),
+            cpu_seconds_of(node_.id()),
+            cpu_seconds_by_thread(node_.id()),
+            subscriber_.bytes(),
+            peers_.total(&Totals::wire_bytes_received),
+            peers_.total(&Totals::first_hop_bytes),
+            peers_.total(&Totals::relayed_bytes),
+            peers_.total(&Totals::fetched_bytes),
+            peers_.total(&Totals::repair_bytes_sent)};
+  }
+
+  absl::Status pass_until(Instant instant) {
+    TALLYRUN_TRY(sleep_until(instant));
+    if (const std::optional<int> code = node_.exit_code())
+      return absl::InternalError(fmt::format("the node died with code {}; see --log", *code));
+    return workspace_.check_room();
+  }
+
+  absl::Status watch_until(Duration end) {
+    constexpr int kSecondsPerLine = 5;
+    for (int second = 1; clock_.now() < moment_of(end); ++second) {
+      const std::uint64_t stored = bytes_in(workspace_.memory()), delivered = subscriber_.bytes();
+      stored_peak_ = std::max(stored_peak_, stored);
+      if (on_disk_) evict_older_than(workspace_.memory(), scenario_.retention / 2);
+      const Instant began = Instant::clock::now();
+      TALLYRUN_TRY(pass_until(std::min(began + 1s, clock_.zero + end)));
+      if (second % kSecondsPerLine != 0) continue;
+      fmt::print(stderr, "{:5.0f} s  read {:.0f} MB/s, with {:.0f} MB stored\n", to_seconds(clock_.now()),
+                 static_cast<double>(subscriber_.bytes() - delivered) / 1e6 /
+                     to_seconds(Instant::clock::now() - began),
+                 static_cast<double>(stored) / 1e6);
+    }
+    overhead_.note(scenario_, cpu_seconds_of(node_.id()), std::max<Duration>(clock_.now(), end));
+    return absl::OkStatus();
+  }
+
+  const scenario::Scenario& scenario_;
+  const Workspace& workspace_;
+  Peers& peers_;
+  wan::Process& node_;
+  const bool on_disk_;
+  Clock clock_;
+  SiteHistory history_;
+  Subscriber subscriber_{scenario_.seed, scenario_.sites.size(), history_};
+  Overhead overhead_;
+  Reading first_, last_;
+  std::uint64_t stored_peak_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<Json> run_trial(const fs::path& program, const Options& options) {
+  TALLYRUN_TRY(wan::gain_network_privileges());
+  Yardstick yardstick;
+  measure_machine(yardstick);
+  catch_interrupts();
+  Json report{{"members", options.members}, {"seed", options.seed}, {"measure_s", options.measure_s}};
+  Rate in = Rate::megabytes(options.in_mb_s);
+  if (options.on_disk) {
+    const absl::StatusOr<Rate> disk = measure_writing(
+        options.directory, std::min<Duration>(kDiskTrial, from_seconds(options.measure_s / 10)));
+    TALLYRUN_TRY(disk);
+    report["disk_mb_s"] = *disk / Rate::megabytes(1);
+    in = std::min(in, *disk * kOfSlowDisk);
+  }
+  report["offered_mb_s"] = in / Rate::megabytes(1);
+
+  const scenario::Scenario scenario = load_of(options, in);
+  const double stored = in.bytes_in(scenario.retention + kTrimLag);
+  const auto workspace = Workspace::create(
+      {.replica_bytes = stored, .may_use_memory = !options.on_disk, .is_fast = true}, options.directory);
+  TALLYRUN_TRY(workspace);
+  report["storage"] =
+      is_memory_backed((*workspace)->memory()) ? "in memory-backed files" : "on the real disk";
+  const absl::StatusOr<node::Layout> layout = lay_out(scenario, **workspace);
+  TALLYRUN_TRY(layout);
+  const node::LaidOutMember& real = layout->members[index_of(kNode)];
+  const absl::StatusOr<sockaddr_in> api = resolve(real.config.api_listen);
+  TALLYRUN_TRY(api);
+
+  const Rate first_hops =
+      Rate::megabits(options.out_mbit) * kEfficiency / static_cast<double>(options.members - 2);
+  const auto peers = Peers::start(scenario, *layout, {first_hops, Rate::megabytes(options.catching_up_mb_s)});
+  TALLYRUN_TRY(peers);
+  absl::StatusOr<wan::Process> node = wan::Process::spawn(
+      {.arguments = {program, "node", "--config", real.config_file}, .output = options.log});
+  TALLYRUN_TRY(node);
+  (*workspace)->warm_memory();
+  Trial trial{scenario, **workspace, **peers, *node, options.on_disk};
+  TALLYRUN_TRY(trial.play(*api));
+  trial.report(report, yardstick);
+  return report;
+}
+
+std::string verdict(const Json& report) {
+  std::string text = fmt::format("one real member of {}, among stand-ins; replicas {}\n",
+                                 report["members"].get<int>(), report["storage"].get<std::string>());
+  const auto line = [&]<typename... Keys>(std::string_view form, Keys... keys) {
+    text += fmt::format(fmt::runtime(form), report.value(keys, double{NAN})...);
+  };
+  if (report.contains("disk_mb_s")) line("  the disk  writes {:.0f} MB/s by itself\n", "disk_mb_s");
+  line("  in        {:.0f} of {:.0f} MB/s read by the subscriber; {:.1f} MB/s had to be sent again\n",
+       "in_mb_s", "offered_mb_s", "repaired_mb_s");
+  line(
+      "  out       {:.0f} Mbit/s: {:.3f} of the copies to relay, and {:.0f} MB/s to a member that catches "
+      "up\n",
+      "out_mbit", "relayed_share", "catching_up_mb_s");
+  line("  delivery  adds p50 {:.1f}, p99 {:.1f}, max {:.0f} ms; the longest pause was {:.0f} ms\n",
+       "delivery_p50_ms", "delivery_p99_ms", "delivery_max_ms", "pause_max_ms");
+  line("  relaying  adds p50 {:.1f}, p99 {:.1f}, max {:.0f} ms\n", "relay_p50_ms", "relay_p99_ms",
+       "relay_max_ms");
+  line("  costs     {:.2f} cores, {:.0f} MB of memory, {:.0f} MB stored at most\n", "node_cores",
+       "peak_rss_mb", "peak_stored_mb");
+  line("  cores     {:.1f} for the lab, {:.1f} others, {:.1f} stolen, {:.1f} idle\n", "lab_cores",
+       "others_cores", "stolen_cores", "idle_cores");
+  line("  machine   checks {:.0f} signatures and copies {:.1f} GB a second\n", "signature_checks_per_s",
+       "memory_copy_gb_s");
+  return text + (report["violations"] == 0
+                     ? "No violations.\n"
+                     : fmt::format("{} VIOLATIONS\n", report["violations"].get<std::size_t>()));
+}
+
+}  // namespace tallyrun::lab::member
