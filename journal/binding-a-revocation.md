@@ -22,10 +22,11 @@ member gets the old history. Otherwise the stream stops, and the log names `tall
 ## What was easy to get wrong
 
 - The grace must not run from when *this node* gets the roster. Any member that had been down would open the door again, and among four its word is enough for all.
-- For the same reason a node that starts takes no blocks until a majority has said that its roster is current.
+- For the same reason a node that starts takes no blocks until a majority has said that its roster is current, or for a lease. The thief could outlast that by offering a roster and
+  dripping it, so another holder is now asked every second. Waiting without limit was tried, and broke the promise that a node delivers without the newest roster.
 - The grace belongs to one version. A later, unrelated roster must not renew it.
 
-The three `Revocation` stories with a thief fail on c2b03ca.
+The first three `Revocation` stories fail on c2b03ca.
 
 ## The price
 

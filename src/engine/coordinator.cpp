@@ -160,7 +160,7 @@ void Coordinator::serve(const multicast::Read& read) {
 void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now) {
   parts_.fences.on_note(peer, note, now);
   parts_.rosters.on_heard_of(note.roster_version, peer, now);
-  parts_.agreement.on_note(peer, note.roster_version, now);
+  if (note.roster_version <= parts_.rosters.version_seen()) parts_.agreement.on_note(peer, now);
   parts_.floor_fetcher.on_heard_of(peer, note.floor, peer, now);
   parts_.floor_fetcher.on_heard_of(context_.self, note.floor_held, peer, now);
   parts_.voter.on_note(peer, note, now);

@@ -59,6 +59,27 @@ TEST_F(Revocation, BindsAtANodeThatWasDownMeanwhile) {
   expect_thief_stopped({}, {});
 }
 
+TEST_F(Revocation, BindsAtANodeFromWhichTheThiefHoldsOffTheRoster) {
+  begin(24h);
+  network.kill(1);
+  revoke();
+  network.run(kBound);
+  network.node(4).on_liar_polled = [this](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      if (const auto* request = std::get_if<custody::FragmentRequest>(&message))
+        liar->send_message(
+            peer, encode(custody::Fragment{request->subject, 99, 4'000'000, request->from, Bytes(960)}));
+    }
+  };
+  liar->set_note(member_at(1), encode(custody::Note{.roster_version = 99}), true);
+  network.isolate({1, 4});
+  network.start(1);
+  network.run(3s);
+  network.heal();
+  expect_thief_stopped({}, {});
+}
+
 TEST_F(Revocation, LetsPassWhatTheOriginSavedBeforeItKnew) {
   network.start_all();
   network.isolate({4});

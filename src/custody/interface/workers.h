@@ -14,7 +14,7 @@ enum class Executor {
   kSync,       // serial: syncs in the background, trims
   kReads,      // parallel: reads for peers
   kCompute,    // parallel: hashes and checks signatures, and touches no disk
-  kBulk,       // parallel: the same for blocks of very many batches, which must not hold up anything else
+  kBulk,  // parallel: the same for floors and blocks of very many batches, which must not hold up the rest
 };
 
 // Runs on the engine's thread, which then polls.

@@ -34,11 +34,12 @@ void Downloads::ask(Source source, Transfer& transfer, Instant now) {
   outbox_.send(source.second, FragmentRequest{source.first, transfer.bytes.size(), transfer.since});
 }
 
-// A liar could send for ever, or always be the first to offer. So one of the others is drawn by lot.
+// A liar could send for ever, or always be the first to offer. So one of the others is drawn by lot, several
+// times within the lease for which a node that starts waits for its roster.
 void Downloads::call_on_bystanders(Instant now) {
   std::erase_if(bystanders_, [&](const auto& entry) {
     const auto& [since, offers] = entry.second;
-    if (now - since < context_.periods.lease()) return false;
+    if (now - since < context_.periods.exchange()) return false;
     const auto drawn = std::next(offers.begin(), static_cast<std::ptrdiff_t>(random_.below(offers.size())));
     if (context_.is_peer(drawn->first)) begin({entry.first, drawn->first}, drawn->second, now);
     return true;

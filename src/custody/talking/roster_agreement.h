@@ -11,8 +11,8 @@ class RosterAgreement {
  public:
   explicit RosterAgreement(const Context& context) : context_{context} {}
 
-  void on_note(MemberId peer, std::uint64_t version, Instant now) {
-    if (version > context_.roster->version) return;
+  // That peer has no newer roster.
+  void on_note(MemberId peer, Instant now) {
     agreed_at_.resize(std::max(agreed_at_.size(), context_.id_limit()), kLongAgo);
     agreed_at_[index_of(peer)] = now;
     if (!is_current(now)) tick(now);

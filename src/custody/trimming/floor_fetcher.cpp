@@ -22,7 +22,7 @@ void FloorFetcher::on_fetched(MemberId holder, MemberId origin, ByteView documen
 
 void FloorFetcher::check(MemberId holder, ledger::Floor floor) {
   context_.run(
-      Executor::kCompute,
+      Executor::kBulk,
       [roster = context_.roster, floor = std::move(floor)]() mutable {
         floor.drop_invalid(*roster);
         return std::move(floor);
@@ -77,12 +77,14 @@ void FloorFetcher::tick(Instant now) {
     if (std::exchange(unproven.end_before, end) != end || unproven.shown.height <= end.height ||
         !awaits_proof(origin))
       continue;
+    const std::vector<MemberId> holders{asked_[origin].begin(), asked_[origin].end()};
     outbox_.warn(
         "floor",
-        fmt::format("the stream of {} is said to be trimmed before batch {}, which this node has not "
-                    "reached, but too few voters have signed that; if no member has the batches, "
-                    "the governors can end the wait with `tallyrun roster floor`",
-                    context_.name_of(origin), unproven.shown.next_sequence));
+        fmt::format(
+            "the stream of {} is said to be trimmed before batch {} by {}, but too few voters have signed "
+            "that; if no member has the batches that this node lacks, the governors can end the wait "
+            "with `tallyrun roster floor`",
+            context_.name_of(origin), unproven.shown.next_sequence, context_.names_of(holders)));
   }
   asked_.clear();
 }

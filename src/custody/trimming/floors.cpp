@@ -61,7 +61,11 @@ void Floors::add(ledger::Floor floor, Instant now) {
   const ledger::StreamEnd* end = context_.end_of(origin);
   const bool is_renewal = floor.checkpoint == known(origin).checkpoint && !floor.signatures.empty();
   if ((tip.height <= height(origin) && !is_renewal) || (end && tip.offset > end->tip.offset)) return;
-  if (origin == context_.self || tip.height > context_.archive.extent(origin).end.height)
+  // The others wait for its own, a stream may wait to jump, or much of the disk is at stake.
+  constexpr std::uint64_t kMuchBytes = 64 << 20;
+  const store::Extent extent = context_.archive.extent(origin);
+  if (origin == context_.self || tip.height > extent.end.height ||
+      tip.offset > extent.begin.offset + kMuchBytes)
     store_at_ = std::min(store_at_, now + context_.periods.hurried());
   countersign(floor);
   unstored_[origin] = std::move(floor);
