@@ -60,3 +60,6 @@ The origin collects the signatures. So a dead origin's stream is no longer trimm
 - *A peer can keep whichever attestation has the highest counter, unchecked.* One garbled note then kept its author from renewing its lease for ever. It is checked where it stands in another's way.
 
 The first two were found by reading the design against [the model](../model), and the others by the engine's stories.
+
+One more came from the lab. *Every jump waits a lease for the gap.* A wiped node among twelve then fetched nothing for 8 s of the 20.6 that it took to catch up,
+although every holder had trimmed. A node that holds no block of a stream has nothing to compare or to lose, and now jumps at once.

@@ -12,7 +12,8 @@ namespace tallyrun::custody {
 //   - It trims blocks that it holds once its named consumers have passed them, and its own retention is over.
 //     A node that is new or has recovered fetched blocks that were old already, so it takes the floor's word
 //     for their age.
-//   - It jumps over blocks that it lacks, or has damaged, once they have not come for a lease.
+//   - It jumps over blocks that it lacks, or has damaged, once they have not come for a lease. If it holds
+//     no block of the stream, it has nothing to lose by jumping at once.
 class Trimmer {
  public:
   // The floor does not lie on this node's chain.
