@@ -64,6 +64,7 @@ before any code. To begin, read the first three.
 | [Why a late host left its uplink idle](a-late-host.md) | What does a node do when it is short of CPU? |
 | [Which threads serve the API](api-threads.md) | Callbacks or completion queues? |
 | [Turning a shortage of CPU into backpressure](host-backpressure.md) | Why did a full machine queue, instead of admitting less? |
+| [One host controller, and a budget for retries](one-host-controller.md) | Why did a thousand nodes collapse a second time, and what does a node cost? |
 | [What a client can cost a node](api-memory.md) | What bounds slow and hostile clients? |
 | [Ten gigabits a node](full-rate.md) | What holds a node back on fast links? |
 | [Where the time goes at the true rates](true-rates.md) | What does a byte cost, and which of that can be avoided? |

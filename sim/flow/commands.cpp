@@ -22,6 +22,7 @@ struct Request {
   double scale = 1;
   double load = 1;
   double cores = Options{}.cores;
+  std::pair<double, double> halved_s;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, json = false, trace = false, sites = false, print = false;
   std::vector<std::size_t> traced_sites;
@@ -34,9 +35,16 @@ scenario::Scenario adjust(scenario::Scenario scenario, const Request& request) {
   return scale(std::move(scenario), request.scale);
 }
 
+Options options_of(const Request& request, std::size_t threads) {
+  return {.threads = threads,
+          .relaying = !request.direct,
+          .cores = request.cores,
+          .halved_from = from_seconds(request.halved_s.first),
+          .halved_until = from_seconds(request.halved_s.second)};
+}
+
 int play_one(const scenario::Scenario& scenario, const Request& request) {
-  const Record record =
-      play(scenario, {.threads = request.threads, .relaying = !request.direct, .cores = request.cores});
+  const Record record = play(scenario, options_of(request, request.threads));
   Figures figures = score(record);
   const auto show = [&](const std::string& key, const std::vector<Figures>& rows) {
     if (request.json) {
@@ -56,8 +64,7 @@ int play_one(const scenario::Scenario& scenario, const Request& request) {
 
 int play_many(const std::vector<scenario::Scenario>& scenarios, const Request& request) {
   const std::size_t at_once = std::min(request.threads, scenarios.size());
-  const Options options{
-      .threads = request.threads / at_once, .relaying = !request.direct, .cores = request.cores};
+  const Options options = options_of(request, request.threads / at_once);
   std::vector<Figures> scores(scenarios.size());
   Crew{at_once, scenarios.size(),
        [&](std::size_t index, std::size_t) {
@@ -112,6 +119,7 @@ void add_common_options(CLI::App& command, Request& request) {
   command.add_option("--load", request.load, "Multiply the offered load")->check(CLI::PositiveNumber);
   command.add_option("--cores", request.cores, "Let all nodes share a machine of so many cores")
       ->check(CLI::PositiveNumber);
+  command.add_option("--halved", request.halved_s, "From and until which second it has half of them");
   command.add_option("--threads", request.threads, "Changes the speed, never the result")
       ->check(CLI::PositiveNumber);
   command.add_flag("--direct", request.direct, "Turn relaying off");

@@ -11,6 +11,7 @@ using scenario::Action;
 
 constexpr std::size_t kSocketBytes = 4 << 20;
 constexpr Duration kReplicaSyncPeriod = 1s;
+constexpr Duration kTurnTime = 200us;
 
 Duration next_of(const std::vector<Duration>& times, std::size_t done) {
   return done < times.size() ? times[done] : Duration::max();
@@ -84,8 +85,8 @@ void Host::run_window(std::size_t worker) {
 
 Duration Host::next_wake() const {
   if (!node_ || paused_) return Duration::max();
-  return std::max(wake_earliest_, std::min({port_.next_arrival(), node_deadline_, origin_.next_deadline(),
-                                            replica_.next_deadline()}));
+  return std::max(wake_earliest_, std::min({std::max(gather_until_, port_.next_arrival()), node_deadline_,
+                                            origin_.next_deadline(), replica_.next_deadline()}));
 }
 
 void Host::wake(Duration now) {
@@ -96,7 +97,10 @@ void Host::wake(Duration now) {
   has_core_ = false;
   Node& node = *node_;
   Work work;
+  port_.leave_unread(kSocketBytes, now);
+  std::optional<std::uint32_t> sender;
   while (const std::optional<Packet> packet = port_.receive(now)) {
+    work.trains_received += std::exchange(sender, packet->from) != packet->from ? 1 : 0;
     work.bytes_received += packet->bytes();
     const std::optional<int> missed = seals_.open(*packet, now);
     if (!missed) continue;
@@ -111,16 +115,23 @@ void Host::wake(Duration now) {
     send(train, now);
     work.bytes_sent += train.datagrams.size();
   }
-  for (const multicast::Extract& candidate : actions.candidates)
-    work.batches += replica_.check(candidate, now);
+  for (const multicast::Extract& candidate : actions.candidates) work.batches += replica_.check(candidate);
   for (const multicast::Read& read : actions.reads) replica_.read(read, now);
 
   observer_.glance(node, now);
   node_deadline_ = node.time_of(node.multicast.next_deadline());
-  wake_earliest_ = now + node.multicast.turn_time();
+  const multicast::Pace& pace = node.multicast.pace();
+  wake_earliest_ = std::max(now + kTurnTime, node.time_of(pace.turn_until));
+  gather_until_ = node.time_of(pace.gather_until);
   work.trains_sent = actions.trains.size();
   work.blocks = actions.candidates.size();
+  // To the thread that stores, and to the subscriber's.
+  work.hand_overs = actions.reads.size() + (replica_.store(pace.store_interval, now) ? 2 : 0);
+  work.handshakes = seals_.take_handshakes();
   cpu_time_ += work.cpu_time();
+  tally_.add(kTurns, 1);
+  tally_.add(kHandshakes, work.handshakes);
+  tally_.add(kCpuSeconds, to_seconds(work.cpu_time()));
   follow_traffic(work, now);
 }
 
@@ -175,7 +186,7 @@ void Host::start(Duration now) {
   seals_.restart(now);
   replica_.start(*node_, now);
   node_deadline_ = now;
-  wake_earliest_ = now + random_.up_to(node_->multicast.turn_time());
+  wake_earliest_ = now + random_.up_to(kTurnTime);
 }
 
 void Host::crash(Duration lost_span, Duration now) {

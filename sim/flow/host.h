@@ -56,7 +56,7 @@ class Host {
   std::uint64_t bytes_sent_ = 0, bytes_received_ = 0;
   bool paused_ = false;
   bool has_core_ = false;  // it has waited for one, and runs at its next wake
-  Duration wake_earliest_{}, node_deadline_{}, cpu_time_{};
+  Duration wake_earliest_{}, gather_until_{}, node_deadline_{}, cpu_time_{};
   std::size_t turns_taken_ = 0;
   std::vector<Sample> samples_;
   Tally tally_;

@@ -11,31 +11,31 @@ namespace tallyrun::sim::flow {
 
 // What a node did in one turn.
 struct Work {
-  std::size_t trains_sent = 0, bytes_sent = 0, bytes_received = 0, blocks = 0, batches = 0;
+  std::size_t trains_sent = 0, bytes_sent = 0, trains_received = 0, bytes_received = 0;
+  std::size_t blocks = 0, batches = 0, hand_overs = 0, handshakes = 0;
 
-  // Of all its threads, fitted to the lab's profiles in journal/host-backpressure.md.
+  // Of all its threads, fitted to the lab's profiles in journal/one-host-controller.md.
   Duration cpu_time() const {
-    constexpr Duration kTurn = 150us, kTrain = 16us, kSignature = 60us, kStoring = 40us;
-    constexpr Duration kByteSent = 2ns, kByteReceived = 8ns;
-    return kTurn + trains_sent * kTrain + bytes_sent * kByteSent + bytes_received * kByteReceived +
-           blocks * (kSignature + kStoring) + batches * kSignature;
+    constexpr Duration kTurn = 70us, kHandOver = 80us, kTrainSent = 8us, kTrainReceived = 6us;
+    constexpr Duration kByteSent = 1ns, kByteReceived = 4ns;
+    constexpr Duration kSignature = 60us, kStoring = 40us, kHandshake = 1ms;
+    return kTurn + hand_overs * kHandOver + trains_sent * kTrainSent + trains_received * kTrainReceived +
+           bytes_sent * kByteSent + bytes_received * kByteReceived + blocks * (kSignature + kStoring) +
+           batches * kSignature + handshakes * kHandshake;
   }
 };
 
 class Machine {
  public:
-  explicit Machine(double cores) : cores_{cores} {}
-
   // Between windows. `used`: by all nodes, in the one that has ended.
-  void end_window(Duration window, Duration used) {
-    queue_ = std::max<Duration>(queue_ + scaled(used, 1 / cores_) - window, 0s);
+  void end_window(Duration window, Duration used, double cores) {
+    queue_ = std::max<Duration>(queue_ + scaled(used, 1 / cores) - window, 0s);
   }
   Duration wait_for_core(Random& random) const {
     return queue_ == 0s ? 0s : scaled(queue_, -std::log1p(-random.fraction()));
   }
 
  private:
-  double cores_;
   Duration queue_{};
 };
 

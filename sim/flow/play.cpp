@@ -35,12 +35,8 @@ bool drained(const World& world, const std::deque<Host>& hosts) {
 Record play(const scenario::Scenario& scenario, const Options& options) {
   const std::size_t sites = scenario.sites.size();
   const std::size_t workers = std::clamp<std::size_t>(options.threads, 1, sites);
-  World world{scenario,
-              options.relaying,
-              scenario.turning_points(),
-              sample_times_of(scenario),
-              Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)},
-              Machine{options.cores}};
+  World world{scenario, options.relaying, scenario.turning_points(), sample_times_of(scenario),
+              Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)}};
   for (std::size_t site = 0; site < sites; ++site) world.streams.emplace_back(scenario, site);
   Random seeds{~scenario.seed};
   std::deque<Host> hosts;
@@ -51,8 +47,10 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
     crew.run_round();
     Duration cpu_time{};
     for (Host& host : hosts) cpu_time += host.take_cpu_time();
-    world.machine.end_window(world.core.window(), cpu_time);
-    const Duration draining_for = world.core.window_end() - scenario.load_end();
+    const Duration now = world.core.window_end();
+    const bool halved = options.halved_from < now && now <= options.halved_until;
+    world.machine.end_window(world.core.window(), cpu_time, halved ? options.cores / 2 : options.cores);
+    const Duration draining_for = now - scenario.load_end();
     if (draining_for > options.drain_max || (draining_for > 0s && drained(world, hosts))) break;
   }
 

@@ -11,6 +11,7 @@ struct Options {
   std::size_t threads = 1;  // changes nothing but the time that it takes
   bool relaying = true;
   double cores = std::numeric_limits<double>::infinity();  // that all nodes share
+  Duration halved_from{}, halved_until{};                  // when they get only half of those
   Duration drain_max = 30s;
 };
 

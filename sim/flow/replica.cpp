@@ -1,6 +1,7 @@
 #include "sim/flow/replica.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallyrun::sim::flow {
 namespace {
@@ -16,7 +17,8 @@ void Replica::start(Node& node, Duration now) {
 }
 
 void Replica::crash(Duration kept_until) {
-  verifying_.clear();
+  verified_.clear();
+  storing_.clear();
   reading_.clear();
   for (Copy& copy : copies_) {
     const auto kept = std::ranges::upper_bound(copy.accepted_at, kept_until) - copy.accepted_at.begin();
@@ -24,7 +26,7 @@ void Replica::crash(Duration kept_until) {
   }
 }
 
-std::size_t Replica::check(const multicast::Extract& candidate, Duration now) {
+std::size_t Replica::check(const multicast::Extract& candidate) {
   const std::size_t origin = index_of(candidate.origin);
   const Stream& stream = streams_[origin];
   std::size_t& next = copies_[origin].checked;
@@ -33,8 +35,16 @@ std::size_t Replica::check(const multicast::Extract& candidate, Duration now) {
     tally_.add(kWrongBlocks, 1);
     return 0;
   }
-  verifying_.emplace_back(now + kWorkTime, origin);
+  verified_.push_back(origin);
   return stream.blocks()[next++].batches;
+}
+
+bool Replica::store(Duration interval, Duration now) {
+  if (verified_.empty() || now < store_due_) return false;
+  store_due_ = now + interval;
+  for (const std::size_t origin : std::exchange(verified_, {}))
+    storing_.emplace_back(now + kWorkTime, origin);
+  return true;
 }
 
 void Replica::read(const multicast::Read& read, Duration now) {
@@ -42,8 +52,8 @@ void Replica::read(const multicast::Read& read, Duration now) {
 }
 
 void Replica::run(Node& node, Duration now) {
-  for (; !verifying_.empty() && verifying_.front().first <= now; verifying_.pop_front()) {
-    accept(node, verifying_.front().second, now);
+  for (; !storing_.empty() && storing_.front().first <= now; storing_.pop_front()) {
+    accept(node, storing_.front().second, now);
   }
   for (; !reading_.empty() && reading_.front().first <= now; reading_.pop_front()) {
     const multicast::Read& read = reading_.front().second;
@@ -54,8 +64,9 @@ void Replica::run(Node& node, Duration now) {
 }
 
 Duration Replica::next_deadline() const {
-  return std::min(verifying_.empty() ? Duration::max() : verifying_.front().first,
-                  reading_.empty() ? Duration::max() : reading_.front().first);
+  return std::min({verified_.empty() ? Duration::max() : store_due_,
+                   storing_.empty() ? Duration::max() : storing_.front().first,
+                   reading_.empty() ? Duration::max() : reading_.front().first});
 }
 
 void Replica::accept(Node& node, std::size_t origin, Duration now) {

@@ -21,7 +21,9 @@ class Replica {
   void crash(Duration kept_until);
 
   // Returns how many batches it holds.
-  std::size_t check(const multicast::Extract& candidate, Duration now);
+  std::size_t check(const multicast::Extract& candidate);
+  // Begins to store what has been checked, unless it did so less than `interval` ago. True if it does.
+  bool store(Duration interval, Duration now);
   void read(const multicast::Read& read, Duration now);
   void run(Node& node, Duration now);
   Duration next_deadline() const;
@@ -45,7 +47,9 @@ class Replica {
   const std::deque<Stream>& streams_;
   std::size_t site_;
   std::vector<Copy> copies_;
-  Pending<std::size_t> verifying_;  // origins
+  std::vector<std::size_t> verified_;  // origins
+  Pending<std::size_t> storing_;
+  Duration store_due_{};
   Pending<multicast::Read> reading_;
   std::size_t blocks_accepted_ = 0;
   Tally tally_;

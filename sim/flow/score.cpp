@@ -91,6 +91,9 @@ void add_costs(const Record& record, std::size_t first, std::size_t last, Figure
   const double goodput = figures["goodput_mb_s"].get<double>() * 1e6 * to_seconds(record.scenario.measure);
   figures["wire_expansion"] = total[kUplinkBytes] / (goodput * static_cast<double>(record.sites.size() - 1));
   figures["peak_memory_mb"] = static_cast<double>(memory) / 1e6;
+  const double seconds = to_seconds(record.scenario.measure);
+  figures["cores"] = total[kCpuSeconds] / seconds;
+  figures["turns_per_s"] = total[kTurns] / seconds / static_cast<double>(record.sites.size());
   figures["worst_control_share"] = control_share;
   figures["mean_packet_bytes"] = total[kUplinkBytes] / total[kUplinkPackets];
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "scenario/scenario.h"
 #include "sim/flow/core.h"
@@ -33,6 +34,7 @@ class Seals {
       want_keys(packet.from, now);
       return std::nullopt;
     }
+    if (!pair.keyed_at) ++handshakes_;
     if (!pair.keyed_at || *pair.keyed_at > now || *pair.keyed_at < packet.keyed_at) {
       pair.keyed_at = packet.keyed_at;
     }
@@ -40,6 +42,9 @@ class Seals {
     if (gap >= 0) pair.expected = packet.counter + 1;
     return std::max(gap, -1);
   }
+
+  // In which this end has taken part since the last call.
+  std::size_t take_handshakes() { return std::exchange(handshakes_, 0); }
 
  private:
   struct Pair {
@@ -50,13 +55,16 @@ class Seals {
 
   // One round trip for TCP, one for TLS 1.3, and one to learn that the other side has the keys too.
   void want_keys(std::size_t peer, Duration now) {
-    if (!pairs_[peer].keyed_at) pairs_[peer].keyed_at = now + 3 * scenario_.round_trip(site_, peer);
+    if (pairs_[peer].keyed_at) return;
+    pairs_[peer].keyed_at = now + 3 * scenario_.round_trip(site_, peer);
+    ++handshakes_;
   }
 
   const scenario::Scenario& scenario_;
   std::size_t site_;
   Duration started_at_{};
   std::vector<Pair> pairs_;
+  std::size_t handshakes_ = 0;
 };
 
 }  // namespace tallyrun::sim::flow

@@ -23,6 +23,9 @@ enum Count {
   kAcceptedBlockBytes,
   kAcceptedBatchBytes,
   kWrongBlocks,
+  kTurns,
+  kHandshakes,  // counted at both ends
+  kCpuSeconds,
   // By the node's own word.
   kControlBytes,
   kRepairBytes,

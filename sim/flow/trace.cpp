@@ -160,6 +160,9 @@ std::vector<Figures> trace_network(const Record& record) {
     row["repair%"] = total[kRepairBytes] * percent;
     row["duplicate%"] = total[kDuplicateBytes] * percent;
     row["stalls"] = std::llround(total[kStalledRelays]);
+    row["requests"] = std::llround(total[kRepairRequests]);
+    row["handshakes"] = std::llround(total[kHandshakes] / 2);
+    row["cores"] = total[kCpuSeconds] / to_seconds(span.period.length());
     row["churn"] = plan_moved(record, sample);
   }
   return rows;

@@ -61,13 +61,11 @@ Output Engine::poll(Instant now) {
   return output;
 }
 
-void Engine::on_sent(Instant began, Instant now) { parts_.multicast.on_sent(began, now); }
+void Engine::on_sent(Instant now) { parts_.multicast.on_sent(now); }
 
 Instant Engine::next_deadline() const { return coordinator_->next_deadline(); }
 
-Duration Engine::gather_time() const { return parts_.multicast.gather_time(); }
-
-Duration Engine::turn_time() const { return parts_.multicast.turn_time(); }
+const multicast::Pace& Engine::pace() const { return parts_.multicast.pace(); }
 
 void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now) {
   custody::Submission submission{.batch = std::move(batch), .arrived = now, .deadline = deadline};

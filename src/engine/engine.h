@@ -60,13 +60,10 @@ class Engine {
 
   void on_datagram(const Arrival& arrival, Instant now);
   [[nodiscard]] Output poll(Instant now);
-  // The trains of all polls since `began` have been sent. For a caller that may be kept waiting for a core.
-  void on_sent(Instant began, Instant now);
+  // The last poll's trains have left. For a caller that may be kept waiting for a core.
+  void on_sent(Instant now);
   Instant next_deadline() const;
-  // How long a trickle of datagrams may be left to gather before they are handed in.
-  Duration gather_time() const;
-  // How far apart polls may be while datagrams keep coming, whatever the deadline.
-  Duration turn_time() const;
+  const multicast::Pace& pace() const;
 
   // Saving.
 

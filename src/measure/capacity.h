@@ -34,7 +34,6 @@ class Capacity {
   // How much of a delay may be no queue.
   Duration jitter() const { return jitter_.most(); }
   Instant congested_at() const { return congested_at_; }
-  Instant overflowed_at() const { return overflowed_at_; }
 
   // A well-used link has lost much of its capacity, or a quiet one has been swamped, too fast for the usual
   // steering.

@@ -31,6 +31,13 @@ TEST_F(Uplink, HasTheLeastOfItsProbePeersQueuesAndItsBytesLeaveOverALongerSpanFo
   EXPECT_EQ(sample.bytes, 9000);
 }
 
+TEST_F(Uplink, HasNoQueueForTheTimeThatItsProbesWaitedInThisHost) {
+  gauge.on_sent(kSecond + 202ms);
+  gauge.on_sent(kSecond + 300ms);
+  for (int probe_peer = 0; probe_peer < 3; ++probe_peer) gauge.on_result({kSecond, 205ms});
+  EXPECT_EQ(gauge.poll(kPatience, kSecond + 400ms).value().queue, 5ms);
+}
+
 TEST_F(Uplink, HasNoSpreadFromItsOwnQueueOrFromOneSlowPath) {
   for (const Duration queue : {30ms, 90ms, 30ms}) gauge.on_result({kSecond, queue});
   ASSERT_TRUE(gauge.poll(kPatience, kSecond));

@@ -1,34 +1,40 @@
+// How long work waits in this host, beyond what the host intends: a datagram to be read, and a block to be
+// stored. It is the one sign of a shortage, whether of CPU or of disk, and whoever causes it.
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/time.h"
 
 namespace tallyrun::measure {
 
-// How long a datagram may wait in this host before it is looked at, on all but the worst occasions.
-// It rises by steps, so a host that is always short of CPU soon shows it, and one long pause does not.
 class Lateness {
  public:
-  void add(Duration wait, Instant now) {
-    if (now - opened_ >= kSpan) {
-      value_ = worst_ > value_ ? std::min(worst_, value_ + value_ / 2 + kFirstStep)
-                               : value_ - value_ / kSpansToFade;
-      worst_ = {};
-      opened_ = now;
-    }
-    worst_ = std::max(worst_, wait);
-  }
-  Duration value() const { return value_; }
+  void on_read(Duration waited) { span_.longest = std::max(span_.longest, waited); }
+  void on_stored(Duration waited, Instant now);
+  // True if a span has ended, and the figures are new.
+  bool poll(Instant now);
+
+  // The longest wait of a datagram, on all but the worst occasions. It fades over seconds.
+  Duration worst() const { return worst_; }
+  // The wait that has recurred in every span since the last call: the queue that stands, as in CoDel. A pause
+  // shows in only one span, and does not count.
+  Duration take_standing();
 
  private:
-  static constexpr Duration kSpan = 100ms;
-  static constexpr Duration kFirstStep = 2ms;
-  static constexpr int kSpansToFade = 64;
+  struct Span {
+    Duration longest{};  // not the mean, since a block is as late as its last chunk
+    // The least, since a large block takes long even on an idle host.
+    std::optional<Duration> storing;
+    bool is_prolonged = false;
+  };
 
-  Duration value_{};
-  Duration worst_{};  // of this span
-  Instant opened_ = kLongAgo;
+  Span span_, before_;
+  Instant span_ends_ = kLongAgo, stored_at_ = kLongAgo;
+  Duration storing_{};
+  Duration usual_{}, worst_{};
+  std::optional<Duration> standing_;
 };
 
 }  // namespace tallyrun::measure

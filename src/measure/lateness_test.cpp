@@ -9,7 +9,11 @@ class AHost : public testing::Test {
  protected:
   // A datagram every 10 ms, of which each fifth waits this long.
   void run(Duration span, Duration wait) {
-    for (int i = 0; i < span / 10ms; ++i) lateness_.add(i % 5 == 0 ? wait : 0s, now_ += 10ms);
+    for (int i = 0; i < span / 10ms; ++i) read(i % 5 == 0 ? wait : 0s, 10ms);
+  }
+  void read(Duration wait, Duration step) {
+    lateness_.on_read(wait);
+    lateness_.poll(now_ += step);
   }
 
   Lateness lateness_;
@@ -18,19 +22,29 @@ class AHost : public testing::Test {
 
 TEST_F(AHost, ThatIsOftenLateSaysSoWithinASecondAndForgetsItSlowly) {
   run(1s, 40ms);
-  EXPECT_GT(lateness_.value(), 38ms);
+  EXPECT_GT(lateness_.worst(), 38ms);
   run(2s, 0s);
-  EXPECT_GT(lateness_.value(), 20ms);
+  EXPECT_GT(lateness_.worst(), 20ms);
   run(30s, 0s);
-  EXPECT_LT(lateness_.value(), 1ms);
+  EXPECT_LT(lateness_.worst(), 1ms);
 }
 
 TEST_F(AHost, ThatWasPausedOnceDoesNotCountAsLate) {
   run(1s, 0s);
   now_ += 5s;
-  for (Duration wait = 5s; wait > 0s; wait -= 1ms) lateness_.add(wait, now_ += 10us);
+  for (Duration wait = 5s; wait > 0s; wait -= 1ms) read(wait, 10us);
   run(200ms, 0s);
-  EXPECT_LT(lateness_.value(), 5ms);
+  EXPECT_LT(lateness_.worst(), 5ms);
+}
+
+TEST_F(AHost, HasAStandingQueueOnlyIfItWasLateThroughout) {
+  run(1s, 40ms);
+  lateness_.take_standing();
+  run(1s, 40ms);
+  EXPECT_GT(lateness_.take_standing(), 38ms);
+  run(1s, 0s);
+  run(1s, 40ms);
+  EXPECT_LT(lateness_.take_standing(), 1ms);
 }
 
 }  // namespace

@@ -6,6 +6,8 @@ namespace tallyrun::measure {
 namespace {
 
 constexpr int kSpreadMemory = 16;  // rounds
+// Sending goes on after the probes have left. Allowing for all of it would hide short queues.
+constexpr Duration kSendingTime = 2ms;
 
 }  // namespace
 
@@ -13,12 +15,18 @@ void UplinkGauge::on_probed(std::size_t probe_peers, std::uint64_t bytes_sent, I
   open_.push_back({now, bytes_sent, probe_peers});
 }
 
+void UplinkGauge::on_sent(Instant now) {
+  if (open_.empty() || open_.back().held) return;
+  open_.back().held = std::max<Duration>(now - open_.back().sent - kSendingTime, 0s);
+}
+
 void UplinkGauge::on_result(const EchoedProbe& result) {
   for (Round& round : open_) {
     if (std::chrono::abs(round.sent - result.sent) > kTickError) continue;
     ++round.answered;
-    round.queue_next = std::min(round.queue_next, std::max(round.queue, result.queue));
-    round.queue = std::min(round.queue, result.queue);
+    const Duration queue = result.queue - std::min(result.queue, round.held.value_or(0s));
+    round.queue_next = std::min(round.queue_next, std::max(round.queue, queue));
+    round.queue = std::min(round.queue, queue);
     round.received += result.received;
     round.lost += result.lost;
     round.lossy += result.lost > 0 ? 1 : 0;

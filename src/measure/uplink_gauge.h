@@ -13,6 +13,8 @@ class UplinkGauge {
  public:
   // `bytes_sent`: on the uplink in all, up to these probes.
   void on_probed(std::size_t probe_peers, std::uint64_t bytes_sent, Instant now);
+  // A probe bears the time at which it was written, but a thread that loses its core sends it later.
+  void on_sent(Instant now);
   void on_result(const EchoedProbe& result);
   // The next round that every probe peer has answered, or that has waited for `patience`.
   std::optional<LinkSample> poll(Duration patience, Instant now);
@@ -32,6 +34,7 @@ class UplinkGauge {
     std::size_t lossy = 0;
     Duration queue = Duration::max(), queue_next = Duration::max();
     double received = 0, lost = 0;
+    std::optional<Duration> held;  // in this host
 
     // Loss that only a minority of the probe peers sees is not the uplink's.
     bool has_shared_loss() const { return 2 * lossy > answered; }

@@ -1,14 +1,13 @@
 #include "multicast/controller.h"
 
-#include "multicast/planning/leeway.h"
 #include "multicast/planning/survey.h"
 
 namespace tallyrun::multicast {
 
 void Controller::poll(Instant now) {
+  follow_host(now);
   if (now >= next_deadline()) replan(now);
   parts_.links.poll(now);
-  follow_host(now);
   follow_uplink(now);
   follow_downlink(now);
   renew_report(now);
@@ -22,6 +21,7 @@ void Controller::renew_report(Instant now) {
   const auto is_untried = [&](const measure::Capacity& link) {
     return link.is_starting() && now - link.congested_at() > context_.timing.sanction();
   };
+  const Leeway& host = context_.timing.host;
   RelayTerms terms = relaying.terms;
   terms.queue = parts_.relay.queue_smoothed(now);
   terms.penalty = parts_.relay.penalty(now);
@@ -30,13 +30,12 @@ void Controller::renew_report(Instant now) {
       .uplink_used = links.uplink_used,
       .downlink = links.downlink,
       .downlink_used = links.downlink_used,
-      .output = links.output * uplink_affordable_,
+      .output = links.output * uplink_affordable(),
       .intake = parts_.links.is_first_guess() ? kUnlimited : downlink.live,
       .demand = demand_,
-
       .stream_end = parts_.own_end(),
       .round_trip_farthest = round_trip_farthest_,
-      .lateness = context_.timing.lateness.value(),
+      .lateness = host.lateness + (relaying.is_hub ? 0s : host.gather),
       .terms = relaying.is_hub ? std::optional{terms} : std::nullopt,
       .intake_limit = downlink.reason,
       .catching_up = downlink.behind,
@@ -48,7 +47,7 @@ void Controller::renew_report(Instant now) {
       .meeting = relaying.meeting,
       .sees_loss = links.sees_loss,
       .downlink_congested = links.downlink_congested,
-      .output_untried = is_untried(parts_.links.uplink()),
+      .output_untried = is_untried(parts_.links.uplink()) && uplink_affordable() == 1,
       .intake_untried = is_untried(parts_.links.downlink()) && downlink.reason == IntakeLimit::kLink};
 }
 
@@ -82,8 +81,7 @@ void Controller::replan(Instant now) {
   rates_due_ = kNever;
   if (!parts_.budget.decision().losing) parts_.reassembler.set_patience(chunk_patience(context_, now), now);
   const RelayPlan& relaying = parts_.relay_planner.plan();
-  parts_.relay.on_plan(parts_.planner.plan().relay_capacity,
-                       relaying.is_hub || relaying.share_of(context_.self()) > 0,
+  parts_.relay.on_plan(parts_.planner.plan().relay_capacity, relaying.meets_everyone,
                        /*for_others=*/relaying.is_hub && !relaying.meeting, now);
   parts_.dispatcher.on_plan(now);
 }
@@ -96,6 +94,7 @@ void Controller::survey(Instant now) {
   context.datagram_bytes = found.datagram_bytes;
   context.timing.round_trip_max = found.round_trip_max;
   context.timing.heartbeat = found.heartbeat;
+  context.timing.lateness_of_hubs = found.lateness_of_hubs;
   round_trip_farthest_ = found.round_trip_farthest;
   if (!was_alone || context.neighbours.empty()) return;
   // Among a thousand members, waiting for our turn to tell and to ask would take many seconds.
@@ -106,16 +105,13 @@ void Controller::survey(Instant now) {
 void Controller::take_measurements(Instant now) {
   Links& links = parts_.links;
   links.take_figures(now);
-  uplink_affordable_ = parts_.throttle.part() * parts_.uplink.duty_cycle(now);
+  parts_.host.judge(parts_.outbox.counters.chunk_bytes_received, now);
   parts_.context.timing.overtaking = links.overtaking(now);
-  allow_for_lateness(parts_.context.timing, links.uplink_buffer(now), links.figures().downlink,
-                     context_.group.members.size());
   // A huge block is still leaving long after its client has stopped asking, and should be gone in a second.
   const auto unsent = static_cast<double>(parts_.dispatcher.bytes_waiting() + parts_.respread.bytes_left());
   demand_ =
       std::max(parts_.gate.demand(now), std::min(Rate::of(unsent, 1s), context_.settings.stream_rate_max));
   respreading_ = parts_.respread.is_going_round();
-  parts_.budget.judge_host(links.intake(), context_.timing, now);
   follow_downlink(now);
 }
 
@@ -123,8 +119,11 @@ void Controller::take_measurements(Instant now) {
 void Controller::on_report(const Peer& peer, const Report& report, Instant now) {
   constexpr double kNearlyLimiting = 1.1;
   const bool limits = report.intake < parts_.planner.plan().total * kNearlyLimiting;
-  if (!context_.is_live(peer, now) || (limits && report.intake != peer.report.intake))
-    rates_due_ = std::min(rates_due_, now + context_.timing.rate_news_batching());
+  constexpr double kCostPerMember = 0.1;  // of solving the rates
+  const bool is_news = !context_.is_live(peer, now) || (limits && report.intake != peer.report.intake);
+  if (is_news && rates_due_ == kNever &&
+      parts_.outbox.retries.spend(kCostPerMember * static_cast<double>(context_.peers.size()), now))
+    rates_due_ = now + context_.timing.rate_news_batching();
 }
 
 void Controller::retire(Instant now) {
@@ -138,24 +137,30 @@ void Controller::notice_stall(Instant now) {
   parts_.context.stalled_for = now - awake_by_;
   parts_.context.stalled_at = std::exchange(awake_by_, kNever);
   parts_.links.on_woken(now);
-  parts_.budget.excuse_waits_until(now + context_.timing.aftermath());
   parts_.relay.on_woken(now);
 }
 
-// The throttle spares our own stream, whose fair rate is for the plan to lower. Nor may it make one datagram
-// take longer to reach everybody than a relay's queue should, which would only add delay.
 void Controller::follow_host(Instant now) {
+  if (!parts_.host.poll(parts_.links.may_be_shallow(now), now)) return;
+  parts_.context.timing.host = parts_.host.leeway();
+  RetryBudget& retries = parts_.outbox.retries;
+  retries.set_rate(parts_.host.retry_rate(), now);
+  const std::uint64_t duplicates = parts_.outbox.counters.duplicate_bytes;
+  const auto wasted = static_cast<double>(duplicates - std::exchange(duplicate_bytes_, duplicates));
+  retries.settle(wasted / context_.datagram_payload(), now);
+}
+
+// The host's limit spares our own stream, whose fair rate is for the plan to lower. Nor may it make one
+// datagram take longer to reach everybody than a relay's queue should, which would only add delay.
+double Controller::uplink_affordable() const {
   constexpr double kOwnHeadroom = 1.3;
   const LinkReport& links = parts_.links.figures();
+  if (parts_.host.output() >= links.uplink) return 1;
   const Plan& plan = parts_.planner.plan();
-  const double own = plan.rate / links.output;
-  const double one_fan_out = context_.datagram_payload() * static_cast<double>(plan.copies) /
-                             links.output.bytes_in(context_.timing.relay_queue_target());
-  parts_.throttle.poll({.wait_intended = gather_time(context_),
-                        .wait_tolerated = context_.timing.read_wait_tolerated(),
-                        .uplink_use = links.uplink_used / links.uplink,
-                        .part_needed = std::max(own * kOwnHeadroom, one_fan_out)},
-                       now);
+  const Rate fan_out = Rate::of(context_.datagram_payload() * static_cast<double>(plan.copies),
+                                context_.timing.relay_queue_target());
+  const Rate needed = std::max(plan.rate * kOwnHeadroom, fan_out);
+  return std::min(1.0, std::max(parts_.host.output() / links.uplink, needed / links.output));
 }
 
 // When the uplink collapses: plan on its new capacity, give back the chunks that it cannot carry, and tell
@@ -181,11 +186,13 @@ void Controller::follow_downlink(Instant now) {
   const Instant collapsed = links.downlink().last_collapse().noticed;
   if (std::exchange(downlink_collapsed_, collapsed) != collapsed)
     parts_.reassembler.revise_patience(timing.collapse_patience(), now);
-  if (now >= budget.backlog_due(timing)) budget.judge_backlog(backlog(now), links.intake(), timing, now);
+  if (now >= budget.backlog_due(timing))
+    budget.judge_backlog(backlog(now), std::min(links.intake(), parts_.host.intake()), timing, now);
 
   const Duration nearest =
       context_.neighbours.empty() ? 0s : context_.peer(context_.neighbours.front()).path.round_trip();
   const DownlinkBudget::Decision& decision = budget.decide({.link = links.intake(),
+                                                            .host = parts_.host.intake(),
                                                             .collapsed = collapsed,
                                                             .congested = links.downlink().congested_at(),
                                                             .planned = parts_.planner.plan().total,

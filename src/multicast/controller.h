@@ -24,6 +24,7 @@ class Controller {
 
   void poll(Instant now);
   Instant next_deadline() const { return std::min(replan_due_, rates_due_); }
+  Rate sending_rate(Instant now) const { return parts_.links.sending_rate(now) * uplink_affordable(); }
 
  private:
   // The slow loop.
@@ -36,6 +37,7 @@ class Controller {
   void follow_host(Instant now);
   void follow_uplink(Instant now);
   void follow_downlink(Instant now);
+  double uplink_affordable() const;  // the part of it that the host can fill
   DownlinkBudget::Backlog backlog(Instant now) const;
 
   Parts& parts_;
@@ -44,10 +46,10 @@ class Controller {
   std::size_t neighbours_planned_for_ = 0;
   std::optional<Instant> retiring_since_;
   Instant uplink_collapsed_ = kLongAgo, downlink_collapsed_ = kLongAgo;
+  std::uint64_t duplicate_bytes_ = 0;  // that the retry budget has paid for
   // For the report.
   Duration round_trip_farthest_{};
   Rate demand_;
-  double uplink_affordable_ = 1;  // the part of it that the host can fill
   bool respreading_ = false;
 };
 

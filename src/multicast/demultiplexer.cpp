@@ -16,8 +16,7 @@ void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
   const MemberId from = arrival.from;
   if (!context_.knows(from) || from == context_.self()) return;
   controller_.notice_stall(now);
-  parts_.context.timing.lateness.add(now - arrival.at, now);
-  parts_.throttle.on_datagram(now - arrival.at);
+  parts_.host.on_datagram(arrival.at, now);
   Peer& sender = parts_.context.peer(from);
   parts_.mtu_discovery.on_datagram(arrival);
   if (MtuDiscovery::is_probe(arrival.datagram)) {

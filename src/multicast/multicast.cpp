@@ -1,7 +1,6 @@
 #include "multicast/multicast.h"
 
 #include "multicast/demultiplexer.h"
-#include "multicast/planning/survey.h"
 
 namespace tallyrun::multicast {
 
@@ -36,15 +35,16 @@ Actions Multicast::poll(Instant now) {
   parts.dispatcher.poll(now);
   parts.requester.poll(now);
   parts.lazy_push.poll(now);
-  parts.uplink.poll(parts.links.sending_rate(now) * parts.throttle.part(), now);
+  parts.uplink.poll(controller_->sending_rate(now), now);
   if (const std::optional<Read> read = parts.respread.poll()) parts.outbox.actions.reads.push_back(*read);
-  controller_->expect_poll(std::max(now, next_deadline()));
+  parts.host.end_turn(!parts.outbox.actions.trains.empty(), now);
+  controller_->expect_poll(std::max({now, pace().turn_until, next_deadline()}));
   return std::exchange(parts.outbox.actions, {});
 }
 
 void Multicast::set_memory(std::size_t bytes) { parts_->context.settings.memory_bytes = bytes; }
 
-void Multicast::on_sent(Instant began, Instant now) { parts_->links.on_sent(began, now); }
+void Multicast::on_sent(Instant now) { parts_->links.on_sent(now); }
 
 Instant Multicast::next_deadline() const {
   const Parts& parts = *parts_;
@@ -55,9 +55,7 @@ Instant Multicast::next_deadline() const {
                    parts.lazy_push.next_deadline(), parts.uplink.next_deadline()});
 }
 
-Duration Multicast::gather_time() const { return multicast::gather_time(parts_->context); }
-
-Duration Multicast::turn_time() const { return parts_->context.timing.turn; }
+const Pace& Multicast::pace() const { return parts_->host.pace(); }
 
 void Multicast::seek(MemberId origin, Offset offset, Instant now) {
   if (origin == parts_->context.self()) parts_->respread.cancel();
@@ -73,8 +71,7 @@ void Multicast::suspend(MemberId origin) {
 void Multicast::accept(MemberId origin, Offset end, Instant now) {
   if (!parts_->reassembler.has_stream(origin)) return;
   const Inflow::Verdict verdict = parts_->reassembler.accept(origin, end, now);
-  if (verdict.bytes > 0)
-    parts_->budget.on_stored(verdict.bytes, parts_->throttle.wait() + verdict.waited, now);
+  if (verdict.bytes > 0) parts_->host.on_stored(verdict.bytes, verdict.waited, now);
 }
 
 void Multicast::reject(MemberId origin, Instant now) {

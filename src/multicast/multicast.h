@@ -31,13 +31,10 @@ class Multicast final : public streams::Carrier {
   void set_memory(std::size_t bytes);
   void on_datagram(const Arrival& arrival, Instant now);
   [[nodiscard]] Actions poll(Instant now);
-  // The trains of all polls since `began` have been sent. For a caller that may be kept waiting for a core.
-  void on_sent(Instant began, Instant now);
+  // The last poll's trains have left. For a caller that may be kept waiting for a core.
+  void on_sent(Instant now);
   Instant next_deadline() const;
-  // How long a trickle of datagrams may be left to gather before they are handed in.
-  Duration gather_time() const;
-  // How far apart polls may be while datagrams keep coming, whatever the deadline.
-  Duration turn_time() const;
+  const Pace& pace() const;
 
   // What custody calls; carrier.h says what each does.
   void seek(MemberId origin, Offset offset, Instant now) override;

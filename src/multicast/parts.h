@@ -5,13 +5,13 @@
 //   Links (measure) -> Heartbeats (tell everyone) -> Planner, RelayPlanner -> Gate, Dispatcher, Relay
 #pragma once
 
-#include "measure/throttle.h"
 #include "multicast/members/former_members.h"
 #include "multicast/members/heartbeats.h"
 #include "multicast/members/mtu_discovery.h"
 #include "multicast/members/replay_guard.h"
 #include "multicast/origin/gate.h"
 #include "multicast/origin/respread.h"
+#include "multicast/planning/host_controller.h"
 #include "multicast/planning/links.h"
 #include "multicast/repair/downlink_budget.h"
 #include "multicast/repair/gossip.h"
@@ -34,6 +34,7 @@ struct Parts {
   Outbox outbox{context.datagram_bytes_safe};
   Conduct conduct{context, context.peers};
 
+  HostController host{context};
   Links links{context, outbox, conduct, started};
   MtuDiscovery mtu_discovery{context, context.peers, outbox};
   ControlRouter router{context, outbox, conduct, random};
@@ -41,13 +42,12 @@ struct Parts {
   ReplayGuard replay_guard{context};
   Heartbeats heartbeats;
   Planner planner{context, started};
-  RelayPlanner relay_planner{context, planner.plan(), random};
+  RelayPlanner relay_planner{context, planner.plan(), outbox.retries, random};
   Relay relay{context, outbox, random};
   Dispatcher dispatcher{context, planner.plan(), relay_planner.plan(), relay, outbox, conduct, random};
   Gate gate{context, planner.plan(), dispatcher};
   Respread respread{context, dispatcher};
   Reassembler reassembler{context, outbox, conduct, random};
-  measure::Throttle throttle;
   DownlinkBudget budget;
   Refetcher refetcher{context, outbox};
   Requester requester{context, reassembler, refetcher, outbox, random};

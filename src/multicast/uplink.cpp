@@ -5,23 +5,18 @@
 namespace tallyrun::multicast {
 namespace {
 
-// How late a wake-up may be without leaving the link idle. Making up for it queues as much in the link.
-constexpr Duration kCredit = 4ms;
+// How late a turn may be without leaving the link idle. Making up for it queues as much in the link.
+constexpr Duration kCredit = 3ms;
 
 }  // namespace
 
 void Uplink::poll(Rate rate, Instant now) {
-  const Duration credit = kCredit + context_.timing.uplink_slack;
-  const Duration late = now - std::min(now, work_due_);
-  if (late > credit && late < context_.timing.oversleep_max()) duty_cycle_.on_overslept(late - credit, now);
+  const Duration credit = context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
   pacer_.set_rate(rate, credit, now);
   repair_share_.set_rate(rate * kRepairShare, credit, now);
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
-  const double debt_before = pacer_.debt(now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;
-  duty_cycle_.on_busy(rate.time_for(pacer_.debt(now) - debt_before), now);
-  work_due_ = relay_.has_train() || repairs_.has_train() ? pacer_.clear_at() : kNever;
 }
 
 void Uplink::send_control(Instant now) {

@@ -2,7 +2,6 @@
 // first hops, since a relay can only start with them; then fan-out.
 #pragma once
 
-#include "measure/duty_cycle.h"
 #include "multicast/members/mtu_discovery.h"
 #include "multicast/origin/dispatcher.h"
 #include "multicast/repair/repair_server.h"
@@ -22,7 +21,6 @@ class Uplink {
 
   void poll(Rate rate, Instant now);
   Instant next_deadline() const;
-  double duty_cycle(Instant now) const { return duty_cycle_.value(now); }
 
  private:
   void send_control(Instant now);
@@ -40,8 +38,6 @@ class Uplink {
   Pacer repair_share_;
   Pacer control_share_;
   bool sent_first_hop_ = false;
-  Instant work_due_ = kNever;  // when the pacer allows what the last poll had to leave
-  measure::DutyCycle duty_cycle_;
 };
 
 }  // namespace tallyrun::multicast

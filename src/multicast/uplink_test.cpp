@@ -12,7 +12,7 @@ constexpr Duration kSpan = 10s;
 // all.
 double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
   TestContext context{2, kAnn};
-  context.timing.uplink_slack = slack;
+  context.timing.host.uplink_slack = slack;
   context.meet(kBob, kStart);
   const Plan plan;
   Relay relay{context, context.outbox, context.random};

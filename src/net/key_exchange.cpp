@@ -97,7 +97,9 @@ void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledg
 }
 
 void KeyExchange::start_dials() {
-  while (dials_ < kDialsMax && !waiting_.empty()) {
+  constexpr double kDialsMin = 8;  // so that a few dead members cannot hold up the rest
+  const double dials_max = std::max(kDialsMin, kDialsMax * dial_share_.load(std::memory_order_relaxed));
+  while (static_cast<double>(dials_) < dials_max && !waiting_.empty()) {
     const MemberId peer = waiting_.front();
     waiting_.pop_front();
     if (tls_->roster().find(peer) == nullptr || !keyring_.still_wanted(peer)) {

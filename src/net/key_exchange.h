@@ -2,6 +2,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <atomic>
 #include <deque>
 #include <list>
 #include <map>
@@ -25,9 +26,10 @@ class KeyExchange {
   absl::Status start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
                      const ledger::SigningKey& key);
 
-  // Any thread may call these two.
+  // Any thread may call these three.
   void set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
   void dial(MemberId peer);
+  void set_dial_share(double share) { dial_share_.store(share, std::memory_order_relaxed); }
 
  private:
   struct Caller {
@@ -57,6 +59,7 @@ class KeyExchange {
   std::shared_ptr<const TlsContext> tls_;
   std::deque<MemberId> waiting_;
   std::size_t dials_ = 0;
+  std::atomic<double> dial_share_ = 1;
   std::list<Caller> callers_;  // oldest first
   // From the roster or, if that has a name, from the last exchange.
   std::map<MemberId, asio::ip::address> addresses_;

@@ -115,6 +115,8 @@ void Transport::set_resources(const Resources& resources) {
   parts_->receiver.set_threads(resources.opening_threads, resources.queue_bytes);
 }
 
+void Transport::set_dial_share(double share) { parts_->exchange.set_dial_share(share); }
+
 void Transport::send(std::span<const Train> trains, Instant now) {
   for (const Train& train : trains) {
     if (const std::shared_ptr<Session> session = parts_->keyring.for_sealing(train.to, now)) {

@@ -41,6 +41,8 @@ class Transport {
   void set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
   // No less of anything than before.
   void set_resources(const Resources& resources);
+  // Of KeyExchange::kDialsMax, for a host that is short of CPU. The other dials wait their turn.
+  void set_dial_share(double share);
 
   // A train to a peer without keys is dropped, and keys are fetched.
   void send(std::span<const Train> trains, Instant now);

@@ -7,10 +7,7 @@ namespace {
 // parts: what is sent late only waits, but what is read late is lost.
 constexpr Duration kReadTimeMin = 1ms;
 constexpr Duration kReadTimeMax = 10ms;
-
-// A late host takes longer turns. Beyond kTurnLong it stores and delivers blocks only in every few.
-constexpr Duration kTurnUsual = 1ms, kTurnLong = 3ms;
-constexpr int kTurnsPerStore = 4;
+constexpr Duration kComputeTimeMin = 1ms;
 
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
@@ -36,42 +33,34 @@ void Loop::run(const std::stop_token& stop) {
     const Instant began = clock_now();
     for (custody::Completion& completion : mailbox_.take()) completion(began);
     if (stop.stop_requested()) return;
-    const bool reads = began >= gathering_.until();
-    const net::Transport::Received received = reads ? receive() : net::Transport::Received{};
+    const bool more_waiting = receive();
 
     const Instant now = clock_now();
     const engine::Output output = engine_.poll(now);
+    const multicast::Pace& pace = engine_.pace();
+    transport_.set_dial_share(pace.dial_share);
     transport_.send(output.trains, now);
-    if (!output.trains.empty()) engine_.on_sent(began, clock_now());
-    const Duration turn = engine_.turn_time();
-    executors_.end_turn({.spare_time = std::max(turn - kTurnUsual / 2, gathering_.span() / 8),
-                         .store_interval = kTurnsPerStore * (turn - kTurnLong)});
+    engine_.on_sent(clock_now());
+    executors_.end_turn({.spare_time = std::max(pace.store_interval, kComputeTimeMin),
+                         .store_interval = pace.store_interval});
     after_poll_(output, now);
-
-    if (received.more_waiting) continue;
-    // The time spent waiting for a core is no rest, or a host that is short of CPU would take turns without
-    // end.
-    const Instant rest_from = reads ? std::max(began, clock_now() - kTurnUsual) : began;
-    if (reads)
-      gathering_.on_read(received.datagrams, output.trains.size(), {turn, engine_.gather_time()}, rest_from);
-    rest(rest_from);
+    if (!more_waiting) rest();
   }
 }
 
-void Loop::rest(Instant turn_began) {
-  const Instant next_turn = turn_began + engine_.turn_time();
-  const auto deadline = [&] { return std::min(engine_.next_deadline(), executors_.next_deadline()); };
-  if (turn_began >= gathering_.until()) {
-    mailbox_.sleep(deadline(), transport_.descriptor());
-  } else if (gathering_.until() <= next_turn) {
-    std::this_thread::sleep_until(gathering_.until());
+void Loop::rest() {
+  const multicast::Pace& pace = engine_.pace();
+  const Instant deadline = std::min(engine_.next_deadline(), executors_.next_deadline());
+  if (clock_now() >= std::max(pace.turn_until, pace.gather_until)) {
+    mailbox_.sleep(deadline, transport_.descriptor());
+  } else if (pace.gather_until <= pace.turn_until) {
+    std::this_thread::sleep_until(pace.turn_until);
   } else {
-    mailbox_.doze(std::clamp(deadline(), next_turn, gathering_.until()));
+    mailbox_.doze(std::clamp(deadline, pace.turn_until, pace.gather_until));
   }
 }
 
-net::Transport::Received Loop::receive() {
-  net::Transport::Received total;
+bool Loop::receive() {
   const Instant began = clock_now();
   Instant now = began, arrived = began;
   do {
@@ -80,11 +69,10 @@ net::Transport::Received Loop::receive() {
       now = std::max(now, arrived);
       engine_.on_datagram(arrival, now);
     });
-    total = {total.datagrams + received.datagrams, received.more_waiting};
-    if (!total.more_waiting) break;
+    if (!received.more_waiting) return false;
     now = clock_now();
   } while (now - began < std::clamp((now - arrived) / 4, kReadTimeMin, kReadTimeMax));
-  return total;
+  return true;
 }
 
 }  // namespace tallyrun::node

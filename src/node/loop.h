@@ -4,7 +4,6 @@
 #include "engine/engine.h"
 #include "net/transport.h"
 #include "node/executors.h"
-#include "node/gathering.h"
 
 namespace tallyrun::node {
 
@@ -19,15 +18,15 @@ class Loop {
 
  private:
   void run(const std::stop_token& stop);
-  net::Transport::Received receive();
-  void rest(Instant turn_began);
+  // True if more is waiting.
+  bool receive();
+  void rest();
 
   engine::Engine& engine_;
   net::Transport& transport_;
   Executors& executors_;
   Mailbox& mailbox_;
   const AfterPoll after_poll_;
-  Gathering gathering_;
   std::jthread thread_;
 };
 

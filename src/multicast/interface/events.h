@@ -32,6 +32,15 @@ struct PeerMessage {
   Bytes text;
 };
 
+// How the caller should pace its own work. Waking costs more than handling a datagram, so there are times
+// until which it need not poll.
+struct Pace {
+  Instant turn_until = kLongAgo;    // whatever the deadline
+  Instant gather_until = kLongAgo;  // for datagrams alone
+  Duration store_interval{};        // blocks may be kept this long, to be stored and delivered together
+  double dial_share = 1;            // of as many key exchanges at once as a punctual host makes
+};
+
 struct Actions {
   std::vector<Train> trains;
   // Whole blocks by their length prefix, in stream order, without waiting for verdicts on earlier ones.

@@ -147,7 +147,7 @@ void ControlRouter::hand_over(MemberId to) {
 void ControlRouter::poll(Instant now) {
   for (const auto& [to, text] : std::exchange(one_offs_, {}))
     send(to, ControlMessage::Kind::kOneOff, text, true, now);
-  for (const MemberId to : urgent_.take_due(context_.timing, now)) hand_over(to);
+  for (const MemberId to : urgent_.take_due(context_.timing, outbox_.retries, now)) hand_over(to);
 }
 
 }  // namespace tallyrun::multicast

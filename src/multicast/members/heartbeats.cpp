@@ -110,7 +110,7 @@ void Heartbeats::poll(Instant now) {
     const Duration step = scaled(period, static_cast<double>(batch) / static_cast<double>(members.size()));
     round_due_ = std::max(round_due_, now - step) + step;
   }
-  for (const MemberId peer : urgent_.take_due(context_.timing, now)) send(peer, true, now);
+  for (const MemberId peer : urgent_.take_due(context_.timing, outbox_.retries, now)) send(peer, true, now);
 }
 
 // A member that has restarted has no keys, so a hub's first heartbeat only makes it exchange some. It knows

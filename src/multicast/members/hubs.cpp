@@ -42,7 +42,7 @@ bool HubElection::is_drawn() const {
   return std::cmp_less(ahead, std::max<std::size_t>(1, context_.settings.all_hubs_up_to / kMembersPerPlace));
 }
 
-bool HubElection::is_hub(Rate load, Instant now) {
+bool HubElection::is_hub(Rate load, bool may_meet, Instant now) {
   if (is_small(context_)) return hub_ = true;
   bridge_.update(context_, now);
   if (turn_ && now < *turn_) return hub_;
@@ -50,7 +50,8 @@ bool HubElection::is_hub(Rate load, Instant now) {
     const Census census = take_census(now);
     if (!hub_) elected_ = now;
     const bool bridges = bridge_.needed() && (hub_ || census.hubs_unstranded < kHubsBeyondBridging);
-    hub_ = is_drawn() || bridges || (hub_ ? !is_surplus(census, load) : is_needed(census, load, now));
+    hub_ =
+        is_drawn() || bridges || (hub_ ? !is_surplus(census, load) : is_needed(census, load, may_meet, now));
   } else {
     probation_ends_ = now + context_.timing.liveness() + random_.up_to(2 * context_.timing.liveness());
   }
@@ -83,12 +84,13 @@ HubElection::Census HubElection::take_census(Instant now) const {
   return census;
 }
 
-bool HubElection::is_needed(const Census& census, Rate load, Instant now) const {
+bool HubElection::is_needed(const Census& census, Rate load, bool may_meet, Instant now) const {
   // Without neighbours, the hubs that we hear of do not hear us, and are no help.
   if (census.hubs < fewest() || context_.neighbours.empty()) return true;
   // After a cut, the few hubs that we reach may all lack a path to a member that we do not hear.
   const bool misses_some = census.live < static_cast<double>(context_.group.members.size());
   if (misses_some && now >= probation_ends_ && census.hubs_reached < fewest()) return true;
+  if (!may_meet) return false;
   const Rate own = context_.report.uplink;
   const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;
   // A new hub exchanges keys with everybody. While the others manage, a node that has just started waits with

@@ -18,7 +18,8 @@ class HubElection {
   HubElection(const Context& context, Random& random) : context_{context}, random_{random} {}
 
   // `load`: the sum of all streams' planned rates. A hub steps down if larger ones do well without it.
-  bool is_hub(Rate load, Instant now);
+  // Unless it `may_meet` everyone, a member steps in only where there are too few hubs to do without it.
+  bool is_hub(Rate load, bool may_meet, Instant now);
   bool is_stranded() const { return bridge_.stranded(); }
   // Just elected, and still exchanging keys. It must not relay yet, since it would not reach everybody.
   bool is_meeting(Instant now) const {
@@ -38,7 +39,7 @@ class HubElection {
   std::size_t fewest() const;
   bool is_drawn() const;
   Census take_census(Instant now) const;
-  bool is_needed(const Census& census, Rate load, Instant now) const;
+  bool is_needed(const Census& census, Rate load, bool may_meet, Instant now) const;
   bool is_surplus(const Census& census, Rate load) const;
 
   const Context& context_;

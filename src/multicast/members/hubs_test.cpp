@@ -23,7 +23,7 @@ std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load
       peer.hears_us = true;
       if (index <= hubs) peer.report.terms.emplace();
     }
-    if (election.is_hub(load, now)) return now - kStart;
+    if (election.is_hub(load, true, now)) return now - kStart;
   }
   return std::nullopt;
 }
@@ -34,13 +34,13 @@ Duration hesitation(Rate uplink) {
   context.report.uplink = uplink;
   HubElection election{context, context.random};
   Instant now = kStart;
-  while (now < kStart + 5min && !election.is_hub(Rate{}, now)) now += 100ms;
+  while (now < kStart + 5min && !election.is_hub(Rate{}, true, now)) now += 100ms;
   return now - kStart;
 }
 
 TEST(Hubs, AreEverybodyInASmallNetwork) {
   TestContext context{60, kAnn};
-  EXPECT_TRUE(HubElection(context, context.random).is_hub(Rate{}, kStart));
+  EXPECT_TRUE(HubElection(context, context.random).is_hub(Rate{}, true, kStart));
 }
 
 TEST(Hubs, AreElectedUntilThereAreEnough) {
@@ -73,14 +73,14 @@ bool stays_hub(Rate own_uplink, Rate load) {
   context.report.uplink = own_uplink;
   HubElection election{context, context.random};
   Instant now = kStart;
-  while (!election.is_hub(Rate{}, now)) now += 1s;
+  while (!election.is_hub(Rate{}, true, now)) now += 1s;
   for (std::size_t index = 1; index <= 150; ++index) {
     Peer& peer = context.peers[index];
     peer.reported = now;
     peer.report.uplink = kUplink;
     peer.report.terms.emplace();
   }
-  return election.is_hub(load, now + 1ms);
+  return election.is_hub(load, true, now + 1ms);
 }
 
 TEST(Hubs, StepDownOnlyForLargerOnesThatHaveRoom) {
@@ -112,7 +112,7 @@ std::set<std::size_t> hubs_beside_boasters(std::uint64_t lot) {
         peer.report.uplink = peer.report.is_hub() ? Rate{1e12} : kUplink;
         peer.hears_us = true;
       }
-      is_hub = election.is_hub(kUplink / 10, now);
+      is_hub = election.is_hub(kUplink / 10, true, now);
     }
     if (is_hub) hubs.insert(self);
   }

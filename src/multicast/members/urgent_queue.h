@@ -1,11 +1,13 @@
 // The members to whom something should go before their turn. The first go at once. Word for a thousand
-// leaves in batches, since in one burst it would overflow a small uplink's buffer.
+// leaves in batches, since in one burst it would overflow a small uplink's buffer. What a late host cannot
+// afford waits for its turn after all.
 #pragma once
 
 #include <deque>
 #include <vector>
 
 #include "base/ids.h"
+#include "multicast/state/retry_budget.h"
 #include "multicast/state/timing.h"
 
 namespace tallyrun::multicast {
@@ -29,11 +31,11 @@ class UrgentQueue {
   }
 
   Instant next_deadline() const { return queue_.empty() ? kNever : batch_due_; }
-  std::vector<MemberId> take_due(const Timing& timing, Instant now) {
+  std::vector<MemberId> take_due(const Timing& timing, RetryBudget& retries, Instant now) {
     std::vector<MemberId> batch;
     if (now < next_deadline()) return batch;
     batch_due_ = now + timing.haste();
-    for (; !queue_.empty() && batch.size() < kBatchMax; queue_.pop_front()) {
+    for (; !queue_.empty() && batch.size() < kBatchMax && retries.spend(1, now); queue_.pop_front()) {
       is_waiting_[index_of(queue_.front())] = false;
       batch.push_back(queue_.front());
     }

@@ -10,10 +10,11 @@ const Timing kTiming{.heartbeat = 5s};
 
 TEST(UrgentQueue, AThousandLeaveInBatchesWithinHalfASecond) {
   UrgentQueue hurried;
+  RetryBudget retries;
   for (std::size_t index = 0; index < 2000; ++index) hurried.add(member_at(index % 1000));
   std::size_t served = 0;
   for (Instant now = kStart; now < kStart + 500ms; now += 10ms) {
-    const std::size_t batch = hurried.take_due(kTiming, now).size();
+    const std::size_t batch = hurried.take_due(kTiming, retries, now).size();
     EXPECT_LE(batch, (now - kStart) % 60ms == 0s ? UrgentQueue::kBatchMax : 0);
     served += batch;
   }
@@ -23,11 +24,23 @@ TEST(UrgentQueue, AThousandLeaveInBatchesWithinHalfASecond) {
 
 TEST(UrgentQueue, OneThatWasServedInItsTurnIsNotServedAgain) {
   UrgentQueue hurried;
+  RetryBudget retries;
   hurried.add(member_at(1));
   hurried.add(member_at(2));
   EXPECT_TRUE(hurried.remove(member_at(1)));
   EXPECT_FALSE(hurried.remove(member_at(1)));
-  EXPECT_EQ(hurried.take_due(kTiming, kStart), std::vector{member_at(2)});
+  EXPECT_EQ(hurried.take_due(kTiming, retries, kStart), std::vector{member_at(2)});
+}
+
+TEST(UrgentQueue, ALateHostHurriesOnlyAsManyAsItCanAfford) {
+  UrgentQueue hurried;
+  RetryBudget retries;
+  retries.set_rate(Rate{10}, kStart);
+  for (std::size_t index = 0; index < 1000; ++index) hurried.add(member_at(index));
+  std::size_t served = 0;
+  for (Instant now = kStart; now < kStart + 1s; now += 10ms)
+    served += hurried.take_due(kTiming, retries, now).size();
+  EXPECT_NEAR(served, 20, 1);
 }
 
 }  // namespace

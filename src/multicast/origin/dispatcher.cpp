@@ -55,7 +55,7 @@ std::size_t Dispatcher::train_bytes(MemberId relay) const {
 
 double Dispatcher::burst_allowed() const {
   // Even then a little is allowed, or a caller that polls once a turn could send only one train in each.
-  if (plan_.downlink_overflows) return rate_.bytes_in(2 * context_.timing.turn);
+  if (plan_.downlink_overflows) return rate_.bytes_in(2 * context_.timing.host.turn);
   // A block leaves at once if the relays can soak it up, and the narrowest downlink's buffer can too.
   const Timing& timing = context_.timing;
   const double soaked_up = std::min(grants_.capacity().bytes_in(timing.relay_burst()),
@@ -94,7 +94,9 @@ void Dispatcher::poll(Instant now) {
   for (auto& [id, window] : windows_) {
     const Peer& relay = context_.peer(id);
     if (relays_.has_room && now >= window.hedge_due(relay, context_.timing)) {
-      window.hedge(returned_, now);
+      const double copies = std::ceil(static_cast<double>(window.bytes_open()) / context_.datagram_payload());
+      outbox_.retries.spend(copies * static_cast<double>(plan_.copies), now) ? window.hedge(returned_, now)
+                                                                             : window.forgo_hedge();
       grants_stale = true;
     }
     if (now < window.check_due(relay, context_.timing)) continue;

@@ -30,6 +30,7 @@ class SendWindow {
 
   // Copies what the relay holds as soon as one receipt is late, long before it counts as stalled.
   void hedge(Returned& copies, Instant now);
+  void forgo_hedge() { hedged_end_ = next_; }
   Instant hedge_due(const Peer& relay, const Timing& timing) const;
 
   // From a missed receipt until the relay shows that it hears us again.

@@ -29,12 +29,6 @@ Links::Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant n
       downlink_{context.settings.downlink_hint},
       probe_due_{now} {}
 
-std::uint64_t Links::bytes_sent() const {
-  const Counters& sent = outbox_.counters;
-  return sent.control_bytes_sent + sent.first_hop_bytes_sent + sent.fan_out_bytes_sent +
-         sent.repair_bytes_sent;
-}
-
 // We pace the uplink ourselves, and our probe peers soon tell the effect.
 measure::Capacity::Tuning Links::uplink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
@@ -101,8 +95,7 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
   if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
 
   if (!news.outbound) return;
-  measure::EchoedProbe result = *news.outbound;
-  result.queue -= std::min(result.queue, send_delays_.of(result.sent));
+  const measure::EchoedProbe& result = *news.outbound;
   uplink_gauge_.on_result(result);
   const bool edges_fine =
       now - uplink_.congested_at() > timing.round_trip_max && !context_.peer(from).report.downlink_congested;
@@ -114,10 +107,9 @@ void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.afterma
 void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
-    uplink_buffer_.on_sample(sample->queue, uplink_.overflowed_at());
-    if (sample->datagrams_lost > 0) uplink_buffer_.on_loss(now);
+    if (sample->datagrams_lost > 0) uplink_lost_at_ = now;
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
-    sample->queue -= std::min(sample->queue, context_.timing.uplink_slack);
+    sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
       uplink_clear_until_ = uplink_gauge_.sampled_until();
     if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
@@ -132,7 +124,7 @@ void Links::send_probes(Instant now) {
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.chosen().size(), bytes_sent(), now);
+  uplink_gauge_.on_probed(probe_peers_.chosen().size(), outbox_.counters.bytes_sent(), now);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));

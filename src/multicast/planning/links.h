@@ -1,13 +1,10 @@
 // Measures this node's own edge: its uplink and its downlink.
 #pragma once
 
-#include "measure/buffer_depth.h"
 #include "measure/capacity.h"
 #include "measure/downlink_gauge.h"
-
 #include "measure/lossy_senders.h"
 #include "measure/meter.h"
-#include "measure/send_delays.h"
 #include "measure/uplink_gauge.h"
 #include "multicast/planning/probe_peers.h"
 #include "multicast/state/conduct.h"
@@ -37,7 +34,7 @@ class Links {
   Rate uplink_recalled(const Peer& peer, Instant now) const;
   void on_probe(Measured& sender, MemberId from, const Probe& probe, Instant arrived, Instant now);
 
-  void on_sent(Instant began, Instant now) { send_delays_.on_sent(began, now); }
+  void on_sent(Instant now) { uplink_gauge_.on_sent(now); }
   // While this process did not run, queues and losses piled up that were no link's fault.
   void on_woken(Instant now);
 
@@ -52,7 +49,8 @@ class Links {
   // Stream bytes that the downlink can carry.
   Rate intake() const;
   Duration downlink_queue() const { return downlink_queue_; }
-  Duration uplink_buffer(Instant now) const { return uplink_buffer_.trusted(now); }
+  // The uplink has lost datagrams. So long a memory tries a shallow buffer too seldom to show in the p99.
+  bool may_be_shallow(Instant now) const { return now - uplink_lost_at_ < 2min; }
   // By how much a datagram may be overtaken; zero while the paths keep them in order.
   Duration overtaking(Instant now) const;
   // Once a heartbeat: renews the figures.
@@ -62,7 +60,6 @@ class Links {
  private:
   measure::Capacity::Tuning uplink_tuning() const;
   measure::Capacity::Tuning downlink_tuning() const;
-  std::uint64_t bytes_sent() const;
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
   void send_probes(Instant now);
@@ -71,17 +68,15 @@ class Links {
   Outbox& outbox_;
   Conduct& conduct_;
   measure::Capacity uplink_, downlink_;
-  measure::BufferDepth uplink_buffer_;
   measure::UplinkGauge uplink_gauge_;
   measure::DownlinkGauge downlink_gauge_;
   measure::LossySenders lossy_senders_;
-  measure::SendDelays send_delays_;
   ProbePeers probe_peers_{context_};
   Instant probe_due_;
   bool has_learned_ = false;
   Duration probe_interval_{};
   Duration probe_peer_round_trip_{};
-  Instant uplink_clear_until_ = kLongAgo;
+  Instant uplink_clear_until_ = kLongAgo, uplink_lost_at_ = kLongAgo;
   Instant blind_until_ = kLongAgo;
 
   LinkReport figures_;

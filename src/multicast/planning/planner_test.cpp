@@ -36,7 +36,7 @@ class Planning : public testing::Test {
 
   TestContext context{4, kAnn};
   Planner planner{context, kStart - 1min};
-  RelayPlanner relay_planner{context, planner.plan(), context.random};
+  RelayPlanner relay_planner{context, planner.plan(), context.outbox.retries, context.random};
 };
 
 TEST_F(Planning, SharesTheUplinksEquallyWhenAllWantMore) {

@@ -50,13 +50,15 @@ void RelayPlanner::solve(Rate planned_by_others, double block_bytes_usual, bool 
   const plan::OwnRelay own{plan_.terms.capacity, usual_block_length_};
   // A member that has just come back knows no prices. Its own would be so low that everyone piled onto it.
   const bool newcomer = now - rates_.isolated_at < context_.timing.price_discovery();
-  plan_.is_hub = election_.is_hub(rates_.total, now);
+  const auto members = static_cast<double>(context_.group.members.size());
+  const bool may_meet = plan_.meets_everyone || retries_.affords(members * RetryBudget::kHandshake, now);
+  plan_.is_hub = election_.is_hub(rates_.total, may_meet, now);
   plan_.meeting = election_.is_meeting(now);
   plan_.stranded = election_.is_stranded();
   // A muted member needs its downlink for repairs, and not for first hops that it cannot keep.
   const bool unready = context_.report.muted || newcomer || context_.reaches_few || plan_.meeting;
   plan_.terms.spare = unready ? Rate{} : own.spare(usual_rate_);
-  choose_relays(own, load, now);
+  choose_relays(own, load, may_meet, now);
 
   set_price(planned_by_others, now);
   if (retiring || !context_.settings.relaying) plan_.terms.spare = {};
@@ -74,7 +76,7 @@ void RelayPlanner::follow_usual_figures(double block_bytes_usual) {
   usual_block_length_ += (std::min(block_length, kBlockLengthMax) - usual_block_length_) * kStepOfBlockLength;
 }
 
-void RelayPlanner::choose_relays(const plan::OwnRelay& own, double load, Instant now) {
+void RelayPlanner::choose_relays(const plan::OwnRelay& own, double load, bool may_meet, Instant now) {
   // A quiet origin plans for an average one's stream, so that its bursts have somewhere to go.
   const Rate planned_for =
       std::max({usual_rate_, usual_total_ / static_cast<double>(rates_.copies + 1), ReceiverFloor::kTrickle});
@@ -82,7 +84,10 @@ void RelayPlanner::choose_relays(const plan::OwnRelay& own, double load, Instant
   const std::vector<plan::RelayOffer> offers = this->offers(spread, now);
   std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness(), spread);
   // A node that reaches few members sends nothing directly, since the rest would have to fetch it.
-  plan::add_direct(ideal, context_.self(), context_.reaches_few ? 0 : own.direct_fraction(planned_for, load));
+  const bool reaches_all = (plan_.is_hub || may_meet) && !context_.reaches_few;
+  const double direct = reaches_all ? own.direct_fraction(planned_for, load) : 0;
+  const bool meets_for_room = direct > 0 && !ideal.empty();
+  plan::add_direct(ideal, context_.self(), direct);
   std::erase_if(plan_.shares, [&](const plan::RelayShare& share) {
     return std::none_of(offers.begin(), offers.end(),
                         [&](auto& offer) { return offer.relay == share.relay; });
@@ -91,6 +96,9 @@ void RelayPlanner::choose_relays(const plan::OwnRelay& own, double load, Instant
   // exchanges.
   if (!context_.report.is_hub() && plan_.share_of(context_.self()) == 1) plan_.shares.clear();
   plan_.shares = plan::follow(plan_.shares, std::move(ideal), load);
+  // Knowing no relay is no reason: it hands its stream to its neighbours then, and the rest fetch it.
+  plan_.meets_everyone =
+      plan_.is_hub || (plan_.share_of(context_.self()) > 0 && (meets_for_room || plan_.meets_everyone));
 }
 
 void RelayPlanner::set_price(Rate planned_by_others, Instant now) {

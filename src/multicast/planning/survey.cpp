@@ -1,7 +1,6 @@
 #include "multicast/planning/survey.h"
 
 #include "multicast/members/heartbeats.h"
-#include "multicast/members/hubs.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -50,6 +49,16 @@ std::size_t median_datagram_bytes(const Context& context, const std::vector<Memb
   return sizes[sizes.size() / 2];
 }
 
+Duration median_lateness_of_hubs(const Context& context, Instant now) {
+  std::vector<Duration> figures{context.timing.host.lateness};
+  for (const Peer& peer : context.peers) {
+    if (peer.report.is_hub() && context.is_live(peer, now)) figures.push_back(peer.report.lateness);
+  }
+  const auto median = figures.begin() + (std::ssize(figures) - 1) / 2;
+  std::ranges::nth_element(figures, median);
+  return *median;
+}
+
 }  // namespace
 
 Duration tie_break(MemberId one, MemberId other, Duration most) {
@@ -62,6 +71,7 @@ NetworkSurvey survey_network(const Context& context, Instant now) {
   find_neighbours(context, survey, now);
   survey.reaches_few = reaches_few(context, survey.neighbours, now);
   survey.datagram_bytes = median_datagram_bytes(context, survey.neighbours);
+  survey.lateness_of_hubs = median_lateness_of_hubs(context, now);
   const Duration own = survey.round_trip_farthest;
   // Two members are seldom farther apart than by way of this node.
   const Duration largest =
@@ -79,17 +89,6 @@ NetworkSurvey survey_network(const Context& context, Instant now) {
                                      Timing::kRoundTripMin, Timing::kRoundTripMax);
   survey.heartbeat = heartbeat_period(context.group.members.size(), link_smallest);
   return survey;
-}
-
-// In a large network every node gets a steady trickle. A hub gathers it only briefly, since others wait for
-// what it relays. Any other member is the last stop, and may wait longer.
-Duration gather_time(const Context& context) {
-  if (is_small(context)) return {};
-
-  constexpr Duration kEachAtHub = 10us, kEachElsewhere = 80us;  // the trickle grows with the members
-  const bool is_hub = context.report.is_hub();
-  const auto members = static_cast<Duration::rep>(context.group.members.size());
-  return std::min(members * (is_hub ? kEachAtHub : kEachElsewhere), context.timing.gather_max(is_hub));
 }
 
 Duration chunk_patience(const Context& context, Instant now) {

@@ -10,7 +10,7 @@ struct NetworkSurvey {
   std::vector<MemberId> neighbours;
   bool reaches_few = false;
   std::size_t datagram_bytes = 0;
-  Duration round_trip_farthest{}, round_trip_max{}, heartbeat{};
+  Duration round_trip_farthest{}, round_trip_max{}, heartbeat{}, lateness_of_hubs{};
 };
 NetworkSurvey survey_network(const Context& context, Instant now);
 
@@ -19,8 +19,5 @@ Duration tie_break(MemberId one, MemberId other, Duration most);
 
 // How much later than its successors a chunk may come in the normal way.
 Duration chunk_patience(const Context& context, Instant now);
-
-// How long this node lets a trickle of datagrams gather before it reads them.
-Duration gather_time(const Context& context);
 
 }  // namespace tallyrun::multicast

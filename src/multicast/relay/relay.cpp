@@ -130,7 +130,10 @@ std::optional<Train> Relay::next_train(Instant now) {
 }
 
 void Relay::poll(Instant now) {
-  if (now >= fan_out_.announcement_due() && !has_train()) begin_round(now);
+  if (now >= fan_out_.announcement_due() && !has_train()) {
+    const auto receivers = static_cast<double>(context_.neighbours.size());
+    outbox_.retries.spend(receivers, now) ? begin_round(now) : fan_out_.put_off_announcement();
+  }
   if (now < receipts_due_) return;
   receipts_due_ = kNever;
   const Duration queue = queue_smoothed(now);

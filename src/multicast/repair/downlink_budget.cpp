@@ -26,33 +26,7 @@ double fitting_part(double room, std::uint64_t missing) {
 
 }  // namespace
 
-void DownlinkBudget::on_stored(std::size_t bytes, Duration waited, Instant now) {
-  host_.stored.add(static_cast<double>(bytes), now);
-  host_.wait_least = std::min(host_.wait_least.value_or(waited), waited);
-}
-
-// Multiplicative decrease while every block waits, and then increase: fast if none waits at all.
-void DownlinkBudget::judge_host(Rate link, const Timing& timing, Instant now) {
-  constexpr double kDecreaseMax = 0.3, kIncreaseFast = 1.2, kIncreaseSlow = 1.04;
-  // A short spell that ends at once was only a stall. A slow host is soon back, and is then not believed.
-  constexpr Duration kStallMax = 2s, kMemory = 5s;
-  const std::optional<Duration> wait = std::exchange(host_.wait_least, std::nullopt);
-  if (wait > timing.store_wait_long() && now >= host_.excused_until) {
-    if (now - std::exchange(host_.lowered_at, now) > kMemory) host_.slow_since = now;
-    const double drain = std::min(kDecreaseMax, ratio(*wait, timing.store_drain()));
-    host_.limit =
-        std::max(host_.stored.rate(now) * (1 - drain), std::min(host_.limit, link) * (1 - kDecreaseMax));
-    return;
-  }
-  const bool is_clear = wait && *wait < timing.store_wait_short();
-  const bool was_stall = is_clear && now - host_.slow_since < kStallMax && now - host_.forgiven_at > kMemory;
-  if (was_stall) host_.forgiven_at = now;
-  host_.limit = host_.limit < link && !was_stall ? host_.limit * (is_clear ? kIncreaseFast : kIncreaseSlow)
-                                                 : kUnlimited;
-}
-
-void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate link, const Timing& timing, Instant now) {
-  const Rate intake = std::min(link, host_.limit);
+void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate intake, const Timing& timing, Instant now) {
   // Live chunks that we could not keep would only take the downlink from the repairs.
   const bool overflows = backlog.dropped_bytes != std::exchange(backlog_, backlog).dropped_bytes;
   const bool will_overflow = fitting_part(static_cast<double>(backlog.room_bytes), backlog.bytes) < kLiveMin;
@@ -132,7 +106,7 @@ Rate DownlinkBudget::live_expected(const Inputs& inputs, const Timing& timing, I
 // oldest bytes first, as fast as the link allows. Meanwhile the origins slow down far enough for that to end.
 const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, const Timing& timing,
                                                        Instant now) {
-  const Rate intake = std::min(inputs.link, host_.limit);
+  const Rate intake = std::min(inputs.link, inputs.host);
   const Duration age = now - inputs.collapsed,
                  felt_age = age - timing.one_way();  // once the others have heard
   const bool clearing = age < timing.clearing(behind_);
@@ -154,7 +128,7 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
 
   // Below the floor no origin fills the link, so only more repairs can show that it has grown again.
   const bool searches =
-      backlog_.below_floor && inputs.link < host_.limit && now - inputs.congested > timing.backlog_trend();
+      backlog_.below_floor && inputs.link < inputs.host && now - inputs.congested > timing.backlog_trend();
   const bool is_freed = felt_age >= 0s && (clearing || decision_.losing);
   const double freed = !is_freed ? 0 : felt_age < timing.withholding() ? kUse : kUse - kLiveMin;
   decision_.repairs =

@@ -2,7 +2,7 @@
 // It reports the live rate, and the origins slow down to it. That rate is the least that four things allow:
 //
 //   link      its measured capacity
-//   host      a slow disk or CPU, which shows as a wait that no block escapes
+//   host      what its disk and CPU can take, says planning/host_controller.h
 //   backlog   missing bytes, which must come before the live bytes behind them fill the memory
 //   collapse  a sudden fall of the link, after which a round trip of data is still coming at the old rate
 //
@@ -22,7 +22,7 @@ class DownlinkBudget {
  public:
   // Rates count stream bytes.
   struct Inputs {
-    Rate link;
+    Rate link, host = kUnlimited;
     Instant collapsed = kLongAgo, congested = kLongAgo;  // when the link last was
     Rate planned, planned_own;                           // for all origins, and for this node's own stream
     Rate floor;              // below which the origins would count this node as absent
@@ -47,27 +47,15 @@ class DownlinkBudget {
   };
 
   void on_live_bytes(std::size_t bytes) { live_bytes_ += bytes; }
-  // `waited`: from a block's last byte until it was verified and stored.
-  void on_stored(std::size_t bytes, Duration waited, Instant now);
-  // Until then, waits are due to this process not having run.
-  void excuse_waits_until(Instant end) { host_.excused_until = end; }
 
-  // Once a heartbeat.
-  void judge_host(Rate link, const Timing& timing, Instant now);
-  // Whenever it is due.
-  void judge_backlog(const Backlog& backlog, Rate link, const Timing& timing, Instant now);
+  // Whenever it is due. `intake`: what the link and the host allow.
+  void judge_backlog(const Backlog& backlog, Rate intake, const Timing& timing, Instant now);
   Instant backlog_due(const Timing& timing) const { return judged_at_ + timing.backlog_check(); }
   // At every poll.
   const Decision& decide(const Inputs& inputs, const Timing& timing, Instant now);
   const Decision& decision() const { return decision_; }
 
  private:
-  struct Host {
-    Rate limit = kUnlimited;
-    measure::Meter stored{500ms};
-    std::optional<Duration> wait_least;
-    Instant excused_until = kLongAgo, slow_since = kLongAgo, lowered_at = kLongAgo, forgiven_at = kLongAgo;
-  };
   struct Invitation {
     Rate rate;
     Instant at;
@@ -78,7 +66,6 @@ class DownlinkBudget {
   Rate live_expected(const Inputs& inputs, const Timing& timing, Instant now);
 
   Decision decision_;
-  Host host_;
 
   Backlog backlog_;
   Instant judged_at_ = kLongAgo;

@@ -22,14 +22,6 @@ class Budget : public testing::Test {
     }
     return budget.decision();
   }
-  DownlinkBudget::Decision store(int heartbeats, Duration wait) {
-    for (; heartbeats > 0; --heartbeats) {
-      budget.on_stored(bytes_in(timing.heartbeat) / 4, wait, now);
-      budget.judge_host(kLink, timing, now);
-      pass(timing.heartbeat);
-    }
-    return budget.decision();
-  }
 
   const Timing timing;
   const Duration trip = timing.round_trip_max;
@@ -152,18 +144,11 @@ TEST_F(Budget, AfterACollapseHoldsTheOriginsBackWhileItIsBehindButNotForEver) {
   EXPECT_EQ(pass(7 * trip).reason, IntakeLimit::kBacklog);
 }
 
-TEST_F(Budget, TakesEverythingAgainAtOnceAfterAStallOfTheHost) {
-  const auto decision = store(3, 400ms);
-  EXPECT_LT(decision.live, kLink / 2);
+TEST_F(Budget, InvitesNoMoreThanTheHostCanTakeAndSaysWhy) {
+  inputs.host = kLink / 4;
+  const auto decision = pass(1s);
+  EXPECT_EQ(decision.live, inputs.host);
   EXPECT_EQ(decision.reason, IntakeLimit::kHost);
-  EXPECT_EQ(store(1, 1ms).live, kLink);
-}
-
-TEST_F(Budget, RecoversOnlyByStepsIfTheHostsWaitComesBack) {
-  for (int round = 0; round < 20; ++round) {
-    store(3, 400ms);
-    EXPECT_EQ(store(1, 1ms).live<kLink / 2, round> 0) << round;
-  }
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ void LazyPush::on_plan(Instant now) {
 void LazyPush::poll(Instant now) {
   if (now < next_deadline()) return;
   due_ = now + context_.timing.have_interval(follower_sees_loss_);
+  if (!outbox_.retries.spend(static_cast<double>(followers_.size()), now)) return;
   told_.resize(context_.peers.size());
   // What we have yet to relay cannot have reached anybody else. Nor do we know that of our own stream.
   std::vector<Offset> ends = relay_.first_unsent();

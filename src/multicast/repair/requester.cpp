@@ -7,6 +7,8 @@ namespace {
 
 // A scan visits every gap, so it is not done at every poll.
 constexpr Duration kScanSpacing = 2ms;
+// It is paid back if its answer fills a gap, so only requests in vain use up the budget.
+constexpr double kRequestCost = 1;
 // Behind a gap that this many could not fill, asking for more would only be refused too.
 constexpr int kAttemptsInVain = 4;
 constexpr std::size_t kDatagramsBeyondVain = 64;
@@ -35,6 +37,7 @@ void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
       now - gap->asked_at < holder.path.round_trip())
     return;
   holders_.on_answer(from, gap->asked_at);
+  outbox_.retries.settle(-kRequestCost, now);
   if (now - holder.missed < context_.timing.round_trip_max)
     due_ = std::min(due_, scanned_ + context_.timing.rescan());
 }
@@ -103,12 +106,17 @@ void Requester::poll(Instant now) {
   std::erase_if(large, [&](Want& want) { return !survey(want, now); });
   ask_large(large, now);
   turn_ = random_.below(UINT16_MAX);
-  if (!large.empty()) due_ = std::min(due_, pacer_.clear_at());
+  if (!large.empty())
+    due_ = std::min(due_, std::max(pacer_.clear_at(), outbox_.retries.affords_at(kRequestCost)));
   due_ = std::max(due_, now + kScanSpacing);
 }
 
+bool Requester::has_credit_for(double debt, Instant now) const {
+  return pacer_.debt(now) <= debt && outbox_.retries.affords(kRequestCost, now);
+}
+
 void Requester::ask_large(std::vector<Want>& wants, Instant now) {
-  const auto has_credit = [&] { return pacer_.debt(now) <= 0; };
+  const auto has_credit = [&] { return has_credit_for(0, now); };
   // A node cannot save until it has its own stream back, so that goes first, unless nobody has it.
   for (Want& want : wants) {
     const bool first = want.need.origin == context_.self() && !want.in_vain;
@@ -132,7 +140,7 @@ bool Requester::survey(Want& want, Instant now) {
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
       if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
-    } else if (!is_small(gap) || gap.attempts >= kBackOffSteps || pacer_.debt(now) > debt_for_small) {
+    } else if (!is_small(gap) || gap.attempts >= kBackOffSteps || !has_credit_for(debt_for_small, now)) {
       // A small gap that nobody fills takes its turn too. A few would otherwise use up a narrow downlink's
       // budget.
       if (!large_due) want.next = gap.range.begin;
@@ -195,6 +203,7 @@ void Requester::send_request(MemberId holder, const Holders::Need& need, Range r
   // A tiny request costs a whole datagram, even if it is refused, so that their number is bounded too.
   pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
   asked_.add(bytes, now);
+  outbox_.retries.settle(kRequestCost, now);
   outbox_.send(holder,
                Request{need.origin, range, need.verified_only || need.suppliers->must_verify(holder, now)});
   ++outbox_.counters.repair_requests;

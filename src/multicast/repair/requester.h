@@ -51,6 +51,7 @@ class Requester {
   std::vector<Want> wants(Instant now);
   // Asks for the small gaps that are due. True if large ones are due too.
   bool survey(Want& want, Instant now);
+  bool has_credit_for(double debt, Instant now) const;
   // The streams take turns. Leaves those that are still waiting when the pacer's credit ends.
   void ask_large(std::vector<Want>& wants, Instant now);
   bool ask_next_large(Want& want, Instant now);

@@ -1,10 +1,12 @@
 // What the parts hand out: frames for peers, actions for the caller, and counts for monitoring.
+// What they hand out beyond the necessary, they first take from the retry budget.
 #pragma once
 
 #include <map>
 
 #include "multicast/interface/events.h"
 #include "multicast/interface/status.h"
+#include "multicast/state/retry_budget.h"
 #include "multicast/wire/train_builder.h"
 
 namespace tallyrun::multicast {
@@ -20,6 +22,7 @@ struct Outbox {
   std::vector<Train> mtu_probes;
   Actions actions;
   Counters counters;
+  RetryBudget retries;
 };
 
 }  // namespace tallyrun::multicast

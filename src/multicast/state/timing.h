@@ -7,9 +7,16 @@
 #include <cmath>
 
 #include "base/time.h"
-#include "measure/lateness.h"
 
 namespace tallyrun::multicast {
+
+// How this host allows for its lateness. See planning/host_controller.h.
+struct Leeway {
+  Duration lateness{};                // how long a datagram may wait in it
+  Duration turn = 1ms, gather = 1ms;  // under traffic: between polls, and until a datagram causes one
+  Duration uplink_slack{};            // how much more is sent after a late poll
+  double stretch = 1;                 // how many times longer rounds and blocks are
+};
 
 struct Timing {
   // Below this, scheduling noise would be mistaken for the network's doing.
@@ -20,15 +27,10 @@ struct Timing {
   // From the survey of the network.
   Duration round_trip_max = 300ms;
   Duration heartbeat = 250ms;
+  Duration lateness_of_hubs{};  // the median
   // The jitter of our paths, if they let datagrams overtake each other.
   Duration overtaking{};
-  // How long datagrams wait in this host.
-  measure::Lateness lateness;
-  // From that lateness: how far apart polls are under traffic, how much more is sent after a late one, and
-  // how many times longer rounds and blocks are, so that there are fewer.
-  Duration turn = kTurnMin;
-  Duration uplink_slack{};
-  double stretch = 1;
+  Leeway host;
 
   Duration trips(int times, int divisor = 1) const { return round_trip_max * times / divisor; }
 
@@ -39,23 +41,24 @@ struct Timing {
   Duration reordering() const { return std::min(trips(1, 50) + overtaking, trips(1, 4)); }
   Duration link_queue_tolerated() const { return std::max<Duration>(trips(1, 36), 5ms); }  // above jitter
   // A path crosses two edges, and may have as much again.
-  Duration path_queue_tolerated() const { return 3 * link_queue_tolerated() + uplink_slack; }
+  Duration path_queue_tolerated() const { return 3 * link_queue_tolerated() + host.lateness; }
   Duration cut_silence() const { return trips(1, 2); }  // loss after such a silence was a cut, not a queue
   Duration aftermath() const { return trips(2); }  // for which a stall or a queue still shows in the probes
   // Beyond the round trip, until a peer's heartbeat must know of a datagram.
   Duration size_report_slack(Duration peers_lateness) const { return trips(1, 3) + grace(peers_lateness); }
 
   // The host.
-  Duration lateness_usual() const { return trips(1, 30); }
-  Duration read_wait_tolerated() const { return std::max<Duration>(trips(1, 42), 7ms); }  // a few time slices
-  Duration uplink_slack_max() const { return trips(1, 15); }
-  Duration turn_max() const { return trips(1, 36); }
-  Duration oversleep_max() const { return trips(1); }  // anything longer is a stall, and not a habit
-  Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 15 : 4); }  // only a hub is waited for
+  Duration lateness_usual() const { return std::max<Duration>(trips(1, 30), 10ms); }  // a few time slices
+  Duration lateness_tolerated() const { return 2 * lateness_usual(); }
+  Duration lateness_harmful() const { return 8 * lateness_usual(); }  // all that the promise can spare
+  Duration storing_usual() const { return 5 * lateness_usual(); }     // of a large block, on any host
+  Duration turn_usual() const { return std::max(trips(1, 150), kTurnMin); }
+  Duration sending_ahead_max(bool shallow) const { return trips(1, shallow ? 100 : 14); }
+  Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 30 : 4); }  // only a hub is waited for
 
   // Admission. A block is as late as its last byte, so it holds only a moment of the stream. A slow stream's
   // blocks span more, to save on headers, and more again where a downlink is the limit and relays have room.
-  Duration block_span() const { return scaled(trips(1, 12), stretch * std::sqrt(stretch)); }
+  Duration block_span() const { return scaled(trips(1, 12), host.stretch * std::sqrt(host.stretch)); }
   Duration thrifty_block_span(bool downlink_limits) const { return trips(1, downlink_limits ? 4 : 6); }
   Duration block_span_max() const { return trips(1, 2); }
   Duration linger() const { return trips(1, 5); }  // of a batch, waiting for others to share a block
@@ -80,10 +83,10 @@ struct Timing {
   Duration stall() const { return 3 * receipt_interval() + 20ms; }
   // On top, for a host that is late by this much. Sending again to a busy host would make it busier.
   Duration grace(Duration peers_lateness) const {
-    return std::min(lateness.value() + 2 * peers_lateness, trips(4));
+    return std::min(host.lateness + 2 * peers_lateness, trips(4));
   }
   // By then an origin has sent another way what it gave us to relay.
-  Duration given_up() const { return 2 * stall() + std::min(2 * lateness.value(), trips(4)); }
+  Duration given_up() const { return 2 * stall() + std::min(2 * host.lateness, trips(4)); }
   Duration receipt_wait_max() const { return trips(3); }   // one longer wait is believed only this far
   Duration receipt_delay_max() const { return trips(2); }  // and all of them, beyond the round trip
   Duration relay_deadline() const { return trips(12); }    // then the receivers' repair takes over
@@ -97,9 +100,8 @@ struct Timing {
   Duration relay_queue_max() const { return trips(8); }  // beyond it, chunks are refused
   Duration queue_spread() const { return trips(2); }     // how much longer one honest queue may be than most
   Duration relay_queue_smoothing() const { return trips(1, 12); }  // more than a round
-  Duration fan_out_round() const {
-    return scaled(trips(1, 16), stretch);
-  }                                                       // longer rounds cost fewer system calls
+  // Longer rounds cost fewer system calls.
+  Duration fan_out_round() const { return scaled(trips(1, 16), host.stretch); }
   Duration relay_overdue() const { return trips(1, 2); }  // then a round takes turns with our own first hops
   Duration head_start() const { return trips(2, 3); }     // of a chunk that is on its second way
   Duration shedding_queue() const { return relay_queue_target() * 6 / 5; }  // the most, just after a collapse
@@ -118,10 +120,7 @@ struct Timing {
   Duration backlog_tolerated(bool behind) const { return trips(1, behind ? 8 : 2); }  // with hysteresis
   Duration backlog_discovery() const { return trips(4); }  // until every origin has been heard
   Duration backlog_trend() const { return trips(10); }     // long enough for slower origins to show
-  Duration store_wait_short() const { return trips(1, 20); }
-  Duration store_wait_long() const { return trips(1, 3); }  // all that the promise can spare
-  Duration store_drain() const { return trips(10); }        // in which a host should work off its queue
-  Duration withholding() const { return trips(1); }         // after a collapse: the data that was on its way
+  Duration withholding() const { return trips(1); }        // after a collapse: the data that was on its way
   Duration clearing(bool behind) const { return behind ? trips(6) : trips(3, 2); }
   Duration collapse_patience() const { return trips(1, 5); }  // with a gap, which is then probably a loss
   Duration alarm_spacing() const { return heartbeat / 2; }
@@ -130,7 +129,7 @@ struct Timing {
   // A part of the heartbeat, which is as short as the links and the number of members can afford.
   Duration have_interval(bool sees_loss) const { return heartbeat / (sees_loss ? 10 : 4); }
   // How much later than a near neighbour we may get a chunk: our turns in a relay's round differ.
-  Duration neighbours_lead() const { return reordering() + fan_out_round(); }
+  Duration neighbours_lead() const { return reordering() + fan_out_round() + grace(lateness_of_hubs); }
   Duration remote() const { return trips(1, 3); }       // from its nearest neighbour: no time to ask twice
   Duration detour() const { return trips(1, 2); }       // of a chunk, compared with its origin's heartbeat
   Duration patience_usual() const { return trips(3); }  // beyond it, relays' queues are in trouble

@@ -1,0 +1,45 @@
+# One host controller, and a budget for retries
+
+## The problem
+
+At `c2b03ca`, `thousand` fell over after 20 s, into 226,000 repair requests and 1,650 key exchanges a second, and stayed down. It was
+[the second time](short-of-cpu.md). The first cure had lengthened the timers that existed then, and later mechanisms brought timers of their own.
+Eight mechanisms answered a shortage of CPU, each from a measurement of its own.
+
+Lab runs below are single and shortened, on a virtual machine with 32 cores whose speed wandered by a tenth. Variants were switches in an uncommitted build.
+
+## What had changed
+
+We did not bisect. The flow simulator showed the same storm once it let datagrams gather as the daemon does, and charged for key exchanges, trains received
+and hand-overs between threads: 300 members on too few cores made 150,000 requests a second. We found four things that feed it, and did not weigh them apart.
+
+- **`Have` had no grace.** A late relay stops in the middle of a round, and all whom it has yet to reach ask a neighbour. Nothing bounded that but the downlink, which was 4% used.
+- **The machine was fuller.** Producers' signatures had doubled the checks, which now take ten cores.
+- **A member that knew no usable relay met everybody,** at a thousand key exchanges each.
+- **A lower intake was urgent news,** for a thousand members at once, each of which then solved the rates again.
+
+## What we chose
+
+[One signal and one controller](../docs/control.md#a-host-that-is-short-of-cpu), and a budget that all optional work draws on. On half of its cores, a simulated
+network of 125 members now makes under 400 requests a second, where it made up to 18,000.
+
+The old throttle could give goodput away: among sixty members its threshold of 7 ms counted the wait that the host had chosen, in turns of up to 8 ms. Now only the wait beyond that counts.
+
+## What failed
+
+`five-continents` on 14 cores, where `c2b03ca` had [0.28 to 0.36](host-backpressure.md) on a slower machine:
+
+| the signal, and what follows it | share | p99, ms |
+| --- | --- | --- |
+| the mean wait; the uplink, from 16 · 6 · 4 ms | 0.66 · 0.66 · 0.69 | 2,155 · 2,389 · 2,270 |
+| the mean wait; only the downlink, from 12 ms | 0.57 | 1,145 |
+| the longest wait in each 100 ms; only the downlink, from 30 ms | 0.75 | 1,907 |
+| the longest wait; the uplink, from 6 ms, in the report but not the pacer | 0.60 | 1,825 |
+| the same, in both | 0.51 | 898 |
+| and work is saved first, by the slowly fading worst wait | 0.66 | 990 |
+| and from 10 ms in place of 15, with half the gain; then the uplink from 4 ms, with longer blocks | 0.76; 0.70 | 975; 877 |
+
+- **The mean wait** was 2 ms on the median host while a few were starved for 100. Linux keeps a queue for each core, and a block is as late as its last chunk.
+- **Saving work by the same figure as the throttle** kept the machine full at any rate: the less was sent, the shorter the rounds became.
+- **Doing without the exact delay of our own probes.** We allowed for the host's lateness instead. In `thousand`, 18 of 50 hubs then halved their estimates, and p99 was 4.9 s. So that one stays, in six lines.
+- **A budget only for hosts that are usually late.** On a full machine the hubs starve, while the other 950 members are punctual and ask them for more. So it follows the worst wait, and that of most hubs.

@@ -1,0 +1,47 @@
+#include "measure/lateness.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallyrun::measure {
+namespace {
+
+constexpr Duration kSpan = 100ms;
+constexpr int kSpansToFollow = 2, kSpansToFade = 64;
+// A wait beyond this is a shortage and no habit of the scheduler, so it is soon forgotten once it is over.
+constexpr Duration kLong = 50ms;
+constexpr int kSpansToFadeIfLong = 8;
+// A lone long wait raises the worst by half and this much, so that the next stall is found as soon as ever.
+constexpr Duration kFirstStep = 2ms;
+constexpr Duration kStoringMemory = 2s;  // a slow disk stores nothing in most spans
+
+}  // namespace
+
+void Lateness::on_stored(Duration waited, Instant now) {
+  span_.storing = std::clamp<Duration>(waited, 0s, span_.storing.value_or(Duration::max()));
+  stored_at_ = now;
+}
+
+bool Lateness::poll(Instant now) {
+  if (now < span_ends_) return false;
+  // What piled up during a pause is read in several turns, and all of that belongs to one span.
+  const bool was_paused = now - std::exchange(span_ends_, now + kSpan) > kSpan;
+  if (was_paused && !std::exchange(span_.is_prolonged, true)) return false;
+  Span span = std::exchange(span_, {});
+
+  if (span.storing) storing_ = std::min(*span.storing, before_.storing.value_or(0s));
+  if (!span.storing && now - stored_at_ < kStoringMemory) span.storing = before_.storing;
+  if (!span.storing) storing_ = 0s;
+  usual_ += (std::min(span.longest, before_.longest) + storing_ - usual_) / kSpansToFollow;
+  standing_ = std::min(standing_.value_or(usual_), usual_);
+
+  const Duration credible = std::max(before_.longest, worst_ + worst_ / 2 + kFirstStep);
+  const Duration faded = worst_ - std::max(worst_ / kSpansToFade, (worst_ - kLong) / kSpansToFadeIfLong);
+  worst_ = std::max(faded, std::min(span.longest, credible));
+  before_ = span;
+  return true;
+}
+
+Duration Lateness::take_standing() { return std::exchange(standing_, std::nullopt).value_or(usual_); }
+
+}  // namespace tallyrun::measure

@@ -1,0 +1,123 @@
+#include "multicast/planning/host_controller.h"
+
+#include <utility>
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr double kStretchMax = 4;  // then a round is as long as the relay's queue
+
+// The law of both limits. `load` is the lateness, as a multiple of what is tolerated. Above one the limit is
+// a little under what has just passed, so the queue drains however wide the link is. Below, it climbs back,
+// and the faster the less is left of the queue.
+Rate next_limit(Rate limit, Rate offered, Rate passed, Rate link, double load, Duration span) {
+  constexpr double kFallPerLoad = 0.03, kLoadMax = 8;
+  constexpr double kFallMax = 0.5;  // since a disk that has stalled has passed nothing
+  constexpr double kClimbPerSecond = 0.12, kLoadMin = 0.05, kClimbMax = 2;
+  if (load > 1) {
+    const Rate from = std::max(passed, std::min(limit, offered) * kFallMax);
+    return from * (1 - kFallPerLoad * (std::min(load, kLoadMax) - 1));
+  }
+  const double climb = 1 + kClimbPerSecond * (1 / std::max(load, kLoadMin) - 1) * to_seconds(span);
+  return limit < link ? limit * std::min(climb, kClimbMax) : kUnlimited;
+}
+
+}  // namespace
+
+void HostController::on_datagram(Instant arrived, Instant now) {
+  lateness_.on_read(now - std::max(arrived, pace_.gather_until));
+  has_received_ = true;
+}
+
+void HostController::on_stored(std::size_t bytes, Duration waited, Instant now) {
+  stored_bytes_ += bytes;
+  lateness_.on_stored(waited - pace_.store_interval - context_.timing.storing_usual(), now);
+}
+
+bool HostController::poll(bool shallow, Instant now) {
+  constexpr double kRetriesPerDatagram = 0.1;  // when the lateness is just tolerated
+  constexpr Rate kRetriesMin{2};               // so that a host that is late for good still gets everything
+  if (!lateness_.poll(now)) return false;
+  leeway_ = leeway_for(shallow);
+  const Timing& timing = context_.timing;
+  const double load =
+      ratio(std::max(lateness_.worst(), timing.lateness_of_hubs), timing.lateness_tolerated());
+  const Rate datagrams = context_.report.downlink_used / static_cast<double>(context_.datagram_bytes);
+  retry_rate_ = load > 1 ? std::max(datagrams * (kRetriesPerDatagram / load), kRetriesMin) : kUnlimited;
+  pace_.dial_share = 1 / std::max(load, 1.0);
+  return true;
+}
+
+double HostController::stretch_for(Duration lateness, double most) const {
+  const double excess = ratio(lateness, context_.timing.lateness_usual());
+  return std::clamp(excess * excess, 1.0, std::max(most, 1.0));
+}
+
+Leeway HostController::leeway_for(bool shallow) const {
+  constexpr double kTurnStretchMax = 6, kGatherStretchMax = 2;
+  constexpr double kMembersPerStretch = 15;    // among few members, a long round is a few long bursts
+  constexpr double kTurnBytesMax = 256 << 10;  // so that a turn's datagrams fit the socket and the cache
+  // The trickle of a large network grows with its members. Others wait for a hub, but the rest are last
+  // stops.
+  constexpr Duration kGatherEachAtHub = 10us, kGatherEachElsewhere = 80us;
+  const Timing& timing = context_.timing;
+  const Report& own = context_.report;
+  const auto members = static_cast<double>(context_.group.members.size());
+  const Duration worst = lateness_.worst();
+
+  const Duration filled = std::max(own.uplink_used, own.downlink_used).time_for(kTurnBytesMax);
+  const Duration ahead = timing.sending_ahead_max(shallow);
+  const Duration wanted = scaled(timing.turn_usual(), stretch_for(worst, kTurnStretchMax));
+  const Duration turn = std::max(Timing::kTurnMin, std::min({wanted, filled, ahead}));
+  const Duration trickle = std::min(scaled(own.is_hub() ? kGatherEachAtHub : kGatherEachElsewhere, members),
+                                    timing.gather_max(own.is_hub()));
+  const Duration gather = scaled(trickle, stretch_for(worst, kGatherStretchMax));
+  return {
+      .lateness = worst,
+      .turn = turn,
+      .gather = std::max(turn, std::min(gather, filled)),
+      .uplink_slack = std::max<Duration>(std::min(ahead - turn, worst / 2), 0s),
+      .stretch = stretch_for(timing.lateness_of_hubs, std::min(members / kMembersPerStretch, kStretchMax))};
+}
+
+// Waking costs more than handling a datagram, so while they keep coming they are left to gather. The kernel
+// stamps their arrival, so no measurement suffers. A lone one is handled at once.
+void HostController::end_turn(bool has_sent, Instant now) {
+  constexpr int kSpansOfSilence = 3, kTurnsPerStore = 3;
+  const bool has_traffic = std::exchange(has_received_, false) || has_sent;
+  const bool keeps_coming =
+      has_traffic && now - std::exchange(last_traffic_, now) < kSpansOfSilence * leeway_.gather;
+  if (!keeps_coming) return;
+  pace_.turn_until = now + leeway_.turn;
+  if (now >= pace_.gather_until) pace_.gather_until = now + leeway_.gather;
+  const Duration spared = std::max<Duration>(leeway_.turn - context_.timing.turn_usual(), 0s);
+  pace_.store_interval =
+      std::max(kTurnsPerStore * spared, leeway_.gather > leeway_.turn ? leeway_.gather : 0s);
+}
+
+void HostController::judge(std::uint64_t received_bytes, Instant now) {
+  const Timing& timing = context_.timing;
+  const Duration span = now - judged_at_;
+  if (span < timing.heartbeat / 2) return;
+  judged_at_ = now;
+  const auto rate = [&](std::uint64_t bytes) { return Rate::of(static_cast<double>(bytes), span); };
+  const Rate received = rate(received_bytes - std::exchange(received_bytes_, received_bytes));
+  const Rate stored = rate(std::exchange(stored_bytes_, 0));
+  const Duration standing = lateness_.take_standing();
+
+  const Report& own = context_.report;
+  // Sending less is worth its price only once saving work has failed, or where this host alone is late.
+  const Duration tolerated =
+      scaled(timing.lateness_tolerated(), 1 / stretch_for(timing.lateness_of_hubs, kStretchMax));
+  constexpr double kAboveUse = 1.1;  // the use of one heartbeat is too noisy to go by
+  output_ = next_limit(output_, own.uplink_used, std::min(output_, own.uplink_used * kAboveUse), own.uplink,
+                       ratio(standing, tolerated), span);
+  intake_ =
+      next_limit(intake_, received, stored, own.downlink, ratio(standing, timing.lateness_harmful()), span);
+  // The cause may be another program, which no limit of ours would cure.
+  constexpr double kOutputMin = 0.15, kIntakeMin = 0.001;  // of the links
+  output_ = std::max(output_, own.uplink * kOutputMin);
+  intake_ = std::max(intake_, own.downlink * kIntakeMin);
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,57 @@
+// Fits a node's work to its host. There is one signal, the lateness. As it grows the node takes these steps,
+// the cheapest first:
+//
+//   1. Its timers allow for the lateness, and it sends ahead, so that the uplink is kept fed.
+//   2. It saves work: turns, rounds and blocks grow, so that there are fewer.
+//   3. Its retries draw on a budget (state/retry_budget.h).
+//   4. It relays less, which others can make up for.
+//   5. It takes in less, which slows every origin.
+//
+// Rounds, blocks and retries cost their receivers, so those also follow the lateness that most hubs report.
+// See journal/one-host-controller.md.
+#pragma once
+
+#include "measure/lateness.h"
+#include "multicast/interface/events.h"
+#include "multicast/state/context.h"
+
+namespace tallyrun::multicast {
+
+class HostController {
+ public:
+  explicit HostController(const Context& context) : context_{context} {}
+
+  void on_datagram(Instant arrived, Instant now);
+  // `waited`: from a block's last byte until it was verified and stored.
+  void on_stored(std::size_t bytes, Duration waited, Instant now);
+  // `shallow`: the uplink's buffer may hold little. True if the leeway and the retry rate are new.
+  bool poll(bool shallow, Instant now);
+  void end_turn(bool has_sent, Instant now);
+
+  // Once a heartbeat, which is about how long the others take to follow. The count is a running total.
+  void judge(std::uint64_t received_bytes, Instant now);
+
+  const Leeway& leeway() const { return leeway_; }
+  const Pace& pace() const { return pace_; }
+  Rate retry_rate() const { return retry_rate_; }
+  // What the host can afford: to send, in whole IP packets, and to take in, in stream bytes.
+  Rate output() const { return output_; }
+  Rate intake() const { return intake_; }
+
+ private:
+  double stretch_for(Duration lateness, double most) const;
+  Leeway leeway_for(bool shallow) const;
+
+  const Context& context_;
+  measure::Lateness lateness_;
+  Leeway leeway_;
+  Pace pace_;
+  bool has_received_ = false;  // in this turn
+  Instant last_traffic_ = kLongAgo;
+
+  Rate retry_rate_ = kUnlimited, output_ = kUnlimited, intake_ = kUnlimited;
+  std::uint64_t received_bytes_ = 0, stored_bytes_ = 0;
+  Instant judged_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,158 @@
+#include "multicast/planning/host_controller.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+constexpr Rate kLink = TestNode::kLink;
+
+// A hub among sixty. The others send what it says that it can take, and it sends what it can afford.
+class AHost : public testing::Test {
+ protected:
+  AHost() {
+    context.report.downlink = kLink;
+    context.report.terms.emplace();
+  }
+
+  // In every turn it reads a datagram this much later than it meant to.
+  void run(Duration span, Duration late) {
+    for (const Instant end = now + span; now < end;) {
+      const Instant meant = std::max(now + 1ms, host.pace().gather_until);
+      carry(meant + late - now);
+      host.on_datagram(std::exchange(now, meant + late) + 1ms, meant + late);
+      context.timing.lateness_of_hubs = is_alone_late ? 0s : host.leeway().lateness;
+      host.poll(shallow, now);
+      host.end_turn(/*has_sent=*/false, now);
+      if (now < heartbeat_due) continue;
+      heartbeat_due = now + context.timing.heartbeat;
+      host.judge(received, now);
+    }
+  }
+  void carry(Duration span) {
+    Report& own = context.report;
+    own.uplink_used = std::min(load, host.output());
+    own.downlink_used = std::min(load, host.intake());
+    received += static_cast<std::uint64_t>(own.downlink_used.bytes_in(span));
+    unstored += own.downlink_used.bytes_in(span);
+    const double stored = std::min(unstored, disk.bytes_in(span));
+    host.on_stored(static_cast<std::size_t>(stored), disk.time_for(unstored -= stored), now);
+  }
+
+  TestContext context{60, kAnn};
+  const Timing& timing = context.timing;
+  HostController host{context};
+  Rate load = kLink / 2, disk = kUnlimited;
+  bool shallow = false, is_alone_late = false;
+  Instant now = kStart, heartbeat_due = kStart;
+  std::uint64_t received = 0;
+  double unstored = 0;
+};
+
+TEST_F(AHost, ThatIsPunctualIsLeftAloneHoweverLongItChoosesToGather) {
+  context.set_group(group_of(1000, kAnn));
+  context.report.terms.reset();
+  load = Rate::megabits(1);
+  run(10s, 1ms);
+  EXPECT_EQ(host.leeway().gather, timing.gather_max(false));
+  EXPECT_EQ(host.leeway().stretch, 1);
+  EXPECT_EQ(std::min({host.output(), host.intake(), host.retry_rate()}), kUnlimited);
+}
+
+TEST_F(AHost, ThatWasPausedOnceDoesNotCountAsLate) {
+  run(1s, 0s);
+  run(1ms, 5s);
+  for (int spans = 0; spans < 20; ++spans) {
+    run(100ms, 0s);
+    EXPECT_EQ(std::min({host.output(), host.intake(), host.retry_rate()}), kUnlimited);
+  }
+  EXPECT_EQ(host.leeway().stretch, 1);
+}
+
+TEST_F(AHost, ThatIsLateSavesWorkAndRelaysLessBeforeItSlowsTheOrigins) {
+  run(5s, timing.lateness_harmful() / 2);
+  EXPECT_GT(host.leeway().turn, 2 * timing.turn_usual());
+  EXPECT_GT(host.leeway().stretch, 2);
+  EXPECT_LT(host.output(), load / 2);
+  EXPECT_EQ(host.intake(), kUnlimited);
+  run(5s, timing.lateness_harmful() * 4);
+  EXPECT_LT(host.intake(), load / 2);
+}
+
+// A few busy programs beside it would make it as late whatever it sent.
+TEST_F(AHost, ThatAloneIsALittleLateGivesNothingAway) {
+  is_alone_late = true;
+  run(10s, timing.lateness_tolerated() * 3 / 4);
+  EXPECT_EQ(host.leeway().stretch, 1);
+  EXPECT_EQ(std::min(host.output(), host.intake()), kUnlimited);
+}
+
+TEST_F(AHost, RetriesTheLessTheLaterItIs) {
+  Rate before = kUnlimited;
+  for (const Duration late : {30ms, 60ms, 120ms, 240ms}) {
+    run(2s, late);
+    EXPECT_LT(host.retry_rate(), std::exchange(before, host.retry_rate()) * 0.7);
+  }
+  EXPECT_LT(host.pace().dial_share, 0.1);
+}
+
+// The cause may be another program.
+TEST_F(AHost, ThatIsLateForGoodNeverShutsAndOpensSoonAfterwards) {
+  run(60s, 1s);
+  EXPECT_GT(host.output(), kLink / 10);
+  EXPECT_GT(std::min(host.intake(), host.retry_rate()), Rate{});
+  run(15s, 0s);
+  EXPECT_EQ(std::min({host.output(), host.intake(), host.retry_rate()}), kUnlimited);
+}
+
+TEST_F(AHost, WithASlowDiskTakesInWhatThatCanStoreAndKeepsItsQueueShort) {
+  disk = load / 5;
+  run(20s, 0s);
+  const std::uint64_t before = received;
+  for (int seconds = 0; seconds < 20; ++seconds) {
+    run(1s, 0s);
+    EXPECT_LT(disk.time_for(unstored), timing.round_trip_max);
+  }
+  EXPECT_GT(static_cast<double>(received - before), disk.bytes_in(20s) * 0.9);
+}
+
+TEST_F(AHost, TakesEverythingAgainSoonAfterItsDiskHasStalled) {
+  run(1s, 0s);
+  disk = load / 4;
+  run(1s, 0s);
+  EXPECT_LT(host.intake(), load / 2);
+  disk = kUnlimited;
+  run(2s, 0s);
+  EXPECT_GT(host.intake(), load);
+}
+
+TEST_F(AHost, SendsAheadOnlyALittleAndHardlyAtAllIntoAShallowBuffer) {
+  run(2s, 50ms);
+  EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, timing.sending_ahead_max(false));
+  shallow = true;
+  run(1s, 50ms);
+  EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, timing.sending_ahead_max(true));
+}
+
+TEST_F(AHost, AmongFewMembersKeepsItsRoundsShort) {
+  context.set_group(group_of(8, kAnn));
+  run(2s, 50ms);
+  EXPECT_EQ(host.leeway().stretch, 1);
+}
+
+TEST_F(AHost, LetsNoHeavyTrafficPileUpInItsSocket) {
+  load = Rate::megabits(10'000);
+  run(1s, 0s);
+  EXPECT_EQ(host.leeway().gather, Timing::kTurnMin);
+}
+
+TEST_F(AHost, HandlesALoneDatagramAtOnce) {
+  for (; now < kStart + 5s; now += 1s) {
+    host.on_datagram(now, now);
+    host.end_turn(/*has_sent=*/true, now);
+    EXPECT_LT(std::max(host.pace().turn_until, host.pace().gather_until), now);
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast
