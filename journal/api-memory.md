@@ -33,5 +33,9 @@ the limit is 17 MiB. What stops it is the resource quota. Our first test of this
 client ignored flow control and was cut off for that; both are tests now. Twenty-four clients sending 16 MiB each at once
 were all served, at a peak of 193 MB.
 
+**Nor is the quota.** That last test then went over its 256 MB in one run of ten on a busy machine, with up to 302 MB. gRPC cancels calls only some time after
+its quota is spent. Returning freed memory at once did not help (195 to 272 MB in 24 runs, against 207 to 244). But gRPC takes in only the beginning of a request
+that nobody reads, so now two calls of `Submit` read at a time: 163 to 188 MB in 24 runs, and a little sooner.
+
 **Not solved.** The bounds are not fair shares, and idle connections are not counted. Whoever can reach the API is
 trusted not to lock the others out.

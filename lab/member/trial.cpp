@@ -38,7 +38,8 @@ scenario::Scenario load_of(const Options& options, Rate total) {
   Random random{options.seed};
   Rate drawn;
   for (scenario::Site& site : scenario.sites) {
-    site.batch_bytes = {std::min(options.batch_bytes.least, options.batch_bytes.most), options.batch_bytes.most};
+    site.batch_bytes = {std::min(options.batch_bytes.least, options.batch_bytes.most),
+                        options.batch_bytes.most};
     if (&site != &scenario.sites[index_of(kNode)])
       drawn += site.offered = Rate::megabytes(20 + 130 * random.fraction());
   }

@@ -1,3 +1,4 @@
+#include "api/read_queue.h"
 #include "api/services.h"
 #include "api/submit_stream.h"
 #include "base/try.h"
@@ -74,16 +75,20 @@ void add_submission(Router& router, Backend& backend) {
         });
       });
 
-  router.add<v1::SubmitRequest>(
-      {service, "Submit", Role::kSubmitter, ThreadGroup::kCalls, 1024, kAnySize},
-      [&, inbox](Call& call, v1::SubmitRequest request) {
-        // Only the engine can tell a retry from a new batch, so only it may refuse one.
-        if (inbox->spent()) return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
-        submit(backend, *inbox, std::move(request), [reply = Reply{call}](custody::Outcome outcome) {
-          reply.post(
-              [outcome = std::move(outcome)](Call& call) mutable { answer(call, std::move(outcome)); });
-        });
-      });
+  const auto on_request = [&, inbox](Call& call, std::optional<v1::SubmitRequest> request) {
+    if (!request) return call.finish(absl::InvalidArgumentError("the call has no request"));
+    // Only the engine can tell a retry from a new batch, so only it may refuse one.
+    if (inbox->spent()) return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
+    submit(backend, *inbox, *std::move(request), [reply = Reply{call}](custody::Outcome outcome) {
+      reply.post([outcome = std::move(outcome)](Call& call) mutable { answer(call, std::move(outcome)); });
+    });
+  };
+  const auto queue = std::make_shared<ReadQueue>([on_request](Call& call, const ReadQueue::Turn& turn) {
+    call.read<v1::SubmitRequest>(
+        [on_request, &call, turn](auto request) { on_request(call, std::move(request)); });
+  });
+  router.add({service, "Submit", Role::kSubmitter, ThreadGroup::kCalls, 1024, kAnySize},
+             [queue](Call& call) { queue->add(call); });
 
   router.add({service, "SubmitStream", Role::kSubmitter, ThreadGroup::kCalls, 64, kAnySize},
              [&, inbox](Call& call) {

@@ -55,10 +55,10 @@ ledger::BlockFlaw Revocations::objection(MemberId origin, Instant now) const {
   const Appeal& appeal = appeals_.at(origin);
   if (now - appeal.since < context_.periods.lease()) return std::nullopt;
   return fmt::format(
-      "block {} has a batch of the revoked producer '{}', and too few members had it in time; if it is "
+      "block {0} has a batch of the revoked producer '{1}', and too few members had it in time; if it is "
       "genuine, the "
-      "governors can let it pass with `tallyrun roster ratify`",
-      appeal.before.height + 1, appeal.producer);
+      "governors can let it pass with `tallyrun roster ratify {2} {1} {0}`, or with a later block's height",
+      appeal.before.height + 1, appeal.producer, context_.name_of(origin));
 }
 
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
