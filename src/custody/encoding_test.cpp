@@ -45,14 +45,6 @@ TEST(Note, SurvivesEncoding) {
   EXPECT_EQ(parse_note(encode(note)), note);
 }
 
-TEST(Note, TakesItsAttestationFromAPostscriptUnlessItHasOne) {
-  for (const Note& note : {Note{}, Note{.attestation = Attestation{9}}}) {
-    Bytes bytes = encode(note);
-    Writer{bytes}.bytes(encode_postscript(kAttestation));
-    EXPECT_EQ(parse_note(bytes).value().attestation, note.attestation.value_or(kAttestation));
-  }
-}
-
 // Eight of its bytes are the mark of what is held.
 TEST(Note, IsSmallAfterAnHourOfService) {
   const Note note{.roster_version = 3,

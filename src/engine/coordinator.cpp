@@ -19,8 +19,7 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
 }
 
 Parts::Events Coordinator::events() {
-  return {.on_stored = [this](const custody::Memory& before) { notes_.on_stored(before); },
-          .on_synced = [this](Instant) { notes_.post_all(); },
+  return {.on_synced = [this] { notes_.on_synced(); },
           .on_roster =
               [this](std::shared_ptr<const ledger::Roster> roster, Instant now) {
                 parts_.context.use(std::move(roster));

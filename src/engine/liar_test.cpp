@@ -24,7 +24,7 @@ class Liar : public testing::Test {
     liar = &network.turn_liar(4);
   }
 
-  void tell(std::size_t member, const Note& note) { liar->set_note(member_at(member), encode(note), true); }
+  void tell(std::size_t member, const Note& note) { network.tell(4, member, note); }
   void write(MemberId member, const Message& message) { liar->send_message(member, encode(message)); }
 
   // Sends one full fragment at a time, of a document that would take an hour.

@@ -16,24 +16,23 @@ void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
     parts_.keeper.hurry(now);
   correspondent.hurried = note.hurry;
   // A start that is still asking has not had our answer. Two that hurry would repeat theirs for ever.
-  if (note.claim && !note.claim->settled && !headline_.hurry) correspondent.sent_at_once = false;
-  if (note.hurry) post(peer, true);
+  if (note.claim && !note.claim->settled && !headline_.hurry) correspondent.sent_at_once.clear();
+  if (note.hurry) send_if_changed(peer);
   if (!std::exchange(correspondent.heard, true)) on_first_note(peer, now);
 }
 
 void Notes::on_growth(MemberId origin) {
   if (index_of(origin) >= correspondents_.size()) return;
   hurry_sync_for(origin);
-  if (correspondents_[index_of(origin)].wants_prompt) post(origin, true);
+  if (correspondents_[index_of(origin)].wants_prompt) send_if_changed(origin);
 }
 
 void Notes::tick(Instant now) {
   if (now >= choose_at_) choose_prompt_peers(now);
-  post_all();
 }
 
 void Notes::poll(Instant now) {
-  post_headline(now);
+  update_headline(now);
   remind_silent_peers(now);
 }
 
@@ -46,7 +45,7 @@ void Notes::hurry_sync_for(MemberId origin) {
 // Through a forwarder, a note counts only once its heartbeat can echo one of the peer's. So far ours could
 // not.
 void Notes::on_first_note(MemberId peer, Instant now) {
-  if (headline_.hurry && parts_.startup.awaits(peer)) parts_.multicast.repeat_note(peer);
+  if (headline_.hurry && parts_.startup.awaits(peer)) parts_.multicast.hurry_note(peer);
   reminders_.begin(context_.periods, now);
 }
 
@@ -55,7 +54,7 @@ void Notes::remind_silent_peers(Instant now) {
   std::vector<MemberId> silent = context_.peers;
   std::erase_if(silent, [&](MemberId peer) { return !headline_.hurry || !parts_.startup.awaits(peer); });
   if (!reminders_.take_turn(silent.size(), context_.peers.size(), context_.periods, now)) return;
-  for (const MemberId peer : silent) parts_.multicast.repeat_note(peer);
+  for (const MemberId peer : silent) parts_.multicast.hurry_note(peer);
 }
 
 custody::Note Notes::note_for(MemberId peer) const {
@@ -91,42 +90,28 @@ custody::Note Notes::note_for(MemberId peer) const {
 }
 
 // A note without a claim comes from a node in service, so one that has nothing to claim yet says nothing.
-void Notes::post(MemberId peer, bool urgent) {
+Bytes Notes::write(MemberId peer) {
+  if (!headline_.claim) return {};
+  custody::Note note = note_for(peer);
+  // In each note it would be half of the control traffic. If this one is lost, the next rise makes up for it.
+  if (!std::exchange(correspondents_[index_of(peer)].is_attested, true)) note.attestation = attestation_;
+  return encode(note);
+}
+
+void Notes::send_if_changed(MemberId peer) {
   if (!headline_.claim) return;
-  Bytes note = custody::encode(note_for(peer));
-  Correspondent& correspondent = correspondents_[index_of(peer)];
-  if (note == correspondent.note && (correspondent.sent_at_once || !urgent)) return;
-  correspondent.note = note;
-  correspondent.sent_at_once = urgent;
-  parts_.multicast.set_note(peer, std::move(note), urgent);
+  const Bytes note = encode(note_for(peer));
+  if (std::exchange(correspondents_[index_of(peer)].sent_at_once, note) != note)
+    parts_.multicast.hurry_note(peer);
 }
 
-void Notes::post_all() {
-  for (const MemberId peer : context_.peers) post(peer, correspondents_[index_of(peer)].hurried);
-}
-
-// While members start, all others write again and again, and each write concerns only a few of their notes.
-void Notes::on_stored(const custody::Memory& before) {
-  const custody::Memory& stored = parts_.keeper.stored();
-  if (stored.consumers != before.consumers) return post_all();
+void Notes::on_synced() {
   for (const MemberId peer : context_.peers) {
-    if (stored.peer(peer) != before.peer(peer)) post(peer, correspondents_[index_of(peer)].hurried);
+    if (correspondents_[index_of(peer)].hurried) send_if_changed(peer);
   }
 }
 
-// With each heartbeat it would be half of the control traffic. If this one is lost, the next rise makes up
-// for it.
-void Notes::attest(const Headline& next) {
-  const ledger::SigningKey* key = context_.signing_key();
-  attestation_ = next.attestation;
-  if (key != nullptr)
-    attestation_.signature = key->sign(attestation_.digest(context_.network, context_.self));
-  if (!service_.has_begun()) return;
-  const Bytes postscript = custody::encode_postscript(attestation_);
-  for (const MemberId peer : context_.peers) parts_.multicast.set_postscript(peer, postscript);
-}
-
-void Notes::post_headline(Instant now) {
+void Notes::update_headline(Instant now) {
   const custody::Periods& periods = context_.periods;
   const bool lease_is_short = !service_.has_begun() || now - service_.renewal().at > periods.lease() * 3 / 4;
   // When a large network is founded all start together, and hurrying would only be a storm.
@@ -140,10 +125,14 @@ void Notes::post_headline(Instant now) {
       .final = service_.has_begun() && service_.state(now) == custody::State::kLeaving &&
                parts_.saver.idle() && parts_.handover.is_done(parts_.saver.saved().next_sequence)};
   if (next == headline_) return;
-  if (next.attestation != headline_.attestation || next.roster_version != headline_.roster_version)
-    attest(next);
+  if (next.attestation != headline_.attestation || next.roster_version != headline_.roster_version) {
+    attestation_ = next.attestation;
+    if (const ledger::SigningKey* key = context_.signing_key())
+      attestation_.signature = key->sign(attestation_.digest(context_.network, context_.self));
+    for (Correspondent& correspondent : correspondents_) correspondent.is_attested = false;
+  }
   headline_ = next;
-  for (const MemberId peer : context_.peers) post(peer, headline_.hurry);
+  if (headline_.hurry) std::ranges::for_each(context_.peers, std::bind_front(&Notes::send_if_changed, this));
 }
 
 // The nearest two, so that this node soon learns that a block no longer depends on its disk alone.

@@ -9,15 +9,16 @@ namespace tallyrun::engine {
 class Notes {
  public:
   Notes(Parts& parts, const Service& service, Instant now)
-      : parts_{parts}, context_{parts.context}, service_{service}, choose_at_{now} {}
+      : parts_{parts}, context_{parts.context}, service_{service}, choose_at_{now} {
+    parts.multicast.write_notes_with(std::bind_front(&Notes::write, this));
+  }
 
   void follow_roster() { correspondents_.resize(std::max(correspondents_.size(), context_.id_limit())); }
   // After all other parts have seen it.
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void on_growth(MemberId origin);
-  void on_stored(const custody::Memory& before);
-  // Brings the note for every peer up to date.
-  void post_all();
+  // Something has been synced that a peer in a hurry may be waiting for.
+  void on_synced();
   void tick(Instant now);
   void poll(Instant now);
   Instant next_deadline() const { return reminders_.next_deadline(); }
@@ -36,8 +37,8 @@ class Notes {
     bool operator==(const Headline&) const = default;
   };
   struct Correspondent {
-    Bytes note;  // the last that was posted
-    bool sent_at_once = false;
+    Bytes sent_at_once;        // the last note that was
+    bool is_attested = false;  // it has been sent the present attestation
     ledger::Incarnation settled_on = 0;
     std::uint64_t counter_synced = 0;  // of this node
     std::uint64_t floor = 0;           // of its own stream
@@ -47,9 +48,9 @@ class Notes {
   void hurry_sync_for(MemberId origin);
   void on_first_note(MemberId peer, Instant now);
   custody::Note note_for(MemberId peer) const;
-  void post(MemberId peer, bool urgent);
-  void attest(const Headline& next);
-  void post_headline(Instant now);
+  Bytes write(MemberId peer);
+  void send_if_changed(MemberId peer);
+  void update_headline(Instant now);
   void remind_silent_peers(Instant now);
   void choose_prompt_peers(Instant now);
 

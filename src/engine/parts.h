@@ -19,8 +19,7 @@ namespace tallyrun::engine {
 struct Parts {
   // What parts tell whoever coordinates them.
   struct Events {
-    custody::Keeper::OnStored on_stored;
-    std::function<void(Instant now)> on_synced;
+    std::function<void()> on_synced;
     custody::Rosters::OnChange on_roster;
     std::function<void(MemberId origin, const ledger::Tip& end)> on_growth;
     custody::ForkDetector::OnContradiction on_contradiction;
@@ -38,7 +37,7 @@ struct Parts {
   custody::Context context;
   Random random;
   custody::Outbox outbox{multicast};
-  custody::Keeper keeper{context, outbox, events.on_stored};
+  custody::Keeper keeper{context, outbox, events.on_synced};
   custody::Disks disks{context, outbox, events.on_synced};
   custody::Downloads downloads{context, outbox, random};
   custody::Rosters rosters{context, outbox, random, downloads, events.on_roster};

@@ -53,9 +53,7 @@ TEST_F(Revocation, BindsAtANodeThatWasDownMeanwhile) {
   revoke();
   network.run(kBound);
   network.start(1);
-  liar->set_note(member_at(1),
-                 encode(custody::Note{.roster_version = 1, .claim = custody::Claim{incarnation, 0, true}}),
-                 true);
+  network.tell(4, 1, custody::Note{.roster_version = 1, .claim = custody::Claim{incarnation, 0, true}});
   expect_thief_stopped({}, {});
 }
 
@@ -72,7 +70,7 @@ TEST_F(Revocation, BindsAtANodeFromWhichTheThiefHoldsOffTheRoster) {
             peer, encode(custody::Fragment{request->subject, 99, 4'000'000, request->from, Bytes(960)}));
     }
   };
-  liar->set_note(member_at(1), encode(custody::Note{.roster_version = 99}), true);
+  network.tell(4, 1, custody::Note{.roster_version = 99});
   network.isolate({1, 4});
   network.start(1);
   network.run(3s);

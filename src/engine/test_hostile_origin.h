@@ -74,7 +74,7 @@ class HostileOrigin : public testing::Test {
       for (const ledger::Member& voter : network.roster->members)
         floor.signatures[voter.id] = test_key(4).sign(checkpoint.digest(network.roster->network));
       const custody::Note note{.floor = height, .proposal = height};
-      liar->set_note(member_at(member), encode(note), true);
+      network.tell(4, member, note);
     }
   }
 

@@ -7,6 +7,7 @@
 #include <deque>
 #include <set>
 
+#include "custody/talking/note.h"
 #include "engine/engine.h"
 #include "ledger/governance.h"
 #include "multicast/multicast.h"
@@ -52,6 +53,7 @@ class TestNetwork {
     bool keeps_holds = false;  // as a client that does not read its receipts
     // In place of an engine: says whatever the test likes, in this member's name.
     std::unique_ptr<multicast::Multicast> liar;
+    std::map<MemberId, Bytes> notes;  // the liar's
     std::function<void(const multicast::Actions&)> on_liar_polled = [](const auto&) {};
   };
 
@@ -132,7 +134,14 @@ class TestNetwork {
     for (const ledger::Member& member : roster->members) group.members.push_back({member.id, member.weight});
     settings.multicast.self = member_at(index);
     node(index).liar = std::make_unique<multicast::Multicast>(settings.multicast, group, ++seed_, now);
+    node(index).notes.clear();
+    node(index).liar->write_notes_with([&node = node(index)](MemberId peer) { return node.notes[peer]; });
     return *node(index).liar;
+  }
+  // At once, and with every heartbeat from then on.
+  void tell(std::size_t liar, std::size_t member, const custody::Note& note) {
+    node(liar).notes[member_at(member)] = encode(note);
+    node(liar).liar->hurry_note(member_at(member));
   }
   void wipe(std::size_t index) {
     kill(index);

@@ -126,16 +126,11 @@ bool Multicast::retired(Instant now) const {
          parts_->dispatcher.memory() == 0;
 }
 
-void Multicast::set_note(MemberId peer, Bytes note, bool urgent) {
-  TALLYRUN_CHECK(note.size() <= kNoteBytesMax);
-  if (parts_->context.knows(peer)) parts_->heartbeats.set_note(peer, std::move(note), urgent);
+void Multicast::write_notes_with(NoteWriter writer) {
+  parts_->heartbeats.write_notes_with(std::move(writer));
 }
 
-void Multicast::set_postscript(MemberId peer, Bytes postscript) {
-  if (parts_->context.knows(peer)) parts_->heartbeats.set_postscript(peer, std::move(postscript));
-}
-
-void Multicast::repeat_note(MemberId peer) {
+void Multicast::hurry_note(MemberId peer) {
   if (parts_->context.knows(peer)) parts_->heartbeats.hurry(peer);
 }
 

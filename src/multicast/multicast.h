@@ -14,8 +14,6 @@
 
 namespace tallyrun::multicast {
 
-inline constexpr std::size_t kNoteBytesMax = 400;
-
 struct Parts;
 class Controller;
 class Demultiplexer;
@@ -60,13 +58,10 @@ class Multicast final : public streams::Carrier {
   void retire(Instant now);
   bool retired(Instant now) const;
 
-  // The note goes out with every heartbeat to that peer, directly or through a third member, until it is
-  // replaced; if `urgent`, also at once. Keep it to a few dozen bytes: all pairs exchange one.
-  void set_note(MemberId peer, Bytes note, bool urgent);
-  // Is appended to the note in the next heartbeat to that peer, and in no other.
-  void set_postscript(MemberId peer, Bytes postscript);
-  // Sends the note at once, although it has been sent before.
-  void repeat_note(MemberId peer);
+  // A note goes with every heartbeat, directly or through a third member.
+  void write_notes_with(NoteWriter writer);
+  // Sends that peer a heartbeat before its turn.
+  void hurry_note(MemberId peer);
   // A quarter of a second in a small network, and several seconds among a thousand members.
   Duration heartbeat_period() const;
   // The largest round trip in the network, as far as it is known.

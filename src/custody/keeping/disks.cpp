@@ -36,13 +36,13 @@ void Disks::poll(Instant now) {
         }
         return std::pair{archive.usage(Store::kOrigin), archive.usage(Store::kReplicas)};
       },
-      [this, full_round, span](const std::pair<store::Usage, store::Usage>& usage, Instant then) {
+      [this, full_round, span](const std::pair<store::Usage, store::Usage>& usage, Instant) {
         working_ = false;
         if (full_round) {
           read_gauge(Store::kOrigin, usage.first, span);
           read_gauge(Store::kReplicas, usage.second, span);
         }
-        on_synced_(then);
+        on_synced_();
       });
 }
 

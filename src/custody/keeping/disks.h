@@ -8,7 +8,7 @@ namespace tallyrun::custody {
 // The stores' background work: syncing replicas, looking for damage, and watching the room that is left.
 class Disks {
  public:
-  Disks(const Context& context, Outbox& outbox, std::function<void(Instant now)> on_synced)
+  Disks(const Context& context, Outbox& outbox, std::function<void()> on_synced)
       : context_{context}, outbox_{outbox}, on_synced_{std::move(on_synced)} {}
 
   // Somebody waits for what has been appended.
@@ -32,7 +32,7 @@ class Disks {
 
   const Context& context_;
   Outbox& outbox_;
-  std::function<void(Instant now)> on_synced_;
+  std::function<void()> on_synced_;
   Gauge origin_, replicas_;
   Instant began_at_ = kLongAgo, rounded_at_ = kLongAgo;
   bool working_ = false, hurried_ = false;

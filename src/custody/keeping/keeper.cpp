@@ -7,7 +7,7 @@ constexpr std::string_view kRecord = "custody";
 
 }  // namespace
 
-Keeper::Keeper(const Context& context, Outbox& outbox, OnStored on_stored)
+Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_stored)
     : context_{context}, outbox_{outbox}, on_stored_{std::move(on_stored)} {
   const absl::StatusOr<Bytes> record = context.archive.get(kRecord);
   const std::optional<Memory> memory = record.ok() ? parse_memory(*record) : std::nullopt;
@@ -48,7 +48,10 @@ void Keeper::poll(Instant now) {
 void Keeper::on_written(Memory memory, const absl::Status& status, Instant now) {
   last_write_time_ = now - *std::exchange(writing_since_, std::nullopt);
   const bool failed_before = std::exchange(failing_, !status.ok());
-  if (status.ok()) return on_stored_(std::exchange(stored_, std::move(memory)));
+  if (status.ok()) {
+    stored_ = std::move(memory);
+    return on_stored_();
+  }
   if (!failed_before)
     outbox_.alarm("disk", fmt::format("cannot store the node's state: {}", status.ToString()));
   due_ = not_before_ = now + context_.periods.background();

@@ -9,10 +9,8 @@ namespace tallyrun::custody {
 // Keeps the Memory on disk. The node acts on the latest, but tells others only what is stored.
 class Keeper {
  public:
-  using OnStored = std::function<void(const Memory& before)>;
-
   // Reads the record. If it is missing, or the log is shorter than it says, the node is recovering.
-  Keeper(const Context& context, Outbox& outbox, OnStored on_stored);
+  Keeper(const Context& context, Outbox& outbox, std::function<void()> on_stored);
 
   // Writes the record of a member that has no past.
   static absl::Status format(store::Archive& archive);
@@ -37,7 +35,7 @@ class Keeper {
 
   const Context& context_;
   Outbox& outbox_;
-  OnStored on_stored_;
+  std::function<void()> on_stored_;
   Memory latest_, stored_;
   Instant due_ = kNever;
   Instant not_before_ = kLongAgo;

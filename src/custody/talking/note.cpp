@@ -1,9 +1,8 @@
 // note   = flags roster_version floor proposal promised counter_synced
 //          held mark:8 (held - consumed) (received - held) floor_held
-//          [saved] [claim] [previous] [answer] [kept] attestation*
+//          [saved] [claim] [previous] [answer] [kept] [attestation]
 // claim  = incarnation adopted
-// Fields without a size are varints, and the last three are as declared. Of several attestations, the first
-// counts.
+// Fields without a size are varints, and the last three are as declared.
 #include "custody/talking/note.h"
 
 #include "base/struct_codec.h"
@@ -50,8 +49,6 @@ Bytes encode(const Note& note) {
   if (note.attestation) write_struct(writer, *note.attestation);
   return bytes;
 }
-
-Bytes encode_postscript(const Attestation& attestation) { return encode_struct(attestation); }
 
 std::optional<Note> parse_note(ByteView bytes) {
   Reader reader{bytes};

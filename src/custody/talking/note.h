@@ -66,8 +66,6 @@ struct Note {
 };
 
 Bytes encode(const Note& note);
-// What may be appended to any note, in place of its `attestation`.
-Bytes encode_postscript(const Attestation& attestation);
 std::optional<Note> parse_note(ByteView bytes);
 
 }  // namespace tallyrun::custody

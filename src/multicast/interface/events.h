@@ -1,6 +1,7 @@
 // What goes into the multicast, and what it asks its caller to do.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -24,7 +25,11 @@ struct Read {
   Range range;
 };
 
-// What a peer gave to set_note or send_message. It is authentic, even if another member carried it,
+// Writes the note for a heartbeat that is about to leave. Keep it to a few dozen bytes: all pairs exchange
+// one.
+using NoteWriter = std::function<Bytes(MemberId peer)>;
+
+// A peer's note, or what it gave to send_message. It is authentic, even if another member carried it,
 // but it may be lost, repeated or late. Within one run of the sender, notes never go back in time,
 // unless a hostile forwarder replays other runs in between.
 struct PeerMessage {

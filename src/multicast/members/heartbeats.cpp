@@ -39,11 +39,6 @@ Heartbeats::Heartbeats(const Context& context, ControlRouter& router, Outbox& ou
 
 void Heartbeats::on_group() { correspondents_.resize(context_.peers.size()); }
 
-void Heartbeats::set_note(MemberId peer, Bytes note, bool urgent) {
-  correspondents_[index_of(peer)].note = std::move(note);
-  if (urgent) hurry(peer);
-}
-
 void Heartbeats::hurry_all() {
   for (const Group::Member& member : context_.group.members) hurry(member.id);
 }
@@ -125,13 +120,11 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   urgent |= urgent_.remove(to);
   if (to == context_.self() || !context_.knows(to)) return;
   const Peer& peer = context_.peer(to);
-  Heartbeat heartbeat{
-      .run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = known.note};
+  const Bytes note = write_note_(to);
+  Heartbeat heartbeat{.run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = note};
   if (!context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_awaited;
   compose_(peer, heartbeat, now);
-  Bytes body = encode(heartbeat);  // which ends in the note
-  Writer{body}.bytes(std::exchange(known.postscript, {}));
-  router_.send(to, ControlMessage::Kind::kHeartbeat, body, urgent, now);
+  router_.send(to, ControlMessage::Kind::kHeartbeat, encode(heartbeat), urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.
   if (router_.writes_directly(peer, now))
     outbox_.send(to, peer.path.probe(!context_.is_direct(peer, now), now));

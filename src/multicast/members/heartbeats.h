@@ -19,10 +19,7 @@ class Heartbeats {
              Instant now);
   void on_group();
 
-  void set_note(MemberId peer, Bytes note, bool urgent);
-  void set_postscript(MemberId peer, Bytes text) {
-    correspondents_[index_of(peer)].postscript = std::move(text);
-  }
+  void write_notes_with(NoteWriter writer) { write_note_ = std::move(writer); }
   // For news that should not wait for its turn.
   void hurry(MemberId peer) { urgent_.add(peer); }
   void hurry_all();
@@ -38,7 +35,6 @@ class Heartbeats {
     std::uint64_t serial_heard = 0;
   };
   struct Correspondent {
-    Bytes note, postscript;
     std::uint64_t serial_sent = 0;
     std::optional<std::uint32_t> run;
     std::uint64_t serial_heard = 0;
@@ -60,6 +56,7 @@ class Heartbeats {
   ControlRouter& router_;
   Outbox& outbox_;
   Compose compose_;
+  NoteWriter write_note_ = [](MemberId) { return Bytes{}; };
   std::uint32_t run_;
   std::vector<Correspondent> correspondents_;
   std::size_t turn_ = 0;
