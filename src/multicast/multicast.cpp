@@ -48,11 +48,13 @@ void Multicast::on_sent(Instant now) { parts_->links.on_sent(now); }
 
 Instant Multicast::next_deadline() const {
   const Parts& parts = *parts_;
-  return std::min({demultiplexer_->next_deadline(), controller_->next_deadline(), parts.links.next_deadline(),
-                   parts.heartbeats.next_deadline(), parts.router.next_deadline(),
-                   parts.former_members.next_deadline(), parts.relay.next_deadline(),
-                   parts.dispatcher.next_deadline(), parts.requester.next_deadline(),
-                   parts.lazy_push.next_deadline(), parts.uplink.next_deadline()});
+  // Chores can wait for the turn that the gathered datagrams will bring anyway.
+  const Instant chores = std::min({controller_->next_deadline(), parts.links.next_deadline(),
+                                   parts.heartbeats.next_deadline(), parts.lazy_push.next_deadline()});
+  return std::min({std::max(chores, pace().gather_until), demultiplexer_->next_deadline(),
+                   parts.router.next_deadline(), parts.former_members.next_deadline(),
+                   parts.relay.next_deadline(), parts.dispatcher.next_deadline(),
+                   parts.requester.next_deadline(), parts.uplink.next_deadline()});
 }
 
 const Pace& Multicast::pace() const { return parts_->host.pace(); }

@@ -90,6 +90,7 @@ bool Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant 
 }
 
 void Dispatcher::poll(Instant now) {
+  if (is_idle()) return;
   bool grants_stale = now - grants_.updated() > context_.timing.receipt_interval() / 2;
   for (auto& [id, window] : windows_) {
     const Peer& relay = context_.peer(id);
@@ -105,10 +106,14 @@ void Dispatcher::poll(Instant now) {
     if (relay.in_group && window.suspected(relay)) outbox_.send(id, relay.path.probe(true, now + 1us));
     grants_stale = true;
   }
-  if (grants_stale) update_grants(now);
+  if (!grants_stale) return;
+  update_grants(now);
+  is_awaiting_ = std::ranges::any_of(
+      windows_, [](const auto& entry) { return entry.second.memory() > 0 || entry.second.bytes_open() > 0; });
 }
 
 Instant Dispatcher::next_deadline() const {
+  if (is_idle()) return kNever;
   // While work waits on the grants, they must follow our own relay's queue even if no datagram comes.
   Instant due = fresh_.empty() && !own_relay_.has_train()
                     ? kNever
@@ -164,6 +169,7 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
   if (found == windows_.end())
     found = windows_.emplace(relay, SendWindow{random_.below(kFirstSequenceNumbers)}).first;
   SendWindow& window = found->second;
+  is_awaiting_ = true;
   const std::size_t size = context_.datagram_bytes_to(relay);
   TrainBuilder train{size, piece.bytes.size() / size + 2};
   while (!piece.bytes.empty()) {
@@ -176,6 +182,7 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
 }
 
 std::size_t Dispatcher::memory() const {
+  if (is_idle()) return 0;
   std::size_t bytes = bytes_fresh_;
   for (const Piece& piece : returned_) bytes += piece.bytes.size();
   for (const auto& [id, window] : windows_) bytes += window.memory();

@@ -46,6 +46,10 @@ class Dispatcher {
   std::optional<Offset> dispatched_end() const { return dispatched_end_; }
 
  private:
+  // Most members of a large network are idle most of the time, and then their polls visit no relay.
+  bool is_idle() const {
+    return !is_awaiting_ && fresh_.empty() && returned_.empty() && !own_relay_.has_train();
+  }
   void update_grants(Instant now);
   double burst_allowed() const;
   Rate pace() const;
@@ -68,6 +72,7 @@ class Dispatcher {
   std::optional<Offset> dispatched_end_;
 
   Grants::SendWindows windows_;
+  bool is_awaiting_ = false;  // some relay holds a chunk, or may yet give one back
   Rate rate_;
   Pacer pacer_;
   double burst_bytes_ = 0, block_bytes_usual_ = 0;

@@ -95,13 +95,13 @@ void ReceiverFloor::judge(Member& member, Rate intake, Rate needed, bool is_tria
 }
 
 Rate ReceiverFloor::demand_shown(MemberId origin) const {
-  const auto found = members_.find(origin);
-  return found == members_.end() ? Rate{} : found->second.stream_rate * kDemandPerTraffic;
+  const Member* const found = members_.find(origin);
+  return found == nullptr ? Rate{} : found->stream_rate * kDemandPerTraffic;
 }
 
 bool ReceiverFloor::is_absent(MemberId member) const {
-  const auto found = members_.find(member);
-  return found != members_.end() && found->second.absent;
+  const Member* const found = members_.find(member);
+  return found != nullptr && found->absent;
 }
 
 }  // namespace tallyrun::multicast

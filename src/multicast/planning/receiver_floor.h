@@ -7,9 +7,9 @@
 // untried.
 #pragma once
 
-#include <map>
 #include <span>
 
+#include "base/member_map.h"
 #include "measure/meter.h"
 #include "multicast/interface/settings.h"
 #include "multicast/state/timing.h"
@@ -54,7 +54,7 @@ class ReceiverFloor {
   static void judge(Member& member, Rate intake, Rate needed, bool is_trial, const Timing& timing,
                     Instant now);
 
-  std::map<MemberId, Member> members_;
+  MemberMap<Member> members_;
   Rate offered_, unhindered_, rate_ = kTrickle;
   Duration untried_for_{};
   Instant updated_at_ = kLongAgo;
