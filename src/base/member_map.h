@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/check.h"
 #include "base/ids.h"
 
 namespace tallyrun {
@@ -19,6 +20,11 @@ class MemberMap {
     return index_of(member) < index_.size() ? index_[index_of(member)] : nullptr;
   }
   const Value* find(MemberId member) const { return const_cast<MemberMap*>(this)->find(member); }
+  Value& at(MemberId member) {
+    TALLYRUN_CHECK(find(member) != nullptr);
+    return *find(member);
+  }
+  const Value& at(MemberId member) const { return const_cast<MemberMap*>(this)->at(member); }
 
   // Leaves a value that is there as it is.
   template <typename... Arguments>

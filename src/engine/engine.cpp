@@ -181,6 +181,19 @@ bool Engine::is_catching_up(Instant now) const { return !catching_up_on(parts_, 
 
 custody::State Engine::state(Instant now) const { return coordinator_->service().state(now); }
 
-Status Engine::status(Instant now) const { return {coordinator_->status(now), parts_.multicast.status(now)}; }
+Status Engine::status(Instant now, bool brief) const {
+  Status status{coordinator_->status(now), parts_.multicast.status(now)};
+  std::vector<MemberId> origins;
+  for (const multicast::MemberStatus& member : status.multicast.members) {
+    if (!brief || member.relay_share > 0) origins.push_back(member.id);
+  }
+  for (const ledger::Member& former : parts_.context.roster->former_members) {
+    if (!brief) origins.push_back(former.id);
+  }
+  std::ranges::sort(origins);
+  origins.erase(std::unique(origins.begin(), origins.end()), origins.end());
+  status.custody.streams = coordinator_->streams(origins);
+  return status;
+}
 
 }  // namespace tallyrun::engine

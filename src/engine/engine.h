@@ -120,7 +120,8 @@ class Engine {
   // It is still fetching what others had saved when it started, and may once have delivered.
   bool is_catching_up(Instant now) const;
   // Takes time in proportion to the number of members.
-  Status status(Instant now) const;
+  // A `brief` one has only the streams of the members through which this node sends.
+  Status status(Instant now, bool brief = false) const;
 
  private:
   explicit Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured);

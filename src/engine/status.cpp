@@ -119,18 +119,23 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   parts.disks.report(status);
   if (service.has_begun())
     status.pinned_by.assign(parts.voter.pinned_by().begin(), parts.voter.pinned_by().end());
+  status.replicas_unwritable = std::ranges::any_of(parts.context.origins, [&](MemberId origin) {
+    return origin != parts.context.self && parts.replicator.cannot_store(origin);
+  });
+  return status;
+}
 
+std::vector<custody::StreamStatus> streams_of(const Parts& parts, const Service& service, const Notes& notes,
+                                              std::span<const MemberId> origins) {
   std::map<MemberId, std::uint64_t> damaged_bytes;
   for (const store::Damage& damage : parts.archive->damage())
     damaged_bytes[damage.origin] += damage.range.size();
-  for (std::size_t index = 0, limit = parts.context.id_limit(); index < limit; ++index) {
-    const MemberId origin = member_at(index);
-    if (!parts.context.roster->find_present_or_former(origin)) continue;
-    status.streams.push_back(stream_status(parts, service, notes, origin));
-    status.replicas_unwritable |= origin != parts.context.self && parts.replicator.cannot_store(origin);
-    if (damaged_bytes.contains(origin)) status.streams.back().damaged_bytes = damaged_bytes[origin];
+  std::vector<custody::StreamStatus> streams;
+  for (const MemberId origin : origins) {
+    streams.push_back(stream_status(parts, service, notes, origin));
+    if (damaged_bytes.contains(origin)) streams.back().damaged_bytes = damaged_bytes[origin];
   }
-  return status;
+  return streams;
 }
 
 }  // namespace tallyrun::engine

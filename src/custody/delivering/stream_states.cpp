@@ -41,9 +41,8 @@ ledger::BlockFlaw StreamStates::advance(const ledger::Block& block, const ledger
 }
 
 const ledger::StreamState* StreamStates::state_at(MemberId origin, const ledger::Tip& end) const {
-  const auto found = streams_.find(origin);
-  return found != streams_.end() && found->second.end == end && found->second.state ? &*found->second.state
-                                                                                    : nullptr;
+  const Stream* const found = streams_.find(origin);
+  return found != nullptr && found->end == end && found->state ? &*found->state : nullptr;
 }
 
 // The points from which a replay could reach the end, the nearest first.

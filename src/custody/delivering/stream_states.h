@@ -1,7 +1,6 @@
 #pragma once
 
-#include <map>
-
+#include "base/member_map.h"
 #include "custody/state/context.h"
 #include "ledger/checkpoint.h"
 
@@ -55,7 +54,7 @@ class StreamStates {
   const Context& context_;
   FloorOf floor_of_;
   OnRebuilt on_rebuilt_;
-  std::map<MemberId, Stream> streams_;
+  MemberMap<Stream> streams_;
   Instant snapshot_at_ = kLongAgo;
   std::uint64_t unstored_bytes_ = 0;  // of all streams, between the stored snapshots and the synced ones
   bool storing_ = false;
