@@ -102,6 +102,10 @@ TEST_F(Promises, CostGoodputAndNotDelayWhenTheHostsAreShortOfCpu) {
   EXPECT_LT(figures["p99_ms"], two_round_trips_ms());
 }
 
+TEST_F(Promises, CostAWakeUpOnlyEveryTwoMillisecondsHoweverManyDatagramsCome) {
+  EXPECT_LT(play_it()["turns_per_s"], 550);
+}
+
 TEST_F(Promises, AreOutOfReachWithoutRelays) {
   EXPECT_LT(play_it(/*relaying=*/false)["share_of_optimum"], 0.7);
 }

@@ -13,7 +13,7 @@ class Notes {
     parts.multicast.write_notes_with(std::bind_front(&Notes::write, this));
   }
 
-  void follow_roster() { correspondents_.resize(std::max(correspondents_.size(), context_.id_limit())); }
+  void follow_roster() { correspondents_.resize(std::max(correspondents_.size(), context_.id_limit)); }
   // After all other parts have seen it.
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void on_growth(MemberId origin);

@@ -37,6 +37,7 @@ class TestNetwork {
  public:
   struct Node final : custody::Workers {
     void run(custody::Executor executor, custody::Job job) override {
+      ++jobs;
       bulk_jobs += executor == custody::Executor::kBulk ? 1 : 0;
       syncs_hang&& executor == custody::Executor::kSync ? hanging.push_back(job()) : post(job());
     }
@@ -44,7 +45,8 @@ class TestNetwork {
 
     store::MemoryFileSystem disk;
     std::deque<custody::Completion> completions;
-    int bulk_jobs = 0;
+    int polls = 0, jobs = 0, bulk_jobs = 0;
+    bool has_news = false;
     // As a slow disk: syncs take effect, but the node is not told until the test moves them to `completions`.
     bool syncs_hang = false;
     std::deque<custody::Completion> hanging;
@@ -61,6 +63,7 @@ class TestNetwork {
                     .store = {.segment_bytes = 4096, .cache_bytes = 0}};
   std::shared_ptr<const ledger::Roster> roster;
   Instant now{1h};
+  bool polls_only_when_due = false;  // as the daemon does
   // Sees each datagram that is about to arrive.
   std::function<bool(std::size_t from, std::size_t to, ByteView datagram)> passes = [](auto...) {
     return true;
@@ -180,6 +183,7 @@ class TestNetwork {
         saved->hold.reset();
       *reply = std::move(outcome);
     };
+    node(origin).has_news = true;
     (*this)[origin].submit(std::move(batch), now + patience, on_outcome, now);
     return reply;
   }
@@ -243,6 +247,7 @@ class TestNetwork {
       if (to >= nodes_.size() || side_.contains(from) != side_.contains(to)) continue;
       if (!passes(from, to, datagram.view())) continue;
       const Arrival arrival{member_at(from), datagram.view(), arrives};
+      node(to).has_news = true;
       if (node(to).engine) node(to).engine->on_datagram(arrival, now);
       if (node(to).liar) node(to).liar->on_datagram(arrival, now);
     }
@@ -256,6 +261,9 @@ class TestNetwork {
   }
 
   void poll(std::size_t index) {
+    const bool has_news = std::exchange(node(index).has_news, false) || !node(index).completions.empty();
+    if (polls_only_when_due && !has_news && now < (*this)[index].next_deadline()) return;
+    ++node(index).polls;
     for (custody::Completion& completion : std::exchange(node(index).completions, {})) completion(now);
     const Output output = (*this)[index].poll(now);
     for (const custody::Notice& notice : output.notices) node(index).log += notice.text + "\n";

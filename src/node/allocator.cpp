@@ -38,7 +38,14 @@ void keep_freed_memory(const Budget& budget) {
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &never, sizeof never);
 }
 
+// What a node needs once in a heartbeat should not be given back and faulted in each time. But large runs of
+// free pages go at once, or the memory of a burst would be resident twice.
 void tune_allocator(const Budget& budget) {
+  ssize_t decay_ms = 30'000;
+  std::size_t run_bytes = 4 << 20;
+  if (mallctl != nullptr &&
+      mallctl("arena.0.oversize_threshold", nullptr, nullptr, &run_bytes, sizeof run_bytes) == 0)
+    mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
   keep_freed_memory(budget);
   if (mallctl != nullptr && budget.threads > 0) take_up(budget.taken_at_start_bytes);
 }

@@ -3,7 +3,7 @@
 namespace tallyrun::custody {
 
 void Fences::follow_roster(Instant now) {
-  peers_.resize(std::max(peers_.size(), context_.id_limit()), {now, now});
+  peers_.resize(std::max(peers_.size(), context_.id_limit), {now, now});
   std::vector<PeerMemory>& memories = memory_.change(kNever);
   memories.resize(std::max(memories.size(), peers_.size()),
                   {.intact = !memory_.keeper().latest().own.recovering});

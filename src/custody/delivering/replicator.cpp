@@ -15,7 +15,7 @@ constexpr int kRejectsInARow = 4;
 }  // namespace
 
 void Replicator::follow_roster(Instant now) {
-  streams_.resize(std::max(streams_.size(), context_.id_limit()));
+  streams_.resize(std::max(streams_.size(), context_.id_limit));
   if (!std::exchange(at(context_.self).known, true)) restart(context_.self, now);
   for (const MemberId origin : context_.origins) {
     Stream& stream = at(origin);

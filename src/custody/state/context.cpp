@@ -4,6 +4,7 @@ namespace tallyrun::custody {
 
 void Context::use(std::shared_ptr<const ledger::Roster> next) {
   roster = std::move(next);
+  id_limit = index_of(roster->next_member_id());
   peers.clear();
   for (const ledger::Member& member : roster->members) {
     if (member.id != self) peers.push_back(member.id);

@@ -26,11 +26,10 @@ struct Context {
   std::shared_ptr<const ledger::Roster> roster;
   std::vector<MemberId> peers;    // the roster's members, but for this one
   std::vector<MemberId> origins;  // whose streams it keeps copies of: the peers, and former members
+  std::size_t id_limit = 0;       // members' ids are below this, so it is the size of a table by member
   Periods periods;
 
   void use(std::shared_ptr<const ledger::Roster> next);
-  // Members' ids are below this, so it is the size of a table by member.
-  std::size_t id_limit() const { return index_of(roster->next_member_id()); }
   bool is_peer(MemberId member) const { return member != self && roster->find(member) != nullptr; }
   // Null unless the governors have closed that stream.
   const ledger::StreamEnd* end_of(MemberId origin) const;

@@ -13,7 +13,7 @@ class RosterAgreement {
 
   // That peer has no newer roster.
   void on_note(MemberId peer, Instant now) {
-    agreed_at_.resize(std::max(agreed_at_.size(), context_.id_limit()), kLongAgo);
+    agreed_at_.resize(std::max(agreed_at_.size(), context_.id_limit), kLongAgo);
     agreed_at_[index_of(peer)] = now;
     if (!is_current(now)) tick(now);
   }

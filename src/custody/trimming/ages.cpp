@@ -22,7 +22,7 @@ void Ages::on_end(MemberId origin, std::uint64_t height) {
 
 // The last snapshot is kept up to date until it is a whole step after the one before it.
 void Ages::take_snapshot(AgeMemory& memory) const {
-  Snapshot next{memory.uptime, std::vector<std::uint64_t>(context_.id_limit())};
+  Snapshot next{memory.uptime, std::vector<std::uint64_t>(context_.id_limit)};
   for (std::size_t index = 0; index < next.heights.size(); ++index)
     next.heights[index] = context_.archive.extent(member_at(index)).durable.height;
   std::vector<Snapshot>& snapshots = memory.snapshots;

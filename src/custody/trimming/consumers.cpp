@@ -25,7 +25,7 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
   if (name.empty() || name.size() > kNameBytesMax || name == kLostConsumers) {
     return absl::InvalidArgumentError(fmt::format("a consumer's name has 1 to {} characters", kNameBytesMax));
   }
-  if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit()) {
+  if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit) {
     // A node that recovers may have lost a newer roster.
     return {memory_.keeper().latest().own.recovering ? absl::StatusCode::kUnavailable
                                                      : absl::StatusCode::kInvalidArgument,

@@ -43,7 +43,7 @@ const ledger::Floor& Floors::known(MemberId origin) const {
 
 std::size_t Floors::size_max(MemberId origin) const {
   const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
-  const std::size_t signatures = std::min(context_.id_limit(), ledger::kVotersMax) / 3 + 3;
+  const std::size_t signatures = std::min(context_.id_limit, ledger::kVotersMax) / 3 + 3;
   return ledger::kCheckpointOverheadMax + producers * ledger::SavedNumbers::kProducerBytesMax +
          signatures * ledger::kFloorBytesPerSignature;
 }

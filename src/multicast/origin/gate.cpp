@@ -22,7 +22,7 @@ void Gate::on_offered(std::size_t bytes, Instant now) {
 }
 
 void Gate::on_admitted(std::size_t bytes, std::size_t batches, Instant now) {
-  batch_pacer_.charge(static_cast<double>(batches), now);
+  batch_pacer_.charge(static_cast<double>(batches + 1), now);  // the block has a signature too
   pacer_.charge(static_cast<double>(bytes), now);
   waiting_bytes_ -= std::min(waiting_bytes_, bytes);
 }
