@@ -156,10 +156,7 @@ void Faults::flap(MemberId one, MemberId other, Duration length) {
 
 void Faults::spread_roster() {
   const std::shared_ptr<const ledger::Roster> roster = world_.registry.roster();
-  std::vector<MemberId> running = world_.members();
-  std::erase_if(running, [&](MemberId member) {
-    return !world_.machine(member).is_up() || world_.oracle.record(member).has_lied;
-  });
+  std::vector<MemberId> running = world_.running();
   // Whoever knows an honest member that has the roster, or that will get it, needs no help.
   std::set<MemberId> informed;
   for (std::size_t round = 0; round < running.size(); ++round) {
@@ -175,6 +172,12 @@ void Faults::spread_roster() {
   world_.trace.say(Detail::kFaults, "{} is given roster {}", machine.id(), roster->version);
   machine.enter(0s,
                 [&machine, roster](Instant now) { machine.engine().set_roster(roster, now).IgnoreError(); });
+}
+
+void Faults::revoke(MemberId member) {
+  note(member, "has a producer revoked", 0s);
+  world_.registry.revoke(member);
+  spread_roster();
 }
 
 void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {

@@ -26,6 +26,8 @@ class Faults {
   // Of a machine that is down.
   void restore(MemberId member, Disk& disk, const Disk::Backup& backup);
   void damage(MemberId member, Disks disks);
+  // Tells the oracle, of what the caller does to the disks.
+  void harm(MemberId member, Disks disks);
   void fill(MemberId member, Disks disks, Duration length);
   // Until the operator restarts it, after `length`.
   void fail_syncs(MemberId member, Disks disks, Duration length);
@@ -38,6 +40,7 @@ class Faults {
 
   // Gives the newest roster to some member, unless all can get it from each other.
   void spread_roster();
+  void revoke(MemberId member);
   void waive(MemberId member, const std::vector<MemberId>& absent);
 
   void later(Duration delay, std::function<void()> action);
@@ -47,7 +50,6 @@ class Faults {
   void disturb(MemberId member, Duration length);
   void cut_off(MemberId member, Duration length);
   void hold(MemberId member, Duration length);
-  void harm(MemberId member, Disks disks);
   void replace(MemberId member, Disks disks, Moment back_to);
   std::vector<Disk*> disks_of(MemberId member, Disks disks);
 

@@ -3,21 +3,12 @@
 namespace tallyrun::sim::fault {
 namespace {
 
-void lose_segments(Disk& disk) {
-  store::MemoryFileSystem& files = disk.files();
-  for (const store::MemoryFileSystem::Listing& file : files.files()) {
-    if (file.path.ends_with(".segment")) files.lose_file(file.path);
-  }
-}
-
 // The origin saves much that nobody else gets, and then loses it.
 void lose_the_only_copy(TestWorld& world) {
   world.faults.partition({kOrigin}, 2s);
   world.save(kOrigin, 40);
   world.run_for(1500ms);
-  world.faults.kill(kOrigin, 1s);
-  world.oracle.record(kOrigin).harmed_at = world.timeline.now();
-  lose_segments(world.machine(kOrigin).origin_log());
+  world.lose_segments(kOrigin, Disks::kOriginLog);
 }
 
 TEST(Recovery, WhatOneMemberGotOfADeadOriginAllGet) {
@@ -42,6 +33,34 @@ TEST(Recovery, TwoMembersWipedAfterTrimmingSaveNothingTwice) {
   world.settle();
   EXPECT_TRUE(world.has_met("repair: a jump to a checkpoint"));
   EXPECT_TRUE(world.has_met("answer: already_saved"));
+}
+
+// Once it was none until the next rise of the starter's counter, which never came.
+TEST(Recovery, AMemberThatHasJustRecoveredIsAWitnessAtOnce) {
+  for (Duration age = 2s; age < 3s; age += 200ms) {
+    TestWorld world{plain_setup(3)};
+    world.faults.rewind(kPeer, Disks::kBoth, age, 100ms);
+    world.run_for(age + 200ms);
+    world.expect_soon("recovery",
+                      [&] { return world.status(kPeer).state == custody::State::kServing ? "" : "not yet"; });
+    world.machine(MemberId{2}).hold();
+    world.faults.cut_power(kOrigin, 100ms);
+    world.run_for(200ms);
+    world.settle();
+  }
+}
+
+// Once a claim of an earlier start made the peer answer without the attestation that tells of the consumer.
+TEST(Recovery, LearnsOfItsConsumersAlthoughOldClaimsArriveMeanwhile) {
+  for (Duration downtime = 100ms; downtime < 400ms; downtime += 10ms) {
+    TestWorld world{plain_setup(2)};
+    world.subscribers.emplace_back(world, world.machine(kPeer), Subscriber::Kind::kNamed);
+    world.saboteur.corrupt(kPeer, Vice::kReplays, 20);
+    world.faults.kill(kPeer, 10ms);
+    world.run_for(3s);
+    world.faults.wipe(kPeer, Disks::kBoth, downtime);
+    world.run_for(3s);
+  }
 }
 
 // Once the multicast went on gathering such a stream, into blocks that nobody took off its hands.
@@ -85,8 +104,7 @@ TEST(Recovery, ABlockThatTakesLongToFetchIsMended) {
   world.producers.front().produce_one(400'000);
   world.settle();
   world.run_for(2s);
-  world.faults.kill(kPeer, 100ms);
-  lose_segments(world.machine(kPeer).replicas());
+  world.lose_segments(kPeer, Disks::kReplicas, 100ms);
   world.run_for(1s);
   ASSERT_GT(world.status(kPeer).streams.at(index_of(kOrigin)).damaged_bytes, 400'000);
   world.settle();

@@ -21,6 +21,14 @@ const ledger::SigningKey& Registry::producer_key(ledger::ProducerId producer) co
   return producer_keys_.at(static_cast<std::size_t>(producer));
 }
 
+const ledger::SigningKey* Registry::retired_key_of(MemberId member) const {
+  return retired_keys_.contains(member) ? &retired_keys_.at(member) : nullptr;
+}
+
+std::optional<std::uint64_t> Registry::revocation_of(MemberId member) const {
+  return roster_->find_present_or_former(member)->find(kSecondProducer)->revoked_in;
+}
+
 bool Registry::has_issued(const ledger::Roster& roster) const {
   return std::ranges::any_of(
       roster_->chain(), [&](const ledger::Roster* issued) { return issued == &roster || *issued == roster; });
@@ -47,6 +55,37 @@ void Registry::rotate_key(MemberId member) {
     if (entry.id == member) entry.keys.insert(entry.keys.begin(), keys.front().public_key());
   }
   roster.sign(keys[1]);
+  issue(std::move(roster));
+}
+
+void Registry::retire_key(MemberId member, std::uint64_t last_height) {
+  retired_keys_.insert_or_assign(member, keys_.at(member).back());
+  keys_.at(member).pop_back();
+  amend(member, [&](ledger::Member& entry) {
+    entry.retired_keys.push_back({entry.keys.back(), last_height});
+    entry.keys.pop_back();
+  });
+}
+
+void Registry::revoke(MemberId member) {
+  amend(member, [&](ledger::Member& entry) { entry.producers.back().revoked_in = roster_->version + 1; });
+}
+
+void Registry::ratify(MemberId member, std::uint64_t last_height) {
+  amend(member, [&](ledger::Member& entry) {
+    std::uint64_t& valid_through = entry.producers.back().valid_through;
+    valid_through = std::max(valid_through, last_height);
+  });
+}
+
+void Registry::decree(const ledger::Checkpoint& floor) {
+  amend(floor.origin, [&](ledger::Member& entry) { entry.floor = encode(floor); });
+}
+
+void Registry::amend(MemberId member, const std::function<void(ledger::Member&)>& change) {
+  ledger::Roster roster = ledger::child_of(roster_);
+  change(*std::ranges::find(is_member(member) ? roster.members : roster.former_members, member,
+                            &ledger::Member::id));
   issue(std::move(roster));
 }
 

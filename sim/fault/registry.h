@@ -1,9 +1,10 @@
 // The network's one governor: everybody's keys, and the newest roster.
 #pragma once
 
+#include <functional>
 #include <map>
 
-#include "ledger/roster.h"
+#include "ledger/checkpoint.h"
 #include "sim/fault/dice.h"
 
 namespace tallyrun::sim::fault {
@@ -11,6 +12,8 @@ namespace tallyrun::sim::fault {
 class Registry {
  public:
   static constexpr std::size_t kProducersOfMember = 2;
+  // The one that may be revoked.
+  static constexpr ledger::ProducerId kSecondProducer{1};
 
   Registry(Dice dice, std::size_t founders, Duration retention);
 
@@ -20,22 +23,33 @@ class Registry {
   bool has_issued(const ledger::Roster& roster) const;
   // The newest first.
   const std::vector<ledger::SigningKey>& keys_of(MemberId member) const { return keys_.at(member); }
+  // Null unless it has retired one.
+  const ledger::SigningKey* retired_key_of(MemberId member) const;
+  // The version that revoked the member's second producer.
+  std::optional<std::uint64_t> revocation_of(MemberId member) const;
   const ledger::SigningKey& producer_key(ledger::ProducerId producer) const;
 
   // Each signs a new roster, which somebody must then give to a node.
   void admit(MemberId member);
   void dismiss(MemberId member);
   void rotate_key(MemberId member);
+  // The oldest, of a member that has several.
+  void retire_key(MemberId member, std::uint64_t last_height);
+  void revoke(MemberId member);
+  void ratify(MemberId member, std::uint64_t last_height);
+  void decree(const ledger::Checkpoint& floor);
 
  private:
   ledger::SigningKey draw_key();
   ledger::Member enrol(MemberId member);
+  void amend(MemberId member, const std::function<void(ledger::Member&)>& change);
   void issue(ledger::Roster roster);
 
   Dice dice_;
   ledger::SigningKey governor_key_;
   std::vector<ledger::SigningKey> producer_keys_;  // the same at every member, since keys are slow to make
   std::map<MemberId, std::vector<ledger::SigningKey>> keys_;
+  std::map<MemberId, ledger::SigningKey> retired_keys_;  // the last of each
   std::shared_ptr<const ledger::Roster> roster_;
 };
 

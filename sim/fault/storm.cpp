@@ -11,7 +11,7 @@ Storm::Storm(World& world, Faults& faults)
     Family family;
     double share;  // of the plain seeds that have it
   };
-  constexpr std::array<Kind, 20> kKinds{{
+  constexpr std::array<Kind, 22> kKinds{{
       {&Storm::kill, kProcessFaults, 0.4},
       {&Storm::cut_power, kProcessFaults, 0.4},
       {&Storm::pause, kProcessFaults, 0.3},
@@ -28,6 +28,8 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::partition, kNetworkFaults, 0.3},
       {&Storm::flap, kNetworkFaults, 0.15},
       {&Storm::change_roster, kRosterChanges, 0.15},
+      {&Storm::revoke, kRosterChanges, 0.05},
+      {&Storm::retire_key, kRosterChanges, 0.05},
       {&Storm::waive_rashly, kProcessFaults, 0.05},
       {&Storm::corrupt, kHostility, 0.25},
       {&Storm::corrupt_several, kHostility, 0.3},
@@ -155,15 +157,39 @@ void Storm::change_roster(MemberId member) {
     world_.trace.count("roster: a member leaves");
     world_.registry.dismiss(member);
   } else {
-    world_.trace.say(Detail::kFaults, "*** {} gets a new key", member);
-    world_.trace.count("roster: a key is replaced");
-    world_.registry.rotate_key(member);
-    // Not as an action, which might come after the roster.
-    if (Machine& machine = world_.machine(member); machine.is_up()) {
-      machine.engine().add_key(world_.registry.keys_of(member).front(), machine.now());
-    }
+    rotate_key(member);
   }
   faults_.spread_roster();
+}
+
+void Storm::rotate_key(MemberId member) {
+  world_.trace.say(Detail::kFaults, "*** {} gets a new key", member);
+  world_.trace.count("roster: a key is replaced");
+  world_.registry.rotate_key(member);
+  // Not as an action, which might come after the roster.
+  if (Machine& machine = world_.machine(member); machine.is_up())
+    machine.engine().add_key(world_.registry.keys_of(member).front(), machine.now());
+}
+
+void Storm::revoke(MemberId member) {
+  if (!world_.registry.revocation_of(member)) faults_.revoke(member);
+}
+
+// As the guide says: first a new key, and once the member has used that for a while, the end of the old one.
+void Storm::retire_key(MemberId member) {
+  rotate_key(member);
+  faults_.spread_roster();
+  faults_.later(dice_.spread(2s, 8s), [this, member, version = world_.registry.roster()->version] {
+    const auto has_it = [&](MemberId other) { return world_.machine(other).roster()->version >= version; };
+    const Record& record = world_.oracle.record(member);
+    if (!world_.registry.is_member(member) || !std::ranges::all_of(world_.members(), has_it) ||
+        record.hostile || record.state != custody::State::kServing || !world_.machine(member).is_up())
+      return;
+    world_.trace.say(Detail::kFaults, "*** {} has its oldest key retired", member);
+    world_.trace.count("roster: a key is retired");
+    world_.registry.retire_key(member, world_.chronicle.stream(member).chain.size());
+    faults_.spread_roster();
+  });
 }
 
 void Storm::waive_rashly(MemberId) {

@@ -35,6 +35,9 @@ class Storm {
   void partition(MemberId member);
   void flap(MemberId member);
   void change_roster(MemberId member);
+  void rotate_key(MemberId member);
+  void revoke(MemberId member);
+  void retire_key(MemberId member);
   void waive_rashly(MemberId member);
   void corrupt(MemberId member);
   void corrupt_several(MemberId member);

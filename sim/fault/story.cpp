@@ -2,6 +2,7 @@
 
 #include "sim/fault/adversary/conspiracy.h"
 #include "sim/fault/adversary/sounding.h"
+#include "sim/fault/operator.h"
 #include "sim/fault/oracle/progress.h"
 #include "sim/fault/storm.h"
 
@@ -27,13 +28,15 @@ class Story {
         endure_hostility();
         break;
       case 3:
-        endure_conspiracy();
+        dice_.chance(0.85) ? endure_conspiracy() : endure_theft();
         break;
       default:
         break;
     }
     audit();
-    if (dice_.chance(0.5) && world_.setup.retention < 1min && is_unscathed() && running() == world_.members())
+    take_the_last_resort();
+    if (dice_.chance(0.5) && world_.setup.retention < 1min && is_unscathed() &&
+        world_.running() == world_.members())
       world_.expect_soon("logs are trimmed", [this] { return lack_of_trimming(world_); });
   }
 
@@ -53,8 +56,8 @@ class Story {
     for (Producer& producer : world_.producers) producer.produce(1, 300ms);
     world_.expect_soon(promise, [=, this, deadline = world_.timeline.now() + kPatience] {
       const bool is_overdue = world_.timeline.now() > deadline - kPatience / 2;
-      operate(is_overdue);
-      if (is_overdue) end_hostility_beyond_limits();
+      operator_.attend(is_overdue);
+      if (is_overdue) stop_starving_flooders();
       if (world_.timeline.now() < deadline) return lack_of_progress(world_);
       if (const std::optional<MemberId> starter = starter_beyond_hubs()) {
         world_.trace.limit(true, "no hub led to a member that a start needed");
@@ -68,18 +71,10 @@ class Story {
       world_.expect_soon("no fork is hidden", [this] { return lack_of_alarms(world_); });
   }
 
+  // Its own requests wait behind its flood. In a network of two, its peer can do nothing without it.
   // What it has held up must then arrive in the time that is left.
-  void end_hostility_beyond_limits() {
-    const std::vector<MemberId> members = running();
-    const auto is_lying = [&](MemberId member) {
-      return world_.saboteur.controls(member) && world_.oracle.record(member).has_lied;
-    };
-    if (are_hubs_elected() && std::ranges::any_of(world_.members(), is_lying) &&
-        std::ranges::none_of(members, [&](MemberId member) { return is_hub(member); })) {
-      world_.trace.limit(true, "every hub was a liar");
-      world_.saboteur.reform();
-    }
-    // Its own requests wait behind its flood. In a network of two, its peer can do nothing without it.
+  void stop_starving_flooders() {
+    const std::vector<MemberId> members = world_.running();
     for (const MemberId member : members) {
       if (world_.saboteur.zeal(member, Vice::kFloods) == 0 || lack_of_progress(world_).empty()) continue;
       if (members.size() > 2 && !lack_of_progress_without(world_, member).empty()) continue;
@@ -100,7 +95,7 @@ class Story {
   // One whose start needs everyone, and waits for a member to which no hub has a path from it.
   std::optional<MemberId> starter_beyond_hubs() {
     if (!are_hubs_elected()) return std::nullopt;
-    const std::vector<MemberId> members = running();
+    const std::vector<MemberId> members = world_.running();
     const auto linked = [&](MemberId one, MemberId other) {
       return world_.network.is_open(one, other) && world_.network.is_open(other, one);
     };
@@ -120,28 +115,10 @@ class Story {
     return std::nullopt;
   }
 
-  void operate(bool is_overdue) {
-    faults_.spread_roster();
-    // The chronicle learns that a lost block is given up only from the block that replaces it.
-    for (Producer& producer : world_.producers) {
-      const bool serves = world_.oracle.record(producer.origin()).state == custody::State::kServing;
-      if (serves && producer.is_done() && is_behind_its_chain(producer.origin())) producer.produce(1, 0s);
-    }
-    for (const MemberId member : running()) {
-      const custody::Status status = world_.machine(member).status().custody;
-      std::vector<MemberId> dead = status.waiting_for;
-      std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
-      if (is_overdue) waive_holders_of_ruins(member, status);
-      if (is_overdue) waive_liars(member, status);
-      if (!dead.empty() && (status.state == custody::State::kRecovering || lacks_witnesses(member)))
-        faults_.waive(member, dead);
-    }
-  }
-
   // Only a tree of paths is sure to be open. Saving needs a majority within two hops, so it is a star unless
   // the network is so small that any tree will do, and all try all paths.
   void endure_cuts() {
-    std::vector<MemberId> members = running();
+    std::vector<MemberId> members = world_.running();
     const bool is_star =
         members.size() > std::min<std::size_t>(5, world_.setup.settings[0].multicast.all_hubs_up_to) ||
         members != world_.members() || dice_.chance(0.5);
@@ -171,11 +148,12 @@ class Story {
     if (world_.setup.settings[0].custody.restart_needs_everyone || !is_unscathed()) return;
     world_.trace.count("ordeal: a restart with a minority absent");
     std::vector<MemberId> absent;
-    for (auto members = running(); 2 * (members.size() - 1) > world_.members().size(); members = running()) {
+    for (auto members = world_.running(); 2 * (members.size() - 1) > world_.members().size();
+         members = world_.running()) {
       world_.machine(absent.emplace_back(dice_.pick(members))).hold();
       world_.trace.say(Detail::kFaults, "*** {} stays away", absent.back());
     }
-    const std::vector<MemberId> members = running();
+    const std::vector<MemberId> members = world_.running();
     const MemberId starter = dice_.pick(members);
     faults_.cut_power(starter, 100ms);
     world_.run_for(200ms);
@@ -184,7 +162,7 @@ class Story {
   }
 
   void endure_hostility() {
-    const std::vector<MemberId> members = running();
+    const std::vector<MemberId> members = world_.running();
     const MemberId culprit =
         world_.saboteur.members().empty() ? dice_.pick(members) : dice_.pick(world_.saboteur.members());
     if (!world_.machine(culprit).is_up() || !world_.registry.is_member(culprit)) return;
@@ -220,7 +198,7 @@ class Story {
       expect_origins_to_keep_a_tenth(world_, 3s);
     }
     // A start believes more than a running node does.
-    if (const std::vector<MemberId> honest = running(); dice_.chance(0.5)) {
+    if (const std::vector<MemberId> honest = world_.running(); dice_.chance(0.5)) {
       const MemberId victim = dice_.pick(honest);
       dice_.chance(0.5) ? faults_.cut_power(victim, 100ms)
                         : faults_.wipe(victim, static_cast<Disks>(dice_.below(3)), 100ms);
@@ -230,13 +208,35 @@ class Story {
     world_.saboteur.reform();
   }
 
+  // A thief has a node and a producer's key, and goes on using that long after it has been revoked.
+  void endure_theft() {
+    const std::vector<MemberId> liars = recruit(world_, dice_);
+    if (liars.empty() || !world_.registry.is_member(liars.front()) ||
+        world_.registry.revocation_of(liars.front()))
+      return;
+    world_.trace.count("ordeal: a revoked producer");
+    const MemberId thief = liars.front();
+    world_.saboteur.corrupt(thief, Vice::kIgnoresRevocation, 1);
+    for (const MemberId liar : liars) world_.saboteur.corrupt(liar, Vice::kVouches, 1);
+    faults_.revoke(thief);
+    const Duration length = 4 * world_.oracle.record(thief).lease_max + 5s;
+    for (Producer& producer : world_.producers) {
+      if (producer.origin() == thief) producer.produce(8, length);
+    }
+    world_.run_for(length);
+    if (const std::vector<MemberId> honest = world_.running(); dice_.chance(0.5))
+      faults_.wipe(dice_.pick(honest), Disks::kReplicas, 100ms);
+    settle("progress despite a thief");
+    world_.saboteur.reform();
+  }
+
   // New subscribers read everything again, which finds hidden damage, and producers repeat everything.
   void audit() {
-    for (const MemberId member : running())
+    for (const MemberId member : world_.running())
       world_.subscribers.emplace_back(world_, world_.machine(member), Subscriber::Kind::kAuditor);
     for (Producer& producer : world_.producers) producer.repeat_all();
     settle("all is still there");
-    for (const MemberId member : running()) {
+    for (const MemberId member : world_.running()) {
       for (std::size_t index = 0; index < Registry::kProducersOfMember; ++index) {
         const auto producer = static_cast<ledger::ProducerId>(index);
         const absl::StatusOr<std::uint64_t> high_water = world_.machine(member).engine().high_water(producer);
@@ -245,74 +245,32 @@ class Story {
     }
   }
 
-  // A recovering origin waits for the operator if the only copy of its tail is damaged.
-  void waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
-    // The damaged end may also be one that an earlier start went on without.
-    const Stream& stream = world_.chronicle.stream(origin);
-    const bool is_astray = status.state == custody::State::kStarting && stream.may_fork();
-    if (status.state != custody::State::kRecovering && !is_astray) return;
-    const Offset end = stream_in(status, origin).retained.end;
-    for (const Entry& entry : stream.entries) {
-      if (entry.range().begin == end && !world_.oracle.holders_of(entry).empty()) return;
-    }
-    std::vector<MemberId> holders = status.waiting_for;
-    std::erase_if(holders, [&](MemberId holder) {
-      Machine& machine = world_.machine(holder);
-      const auto was_replaced = [&](const Entry& entry) {
-        return entry.synced_by.contains(holder) && !stream.has(entry);
-      };
-      if (is_astray && std::ranges::none_of(stream.entries, was_replaced)) return true;
-      return !machine.is_up() || stream_in(machine.status().custody, origin).damaged_bytes == 0;
+  // A stream that has lost a block for good is stuck, but no longer than people let it be.
+  void take_the_last_resort() {
+    const auto stuck = [this] {
+      std::vector<MemberId> origins = world_.running();
+      std::erase_if(origins, [&](MemberId origin) {
+        return world_.chronicle.stream(origin).may_fork() || lack_of_whole_stream(world_, origin).empty();
+      });
+      return origins;
+    };
+    if (world_.trace.failed() || (!operator_.give_up_holes() && stuck().empty())) return;
+    world_.expect_soon("progress after the last resort", [&] {
+      operator_.give_up_holes();
+      operator_.attend(true);
+      return stuck().empty() ? lack_of_progress(world_) : lack_of_whole_stream(world_, stuck().front());
     });
-    if (holders.empty()) return;
-    world_.trace.limit(true, "the only copy of a tail was damaged");
-    faults_.waive(origin, holders);
-  }
-
-  // A liar can keep a start waiting that needs its word, but status names it.
-  void waive_liars(MemberId origin, const custody::Status& status) {
-    if (status.state != custody::State::kRecovering && !lacks_witnesses(origin)) return;
-    std::vector<MemberId> liars = status.waiting_for;
-    std::erase_if(liars, [&](MemberId other) { return !world_.oracle.record(other).has_lied; });
-    if (liars.empty()) return;
-    world_.trace.limit(true, "a liar held up a start");
-    faults_.waive(origin, liars);
-  }
-
-  // A member that has lost its memory is no witness of another's start.
-  bool lacks_witnesses(MemberId starter) {
-    const auto witnesses = std::ranges::count_if(running(), [&](MemberId member) {
-      const Record& record = world_.oracle.record(member);
-      return member != starter && record.harmed_at < 0s;
-    });
-    return world_.setup.settings[0].custody.restart_needs_everyone ||
-           2 * witnesses < std::ssize(world_.members()) - 1;
-  }
-
-  bool is_behind_its_chain(MemberId origin) {
-    const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
-    return !chain.empty() && !chain.back()->trimmed &&
-           chain.back()->sealed_in_run != world_.machine(origin).run() &&
-           world_.oracle.holders_of(*chain.back()).empty();
   }
 
   bool is_unscathed() {
-    return std::ranges::all_of(running(), [&](MemberId member) {
+    return std::ranges::all_of(world_.running(), [&](MemberId member) {
       return world_.oracle.record(member).state == custody::State::kServing;
     });
   }
 
-  // Without the liars.
-  std::vector<MemberId> running() {
-    std::vector<MemberId> members = world_.members();
-    std::erase_if(members, [&](MemberId member) {
-      return !world_.machine(member).is_up() || world_.oracle.record(member).has_lied;
-    });
-    return members;
-  }
-
   World& world_;
   Faults faults_;
+  Operator operator_{world_, faults_};
   Storm storm_;
   Dice dice_;
 };

@@ -146,7 +146,9 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kInvalid:
       break;
   }
-  return world_.oracle.record(fault.origin).has_lied;
+  return world_.oracle.record(fault.origin).has_lied ||
+         world_.trace.limit(world_.registry.revocation_of(fault.origin).has_value(),
+                            "a revoked producer's block was held up");
 }
 
 custody::StreamStatus Subscriber::told_of(MemberId origin) const {

@@ -33,6 +33,15 @@ struct TestWorld : World {
   void save_everywhere(std::size_t batches, Duration span = 100ms) {
     for (const MemberId member : members()) save(member, batches, span);
   }
+  void lose_segments(MemberId member, Disks disks, Duration downtime = 1s) {
+    faults.kill(member, downtime);
+    faults.harm(member, disks);
+    Machine& its = machine(member);
+    store::MemoryFileSystem& files = (disks == Disks::kOriginLog ? its.origin_log() : its.replicas()).files();
+    for (const store::MemoryFileSystem::Listing& file : files.files()) {
+      if (file.path.ends_with(".segment")) files.lose_file(file.path);
+    }
+  }
   void settle() {
     expect_soon("progress", [this] { return lack_of_progress(*this); });
   }

@@ -15,10 +15,12 @@ void tell_of_streams(World& world) {
                     "{} may send {:.0f} bytes a second, and reckons with round trips of {:.3f} s",
                     machine.id(), flow.allowance.bytes_per_second, to_seconds(flow.round_trip_max));
     for (const custody::StreamStatus& stream : machine.status().custody.streams) {
-      world.trace.say(Detail::kFaults, "{} has of {}: batches [{},{}), bytes [{},{}), {} damaged{}{}",
+      world.trace.say(Detail::kFaults, "{} has of {}: batches [{},{}), bytes [{},{}), {} damaged{}{}{}{}",
                       machine.id(), stream.origin, stream.first_sequence, stream.next_sequence,
                       stream.retained.begin, stream.retained.end, stream.damaged_bytes,
-                      stream.fenced ? ", fenced" : "", stream.forked ? ", forked" : "");
+                      stream.fenced ? ", fenced" : "", stream.forked ? ", forked" : "",
+                      stream.invalid ? ", invalid" : "",
+                      stream.floor.height > 0 ? fmt::format(", floor at byte {}", stream.floor.offset) : "");
     }
   }
 }
@@ -55,6 +57,13 @@ void World::open(MemberId member) {
 std::vector<MemberId> World::members() const {
   std::vector<MemberId> ids;
   for (const ledger::Member& member : registry.roster()->members) ids.push_back(member.id);
+  return ids;
+}
+
+std::vector<MemberId> World::running() {
+  std::vector<MemberId> ids = members();
+  std::erase_if(ids,
+                [&](MemberId member) { return !machine(member).is_up() || oracle.record(member).has_lied; });
   return ids;
 }
 

@@ -25,6 +25,8 @@ struct World {
   Machine& machine(MemberId member) { return machines.at(index_of(member)); }
   // The members of the newest roster.
   std::vector<MemberId> members() const;
+  // Those of them that are up, without the liars.
+  std::vector<MemberId> running();
   // What a machine has sent, on its way through the saboteur to the network.
   void transmit(Datagram datagram);
   void deliver(const Datagram& datagram);

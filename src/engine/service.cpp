@@ -30,10 +30,11 @@ void Service::poll(Instant now) {
 void Service::on_note(MemberId peer, const custody::Note& note, Instant now) {
   if (!has_begun()) return;
   const bool is_fresh = note.promised == parts_.startup.incarnation();
-  parts_.spread.on_note(peer, note, is_fresh && !note.answer);
+  // So that it saves under an outdated roster for no more than a lease, and misses no floor in a newer one.
+  const bool is_ahead = note.roster_version > parts_.rosters.version_seen();
+  if (!is_ahead) parts_.spread.on_note(peer, note, is_fresh && !note.answer);
   if (!is_fresh) return;
-  // So that it saves under an outdated roster for no more than a lease.
-  if (note.roster_version <= parts_.rosters.version_seen()) lease_.on_synced(peer, note.counter_synced);
+  if (!is_ahead) lease_.on_synced(peer, note.counter_synced);
   if (note.answer && note.answer->end > term_->base) on_more_held(peer, *note.answer, now);
 }
 

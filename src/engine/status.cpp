@@ -9,7 +9,6 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
                                     MemberId origin) {
   const store::Extent extent = parts.archive->extent(origin);
   const bool own = origin == parts.context.self;
-  const custody::PeerMemory& memory = parts.keeper.latest().peer(origin);
   const ledger::Sequence offered = std::max(parts.feed.offered(origin), extent.begin.next_sequence);
   // Its own batches are here from their receipt on, but offered only once a peer has them too.
   const ledger::Sequence next =
@@ -23,7 +22,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
                                .floor = parts.floors.stored(origin).checkpoint.tip,
                                .synced = extent.durable.offset,
                                .floor_unproven = parts.floor_fetcher.awaits_proof(origin),
-                               .fenced = !own && memory.promised != 0 && !memory.settled,
+                               .fenced = !own && parts.fences.is_closed(origin),
                                .forked = parts.keeper.has_forked(origin),
                                .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
                                .invalid = parts.replicator.flaw(origin).has_value()};

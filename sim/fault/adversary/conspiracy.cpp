@@ -39,7 +39,7 @@ std::vector<MemberId> recruit(World& world, Dice& dice) {
 
 void conspire(World& world, const std::vector<MemberId>& members, Dice& dice) {
   // With the part of all conspiracies that have each.
-  constexpr std::array<std::pair<Vice, double>, 16> kVices{{
+  constexpr std::array<std::pair<Vice, double>, 17> kVices{{
       {Vice::kLies, 0.6},
       {Vice::kInvents, 0.3},
       {Vice::kForgesBlocks, 0.35},
@@ -47,6 +47,7 @@ void conspire(World& world, const std::vector<MemberId>& members, Dice& dice) {
       {Vice::kKeepsBlocksBack, 0.15},
       {Vice::kNeverSettles, 0.15},
       {Vice::kDredgesUp, 0.2},
+      {Vice::kVouches, 0.1},
       {Vice::kForgesFloors, 0.35},
       {Vice::kForgesRosters, 0.1},
       {Vice::kRepairsUnasked, 0.1},

@@ -14,7 +14,10 @@ Forger::Forger(World& world, Mutator& mutator) : world_{world}, mutator_{mutator
 
 void Forger::split(MemberId origin, Manner manner) {
   Split split{world_.chronicle.stream(origin).chain.size() + 1};
-  if (manner != Manner::kPayloads) {
+  if (manner == Manner::kRevokedProducer) {
+    split.sides = split.true_side = 1;
+    split.frozen_roster = world_.registry.roster()->version;
+  } else if (manner != Manner::kPayloads) {
     split.sides = dice_.between(1, 3);
     split.true_side = split.sides == 1 ? 1 : dice_.below(split.sides + 1);
   }
@@ -95,8 +98,15 @@ ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before,
   mutator_.mutate(author, draw_slant(breadth / 4));
   mutator_.mutate(before, draw_slant(breadth / 8));
   mutator_.mutate(batches, draw_slant(breadth));
-  for (const ledger::Batch& batch : batches) numbers.add(ledger::number_of(batch));
-  ledger::Terms terms{entry.block.header.terms.roster_version, numbers.digest()};
+  const std::optional<std::uint64_t> frozen_roster = splits_.at(origin).frozen_roster;
+  for (ledger::Batch& batch : batches) {
+    if (frozen_roster) {
+      batch.producer = Registry::kSecondProducer;
+      batch.producer_sequence = numbers.highest(batch.producer).value_or(0) + 1;
+    }
+    numbers.add(ledger::number_of(batch));
+  }
+  ledger::Terms terms{frozen_roster.value_or(entry.block.header.terms.roster_version), numbers.digest()};
   mutator_.mutate(terms, draw_slant(breadth / 4));
   terms.roster_version %= kOffsetMax;
   before.height %= kOffsetMax;
@@ -153,8 +163,8 @@ ledger::Floor Forger::floor(const ledger::Checkpoint& checkpoint) {
       floor.signatures[voter] = sign(voter, digest);
     } else if (const auto found = std::ranges::find_if(known, fits); found != known.end()) {
       floor.signatures[voter] = *found;
-    } else if (!member->retired_keys.empty()) {
-      floor.signatures[voter] = world_.registry.keys_of(voter).back().sign(digest);
+    } else if (const ledger::SigningKey* stolen = stolen_key_of(voter)) {
+      floor.signatures[voter] = stolen->sign(digest);
     } else if (floor.signatures.size() < world_.registry.roster()->weak_quorum() && dice_.chance(0.5)) {
       floor.signatures[voter] = known.empty() ? sign(accomplice, digest) : dice_.pick(known);
     }
@@ -218,6 +228,14 @@ void Forger::sign(ledger::Seal& seal) {
   if (!world_.saboteur.is_hostile(seal.origin) || !world_.oracle.record(seal.origin).has_lied) return;
   world_.chronicle.stream(seal.origin).has_stray_seal = true;
   seal.signature = key_of(seal.origin).sign(seal.digest(world_.registry.network()));
+}
+
+// A thief gets a retired key once every member knows that it is retired.
+const ledger::SigningKey* Forger::stolen_key_of(MemberId member) {
+  const auto is_current = [&](MemberId other) {
+    return world_.machine(other).roster()->version == world_.registry.roster()->version;
+  };
+  return std::ranges::all_of(world_.members(), is_current) ? world_.registry.retired_key_of(member) : nullptr;
 }
 
 // Any that it has had.

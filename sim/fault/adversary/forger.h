@@ -1,5 +1,5 @@
 // Makes the signed documents of hostile members: blocks, seals, floors and rosters. It has their keys
-// and those of their producers, and no others.
+// and those of their producers, and honest members' retired keys.
 #pragma once
 
 #include "custody/talking/attestation.h"
@@ -21,7 +21,8 @@ class Forger {
   enum class Manner {
     kPayloads,  // differ in a bit
     kAnyField,
-    kSignatures,  // are false on some blocks, or one block has a second true one
+    kSignatures,       // are false on some blocks, or one block has a second true one
+    kRevokedProducer,  // signs every batch, under the last roster that allowed it
   };
   void split(MemberId origin, Manner manner);
   // Replaces bytes of the origin's stream with those of the history that the victim is to have.
@@ -54,6 +55,7 @@ class Forger {
     double unsigned_share = 0;
     std::uint64_t end = UINT64_MAX;  // the height at which every side has the true blocks again
     bool differs_only_in_signatures = false;
+    std::optional<std::uint64_t> frozen_roster;  // the version that every block names
   };
 
   struct Offer {
@@ -72,6 +74,7 @@ class Forger {
   ledger::HashedBatch hash(MemberId origin, const ledger::Batch& batch, bool sign);
   void sign(ledger::Seal& seal);
   const ledger::SigningKey& key_of(MemberId member);
+  const ledger::SigningKey* stolen_key_of(MemberId member);
   Slant draw_slant(double breadth) { return {dice_.next(), breadth}; }
 
   World& world_;

@@ -1,4 +1,5 @@
 // A hostile member stops nobody, and is named for what it does.
+#include "sim/fault/adversary/second_signature.h"
 #include "sim/fault/test_world.h"
 
 namespace tallyrun::sim::fault {
@@ -83,6 +84,14 @@ TEST(HostileMember, ThatSignsTwoHistoriesIsHaltedEverywhere) {
   world.save_everywhere(5);
   world.settle();
   EXPECT_TRUE(world.has_met("limit: a fork, reported by all"));
+}
+
+TEST(SecondSignature, IsValidAndAnother) {
+  Dice dice{1};
+  const ledger::SigningKey key{ledger::Seed{7}};
+  const ledger::Signature second = sign_with_fresh_nonce(key, ledger::Digest{1}, dice);
+  EXPECT_TRUE(ledger::verify(key.public_key(), ledger::Digest{1}, second));
+  EXPECT_NE(second, key.sign(ledger::Digest{1}));
 }
 
 // Once every refusal was sent, and ahead of all data. The flooder's own requests are lost in its flood, so it

@@ -7,13 +7,26 @@ namespace tallyrun::sim::fault {
 using namespace multicast;
 
 std::string_view name_of(Vice vice) {
-  constexpr std::array<std::string_view, kViceCount> kNames{
-      "alters what it relays", "withholds what it relays",    "replays datagrams",
-      "floods requests",       "lies about its links",        "sends garbage",
-      "signs two histories",   "lies in any field",           "invents messages",
-      "forges blocks",         "forges signatures",           "keeps its blocks back",
-      "never ends its start",  "dredges up old evidence",     "forges floors",
-      "forges rosters",        "sends false repairs unasked", "sends a block that never ends"};
+  constexpr std::array<std::string_view, kViceCount> kNames{"alters what it relays",
+                                                            "withholds what it relays",
+                                                            "replays datagrams",
+                                                            "floods requests",
+                                                            "lies about its links",
+                                                            "sends garbage",
+                                                            "signs two histories",
+                                                            "lies in any field",
+                                                            "invents messages",
+                                                            "forges blocks",
+                                                            "forges signatures",
+                                                            "keeps its blocks back",
+                                                            "never ends its start",
+                                                            "dredges up old evidence",
+                                                            "forges floors",
+                                                            "forges rosters",
+                                                            "ignores a revocation",
+                                                            "vouches for anything",
+                                                            "sends false repairs unasked",
+                                                            "sends a block that never ends"};
   return kNames.at(static_cast<std::size_t>(vice));
 }
 
@@ -36,6 +49,7 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   if (vice == Vice::kSignsTwoHistories) forger_.split(member, Forger::Manner::kPayloads);
   if (vice == Vice::kForgesBlocks) forger_.split(member, Forger::Manner::kAnyField);
   if (vice == Vice::kForgesSignatures) forger_.split(member, Forger::Manner::kSignatures);
+  if (vice == Vice::kIgnoresRevocation) forger_.split(member, Forger::Manner::kRevokedProducer);
   if (vices_[member].insert_or_assign(vice, zeal).second) harass(member, vice, spell_);
 }
 
@@ -50,7 +64,9 @@ double Saboteur::zeal(MemberId member, Vice vice) const {
 }
 
 bool Saboteur::forges_history(MemberId origin) const {
-  return zeal(origin, Vice::kForgesBlocks) + zeal(origin, Vice::kForgesSignatures) > 0;
+  return zeal(origin, Vice::kForgesBlocks) + zeal(origin, Vice::kForgesSignatures) +
+             zeal(origin, Vice::kIgnoresRevocation) >
+         0;
 }
 
 // A datagram straggles for up to five seconds.

@@ -26,10 +26,12 @@ enum class Vice {
   kDredgesUp,     // what a member once signed, to make it doubt its disk
   kForgesFloors,
   kForgesRosters,
+  kIgnoresRevocation,  // its blocks name the roster before, and have the revoked producer's batches
+  kVouches,            // that it has whatever it is asked about
   kRepairsUnasked,
   kHoards,  // sends a block that never ends
 };
-inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 18;
+inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 20;
 constexpr bool makes_a_liar(Vice vice) { return vice >= Vice::kLies; }
 std::string_view name_of(Vice vice);
 

@@ -22,7 +22,8 @@ void Saboteur::announce_forgeries(MemberId from, MemberId to, custody::Note& not
 void Saboteur::show_evidence(MemberId from, MemberId to, custody::ChainReply& reply) {
   const MemberId origin = reply.query.origin;
   if (index_of(origin) >= world_.machines.size()) return;
-  if (forges_history(origin)) {
+  if (tempted(from, Vice::kVouches)) reply.synced = kOffsetMax;
+  if (forges_history(origin) || zeal(from, Vice::kVouches) > 0) {
     reply.agrees = true;
     reply.instead.reset();
   }

@@ -47,7 +47,8 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       true_answer = !saved && (entry || submission.has_rival);
       break;
     case absl::StatusCode::kPermissionDenied:
-      true_answer = !submission.genuine;
+      true_answer = !submission.genuine ||
+                    (batch.producer == Registry::kSecondProducer && world_.registry.revocation_of(origin));
       break;
     default:
       true_answer = stream.may_fork() || !world_.registry.is_member(origin);

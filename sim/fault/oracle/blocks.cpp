@@ -20,6 +20,7 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
   if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
   if (record(member).has_lied) return entry;
   if (record(entry->origin()).hostile) check_validity(member, *entry);
+  check_revocation(member, *entry);
   if (member != entry->origin()) check_history(member, *entry);
   return entry;
 }

@@ -88,6 +88,7 @@ class Oracle {
   bool has_surely_seen(MemberId witness, MemberId member, Moment from);
 
   void check_validity(MemberId member, const Entry& entry);
+  void check_revocation(MemberId member, const Entry& entry);
   void check_extent(MemberId member, const custody::StreamStatus& told);
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trim(MemberId trimmer, const Entry& entry);

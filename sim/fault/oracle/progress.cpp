@@ -7,10 +7,7 @@ using Statuses = std::map<MemberId, custody::Status>;
 
 Statuses statuses_of_running(World& world) {
   Statuses statuses;
-  for (const MemberId member : world.members()) {
-    if (world.machine(member).is_up() && !world.oracle.record(member).has_lied)
-      statuses[member] = world.machine(member).status().custody;
-  }
+  for (const MemberId member : world.running()) statuses[member] = world.machine(member).status().custody;
   return statuses;
 }
 
@@ -106,8 +103,8 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
   }
   for (const auto& [member, status] : statuses) {
     const custody::StreamStatus told = stream_in(status, origin);
-    if (told.tip.height < height &&
-        !world.trace.limit(told.fenced || told.invalid, "a liar stopped its own stream"))
+    if (told.tip.height < height && !world.trace.limit(told.fenced || told.invalid || told.floor_unproven,
+                                                       "a liar stopped its own stream"))
       return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member,
                          origin);
   }
@@ -130,9 +127,7 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
     world.trace.limit(true, "a fork that only damage tells of");
     return lack_in_stream(world, statuses, origin);
   }
-  std::vector<MemberId> running = world.members();
-  std::erase_if(running, [&](MemberId member) { return !world.machine(member).is_up(); });
-  const Entry* hole = world.oracle.first_hole(origin, running);
+  const Entry* hole = world.oracle.first_hole(origin, world.running());
   if (!hole) return lack;
 
   // Those that report damage may be stuck, and an origin that cannot start keeps its stream from spreading.
@@ -182,6 +177,10 @@ std::string lack_of_progress_without(World& world, MemberId member) {
   Statuses statuses = statuses_of_running(world);
   statuses.erase(member);
   return lack_among(world, statuses, member);
+}
+
+std::string lack_of_whole_stream(World& world, MemberId origin) {
+  return lack_in_whole_stream(world, statuses_of_running(world), origin);
 }
 
 std::string lack_of_alarms(World& world) {

@@ -16,6 +16,9 @@ std::string lack_of_progress(World& world, std::optional<MemberId> except_origin
 // The same, as if this member were not there.
 std::string lack_of_progress_without(World& world, MemberId member);
 
+// The same of one stream, with no excuse.
+std::string lack_of_whole_stream(World& world, MemberId origin);
+
 // Every running honest member reports each liar about whose stream they differ, or that one of them reports.
 std::string lack_of_alarms(World& world);
 

@@ -24,6 +24,25 @@ void Oracle::check_validity(MemberId member, const Entry& entry) {
   }
 }
 
+// A revocation binds a stream three leases after every honest member has had it.
+void Oracle::check_revocation(MemberId member, const Entry& entry) {
+  const std::optional<std::uint64_t> version = world_.registry.revocation_of(entry.origin());
+  if (!version ||
+      std::ranges::count(entry.block.batches, Registry::kSecondProducer, &ledger::Batch::producer) == 0)
+    return;
+  const auto has_long_known = [&](MemberId other) {
+    const Record& past = record(other);
+    const auto since =
+        std::ranges::find_if(past.rosters, [&](const auto& it) { return it.second->version >= version; });
+    return past.dead || past.has_lied ||
+           (since != past.rosters.end() && since->first + 3 * past.lease_max < entry.sealed_at);
+  };
+  world_.trace.expect(
+      !std::ranges::all_of(world_.members(), has_long_known) || !world_.registry.is_member(member),
+      "a revocation binds", "{} stores block {} of {}, which a revoked producer signed", member,
+      entry.height(), entry.origin());
+}
+
 // Whether it has synced another's block, on a disk that has come to no harm since.
 bool Oracle::has_kept(MemberId member, const Entry& entry) {
   const auto kept = entry.kept_since.find(member);

@@ -106,12 +106,22 @@ void Fences::describe(MemberId peer, Note& note) const {
   note.promised = stored.promised;
   if (stored.served && stored.served->incarnation == stored.promised)
     note.counter_synced = stored.served->counter;
-  if (at(peer).outbid) note.kept = stored.proof_of_promise();
-  if (stored.settled && !at(peer).wants_claim) return;
+  // An answer must come with the last attestation from service, and a note has room for only one.
+  if (at(peer).outbid) {
+    note.kept = stored.proof_of_promise();
+    return;
+  }
+  // An answer draws the peer's claim, and with it the attestation that makes this node a witness again.
+  const bool is_intact = stored.intact && memory_.latest()[index_of(peer)].intact;
+  if (stored.settled && !at(peer).wants_claim && is_intact) return;
   const ledger::Tip& tip = replicator_.taken(peer);
-  note.answer =
-      Answer{tip.offset, Landmark::at(tip), stored.intact && memory_.latest()[index_of(peer)].intact};
-  if (!at(peer).outbid) note.kept = stored.served;
+  note.answer = Answer{tip.offset, Landmark::at(tip), is_intact};
+  note.kept = stored.served;
+}
+
+bool Fences::is_closed(MemberId peer) const {
+  const PeerMemory& memory = memory_.keeper().latest().peer(peer);
+  return (memory.promised != 0 && !memory.settled) || at(peer).outbid;
 }
 
 bool Fences::is_silent(MemberId peer, Instant now) const {

@@ -115,8 +115,7 @@ void Startup::survey(Instant now) {
       survey_.is_enough(tally, everybody, now) && has_roster_spread(tally, now) && claim();
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
-  if (overdue)
-    adopted_ = std::max(adopted_, recovering() ? tally.end_named : std::min(tally.end_counted, end().offset));
+  if (overdue) adopted_ = std::max(adopted_, held_by_peers(tally));
   if (!replicator_.idle(context_.self)) return;
   inquire(tally, now);
   confirm(tally);
@@ -130,6 +129,17 @@ void Startup::survey(Instant now) {
   // Peers that have lost their promises may still hold the blocks.
   if (seal().incarnation >= incarnation()) return bid_above(seal().incarnation, now);
   if (may_settle) settle(tally, now);
+}
+
+// An answer that ends in damage cannot be compared with the log, and counts as far as the damage goes.
+Offset Startup::held_by_peers(const Survey::Tally& tally) const {
+  if (recovering()) return tally.end_named;
+  Offset held = std::min(tally.end_counted, end().offset);
+  for (const auto& [origin, range] : context_.archive.damage()) {
+    if (origin == context_.self && range.begin < tally.end_named)
+      held = std::max(held, std::min(range.end, tally.end_named));
+  }
+  return held;
 }
 
 // Of any incarnation, but no further than a peer has answered for.

@@ -72,6 +72,7 @@ class Startup {
   void doubt(std::string_view why, Instant now);
   void bid_above(ledger::Incarnation known, Instant now);
   void survey(Instant now);
+  Offset held_by_peers(const Survey::Tally& tally) const;
   void fetch_own_stream(Offset until, Instant now);
   bool stands_on_floor() const;
   const ledger::Checkpoint& replay_from() const;

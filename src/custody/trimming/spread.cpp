@@ -28,6 +28,11 @@ bool is_on_log(const Context& context, ledger::Position position) {
          ledger::mark_of(blocks->front().hash) == position.mark;
 }
 
+ledger::Sequence given_up_until(const Context& context) {
+  const Bytes& floor = context.roster->find_present_or_former(context.self)->floor;
+  return floor.empty() ? 0 : ledger::parse_checkpoint(floor).value_or(ledger::Checkpoint{}).tip.next_sequence;
+}
+
 }  // namespace
 
 void Spread::on_note(MemberId peer, const Note& note, bool settled) {
@@ -104,6 +109,12 @@ void Spread::poll(Instant now) {
 
 void Spread::release(Waiters& waiters, std::size_t peers_needed) {
   if (waiters.empty()) return;
+  // Members go on from the governors' floor without ever having held what lies below it.
+  for (const ledger::Sequence end = given_up_until(context_);
+       !waiters.empty() && waiters.begin()->first < end;)
+    waiters.extract(waiters.begin())
+        .mapped()
+        .on_done(absl::OutOfRangeError("the batch is below the governors' floor"));
   std::vector<ledger::Sequence> held{UINT64_MAX};
   for (const MemberId peer : context_.peers) held.push_back(of(peer).held);
   const auto needed = held.begin() + static_cast<std::ptrdiff_t>(peers_needed);

@@ -1,0 +1,142 @@
+#include "sim/fault/operator.h"
+
+#include "sim/fault/oracle/progress.h"
+
+namespace tallyrun::sim::fault {
+
+void Operator::attend(bool is_overdue) {
+  faults_.spread_roster();
+  // The chronicle learns that a lost block is given up only from the block that replaces it.
+  for (Producer& producer : world_.producers) {
+    const bool serves = world_.oracle.record(producer.origin()).state == custody::State::kServing;
+    if (serves && producer.is_done() && is_behind_its_chain(producer.origin())) producer.produce(1, 0s);
+  }
+  for (const MemberId member : world_.running()) {
+    const custody::Status status = world_.machine(member).status().custody;
+    std::vector<MemberId> dead = status.waiting_for;
+    std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
+    if (!dead.empty() && (status.state == custody::State::kRecovering || lacks_witnesses(member)))
+      faults_.waive(member, dead);
+    if (!is_overdue) continue;
+    waive_holders_of_ruins(member, status);
+    waive_liars(member, status);
+    for (const custody::StreamStatus& told : status.streams) ratify_if_stranded(member, told);
+  }
+}
+
+// A recovering origin waits for the operator if the only copy of its tail is damaged.
+void Operator::waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
+  // The damaged end may also be one that an earlier start went on without.
+  const Stream& stream = world_.chronicle.stream(origin);
+  const bool is_astray = status.state == custody::State::kStarting && stream.may_fork();
+  if (status.state != custody::State::kRecovering && !is_astray) return;
+  const Offset end = stream_in(status, origin).retained.end;
+  for (const Entry& entry : stream.entries) {
+    if (entry.range().begin == end && !world_.oracle.holders_of(entry).empty()) return;
+  }
+  std::vector<MemberId> holders = status.waiting_for;
+  std::erase_if(holders, [&](MemberId holder) {
+    Machine& machine = world_.machine(holder);
+    const auto was_replaced = [&](const Entry& entry) {
+      return entry.synced_by.contains(holder) && !stream.has(entry);
+    };
+    if (is_astray && std::ranges::none_of(stream.entries, was_replaced)) return true;
+    return !machine.is_up() || stream_in(machine.status().custody, origin).damaged_bytes == 0;
+  });
+  if (holders.empty()) return;
+  world_.trace.limit(true, "the only copy of a tail was damaged");
+  faults_.waive(origin, holders);
+}
+
+// A liar can keep a start waiting that needs its word, but status names it.
+void Operator::waive_liars(MemberId origin, const custody::Status& status) {
+  if (status.state != custody::State::kRecovering && !lacks_witnesses(origin)) return;
+  std::vector<MemberId> liars = status.waiting_for;
+  std::erase_if(liars, [&](MemberId other) { return !world_.oracle.record(other).has_lied; });
+  if (liars.empty()) return;
+  world_.trace.limit(true, "a liar held up a start");
+  faults_.waive(origin, liars);
+}
+
+// A member that has lost its memory is no witness of another's start.
+bool Operator::lacks_witnesses(MemberId starter) {
+  const auto witnesses = std::ranges::count_if(world_.running(), [&](MemberId member) {
+    const Record& record = world_.oracle.record(member);
+    return member != starter && record.harmed_at < 0s;
+  });
+  return world_.setup.settings[0].custody.restart_needs_everyone ||
+         2 * witnesses < std::ssize(world_.members()) - 1;
+}
+
+bool Operator::is_behind_its_chain(MemberId origin) {
+  const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
+  return !chain.empty() && !chain.back()->trimmed &&
+         chain.back()->sealed_in_run != world_.machine(origin).run() &&
+         world_.oracle.holders_of(*chain.back()).empty();
+}
+
+// Too few have a revoked producer's block to show that it is older than the revocation.
+void Operator::ratify_if_stranded(MemberId member, const custody::StreamStatus& told) {
+  const std::vector<Entry*>& chain = world_.chronicle.stream(told.origin).chain;
+  if (!told.invalid || world_.oracle.record(told.origin).has_lied || told.tip.height >= chain.size()) return;
+  const Entry& next = *chain[told.tip.height];
+  const auto vouches = [&](MemberId voter) {
+    return voter == told.origin || (world_.machine(voter).is_up() && !world_.oracle.record(voter).hostile &&
+                                    world_.machine(voter).holds(next));
+  };
+  const ledger::Roster& roster = *world_.registry.roster();
+  if (std::cmp_greater_equal(std::ranges::count_if(roster.voters(), vouches), roster.weak_quorum()) ||
+      world_.machine(member).roster()->version < roster.version)
+    return;
+  world_.trace.limit(true, "the governors ratified a revoked producer's blocks");
+  world_.registry.ratify(told.origin, chain.size());
+}
+
+bool Operator::give_up_holes() {
+  bool has_acted = false;
+  for (const Machine& origin : world_.machines) {
+    const Entry* hole = world_.oracle.first_hole(origin.id());
+    if (hole == nullptr || world_.oracle.record(origin.id()).has_lied ||
+        world_.chronicle.stream(origin.id()).may_fork() || lack_of_whole_stream(world_, origin.id()).empty())
+      continue;
+    has_acted |= sign_floor_beyond(*hole) || move_log_aside(*hole);
+  }
+  return has_acted;
+}
+
+bool Operator::sign_floor_beyond(const Entry& hole) {
+  const std::optional<ledger::Checkpoint> floor = first_checkpoint_beyond(hole);
+  if (!world_.trace.limit(floor.has_value(), "the governors signed a floor")) return false;
+  world_.trace.say(Detail::kFaults, "*** the governors give up the stream of {} before byte {}",
+                   hole.origin(), floor->tip.offset);
+  world_.oracle.on_decreed(*world_.chronicle.find_block(floor->tip));
+  world_.registry.decree(*floor);
+  return true;
+}
+
+bool Operator::move_log_aside(const Entry& hole) {
+  const MemberId origin = hole.origin();
+  if (std::ranges::count(world_.running(), origin) == 0) return false;
+  const custody::Status status = world_.machine(origin).status().custody;
+  const bool is_asked_for = status.detail.find("move the origin log aside") != std::string::npos &&
+                            hole.tip.offset <= stream_in(status, origin).retained.end;
+  if (!world_.trace.limit(is_asked_for, "an origin's damaged log was moved aside")) return false;
+  faults_.wipe(origin, Disks::kOriginLog, 100ms);
+  return true;
+}
+
+std::optional<ledger::Checkpoint> Operator::first_checkpoint_beyond(const Entry& hole) {
+  std::optional<ledger::Checkpoint> first;
+  for (const MemberId member : world_.running()) {
+    for (const bool at_end : {false, true}) {
+      const absl::StatusOr<ledger::Checkpoint> named =
+          world_.machine(member).engine().checkpoint(hole.origin(), at_end);
+      const Entry* last = named.ok() ? world_.chronicle.find_block(named->tip) : nullptr;
+      if (last != nullptr && last->descends_from(hole) && (!first || last->height() < first->tip.height))
+        first = *named;
+    }
+  }
+  return first;
+}
+
+}  // namespace tallyrun::sim::fault
