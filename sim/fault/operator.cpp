@@ -15,57 +15,48 @@ void Operator::attend(bool is_overdue) {
     const custody::Status status = world_.machine(member).status().custody;
     std::vector<MemberId> dead = status.waiting_for;
     std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
-    if (!dead.empty() && (status.state == custody::State::kRecovering || lacks_witnesses(member)))
-      faults_.waive(member, dead);
+    if (!dead.empty() && needs(member, status, dead)) faults_.waive(member, dead);
     if (!is_overdue) continue;
     waive_holders_of_ruins(member, status);
     waive_liars(member, status);
-    for (const custody::StreamStatus& told : status.streams) ratify_if_stranded(member, told);
+    for (const custody::StreamStatus& told : status.streams) ratify_if_stranded(told);
   }
 }
 
-// A recovering origin waits for the operator if the only copy of its tail is damaged.
+// If the only copy of its tail is damaged, a start that needs that member's word waits for the operator.
 void Operator::waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
-  // The damaged end may also be one that an earlier start went on without.
-  const Stream& stream = world_.chronicle.stream(origin);
-  const bool is_astray = status.state == custody::State::kStarting && stream.may_fork();
-  if (status.state != custody::State::kRecovering && !is_astray) return;
   const Offset end = stream_in(status, origin).retained.end;
-  for (const Entry& entry : stream.entries) {
+  for (const Entry& entry : world_.chronicle.stream(origin).entries) {
     if (entry.range().begin == end && !world_.oracle.holders_of(entry).empty()) return;
   }
   std::vector<MemberId> holders = status.waiting_for;
   std::erase_if(holders, [&](MemberId holder) {
     Machine& machine = world_.machine(holder);
-    const auto was_replaced = [&](const Entry& entry) {
-      return entry.synced_by.contains(holder) && !stream.has(entry);
-    };
-    if (is_astray && std::ranges::none_of(stream.entries, was_replaced)) return true;
     return !machine.is_up() || stream_in(machine.status().custody, origin).damaged_bytes == 0;
   });
-  if (holders.empty()) return;
-  world_.trace.limit(true, "the only copy of a tail was damaged");
-  faults_.waive(origin, holders);
+  if (world_.trace.limit(!holders.empty() && needs(origin, status, holders),
+                         "the only copy of a tail was damaged"))
+    faults_.waive(origin, holders);
 }
 
 // A liar can keep a start waiting that needs its word, but status names it.
 void Operator::waive_liars(MemberId origin, const custody::Status& status) {
-  if (status.state != custody::State::kRecovering && !lacks_witnesses(origin)) return;
   std::vector<MemberId> liars = status.waiting_for;
   std::erase_if(liars, [&](MemberId other) { return !world_.oracle.record(other).has_lied; });
-  if (liars.empty()) return;
-  world_.trace.limit(true, "a liar held up a start");
-  faults_.waive(origin, liars);
+  if (world_.trace.limit(!liars.empty() && needs(origin, status, liars), "a liar held up a start"))
+    faults_.waive(origin, liars);
 }
 
-// A member that has lost its memory is no witness of another's start.
-bool Operator::lacks_witnesses(MemberId starter) {
+// An ordinary start needs only half of its peers. But one that has lost its memory may be no witness, and no
+// answer can be compared with a damaged log.
+bool Operator::needs(MemberId starter, const custody::Status& status, const std::vector<MemberId>& members) {
   const auto witnesses = std::ranges::count_if(world_.running(), [&](MemberId member) {
-    const Record& record = world_.oracle.record(member);
-    return member != starter && record.harmed_at < 0s;
+    return member != starter && std::ranges::count(members, member) == 0 &&
+           world_.oracle.record(member).harmed_at < 0s;
   });
-  return world_.setup.settings[0].custody.restart_needs_everyone ||
-         2 * witnesses < std::ssize(world_.members()) - 1;
+  return status.state == custody::State::kRecovering ||
+         world_.setup.settings[0].custody.restart_needs_everyone ||
+         2 * witnesses < std::ssize(world_.members()) - 1 || stream_in(status, starter).damaged_bytes > 0;
 }
 
 bool Operator::is_behind_its_chain(MemberId origin) {
@@ -76,7 +67,7 @@ bool Operator::is_behind_its_chain(MemberId origin) {
 }
 
 // Too few have a revoked producer's block to show that it is older than the revocation.
-void Operator::ratify_if_stranded(MemberId member, const custody::StreamStatus& told) {
+void Operator::ratify_if_stranded(const custody::StreamStatus& told) {
   const std::vector<Entry*>& chain = world_.chronicle.stream(told.origin).chain;
   if (!told.invalid || world_.oracle.record(told.origin).has_lied || told.tip.height >= chain.size()) return;
   const Entry& next = *chain[told.tip.height];
@@ -86,7 +77,8 @@ void Operator::ratify_if_stranded(MemberId member, const custody::StreamStatus& 
   };
   const ledger::Roster& roster = *world_.registry.roster();
   if (std::cmp_greater_equal(std::ranges::count_if(roster.voters(), vouches), roster.weak_quorum()) ||
-      world_.machine(member).roster()->version < roster.version)
+      roster.find_present_or_former(told.origin)->find(Registry::kSecondProducer)->valid_through >=
+          next.height())
     return;
   world_.trace.limit(true, "the governors ratified a revoked producer's blocks");
   world_.registry.ratify(told.origin, chain.size());

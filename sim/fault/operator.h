@@ -20,10 +20,10 @@ class Operator {
  private:
   void waive_holders_of_ruins(MemberId origin, const custody::Status& status);
   void waive_liars(MemberId origin, const custody::Status& status);
-  void ratify_if_stranded(MemberId member, const custody::StreamStatus& told);
+  void ratify_if_stranded(const custody::StreamStatus& told);
   bool sign_floor_beyond(const Entry& hole);
   bool move_log_aside(const Entry& hole);
-  bool lacks_witnesses(MemberId starter);
+  bool needs(MemberId starter, const custody::Status& status, const std::vector<MemberId>& members);
   bool is_behind_its_chain(MemberId origin);
   std::optional<ledger::Checkpoint> first_checkpoint_beyond(const Entry& hole);
 

@@ -7,25 +7,27 @@ using custody::State;
 
 custody::StreamStatus stream_status(const Parts& parts, const Service& service, const Notes& notes,
                                     MemberId origin) {
+  const custody::PeerMemory& memory = parts.keeper.latest().peer(origin);
   const store::Extent extent = parts.archive->extent(origin);
   const bool own = origin == parts.context.self;
   const ledger::Sequence offered = std::max(parts.feed.offered(origin), extent.begin.next_sequence);
   // Its own batches are here from their receipt on, but offered only once a peer has them too.
   const ledger::Sequence next =
       own && service.has_begun() ? std::max(offered, parts.saver.saved().next_sequence) : offered;
-  custody::StreamStatus status{.origin = origin,
-                               .first_sequence = extent.begin.next_sequence,
-                               .next_sequence = next,
-                               .next_offered = offered,
-                               .retained = {extent.begin.offset, extent.end.offset},
-                               .tip = extent.end,
-                               .floor = parts.floors.stored(origin).checkpoint.tip,
-                               .synced = extent.durable.offset,
-                               .floor_unproven = parts.floor_fetcher.awaits_proof(origin),
-                               .fenced = !own && parts.fences.is_closed(origin),
-                               .forked = parts.keeper.has_forked(origin),
-                               .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
-                               .invalid = parts.replicator.flaw(origin).has_value()};
+  custody::StreamStatus status{
+      .origin = origin,
+      .first_sequence = extent.begin.next_sequence,
+      .next_sequence = next,
+      .next_offered = offered,
+      .retained = {extent.begin.offset, extent.end.offset},
+      .tip = extent.end,
+      .floor = parts.floors.stored(origin).checkpoint.tip,
+      .synced = extent.durable.offset,
+      .floor_unproven = parts.floor_fetcher.awaits_proof(origin),
+      .fenced = !own && ((memory.promised != 0 && !memory.settled) || parts.replicator.is_at_gate(origin)),
+      .forked = parts.keeper.has_forked(origin),
+      .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
+      .invalid = parts.replicator.flaw(origin).has_value()};
   if (!parts.context.is_peer(origin) || !service.has_begun()) return status;
 
   // Notes count batches, so these go by the mean size of a retained one.

@@ -18,6 +18,8 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
   }
   world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
   if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
+  if (record(member).replicas_damaged_in_run != world_.machine(member).run())
+    entry->stored_at[member] = world_.timeline.now();
   if (record(member).has_lied) return entry;
   if (record(entry->origin()).hostile) check_validity(member, *entry);
   check_revocation(member, *entry);
@@ -48,8 +50,6 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
 
 void Oracle::on_sync(MemberId member, Entry& entry) {
   entry.synced_by.insert(member);
-  if (record(member).replicas_damaged_in_run != world_.machine(member).run())
-    entry.kept_since[member] = world_.timeline.now();
   if (member != entry.origin()) return;
   // A backup may hold an unsynced block that was replaced since. Opening the disk syncs it, but does not yet
   // go on from it.

@@ -36,7 +36,7 @@ struct Entry {
   std::uint64_t written_in_run = 0;              // the last in which its origin sealed or fetched it
   std::shared_ptr<const ledger::Roster> roster;  // its origin's, when it sealed it
   std::set<MemberId> synced_by;                  // at any time, whatever became of their disks
-  std::map<MemberId, Moment> kept_since;         // when each last synced it, until it drops it
+  std::map<MemberId, Moment> stored_at;          // when each last wrote it, until it drops it
   bool acknowledged = false, forwarded = false;
   bool trimmed = false;     // some member has a floor above it
   bool is_decreed = false;  // the governors have signed a floor after it

@@ -14,10 +14,13 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
   const auto was_waived = [&](MemberId member) {
     return own.waived_at.contains(member) && own.waived_at.at(member) >= lost.sealed_at;
   };
-  // A member that did not count may hand the block to one that joined later, or has lost its promise since.
+  // A member that did not count may hand the block on: to one that is new, has lost its promise, or has not
+  // heard from the origin for a lease.
   const auto could_not_tell = [&](MemberId holder) {
     return !own.heard.contains(holder) || has_lied(holder) || was_waived(holder) ||
-           record(holder).forgot_at() > world_.machine(origin).started_at();
+           record(holder).forgot_at() > world_.machine(origin).started_at() ||
+           (lost.stored_at.contains(holder) && lost.stored_at.at(holder) > own.settled_at &&
+            std::max(own.disturbed_until, record(holder).cut_off_until) > own.settled_at);
   };
   if (!std::ranges::all_of(holders, could_not_tell)) return false;
   const auto did_not_count = [&](MemberId member) {

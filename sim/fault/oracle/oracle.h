@@ -92,6 +92,7 @@ class Oracle {
   void check_extent(MemberId member, const custody::StreamStatus& told);
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trim(MemberId trimmer, const Entry& entry);
+  bool was_known_to_all(MemberId member, Moment moment);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);
   bool has_kept(MemberId member, const Entry& entry);
 

@@ -34,6 +34,18 @@ std::string lack_of_alarm(World& world, const Statuses& statuses, MemberId origi
   return "";
 }
 
+bool has_branch_under_retired_key(World& world, MemberId origin) {
+  const Stream& stream = world.chronicle.stream(origin);
+  const auto is_retired = [&](const Entry& it) {
+    return !it.block.signed_by(world.registry.roster()->keys_of(origin));
+  };
+  return std::ranges::any_of(stream.entries, [&](const Entry& entry) {
+    return entry.may_be_held && !stream.has(entry) &&
+           (is_retired(entry) ||
+            (entry.height() <= stream.chain.size() && is_retired(*stream.chain[entry.height() - 1])));
+  });
+}
+
 // A member has taken the other side of a fork and lost it to damage, so all that it can report is the damage.
 bool has_unprovable_fork(const Stream& stream, MemberId member, const custody::StreamStatus& told) {
   const auto was_its_own = [&](const Entry& entry) {
@@ -116,7 +128,9 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   if (world.oracle.record(origin).has_lied) return lack_in_stream_of_liar(world, statuses, origin);
   if (world.chronicle.stream(origin).may_fork() &&
       (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
-    return lack_of_alarm(world, statuses, origin);
+    const std::string lack = lack_of_alarm(world, statuses, origin);
+    const bool is_unprovable = !lack.empty() && has_branch_under_retired_key(world, origin);
+    return world.trace.unjudged(is_unprovable, "a fork that only a retired key proves") ? "" : lack;
   }
   std::string lack = lack_in_whole_stream(world, statuses, origin);
   if (lack.empty()) return "";

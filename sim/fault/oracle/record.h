@@ -34,6 +34,8 @@ struct Record {
   bool has_lied = false;                       // with a vice that makes it a liar
   bool was_named = false;                      // for misconduct, in an honest member's status
 
+  Moment key_retired_at = kNone;
+
   // Its starts.
   Moment settled_at = kNone;
   ledger::Incarnation incarnation = 0;    // in which it last settled

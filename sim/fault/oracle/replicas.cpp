@@ -45,9 +45,9 @@ void Oracle::check_revocation(MemberId member, const Entry& entry) {
 
 // Whether it has synced another's block, on a disk that has come to no harm since.
 bool Oracle::has_kept(MemberId member, const Entry& entry) {
-  const auto kept = entry.kept_since.find(member);
-  return kept != entry.kept_since.end() && kept->second > record(member).replicas_harmed_at &&
-         member != entry.origin() && !record(member).has_lied;
+  const auto kept = entry.stored_at.find(member);
+  return kept != entry.stored_at.end() && kept->second > record(member).replicas_harmed_at &&
+         entry.synced_by.contains(member) && member != entry.origin() && !record(member).has_lied;
 }
 
 bool Oracle::do_honest_members_differ(MemberId origin) {
@@ -106,7 +106,9 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(world_.setup.retention, 0.99),
                "no early trim", "{} trims block {} of {} within its retention", trimmer, entry.height(),
                origin);
-  const std::vector<MemberId> audience = audience_of(entry);
+  // No voter can wait for a member of which it has not heard.
+  std::vector<MemberId> audience = audience_of(entry);
+  std::erase_if(audience, [&](MemberId member) { return !was_known_to_all(member, entry.sealed_at); });
   for (const MemberId member : audience) {
     trace.expect(has_held(member, entry), "no early trim",
                  "{} trims block {} of {}, which {} has never synced", trimmer, entry.height(), origin,
@@ -121,13 +123,21 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   }
 }
 
+bool Oracle::was_known_to_all(MemberId member, Moment moment) {
+  return std::ranges::all_of(world_.members(), [&](MemberId other) {
+    const auto later = record(other).rosters.upper_bound(moment);
+    return record(other).has_lied || record(other).dead || later == record(other).rosters.begin() ||
+           std::prev(later)->second->find(member) != nullptr;
+  });
+}
+
 // What it has kept must be part of the history that it now has. A jump cannot compare the two, and says so.
 void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end) {
   std::set<const Entry*> history;
   for (const Entry* entry = end; entry != nullptr; entry = entry->parent) history.insert(entry);
   for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
     if (history.contains(&entry) || !has_kept(member, entry)) continue;
-    entry.kept_since.erase(member);
+    entry.stored_at.erase(member);
     // One of its files was synced, but a power loss came before all that leads to it was.
     if (entry.tip.offset > record(member).extents[told.origin].synced) continue;
     const bool has_jumped = entry.tip.offset <= told.retained.begin && record(member).has_told_of_a_jump;

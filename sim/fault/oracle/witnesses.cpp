@@ -15,6 +15,12 @@ bool has_lapsed(const Record& record, Moment from, Moment until) {
 bool Oracle::may_have_forgotten(MemberId member, Moment from, Moment until) {
   const Record& own = record(member);
   if (!has_lapsed(own, from, until)) return false;
+  // What they keep counts for nothing if its key has been retired, until they have heard the member again.
+  const auto has_heard_again = [&](MemberId witness) {
+    return !is_blind(witness, member, from, Moment::max()) &&
+           has_surely_seen(witness, member, own.key_retired_at);
+  };
+  if (own.key_retired_at > from && std::ranges::none_of(world_.members(), has_heard_again)) return true;
   const auto is_outvoted = [&](const auto& entry) {
     const std::vector<ledger::Member>& members = entry.second->members;
     const auto blind = std::ranges::count_if(

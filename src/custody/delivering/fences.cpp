@@ -119,11 +119,6 @@ void Fences::describe(MemberId peer, Note& note) const {
   note.kept = stored.served;
 }
 
-bool Fences::is_closed(MemberId peer) const {
-  const PeerMemory& memory = memory_.keeper().latest().peer(peer);
-  return (memory.promised != 0 && !memory.settled) || at(peer).outbid;
-}
-
 bool Fences::is_silent(MemberId peer, Instant now) const {
   return now - at(peer).heard_at > context_.periods.lease();
 }

@@ -21,8 +21,6 @@ class Fences {
 
   // Fills in `promised`, `counter_synced`, `answer` and `kept`.
   void describe(MemberId peer, Note& note) const;
-  // The peer has not said where it goes on, or has said so for an incarnation that this node no longer takes.
-  bool is_closed(MemberId peer) const;
   bool is_silent(MemberId peer, Instant now) const;
   // This node holds more than the peer adopted, and cannot tell yet whether the peer wrote it since.
   bool in_doubt(MemberId peer) const { return at(peer).in_doubt; }

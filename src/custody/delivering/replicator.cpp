@@ -105,6 +105,7 @@ Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<
     const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end;
     if (is_fenced || tip.offset > ends_.limit(origin, author, stream.gate.incarnation, now).value_or(0)) {
       ++outbox_.counters.blocks_fenced;
+      if (tip.offset <= stream.end) stream.gated_at = stream.taken;
       return Verdict::kPause;
     }
     if (count == sound && !flaw) {

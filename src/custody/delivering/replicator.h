@@ -60,6 +60,8 @@ class Replicator {
   bool idle(MemberId origin) const { return at(origin).writes == 0; }
   // Whether what comes next in the stream has been rejected or fenced off.
   bool stuck(MemberId origin) const { return at(origin).failures > 0; }
+  // Its next block has come, and its origin has not said that it adopts that.
+  bool is_at_gate(MemberId origin) const { return at(origin).gated_at == at(origin).taken; }
   // What was wrong with the block that the origin signed to come next.
   const ledger::BlockFlaw& flaw(MemberId origin) const { return at(origin).flaw; }
   // Whether it has all of a closed stream.
@@ -86,6 +88,7 @@ class Replicator {
     Gate gate;
     Offset end = UINT64_MAX;  // by the roster
     ledger::Tip taken;
+    std::optional<ledger::Tip> gated_at;
     ledger::Incarnation incarnation = 0;
     Offset expected = 0;  // where the next candidate begins
     std::list<Check> checks;

@@ -42,7 +42,10 @@ std::optional<Fork> find_fork(store::Archive& archive, const ledger::Roster& ros
                               const ledger::Seal& other) {
   const std::optional<ledger::Seal> held = seal_at(
       archive, roster.network, other.origin, std::min(other.height, archive.extent(other.origin).end.height));
-  if (!held || !Fork{*held, other}.is_proven(roster)) return std::nullopt;
+  // If its own block's key has been retired since, no other member will believe it, but this one must know.
+  if (!held || !Fork{*held, other}.is_contradiction() ||
+      !other.signed_by(roster.network, roster.keys_of(other.origin)))
+    return std::nullopt;
   return Fork{*held, other};
 }
 
