@@ -117,7 +117,13 @@ void Reassembler::push_out_for(const Spliced& chunk, Instant now) {
   if (largest != chunk.origin && other.memory() > equal_share()) {
     // A large block is given time to end. Several would otherwise keep pushing each other out.
     const bool keeps_head = largest == favoured_ || now - other.head_began() < context_.timing.settling();
-    return drop(largest, lacking, keeps_head ? other.head_end() : 0, now);
+    const std::size_t before = memory_;
+    drop(largest, lacking, keeps_head ? other.head_end() : 0, now);
+    // But not one that comes in crumbs, which cost far more than the block's bytes.
+    const std::size_t left = left_of(lacking, before - memory_);
+    if (left > 0 && other.memory() > 2 * (other.head_bytes() + Inflow::kPieceBytes))
+      drop(largest, left, 0, now);
+    return;
   }
   // Any member can send bytes in this stream's name that lie too far ahead ever to be verified.
   drop(chunk.origin, lacking, std::max(chunk.range().end + equal_share(), own.head_end()), now);
