@@ -24,6 +24,19 @@ a starting node believed anybody. `reserved` left the report: a receiver now rai
 **More than a third must ask for the same chunk.** Then a relay that withheld everything was never named among 22 members, and a subscriber was two minutes behind. Of 4,397 such chunks, only 44
 drew eight requests, for the first to get one from the origin pass it on. Now complainers are counted over all of a relay's recent chunks.
 
+**And that was enough.** The test of it passed by luck, and failed after an unrelated change. A withholder was tried again every 3 s with the whole stream, receivers that were behind were not heard, and what
+it had kept back came through the origin's one uplink. Seconds until all is delivered, in `HostileMember.IsNamedForWithholdingAlsoAmongMany` with other seeds:
+
+| | seeds | seconds |
+| --- | --- | --- |
+| as it was | 12 | 38 to 109 |
+| shunned four times as long after each relapse | 12 | 15 to 31, and once never |
+| and a chunk counts for its relay only once an honest member holds it, with all complaints heard | 24 | 14 to 106 |
+| **and a complaint counts at once, and the tail goes through the other relays** | 24 | 13 to 16 |
+
+Sending all of the tail again made a 16 MiB block take 76 s in place of 27 after a storm of cuts, so only the part in which that relay had chunks goes again. The 24 seeds then end 20 to 29 s after the world begins, some 7 s before the load.
+Among honest members, on 24 random networks, relays were shunned 20 times instead of 35.
+
 **An undeclared link that was never full has no limit, for the floor.** That stopped the throttling, but a slow receiver and a liar look alike until the origins are let go, and the trial costs
 an honest one a backlog. Simulated, one run each, share and p99:
 

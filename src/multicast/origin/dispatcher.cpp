@@ -20,7 +20,7 @@ constexpr SequenceNumber kFirstSequenceNumbers = SequenceNumber{1} << 34;
 
 void Dispatcher::on_plan(Instant now) {
   grants_.on_plan();
-  audit_.poll(now);
+  if (const Range withheld = audit_.poll(now); !withheld.empty()) withheld_ = withheld;
   update_grants(now);
   audit_.on_grants(grants_.granted(), relays_.rate_sure, grants_.shortest_of(relays_.rate_sure), now);
 }

@@ -21,6 +21,8 @@ class Dispatcher {
         audit_{context, conduct} {}
 
   void on_plan(Instant now);
+  // Of a relay that has been shunned since the last call.
+  Range take_withheld() { return std::exchange(withheld_, {}); }
   void publish(Offset offset, Slice block);
   // Bytes below dispatched_end, paced like fresh ones.
   void send_again(Piece piece);
@@ -64,6 +66,7 @@ class Dispatcher {
   Outbox& outbox_;
   Random& random_;
   Grants grants_;
+  Range withheld_;
   RelayAudit audit_;
 
   std::deque<Piece> fresh_;

@@ -1,5 +1,7 @@
 #include "multicast/origin/relay_audit.h"
 
+#include <utility>
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -7,6 +9,9 @@ namespace {
 constexpr double kFailuresMin = 3;
 constexpr double kFailedOfGuilty = 0.6;
 constexpr double kFailedOfOthersMax = 0.25;
+// Each new trial of a withholder holds the stream up for seconds, so it is shunned for ever longer.
+constexpr int kRelapseFactor = 4;
+constexpr Duration kTermMax = 10min;
 constexpr double kHandedBackMany = 0.4;
 
 // An origin is starved while it is granted less than this part of its plan.
@@ -22,7 +27,9 @@ bool claims_room(const Peer& relay) {
 
 }  // namespace
 
-void RelayAudit::Record::add(bool has_failed) {
+void RelayAudit::Record::add(bool has_failed, Instant assigned_at) {
+  // What it was given before it was last shunned is no relapse.
+  if (assigned_at < term_ends) return;
   assigned = kRecordKept * assigned + 1;
   failed = kRecordKept * failed + (has_failed ? 1 : 0);
 }
@@ -42,24 +49,41 @@ void RelayAudit::on_assigned(MemberId relay, Range range, Instant now) {
 
 void RelayAudit::on_request(MemberId from, Range range) {
   constexpr int kAssignmentsPerRequest = 64;
-  if (context_.peer(from).report.catching_up) return;
-  // One complainer may just be lying, or losing packets, unless there is nobody else to complain.
-  const bool one_is_enough = context_.neighbours.size() <= 2;
   auto at = first_within(range);
   for (int i = 0; i < kAssignmentsPerRequest && at != recent_.end() && at->range.begin < range.end;
        ++i, ++at) {
-    at->failed |= one_is_enough || (at->complainer && at->complainer != from);
-    at->complainer = from;
-    complained_at_[at->relay][from] = at->at;
+    if (at->handed_back) continue;
+    Record& record = records_[at->relay];
+    record.complained_at[from] = at->at;
+    if (!std::exchange(at->failed, true)) record.add(true, at->at);
   }
 }
 
-void RelayAudit::poll(Instant now) {
-  for (; !recent_.empty() && now - recent_.front().at > context_.timing.complaint_wait();
-       recent_.pop_front()) {
-    judge(recent_.front(), now);
+// Nobody gets past a withheld chunk until somebody has asked us for it, but those who are behind ask late. So
+// a chunk counts for its relay only once an honest member holds it.
+Range RelayAudit::poll(Instant now) {
+  const Offset held = context_.vouched(&Peer::held_end, now);
+  const auto is_decided = [&](const Assignment& it) {
+    return now - it.at >
+           (it.range.end <= held ? context_.timing.complaint_wait() : context_.timing.probation());
+  };
+  Range withheld;
+  for (auto& [relay, record] : records_) {
+    if (withheld.empty() && judge(relay, record, now)) withheld = span_given_to(relay);
+  }
+  for (; !recent_.empty() && is_decided(recent_.front()); recent_.pop_front()) {
+    if (!recent_.front().failed) records_[recent_.front().relay].add(false, recent_.front().at);
     judge_capacity(recent_.front(), now);
   }
+  return withheld;
+}
+
+Range RelayAudit::span_given_to(MemberId relay) const {
+  Range span;
+  for (const Assignment& it : recent_) {
+    if (it.relay == relay) span = {span.empty() ? it.range.begin : span.begin, it.range.end};
+  }
+  return span;
 }
 
 // A stall or a burst of loss hands chunks back too, but only for a moment.
@@ -74,32 +98,36 @@ void RelayAudit::judge_capacity(const Assignment& assignment, Instant now) {
     conduct_.of(relay.id).on_overstated(now);
 }
 
-void RelayAudit::judge(const Assignment& assignment, Instant now) {
-  Record& record = records_[assignment.relay];
-  record.add(assignment.failed);
-  if (assignment.relay == context_.self() || record.failed < kFailuresMin ||
-      record.failed < kFailedOfGuilty * record.assigned)
-    return;
+// Few ask us for any one chunk, since the others get it from those. But over many chunks, all do.
+bool RelayAudit::is_vouched_for(const Record& record, Instant now) const {
+  const auto is_recent = [&](const auto& it) { return now - it.second < 2 * context_.timing.probation(); };
+  return std::cmp_greater(std::ranges::count_if(record.complained_at, is_recent),
+                          context_.hostile_neighbours_max());
+}
 
-  // Few ask the origin for any one chunk, since the others get it from those. But over many, all do.
-  std::map<MemberId, Instant>& complainers = complained_at_[assignment.relay];
-  std::erase_if(complainers, [&](const auto& it) { return now - it.second > context_.timing.probation(); });
-  if (complainers.size() <= context_.hostile_neighbours_max()) return;
+bool RelayAudit::judge(MemberId relay, Record& record, Instant now) {
+  if (relay == context_.self() || record.failed < kFailuresMin ||
+      record.failed < kFailedOfGuilty * record.assigned || !is_vouched_for(record, now))
+    return false;
 
   // If the other ways fail too, the trouble is not this relay's.
   Record others;
-  for (const auto& [relay, other] : records_) {
-    if (relay == assignment.relay) continue;
+  for (const auto& [id, other] : records_) {
+    if (id == relay) continue;
     others.assigned += other.assigned;
-    others.failed += other.failed;
+    others.failed += is_vouched_for(other, now) ? other.failed : 0;
   }
-  if (others.failed >= kFailedOfOthersMax * others.assigned) return;
+  if (others.failed >= kFailedOfOthersMax * others.assigned) return false;
 
-  Misconduct& misconduct = conduct_.of(assignment.relay);
+  Misconduct& misconduct = conduct_.of(relay);
   misconduct.on_withheld(static_cast<std::uint64_t>(record.failed), now);
-  if (claims_room(context_.peer(assignment.relay))) misconduct.on_overstated(now);
-  shun(assignment.relay, context_.timing.probation(), now);
-  record = {};
+  if (claims_room(context_.peer(relay))) misconduct.on_overstated(now);
+  const Duration longer = kRelapseFactor * record.term;
+  record.term = now - record.term_ends < longer ? std::min(longer, kTermMax) : context_.timing.probation();
+  record.term_ends = now + record.term;
+  record.assigned = record.failed = 0;
+  shun(relay, record.term, now);
+  return true;
 }
 
 void RelayAudit::on_grants(Rate granted, Rate planned, std::optional<MemberId> shortest, Instant now) {

@@ -1,5 +1,5 @@
 // Finds a relay that confirms chunks and then withholds or spoils them. No receiver can tell who had a
-// chunk that never came, but in the end they all ask the origin for it, and the origin knows.
+// chunk that never came, but in the end somebody asks the origin for it, and the origin knows.
 #pragma once
 
 #include <deque>
@@ -18,21 +18,24 @@ class RelayAudit {
   // A relay can draw a stream to itself by a fine offer, and then grant it next to nothing. If the origin's
   // grants stay far below its plan, the relay that falls shortest is to blame.
   void on_grants(Rate granted, Rate planned, std::optional<MemberId> shortest, Instant now);
-  // Judges the assignments whose complaints have had time to come in.
-  void poll(Instant now);
+  // If a relay has just been found to withhold: the part of the stream in which its recent chunks lie.
+  Range poll(Instant now);
 
  private:
   struct Assignment {
     MemberId relay{};
     Range range;
     Instant at;
-    std::optional<MemberId> complainer;
     bool failed = false;
     bool handed_back = false;
   };
   struct Record {
     double assigned = 0, failed = 0;
-    void add(bool has_failed);
+    std::map<MemberId, Instant> complained_at;
+    Duration term{};  // for which it was last shunned
+    Instant term_ends = kLongAgo;
+
+    void add(bool has_failed, Instant assigned_at);
   };
 
   // A relay that keeps handing chunks back, although by its own word it has room, overstates its capacity.
@@ -42,7 +45,9 @@ class RelayAudit {
   };
 
   std::deque<Assignment>::iterator first_within(Range range);
-  void judge(const Assignment& assignment, Instant now);
+  Range span_given_to(MemberId relay) const;
+  bool is_vouched_for(const Record& record, Instant now) const;
+  bool judge(MemberId relay, Record& record, Instant now);
   void judge_capacity(const Assignment& assignment, Instant now);
 
   void shun(MemberId relay, Duration span, Instant now);
@@ -54,7 +59,6 @@ class RelayAudit {
   Duration starved_for_{};
   Instant granted_at_ = kNever;
   std::map<MemberId, Record> records_;
-  std::map<MemberId, std::map<MemberId, Instant>> complained_at_;  // by relay, and by who complained
   std::map<MemberId, Shortfall> shortfalls_;
 };
 

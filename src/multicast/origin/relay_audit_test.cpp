@@ -21,6 +21,8 @@ class Audit : public testing::Test {
       audit.on_assigned(relay, range, now);
       for (std::size_t i = 0; i < complainers && failing.contains(relay); ++i)
         audit.on_request(member_at(4 + i), range);
+      if (covers_up && !failing.contains(relay)) audit.on_request(kCarol, range);
+      for (Peer& peer : context.peers) peer.held_end = range.end, peer.reported = now;
       audit.poll(now += 100ms);
     }
   }
@@ -34,6 +36,7 @@ class Audit : public testing::Test {
 
   Instant now = kStart;
   Offset turn = 0;
+  bool covers_up = false;  // Carol asks for all that the others had
   TestContext context{6, kAnn};
   RelayAudit audit{context, context.conduct};
 };
@@ -62,6 +65,28 @@ TEST_F(Audit, DoesNotTakeTheWordOfAsManyAsMayBeLying) {
   play({kCarol}, 3);
   EXPECT_TRUE(shunned().empty());
   play({kCarol}, 4);
+  EXPECT_EQ(shunned(), std::set{kCarol});
+}
+
+TEST_F(Audit, IsNotMisledByAWithholderThatComplainsOfTheOthers) {
+  covers_up = true;
+  play({kCarol}, 2);
+  EXPECT_EQ(shunned(), std::set{kCarol});
+}
+
+TEST_F(Audit, ShunsARelayForLongerEachTime) {
+  for (int round = 0; round < 3; ++round) play({kCarol}, 2);
+  EXPECT_GT(context.peer(kCarol).misconduct.unused_until - now, 2 * context.timing.probation());
+}
+
+TEST_F(Audit, HearsReceiversThatAreBehindAndAskLate) {
+  for (; turn < 30; ++turn) audit.on_assigned(member_at(1 + turn % 3), {turn * 100, turn * 100 + 100}, now);
+  for (const Instant end = now + 5s; now < end; now += 100ms) {
+    for (Peer& peer : context.peers) peer.held_end = 100, peer.reported = now, peer.report.catching_up = true;
+    audit.poll(now);
+  }
+  for (Offset at = 100; at < 3000; at += 300) audit.on_request(member_at(4 + at % 200 / 100), {at, at + 100});
+  EXPECT_EQ(audit.poll(now), (Range{100, 2900}));
   EXPECT_EQ(shunned(), std::set{kCarol});
 }
 

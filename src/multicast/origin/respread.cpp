@@ -13,9 +13,18 @@ constexpr std::size_t kPeersMin = 3;         // among fewer, relays save nothing
 
 void Respread::on_plan(Offset own_end, Instant now) {
   const Offset end = std::min(context_.vouched(&Peer::held_end, now), own_end);
-  if (end <= held_end_) return;
-  held_end_ = end;
-  held_grew_ = now;
+  if (end > held_end_) {
+    held_end_ = end;
+    held_grew_ = now;
+    first_asker_.reset();
+  }
+  if (running()) return;
+  if (const Range withheld = dispatcher_.take_withheld().within({held_end_, own_end}); !withheld.empty())
+    begin(withheld);
+}
+
+void Respread::begin(Range tail) {
+  left_ = round_ = tail;
   first_asker_.reset();
 }
 
@@ -29,9 +38,8 @@ bool Respread::on_request(MemberId from, Range range, Offset own_end, Instant no
   if (is_bulk && !running() && stuck && !tail.empty() && tail.size() >= kTailBytesMin) {
     if (!first_asker_) first_asker_ = from;
     if (first_asker_ != from) {
-      left_ = round_ = tail;
+      begin(tail);
       respread_end_ = tail.end;
-      first_asker_.reset();
     }
   }
   // What has been read may wait in the dispatcher for seconds, if the network is busy.

@@ -1,5 +1,5 @@
-// Sends a tail of our own stream through the relays once more, if a cut or a restart has left it with
-// few or none. Otherwise every member would fetch its own copy from our one uplink.
+// Sends a tail of our own stream through the relays once more, if a cut, a restart or a withholding relay has
+// left it with few or none. Otherwise every member would fetch its own copy from our one uplink.
 #pragma once
 
 #include "multicast/origin/dispatcher.h"
@@ -29,12 +29,14 @@ class Respread {
   std::uint64_t bytes_left() const { return left_.size(); }
 
  private:
+  void begin(Range tail);
+
   const Context& context_;
   Dispatcher& dispatcher_;
   Offset held_end_ = 0;  // as far as that is vouched for
   Instant held_grew_ = kLongAgo;
   std::optional<MemberId> first_asker_;
-  Offset respread_end_ = 0;  // no byte goes round a third time
+  Offset respread_end_ = 0;  // no request makes a byte go round a third time
   Range round_, left_;       // all that goes round now, and what of it is not read yet
   std::optional<Offset> reading_;
 };

@@ -10,7 +10,7 @@
 namespace tallyrun::multicast {
 
 struct Misconduct {
-  // A shunned relay is tried again within half of this.
+  // A relay that is shunned for the first time is tried again within half of this.
   static constexpr Duration kSignsLast = 60s;
 
   void on_malformed() { ++malformed_datagrams; }
