@@ -16,7 +16,7 @@ So no rule can both refuse every thief and deliver every saved batch. The questi
 - **A few leases of grace, then the voters, then the governors.** Built.
 
 An origin's lease is no longer renewed by peers with a newer roster, so an honest one stops within a lease of a majority having it. A node takes such blocks for three leases after it
-last heard a majority without that roster. Later it takes one only if a weak quorum says that it has synced that far, since one of them then took it in time. That is how a wiped
+last heard a majority without that roster. Later it takes one only if a weak quorum says that it has that very block, since one of them then took it in time. That is how a wiped
 member gets the old history. Otherwise the stream stops, and the log names `tallyrun roster ratify`.
 
 ## What was easy to get wrong
@@ -24,6 +24,8 @@ member gets the old history. Otherwise the stream stops, and the log names `tall
 - The grace must not run from when *this node* gets the roster. Any member that had been down would open the door again, and among four its word is enough for all.
 - For the same reason a node that starts takes no blocks until a majority has said that its roster is current, or for a lease. The thief could outlast that by offering a roster and
   dripping it, so another holder is now asked every second. Waiting without limit was tried, and broke the promise that a node delivers without the newest roster.
+- The voters must vouch for a hash. At first they said only how far they had synced, and then any true history vouched for a false one of that length. One question covers
+  all the blocks that wait, so that old history does not take a round trip each.
 - The grace belongs to one version. A later, unrelated roster must not renew it.
 
 The first three `Revocation` stories fail on c2b03ca.

@@ -61,5 +61,13 @@ The origin collects the signatures. So a dead origin's stream is no longer trimm
 
 The first two were found by reading the design against [the model](../model), and the others by the engine's stories.
 
+A review that set out to break the promises then found five faults that the simulator had passed, each now a story:
+
+- The voters vouched for a revoked producer's block [by its offset](binding-a-revocation.md).
+- All peers shared one ration of disk reads, so two liars of seven used it up, and no fork was ever found. Each peer now has its own.
+- While an origin was silent, one liar could lower its stream's fence again and again. It now only rises.
+- A node attested how *many* consumers it had, so after a wipe any new name released the hold of a lost one. It now attests which.
+- A checkpoint could be padded by repeating a producer, until no honest copy of the floor could be fetched. It now has one encoding.
+
 One more came from the lab. *Every jump waits a lease for the gap.* A wiped node among twelve then fetched nothing for 8 s of the 20.6 that it took to catch up,
 although every holder had trimmed. A node that holds no block of a stream has nothing to compare or to lose, and now jumps at once.

@@ -5,11 +5,12 @@
 //   array of bytes            the bytes
 //   optional                  0, or 1 and the value
 //   variant                   the index, and the value
-//   string, vector, map       the count, and the elements
+//   string, vector, set, map  the count, and the elements
 //
 // Every element takes at least a byte, so reading costs time and memory in proportion to the input.
 #pragma once
 
+#include <algorithm>
 #include <boost/pfr/core.hpp>
 #include <optional>
 #include <ranges>
@@ -87,7 +88,7 @@ Value read_struct(Reader& reader) {
     }
   } else if constexpr (std::ranges::range<Value>) {
     for (auto left = reader.varint(); left > 0 && reader.ok(); --left)
-      value.push_back(read_struct<typename Value::value_type>(reader));
+      value.insert(value.end(), read_struct<typename Value::value_type>(reader));
   } else {
     boost::pfr::for_each_field(value,
                                [&]<typename Field>(Field& field) { field = read_struct<Field>(reader); });

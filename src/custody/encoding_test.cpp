@@ -19,7 +19,7 @@ void expect_round_trip_and_no_prefix(const Value& value, std::optional<Value> (*
 
 ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
 
-const Attestation kAttestation{1, 2, 3, {4}};
+const Attestation kAttestation{1, 2, {3}, {4}};
 
 TEST(Note, SurvivesEncoding) {
   Note note{1,
@@ -89,9 +89,9 @@ TEST(Memory, SurvivesEncoding) {
   memory.waypoints = {{waypoint}, waypoint};
   memory.left_behind[kOrigin] = kFork.one;
   memory.consumers.named["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, true};
-  memory.consumers.lost = 10;
+  memory.consumers.lost = {10};
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 4215772012071953048U)
+  EXPECT_EQ(fingerprint(encode(memory)), 64039730168035487U)
       << "the format has changed, and so must the disk's version";
 }
 

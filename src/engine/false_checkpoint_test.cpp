@@ -244,5 +244,17 @@ TEST_F(FalseCheckpoint, AnOriginThatProposesNoneIsNamed) {
   EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
 }
 
+// Once it could be, until no honest copy of the floor was small enough to be fetched.
+TEST_F(FalseCheckpoint, CannotBePaddedByRepeatingAProducer) {
+  begin(1s);
+  const History history = extend({}, {"a"});
+  hand(kHonest, history);
+  ledger::Checkpoint padded = checkpoint_after(history);
+  Writer{padded.producers}.bytes(history.state.numbers.encode());
+  announce(kHonest, padded);
+  network.run(30s);
+  expect_kept(kHonest, {"a"});
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -4,15 +4,27 @@ namespace tallyrun::engine {
 
 using Kind = custody::Subject::Kind;
 
+// Each peer has its own ration, so that none can use up another's. Downloads keep theirs in bytes.
+bool Inbox::has_time_for(MemberId peer, const custody::Message& message) {
+  using namespace custody;
+  constexpr std::size_t kChecksPerTick = 36, kReadsPerTickMin = 4, kReadsPerTickOfAll = 96;
+  if (std::holds_alternative<FragmentRequest>(message) || std::holds_alternative<Fragment>(message))
+    return true;
+  const auto* reply = std::get_if<ChainReply>(&message);
+  const bool reads = reply ? reply->instead.has_value()
+                           : std::holds_alternative<ChainQuery>(message) ||
+                                 std::holds_alternative<IncarnationQuery>(message);
+  if (!reads) return ++handled_[peer].checks <= kChecksPerTick;
+  return ++handled_[peer].reads <=
+         std::max(kReadsPerTickMin, kReadsPerTickOfAll / parts_.context.peers.size());
+}
+
+// A former member may have the rosters, and nothing else.
 void Inbox::on_message(MemberId peer, const custody::Message& message, Instant now) {
-  // Each may cost a read or a signature check. Downloads have a ration of their own.
-  constexpr int kMessagesPerTick = 36;
   const auto* request = std::get_if<custody::FragmentRequest>(&message);
-  // A former member may have the rosters, and nothing else.
-  if (!parts_.context.is_peer(peer) && !(request && request->subject.kind == Kind::kRoster)) return;
-  if (!request && !std::holds_alternative<custody::Fragment>(message) && ++handled_[peer] > kMessagesPerTick)
-    return;
-  std::visit([&](const auto& contents) { on(peer, contents, now); }, message);
+  if (parts_.context.is_peer(peer) ? has_time_for(peer, message)
+                                   : request && request->subject.kind == Kind::kRoster)
+    std::visit([&](const auto& contents) { on(peer, contents, now); }, message);
 }
 
 // Until it has settled, this node cannot vouch for its own log.

@@ -16,6 +16,11 @@ class Inbox {
   void tick() { handled_.clear(); }
 
  private:
+  struct Handled {
+    std::size_t reads = 0, checks = 0;  // messages that may cost a read of the disk, or a signature check
+  };
+
+  [[nodiscard]] bool has_time_for(MemberId peer, const custody::Message& message);
   void on(MemberId peer, const custody::ChainQuery& query, Instant now);
   void on(MemberId peer, const custody::ChainReply& reply, Instant now);
   void on(MemberId peer, const custody::Fork& fork, Instant now);
@@ -30,7 +35,7 @@ class Inbox {
   Parts& parts_;
   const Service& service_;
   const OnFork on_fork_;
-  std::map<MemberId, int> handled_;  // since the last tick
+  std::map<MemberId, Handled> handled_;  // since the last tick
 };
 
 }  // namespace tallyrun::engine

@@ -269,14 +269,14 @@ TEST_F(Liar, DoesNotMakeItsConsumersForgottenWithAnOldNote) {
   };
   network.run(1s);
   const ledger::Incarnation next = 1ULL << 40;
-  for (Note note : {Note{.attestation = Attestation{heard.promised, 100, 1}},
+  for (Note note : {Note{.attestation = Attestation{heard.promised, 100, {1}}},
                     Note{.attestation = Attestation{heard.promised, 99}},
                     Note{.claim = custody::Claim{next}, .attestation = Attestation{next}}}) {
     note.attestation->signature = test_key(4).sign(note.attestation->digest(network.roster->network, kLiar));
     tell(0, note);
     network.run(2s);
   }
-  EXPECT_EQ(heard.kept.value().consumers, 1);
+  EXPECT_EQ(heard.kept.value().consumers.size(), 1);
 }
 
 TEST_F(Liar, CannotStopANodeThatHasSavedNothingYet) {
@@ -384,6 +384,81 @@ TEST_F(Liar, CannotMakeAMemberGiveUpMoreThanADamagedEndByRepeatingItself) {
   EXPECT_EQ(network.status(1).streams[0].first_sequence, 1);
   network.heal();
   EXPECT_TRUE(network.run_until_read({1}, 0, payloads));
+}
+
+TEST(Liars, CannotKeepADeadOriginsStreamFencedOff) {
+  TestNetwork network{5};
+  network.start_all();
+  network.kill(1);
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({2, 3}, 0, {"a"}));
+  network.run(3s);
+  network.kill(0);
+  network.isolate({0, 1});
+  network.start(0);  // and dies while it starts
+  network.start(1);
+  network.run(1s);
+  network.kill(0);
+  multicast::Multicast& liar = network.turn_liar(4);
+  Instant at;
+  network.node(4).on_liar_polled = [&](const multicast::Actions&) {
+    if (network.now < at) return;
+    at = network.now + 8ms;
+    liar.send_message(member_at(1),
+                      encode(Message{custody::ChainReply{.query = {member_at(0)}, .synced = 1}}));
+  };
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
+}
+
+void flood(TestNetwork& network, std::size_t index) {
+  multicast::Multicast& liar = network.turn_liar(index);
+  network.node(index).on_liar_polled = [&liar](const multicast::Actions&) {
+    for (std::size_t member = 2; member < 7; ++member)
+      for (int count = 0; count < 36; ++count)
+        liar.send_message(member_at(member), encode(Message{custody::ChainQuery{member_at(3)}}));
+  };
+}
+
+TEST(Liars, CannotKeepAFloorFromAWipedNodeByFlooding) {
+  TestNetwork network{7};
+  network.set_retention(1s);
+  network.start_all();
+  network.save(2, 1, "a");
+  for (std::size_t node = 0; node < 7; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 2, 2));
+  network.kill(0);
+  network.save(2, 2, "b");
+  ASSERT_TRUE(network.run_until_read({3, 4, 5}, 2, {"b"}, {2}));
+  network.kill(2);
+  for (const std::size_t liar : {0, 1}) flood(network, liar);
+  network.wipe(6);
+  network.start(6);
+  EXPECT_TRUE(network.run_until_read({6}, 2, {"b"}, {2}));
+}
+
+TEST(Liars, CannotHideAForkByFlooding) {
+  TestNetwork network{7};
+  network.start_all();
+  const ledger::Incarnation incarnation = network.status(0).incarnation;
+  for (const std::size_t liar : {0, 1}) flood(network, liar);
+  network.run(1s);
+  const ledger::NetworkId id = network.roster->network;
+  for (std::size_t member = 2; member < 7; ++member) {
+    const ledger::HashedBatch batch = sign_batch(
+        id, member_at(0), network.batch(0, 1, member < 4 ? "pay m2" : "pay m4"), test_key(0, kProducerKey));
+    ledger::StreamState state{.roster_version = 1};
+    state.numbers.add(number_of(batch.batch));
+    const auto block =
+        seal_block({id, member_at(0), incarnation}, {}, std::span{&batch, 1}, test_key(0), state.terms());
+    Bytes datagram;
+    Writer writer{datagram};
+    write_frame(writer, multicast::Chunk{multicast::Leg::kFanOut, member_at(0), 0, block.bytes.view()});
+    network[member].on_datagram({member_at(0), datagram, network.now}, network.now);
+  }
+  network.run(10ms);
+  ASSERT_EQ(network.read(2, 0).value(), Payloads{"pay m2"});
+  ASSERT_EQ(network.read(4, 0).value(), Payloads{"pay m4"});
+  EXPECT_TRUE(network.run_until([&] { return network.status(2).streams[0].forked; }));
 }
 
 }  // namespace

@@ -116,17 +116,16 @@ void Notes::update_headline(Instant now) {
   const bool lease_is_short = !service_.has_begun() || now - service_.renewal().at > periods.lease() * 3 / 4;
   // When a large network is founded all start together, and hurrying would only be a storm.
   const bool founding = service_.is_first_start() && periods.heartbeat > 1s && !service_.was_leased();
-  const custody::OwnMemory& own = parts_.keeper.stored().own;
   const Headline next{
       .roster_version = context_.roster->version,
-      .attestation = {own.incarnation, own.counter, parts_.consumers.count()},
+      .own = parts_.keeper.stored().own,
       .claim = parts_.startup.claim(),
       .hurry = !founding && (lease_is_short || now - service_.awaited_at() < periods.background()),
       .final = service_.has_begun() && service_.state(now) == custody::State::kLeaving &&
                parts_.saver.idle() && parts_.handover.is_done(parts_.saver.saved().next_sequence)};
   if (next == headline_) return;
-  if (next.attestation != headline_.attestation || next.roster_version != headline_.roster_version) {
-    attestation_ = next.attestation;
+  if (next.own != headline_.own || next.roster_version != headline_.roster_version) {
+    attestation_ = {next.own.incarnation, next.own.counter, parts_.consumers.tags()};
     if (const ledger::SigningKey* key = context_.signing_key())
       attestation_.signature = key->sign(attestation_.digest(context_.network, context_.self));
     for (Correspondent& correspondent : correspondents_) correspondent.is_attested = false;

@@ -30,7 +30,7 @@ class Notes {
   // What this node says to every peer alike.
   struct Headline {
     std::uint64_t roster_version = 0;
-    custody::Attestation attestation;  // not signed
+    custody::OwnMemory own;
     std::optional<custody::Claim> claim;
     bool hurry = false, final = false;
 

@@ -54,7 +54,7 @@ void Parts::endorse(MemberId origin, const custody::Endorsement& endorsement, In
                          : outbox.send(origin, endorsement);
 }
 
-void Parts::on_recovered(std::uint32_t consumers_had, Instant now) {
+void Parts::on_recovered(std::span<const custody::ConsumerTag> consumers_had, Instant now) {
   consumers.on_recovered(consumers_had, now);
   ages.on_recovered(now);
   proposer.on_recovered(now);

@@ -53,7 +53,9 @@ struct Parts {
   custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin).checkpoint; },
                                wake()};
   custody::IncarnationEnds incarnation_ends{context, outbox, wake()};
-  custody::Revocations revocations{context, outbox, agreement, wake()};
+  custody::Revocations revocations{context, outbox, agreement, [this](MemberId origin, Instant now) {
+                                     replicator.take_checked(origin, now);
+                                   }};
   custody::Replicator replicator{context,     outbox, states,          incarnation_ends,
                                  revocations, feed,   events.on_growth};
   custody::Fences fences{context, keeper, replicator};
@@ -99,7 +101,7 @@ struct Parts {
  private:
   std::function<void(MemberId origin, Instant now)> wake();
   void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);
-  void on_recovered(std::uint32_t consumers_had, Instant now);
+  void on_recovered(std::span<const custody::ConsumerTag> consumers_had, Instant now);
 };
 
 }  // namespace tallyrun::engine

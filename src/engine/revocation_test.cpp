@@ -113,5 +113,45 @@ TEST_F(Revocation, OfBatchesThatWereNotForwardedInTimeWaitsForTheGovernors) {
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
 }
 
+TEST_F(Revocation, BindsThoughAVoterHoldsAnotherBlockThere) {
+  begin(24h);
+  revoke();
+  network.run(kBound);
+  network.isolate({1});
+  hand({1}, extend({}, {""}));
+  network.run(2s);
+  network.heal();
+  const History theft = extend({}, {"pay the thief"});
+  for (const Instant end = network.now + 10s; network.now < end;) hand({0, 2, 3}, theft);
+  EXPECT_EQ(stream_at(0).next_sequence, 1);
+}
+
+TEST_F(Revocation, BindsAtAWipedNodeThoughTheTrueHistoryIsAsLong) {
+  begin(24h);
+  hand(kHonest, extend({}, {"a genuine batch, long ago"}));
+  revoke();
+  network.run(kBound);
+  network.roster = network[0].roster();
+  network.wipe(0);
+  network.start(0);
+  const History theft = extend({}, {"pay the thief"});
+  for (const Instant end = network.now + 20s; network.now < end;) {
+    hand({0}, theft);
+    ASSERT_NE(network.read(0, 4).value_or(Payloads{}), Payloads{"pay the thief"});
+  }
+}
+
+TEST_F(Revocation, DoesNotCostAWipedNodeARoundTripForEachOldBlock) {
+  network.start_all();
+  for (std::uint64_t number = 1; number <= 300; ++number) network.save(4, number, std::string(5000, 'a'));
+  revoke();
+  network.run(kBound);
+  network.roster = network[0].roster();
+  network.wipe(1);
+  network.start(1);
+  network.run(3s);
+  EXPECT_EQ(stream_at(1).next_sequence, 301);
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -71,6 +71,19 @@ TEST_F(Trimming, WaitsForANamedConsumerEvenWhenItsNodeIsWiped) {
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
 }
 
+TEST_F(Trimming, AnotherConsumerDoesNotReleaseTheHoldOfALostOne) {
+  commit(2, 1);
+  network.save(0, 1, "a");
+  network.wipe(2);
+  network.start(2);
+  ASSERT_TRUE(network.run_until_serving(2));
+  ASSERT_TRUE(
+      network[2].enrol("dashboard", {{{member_at(0), {2}}}}, custody::Scope::kAllStreams, network.now).ok());
+  network.run(40s);
+  EXPECT_EQ(oldest(0), 1);
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].resume("ledger").status()));
+}
+
 TEST_F(Trimming, WhatFollowsAJumpOutlivesAKillAndTheOriginsDisk) {
   network.save(0, 1, "a");
   for (std::size_t node = 0; node < 3; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 2));

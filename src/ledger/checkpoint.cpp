@@ -24,7 +24,8 @@ bool Checkpoint::is_sound(const NetworkId& network) const {
 
 std::optional<StreamState> Checkpoint::state(const NetworkId& network) const {
   std::optional<SavedNumbers> numbers = SavedNumbers::parse(producers);
-  if (!numbers || seal.hash(network) != tip.hash || numbers->digest() != seal.terms.numbers)
+  if (!numbers || numbers->encode() != producers || seal.hash(network) != tip.hash ||
+      numbers->digest() != seal.terms.numbers)
     return std::nullopt;
   return StreamState{seal.terms.roster_version, *std::move(numbers)};
 }

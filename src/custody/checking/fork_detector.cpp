@@ -6,13 +6,10 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr int kInquiriesPerTick = 16;
-// Whatever others ask, they cannot keep the disk busy.
-constexpr int kReadsPerTick = 4 * kInquiriesPerTick;
 
 }  // namespace
 
 void ForkDetector::tick(Instant now) {
-  reads_left_ = kReadsPerTick;
   damaged_.clear();
   for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
   std::vector<MemberId> origins = context_.origins;
@@ -52,11 +49,9 @@ void ForkDetector::inquire(MemberId origin, MemberId peer, std::optional<std::ui
                                                : Landmark::at(context_.archive.extent(origin).end)});
 }
 
-bool ForkDetector::may_read() { return reads_left_ > 0 && reads_left_-- > 0; }
-
 void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query) {
   const MemberId origin = query.origin;
-  if (!context_.roster->find_present_or_former(origin) || !may_read()) return;
+  if (!context_.roster->find_present_or_former(origin)) return;
   ChainReply reply{.query = query,
                    .synced = context_.archive.extent(origin).durable.offset,
                    .floor = floors_.height(origin),
@@ -82,9 +77,9 @@ void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query) {
 
 void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
-  if (reply.instead && reply.instead->origin == origin && may_read()) examine(*reply.instead);
+  if (reply.instead && reply.instead->origin == origin) examine(*reply.instead);
   const bool is_disowned = peer == origin && fences_.in_doubt(origin) && !reply.agrees && !reply.instead;
-  if (is_disowned && damaged_.contains(origin) && may_read()) give_up_damaged_end(origin);
+  if (is_disowned && damaged_.contains(origin)) give_up_damaged_end(origin);
 }
 
 // The origin has settled without it, and has no block at that height yet that would stand against it. Nobody
@@ -124,7 +119,7 @@ void ForkDetector::examine(const ledger::Seal& other) {
 }
 
 void ForkDetector::on_stray_floor(const ledger::Checkpoint& floor) {
-  if (floor.seal.height == 0 || !may_read()) return;  // the end of a closed stream has no seal
+  if (floor.seal.height == 0) return;  // the end of a closed stream has no seal
   context_.run(
       Executor::kReads,
       [&context = context_, origin = floor.origin, tip = floor.tip, other = floor.seal]() -> Findings {

@@ -47,7 +47,6 @@ class ForkDetector {
     std::optional<ledger::Tip> intact_until;  // after that lies damage of another history
   };
 
-  bool may_read();
   void act_on(MemberId origin, const Findings& findings, Instant now);
   void give_up_damaged_end(MemberId origin);
   void give_up(MemberId origin, const ledger::Tip& from, Instant now);
@@ -64,7 +63,6 @@ class ForkDetector {
   const OnContradiction on_contradiction_;
   std::size_t turn_ = 0;        // among the origins
   std::set<MemberId> damaged_;  // streams, as of the last tick
-  int reads_left_ = 0;          // until the next tick
   Instant audit_at_ = kLongAgo;
 };
 

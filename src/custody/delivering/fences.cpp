@@ -98,7 +98,8 @@ void Fences::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now)
     if (!replicator_.stuck(origin) || at(origin).roster_version > context_.roster->version) return;
     memory_.change(now)[index_of(origin)].settled = false;
   }
-  replicator_.set_gate(origin, {memory.promised, reply.synced}, now);
+  replicator_.set_gate(origin, {memory.promised, std::max(reply.synced, replicator_.gate(origin).limit)},
+                       now);
 }
 
 void Fences::describe(MemberId peer, Note& note) const {

@@ -79,11 +79,36 @@ void Replicator::check_on(Executor executor, MemberId origin, std::uint64_t id,
       });
 }
 
+// One that goes back to an older roster is plainly flawed, whatever the voters say.
+bool Replicator::is_barred(const ledger::HashedBlock& block, Instant now) const {
+  if (revocations_.bars(block, now) == nullptr) return false;
+  const ledger::StreamState* state = states_.state_at(block.header.origin, at(block.header.origin).taken);
+  return state == nullptr || block.header.terms.roster_version >= state->roster_version;
+}
+
+// They are asked about all that has been checked, so that a long history does not take a round trip a block.
+bool Replicator::awaits_voters(const Stream& stream, Instant now) {
+  std::vector<const ledger::HashedBlock*> barred;
+  ledger::Digest previous = stream.taken.hash;
+  for (const Check& check : stream.checks) {
+    if (!check.verified || check.verified->blocks.empty() ||
+        check.verified->blocks.front().header.previous != previous)
+      break;
+    for (const ledger::HashedBlock& block : check.verified->blocks) {
+      if (is_barred(block, now)) barred.push_back(&block);
+    }
+    if (barred.empty()) break;
+    previous = check.verified->blocks.back().hash;
+  }
+  return !barred.empty() && revocations_.appeal(barred, now);
+}
+
 void Replicator::take_checked(MemberId origin, Instant now) {
   Stream& stream = at(origin);
   std::vector<ledger::HashedBlock> blocks;
   Verdict verdict = Verdict::kNone;
-  while (verdict == Verdict::kNone && !stream.checks.empty() && stream.checks.front().verified) {
+  while (verdict == Verdict::kNone && !stream.checks.empty() && stream.checks.front().verified &&
+         !awaits_voters(stream, now)) {
     verdict = take(origin, stream.checks.front(), blocks, now);
     stream.checks.pop_front();
   }
@@ -112,11 +137,8 @@ Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<
       await_roster(origin, blocks[count].header.terms.roster_version);
       return Verdict::kPause;
     }
-    const bool is_plainly_flawed =
-        count == sound ||
-        blocks[count].header.terms.roster_version < states_.state_at(origin, stream.taken)->roster_version;
-    if (!is_plainly_flawed && !revocations_.admits(blocks[count], stream.taken, now)) {
-      set_flaw(origin, revocations_.objection(origin, now));
+    if (count < sound && is_barred(blocks[count], now)) {
+      set_flaw(origin, revocations_.objection(blocks[count], now));
       return Verdict::kPause;
     }
     set_flaw(origin, count == sound ? flaw : states_.advance(blocks[count], tip));

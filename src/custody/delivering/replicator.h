@@ -37,6 +37,8 @@ class Replicator {
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
   void on_candidates(std::vector<streams::Extract> candidates);
+  // Takes what has been checked and need wait no longer.
+  void take_checked(MemberId origin, Instant now);
   void tick(Instant now);
 
   void set_gate(MemberId origin, Gate gate, Instant now);
@@ -57,6 +59,7 @@ class Replicator {
   const ledger::Tip& taken(MemberId origin) const { return at(origin).taken; }
   // Of the last block that was taken in this run.
   ledger::Incarnation incarnation(MemberId origin) const { return at(origin).incarnation; }
+  const Gate& gate(MemberId origin) const { return at(origin).gate; }
   bool idle(MemberId origin) const { return at(origin).writes == 0; }
   // Whether what comes next in the stream has been rejected or fenced off.
   bool stuck(MemberId origin) const { return at(origin).failures > 0; }
@@ -109,7 +112,8 @@ class Replicator {
 
   void check(MemberId origin, std::vector<streams::Extract> run);
   void check_on(Executor executor, MemberId origin, std::uint64_t id, std::vector<streams::Extract> run);
-  void take_checked(MemberId origin, Instant now);
+  bool is_barred(const ledger::HashedBlock& block, Instant now) const;
+  bool awaits_voters(const Stream& stream, Instant now);
   Verdict take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
   void set_flaw(MemberId origin, ledger::BlockFlaw flaw);

@@ -10,9 +10,10 @@ void Revocations::follow_roster() {
                           agreement_.majority_at() + kLeasesOfGrace * context_.periods.lease());
 }
 
-const ledger::Producer* Revocations::revoked_in(const ledger::Block& block, Instant now) const {
+const ledger::Producer* Revocations::bars(const ledger::HashedBlock& block, Instant now) const {
+  const auto appeal = appeals_.find(block.header.origin);
+  if (appeal != appeals_.end() && appeal->second.cleared.contains(block.hash)) return nullptr;
   const ledger::Member& origin = *context_.roster->find_present_or_former(block.header.origin);
-  if (origin.end) return nullptr;  // the governors have named the last block
   for (const ledger::Batch& batch : block.batches) {
     const ledger::Producer* producer = origin.find(batch.producer);
     if (producer == nullptr || !producer->revoked_in || block.header.height <= producer->valid_through)
@@ -23,65 +24,57 @@ const ledger::Producer* Revocations::revoked_in(const ledger::Block& block, Inst
   return nullptr;
 }
 
-bool Revocations::admits(const ledger::Block& block, const ledger::Tip& before, Instant now) {
-  const MemberId origin = block.header.origin;
-  const ledger::Producer* producer = revoked_in(block, now);
-  if (producer == nullptr || before.offset < vouched_until(origin)) return true;
-  const auto [appeal, is_new] = appeals_.try_emplace(origin);
-  if (is_new || appeal->second.before != before) appeal->second = {before, producer->name, now};
-  return false;
-}
-
-// The origin vouches for the block by having signed it.
-Offset Revocations::vouched_until(MemberId origin) const {
-  const auto appeal = appeals_.find(origin);
-  if (appeal == appeals_.end()) return 0;
-  std::vector<Offset> words;
-  if (context_.is_voter(origin)) words.push_back(UINT64_MAX);
-  for (const auto& [voter, synced] : appeal->second.synced) {
-    if (context_.is_voter(voter)) words.push_back(synced);
+// The last blocks may be a thief's, so each loss halves what is asked about.
+bool Revocations::appeal(std::span<const ledger::HashedBlock* const> barred, Instant now) {
+  const MemberId origin = barred.front()->header.origin;
+  Appeal& appeal = appeals_[origin];
+  if (std::exchange(appeal.is_lost, false)) return false;
+  if (appeal.ends_at != kNever) return true;
+  barred = barred.first(std::max<std::size_t>(1, barred.size() >> std::min(appeal.losses, 32)));
+  appeal.last = {barred.back()->header.height, barred.back()->hash};
+  appeal.blocks.clear();
+  for (const ledger::HashedBlock* block : barred) appeal.blocks.insert(block->hash);
+  appeal.vouchers = {origin};  // by having signed it
+  appeal.ends_at = now + context_.periods.exchange();
+  for (const MemberId voter : context_.roster->voters()) {
+    if (voter != origin && voter != context_.self) outbox_.send(voter, ChainQuery{origin, appeal.last});
   }
-  std::ranges::sort(words, std::greater{});
-  const std::size_t needed = context_.roster->weak_quorum();
-  return words.size() < needed ? 0 : words[needed - 1];
+  return true;
 }
 
-bool Revocations::is_open(MemberId origin, const Appeal& appeal) const {
-  return appeal.before == context_.archive.extent(origin).end &&
-         vouched_until(origin) <= appeal.before.offset;
+void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
+  const auto found = appeals_.find(reply.query.origin);
+  if (found == appeals_.end() || found->second.blocks.empty() || !reply.agrees ||
+      reply.query.landmark != found->second.last)
+    return;
+  Appeal& appeal = found->second;
+  appeal.vouchers.insert(peer);
+  const auto votes = std::ranges::count_if(appeal.vouchers, std::bind_front(&Context::is_voter, &context_));
+  if (std::cmp_less(votes, context_.roster->weak_quorum())) return;
+  appeal = {.cleared = std::move(appeal.blocks)};
+  on_verdict_(reply.query.origin, now);
 }
 
-ledger::BlockFlaw Revocations::objection(MemberId origin, Instant now) const {
-  const Appeal& appeal = appeals_.at(origin);
-  if (now - appeal.since < context_.periods.lease()) return std::nullopt;
+void Revocations::tick(Instant now) {
+  for (auto& [origin, appeal] : appeals_) {
+    if (now < appeal.ends_at) continue;
+    appeal.ends_at = kNever;
+    appeal.is_lost = true;
+    if (appeal.losses++ == 0) appeal.first_lost_at = now;
+    on_verdict_(origin, now);
+  }
+}
+
+ledger::BlockFlaw Revocations::objection(const ledger::HashedBlock& block, Instant now) const {
+  const auto appeal = appeals_.find(block.header.origin);
+  if (appeal == appeals_.end() || appeal->second.losses == 0 ||
+      now - appeal->second.first_lost_at < context_.periods.lease())
+    return std::nullopt;
   return fmt::format(
       "block {0} has a batch of the revoked producer '{1}', and too few members had it in time; if it is "
       "genuine, the "
       "governors can let it pass with `tallyrun roster ratify {2} {1} {0}`, or with a later block's height",
-      appeal.before.height + 1, appeal.producer, context_.name_of(origin));
-}
-
-void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
-  const MemberId origin = reply.query.origin;
-  const auto found = appeals_.find(origin);
-  if (found == appeals_.end() || peer == origin || !reply.agrees) return;
-  Appeal& appeal = found->second;
-  if (reply.query.landmark != Landmark::at(appeal.before)) return;
-  const bool was_open = is_open(origin, appeal);
-  appeal.synced[peer] = reply.synced;
-  if (was_open && !is_open(origin, appeal)) on_vouched_(origin, now);
-}
-
-void Revocations::tick(Instant now) {
-  if (appeals_.empty() || now < ask_at_) return;
-  ask_at_ = now + context_.periods.exchange();
-  for (const auto& [origin, appeal] : appeals_) {
-    if (!is_open(origin, appeal)) continue;
-    for (const MemberId voter : context_.roster->voters()) {
-      if (voter != origin && voter != context_.self)
-        outbox_.send(voter, ChainQuery{origin, Landmark::at(appeal.before)});
-    }
-  }
+      block.header.height, bars(block, now)->name, context_.name_of(block.header.origin));
 }
 
 }  // namespace tallyrun::custody

@@ -3,9 +3,11 @@
 // revoked producer's batch is taken only if there is reason to think it older than the revocation:
 //
 //   - an honest origin could still be saving such blocks, since a majority has only just had that roster;
-//   - a weak quorum of voters has it, so that an honest one took it in time; or
+//   - a weak quorum of voters has that very block, so that an honest one took it in time; or
 //   - the governors say so.
 #pragma once
+
+#include <set>
 
 #include "custody/talking/outbox.h"
 #include "custody/talking/roster_agreement.h"
@@ -15,38 +17,39 @@ namespace tallyrun::custody {
 
 class Revocations {
  public:
-  using OnVouched = std::function<void(MemberId origin, Instant now)>;
+  using OnVerdict = std::function<void(MemberId origin, Instant now)>;
 
-  Revocations(const Context& context, Outbox& outbox, const RosterAgreement& agreement, OnVouched on_vouched)
-      : context_{context}, outbox_{outbox}, agreement_{agreement}, on_vouched_{std::move(on_vouched)} {}
+  Revocations(const Context& context, Outbox& outbox, const RosterAgreement& agreement, OnVerdict on_verdict)
+      : context_{context}, outbox_{outbox}, agreement_{agreement}, on_verdict_{std::move(on_verdict)} {}
 
   void follow_roster();
-  // Of a valid block that follows `before`. If it may not be taken, the voters are asked about it.
-  [[nodiscard]] bool admits(const ledger::Block& block, const ledger::Tip& before, Instant now);
-  // Why the stream has stopped, once the voters have had the time to answer.
-  ledger::BlockFlaw objection(MemberId origin, Instant now) const;
+  // The revoked producer for whose sake the block may not be taken, or null.
+  const ledger::Producer* bars(const ledger::HashedBlock& block, Instant now) const;
+  // Asks the voters about barred blocks of one chain. True until the verdict; false once, after one against.
+  [[nodiscard]] bool appeal(std::span<const ledger::HashedBlock* const> barred, Instant now);
+  // Why the stream stops at a barred block, once the voters have had a lease to get it.
+  ledger::BlockFlaw objection(const ledger::HashedBlock& block, Instant now) const;
   void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
   void tick(Instant now);
 
  private:
   struct Appeal {
-    ledger::Tip before;  // the block in question
-    std::string producer;
-    Instant since;
-    std::map<MemberId, Offset> synced;  // by the voters that agree with `before`
+    Landmark last;                    // which vouches for all before it
+    std::set<ledger::Digest> blocks;  // by hash
+    std::set<MemberId> vouchers;
+    Instant ends_at = kNever;  // unless it is open
+    bool is_lost = false;
+    int losses = 0;  // in a row
+    Instant first_lost_at;
+    std::set<ledger::Digest> cleared;  // by the last that was won
   };
-
-  const ledger::Producer* revoked_in(const ledger::Block& block, Instant now) const;
-  Offset vouched_until(MemberId origin) const;
-  bool is_open(MemberId origin, const Appeal& appeal) const;
 
   const Context& context_;
   Outbox& outbox_;
   const RosterAgreement& agreement_;
-  const OnVouched on_vouched_;
+  const OnVerdict on_verdict_;
   std::map<std::uint64_t, Instant> binds_from_;  // for the versions up to each that was in force in this run
   std::map<MemberId, Appeal> appeals_;           // by origin
-  Instant ask_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::custody

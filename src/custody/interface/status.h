@@ -56,7 +56,7 @@ struct Consumer {
   bool rewound = false;
 };
 
-// Stands in for the named consumers that were lost with a disk. It holds back all trimming until as many
+// Stands in for the named consumers that were lost with a disk. It holds back all trimming until they
 // have been created again, or until it is removed.
 inline constexpr std::string_view kLostConsumers = "(lost)";
 

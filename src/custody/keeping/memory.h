@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "custody/interface/delivery.h"
 #include "custody/talking/attestation.h"
@@ -44,7 +45,7 @@ struct NamedCursor {
 
 struct ConsumerMemory {
   std::map<std::string, NamedCursor> named;
-  std::uint32_t lost = 0;
+  std::set<ConsumerTag> lost;  // with a disk, and not back yet
 
   bool operator==(const ConsumerMemory&) const = default;
 };
@@ -90,7 +91,7 @@ struct Memory {
   Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail
 
   const PeerMemory& peer(MemberId member) const {
-    static constexpr PeerMemory kUnknown;
+    static const PeerMemory kUnknown;
     return index_of(member) < peers.size() ? peers[index_of(member)] : kUnknown;
   }
   bool operator==(const Memory&) const = default;

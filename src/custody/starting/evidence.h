@@ -15,8 +15,7 @@ class Evidence {
   // These are true if they show that the disk is old.
   [[nodiscard]] bool add(const Attestation& attestation, bool recovering) {
     const bool is_news = attestation.incarnation > incarnation_ || attestation.counter > counter_;
-    const bool is_latest =
-        std::tie(attestation.counter, attestation.consumers) > std::tie(latest_.counter, latest_.consumers);
+    const bool is_latest = attestation.counter > latest_.counter;
     if (!(is_news || (recovering && is_latest)) || !attestation.is_signed_by(context_.self, *context_.roster))
       return false;
     incarnation_ = std::max(incarnation_, attestation.incarnation);
@@ -41,7 +40,7 @@ class Evidence {
   ledger::Incarnation incarnation() const { return incarnation_; }
   std::uint64_t counter() const { return counter_; }
   // By the latest attestation that was shown while it recovered.
-  std::uint32_t consumers() const { return latest_.consumers; }
+  const std::vector<ConsumerTag>& consumers() const { return latest_.consumers; }
 
  private:
   const Context& context_;

@@ -2,14 +2,19 @@
 // start, which is how a node learns that its disk is old. They can withhold it, but not invent it.
 #pragma once
 
+#include "base/struct_codec.h"
 #include "ledger/roster.h"
 
 namespace tallyrun::custody {
 
+inline constexpr std::size_t kConsumersMax = 64;
+// Of a consumer's name: 28 bits of its hash, which take four bytes.
+using ConsumerTag = std::uint32_t;
+
 struct Attestation {
   ledger::Incarnation incarnation = 0;
   std::uint64_t counter = 0;
-  std::uint32_t consumers = 0;  // how many have a name
+  std::vector<ConsumerTag> consumers;
   ledger::Signature signature{};
 
   ledger::Digest digest(const ledger::NetworkId& network, MemberId member) const {
@@ -17,7 +22,7 @@ struct Attestation {
         .fixed(static_cast<std::uint32_t>(member))
         .fixed(incarnation)
         .fixed(counter)
-        .fixed(consumers)
+        .bytes(encode_struct(consumers))
         .finish();
   }
   // By a key that is not retired.

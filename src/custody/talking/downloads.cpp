@@ -62,7 +62,9 @@ std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragm
   const auto found = transfers_.find({fragment.subject, peer});
   if (found == transfers_.end()) return std::nullopt;
   Transfer& transfer = found->second;
-  if (fragment.from != transfer.bytes.size() || fragment.size > transfer.size_max) return std::nullopt;
+  if (fragment.from != transfer.bytes.size() || fragment.size > transfer.size_max ||
+      fragment.from + fragment.bytes.size() > fragment.size)
+    return std::nullopt;
   if (fragment.from > 0 && fragment.version != transfer.version) {
     transfers_.erase(found);
     return std::nullopt;

@@ -71,6 +71,7 @@ std::optional<Note> parse_note(ByteView bytes) {
   if (has(kAnswer)) note.answer = read_struct<Answer>(reader);
   if (has(kKept)) note.kept = read_struct<Attestation>(reader);
   if (reader.left() > 0) note.attestation = read_struct<Attestation>(reader);
+  if (note.attestation && note.attestation->consumers.size() > kConsumersMax) reader.fail();
   if (!reader.ok()) return std::nullopt;
   return note;
 }

@@ -5,12 +5,16 @@
 namespace tallyrun::custody {
 namespace {
 
-constexpr std::size_t kConsumersMax = 64;
 constexpr std::size_t kNameBytesMax = 64;
 constexpr std::size_t kCommitsWaitingMax = 4096;
 
+ConsumerTag tag_of(std::string_view name) {
+  constexpr int kBitsDropped = 64 - 28;
+  return static_cast<ConsumerTag>(ledger::mark_of(ledger::sha256(as_bytes(name))) >> kBitsDropped);
+}
+
 ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) {
-  if (memory.lost > 0) return 0;
+  if (!memory.lost.empty()) return 0;
   ledger::Sequence passed = UINT64_MAX;
   for (const auto& [name, consumer] : memory.named) {
     if (consumer.scope == Scope::kNamedStreams && !consumer.cursor.positions.contains(origin)) continue;
@@ -31,8 +35,8 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
                                                      : absl::StatusCode::kInvalidArgument,
             "the cursor names a member that is not in the roster"};
   }
-  const auto& consumers = memory_.latest().named;
-  if (consumers.size() >= kConsumersMax && !consumers.contains(name)) {
+  const auto& [named, lost] = memory_.latest();
+  if (named.size() + lost.size() >= kConsumersMax && !named.contains(name) && !lost.contains(tag_of(name))) {
     return absl::ResourceExhaustedError(fmt::format("a node keeps at most {} consumers", kConsumersMax));
   }
   if (unconfirmed_.size() >= kCommitsWaitingMax)
@@ -45,7 +49,7 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
   TALLYRUN_TRY(check(name, cursor));
   const bool is_new = !memory_.latest().named.contains(name);
   ConsumerMemory& memory = memory_.change(is_new ? now : now + context_.periods.background());
-  if (is_new && memory.lost > 0) --memory.lost;
+  if (is_new) memory.lost.erase(tag_of(name));
   NamedCursor& consumer = memory.named.try_emplace(name, NamedCursor{.scope = scope}).first->second;
   for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
   if (!cursor.positions.empty()) {
@@ -64,8 +68,8 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
 }
 
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
-  if (name == kLostConsumers && memory_.latest().lost > 0) {
-    memory_.change(now).lost = 0;
+  if (name == kLostConsumers && !memory_.latest().lost.empty()) {
+    memory_.change(now).lost.clear();
   } else if (memory_.latest().named.contains(name)) {
     memory_.change(now).named.erase(name);
     committed_.erase(name);
@@ -95,7 +99,7 @@ void Consumers::confirm(std::uint64_t counter, Instant now) {
 absl::StatusOr<ledger::Cursor> Consumers::resume(const std::string& name) const {
   const ConsumerMemory& memory = memory_.latest();
   const auto found = memory.named.find(name);
-  if (found == memory.named.end() ? memory.lost > 0 : found->second.rewound) {
+  if (found == memory.named.end() ? memory.lost.contains(tag_of(name)) : found->second.rewound) {
     return absl::FailedPreconditionError(fmt::format(
         "this node's disk was lost or rewound, so it cannot tell how far '{}' has read; commit a cursor",
         name));
@@ -106,26 +110,32 @@ absl::StatusOr<ledger::Cursor> Consumers::resume(const std::string& name) const 
 
 std::vector<Consumer> Consumers::list() const {
   std::vector<Consumer> consumers;
-  if (memory_.latest().lost > 0) consumers.push_back({std::string{kLostConsumers}, {}, true});
+  if (!memory_.latest().lost.empty()) consumers.push_back({std::string{kLostConsumers}, {}, true});
   for (const auto& [name, consumer] : memory_.latest().named) {
     consumers.push_back({name, consumer.cursor, consumer.rewound});
   }
   return consumers;
 }
 
-void Consumers::on_recovered(std::uint32_t remembered, Instant now) {
+void Consumers::on_recovered(std::span<const ConsumerTag> remembered, Instant now) {
   ConsumerMemory& memory = memory_.change(now);
-  for (auto& [name, consumer] : memory.named) consumer.rewound = !committed_.contains(name);
-  const std::size_t expected = std::min<std::size_t>(remembered, kConsumersMax);
-  memory.lost = static_cast<std::uint32_t>(expected - std::min(expected, memory.named.size()));
-  if (memory.lost == 0) return;
+  memory.lost = {remembered.begin(), remembered.end()};
+  for (auto& [name, consumer] : memory.named) {
+    consumer.rewound = !committed_.contains(name);
+    memory.lost.erase(tag_of(name));
+  }
+  if (memory.lost.empty()) return;
   outbox_.warn("consumers", fmt::format("{} named consumers were lost with the disk; no member trims until "
                                         "they are back, or the consumer '{}' is removed",
-                                        memory.lost, kLostConsumers));
+                                        memory.lost.size(), kLostConsumers));
 }
 
-std::uint32_t Consumers::count() const {
-  return static_cast<std::uint32_t>(memory_.stored().named.size()) + memory_.stored().lost;
+std::vector<ConsumerTag> Consumers::tags() const {
+  std::vector<ConsumerTag> tags{memory_.stored().lost.begin(), memory_.stored().lost.end()};
+  for (const auto& [name, consumer] : memory_.stored().named) tags.push_back(tag_of(name));
+  tags.resize(
+      std::min(tags.size(), kConsumersMax));  // an old disk may have brought back some that were removed
+  return tags;
 }
 
 ledger::Sequence Consumers::passed(MemberId origin) const {

@@ -7,7 +7,7 @@
 
 namespace tallyrun::custody {
 
-// Cursors that the node keeps by name. Peers remember how many there are, so that losing the disk does not
+// Cursors that the node keeps by name. Peers remember which there are, so that losing the disk does not
 // let them trim what a consumer has yet to read. A change is confirmed once a majority has synced a later
 // value of the counter, so that it cannot be undone unnoticed.
 class Consumers {
@@ -28,11 +28,11 @@ class Consumers {
   absl::StatusOr<ledger::Cursor> resume(const std::string& name) const;
   std::vector<Consumer> list() const;
 
-  // The disk was old or empty, and peers remember this many consumers.
-  void on_recovered(std::uint32_t remembered, Instant now);
+  // The disk was old or empty, and peers remember these consumers.
+  void on_recovered(std::span<const ConsumerTag> remembered, Instant now);
 
   // Of those that are stored.
-  std::uint32_t count() const;
+  std::vector<ConsumerTag> tags() const;
   // The first sequence that some consumer has not passed, or would not have after a crash.
   ledger::Sequence passed(MemberId origin) const;
 
