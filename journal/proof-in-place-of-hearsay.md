@@ -56,17 +56,19 @@ The origin collects the signatures. So a dead origin's stream is no longer trimm
   for all its peers, or for two leases in which a newer roster can reach it.
 - *Holders can add their signatures when somebody asks.* Among three, a floor signed by A and B, then A removed, then C's disk lost: one wipe, and only B's is left.
   Holders now collect each other's as soon as a change of roster leaves too few.
-- *Who has not confirmed is who holds trimming back.* An origin can keep its proposal from one member, and have it blamed. That member now says so, and both are named.
+- *Who has not confirmed is who holds trimming back.* An origin can keep its proposal from one member, and have it blamed. Letting that member say so let a liar get every origin named beside itself. A voter now asks it about the block's hash instead.
 - *A peer can keep whichever attestation has the highest counter, unchecked.* One garbled note then kept its author from renewing its lease for ever. It is checked where it stands in another's way.
 
 The first two were found by reading the design against [the model](../model), and the others by the engine's stories.
 
-A review that set out to break the promises then found five faults that the simulator had passed, each now a story:
+A review that set out to break the promises then found these faults that the simulator had passed, each now a story:
 
 - The voters vouched for a revoked producer's block [by its offset](binding-a-revocation.md).
 - All peers shared one ration of disk reads, so two liars of seven used it up, and no fork was ever found. Each peer now has its own.
 - While an origin was silent, one liar could lower its stream's fence again and again. It now only rises.
 - A node attested how *many* consumers it had, so after a wipe any new name released the hold of a lost one. It now attests which.
+- A reply could be longer than its question, and so than a message may be. That aborted any node.
+- Damage below a floor cost a late consumer all batches up to the floor, where those up to the damage will do.
 - A checkpoint could be padded by repeating a producer, until no honest copy of the floor could be fetched. It now has one encoding.
 
 One more came from the lab. *Every jump waits a lease for the gap.* A wiped node among twelve then fetched nothing for 8 s of the 20.6 that it took to catch up,

@@ -144,7 +144,9 @@ TEST_F(Governance, TwoGovernorsOfThreeWhoSignedDifferentProposalsAgreeOnOne) {
   fs::rename(network_.proposal(), file("stuck.toml"));
   ASSERT_RAN(network_.roster({"set", "node1", "--weight", "3"}));
   ASSERT_RAN(sign(1));
-  EXPECT_THAT(sign(0).output, HasSubstr("roster replace"));
+  const Ran refused = sign(0);
+  EXPECT_NE(refused.exit_code, 0);
+  EXPECT_THAT(refused.output, HasSubstr("roster replace"));
 
   EXPECT_THAT(network_.roster({"replace", "--amend", file("stuck.toml")}).output,
               ContainsRegex("DROPPED from [^\n]*stuck.toml: node1's weight changes from 1 to 2"));

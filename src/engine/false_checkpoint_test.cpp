@@ -256,5 +256,15 @@ TEST_F(FalseCheckpoint, CannotBePaddedByRepeatingAProducer) {
   expect_kept(kHonest, {"a"});
 }
 
+TEST_F(FalseCheckpoint, GetsNoMemberBlamedFromWhichItIsKept) {
+  begin(1s);
+  const History history = extend({}, {"a"});
+  hand(kHonest, history);
+  announce({0, 1, 2}, checkpoint_after(history));
+  for (const Instant end = network.now + 30s; network.now < end; network.run(250ms))
+    ASSERT_THAT(network.status(0).pinned_by, testing::Not(testing::Contains(member_at(3))));
+  EXPECT_EQ(stream_at(0).first_sequence, 2);
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -89,5 +89,47 @@ TEST_F(Floor, IsNotTrimmedBeforeANodesOwnNewConsumerHasPassedIt) {
   EXPECT_EQ(network->status(1).streams[0].first_sequence, 3);
 }
 
+TEST(DamageBelowTheFloor, CostsALateConsumerNoBatchAfterIt) {
+  TestNetwork network{3};
+  network.set_retention(1s);
+  network.start_all();
+  for (std::uint64_t number = 1; number <= 4; ++number) network.save(0, number, std::string(5000, 'a'));
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].floor.height == 4; }));
+  ASSERT_TRUE(
+      network[2].enrol("late", {{{member_at(0), {4}}}}, custody::Scope::kAllStreams, network.now).ok());
+  network.run(5s);
+  const ledger::Sequence first = network.status(2).streams[0].first_sequence;
+  ASSERT_LT(first, 4);
+  network.kill(2);
+  for (const auto& [path, size] : network.node(2).disk.files()) {
+    if (!path.starts_with("replicas") || !path.ends_with(".segment") || size < 5000) continue;
+    network.node(2).disk.flip_bit(path, size / 2 * 8);
+    break;
+  }
+  network.start(2);
+  network.run(1s);
+  network.read(2, 0, {first}).IgnoreError();
+  network.run(1s);
+  ASSERT_EQ(network.read(2, 0, {4}).value().size(), 1);
+  network.run(30s);
+  EXPECT_TRUE(network.read(2, 0, {4}).ok()) << network.read(2, 0, {4}).status() << network.node(2).log;
+  EXPECT_EQ(network.status(2).streams[0].damaged_bytes, 0);
+}
+
+// Its counter is on the other disk, so the node never doubts.
+TEST_F(Floor, TakesANodePastReplicasThatItHasLostUnnoticed) {
+  begin(2);
+  network->save(0, 2, "b");
+  for (const std::size_t node : {0, 1}) ASSERT_TRUE(network->run_until_trimmed(node, 0, 3));
+  network->kill(1);
+  for (const auto& [path, size] : network->node(1).disk.files()) {
+    if (path.starts_with("replicas")) network->node(1).disk.lose_file(path);
+  }
+  network->start(1);
+  network->save(0, 3, "c");
+  EXPECT_TRUE(network->run_until_read({1}, 0, {"c"}, {3}));
+  EXPECT_THAT(network->node(1).log, testing::Not(HasSubstr("every member must answer")));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

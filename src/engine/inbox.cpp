@@ -27,10 +27,11 @@ void Inbox::on_message(MemberId peer, const custody::Message& message, Instant n
     std::visit([&](const auto& contents) { on(peer, contents, now); }, message);
 }
 
-// Until it has settled, this node cannot vouch for its own log.
+// Until it has settled, this node cannot vouch for its own log, nor speak for its consumers.
 void Inbox::on(MemberId peer, const custody::ChainQuery& query, Instant) {
-  if (query.origin != parts_.context.self || service_.has_begun())
-    parts_.fork_detector.on_chain_query(peer, query);
+  if (service_.has_begun())
+    return parts_.fork_detector.on_chain_query(peer, query, parts_.voter.spared(query.origin));
+  if (query.origin != parts_.context.self) parts_.fork_detector.on_chain_query(peer, query, 0);
 }
 
 void Inbox::on(MemberId peer, const custody::ChainReply& reply, Instant now) {
@@ -39,6 +40,7 @@ void Inbox::on(MemberId peer, const custody::ChainReply& reply, Instant now) {
   if (reply.instead && reply.instead->origin == parts_.context.self)
     parts_.startup.on_seal(peer, *reply.instead, now);
   parts_.fences.on_chain_reply(peer, reply, now);
+  parts_.voter.on_chain_reply(peer, reply);
   parts_.revocations.on_chain_reply(peer, reply, now);
   parts_.fork_detector.on_chain_reply(peer, reply);
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);

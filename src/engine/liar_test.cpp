@@ -152,7 +152,8 @@ TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
 TEST_F(Liar, CannotMakeANodeTakeAnUnreadableFloorOfItsOwn) {
   network.save(0, 1, "a");
   const ledger::Tip tip = network.status(0).streams[0].tip;
-  ledger::Floor forged{{.origin = member_at(0), .tip = tip, .producers = {0xff}}};
+  ledger::Floor forged{network[0].checkpoint(member_at(0), true).value()};
+  forged.checkpoint.producers = {0xff};
   for (const std::size_t voter : {0, 4})
     forged.signatures[member_at(voter)] =
         test_key(voter).sign(forged.checkpoint.digest(network.roster->network));
@@ -165,6 +166,8 @@ TEST_F(Liar, CannotMakeANodeTakeAnUnreadableFloorOfItsOwn) {
   restart(0);
   ASSERT_TRUE(network.run_until_serving(0));
   EXPECT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > 0; }));
+  restart(0);
+  ASSERT_TRUE(network.run_until_serving(0));
   EXPECT_EQ(network.save(0, 1, "a").sequence, 1);
 }
 
@@ -459,6 +462,21 @@ TEST(Liars, CannotHideAForkByFlooding) {
   ASSERT_EQ(network.read(2, 0).value(), Payloads{"pay m2"});
   ASSERT_EQ(network.read(4, 0).value(), Payloads{"pay m4"});
   EXPECT_TRUE(network.run_until([&] { return network.status(2).streams[0].forked; }));
+}
+
+TEST_F(Liar, CannotAbortANodeWithAQuestionWhoseReplyWouldNotFit) {
+  custody::Confirmations question{.wants_reply = true};
+  while (encode(question).size() <= streams::kMessageBytesMax - 3)
+    question.proposals[member_at(question.proposals.size())] = 0;
+  write(member_at(0), question);
+  network.run(1s);
+  EXPECT_EQ(network.status(0).counters.malformed_messages, 1);
+}
+
+TEST_F(Liar, IsNamedAloneIfItConfirmsNothing) {
+  for (std::size_t origin = 0; origin < 4; ++origin) network.save(origin, 1, "a");
+  network.run(40s);
+  EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
 }
 
 }  // namespace

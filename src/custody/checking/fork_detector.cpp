@@ -49,13 +49,14 @@ void ForkDetector::inquire(MemberId origin, MemberId peer, std::optional<std::ui
                                                : Landmark::at(context_.archive.extent(origin).end)});
 }
 
-void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query) {
+void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query, ledger::Sequence spared) {
   const MemberId origin = query.origin;
   if (!context_.roster->find_present_or_former(origin)) return;
   ChainReply reply{.query = query,
                    .synced = context_.archive.extent(origin).durable.offset,
                    .floor = floors_.height(origin),
-                   .promised = memory_.keeper().stored().peer(origin).promised};
+                   .promised = memory_.keeper().stored().peer(origin).promised,
+                   .spared = spared};
   context_.run(
       Executor::kReads,
       [&context = context_, origin, reply, oldest = floors_.known(origin).checkpoint.seal]() mutable {

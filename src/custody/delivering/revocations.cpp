@@ -12,7 +12,8 @@ void Revocations::follow_roster() {
 
 const ledger::Producer* Revocations::bars(const ledger::HashedBlock& block, Instant now) const {
   const auto appeal = appeals_.find(block.header.origin);
-  if (appeal != appeals_.end() && appeal->second.cleared.contains(block.hash)) return nullptr;
+  if (appeal != appeals_.end() && appeal->second.cleared.contains({block.header.height, block.hash}))
+    return nullptr;
   const ledger::Member& origin = *context_.roster->find_present_or_former(block.header.origin);
   for (const ledger::Batch& batch : block.batches) {
     const ledger::Producer* producer = origin.find(batch.producer);
@@ -31,13 +32,13 @@ bool Revocations::appeal(std::span<const ledger::HashedBlock* const> barred, Ins
   if (std::exchange(appeal.is_lost, false)) return false;
   if (appeal.ends_at != kNever) return true;
   barred = barred.first(std::max<std::size_t>(1, barred.size() >> std::min(appeal.losses, 32)));
-  appeal.last = {barred.back()->header.height, barred.back()->hash};
   appeal.blocks.clear();
-  for (const ledger::HashedBlock* block : barred) appeal.blocks.insert(block->hash);
+  for (const ledger::HashedBlock* block : barred) appeal.blocks.insert({block->header.height, block->hash});
   appeal.vouchers = {origin};  // by having signed it
   appeal.ends_at = now + context_.periods.exchange();
   for (const MemberId voter : context_.roster->voters()) {
-    if (voter != origin && voter != context_.self) outbox_.send(voter, ChainQuery{origin, appeal.last});
+    if (voter != origin && voter != context_.self)
+      outbox_.send(voter, ChainQuery{origin, *appeal.blocks.rbegin()});
   }
   return true;
 }
@@ -45,12 +46,14 @@ bool Revocations::appeal(std::span<const ledger::HashedBlock* const> barred, Ins
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const auto found = appeals_.find(reply.query.origin);
   if (found == appeals_.end() || found->second.blocks.empty() || !reply.agrees ||
-      reply.query.landmark != found->second.last)
+      reply.query.landmark != *found->second.blocks.rbegin())
     return;
   Appeal& appeal = found->second;
   appeal.vouchers.insert(peer);
   const auto votes = std::ranges::count_if(appeal.vouchers, std::bind_front(&Context::is_voter, &context_));
   if (std::cmp_less(votes, context_.roster->weak_quorum())) return;
+  const std::uint64_t taken = context_.archive.extent(reply.query.origin).end.height;
+  appeal.blocks.insert(appeal.cleared.lower_bound({taken + 1}), appeal.cleared.end());
   appeal = {.cleared = std::move(appeal.blocks)};
   on_verdict_(reply.query.origin, now);
 }

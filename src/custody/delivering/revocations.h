@@ -34,14 +34,13 @@ class Revocations {
 
  private:
   struct Appeal {
-    Landmark last;                    // which vouches for all before it
-    std::set<ledger::Digest> blocks;  // by hash
+    std::set<Landmark> blocks;  // the last vouches for all before it
     std::set<MemberId> vouchers;
     Instant ends_at = kNever;  // unless it is open
     bool is_lost = false;
     int losses = 0;  // in a row
     Instant first_lost_at;
-    std::set<ledger::Digest> cleared;  // by the last that was won
+    std::set<Landmark> cleared;  // by those that were won, and not taken yet
   };
 
   const Context& context_;

@@ -25,6 +25,7 @@ struct ChainReply {
   Offset synced = 0;
   std::uint64_t floor = 0;  // its height
   ledger::Incarnation promised = 0;
+  ledger::Sequence spared = 0;  // the first that it has not synced, or that its consumers have not passed
 
   bool operator==(const ChainReply&) const = default;
 };
@@ -60,7 +61,6 @@ struct Confirmations {
   // Eight bytes of a digest that the sender has salted, so that no origin can make two proposals agree in
   // them.
   using Tag = std::uint64_t;
-  static constexpr Tag kNotProposed = 0;  // in a reply: the sender knows of no such proposal
 
   std::uint64_t salt = 0;
   std::map<MemberId, Tag> proposals;  // by origin

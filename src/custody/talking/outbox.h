@@ -11,7 +11,12 @@ class Outbox {
  public:
   explicit Outbox(streams::Carrier& carrier) : carrier_{carrier} {}
 
-  void send(MemberId peer, const Message& message) { carrier_.send_message(peer, encode(message)); }
+  // A reply repeats parts of its question, so its size is no invariant of ours.
+  void send(MemberId peer, const Message& message) {
+    Bytes text = encode(message);
+    text.size() <= streams::kMessageBytesMax ? carrier_.send_message(peer, std::move(text))
+                                             : void(++counters.malformed_messages);
+  }
 
   void inform(std::string_view topic, std::string text) {
     log(Notice::Severity::kInfo, topic, std::move(text));

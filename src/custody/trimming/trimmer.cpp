@@ -15,6 +15,23 @@ std::uint64_t bytes_missing(const ledger::Checkpoint& floor, const ledger::Tip& 
   return bytes;
 }
 
+Offset end_of_damage(const ledger::Checkpoint& floor, std::span<const store::Damage> damage) {
+  Offset end = 0;
+  for (const auto& [origin, range] : damage) {
+    if (origin == floor.origin && range.begin < floor.tip.offset) end = std::max(end, range.end);
+  }
+  return end;
+}
+
+// The next block says where the lost one ended.
+std::optional<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, Offset offset) {
+  const auto blocks = archive.read_blocks(origin, offset, 1);
+  if (!blocks.ok() || blocks->empty() || blocks->front().offset != offset) return std::nullopt;
+  const ledger::BlockHeader& next = blocks->front().header;
+  return ledger::Tip{offset, next.height - 1, next.first_sequence, next.previous,
+                     ledger::mark_of(next.previous)};
+}
+
 }  // namespace
 
 void Trimmer::tick(Instant now) {
@@ -34,8 +51,13 @@ void Trimmer::tick(Instant now) {
       if (has_waited || extent.begin == extent.end) jump(floor);
     } else if (floor.tip.height > extent.end.height) {
       on_mismatch_(floor);
-    } else if (has_waited || may_trim(floor)) {
-      trim(floor);
+    } else if (may_trim(floor) || (has_waited && floor.tip.offset > extent.end.offset)) {
+      trim(floor, floor.tip.offset);
+    } else if (has_waited) {
+      outbox_.warn("damage",
+                   fmt::format("giving up the stream of {} as far as its damage, which lies below the floor",
+                               context_.name_of(origin)));
+      trim(floor, end_of_damage(floor, damage));
     }
   }
 }
@@ -69,15 +91,16 @@ bool Trimmer::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant 
   return fetched < due;
 }
 
-void Trimmer::trim(const ledger::Checkpoint& floor) {
+void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
   ++jobs_;
   context_.run(
       Executor::kSync,
-      [&archive = context_.archive, origin = floor.origin, tip = floor.tip] {
+      [&archive = context_.archive, origin = floor.origin, tip = floor.tip, until] {
         if (tip.offset > archive.extent(origin).end.offset) return false;
         const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, tip.offset);
         if (held.ok() ? *held != tip : !absl::IsDataLoss(held.status())) return false;
-        archive.trim(origin, tip);
+        archive.trim(origin,
+                     until < tip.offset ? tip_after_damage(archive, origin, until).value_or(tip) : tip);
         return true;
       },
       [this, floor](bool is_trimmed, Instant) {
@@ -110,7 +133,7 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const std::optional<le
   if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;
   if (last) memory_.change(now)[origin] = *last;
   if (end.height > 0) {
-    outbox_.warn(
+    outbox_.alarm(
         "jump",
         fmt::format("the stream of {} goes on from its floor, batch {}; what this node held before batch {} "
                     "cannot be verified against that history any more",

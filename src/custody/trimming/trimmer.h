@@ -42,7 +42,7 @@ class Trimmer {
   bool is_closed_at(const ledger::Checkpoint& floor) const;
   bool may_trim(const ledger::Checkpoint& floor) const;
   bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
-  void trim(const ledger::Checkpoint& floor);
+  void trim(const ledger::Checkpoint& floor, Offset until);
   void jump(const ledger::Checkpoint& floor);
   void go_on_from(const ledger::Checkpoint& floor, const std::optional<ledger::Seal>& last, Instant now);
 

@@ -55,13 +55,15 @@ bool Voter::is_floor_already(const Proposal& proposal) const {
 }
 
 // A stream that has forked is evidence, and stays as it is.
+ledger::Sequence Voter::spared(MemberId origin) const {
+  if (keeper_.has_forked(origin)) return 0;
+  return std::min(context_.archive.extent(origin).durable.next_sequence, consumers_.passed(origin));
+}
+
 bool Voter::confirms(const Proposal& proposal) const {
-  const MemberId origin = proposal.checkpoint.origin;
-  const ledger::Tip& tip = proposal.checkpoint.tip;
-  if (keeper_.has_forked(origin)) return false;
-  if (is_floor_already(proposal)) return true;
-  return proposal.place == Place::kOnChain && context_.archive.extent(origin).durable.height >= tip.height &&
-         consumers_.passed(origin) >= tip.next_sequence;
+  const ledger::Checkpoint& checkpoint = proposal.checkpoint;
+  if (is_floor_already(proposal)) return !keeper_.has_forked(checkpoint.origin);
+  return proposal.place == Place::kOnChain && spared(checkpoint.origin) >= checkpoint.tip.next_sequence;
 }
 
 bool Voter::is_due(const Proposal& proposal) const {
@@ -84,11 +86,14 @@ void Voter::tick(Instant now) {
   for (auto& [origin, proposal] : proposals_) {
     compare_with_chain(proposal);
     if (!confirms(proposal)) continue;
-    if (is_due(proposal) && (votes || origin == context_.self)) due.push_back(&proposal);
+    if (is_due(proposal) && (votes || origin == context_.self)) {
+      proposal.due_since = proposal.due_since.value_or(now);
+      due.push_back(&proposal);
+    }
     if (votes && (is_floor_already(proposal) || (is_due(proposal) && unconfirmed_by(proposal).empty())))
       endorse(proposal, now);
   }
-  ask_for_confirmations(due);
+  ask_for_confirmations(due, now);
 
   pinned_by_.clear();
   find_who_pins(context_.self, now);
@@ -105,7 +110,7 @@ void Voter::endorse(Proposal& proposal, Instant now) {
 }
 
 // A few peers at each tick, about all streams together.
-void Voter::ask_for_confirmations(std::span<const Proposal* const> due) {
+void Voter::ask_for_confirmations(std::span<const Proposal* const> due, Instant now) {
   constexpr std::size_t kPeersMin = 8, kTicksForAll = 8;
   const std::vector<MemberId>& peers = context_.peers;
   const std::size_t count = std::min(peers.size(), std::max(kPeersMin, peers.size() / kTicksForAll + 1));
@@ -114,28 +119,35 @@ void Voter::ask_for_confirmations(std::span<const Proposal* const> due) {
     std::vector<const Proposal*> lacking;
     std::ranges::copy_if(due, std::back_inserter(lacking),
                          [&](const Proposal* it) { return !it->confirmed_by.contains(peer); });
-    ask(peer, lacking);
+    if (lacking.empty()) continue;
+    send(peer, lacking, true);
+    const Proposal& drawn = *lacking[random_.below(lacking.size())];
+    if (now - *drawn.due_since > context_.periods.lease() / 2)
+      outbox_.send(peer, ChainQuery{drawn.checkpoint.origin, Landmark::at(drawn.checkpoint.tip)});
   }
 }
 
 void Voter::on_confirmations(MemberId peer, const Confirmations& confirmations) {
-  Confirmations reply{.salt = random_.next()};
+  std::vector<const Proposal*> confirmed;
   for (const auto& [origin, tag] : confirmations.proposals) {
     const auto found = proposals_.find(origin);
-    if (found == proposals_.end() || tag != confirmations.tag_of(found->second.digest)) {
-      reply.proposals[origin] = Confirmations::kNotProposed;
-      if (found != proposals_.end()) found->second.unaware.insert(peer);
-      continue;
-    }
-    found->second.unaware.erase(peer);
+    if (found == proposals_.end() || tag != confirmations.tag_of(found->second.digest)) continue;
     found->second.confirmed_by.insert(peer);
-    if (confirms(found->second)) reply.proposals[origin] = reply.tag_of(found->second.digest);
+    if (confirms(found->second)) confirmed.push_back(&found->second);
   }
-  if (confirmations.wants_reply && !reply.proposals.empty()) outbox_.send(peer, reply);
+  if (confirmations.wants_reply) send(peer, confirmed, false);
 }
 
-void Voter::ask(MemberId peer, std::span<const Proposal* const> proposals) {
-  Confirmations message{.salt = random_.next(), .wants_reply = true};
+void Voter::on_chain_reply(MemberId peer, const ChainReply& reply) {
+  const auto found = proposals_.find(reply.query.origin);
+  if (found == proposals_.end() || !reply.agrees) return;
+  const ledger::Tip& tip = found->second.checkpoint.tip;
+  if (reply.query.landmark == Landmark::at(tip) && reply.spared >= tip.next_sequence)
+    found->second.confirmed_by.insert(peer);
+}
+
+void Voter::send(MemberId peer, std::span<const Proposal* const> proposals, bool wants_reply) {
+  Confirmations message{.salt = random_.next(), .wants_reply = wants_reply};
   for (const Proposal* proposal : proposals) {
     message.proposals[proposal->checkpoint.origin] = message.tag_of(proposal->digest);
     if (message.proposals.size() < Confirmations::kStreamsMax && proposal != proposals.back()) continue;
@@ -144,8 +156,7 @@ void Voter::ask(MemberId peer, std::span<const Proposal* const> proposals) {
   }
 }
 
-// Those who have not confirmed the proposal; and its origin, if that has made none that will do, or not to
-// all.
+// Those who have not confirmed the proposal; or else its origin, which has made none that will do.
 void Voter::find_who_pins(MemberId origin, Instant now) {
   const std::uint64_t floor = floors_.height(origin);
   if (ages_.height_past_retention(origin) <= floor || keeper_.has_forked(origin)) {
@@ -163,8 +174,7 @@ void Voter::find_who_pins(MemberId origin, Instant now) {
   std::vector<MemberId> members;
   if (found != proposals_.end() && found->second.place == Place::kOnChain && is_due(found->second))
     members = confirms(found->second) ? unconfirmed_by(found->second) : std::vector{context_.self};
-  if (origin != context_.self && (members.empty() || !found->second.unaware.empty()))
-    members.push_back(origin);
+  if (members.empty() && origin != context_.self) members = {origin};
   pinned_by_.insert(members.begin(), members.end());
 }
 

@@ -40,9 +40,13 @@ class Voter {
   // Null if there is none.
   void set_proposal(MemberId origin, const ledger::Checkpoint* checkpoint);
 
-  // These two only in service, since until then the node cannot tell whether it has lost consumers.
+  // These only in service, since until then the node cannot tell whether it has lost consumers.
   void on_confirmations(MemberId peer, const Confirmations& confirmations);
   void tick(Instant now);
+  // A member to which the origin has not proposed confirms in this way, so that it cannot be blamed for that.
+  void on_chain_reply(MemberId peer, const ChainReply& reply);
+  // The first sequence that this node could not confirm.
+  ledger::Sequence spared(MemberId origin) const;
 
   // Who has kept a stream from being trimmed, for a while past its retention.
   const std::set<MemberId>& pinned_by() const { return pinned_by_; }
@@ -54,7 +58,7 @@ class Voter {
     ledger::Digest digest{};
     Place place = Place::kUnknown;
     std::set<MemberId> confirmed_by;
-    std::set<MemberId> unaware;  // they say that the origin has not proposed it to them
+    std::optional<Instant> due_since;
     Instant endorse_at = kLongAgo;
   };
   struct Overdue {
@@ -68,8 +72,8 @@ class Voter {
   bool is_due(const Proposal& proposal) const;
   std::vector<MemberId> unconfirmed_by(const Proposal& proposal) const;
   void endorse(Proposal& proposal, Instant now);
-  void ask_for_confirmations(std::span<const Proposal* const> due);
-  void ask(MemberId peer, std::span<const Proposal* const> proposals);
+  void ask_for_confirmations(std::span<const Proposal* const> due, Instant now);
+  void send(MemberId peer, std::span<const Proposal* const> proposals, bool wants_reply);
   void find_who_pins(MemberId origin, Instant now);
 
   const Context& context_;
