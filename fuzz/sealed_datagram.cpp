@@ -1,5 +1,5 @@
+#include "base/replay_window.h"
 #include "fuzz/target.h"
-#include "net/replay_window.h"
 #include "net/seal.h"
 
 namespace tallyrun::fuzz {
@@ -27,7 +27,7 @@ void check(ByteView input) {
   TALLYRUN_CHECK(cipher.open(kKey, seal(*header, input), plaintext.data()) &&
                  as_text(plaintext) == as_text(input));
 
-  net::ReplayWindow window;
+  ReplayWindow<8192> window;
   TALLYRUN_CHECK(window.admit(header->counter) && !window.admit(header->counter));
 }
 

@@ -81,6 +81,30 @@ TEST(ASlowReceiver, IsNotAbsentWhileTheOnlyBusyStreamIsItsOwn) {
   EXPECT_FALSE(ann.status_of(kAnn).absent);
 }
 
+// Ann lacks a gigabyte of each stream. Repairs would take nearly half of her link, and leave less than the
+// floor.
+TEST(ASlowReceiver, IsNotAbsentForWhatItKeepsToCatchUp) {
+  TestNode ann{kMembers};
+  Group group = group_of(kMembers, kAnn);
+  group.receiver_floor = TestNode::kLink * 0.7;
+  ann.node.set_group(group, ann.now);
+  for (Report& report : ann.reports) report.demand = TestNode::kLink, report.stream_end = 1 << 30;
+  const Bytes bytes(1000);
+  for (int step = 0; step < 1000; ++step) {
+    for (std::size_t peer = 1; peer < kMembers; ++peer)
+      ann.hear(member_at(peer), {Chunk{Leg::kFanOut, member_at(peer), (1 << 30) - bytes.size(), bytes}});
+    ann.run(10ms);
+    ASSERT_FALSE(ann.status_of(kAnn).absent) << step;
+  }
+  Rate least = kUnlimited;
+  for (const ControlMessage& message : ann.sent_to<ControlMessage>(kBob)) {
+    const Report told = decode_heartbeat(message.body)->report;
+    if (told.catching_up) least = std::min(least, told.intake);
+  }
+  EXPECT_GT(least, group.receiver_floor);
+  EXPECT_LT(least, TestNode::kLink * 0.9);
+}
+
 TEST(TheFloor, DoesNotSinkWithClientsThatOfferOnlyWhatIsTaken) {
   TestNode ann{kMembers};
   ann.reports[index_of(kSlow)].intake = kOffered * 0.12;

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/replay_window.h"
 #include "base/time.h"
 #include "net/address.h"
-#include "net/replay_window.h"
 #include "net/seal.h"
 
 namespace tallyrun::net {
@@ -20,7 +20,7 @@ struct Session {
 
   // Only the thread that runs the protocol touches these.
   std::uint64_t datagrams_sealed = 0;
-  ReplayWindow window;
+  ReplayWindow<8192> window;  // ten milliseconds of reordering at 10 Gbit/s
 };
 
 }  // namespace tallyrun::net

@@ -25,7 +25,7 @@ void write_with(Writer& out, ControlMessage envelope, Contents contents, MemberI
   const ledger::Member* addressee = registry.roster()->find(envelope.far_end);
   if (envelope.route == ControlMessage::Route::kToForwarder && addressee != nullptr) {
     const auto key = registry.keys_of(author).front().pair_secret(addressee->key(), registry.network());
-    envelope.tag = tag_of(author, envelope.kind, body, *key);
+    envelope.tag = tag_of(author, envelope, *key);
   }
   write_frame(out, envelope);
 }

@@ -30,8 +30,8 @@ struct Read {
 using NoteWriter = std::function<Bytes(MemberId peer)>;
 
 // A peer's note, or what it gave to send_message. It is authentic, even if another member carried it,
-// but it may be lost, repeated or late. Within one run of the sender, notes never go back in time,
-// unless a hostile forwarder replays other runs in between.
+// but it may be lost or late, and come both directly and through a third member. Within one run of the
+// sender, notes never go back in time, unless a hostile forwarder replays other runs in between.
 struct PeerMessage {
   MemberId from{};
   Bytes text;

@@ -7,13 +7,15 @@
 
 namespace tallyrun::multicast {
 
-std::uint64_t tag_of(MemberId author, ControlMessage::Kind kind, ByteView body, const PairKey& key) {
+std::uint64_t tag_of(MemberId author, const ControlMessage& message, const PairKey& key) {
   Bytes covered;
-  covered.reserve(body.size() + sizeof(std::uint64_t));
+  covered.reserve(message.body.size() + 2 * sizeof(std::uint64_t));
   Writer out{covered};
   write(out, author);
-  out.fixed(static_cast<std::uint8_t>(kind));
-  out.bytes(body);
+  out.fixed(static_cast<std::uint8_t>(message.kind));
+  out.fixed(message.run);
+  out.fixed(message.number);
+  out.bytes(message.body);
   std::array<std::uint8_t, crypto_shorthash_BYTES> hash{};
   crypto_shorthash(hash.data(), covered.data(), covered.size(), key.data());
   return std::bit_cast<std::uint64_t>(hash);
@@ -22,6 +24,14 @@ std::uint64_t tag_of(MemberId author, ControlMessage::Kind kind, ByteView body, 
 void ControlRouter::on_group() {
   addresses_.resize(context_.peers.size());
   for (Address& address : addresses_) address.key.reset();
+}
+
+void ControlRouter::on_run(MemberId member, std::uint32_t run) {
+  if (member == context_.self()) {
+    run_ = run;
+  } else if (Address& address = addresses_[index_of(member)]; std::exchange(address.run, run) != run) {
+    address.received = {};
+  }
 }
 
 // A path counts as direct for five heartbeats, though its far end may have restarted and lost the keys.
@@ -46,8 +56,13 @@ void ControlRouter::send(MemberId to, ControlMessage::Kind kind, ByteView body, 
   }
   if (directly && context_.is_direct(peer, now) && (is_small(context_) || is_talking(peer, now))) return;
   if (const std::optional<MemberId> forwarder = forwarder_to(to, now)) {
-    outbox_.send(*forwarder, ControlMessage{kind, ControlMessage::Route::kToForwarder, urgent, to,
-                                            tag(context_.self(), to, kind, body), body});
+    ControlMessage message{kind, ControlMessage::Route::kToForwarder, urgent, to, 0, body};
+    if (kind == ControlMessage::Kind::kOneOff) {
+      message.run = run_;
+      message.number = addresses_[index_of(to)].sent++;
+    }
+    message.tag = tag(context_.self(), to, message);
+    outbox_.send(*forwarder, message);
   }
 }
 
@@ -95,12 +110,18 @@ std::optional<MemberId> ControlRouter::forwarder_to(MemberId to, Instant now) {
   return is_hub && can_carry(neighbours[drawn], to, now) ? std::optional{neighbours[drawn]} : std::nullopt;
 }
 
-std::uint64_t ControlRouter::tag(MemberId author, MemberId addressee, ControlMessage::Kind kind,
-                                 ByteView body) {
+std::uint64_t ControlRouter::tag(MemberId author, MemberId addressee, const ControlMessage& message) {
   const MemberId other = author == context_.self() ? addressee : author;
   std::optional<PairKey>& key = addresses_[index_of(other)].key;
   if (!key) key = context_.group.pair_key(other);
-  return tag_of(author, kind, body, *key);
+  return tag_of(author, message, *key);
+}
+
+// Runs have no order, so only the heartbeats can say which is the present one.
+bool ControlRouter::is_first_copy(const ControlMessage& message) {
+  Address& author = addresses_[index_of(message.far_end)];
+  if (!author.run) author.run = message.run;
+  return author.run == message.run && author.received.admit(message.number).has_value();
 }
 
 std::optional<ControlRouter::Delivery> ControlRouter::on_message(MemberId from, const ControlMessage& message,
@@ -111,24 +132,32 @@ std::optional<ControlRouter::Delivery> ControlRouter::on_message(MemberId from, 
     carry(from, message, now);
     return std::nullopt;
   }
-  if (message.tag != tag(message.far_end, context_.self(), message.kind, message.body)) return std::nullopt;
+  if (message.tag != tag(message.far_end, context_.self(), message)) return std::nullopt;
+  if (message.kind == ControlMessage::Kind::kOneOff && !is_first_copy(message)) return std::nullopt;
   addresses_[index_of(message.far_end)].forwarder = from;
   return Delivery{message.far_end, message.kind, message.body};
 }
 
 void ControlRouter::carry(MemberId author, const ControlMessage& message, Instant now) {
-  constexpr std::size_t kHeaderBytes = 18;
+  constexpr std::size_t kHeaderBytes = 18, kNumberBytes = 9;
   const MemberId to = message.far_end;
-  const std::size_t size = message.body.size() + kHeaderBytes;
+  const std::size_t size =
+      message.body.size() + kHeaderBytes + (message.kind == ControlMessage::Kind::kOneOff ? kNumberBytes : 0);
   if (size > context_.datagram_bytes_safe || now - context_.peer(to).heard > context_.timing.liveness())
     return;
   if (!conduct_.allows_control(author, size, now)) return;
 
   Address& address = addresses_[index_of(to)];
   if (address.held_bytes + size > context_.datagram_bytes_safe) hand_over(to);
-  address.held.push_back(
-      {ControlMessage{message.kind, ControlMessage::Route::kFromForwarder, false, author, message.tag},
-       Bytes(message.body.begin(), message.body.end())});
+  address.held.push_back({ControlMessage{message.kind,
+                                         ControlMessage::Route::kFromForwarder,
+                                         false,
+                                         author,
+                                         message.tag,
+                                         {},
+                                         message.run,
+                                         message.number},
+                          Bytes(message.body.begin(), message.body.end())});
   address.held_bytes += size;
   if (is_small(context_)) return hand_over(to);
   if (message.urgent) urgent_.add(to);

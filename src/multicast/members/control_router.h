@@ -6,6 +6,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "base/replay_window.h"
 #include "multicast/members/urgent_queue.h"
 #include "multicast/state/conduct.h"
 #include "multicast/state/outbox.h"
@@ -13,7 +14,7 @@
 namespace tallyrun::multicast {
 
 // Shows the addressee that no forwarder has altered the message. `key` is that of the two ends.
-std::uint64_t tag_of(MemberId author, ControlMessage::Kind kind, ByteView body, const PairKey& key);
+std::uint64_t tag_of(MemberId author, const ControlMessage& message, const PairKey& key);
 
 class ControlRouter {
  public:
@@ -26,11 +27,14 @@ class ControlRouter {
   ControlRouter(const Context& context, Outbox& outbox, Conduct& conduct, Random& random)
       : context_{context}, outbox_{outbox}, conduct_{conduct}, random_{random} {}
   void on_group();
+  // A member is in another run: this node itself, or a peer by its heartbeats.
+  void on_run(MemberId member, std::uint32_t run);
 
   // Whether control messages to this peer are at least tried directly.
   bool writes_directly(const Peer& peer, Instant now) const;
   void send(MemberId to, ControlMessage::Kind kind, ByteView body, bool urgent, Instant now);
-  // Nothing, if the control message is for someone else or is not authentic.
+  // Nothing, if the control message is for someone else, is not authentic, or is a one-off that has come
+  // before.
   std::optional<Delivery> on_message(MemberId from, const ControlMessage& message, Instant now);
 
   // Sent at the next poll, which knows the time.
@@ -49,13 +53,18 @@ class ControlRouter {
     std::optional<MemberId> forwarder;  // who last brought us a message from there
     std::vector<Held> held;             // that we carry there for others
     std::size_t held_bytes = 0;
+    // Of the one-offs that go through forwarders.
+    std::uint32_t sent = 0;
+    std::optional<std::uint32_t> run;
+    ReplayWindow<512> received;
   };
 
   bool is_talking(const Peer& peer, Instant now) const;
   bool can_carry(MemberId forwarder, MemberId to, Instant now) const;
   std::optional<MemberId> first_hub_from(std::size_t start, MemberId to, Instant now) const;
   std::optional<MemberId> forwarder_to(MemberId to, Instant now);
-  std::uint64_t tag(MemberId author, MemberId addressee, ControlMessage::Kind kind, ByteView body);
+  std::uint64_t tag(MemberId author, MemberId addressee, const ControlMessage& message);
+  bool is_first_copy(const ControlMessage& message);
   void carry(MemberId author, const ControlMessage& message, Instant now);
   void hand_over(MemberId to);
 
@@ -63,6 +72,7 @@ class ControlRouter {
   Outbox& outbox_;
   Conduct& conduct_;
   Random& random_;
+  std::uint32_t run_ = 0;
   std::vector<Address> addresses_;
   UrgentQueue urgent_;
   std::vector<std::pair<MemberId, Bytes>> one_offs_;

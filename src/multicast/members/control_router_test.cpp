@@ -103,6 +103,30 @@ TEST(Forwarder, CannotAlterTheText) {
   }
 }
 
+TEST(Forwarder, MayReorderOneOffsButNeitherRepeatNorRenumberThem) {
+  Forwarder network;
+  ControlMessage first = network.carried(), second = network.carried();
+  first.body = kText;
+  const auto is_taken = [&](const ControlMessage& it) {
+    return network.carol.router.on_message(kBob, it, kStart).has_value();
+  };
+  EXPECT_TRUE(is_taken(second) && is_taken(first));
+  EXPECT_FALSE(is_taken(second) || is_taken(first));
+  ++second.number;
+  EXPECT_FALSE(is_taken(second));
+}
+
+TEST(Forwarder, CannotRepeatAOneOffOnceItsAuthorHasRestarted) {
+  Forwarder network;
+  ControlMessage old = network.carried();
+  old.body = kText;
+  ASSERT_TRUE(network.carol.router.on_message(kBob, old, kStart));
+  network.ann.router.on_run(kAnn, 7);
+  network.carol.router.on_run(kAnn, 7);
+  EXPECT_FALSE(network.carol.router.on_message(kBob, old, kStart));
+  EXPECT_TRUE(network.carol.router.on_message(kBob, network.carried(), kStart));
+}
+
 TEST(Forwarder, CannotAlterTheKindOrTheAuthor) {
   Forwarder network;
   const ControlMessage message = network.carried();

@@ -35,7 +35,9 @@ Heartbeats::Heartbeats(const Context& context, ControlRouter& router, Outbox& ou
       compose_{std::move(compose)},
       run_{static_cast<std::uint32_t>(random.next())},
       turn_{random.below(UINT16_MAX)},
-      round_due_{now} {}
+      round_due_{now} {
+  router_.on_run(context.self(), run_);
+}
 
 void Heartbeats::on_group() { correspondents_.resize(context_.peers.size()); }
 
@@ -70,6 +72,7 @@ void Heartbeats::on_new_run(MemberId author, const Heartbeat& heartbeat) {
   }
   if (known.run || is_small(context_) || heartbeat.report.is_hub()) hurry(author);
   known.run = heartbeat.run;
+  router_.on_run(author, heartbeat.run);
   known.heard_directly = false;
 }
 

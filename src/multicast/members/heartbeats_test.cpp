@@ -7,7 +7,10 @@ namespace {
 
 class HeartbeatsOfBob : public testing::Test {
  protected:
-  HeartbeatsOfBob() { heartbeats.on_group(); }
+  HeartbeatsOfBob() {
+    router.on_group();
+    heartbeats.on_group();
+  }
 
   bool counts(const Heartbeat& heartbeat, bool direct) {
     if (heartbeats.on_heartbeat(kBob, heartbeat, direct, now) == Heartbeats::News::kStale) return false;

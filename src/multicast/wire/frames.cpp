@@ -21,6 +21,10 @@ enum Type : std::uint8_t {
 
 constexpr std::uint64_t kListMax = 256;
 
+bool is_numbered(const ControlMessage& message) {
+  return message.kind == ControlMessage::Kind::kOneOff && message.route != ControlMessage::Route::kDirect;
+}
+
 struct FrameWriter {
   Writer& out;
 
@@ -81,6 +85,10 @@ struct FrameWriter {
       write(out, message.far_end);
       out.fixed(message.tag);
     }
+    if (is_numbered(message)) {
+      out.fixed(message.run);
+      out.varint(message.number);
+    }
     out.sized_bytes(message.body);
   }
   void operator()(const Holdings& holdings) const {
@@ -128,6 +136,10 @@ ControlMessage read_message(Reader& in) {
   if (message.route != ControlMessage::Route::kDirect) {
     message.far_end = read_member(in);
     message.tag = in.fixed<std::uint64_t>();
+  }
+  if (is_numbered(message)) {
+    message.run = in.fixed<std::uint32_t>();
+    message.number = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   }
   message.body = in.sized_bytes();
   return message;

@@ -80,6 +80,8 @@ struct ControlMessage {
   MemberId far_end{};     // with a forwarder: the addressee on the first leg, the author on the second
   std::uint64_t tag = 0;  // with a forwarder: shows that it was not altered
   ByteView body;
+  // Of a one-off with a forwarder, which could repeat it: its author's run, and a count for this addressee.
+  std::uint32_t run = 0, number = 0;
 };
 
 struct HoldingsQuery {};

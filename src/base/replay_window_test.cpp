@@ -1,4 +1,4 @@
-#include "net/replay_window.h"
+#include "base/replay_window.h"
 
 #include <gtest/gtest.h>
 
@@ -6,11 +6,13 @@
 
 #include "base/random.h"
 
-namespace tallyrun::net {
+namespace tallyrun {
 namespace {
 
+using Window = ReplayWindow<8192>;
+
 TEST(ReplayWindow, CountsGapsAndTheDatagramsThatFillThem) {
-  ReplayWindow window;
+  Window window;
   EXPECT_EQ(window.admit(0), 0);
   EXPECT_EQ(window.admit(4), 3);
   EXPECT_EQ(window.admit(2), -1);
@@ -23,17 +25,17 @@ TEST(ReplayWindow, CountsGapsAndTheDatagramsThatFillThem) {
 
 TEST(ReplayWindow, AgreesWithRememberingEveryCounter) {
   Random random{1};
-  ReplayWindow window;
+  Window window;
   std::set<std::int64_t> seen;
   std::int64_t end = 0;
   for (int i = 0; i < 200'000; ++i) {
-    const std::int64_t reach = random.chance(0.01) ? 2 * ReplayWindow::kSize : 20;
+    const std::int64_t reach = random.chance(0.01) ? 2 * Window::kSize : 20;
     const std::int64_t counter = std::max<std::int64_t>(0, end - reach + random.below(2 * reach));
-    const bool fresh = counter + std::int64_t{ReplayWindow::kSize} >= end && seen.insert(counter).second;
+    const bool fresh = counter + std::int64_t{Window::kSize} >= end && seen.insert(counter).second;
     ASSERT_EQ(window.admit(counter).has_value(), fresh) << counter;
     end = std::max(end, counter + 1);
   }
 }
 
 }  // namespace
-}  // namespace tallyrun::net
+}  // namespace tallyrun

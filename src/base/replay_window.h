@@ -5,13 +5,13 @@
 #include <cstdint>
 #include <optional>
 
-namespace tallyrun::net {
+namespace tallyrun {
 
 // Lets each counter through once, in any order, unless it is far behind the newest.
+template <std::uint64_t Size>
 class ReplayWindow {
  public:
-  // Ten milliseconds of reordering between two members at 10 Gbit/s.
-  static constexpr std::uint64_t kSize = 8192;
+  static constexpr std::uint64_t kSize = Size;
 
   // Nothing for a repeat. Otherwise the change in how many counters are missing: k after a gap of k,
   // and -1 for one that fills a gap.
@@ -37,4 +37,4 @@ class ReplayWindow {
   std::bitset<kSize> seen_;
 };
 
-}  // namespace tallyrun::net
+}  // namespace tallyrun
