@@ -10,14 +10,14 @@ list(TRANSFORM configuration_sources PREPEND ${PROJECT_SOURCE_DIR}/src/node/)
 
 if(NOT TALLYRUN_FUZZ)
   add_library(fuzz OBJECT ${targets} main.cpp)
-  target_link_libraries(fuzz custody multicast net)
+  target_link_libraries(fuzz engine net GTest::gtest)
   return()
 endif()
 
 foreach(source ${targets})
   get_filename_component(name ${source} NAME_WE)
   add_executable(fuzz-${name} ${source} main.cpp ${${name}_sources})
-  target_link_libraries(fuzz-${name} custody multicast net absl::time -fsanitize=fuzzer)
+  target_link_libraries(fuzz-${name} engine net GTest::gtest absl::time -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz-${name})
   file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
   add_test(NAME fuzz-${name}

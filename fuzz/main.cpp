@@ -8,7 +8,6 @@
 
 namespace {
 
-constexpr std::size_t kBytesForAnyInput = 64 << 10;
 // A byte of TOML can become a table.
 constexpr std::size_t kBytesPerInputByte = 200;
 
@@ -47,7 +46,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace tallyrun::fuzz;
   // A first run sets up what the target and its libraries keep.
   [[maybe_unused]] static const bool is_warm = (std::ranges::for_each(examples(), check), true);
-  bytes_left = kBytesForAnyInput + kBytesPerInputByte * size;
+  bytes_left = bytes_for_any_input + kBytesPerInputByte * size;
   check({data, size});
   bytes_left.reset();
   return 0;

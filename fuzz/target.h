@@ -10,6 +10,9 @@ std::vector<Bytes> examples();
 // Must survive any input.
 void check(ByteView input);
 
+// The memory that `check` may take, however short its input. A target that needs more says so in `examples`.
+inline std::size_t bytes_for_any_input = 64 << 10;
+
 inline Bytes bytes_of(std::string_view text) { return {text.begin(), text.end()}; }
 
 // Whatever a decoder accepts must come through encoding and decoding unchanged.
