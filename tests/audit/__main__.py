@@ -9,7 +9,7 @@ import tempfile
 
 import local_run
 from checking.verdict import check_folder
-from faults import changes, episodes, wires
+from faults import changes, episodes, floors, wires
 from founding import found, invite, sign
 from journal import Journal
 
@@ -24,9 +24,10 @@ def run(options):
     if reason := wires.why_not_isolated():
         print(f"Skipped: the audit needs user and network namespaces, tc and nft. ({reason})")
         return SKIPPED
-    shuffled, last = (episodes.SHORT, ()) if options.short else (episodes.LONG, episodes.LAST + changes.ALL)
+    shuffled, last = (episodes.SHORT, ()) if options.short else (episodes.LONG, episodes.LAST + changes.ALL + floors.ALL)
     if options.only:
-        shuffled, last = [getattr(episodes, name, None) or getattr(changes, name) for name in options.only], ()
+        by_name = {episode.__name__: episode for episode in episodes.LONG + episodes.LAST + changes.ALL + floors.ALL}
+        shuffled, last = [by_name[name] for name in options.only], ()
     scratch = path(tempfile.mkdtemp(prefix="tallyrun-audit-"))
     folder = options.keep or scratch / "run"
     members = options.members or 5 + options.seed % 4
@@ -39,7 +40,7 @@ def run(options):
 
 def client(options):
     sys.path.append(str(options.build / "audit"))  # The generated stubs.
-    from recording import recorder
+    from recording import errands, recorder
 
     journal = Journal(options.folder / f"member{options.member}.jsonl", member=options.member)
     target = options.folder, options.member, options.address, journal
@@ -47,6 +48,10 @@ def client(options):
         asyncio.run(recorder.enrol(*target))
     elif options.command == "offer":
         asyncio.run(recorder.offer(*target, options.roster, options.flaw))
+    elif options.command == "hold":
+        asyncio.run(errands.hold(*target, options.consumer, options.ahead))
+    elif options.command == "reread":
+        asyncio.run(errands.reread(*target, options.origin))
     else:
         asyncio.run(recorder.record(*target, options.seed))
 
@@ -80,7 +85,7 @@ def parse():
     add("--seed", type=int, default=1)
     add("--members", type=int, help="by default 5 to 8, by the seed")
     add("--short", action="store_true", help="play four episodes only")
-    add("--only", nargs="+", metavar="EPISODE", help="play these, of faults/episodes.py or changes.py")
+    add("--only", nargs="+", metavar="EPISODE", help="play these, of faults/episodes.py, changes.py or floors.py")
     add("--keep", type=path, metavar="FOLDER", help="record there; by default only failures stay")
 
     add = command("found", found_network, "make keys and configurations for separate machines")
@@ -92,7 +97,13 @@ def parse():
     add("--member", type=int, required=True, help="the next number that is free")
     add("--data", required=True, help="the data directory on that host")
 
-    clients = {"enrol": "create a node's consumers", "record": "load a node until SIGTERM", "offer": "hand a node a roster"}
+    clients = {
+        "enrol": "create a node's consumers",
+        "record": "load a node until SIGTERM",
+        "offer": "hand a node a roster",
+        "hold": "commit a consumer that never reads",
+        "reread": "read all that a node retains of one stream",
+    }
     for name, text in clients.items():
         add = command(name, client, text)
         add("--member", type=int, required=True)
@@ -101,6 +112,11 @@ def parse():
         if name == "offer":
             add("--roster", type=path, required=True)
             add("--flaw", help="what is wrong with it, if anything")
+        elif name == "hold":
+            add("--consumer", required=True)
+            add("--ahead", action="store_true", help="so far that it holds nothing back")
+        elif name == "reread":
+            add("--origin", type=int, required=True)
 
     add = command("check", check, "judge the journals in a folder")
     add("--skew", type=float, default=0, help="seconds by which the journals' clocks may differ")

@@ -55,9 +55,9 @@ def add_producers(program, folder, name):
         run_in(folder, program, "roster", "add-producer", "--amend", name, producer, "--key", public)
 
 
-def sign(program, folder):
-    """Has two governors sign the proposal, each by itself, and makes it the roster's file."""
-    for name in GOVERNORS[:2]:
+def sign(program, folder, governors=GOVERNORS[:2]):
+    """Has the governors sign the proposal, each by itself, and makes it the roster's file."""
+    for name in governors:
         run_in(folder, program, "roster", "sign", "--yes", "--key", f"{name}.key")
     run_in(folder, program, "roster", "apply", "--offline")
 

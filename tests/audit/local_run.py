@@ -8,6 +8,7 @@ import sys
 import time
 
 from checking.changes import has_spread, is_recalled
+from checking.floors import has_trimmed
 from checking.forks import was_told_of_fork
 from checking.record import Events
 from checking.removal import knows_its_end
@@ -33,6 +34,7 @@ def watcher(folder):
         "told": knows_its_end,
         "signal": is_signalled,
         "in_band": was_told_in_band,
+        "trimming": has_trimmed,
     }
     return lambda kind, demand: judges[kind](events.read(folder), demand)
 

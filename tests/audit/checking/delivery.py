@@ -74,7 +74,8 @@ def errors_are_true(record, expect):
             expect(code in BREAKS or (code == "OUT_OF_RANGE" and unprotected), "no cause", call)
     for fault in record.all("stream_fault"):
         unprotected = fault["reader"] in ("browser", "sweeper", "historian")
-        expect(fault["kind"] == "KIND_TRIMMED" and unprotected, "no cause", fault)
+        late = fault["kind"] == "KIND_INVALID" and record.awaited_ratifying(fault["origin"], fault["ended"], fault["ended"])
+        expect(late or (fault["kind"] == "KIND_TRIMMED" and unprotected), "no cause", fault)
     for call in record.all("fetch"):
         expect(call["code"] in BREAKS | {"NOT_FOUND", "OUT_OF_RANGE"}, "no cause", call)
     for call in record.all("commit"):

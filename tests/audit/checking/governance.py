@@ -6,7 +6,7 @@ from .promise import promise
 from .record import Highest, name_of
 from .reports import expect_signals
 
-CODE_OF = {None: "OK", "outdated": "FAILED_PRECONDITION", "rival": "ABORTED"}
+CODE_OF = {None: "OK", "outdated": "FAILED_PRECONDITION", "void": "FAILED_PRECONDITION", "rival": "ABORTED"}
 
 
 @promise(43, "A roster without the signatures that its change needs is refused")
@@ -38,3 +38,21 @@ def conflicts_are_loud(record, expect):
     settled = min((roster["version"] for roster in record.all("roster") if roster["change"] == "overrule"), default=math.inf)
     for status in record.ok("status"):
         expect(not status["conflict"] or (began <= status["ended"] and status["roster"] < settled), "there is none", status)
+
+
+@promise(60, "What a producer signed before its revocation reaches everyone, also wiped nodes")
+def revoked_batches_stay_valid(record, expect):
+    for errand in record.all("reread"):
+        origin, stream = errand["origin"], record.history[errand["origin"]]
+        last = max(sequence for sequence, place in stream.items() if name_of(place.batch)[0] == errand["producer"])
+        runs = (run for run in record.all("run", errand["member"]) if (run["reader"], run["origin"]) == ("rereader", origin))
+        read = (run for run in runs if errand["began"] < run["ended"] < errand["ended"])
+        expect(any(0 <= last - run["first"] < len(run["batches"]) for run in read), f"{last} was not read", errand)
+
+
+@promise(61, "A revoked producer's late batches go on once the governors have done what the log says")
+def late_batches_can_be_ratified(record, expect):
+    for late in record.all("late_batches"):
+        expect(late["went_on"], "the stream is still stopped", late)
+        told = any((f["origin"], f["kind"]) == (late["origin"], "KIND_INVALID") for f in record.all("stream_fault"))
+        expect(told or not late["ratified"], "no reader was told that it had stopped", late)

@@ -95,6 +95,11 @@ class Events:
         times = (r["began"] for r in self.all("roster") if r["change"] in changes and r["origin"] == origin)
         return min(times, default=math.inf) - self.skew_s
 
+    def awaited_ratifying(self, origin, since, until):
+        """Whether a revoked producer's late batches may have held up that stream at some time in that span."""
+        spans = (late for late in self.all("late_batches") if late["origin"] == origin and late["ratified"])
+        return any(late["began"] - self.skew_s <= until and since <= late["ended"] + self.skew_s for late in spans)
+
     def surely_during(self, fault, began, ended):
         return fault["applied"] + self.skew_s < began and ended < fault["lifted"] - self.skew_s
 

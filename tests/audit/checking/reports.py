@@ -15,7 +15,9 @@ def within(demand, events):
 def words_of(status):
     absent = (f"{member} is absent" for member in status["absent"])
     forked = (f"{member} is forked" for member in status.get("forked_on_purpose", ()))
-    return {status["state"], *absent, *forked, *["conflict"] * status["conflict"]}
+    pins = [f"{member} pins" for member in status["pinned_by"]]
+    alone = (f"{member} alone pins" for member in status["pinned_by"] if len(pins) == 1)
+    return {status["state"], *absent, *forked, *pins, *alone, *["conflict"] * status["conflict"]}
 
 
 def is_signalled(events, demand):
@@ -40,9 +42,11 @@ def faults_come_in_band(record, expect):
     for demand in record.all("in_band"):
         expect(was_told_in_band(record, demand), "not at every member", demand)
     for call in record.all("bad_position"):
-        kinds = {KIND_OF[call["flaw"]], "KIND_TRIMMED"}
+        kinds, faults = {KIND_OF[call["flaw"]], "KIND_TRIMMED"}, list(call["faults"])
+        if "KIND_INVALID" in faults and record.awaited_ratifying(call["origin"], call["began"], call["ended"]):
+            faults.remove("KIND_INVALID")
         expect(call["code"] in BREAKS, "it ended the call", call)
-        expect(len(call["faults"]) <= 1 and kinds.issuperset(call["faults"]), "not its fault", call)
+        expect(len(faults) <= 1 and kinds.issuperset(faults), "not its fault", call)
         expect(call["served"] in ([], [1] * (call["flaw"] == "oldest")), "it was served from elsewhere", call)
 
 

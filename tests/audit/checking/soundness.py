@@ -8,7 +8,7 @@ PEAK_MB_MAX = 256
 CALLS_OF = {
     "submitter": {"GetStatus", "Describe", "Submit", "SubmitStream", "Await"},
     "reader": {"GetStatus", "Subscribe", "Fetch", "Commit", "ListConsumers"},
-    "operator": {"GetStatus", "WaiveMembers", "ApplyRoster", "GetRoster", "RemoveConsumer"},
+    "operator": {"GetStatus", "WaiveMembers", "ApplyRoster", "GetRoster", "GetCheckpoint", "RemoveConsumer"},
     "nobody": {"GetStatus"},
 }
 

@@ -38,7 +38,7 @@ def run(time, member, origin, first, batches, reader="ledger", incarnation=1):
 
 def status(time, member, **fields):
     usual = {"state": "serving", "waiting_for": [], "first": {}, "next": {}, "forked": [], "suspect": []}
-    usual.update(roster=1, absent=[], conflict=False, beyond_end=None)
+    usual.update(roster=1, absent=[], pinned_by=[], conflict=False, beyond_end=None)
     return event("status", time, member, **{**usual, **fields})
 
 
@@ -119,6 +119,10 @@ def recall(time, code="DEADLINE_EXCEEDED", **read):
     return event("recall", time, 0, origins=[3], code=code, **read)
 
 
+def invalid(time, origin=0):
+    return event("stream_fault", time, 1, reader="ledger", origin=origin, kind="KIND_INVALID")
+
+
 def departure(state):
     return {**demand(60, 70, [0]), "event": "departure", "origin": 3, "state": state}
 
@@ -140,6 +144,9 @@ FORKED = (
     *(run(45, 0, 3, 1, [batch(3, 1), batch(3, 2)]), run(45, 1, 3, 1, [batch(3, 1)])),
     run(47, 1, 3, 2, [batch(3, 3)], incarnation=2),
 )
+LATE = {**demand(60, 70, []), "event": "late_batches", "origin": 0, "went_on": True, "ratified": 9}
+HELD = event("hold", 26, 1, consumer="dormant", cursor={0: 2})
+TRIMMING = {**demand(30, 70, [0]), "event": "trimming"}, status(31, 0, next=dict.fromkeys(MEMBERS, 3))
 REVOKED = roster("revoke", 35, origin=0, producer=0)
 PLANTED = {
     "a saved batch vanishes": (1, LOST),
@@ -255,6 +262,23 @@ PLANTED = {
         *(50, event("conflict", 40, 0), roster("overrule", 50)),
         status(65, 0, roster=9, conflict=True),
     ),
+    "a void proposal is a rival": (43, event("offer", 50, 0, flaw="void", code="ABORTED")),
+    "one stream is not trimmed": (57, *TRIMMING, status(65, 0, first={0: 3, 1: 3, 2: 2})),
+    "nobody pins": (58, signal("1 alone pins"), status(65, 0)),
+    "a bystander pins too": (58, signal("1 alone pins"), status(65, 0, pinned_by=[1, 2])),
+    "it pins for ever": (58, signal("1 pins", shown=False), status(65, 0, pinned_by=[1, 2])),
+    "another name releases a hold": (
+        *(59, HELD, event("hold", 40, 1, consumer="usurper", cursor={0: 9})),
+        status(65, 0, first={0: 3}),
+    ),
+    "there is no stand-in": (59, event("consumers", 50, 1, names=["ledger"], one_is_lost=True)),
+    "a revoked batch is not read again": (60, event("reread", 50, 1, origin=0, producer=0)),
+    "ratifying does not help": (61, {**LATE, "went_on": False}, invalid(65)),
+    "the stop is silent": (61, LATE),
+    "a stream is invalid for no cause": (15, invalid(65)),
+    "it is invalid after the ratifying": (15, LATE, invalid(75)),
+    "another stream is invalid meanwhile": (15, LATE, invalid(65, origin=2)),
+    "a position is called invalid": (41, bad_position(origin=0, faults=["KIND_INVALID"])),
 }
 
 
@@ -279,6 +303,16 @@ class VerdictTest(unittest.TestCase):
 
     def test_a_replica_may_trim_after_the_retention(self):
         self.assertEqual(broken(fault("kill", 1, 12, 20), status(34, 1, first={0: 2})), set())
+
+    def test_a_new_node_need_not_wait_for_its_own_retention(self):
+        self.assertEqual(broken(fault("kill", 1, 12, 24), status(27, 1, first={0: 2})), set())
+
+    def test_a_stream_may_stop_until_it_is_ratified(self):
+        self.assertEqual(broken(LATE, invalid(65), bad_position(origin=0, faults=["KIND_INVALID"])), set())
+
+    def test_trimming_may_go_on_once_a_stand_in_is_removed(self):
+        removed, trimmed = event("abandon", 40, 1, consumer="(lost)"), status(65, 0, first=dict.fromkeys(MEMBERS, 3))
+        self.assertEqual(broken(HELD, removed, *TRIMMING, trimmed), set())
 
     def test_each_planted_violation_is_caught(self):
         for name, (number, *events) in PLANTED.items():

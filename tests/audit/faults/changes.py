@@ -159,6 +159,21 @@ def undo_a_revocation(stage):
     stage.expect_signal("conflict", stage.members, shown=False)
 
 
+def complete_a_replaced_proposal(stage):
+    """One governor had signed a member's removal. A second signs it after its replacement, and every node is offered it."""
+    forger, (victim, other) = stage.operator.forger(), stage.pick(2)
+    forger.propose(("remove", f"member{victim}"))
+    forger.sign(GOVERNORS[2])
+    stage.operator.replace(forger.proposal)
+    forger.sign(GOVERNORS[0])
+    with stage.without_power(victim):
+        pass
+    wipe(stage, other)
+    for member in stage.members:
+        forger.offer(member, "void")
+    stage.linger(3, 4)
+
+
 def fork_behind_a_waiver(stage):
     """Oversteps a documented limit on purpose: a wiped guest goes on without the one member that holds its tail."""
     guest, (holder, other) = stage.operator.admit(), stage.pick(2)
@@ -190,4 +205,5 @@ def fork_behind_a_waiver(stage):
 ALL = (
     *(retire_a_key, guests_come_and_go, leave_under_load, expel_under_load),
     *(lengthen_the_retention, offer_forged_rosters, undo_a_revocation, fork_behind_a_waiver),
+    complete_a_replaced_proposal,
 )

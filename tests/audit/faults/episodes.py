@@ -130,14 +130,17 @@ def wipe_while_a_holder_is_away(stage):
             stage.linger(16, 20)
 
 
-def wipe_two(stage):
+def wipe_both(stage, first, second):
     """The first one's stream evens out beforehand, or the two might be its only holders."""
-    first, second = stage.pick(2)
     with stage.down("wipe", first):
         stage.expect_progress(first)
         with stage.down("wipe", second):
             stage.hosts[first].wipe()
             stage.hosts[second].wipe()
+
+
+def wipe_two(stage):
+    wipe_both(stage, *stage.pick(2))
 
 
 def rewind(stage):

@@ -78,6 +78,9 @@ class Host:
             *("--tls-certificate", certificate, "--tls-key", key),
         )
 
+    def log(self):
+        return (self._home / "node.log").read_text()
+
     def status(self):
         return json.loads(self.ask("status", "--json").stdout or "{}")
 

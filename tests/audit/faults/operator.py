@@ -1,11 +1,12 @@
 """The network's governors and operators, who change the roster by the steps of docs/membership.md."""
 
+import json
 import signal
 import subprocess
 import time
 import tomllib
 
-from founding import invite, run_in, sign
+from founding import GOVERNORS, invite, run_in, sign
 
 from .forger import Forger
 
@@ -15,15 +16,15 @@ class Operator:
         self._stage, self._program, self._folder = stage, program, folder
         self._start_host, self._start_client = start_host, start_client
         self._clients, self._next_guest = {}, len(stage.members)
-        self.guests = {}
+        self.guests, self._revoked = {}, {}
 
     def _run(self, *arguments):
         return run_in(self._folder, self._program, *arguments)
 
-    def _insist(self, host, *arguments):
+    def _insist(self, host, *arguments, command="roster"):
         """A node that is starting, or misses a member, may refuse for a while."""
-        if not self._stage.wait_until(lambda: host.ask("roster", *arguments).returncode == 0):
-            print(f"member{host.member} refuses {arguments}:", host.ask("roster", *arguments).stderr)
+        if not self._stage.wait_until(lambda: host.ask(command, *arguments).returncode == 0):
+            print(f"member{host.member} refuses {arguments}:", host.ask(command, *arguments).stderr)
 
     def apply(self, change, origin, *absent, **details):
         """Signs the proposal, gives it to one node, and waits until all have it."""
@@ -46,8 +47,9 @@ class Operator:
         self._stage.wait_until(lambda: host.status().get("ready"))
         return guest
 
-    def flood(self, guest):
-        self._clients[guest].send_signal(signal.SIGUSR2)
+    def flood(self, member):
+        """Turns it on or off."""
+        (self._clients.get(member) or self._stage.recorders[member]).send_signal(signal.SIGUSR2)
 
     def restart(self, guest):
         """After a power loss."""
@@ -84,6 +86,44 @@ class Operator:
         entry = tomllib.loads((self._folder / "proposal.toml").read_text())["member"][member]
         (number,) = (listed["id"] for listed in entry["producer"] if listed["name"] == producer)
         self.apply("revoke", member, *absent, producer=number)
+        self._revoked[member] = number
+
+    def pick_unrevoked(self):
+        return self._stage.random.choice(self._stage.others(*self._revoked))
+
+    def ratify(self, member, producer, height):
+        self._run("roster", "ratify", f"member{member}", producer, str(height))
+        self.apply("ratify", member, height=height)
+
+    def reread(self, member, origin):
+        """The stream has a revoked producer."""
+        began = time.time()
+        self._start_client(member, "reread", "--origin", str(origin)).wait()
+        self._stage.note("reread", member=member, origin=origin, producer=self._revoked[origin], began=began)
+
+    def propose_floor(self, origin, member, *options):
+        self._insist(self._stage.hosts[member], "floor", f"member{origin}", *options)
+
+    def sign_floor(self, origin, member):
+        self.propose_floor(origin, member)
+        sign(self._program, self._folder, GOVERNORS)
+        self.spread("floor", origin)
+
+    def replace(self, proposal):
+        self._run("roster", "replace", proposal)
+        self.apply("replace", None)
+
+    def hold(self, member, consumer, ahead=False):
+        self._start_client(member, "hold", "--consumer", consumer, *["--ahead"] * ahead).wait()
+
+    def abandon(self, member, consumer):
+        self._stage.note("abandon", member=member, consumer=consumer, began=time.time())
+        self._insist(self._stage.hosts[member], "remove", consumer, command="consumer")
+
+    def list_consumers(self, member, one_is_lost):
+        lines = self._stage.hosts[member].ask("consumer", "list", "--json").stdout.splitlines()
+        names = [json.loads(line)["name"] for line in lines]
+        self._stage.note("consumers", member=member, names=names, one_is_lost=one_is_lost)
 
     def forger(self):
         return Forger(self._stage, self._program, self._folder, self._start_client)

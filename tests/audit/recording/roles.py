@@ -22,6 +22,7 @@ REQUESTS = {
     "Operation/WaiveMembers": operation_pb2.WaiveMembersRequest(members=[NO_MEMBER]),
     "Operation/ApplyRoster": operation_pb2.ApplyRosterRequest(roster_toml="no roster"),
     "Operation/GetRoster": operation_pb2.GetRosterRequest(),
+    "Operation/GetCheckpoint": operation_pb2.GetCheckpointRequest(),
 }
 
 

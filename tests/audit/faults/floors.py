@@ -1,0 +1,143 @@
+"""Stories about what is trimmed and what must stay: floors, consumers' holds, and revoked producers' batches."""
+
+import re
+import time
+
+from founding import GOVERNORS, RETENTION_S
+
+from .changes import expect_stream, wipe
+from .episodes import is_held_by_all, wipe_both
+
+THREE_LEASES_S = 22
+LATER_BLOCKS = 100
+
+
+def expect_trimming(stage):
+    stage.expect("trimming", present=stage.members + list(stage.operator.guests))
+
+
+def wipe_all_but_one(stage):
+    """After trimming, so one copy of each floor is left. The clients are shut out first, so that it has every batch."""
+    (survivor,) = stage.pick(1)
+    lost = stage.others(survivor)
+    expect_trimming(stage)
+    with stage.cut("cut", stage.members, lambda: [stage.wires.shut_out_clients(member) for member in stage.members]):
+        if not stage.wait_until(lambda: all(map(is_held_by_all, stage.hosts))):
+            return
+        with stage.down("wipe", *lost):
+            for member in lost:
+                stage.hosts[member].wipe()
+    stage.expect_progress()
+    wipe(stage, survivor)
+    expect_trimming(stage)
+
+
+def join_and_go_after_trimming(stage):
+    """The guest starts from the floors, and then signs some. Those must still serve a wiped node when it is gone."""
+    expect_trimming(stage)
+    guest = stage.operator.admit()
+    expect_trimming(stage)
+    stage.operator.destroy(guest)
+    stage.operator.remove(guest)
+    wipe(stage, *stage.pick(1))
+    expect_stream(stage, guest, "open")
+    expect_trimming(stage)
+
+
+def pin_by_absence(stage):
+    (member,) = stage.pick(1)
+    with stage.down("kill", member):
+        stage.expect_signal(f"{member} alone pins", stage.others(member))
+    expect_trimming(stage)
+    stage.expect_signal(f"{member} pins", stage.members, shown=False)
+
+
+def lose_a_consumer(stage):
+    """Its node is wiped twice, and each time another name takes its place. Either of the two remedies ends the hold."""
+    (member,), operator = stage.pick(1), stage.operator
+    operator.hold(member, "dormant")
+    for _ in range(2):
+        wipe(stage, member)
+        operator.hold(member, "usurper", ahead=True)
+    with stage.without_power(member):
+        pass
+    stage.expect_signal(f"{member} alone pins", stage.others(member))
+    stage.linger(RETENTION_S + 5, RETENTION_S + 8)
+    operator.list_consumers(member, one_is_lost=True)
+    if stage.random.random() < 0.5:
+        operator.abandon(member, "(lost)")
+    else:
+        operator.hold(member, "dormant", ahead=True)
+        operator.abandon(member, "dormant")
+    operator.abandon(member, "usurper")
+    expect_trimming(stage)
+    operator.list_consumers(member, one_is_lost=False)
+
+
+def sign_a_floor(stage):
+    """A quorum alone may not give anything up. The recovery quorum signs a floor that the voters have signed already."""
+    origin, other = stage.pick(2)
+    expect_trimming(stage)
+    forger = stage.operator.forger()
+    stage.operator.propose_floor(origin, other, "--at-end", "--proposal", forger.proposal)
+    forger.sign(*GOVERNORS[:2])
+    forger.offer(other, "a floor without the recovery quorum")
+    stage.operator.sign_floor(origin, other)
+    wipe(stage, other)
+    wipe(stage, origin)
+    expect_trimming(stage)
+
+
+def wipe_after_a_revocation(stage):
+    """One member sleeps through it. A consumer keeps the producer's batches, which it and two wiped nodes must get."""
+    operator, origin = stage.operator, stage.operator.pick_unrevoked()
+    sleeper, other, keeper = stage.random.sample(stage.others(origin), 3)
+    operator.hold(keeper, "keeper")
+    stage.expect_progress()
+    operator.flood(origin)
+    with stage.down("kill", sleeper):
+        stage.linger(3, 4)
+        operator.revoke(origin, "skipping", sleeper)
+        operator.flood(origin)
+        stage.linger(THREE_LEASES_S, THREE_LEASES_S + 3)
+    stage.expect_progress()
+    operator.reread(sleeper, origin)
+    wipe_both(stage, origin, other)
+    stage.expect_progress()
+    for member in (other, origin):
+        operator.reread(member, origin)
+    operator.abandon(keeper, "keeper")
+
+
+def ratify_late_batches(stage):
+    """The origin has saved for a lease when it was cut off, and returns long after the revocation.
+
+    The governors first ratify just the block that the logs name. If the stream stops again, they name a later one.
+    """
+    operator, origin = stage.operator, stage.operator.pick_unrevoked()
+    host, others = stage.hosts[origin], [stage.hosts[member] for member in stage.others(origin)]
+    with stage.isolated(origin):
+        stage.expect_signal("no_majority", [origin])
+        end = host.next_sequence(origin)
+        operator.revoke(origin, "skipping", origin)
+        stage.linger(THREE_LEASES_S, THREE_LEASES_S + 3)
+        healed, ratified = time.time(), 0
+
+    def ratify_as_the_logs_say():
+        nonlocal ratified
+        named = (re.findall(rf"roster ratify member{origin} skipping (\d+)", other.log()) for other in others)
+        if (height := max((int(height) for heights in named for height in heights), default=0)) > ratified:
+            ratified = height + LATER_BLOCKS * bool(ratified)
+            operator.ratify(origin, "skipping", ratified)
+        return all(other.next_sequence(origin) >= end for other in others)
+
+    went_on = stage.wait_until(ratify_as_the_logs_say)
+    stage.note("late_batches", origin=origin, began=healed, went_on=went_on, ratified=ratified)
+    stage.expect_progress()
+    wipe(stage, stage.random.choice(stage.others(origin)))
+
+
+ALL = (
+    *(pin_by_absence, lose_a_consumer, join_and_go_after_trimming, wipe_all_but_one, sign_a_floor),
+    *(wipe_after_a_revocation, ratify_late_batches),
+)

@@ -1,0 +1,56 @@
+"""Clients that an episode sends to a node once."""
+
+import asyncio
+import itertools
+import os
+import random
+
+from tallyrun.v1 import delivery_pb2, monitoring_pb2, types_pb2
+
+from .node import CALL_TIMEOUT_S, Node
+from .readers import Reader, Request, describe
+
+PATIENCE_S = 120
+FAR_AHEAD = 1 << 40
+
+
+async def stream_ends(node):
+    status = await node.monitoring.GetStatus(monitoring_pb2.GetStatusRequest(), timeout=PATIENCE_S, wait_for_ready=True)
+    return {member.id: member.next_sequence for member in status.members}
+
+
+async def hold(folder, member, address, journal, consumer, ahead):
+    """Commits a consumer that never reads: at the streams' present ends, or so far ahead that it holds nothing back."""
+    node = Node(folder, member, address, journal)
+    ends = (await stream_ends(node)).items()
+    positions = (types_pb2.Position(origin=origin, next_sequence=FAR_AHEAD if ahead else end) for origin, end in ends)
+    request = delivery_pb2.CommitRequest(consumer=consumer, cursor=types_pb2.Cursor(positions=positions))
+    async with asyncio.timeout(PATIENCE_S):
+        while True:
+            with node.call("hold", consumer=consumer, cursor=describe(request.cursor)) as call:
+                await node.delivery.Commit(request, timeout=CALL_TIMEOUT_S)
+            if call["code"] == "OK":
+                return
+            await asyncio.sleep(0.2)
+
+
+class Rereader(Reader):
+    """Reads all that the node retains of one stream, up to where it ends now."""
+
+    name = "rereader"
+    _origin = _end = None
+
+    def is_done(self):
+        return self.positions[self._origin].next_sequence >= self._end
+
+    async def run(self, origin):
+        self._calls = itertools.count(os.getpid() * 1000)  # An earlier one may have read at this node.
+        self._origin, self._end = origin, (await stream_ends(self.node))[origin]
+        await self.subscribe(Request(origins=[origin], start=Request.START_OLDEST))
+        while not self.is_done():
+            await self.subscribe(Request(origins=[origin], cursor=types_pb2.Cursor(positions=[self.positions[origin]])))
+
+
+async def reread(folder, member, address, journal, origin):
+    async with asyncio.timeout(PATIENCE_S):
+        await Rereader(Node(folder, member, address, journal), random.Random()).run(origin)
