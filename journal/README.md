@@ -68,6 +68,7 @@ before any code. To begin, read the first three.
 | [What a client can cost a node](api-memory.md) | What bounds slow and hostile clients? |
 | [Ten gigabits a node](full-rate.md) | What holds a node back on fast links? |
 | [Where the time goes at the true rates](true-rates.md) | What does a byte cost, and which of that can be avoided? |
+| [What one real member needs](one-real-member.md) | How large a machine must a bank buy? |
 
 ## Finding out
 

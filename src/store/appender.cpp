@@ -53,7 +53,8 @@ absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip
   TALLYRUN_TRY(make_room());
   const std::shared_ptr<const Segment> active = catalog_.active();
   std::uint64_t position = active->size;
-  if (const absl::Status written = active->file->write_records(position, blocks).status(); !written.ok()) {
+  if (const absl::Status written = active->file->write_records(position, blocks, spare_bytes_).status();
+      !written.ok()) {
     // Durably, or a power loss could bring back a block whose batches were refused.
     TALLYRUN_TRY(fatal(active->file->file().truncate(position)));
     TALLYRUN_TRY(fatal(active->file->file().sync()));

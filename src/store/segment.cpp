@@ -41,7 +41,8 @@ std::uint32_t SegmentFile::checksum_at(std::uint64_t position, ByteView bytes) c
 }
 
 absl::StatusOr<std::uint64_t> SegmentFile::write_records(std::uint64_t position,
-                                                         std::span<const Outgoing> blocks) const {
+                                                         std::span<const Outgoing> blocks,
+                                                         std::uint64_t old_end) const {
   Bytes headers;
   headers.reserve(blocks.size() * kRecordHeaderBytes);  // so that views of it stay valid
   Writer writer{headers};
@@ -59,6 +60,10 @@ absl::StatusOr<std::uint64_t> SegmentFile::write_records(std::uint64_t position,
     end += kRecordHeaderBytes + block.size();
   }
   TALLYRUN_CHECK(end <= UINT32_MAX);
+  // To change a part of an old page, the kernel would first wait for the disk to read it.
+  static constexpr std::array<std::uint8_t, 4096> kPage{};
+  const std::size_t rest = -end % kPage.size();
+  if (rest > 0 && end + rest <= old_end) parts.push_back(ByteView{kPage}.first(rest));
   TALLYRUN_TRY(file_->write(position, parts));
   return end;
 }

@@ -49,8 +49,9 @@ class SegmentFile {
 
   File& file() const { return *file_; }
 
-  // Both return the position after what they wrote.
-  absl::StatusOr<std::uint64_t> write_records(std::uint64_t position, std::span<const Outgoing> blocks) const;
+  // Both return the position after what they wrote. `old_end`: of the former contents of a spare.
+  absl::StatusOr<std::uint64_t> write_records(std::uint64_t position, std::span<const Outgoing> blocks,
+                                              std::uint64_t old_end) const;
   absl::StatusOr<std::uint64_t> write_table(const Table& table) const;
 
   absl::StatusOr<Record> read_record(const Entry& entry) const;

@@ -53,6 +53,32 @@ TEST_F(Spare, KeepsItsSizeThoughTheStoreHasShrunk) {
   EXPECT_GE(largest(), 2 * settings.segment_bytes);
 }
 
+// Or the kernel would have to read the page first.
+TEST_F(Spare, IsWrittenOverInWholePages) {
+  constexpr std::size_t kPage = 4096;
+  save(own, 600);
+  ASSERT_OK(archive->plan_spares());
+  archive->trim(kSelf, own.tips[own.tips.size() - 5]);
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  std::size_t pages_filled = 0;
+  for (int block = 0; block < 200; ++block) {
+    save(own, 1);
+    const ByteView last = own.blocks.back().bytes.view();
+    for (const auto& listed : disk.files()) {
+      if (!listed.path.ends_with(".segment")) continue;
+      Bytes bytes(listed.size);
+      ASSERT_OK(disk.open(listed.path, Access::kRead).value()->read(0, bytes));
+      const auto begin = std::search(bytes.begin(), bytes.end(), last.begin(), last.end());
+      const auto end = static_cast<std::size_t>(begin - bytes.begin()) + last.size();
+      const std::size_t rest = -end % kPage;
+      if (end + rest > bytes.size()) continue;
+      ++pages_filled;
+      EXPECT_EQ(Bytes(&bytes[end], &bytes[end] + rest), Bytes(rest));
+    }
+  }
+  EXPECT_GT(pages_filled, 0);
+}
+
 TEST_F(Spare, IsRemovedOnceTheStoreIsIdle) {
   make_spares();
   ASSERT_OK(archive->plan_spares());
