@@ -25,13 +25,14 @@ Rate next_limit(Rate limit, Rate offered, Rate passed, Rate link, double load, D
 }  // namespace
 
 void HostController::on_datagram(Instant arrived, Instant now) {
-  lateness_.on_read(now - std::max(arrived, pace_.gather_until));
+  // A backlog is older than the last turn, and no rest excuses that.
+  lateness_.on_read(now - std::clamp(pace_.gather_until, arrived, arrived + leeway_.gather));
   has_received_ = true;
 }
 
 void HostController::on_stored(std::size_t bytes, Duration waited, Instant now) {
   stored_bytes_ += bytes;
-  lateness_.on_stored(waited - pace_.store_interval - context_.timing.storing_usual(), now);
+  lateness_.on_stored(waited - pace_.store_interval - Timing::storing_usual(), now);
 }
 
 bool HostController::poll(bool shallow, Instant now) {
@@ -41,15 +42,15 @@ bool HostController::poll(bool shallow, Instant now) {
   leeway_ = leeway_for(shallow);
   const Timing& timing = context_.timing;
   const double load =
-      ratio(std::max(lateness_.worst(), timing.lateness_of_hubs), timing.lateness_tolerated());
+      ratio(std::max(lateness_.worst(), timing.lateness_of_hubs), Timing::lateness_tolerated());
   const Rate datagrams = context_.report.downlink_used / static_cast<double>(context_.datagram_bytes);
   retry_rate_ = load > 1 ? std::max(datagrams * (kRetriesPerDatagram / load), kRetriesMin) : kUnlimited;
   pace_.dial_share = 1 / std::max(load, 1.0);
   return true;
 }
 
-double HostController::stretch_for(Duration lateness, double most) const {
-  const double excess = ratio(lateness, context_.timing.lateness_usual());
+double HostController::stretch_for(Duration lateness, double most) {
+  const double excess = ratio(lateness, Timing::lateness_usual());
   return std::clamp(excess * excess, 1.0, std::max(most, 1.0));
 }
 
@@ -108,12 +109,12 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
   const Report& own = context_.report;
   // Sending less is worth its price only once saving work has failed, or where this host alone is late.
   const Duration tolerated =
-      scaled(timing.lateness_tolerated(), 1 / stretch_for(timing.lateness_of_hubs, kStretchMax));
+      scaled(Timing::lateness_tolerated(), 1 / stretch_for(timing.lateness_of_hubs, kStretchMax));
   constexpr double kAboveUse = 1.1;  // the use of one heartbeat is too noisy to go by
   output_ = next_limit(output_, own.uplink_used, std::min(output_, own.uplink_used * kAboveUse), own.uplink,
                        ratio(standing, tolerated), span);
   intake_ =
-      next_limit(intake_, received, stored, own.downlink, ratio(standing, timing.lateness_harmful()), span);
+      next_limit(intake_, received, stored, own.downlink, ratio(standing, Timing::lateness_harmful()), span);
   // The cause may be another program, which no limit of ours would cure.
   constexpr double kOutputMin = 0.15, kIntakeMin = 0.001;  // of the links
   output_ = std::max(output_, own.uplink * kOutputMin);

@@ -39,7 +39,7 @@ class HostController {
   Rate intake() const { return intake_; }
 
  private:
-  double stretch_for(Duration lateness, double most) const;
+  static double stretch_for(Duration lateness, double most);
   Leeway leeway_for(bool shallow) const;
 
   const Context& context_;

@@ -87,6 +87,15 @@ TEST_F(AHost, ThatAloneIsALittleLateGivesNothingAway) {
   EXPECT_EQ(std::min(host.output(), host.intake()), kUnlimited);
 }
 
+TEST_F(AHost, ThatTakesTurnAfterTurnIsLateByTheAgeOfItsBacklog) {
+  for (; now < kStart + 2s; now += 1ms) {
+    host.on_datagram(now - 500ms, now);
+    host.poll(shallow, now);
+    host.end_turn(/*has_sent=*/true, now);
+  }
+  EXPECT_GT(host.leeway().lateness, 400ms);
+}
+
 TEST_F(AHost, RetriesTheLessTheLaterItIs) {
   Rate before = kUnlimited;
   for (const Duration late : {30ms, 60ms, 120ms, 240ms}) {

@@ -5,8 +5,13 @@
 namespace tallyrun::multicast {
 namespace {
 
-// A scan visits every gap, so it is not done at every poll.
-constexpr Duration kScanSpacing = 2ms;
+// A scan visits every gap, so it is not done at every poll. With gaps in very many streams it is done less.
+constexpr Duration kScanSpacing = 2ms, kScanSpacingEach = 100us;
+constexpr std::size_t kStreamsFew = 64;
+// However punctual this host is, its requests land on others, which may be too late even to say so. So those
+// in vain are bounded: to a part of the datagrams that come, and to a trickle that all members share.
+constexpr double kVainPerDatagram = 0.1;
+constexpr Rate kVainOfAll{10'000};
 // It is paid back if its answer fills a gap, so only requests in vain use up the budget.
 constexpr double kRequestCost = 1;
 // Behind a gap that this many could not fill, asking for more would only be refused too.
@@ -37,7 +42,7 @@ void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
       now - gap->asked_at < holder.path.round_trip())
     return;
   holders_.on_answer(from, gap->asked_at);
-  outbox_.retries.settle(-kRequestCost, now);
+  settle(-kRequestCost, now);
   if (now - holder.missed < context_.timing.round_trip_max)
     due_ = std::min(due_, scanned_ + context_.timing.rescan());
 }
@@ -96,23 +101,34 @@ std::vector<Requester::Want> Requester::wants(Instant now) {
 
 void Requester::poll(Instant now) {
   due_ = std::min({due_, reassembler_.take_gap_due(), refetcher_.poll(now) ? now : kNever});
-  due_ = std::max(due_, scanned_ + kScanSpacing);
+  due_ = std::max(due_, scanned_ + scan_spacing_);
   if (now < due_) return;
   scanned_ = now;
   due_ = kNever;
   backlog_bytes_ = 0;
 
+  const Rate datagrams = context_.report.downlink_used / static_cast<double>(context_.datagram_bytes);
+  vain_.set_rate(datagrams * kVainPerDatagram + kVainOfAll / static_cast<double>(context_.peers.size()), now);
   std::vector<Want> large = wants(now);
+  const std::size_t streams_beyond = large.size() - std::min(large.size(), kStreamsFew);
+  scan_spacing_ = kScanSpacing + kScanSpacingEach * static_cast<Duration::rep>(streams_beyond);
   std::erase_if(large, [&](Want& want) { return !survey(want, now); });
   ask_large(large, now);
   turn_ = random_.below(UINT16_MAX);
   if (!large.empty())
-    due_ = std::min(due_, std::max(pacer_.clear_at(), outbox_.retries.affords_at(kRequestCost)));
-  due_ = std::max(due_, now + kScanSpacing);
+    due_ = std::min(due_, std::max({pacer_.clear_at(), outbox_.retries.affords_at(kRequestCost),
+                                    vain_.affords_at(kRequestCost)}));
+  due_ = std::max(due_, now + scan_spacing_);
 }
 
 bool Requester::has_credit_for(double debt, Instant now) const {
-  return pacer_.debt(now) <= debt && outbox_.retries.affords(kRequestCost, now);
+  return pacer_.debt(now) <= debt && outbox_.retries.affords(kRequestCost, now) &&
+         vain_.affords(kRequestCost, now);
+}
+
+void Requester::settle(double cost, Instant now) {
+  outbox_.retries.settle(cost, now);
+  vain_.settle(cost, now);
 }
 
 void Requester::ask_large(std::vector<Want>& wants, Instant now) {
@@ -203,7 +219,7 @@ void Requester::send_request(MemberId holder, const Holders::Need& need, Range r
   // A tiny request costs a whole datagram, even if it is refused, so that their number is bounded too.
   pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
   asked_.add(bytes, now);
-  outbox_.retries.settle(kRequestCost, now);
+  settle(kRequestCost, now);
   outbox_.send(holder,
                Request{need.origin, range, need.verified_only || need.suppliers->must_verify(holder, now)});
   ++outbox_.counters.repair_requests;

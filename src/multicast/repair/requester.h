@@ -52,6 +52,7 @@ class Requester {
   // Asks for the small gaps that are due. True if large ones are due too.
   bool survey(Want& want, Instant now);
   bool has_credit_for(double debt, Instant now) const;
+  void settle(double cost, Instant now);
   // The streams take turns. Leaves those that are still waiting when the pacer's credit ends.
   void ask_large(std::vector<Want>& wants, Instant now);
   bool ask_next_large(Want& want, Instant now);
@@ -72,6 +73,8 @@ class Requester {
   Refetcher& refetcher_;
   Holders holders_;
   Pacer pacer_;
+  RetryBudget vain_;
+  Duration scan_spacing_{};
   measure::Meter asked_{200ms};
   Duration downlink_queue_{};
   Instant due_ = kNever;

@@ -23,6 +23,25 @@ TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   EXPECT_LT(requester.next_deadline(), start + 5s);
 }
 
+// A thousand punctual members that all ask would keep their starved hubs from ever recovering.
+TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
+  TestContext context{1000, kAnn};
+  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Refetcher refetcher{context, context.outbox};
+  Requester requester{context, reassembler, refetcher, context.outbox, context.random};
+  for (std::size_t hub = 1; hub <= 50; ++hub) context.meet(member_at(hub), kStart);
+  context.timing.heartbeat = 5s;
+  reassembler.on_group(kStart);
+  requester.on_group();
+  requester.set_downlink(TestNode::kLink, 0s, kStart);
+  for (std::size_t origin = 1; origin < 1000; ++origin)
+    reassembler.on_claim(kBob, member_at(origin), 1000, kStart);
+
+  for (Instant now = kStart; now < kStart + 10s; now += 10ms) requester.poll(now);
+  EXPECT_GT(context.outbox.counters.repair_requests, 50U);
+  EXPECT_LT(context.outbox.counters.repair_requests, 150U);
+}
+
 // Once it kept its memory for many seconds, and damage that could be mended took that long for each block.
 TEST(Refetcher, ARangeThatAllHaveRefusedMakesWayAtOnce) {
   TestContext context{2, kAnn};

@@ -48,10 +48,11 @@ struct Timing {
   Duration size_report_slack(Duration peers_lateness) const { return trips(1, 3) + grace(peers_lateness); }
 
   // The host.
-  Duration lateness_usual() const { return std::max<Duration>(trips(1, 30), 10ms); }  // a few time slices
-  Duration lateness_tolerated() const { return 2 * lateness_usual(); }
-  Duration lateness_harmful() const { return 8 * lateness_usual(); }  // all that the promise can spare
-  Duration storing_usual() const { return 5 * lateness_usual(); }     // of a large block, on any host
+  // A few time slices. It is no part of the round trip, which an overload makes look longer.
+  static Duration lateness_usual() { return 10ms; }
+  static Duration lateness_tolerated() { return 2 * lateness_usual(); }
+  static Duration lateness_harmful() { return 8 * lateness_usual(); }  // all that the promise can spare
+  static Duration storing_usual() { return 5 * lateness_usual(); }     // of a large block, on any host
   Duration turn_usual() const { return std::max(trips(1, 150), kTurnMin); }
   Duration sending_ahead_max(bool shallow) const { return trips(1, shallow ? 100 : 14); }
   Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 30 : 4); }  // only a hub is waited for
