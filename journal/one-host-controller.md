@@ -43,3 +43,32 @@ The old throttle could give goodput away: among sixty members its threshold of 7
 - **Saving work by the same figure as the throttle** kept the machine full at any rate: the less was sent, the shorter the rounds became.
 - **Doing without the exact delay of our own probes.** We allowed for the host's lateness instead. In `thousand`, 18 of 50 hubs then halved their estimates, and p99 was 4.9 s. So that one stays, in six lines.
 - **A budget only for hosts that are usually late.** On a full machine the hubs starve, while the other 950 members are punctual and ask them for more. So it follows the worst wait, and that of most hubs.
+
+## It collapsed once more
+
+The first full run of `thousand`, at `9bd822a`, stood still for 18 s at the start of its load and never recovered: 362,000 requests a second, and nothing delivered to all.
+Two shortened runs just before had held. We do not know what made that start worse, but three things kept it down.
+
+- **A standing backlog did not count as lateness.** The wait was taken from the end of the last rest, so a hub that took turn after turn seemed punctual.
+- **Punctual members had no budget.** On a full machine every process gets a thousandth of it. That is enough for a small member to ask 380 times a second, and half of what a hub needs.
+  Now requests in vain are bounded on any host, and a scan of very many streams' gaps is repeated less often.
+- **The thresholds were parts of the round trip,** which the overload made look three times as long. Now they are constants.
+
+The simulator shows none of these: its nodes read their whole socket in every turn, and all wait alike.
+
+## The fixed costs
+
+Cores of all sixty nodes in `five-continents`, from `perf`, about 20 in all: signatures 6.2, the replica store's first touch of its pages 1.9, hashing and encryption 1.0,
+the engine's system calls 3.1, its own code with allocations and copies 4.0, the API 2.4. We looked for a design with fewer turns and hand-overs, and **found no gain worth its delay**.
+
+| | cost | p99 |
+| --- | --- | --- |
+| turns of 3 ms, and storing every 6 (lab) | 5% less for each signature checked | 326 → 343 ms |
+| blocks of 100 ms of a stream; of 150 (simulated) | 7%; 11% less | 311 → 343; 380 ms |
+| rounds of 30 ms (simulated) | 4% less | 311 → 325 ms |
+
+We had guessed that turns were the cost. It is mostly the first touch of each peer's and each stream's state in a cold cache, once for each train.
+So only a late host pays in delay for fewer, and the aim of 0.6 of the CPU is **missed**: what no batching removes is already half.
+
+Among a thousand, an idle origin's turn no longer visits its relays, chores wait for the next turn, a brief status skips the other streams, and small freed memory stays for 30 s.
+`tests/costs` counts what a batch and an idle second cost.
