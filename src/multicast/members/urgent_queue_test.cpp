@@ -35,12 +35,12 @@ TEST(UrgentQueue, OneThatWasServedInItsTurnIsNotServedAgain) {
 TEST(UrgentQueue, ALateHostHurriesOnlyAsManyAsItCanAfford) {
   UrgentQueue hurried;
   RetryBudget retries;
-  retries.set_rate(Rate{10}, kStart);
+  retries.set_rate(Rate{50}, kStart);
   for (std::size_t index = 0; index < 1000; ++index) hurried.add(member_at(index));
   std::size_t served = 0;
   for (Instant now = kStart; now < kStart + 1s; now += 10ms)
     served += hurried.take_due(kTiming, retries, now).size();
-  EXPECT_NEAR(served, 20, 1);
+  EXPECT_NEAR(served, 50 + 48, 1);  // what it had saved, and earned until the last batch
 }
 
 }  // namespace

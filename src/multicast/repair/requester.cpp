@@ -12,8 +12,9 @@ constexpr std::size_t kStreamsFew = 64;
 // in vain are bounded: to a part of the datagrams that come, and to a trickle that all members share.
 constexpr double kVainPerDatagram = 0.1;
 constexpr Rate kVainOfAll{10'000};
-// It is paid back if its answer fills a gap, so only requests in vain use up the budget.
-constexpr double kRequestCost = 1;
+// An answer that fills a gap pays for its request, and for two that were refused. So a catch-up finances
+// itself.
+constexpr double kRequestCost = 1, kAnswerGain = 3;
 // Behind a gap that this many could not fill, asking for more would only be refused too.
 constexpr int kAttemptsInVain = 4;
 constexpr std::size_t kDatagramsBeyondVain = 64;
@@ -42,7 +43,7 @@ void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
       now - gap->asked_at < holder.path.round_trip())
     return;
   holders_.on_answer(from, gap->asked_at);
-  settle(-kRequestCost, now);
+  settle(-kAnswerGain, now);
   if (now - holder.missed < context_.timing.round_trip_max)
     due_ = std::min(due_, scanned_ + context_.timing.rescan());
 }

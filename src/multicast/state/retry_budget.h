@@ -13,8 +13,11 @@ class RetryBudget {
   static constexpr double kHandshake = 30;
 
   RetryBudget() { set_rate(kUnlimited, kLongAgo); }
-  // Whatever costs more than a second's worth is out of reach.
-  void set_rate(Rate datagrams, Instant now) { pacer_.set_rate(datagrams, 1s, now); }
+  // It saves up for a second, or for a window of requests. Whatever costs more is out of reach.
+  void set_rate(Rate datagrams, Instant now) {
+    constexpr double kWindow = 32;
+    pacer_.set_rate(datagrams, std::max<Duration>(1s, datagrams.time_for(kWindow)), now);
+  }
 
   bool affords(double cost, Instant now) const { return pacer_.debt(now) <= -cost; }
   Instant affords_at(double cost) const { return pacer_.clear_at(-cost); }
