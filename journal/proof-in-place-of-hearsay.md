@@ -71,5 +71,9 @@ A review that set out to break the promises then found these faults that the sim
 - Damage below a floor cost a late consumer all batches up to the floor, where those up to the damage will do.
 - A checkpoint could be padded by repeating a producer, until no honest copy of the floor could be fetched. It now has one encoding.
 
+A second review, of those fixes, found more. A first start did not wait for the roster, so a newcomer took a thief's block and then vouched for it. Nobody checked the seal in a
+floor. Replies to short questions could fill an uplink. A removed member's last note kept its stream fenced off. And blame for trimming cannot be proven at all: an origin can starve a
+member of its stream, and a member can confirm to some voters only. So status now says who holds back *which* stream.
+
 One more came from the lab. *Every jump waits a lease for the gap.* A wiped node among twelve then fetched nothing for 8 s of the 20.6 that it took to catch up,
 although every holder had trimmed. A node that holds no block of a stream has nothing to compare or to lose, and now jumps at once.

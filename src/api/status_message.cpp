@@ -132,6 +132,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   message.set_next_sequence(stream.next_sequence);
   message.set_fenced(stream.fenced);
   message.set_forked(stream.forked);
+  for (const MemberId member : stream.pinned_by) message.add_pinned_by(index_of(member));
   message.set_handed_over(stream.handed_over);
   message.set_invalid(stream.invalid);
   message.set_damaged_bytes(stream.damaged_bytes);

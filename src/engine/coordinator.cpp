@@ -14,7 +14,7 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
   follow_roster(now);
   for (const MemberId origin : archive.origins()) on_growth(origin, archive.extent(origin).end);
   for (const auto& [origin, fork] : parts_.keeper.latest().forks) halt(origin, now);
-  if (!service_.is_first_start()) parts_.incarnation_ends.begin_start(now);
+  parts_.incarnation_ends.begin_start(now);
   parts_.startup.begin(now);
 }
 

@@ -266,5 +266,51 @@ TEST_F(FalseCheckpoint, GetsNoMemberBlamedFromWhichItIsKept) {
   EXPECT_EQ(stream_at(0).first_sequence, 2);
 }
 
+TEST_F(FalseCheckpoint, OfAnothersStreamNeedsItsSealWhateverTheVotersSign) {
+  begin(24h);
+  network.save(1, 1, "a");
+  ledger::Floor floor{network[1].checkpoint(member_at(1), true).value()};
+  auto& [origin, tip, producers, seal] = floor.checkpoint;
+  seal.height = 1000;
+  tip = {1'000'000, seal.height, 1001, seal.hash(network.roster->network)};
+  tip.mark = ledger::mark_of(tip.hash);
+  for (const std::size_t voter : {0, 4})
+    floor.signatures[member_at(voter)] =
+        test_key(voter).sign(floor.checkpoint.digest(network.roster->network));
+  announced[member_at(2)] = floor;
+  for (const Instant end = network.now + 45s; network.now < end; network.run(500ms))
+    liar->send_message(member_at(2), encode(custody::ChainReply{.query = {member_at(1)}, .floor = 1000}));
+  EXPECT_EQ(network.read(2, 1).value(), Payloads{"a"});
+  EXPECT_THAT(network.node(2).log, testing::Not(testing::HasSubstr("roster floor")));
+}
+
+TEST_F(FalseCheckpoint, AMemberThatItsOriginStarvesIsNamedForThatStreamAlone) {
+  begin(1s);
+  network.tell(4, 1, {.roster_version = 1, .claim = custody::Claim{incarnation + 1, 0, true}});
+  network.run(1s);
+  const History history = extend({}, {"a"});
+  hand({0, 2, 3}, history);
+  announce({0, 2, 3}, checkpoint_after(history));
+  network.save(2, 1, "b");
+  network.run(45s);
+  EXPECT_THAT(stream_at(0).pinned_by, ElementsAre(member_at(1)));
+  EXPECT_THAT(network.status(0).streams[2].pinned_by, testing::IsEmpty());
+}
+
+TEST_F(HostileOrigin, ThatIsRemovedCannotKeepItsStreamFencedOffByItsLastWord) {
+  begin(24h);
+  network.tell(
+      4, 1,
+      {.roster_version = 99, .claim = custody::Claim{incarnation + 1, 0, true}, .previous = incarnation});
+  network.run(1s);
+  hand({0, 2, 3}, extend({}, {"a"}));
+  network.kill(4);
+  ledger::Roster next = *network.roster;
+  next.former_members.push_back(next.members.back());
+  next.members.pop_back();
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

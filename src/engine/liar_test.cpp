@@ -479,5 +479,33 @@ TEST_F(Liar, IsNamedAloneIfItConfirmsNothing) {
   EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
 }
 
+TEST_F(Liar, CannotSayInAdvanceThatItHasABlock) {
+  tell(0, {.promised = network.status(0).incarnation, .held = {1}, .received = 1ULL << 60});
+  network.run(1s);
+  network.isolate({0});
+  network.save(0, 1, "a");
+  network.run(1s);
+  EXPECT_EQ(network.read(0, 0).value(), Payloads{});
+}
+
+TEST(Liars, CannotTakeAnUplinkWithShortQuestions) {
+  TestNetwork network{7};
+  network.settings.multicast.uplink_hint = Rate::megabits(10);
+  network.start_all();
+  double sent = 0;
+  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
+    sent += from == 0 ? static_cast<double>(datagram.size()) : 0;
+    return true;
+  };
+  for (const std::size_t index : {5, 6}) {
+    network.node(index).on_liar_polled = [&liar = network.turn_liar(index)](const auto&) {
+      for (int count = 0; count < 3; ++count)
+        liar.send_message(member_at(0), encode(custody::FragmentRequest{}));
+    };
+  }
+  network.run(10s);
+  EXPECT_LT(sent, Rate::megabits(2).bytes_in(10s));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

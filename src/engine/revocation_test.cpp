@@ -153,5 +153,15 @@ TEST_F(Revocation, DoesNotCostAWipedNodeARoundTripForEachOldBlock) {
   EXPECT_EQ(stream_at(1).next_sequence, 301);
 }
 
+TEST_F(Revocation, BindsAtAFirstStartFromAnOldRosterFile) {
+  for (const std::size_t member : {0, 1, 2, 4}) network.start(member);
+  for (const std::size_t member : {0, 1, 2, 4}) ASSERT_TRUE(network.run_until_serving(member));
+  turn_hostile();
+  revoke();
+  network.run(kBound);
+  network.start(3);
+  expect_thief_stopped({}, {});
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

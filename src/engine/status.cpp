@@ -28,6 +28,11 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .forked = parts.keeper.has_forked(origin),
       .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
       .invalid = parts.replicator.flaw(origin).has_value()};
+  if (const auto found = parts.voter.pinned_by().find(origin); found != parts.voter.pinned_by().end()) {
+    constexpr std::size_t kNamesMax = 4;
+    std::copy_n(found->second.begin(), std::min(found->second.size(), kNamesMax),
+                std::back_inserter(status.pinned_by));
+  }
   if (!parts.context.is_peer(origin) || !service.has_begun()) return status;
 
   // Notes count batches, so these go by the mean size of a retained one.
@@ -118,8 +123,10 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
     status.waiting_for = std::move(hindrance.members);
   }
   parts.disks.report(status);
-  if (service.has_begun())
-    status.pinned_by.assign(parts.voter.pinned_by().begin(), parts.voter.pinned_by().end());
+  std::set<MemberId> pinned_by;
+  for (const auto& [origin, members] : parts.voter.pinned_by())
+    pinned_by.insert(members.begin(), members.end());
+  status.pinned_by.assign(pinned_by.begin(), pinned_by.end());
   status.replicas_unwritable = std::ranges::any_of(parts.context.origins, [&](MemberId origin) {
     return origin != parts.context.self && parts.replicator.cannot_store(origin);
   });

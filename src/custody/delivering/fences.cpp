@@ -95,7 +95,9 @@ void Fences::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now)
   if (memory.settled && reply.promised <= memory.promised) {
     // It may have settled without that member. This node then answers it anew, in case it comes back.
     // But under a roster that this node lacks, that member may have left, and rightly have been left out.
-    if (!replicator_.stuck(origin) || at(origin).roster_version > context_.roster->version) return;
+    const bool may_know_better =
+        context_.is_peer(origin) && at(origin).roster_version > context_.roster->version;
+    if (!replicator_.stuck(origin) || may_know_better) return;
     memory_.change(now)[index_of(origin)].settled = false;
   }
   replicator_.set_gate(origin, {memory.promised, std::max(reply.synced, replicator_.gate(origin).limit)},

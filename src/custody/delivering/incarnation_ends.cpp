@@ -56,7 +56,6 @@ void IncarnationEnds::on_query(MemberId peer, const IncarnationQuery& query) {
 
 std::optional<Offset> IncarnationEnds::limit(MemberId origin, ledger::Incarnation incarnation,
                                              ledger::Incarnation present, Instant now) {
-  if (!context_.is_peer(origin)) return kNoLimit;
   Stream& stream = at(origin);
   const Duration patience = context_.periods.lease();
   if (!stream.heard && now - starting_since_ < patience) {
@@ -64,7 +63,8 @@ std::optional<Offset> IncarnationEnds::limit(MemberId origin, ledger::Incarnatio
     return std::nullopt;
   }
   const bool is_fenced = incarnation >= present || incarnation == stream.previous;
-  if (is_fenced || !stream.previous || !context_.carrier.is_live(origin, now)) return kNoLimit;
+  if (is_fenced || !stream.previous || !context_.is_peer(origin) || !context_.carrier.is_live(origin, now))
+    return kNoLimit;
 
   std::optional<Question>& question = stream.question;
   if (!question || question->about != incarnation || question->present != present)

@@ -44,6 +44,7 @@ struct StreamStatus {
   bool forked = false;
   bool handed_over = false;         // its origin is leaving, and this is all of it
   bool invalid = false;             // its next block breaks the rules
+  std::vector<MemberId> pinned_by;  // the first few
   std::uint64_t damaged_bytes = 0;  // being fetched again
   // What this member lacks, and what its named consumers have not passed, of the stream of this node.
   std::uint64_t own_bytes_unheld = 0, own_bytes_unconsumed = 0;

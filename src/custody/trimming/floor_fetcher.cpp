@@ -23,12 +23,17 @@ void FloorFetcher::on_fetched(MemberId holder, MemberId origin, ByteView documen
 void FloorFetcher::check(MemberId holder, ledger::Floor floor) {
   context_.run(
       Executor::kBulk,
-      [roster = context_.roster, floor = std::move(floor)]() mutable {
+      [roster = context_.roster, floor = std::move(floor)]() mutable -> std::optional<ledger::Floor> {
+        // So that not even a weak quorum can invent a block.
+        const ledger::Seal& seal = floor.checkpoint.seal;
+        if (!seal.signed_by(roster->network,
+                            roster->find_present_or_former(seal.origin)->keys_at(seal.height)))
+          return std::nullopt;
         floor.drop_invalid(*roster);
         return std::move(floor);
       },
-      [this, roster = context_.roster, holder](ledger::Floor checked, Instant now) {
-        if (roster == context_.roster) on_checked(holder, std::move(checked), now);
+      [this, roster = context_.roster, holder](std::optional<ledger::Floor> checked, Instant now) {
+        if (checked && roster == context_.roster) on_checked(holder, *std::move(checked), now);
       });
 }
 
@@ -47,7 +52,7 @@ void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now)
       floor.signatures.emplace(voter, countersignature.signature);
   }
   if (!floor.counts(*context_.roster)) {
-    unproven.shown = floor.checkpoint.tip;
+    if (floor.checkpoint.tip.height > unproven.shown.height) unproven.shown = floor.checkpoint.tip;
     unproven.is_held |= holder == context_.self;
     return;
   }
@@ -61,7 +66,8 @@ void FloorFetcher::follow_roster() {
   asked_.clear();
   unproven_.clear();
   for (const ledger::Member* member : context_.roster->everybody()) {
-    if (floors_.known(member->id).checkpoint.seal.height > 0) check(context_.self, floors_.known(member->id));
+    if (floors_.known(member->id).checkpoint.is_sound(context_.network))
+      check(context_.self, floors_.known(member->id));
   }
 }
 

@@ -35,7 +35,7 @@ class FloorFetcher {
   };
   struct Unproven {
     std::map<MemberId, Countersignature> countersignatures;  // by holder
-    ledger::Tip shown;                                       // by the last of them
+    ledger::Tip shown;                                       // the highest
     bool is_held = false;                                    // this node's own copy is among them
     std::optional<ledger::Tip> end_before;                   // of this node's copy, a lease ago
   };

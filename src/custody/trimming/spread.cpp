@@ -67,7 +67,7 @@ void Spread::credit(MemberId peer, const Note& note, bool is_on_log) {
   changed_ |= note.held.next > known.progress.held;
   known.progress = {note.consumed, note.held.next};
   known.on_log = note.held;
-  received_ = std::max(received_, note.received);
+  received_ = std::max(received_, std::min(note.received, saver_.published()));
 }
 
 void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done) {

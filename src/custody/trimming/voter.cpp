@@ -175,7 +175,7 @@ void Voter::find_who_pins(MemberId origin, Instant now) {
   if (found != proposals_.end() && found->second.place == Place::kOnChain && is_due(found->second))
     members = confirms(found->second) ? unconfirmed_by(found->second) : std::vector{context_.self};
   if (members.empty() && origin != context_.self) members = {origin};
-  pinned_by_.insert(members.begin(), members.end());
+  pinned_by_[origin] = std::move(members);
 }
 
 }  // namespace tallyrun::custody

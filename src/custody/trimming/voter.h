@@ -48,8 +48,8 @@ class Voter {
   // The first sequence that this node could not confirm.
   ledger::Sequence spared(MemberId origin) const;
 
-  // Who has kept a stream from being trimmed, for a while past its retention.
-  const std::set<MemberId>& pinned_by() const { return pinned_by_; }
+  // By origin: who has kept that stream from being trimmed, for a while past its retention.
+  const std::map<MemberId, std::vector<MemberId>>& pinned_by() const { return pinned_by_; }
 
  private:
   enum class Place { kUnknown, kComparing, kOnChain, kOffChain };
@@ -88,7 +88,7 @@ class Voter {
   const OnMismatch on_mismatch_;
   std::map<MemberId, Proposal> proposals_;  // by origin
   std::map<MemberId, Overdue> overdue_;     // by origin
-  std::set<MemberId> pinned_by_;
+  std::map<MemberId, std::vector<MemberId>> pinned_by_;
   std::size_t turn_ = 0;  // among the peers
 };
 

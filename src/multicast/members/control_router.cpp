@@ -174,8 +174,15 @@ void ControlRouter::hand_over(MemberId to) {
 }
 
 void ControlRouter::poll(Instant now) {
-  for (const auto& [to, text] : std::exchange(one_offs_, {}))
-    send(to, ControlMessage::Kind::kOneOff, text, true, now);
+  // Most are replies, and a short question may draw a long one. So each member gets a few in a heartbeat, and
+  // beyond that all share a tenth of our uplink.
+  constexpr double kBytesEach = 2000, kUplinkDivisor = 10;
+  const Timing& timing = context_.timing;
+  for (const auto& [to, text] : std::exchange(one_offs_, {})) {
+    if (one_off_quota_.spend(to, static_cast<double>(text.size()), Rate::of(kBytesEach, timing.heartbeat),
+                             context_.report.uplink / kUplinkDivisor, timing.liveness(), now))
+      send(to, ControlMessage::Kind::kOneOff, text, true, now);
+  }
   for (const MemberId to : urgent_.take_due(context_.timing, outbox_.retries, now)) hand_over(to);
 }
 

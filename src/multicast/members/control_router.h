@@ -76,6 +76,7 @@ class ControlRouter {
   std::vector<Address> addresses_;
   UrgentQueue urgent_;
   std::vector<std::pair<MemberId, Bytes>> one_offs_;
+  SharedQuota one_off_quota_;
 };
 
 }  // namespace tallyrun::multicast
