@@ -75,8 +75,8 @@ ledger::BlockFlaw Revocations::objection(const ledger::HashedBlock& block, Insta
     return std::nullopt;
   return fmt::format(
       "block {0} has a batch of the revoked producer '{1}', and too few members had it in time; if it is "
-      "genuine, the "
-      "governors can let it pass with `tallyrun roster ratify {2} {1} {0}`, or with a later block's height",
+      "genuine, the governors can let it pass with `tallyrun roster ratify {2} {1} HEIGHT`, where HEIGHT is "
+      "that of the tip in {2}'s own `tallyrun status --json`",
       block.header.height, bars(block, now)->name, context_.name_of(block.header.origin));
 }
 
