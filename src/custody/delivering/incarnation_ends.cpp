@@ -35,7 +35,13 @@ void IncarnationEnds::on_note(MemberId origin, const Note& note, bool is_fresh, 
   Stream& stream = at(origin);
   if (note.claim) stream.previous.reset();
   if (note.tells_previous()) stream.previous = note.previous;
-  if (is_fresh && !std::exchange(stream.heard, true)) release(origin, now);
+  if (!is_fresh || std::exchange(stream.heard, true)) return;
+  release(origin, now);
+  // These streams have no origin to hear, and waited only for the roster.
+  for (const ledger::Member& former : context_.roster->former_members) {
+    if (!std::exchange(at(former.id).heard, true)) release(former.id, now);
+  }
+  if (!std::exchange(at(context_.self).heard, true)) release(context_.self, now);
 }
 
 void IncarnationEnds::on_reply(MemberId origin, const IncarnationEnd& reply, Instant now) {
