@@ -35,6 +35,7 @@ TEST(ALargeNetwork, ThatLosesHalfOfItsCoresDoesNoMoreWorkForThatAndRecovers) {
   const Tally shortage = between(12s, 24s);
   EXPECT_EQ(score(record)["violations"], 0);
   EXPECT_EQ(between(14s, 24s)[kHandshakes], 0);  // by then, a hub that had just stepped in has met all
+  EXPECT_LT(shortage[kRepairRequests] / 12, 4 * record.sites.size());  // a second
   EXPECT_LT(shortage[kRepairBytes], 0.1 * shortage[kAcceptedBlockBytes]);
   EXPECT_LT(shortage[kDuplicateBytes], 0.1 * shortage[kAcceptedBlockBytes]);
   EXPECT_GT(shortage[kAcceptedBlockBytes] / 12, 0.5 * between(29s, 33s)[kAcceptedBlockBytes] / 4);
