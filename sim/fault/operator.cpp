@@ -16,7 +16,7 @@ void Operator::attend(bool is_overdue) {
     std::vector<MemberId> dead = status.waiting_for;
     std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
     if (!dead.empty() && needs(member, status, dead)) faults_.waive(member, dead);
-    if (!is_overdue) continue;
+    if (!is_overdue || status.roster_version < world_.registry.roster()->version) continue;
     waive_holders_of_ruins(member, status);
     waive_liars(member, status);
     for (const custody::StreamStatus& told : status.streams) ratify_if_stranded(told);
@@ -47,12 +47,14 @@ void Operator::waive_liars(MemberId origin, const custody::Status& status) {
     faults_.waive(origin, liars);
 }
 
-// An ordinary start needs only half of its peers. But one that has lost its memory may be no witness, and no
-// answer can be compared with a damaged log.
+// An ordinary start needs only half of its peers. But one that has lost its memory may be no witness, no
+// answer can be compared where either side is damaged, and a starter's own garbage may have spoiled what its
+// peers keep.
 bool Operator::needs(MemberId starter, const custody::Status& status, const std::vector<MemberId>& members) {
   const auto witnesses = std::ranges::count_if(world_.running(), [&](MemberId member) {
-    return member != starter && std::ranges::count(members, member) == 0 &&
-           world_.oracle.record(member).harmed_at < 0s;
+    Record& record = world_.oracle.record(member);
+    return member != starter && std::ranges::count(members, member) == 0 && record.harmed_at < 0s &&
+           !record.extents[starter].is_damaged && !world_.oracle.record(starter).hostile;
   });
   return status.state == custody::State::kRecovering ||
          world_.setup.settings[0].custody.restart_needs_everyone ||
@@ -63,7 +65,8 @@ bool Operator::is_behind_its_chain(MemberId origin) {
   const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
   return !chain.empty() && !chain.back()->trimmed &&
          chain.back()->sealed_in_run != world_.machine(origin).run() &&
-         world_.oracle.holders_of(*chain.back()).empty();
+         std::ranges::all_of(world_.oracle.holders_of(*chain.back()),
+                             [&](MemberId holder) { return world_.oracle.record(holder).has_lied; });
 }
 
 // Too few have a revoked producer's block to show that it is older than the revocation.

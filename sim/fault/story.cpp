@@ -37,7 +37,10 @@ class Story {
     take_the_last_resort();
     if (dice_.chance(0.5) && world_.setup.retention < 1min && is_unscathed() &&
         world_.running() == world_.members())
-      world_.expect_soon("logs are trimmed", [this] { return lack_of_trimming(world_); });
+      world_.expect_soon("logs are trimmed", [this, overdue_at = world_.timeline.now() + kPatience / 2] {
+        operator_.attend(world_.timeline.now() > overdue_at);
+        return lack_of_trimming(world_);
+      });
   }
 
  private:
@@ -58,6 +61,7 @@ class Story {
       const bool is_overdue = world_.timeline.now() > deadline - kPatience / 2;
       operator_.attend(is_overdue);
       if (is_overdue) stop_starving_flooders();
+      if (is_overdue) stop_liars_that_are_all_the_hubs();
       if (world_.timeline.now() < deadline) return lack_of_progress(world_);
       if (const std::optional<MemberId> starter = starter_beyond_hubs()) {
         world_.trace.limit(true, "no hub led to a member that a start needed");
@@ -81,6 +85,18 @@ class Story {
       world_.trace.limit(true, "a flooder starved itself");
       world_.saboteur.reform();
     }
+  }
+
+  // These small networks draw one hub by lot, and the lot may fall on a liar.
+  void stop_liars_that_are_all_the_hubs() {
+    const auto is_lying = [&](MemberId member) {
+      return world_.saboteur.controls(member) && world_.oracle.record(member).has_lied;
+    };
+    if (world_.trace.limit(
+            are_hubs_elected() && std::ranges::any_of(world_.members(), is_lying) &&
+                std::ranges::none_of(world_.running(), [&](MemberId member) { return is_hub(member); }),
+            "every hub was a liar"))
+      world_.saboteur.reform();
   }
 
   bool are_hubs_elected() {

@@ -40,11 +40,13 @@ void Service::on_note(MemberId peer, const custody::Note& note, Instant now) {
 
 // A member that did not answer in time may hold what this disk has lost. Its seal will tell.
 void Service::on_more_held(MemberId peer, const custody::Answer& answer, Instant now) {
+  const store::Extent log = parts_.archive->extent(context_.self);
   if (now >= term_->inquire_at) {
     term_->inquire_at = now + context_.periods.hurried();
-    parts_.fork_detector.inquire(context_.self, peer, answer.landmark.height);
+    // Once this node has saved again, two seals of one height are the surest proof.
+    const std::uint64_t height = log.end.offset > term_->base ? log.end.height : UINT64_MAX;
+    parts_.fork_detector.inquire(context_.self, peer, std::min(height, answer.landmark.height));
   }
-  const store::Extent log = parts_.archive->extent(context_.self);
   // More bytes than were trimmed, in fewer blocks: there may be no seal left to compare.
   const bool is_astray = answer.landmark.height < log.begin.height && answer.end > log.begin.offset;
   if (now < term_->complain_at ||

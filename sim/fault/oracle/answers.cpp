@@ -98,9 +98,7 @@ void Oracle::on_high_water(MemberId origin, ledger::ProducerId producer, std::ui
                       "{} has saved no number {}", origin, high_water);
   for (const Entry* entry : stream.chain) {
     // Until the origin replaces what it has lost with its disk, the chain still has it.
-    const bool is_lost =
-        was_harmed(*entry) && !entry->trimmed && !world_.machine(origin).has_bytes_of(*entry);
-    if (is_lost && entry->written_in_run != world_.machine(origin).run()) return;
+    if (entry->tip.offset > record(origin).extents[origin].synced && was_harmed(*entry)) return;
     for (const ledger::Batch& batch : entry->block.batches) {
       world_.trace.expect(
           !entry->acknowledged || batch.producer != producer || batch.producer_sequence <= high_water,

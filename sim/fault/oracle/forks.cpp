@@ -25,7 +25,8 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
   if (!std::ranges::all_of(holders, could_not_tell)) return false;
   const auto did_not_count = [&](MemberId member) {
     return member != origin && (was_waived(member) || has_lied(member)) &&
-           (lost.synced_by.contains(member) || world_.machine(member).has_bytes_of(lost));
+           (lost.synced_by.contains(member) || world_.machine(member).has_bytes_of(lost) ||
+            stands_on(member, lost));
   };
   if (std::ranges::any_of(world_.members(), did_not_count)) return true;
   if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;

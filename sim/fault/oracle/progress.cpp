@@ -3,6 +3,8 @@
 namespace tallyrun::sim::fault {
 namespace {
 
+constexpr std::string_view kRetiredProof = "a fork that only a retired key proves";
+
 using Statuses = std::map<MemberId, custody::Status>;
 
 Statuses statuses_of_running(World& world) {
@@ -130,7 +132,7 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
       (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
     const std::string lack = lack_of_alarm(world, statuses, origin);
     const bool is_unprovable = !lack.empty() && has_branch_under_retired_key(world, origin);
-    return world.trace.unjudged(is_unprovable, "a fork that only a retired key proves") ? "" : lack;
+    return world.trace.unjudged(is_unprovable, kRetiredProof) ? "" : lack;
   }
   std::string lack = lack_in_whole_stream(world, statuses, origin);
   if (lack.empty()) return "";
@@ -204,7 +206,10 @@ std::string lack_of_alarms(World& world) {
     if (!world.oracle.record(origin).has_lied) continue;
     if (std::ranges::none_of(statuses, reports_fork) && !world.oracle.do_honest_members_differ(origin))
       continue;
-    if (std::string lack = lack_of_alarm(world, statuses, origin); !lack.empty()) return lack;
+    const std::string lack = lack_of_alarm(world, statuses, origin);
+    const bool is_unprovable = !lack.empty() && world.registry.retired_key_of(origin) != nullptr &&
+                               std::ranges::any_of(statuses, reports_fork);
+    if (!lack.empty() && !world.trace.unjudged(is_unprovable, kRetiredProof)) return lack;
   }
   return "";
 }
@@ -212,7 +217,8 @@ std::string lack_of_alarms(World& world) {
 std::string lack_of_trimming(World& world) {
   for (const auto& [member, status] : statuses_of_running(world)) {
     for (const custody::StreamStatus& told : status.streams) {
-      if (told.forked || !world.registry.is_member(told.origin) || world.oracle.first_hole(told.origin))
+      const bool has_forked = told.forked || is_split(world, told.origin);
+      if (has_forked || !world.registry.is_member(told.origin) || world.oracle.first_hole(told.origin))
         continue;
       if (told.first_sequence < told.next_sequence)
         return fmt::format("{} still keeps batches of {}", member, told.origin);

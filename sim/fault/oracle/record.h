@@ -52,6 +52,7 @@ struct Record {
   struct Extent {
     Offset begin = 0, synced = 0;
     ledger::Digest end{};
+    bool is_damaged = false;
     const Entry* floor = nullptr;  // the block before the floor that it has stored
   };
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm

@@ -78,7 +78,8 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
   // A run whose files were damaged under it still knows what the next will not.
   const bool is_unsure = (member == told.origin ? own.damaged_in_run : own.replicas_touched_in_run) ==
                          world_.machine(member).run();
-  known = {told.retained.begin, told.synced, told.tip.hash, is_unsure ? nullptr : floor};
+  known = {told.retained.begin, told.synced, told.tip.hash, told.damaged_bytes > 0,
+           is_unsure ? nullptr : floor};
 }
 
 // A floor must be true as soon as anybody has stored it, since it lets everybody jump.
@@ -138,8 +139,9 @@ void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, cons
   for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
     if (history.contains(&entry) || !has_kept(member, entry)) continue;
     entry.stored_at.erase(member);
-    // One of its files was synced, but a power loss came before all that leads to it was.
-    if (entry.tip.offset > record(member).extents[told.origin].synced) continue;
+    // A power loss came before all that leads to it was synced, or before its mending was.
+    const Record::Extent& before = record(member).extents[told.origin];
+    if (entry.tip.offset > before.synced || (before.is_damaged && record(member).has_complained)) continue;
     const bool has_jumped = entry.tip.offset <= told.retained.begin && record(member).has_told_of_a_jump;
     world_.trace.expect(world_.trace.limit(has_jumped, "a jump left another history behind"),
                         "no fork is hidden", "{} has given up block {} of {} for another history", member,

@@ -24,9 +24,13 @@ class Evidence {
     return is_news;
   }
   [[nodiscard]] bool add(const ledger::Seal& seal) {
-    const bool is_news =
-        seal.incarnation > incarnation_ || seal.height > context_.archive.extent(context_.self).end.height;
-    if (!is_news || !seal.signed_by(context_.network, context_.roster->keys_of(context_.self))) return false;
+    const bool is_beyond = seal.height > context_.archive.extent(context_.self).end.height;
+    if (!is_beyond && seal.incarnation <= incarnation_) return false;
+    if (!seal.signed_by(context_.network, context_.roster->keys_of(context_.self))) {
+      // A retired key proves no more than the governors have said: that the stream was once so long.
+      const ledger::Member* self = context_.roster->find(context_.self);
+      return is_beyond && self != nullptr && seal.signed_by(context_.network, self->keys_at(seal.height));
+    }
     incarnation_ = std::max(incarnation_, seal.incarnation);
     return true;
   }
