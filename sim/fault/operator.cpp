@@ -54,7 +54,7 @@ bool Operator::needs(MemberId starter, const custody::Status& status, const std:
   const auto witnesses = std::ranges::count_if(world_.running(), [&](MemberId member) {
     Record& record = world_.oracle.record(member);
     return member != starter && std::ranges::count(members, member) == 0 && record.harmed_at < 0s &&
-           !record.extents[starter].is_damaged && !world_.oracle.record(starter).hostile;
+           !record.extents[starter].is_damaged && world_.oracle.record(starter).is_truthful();
   });
   return status.state == custody::State::kRecovering ||
          world_.setup.settings[0].custody.restart_needs_everyone ||
@@ -104,6 +104,7 @@ bool Operator::sign_floor_beyond(const Entry& hole) {
   if (!world_.trace.limit(floor.has_value(), "the governors signed a floor")) return false;
   world_.trace.say(Detail::kFaults, "*** the governors give up the stream of {} before byte {}",
                    hole.origin(), floor->tip.offset);
+  world_.trace.unjudged(!world_.oracle.holders_of(hole).empty(), "whether a floor that is left still counts");
   world_.oracle.on_decreed(*world_.chronicle.find_block(floor->tip));
   world_.registry.decree(*floor);
   return true;

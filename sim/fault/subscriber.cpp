@@ -147,8 +147,8 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
       break;
   }
   return world_.oracle.record(fault.origin).has_lied ||
-         world_.trace.limit(world_.registry.revocation_of(fault.origin).has_value(),
-                            "a revoked producer's block was held up");
+         world_.trace.unjudged(world_.registry.revocation_of(fault.origin).has_value(),
+                               "why a revoked producer's block is held up");
 }
 
 custody::StreamStatus Subscriber::told_of(MemberId origin) const {

@@ -15,7 +15,9 @@ Forger::Forger(World& world, Mutator& mutator) : world_{world}, mutator_{mutator
 void Forger::split(MemberId origin, Manner manner) {
   Split split{world_.chronicle.stream(origin).chain.size() + 1};
   if (manner == Manner::kRevokedProducer) {
-    split.sides = split.true_side = 1;
+    // A voter may get the true blocks, and so seem to vouch for the forged ones.
+    split.sides = dice_.between(1, 2);
+    split.true_side = 1;
     split.frozen_roster = world_.registry.roster()->version;
   } else if (manner != Manner::kPayloads) {
     split.sides = dice_.between(1, 3);

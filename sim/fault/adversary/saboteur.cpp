@@ -42,6 +42,7 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   world_.trace.count(fmt::format("hostile: {}", name_of(vice)));
   world_.oracle.record(member).hostile = true;
   world_.oracle.record(member).has_lied |= makes_a_liar(vice);
+  world_.oracle.record(member).has_babbled |= vice == Vice::kBabbles;
   members_.insert(member);
   if (members_.size() > 1) world_.trace.count("hostile: several members together");
 

@@ -67,9 +67,9 @@ std::vector<MemberId> Oracle::audience_of(const Entry& entry) {
   return audience;
 }
 
-// A hostile member may claim what it likes.
+// A liar may claim what it likes.
 bool Oracle::has_held(MemberId member, const Entry& entry) {
-  return entry.synced_by.contains(member) || record(member).hostile;
+  return entry.synced_by.contains(member) || !record(member).is_truthful();
 }
 
 void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {

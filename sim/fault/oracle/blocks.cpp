@@ -142,6 +142,7 @@ void Oracle::on_sent(const Datagram& datagram) {
                              datagram.from, frame ? "" : frames_as_text(datagram.bytes.view())))
       return;
     const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
+    if (chunk != nullptr) on_relayed(datagram.from, *chunk);
     if (!chunk || chunk->leg == multicast::Leg::kUnverifiedRepair) continue;
     const bool own = chunk->origin == datagram.from;
     if (!own && chunk->leg != multicast::Leg::kRepair) continue;
@@ -161,6 +162,14 @@ void Oracle::on_sent(const Datagram& datagram) {
                           "{} forwards block {}", datagram.from, entry->height());
     }
   }
+}
+
+void Oracle::on_relayed(MemberId member, const multicast::Chunk& chunk) {
+  Record& own = record(member);
+  own.streams_relayed.insert(chunk.origin);
+  if (!world_.saboteur.members().empty() && !own.has_relayed_false_bytes)
+    own.has_relayed_false_bytes =
+        !world_.chronicle.stream(chunk.origin).had_synced(chunk.offset, chunk.bytes);
 }
 
 // A trimmed block may still lie in a file.

@@ -14,25 +14,31 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
   const auto was_waived = [&](MemberId member) {
     return own.waived_at.contains(member) && own.waived_at.at(member) >= lost.sealed_at;
   };
-  // A member that did not count may hand the block on: to one that is new, has lost its promise, or has not
+  const auto did_not_count = [&](MemberId member) { return has_lied(member) || was_waived(member); };
+  // One that was not heard may hand the block on: to a member that is new, has lost its promise, or has not
   // heard from the origin for a lease.
-  const auto could_not_tell = [&](MemberId holder) {
-    return !own.heard.contains(holder) || has_lied(holder) || was_waived(holder) ||
-           record(holder).forgot_at() > world_.machine(origin).started_at() ||
+  const auto got_it_since = [&](MemberId holder) {
+    const bool was_asked = own.heard.contains(holder) ||
+                           (own.unheard_at.contains(holder) && own.unheard_at.at(holder) == own.settled_at);
+    return !was_asked || record(holder).forgot_at() > world_.machine(origin).started_at() ||
            (lost.stored_at.contains(holder) && lost.stored_at.at(holder) > own.settled_at &&
             std::max(own.disturbed_until, record(holder).cut_off_until) > own.settled_at);
   };
-  if (!std::ranges::all_of(holders, could_not_tell)) return false;
-  const auto did_not_count = [&](MemberId member) {
-    return member != origin && (was_waived(member) || has_lied(member)) &&
+  std::vector<MemberId> missed = holders;
+  std::erase_if(missed, [&](MemberId holder) { return did_not_count(holder) || got_it_since(holder); });
+  const auto had_it = [&](MemberId member) {
+    return member != origin && did_not_count(member) &&
            (lost.synced_by.contains(member) || world_.machine(member).has_bytes_of(lost) ||
             stands_on(member, lost));
   };
-  if (std::ranges::any_of(world_.members(), did_not_count)) return true;
-  if (!may_have_missed_rewind(origin, lost.sealed_at)) return false;
-  const auto was_disturbed = [&](MemberId member) { return record(member).disturbed_until > own.rewound_at; };
-  return own.cut_off_until > own.rewound_at || world_.setup.weather.loss > 0 || holders.empty() ||
-         std::ranges::any_of(holders, was_disturbed);
+  if (missed.empty() && std::ranges::any_of(world_.members(), had_it)) return true;
+
+  const auto was_out_of_earshot = [&](MemberId holder) {
+    return !own.heard.contains(holder) &&
+           (own.cut_off_until > own.rewound_at || world_.setup.weather.loss > 0 ||
+            record(holder).disturbed_until > own.rewound_at);
+  };
+  return may_have_missed_rewind(origin, lost.sealed_at) && std::ranges::all_of(missed, was_out_of_earshot);
 }
 
 // A node saves only under a lease, so its last block tells how long it went on after the copy was made. A

@@ -5,6 +5,7 @@
 
 #include "custody/interface/delivery.h"
 #include "engine/engine.h"
+#include "multicast/wire/frames.h"
 #include "sim/fault/network.h"
 #include "sim/fault/oracle/record.h"
 
@@ -71,6 +72,7 @@ class Oracle {
   void abandon(Entry& entry, const Entry& successor);
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);
+  void on_relayed(MemberId member, const multicast::Chunk& chunk);
   bool has_copy(MemberId member, const Entry& entry);
   bool stands_on(MemberId member, const Entry& entry);
   bool still_counts(const Entry& floor, const std::vector<MemberId>& honest);

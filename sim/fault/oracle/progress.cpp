@@ -108,19 +108,23 @@ const Entry* first_not_held_by_all(World& world, const Statuses& members, const 
 std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
   if (std::ranges::any_of(statuses, reports_fork) || world.oracle.do_honest_members_differ(origin)) return "";
-  if (world.saboteur.controls(origin)) return "";
   std::uint64_t height = 0;
+  bool is_damaged = false;
   for (const auto& [member, status] : statuses) {
-    const custody::StreamStatus told = stream_in(status, origin);
-    if (told.damaged_bytes > 0) return "";
-    height = std::max(height, told.tip.height);
+    is_damaged |= stream_in(status, origin).damaged_bytes > 0;
+    height = std::max(height, stream_in(status, origin).tip.height);
   }
+  // A fence gives way once its origin is silent.
+  const bool speaks = world.registry.is_member(origin) && world.machine(origin).is_up();
   for (const auto& [member, status] : statuses) {
     const custody::StreamStatus told = stream_in(status, origin);
-    if (told.tip.height < height && !world.trace.limit(told.fenced || told.invalid || told.floor_unproven,
-                                                       "a liar stopped its own stream"))
-      return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member,
-                         origin);
+    if (told.tip.height == height ||
+        world.trace.limit(world.saboteur.controls(origin) || (told.fenced && speaks) || told.invalid,
+                          "a liar held up its own stream") ||
+        world.trace.unjudged(is_damaged || told.floor_unproven, "whether a liar's stream could still be had"))
+      continue;
+    return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member,
+                       origin);
   }
   return "";
 }

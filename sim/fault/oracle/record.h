@@ -32,11 +32,18 @@ struct Record {
   bool dead = false;                           // for good
   bool hostile = false;                        // at any time
   bool has_lied = false;                       // with a vice that makes it a liar
+  bool has_babbled = false;                    // which spoils its own notes too
   bool was_named = false;                      // for misconduct, in an honest member's status
 
   Moment key_retired_at = kNone;
 
+  // What it has passed on.
+  std::set<MemberId> streams_relayed;
+  bool has_relayed_false_bytes = false;  // which a hostile member had given it
+
   // Its starts.
+  bool is_recovering = false;
+  Moment recovered_in = kNone;  // the beginning of the run in which it last ended a recovery
   Moment settled_at = kNone;
   ledger::Incarnation incarnation = 0;    // in which it last settled
   std::set<MemberId> heard;               // by its own word, when it last settled
@@ -46,8 +53,8 @@ struct Record {
   // Its status and its log.
   custody::State state{};
   Duration lease_max{};
-  bool has_complained = false;  // with a notice of severity error
-  bool has_told_of_a_jump = false;
+  bool has_complained = false;    // with a notice of severity error
+  std::set<MemberId> jumps_told;  // the streams in which it has logged a jump, until that is seen
   std::map<Moment, std::shared_ptr<const ledger::Roster>> rosters;  // since when it has had each
   struct Extent {
     Offset begin = 0, synced = 0;
@@ -62,6 +69,7 @@ struct Record {
     return std::any_of(disturbances.begin(), disturbances.upper_bound(until),
                        [&](const auto& span) { return span.second >= from; });
   }
+  bool is_truthful() const { return !has_lied && !has_babbled; }
   bool was_ever_harmed() const { return std::max(harmed_at, replicas_harmed_at) >= 0s; }
 };
 

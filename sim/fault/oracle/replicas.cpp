@@ -74,6 +74,7 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
                         "no early trim", "{} begins the stream of {} at byte {}, without a floor", member,
                         told.origin, told.retained.begin);
     check_kept(member, told, end);
+    if (known.begin != told.retained.begin) record(member).jumps_told.erase(told.origin);
   }
   // A run whose files were damaged under it still knows what the next will not.
   const bool is_unsure = (member == told.origin ? own.damaged_in_run : own.replicas_touched_in_run) ==
@@ -117,7 +118,7 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   }
   for (const Subscriber& subscriber : world_.subscribers) {
     const MemberId home = subscriber.home();
-    if (record(home).hostile || std::ranges::count(audience, home) == 0) continue;
+    if (!record(home).is_truthful() || std::ranges::count(audience, home) == 0) continue;
     trace.expect(!subscriber.pins(entry), "no early trim",
                  "{} trims block {} of {}, which the named consumer at {} has not passed", trimmer,
                  entry.height(), origin, home);
@@ -142,7 +143,10 @@ void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, cons
     // A power loss came before all that leads to it was synced, or before its mending was.
     const Record::Extent& before = record(member).extents[told.origin];
     if (entry.tip.offset > before.synced || (before.is_damaged && record(member).has_complained)) continue;
-    const bool has_jumped = entry.tip.offset <= told.retained.begin && record(member).has_told_of_a_jump;
+    const Entry* floor = end != nullptr ? world_.chronicle.find_block(told.floor) : nullptr;
+    const bool has_jumped = record(member).jumps_told.contains(told.origin) && floor != nullptr &&
+                            floor->height() > entry.height() &&
+                            floor->block.header.incarnation >= entry.block.header.incarnation;
     world_.trace.expect(world_.trace.limit(has_jumped, "a jump left another history behind"),
                         "no fork is hidden", "{} has given up block {} of {} for another history", member,
                         entry.height(), told.origin);

@@ -6,7 +6,11 @@ namespace tallyrun::sim::fault {
 void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
   world_.trace.say(Detail::kFaults, "{} logs: {}", member, notice.text);
   world_.trace.count(fmt::format("notice: {}", notice.topic));
-  record(member).has_told_of_a_jump |= notice.topic == "jump";
+  for (const Machine& origin : world_.machines) {
+    if (notice.topic == "jump" && notice.text.starts_with(fmt::format("the stream of {} ", origin.id())))
+      record(member).jumps_told.insert(origin.id());
+  }
+  record(member).is_recovering |= notice.text.starts_with("the disk is empty, old or damaged");
   if (notice.topic == "start") on_settled(member, notice.text);
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }
@@ -36,6 +40,14 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
       own.heard.insert(peer.id);
     }
   }
+  // Those who were waived are not named.
+  const std::size_t members = world_.machine(member).roster()->members.size();
+  const bool needs_all =
+      own.is_recovering || world_.machine(member).settings().custody.restart_needs_everyone;
+  const bool has_heard_enough =
+      needs_all ? own.heard.size() == members : 2 * own.heard.size() > members || text.ends_with(" more");
+  world_.trace.expect(has_heard_enough, "a start hears enough", "{} says: {}", member, text);
+  if (std::exchange(own.is_recovering, false)) own.recovered_in = world_.machine(member).started_at();
 }
 
 void Oracle::inspect(Machine& machine) {
@@ -54,9 +66,13 @@ void Oracle::inspect(Machine& machine) {
   const custody::Periods periods{status.multicast.heartbeat_period, status.multicast.round_trip_max};
   record(member).lease_max = std::max(record(member).lease_max, periods.lease());
 
-  trace.expect(status.custody.state != custody::State::kRecovering || record(member).harmed_at >= 0s ||
-                   record(member).has_lied,
-               "no doubt without evidence", "{} doubts a disk that has come to no harm", member);
+  if (const Record& own = record(member);
+      status.custody.state == custody::State::kRecovering && !own.has_lied) {
+    // Evidence of what it lost may turn up late, from a member that was waived or had hidden it.
+    trace.expect(own.harmed_at > own.recovered_in ||
+                     trace.unjudged(own.harmed_at >= 0s, "a second recovery from one loss"),
+                 "no doubt without evidence", "{} doubts a disk that has come to no harm", member);
+  }
   trace.expect(world_.registry.has_issued(*machine.roster()), "no forgery",
                "{} holds a roster {} that was never issued", member, machine.roster()->version);
 
@@ -91,13 +107,15 @@ void Oracle::check_accusations(MemberId accuser, const multicast::MemberStatus& 
     record(accused.id).was_named |= proven || suspected;
     return;
   }
-  // While two histories are about, an honest relay's bytes may be those of the other.
-  const bool confusing =
-      std::any_of(world_.machines.begin(), world_.machines.end(), [&](const Machine& machine) {
-        return record(machine.id()).hostile || world_.chronicle.stream(machine.id()).has_branches();
-      });
-  world_.trace.expect(!proven || (confusing && accused.malformed_datagrams == 0), "no false alarm",
-                      "{} accuses the honest {}", accuser, accused.id);
+  // A relay cannot check what it passes on, so it may really have sent false bytes, or those of another
+  // history.
+  const Record& own = record(accused.id);
+  const auto has_branches = [&](MemberId origin) { return world_.chronicle.stream(origin).has_branches(); };
+  const bool is_true =
+      proven && accused.malformed_datagrams == 0 &&
+      (own.has_relayed_false_bytes || std::ranges::any_of(own.streams_relayed, has_branches));
+  world_.trace.expect(!proven || world_.trace.limit(is_true, "an honest relay passed on false bytes"),
+                      "no false alarm", "{} accuses the honest {}", accuser, accused.id);
 }
 
 }  // namespace tallyrun::sim::fault
