@@ -254,3 +254,76 @@ restarted, which moved its end past blocks that were saved but not yet published
 fix, both runs are the same up to the failure, and pass. It has no scripted story yet.
 
 For the next three we tried counting empty replicas as a loss at once. All three still failed, so it was not kept.
+
+## An oracle that judges the promises
+
+The simulator passed 50,000 new seeds while nine attacks worked on real nodes. Two flags were to blame. `may_fork` was set for a whole stream and never cleared, and weakened eight rules.
+`has_met_lies` was set for everybody by one liar. At c2b03ca, 767 of 2,000 seeds had one or the other.
+
+We could have drawn fewer liars and forks. Instead a stream is now judged as the tree that it is. An excuse marks the very blocks that may show up again, a receipt is looked up by its own block,
+and a floor is judged by its hash, on whichever branch it lies. So one rule for trimming covers honest and hostile origins, and three rules about who may forget a consumer became one.
+What the oracle still cannot decide is counted at the moment when a rule would break, and every sweep prints that share.
+
+The adversary learned false and second signatures, chains of rosters, and ambushes. With the product of c2b03ca, seeds 1 to 2,000 then found all four attacks. For this count we switched off three rules that hid
+them by breaking first: 194 seeds doubted a sound disk, 32 gave a false "held", and 2 lost a cursor.
+
+| attack | rule | seeds | the first |
+| --- | --- | --- | --- |
+| an unsigned block in a run | no forgery | 20 | 23, 137 |
+| a roster that stands for megabytes | bounded work | 87 | 29, 41 |
+| two signatures of one block | no fork is hidden | 13, not all traced | 264 |
+| a liar's checkpoint erases its stream | no early trim | 6, and 7 with `--profile growth` | 383; 719 with that profile |
+
+The generator has changed since, so these numbers replay nowhere. `make planted-bugs` finds the four again.
+
+### The twelve seeds that were open
+
+| seeds, at c2b03ca | cause | now |
+| --- | --- | --- |
+| 30484708 | A peer had fetched a checkpoint, and did not tell its wiped origin. It then jumped to it, and by height "held" the new history. | An answer covers floors, and "held" names a hash. `Floor.ThatIsOnItsWayWhenItsOriginIsWipedIsNotTakenForTheNewHistory` |
+| 30429125 | Members that had all lost their disks took a liar's checkpoint. | `Floor.OfALiarMovesNobodyAfterEveryDiskIsLost` |
+| 30498841 | Damage lay below what the others had trimmed, the origin was away, and one member's word was too little. | `Floor.FromOneMemberEndsTheWaitForTrimmedBlocksWhileTheirOriginIsAway` |
+| 30720379 | Two repairs that nobody could finish had each got a part, and so kept the memory for mending until their time was up. | They make way (6465d63). The seed passes with only that. |
+| 30890098, 30849918 | Only the absent member had a copy. The oracle counted it. | It is due once that member is back. |
+| 30230788 | The oracle took a block for kept although a power loss had torn what led to it. | It also asks what the node had called synced. |
+| 30937820 | A short rewind, and a newcomer that the origin did not know of. | A stated limit. |
+| 30317681, 30439874, 30617473, 30775609 | Jumps by counting words, as first read above. Not traced again. | That mechanism is gone. |
+
+### Each excuse, and why it stays
+
+| excuse | verdict |
+| --- | --- |
+| Early trims on a liar's word, and doubt on a lie (500834e, 4116eb2, 53e88af) | Gone. A liar's copies still count for nothing: nobody can make it serve them. |
+| A straggler makes a restart need everyone (1a91267) | Gone. Lies prove nothing now, and no datagram outlives its receiver's restart. |
+| A fork at a trimmed height has no proof (232de45) | Gone. A floor that contradicts a chain is a fork. |
+| A backup brings a lost block back (742f479); a late datagram brings its seal (4f53de3) | Stay, for those blocks. Two seals of one height are all that a member sees of a hostile origin too. If the later start won, any origin could rewrite its history by restarting. |
+| A recording passes a fence (4410110) | Stays, only while the origin cannot be asked. A member must take a dead origin's blocks from others, and this one is validly signed. Whoever has it can halt the stream anyway. |
+| The holder of a damaged end is waived (b481b01) | Only if the start cannot do without it. Damaged bytes prove nothing either way, so only a person can give them up. |
+| No hub leads to a member that a start needs (a59ad7c) | Stays, but **not** by necessity: the member in the middle could become a hub. |
+| Every hub is a liar | Stays. These networks draw one hub by lot, and real ones twelve. |
+| A consumer is forgotten | A majority saw the commit, and nobody knows which. If those who cannot speak are a majority, the node's disk and its peers' answers are those of a run without that commit. |
+| An honest relay is charged | Chunks are not signed, so a relay cannot check them. The charge must be true of its bytes. |
+
+A second reader found three excuses wider than before, and nine wider than their argument. The three were narrowed. Of the nine, some were narrowed and the others are now
+[counted or listed](../docs/simulator.md#where-it-checks-less-than-is-promised).
+
+### What it found in the new rules
+
+| what went wrong | fix |
+| --- | --- |
+| **A revoked producer's batch was delivered.** A voter that held a clean block counted as vouching for its forged twin. | Vouching names a hash (4dd9e8b). |
+| **A named consumer was forgotten in silence.** An old claim made a peer answer a recovery without the attestation. | No answer without it. |
+| **A false "held by a majority"**, of batches that the governors had given up. | Nothing below their floor is held. |
+| A member that had just recovered was no witness until the next attestation, which a restart prevented. | It answers until it has one. |
+| An origin that was stuck at damage let nobody have the blocks before it. | It adopts what peers hold, as far as the damage goes. |
+| A rewound origin could not learn of its tail once that key was retired. | Such a seal counts up to the governors' height. |
+| A member was stranded behind a liar's claim, or on a block of a retired key, and said nothing. | Status says fenced, or forked. |
+| A fork was not proven when the holder's last block had the higher incarnation. | The origin asks for a seal of its own last height. |
+| Blocks that came a byte at a time kept twenty times their size in memory. | They are not spared. |
+
+Two wrong guesses. The crumbs were first taken for several streams that shared an excess, and a loop over those changed nothing. And counting every charge against an honest relay as unjudged
+put the share at 6.3%; asking what the relay had really sent was little more code.
+
+| commit | new seeds | failed |
+| --- | --- | --- |
+SWEEPS
