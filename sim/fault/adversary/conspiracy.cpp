@@ -3,7 +3,7 @@
 namespace tallyrun::sim::fault {
 
 // Most members must be honest and alive, and once one lies, fewer than a third hostile. A roster that some
-// member still holds must have too few of them to sign a floor.
+// member holds, or has yet to pass, must have too few of them to sign a floor.
 bool can_bear(World& world, const std::set<MemberId>& liars, const std::set<MemberId>& gone) {
   const auto lies = [&](MemberId id) { return liars.contains(id) || world.oracle.record(id).has_lied; };
   const auto is_hostile = [&](MemberId id) { return lies(id) || world.oracle.record(id).hostile; };
@@ -18,10 +18,13 @@ bool can_bear(World& world, const std::set<MemberId>& liars, const std::set<Memb
   if (2 * (count(newest.members, is_lost) + std::ssize(newest.former_members)) >= everybody) return false;
   if (count(newest.members, lies) + count(newest.former_members, lies) == 0) return true;
   const std::ptrdiff_t hostile = count(newest.members, is_hostile) + count(newest.former_members, is_hostile);
+  std::uint64_t oldest = newest.version;
+  for (const MemberId member : world.members())
+    oldest = std::min(oldest, world.machine(member).roster()->version);
   return 3 * hostile < std::ssize(newest.members) - std::ssize(gone) &&
-         std::ranges::all_of(world.members(), [&](MemberId member) {
-           const std::vector<ledger::Member>& held = world.machine(member).roster()->members;
-           return count(held, is_hostile) <= std::max<std::ptrdiff_t>(1, (std::ssize(held) - 1) / 3);
+         std::ranges::all_of(newest.chain(), [&](const ledger::Roster* roster) {
+           return roster->version < oldest ||
+                  std::cmp_less(count(roster->members, is_hostile), roster->weak_quorum());
          });
 }
 

@@ -29,8 +29,10 @@ void Saboteur::show_evidence(MemberId from, MemberId to, custody::ChainReply& re
   }
   const std::deque<Entry>& entries = world_.chronicle.stream(origin).entries;
   if (!entries.empty() && tempted(from, Vice::kDredgesUp)) {
-    if (const Entry& entry = dice_.pick(entries); entry.synced_by.contains(from))
-      reply.instead = entry.block.seal();
+    const Entry& entry = dice_.pick(entries);
+    Stream& stream = world_.chronicle.stream(origin);
+    if (entry.synced_by.contains(from)) reply.instead = entry.block.seal();
+    stream.has_stray_seal |= origin == from && entry.synced_by.contains(from) && !stream.has(entry);
   }
   if (!tempted(from, Vice::kForgesFloors)) return;
   if (const auto& forged = forger_.checkpoint(origin, to)) reply.floor = forged->tip.height;

@@ -31,7 +31,7 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
            (lost.synced_by.contains(member) || world_.machine(member).has_bytes_of(lost) ||
             stands_on(member, lost));
   };
-  if (missed.empty() && std::ranges::any_of(world_.members(), had_it)) return true;
+  if (missed.empty() && std::ranges::any_of(world_.machines, had_it, &Machine::id)) return true;
 
   const auto was_out_of_earshot = [&](MemberId holder) {
     return !own.heard.contains(holder) &&

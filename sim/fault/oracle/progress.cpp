@@ -219,9 +219,13 @@ std::string lack_of_alarms(World& world) {
 }
 
 std::string lack_of_trimming(World& world) {
-  for (const auto& [member, status] : statuses_of_running(world)) {
+  const Statuses statuses = statuses_of_running(world);
+  for (const auto& [member, status] : statuses) {
     for (const custody::StreamStatus& told : status.streams) {
-      const bool has_forked = told.forked || is_split(world, told.origin);
+      const bool has_forked =
+          std::ranges::any_of(statuses,
+                              [&](const auto& it) { return stream_in(it.second, told.origin).forked; }) ||
+          is_split(world, told.origin);
       if (has_forked || !world.registry.is_member(told.origin) || world.oracle.first_hole(told.origin))
         continue;
       if (told.first_sequence < told.next_sequence)

@@ -128,6 +128,8 @@ void Startup::survey(Instant now) {
   if (!replay_.advance(replay_from(), end().offset, now)) return;
   // Peers that have lost their promises may still hold the blocks.
   if (seal().incarnation >= incarnation()) return bid_above(seal().incarnation, now);
+  // Peers may have taken, since they answered, what it has adopted on the word of a holder that is gone.
+  if (may_settle && adopted_ > end().offset) return bid_above(incarnation(), now);
   if (may_settle) settle(tally, now);
 }
 
