@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/interface/status.h"
+#include "custody/state/periods.h"
 #include "ledger/roster.h"
 #include "sim/fault/oracle/chronicle.h"
 
@@ -52,7 +53,7 @@ struct Record {
 
   // Its status and its log.
   custody::State state{};
-  Duration lease_max{};
+  Duration lease_max = custody::Periods{}.lease();
   bool has_complained = false;    // with a notice of severity error
   std::set<MemberId> jumps_told;  // the streams in which it has logged a jump, until that is seen
   std::map<Moment, std::shared_ptr<const ledger::Roster>> rosters;  // since when it has had each
