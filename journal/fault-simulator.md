@@ -326,4 +326,3 @@ put the share at 6.3%; asking what the relay had really sent was little more cod
 
 | commit | new seeds | failed |
 | --- | --- | --- |
-SWEEPS
