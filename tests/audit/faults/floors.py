@@ -1,6 +1,5 @@
 """Stories about what is trimmed and what must stay: floors, consumers' holds, and revoked producers' batches."""
 
-import re
 import time
 
 from founding import GOVERNORS, RETENTION_S
@@ -9,7 +8,6 @@ from .changes import expect_stream, wipe
 from .episodes import is_held_by_all, wipe_both
 
 THREE_LEASES_S = 22
-LATER_BLOCKS = 100
 
 
 def expect_trimming(stage):
@@ -110,10 +108,7 @@ def wipe_after_a_revocation(stage):
 
 
 def ratify_late_batches(stage):
-    """The origin has saved for a lease when it was cut off, and returns long after the revocation.
-
-    The governors first ratify just the block that the logs name. If the stream stops again, they name a later one.
-    """
+    """The origin has saved for a lease when it was cut off, and returns long after the revocation. One roster must do."""
     operator, origin = stage.operator, stage.operator.pick_unrevoked()
     host, others = stage.hosts[origin], [stage.hosts[member] for member in stage.others(origin)]
     with stage.isolated(origin):
@@ -125,9 +120,8 @@ def ratify_late_batches(stage):
 
     def ratify_as_the_logs_say():
         nonlocal ratified
-        named = (re.findall(rf"roster ratify member{origin} skipping (\d+)", other.log()) for other in others)
-        if (height := max((int(height) for heights in named for height in heights), default=0)) > ratified:
-            ratified = height + LATER_BLOCKS * bool(ratified)
+        if not ratified and any(f"roster ratify member{origin} skipping" in other.log() for other in others):
+            (ratified,) = (int(member["tip"]["height"]) for member in host.status()["members"] if member["id"] == origin)
             operator.ratify(origin, "skipping", ratified)
         return all(other.next_sequence(origin) >= end for other in others)
 
