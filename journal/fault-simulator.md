@@ -319,10 +319,29 @@ A second reader found three excuses wider than before, and nine wider than their
 | A rewound origin could not learn of its tail once that key was retired. | Such a seal counts up to the governors' height. |
 | A member was stranded behind a liar's claim, or on a block of a retired key, and said nothing. | Status says fenced, or forked. |
 | A fork was not proven when the holder's last block had the higher incarnation. | The origin asks for a seal of its own last height. |
+| A recovery settled below what it had adopted, and a peer had taken that meanwhile. | It asks every member again (69a9988). |
 | Blocks that came a byte at a time kept twenty times their size in memory. | They are not spared. |
 
 Two wrong guesses. The crumbs were first taken for several streams that shared an excess, and a loop over those changed nothing. And counting every charge against an honest relay as unjudged
 put the share at 6.3%; asking what the relay had really sent was little more code.
 
-| commit | new seeds | failed |
+Of these fixes only the third, fourth and fifth have a story that was seen to fail without them. Stories for the forgotten consumer and the crumbs passed without their fixes, and were removed.
+The stories for the twelve seeds were not run on the old code.
+
+### The second million
+
+**At b3386d2, 999,979 of seeds 40000001 to 41000000 passed, and 21 failed.** So the goal was missed again. 2.9% were partly unjudged. On the way there, 15 of 60,000 other new seeds had failed,
+then 26 of 72,000, 30 of 256,000, and 27 of a million, while the oracle was still being made stricter. Those with a cause below were read once, and none is proven.
+
+| seeds | what broke | what we know |
 | --- | --- | --- |
+| 40295968 | no early trim | The node had just been removed, and probably took a floor that a liar and a key retired since had signed. |
+| 40746828 | no early trim | A floor of a liar's stream that a member had never synced, just after the network had grown. |
+| 40585121 | a receipt is true | Not traced. In a like seed, a newcomer that began at a floor counted for "delivered to all". |
+| 40191857, 40362236 | a refusal is true | An origin whose stream has two histories answers by one of them after a recovery. |
+| 40925916, 40284159 | no sequence reused | Liars were waived while they held the tail; three members were rewound within a second. |
+| 40027248 | no fork is hidden | A damaged end was given up, with an error in the log. Probably the oracle had not seen the damage. |
+| 40259611 | an error is true | Not traced. In a like seed, a subscriber was told of damage that had just been given up. |
+| 40583932, 40974496 | progress | Not traced. In a like seed, a wiped origin never got its own block of a revoked producer vouched for. |
+| 40008938, 40881249, 40956577 | progress | A member lacks blocks of a liar that others have, and does not say so. Not traced. |
+| 40864211, 40301569, 40304431, 40913377, 40369020, 40428011, 40471579 | progress | Not traced. |

@@ -50,19 +50,6 @@ TEST(Recovery, AMemberThatHasJustRecoveredIsAWitnessAtOnce) {
   }
 }
 
-// Once a claim of an earlier start made the peer answer without the attestation that tells of the consumer.
-TEST(Recovery, LearnsOfItsConsumersAlthoughOldClaimsArriveMeanwhile) {
-  for (Duration downtime = 100ms; downtime < 400ms; downtime += 10ms) {
-    TestWorld world{plain_setup(2)};
-    world.subscribers.emplace_back(world, world.machine(kPeer), Subscriber::Kind::kNamed);
-    world.saboteur.corrupt(kPeer, Vice::kReplays, 20);
-    world.faults.kill(kPeer, 10ms);
-    world.run_for(3s);
-    world.faults.wipe(kPeer, Disks::kBoth, downtime);
-    world.run_for(3s);
-  }
-}
-
 // Once the multicast went on gathering such a stream, into blocks that nobody took off its hands.
 TEST(Recovery, TheStreamOfADismissedMemberTakesNoMemory) {
   TestWorld world{plain_setup(4)};

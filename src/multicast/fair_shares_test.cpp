@@ -118,16 +118,6 @@ TEST(Memory, IsTakenBackFromTheOnlyUnfinishedStream) {
   EXPECT_EQ(ann.candidates.size(), 1);
 }
 
-// Once it was spared like any block that has just begun, although each of its bytes cost hundreds.
-TEST(Memory, IsTakenBackFromABlockThatComesInCrumbs) {
-  TestNode ann{5, kSmall};
-  const Bytes block = block_of(100'000);
-  for (Offset offset = 0; offset < block.size() - 1; ++offset)
-    fan_out(ann, kEve, kEve, offset, ByteView{block}.subspan(offset, 1));
-  fan_out(ann, kCarol, kBob, 0, block_of(1000));
-  EXPECT_EQ(ann.candidates.size(), 1);
-}
-
 TEST(Memory, ThatAnotherHasFilledInAStreamsNameIsTakenBackForItsNextBlock) {
   TestNode ann{5, kSmall};
   fan_out(ann, kEve, kBob, 1 << 30, Bytes(4 << 20));
