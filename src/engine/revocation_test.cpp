@@ -163,5 +163,23 @@ TEST_F(Revocation, BindsAtAFirstStartFromAnOldRosterFile) {
   expect_thief_stopped({}, {});
 }
 
+TEST_F(Revocation, AsksTheVotersAgainIfTheirRepliesAreLostAmidTheBlocks) {
+  const std::string payload = "a genuine batch, long ago";
+  network.start_all();
+  network.save(4, 1, payload);
+  revoke();
+  network.run(kBound);
+  network.roster = network[0].roster();
+  network.passes = [&, full_until = kLongAgo](std::size_t, std::size_t to, ByteView datagram) mutable {
+    if (to != 1) return true;
+    if (as_text(datagram).find(payload) == std::string_view::npos) return network.now >= full_until;
+    full_until = network.now + 100ms;
+    return true;
+  };
+  network.wipe(1);
+  network.start(1);
+  EXPECT_TRUE(network.run_until_read({1}, 4, {payload}));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

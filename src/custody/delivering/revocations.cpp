@@ -36,11 +36,17 @@ bool Revocations::appeal(std::span<const ledger::HashedBlock* const> barred, Ins
   for (const ledger::HashedBlock* block : barred) appeal.blocks.insert({block->header.height, block->hash});
   appeal.vouchers = {origin};  // by having signed it
   appeal.ends_at = now + context_.periods.exchange();
+  ask(origin, appeal);
+  return true;
+}
+
+// Again at each tick: the first replies come amid the very blocks that were fetched, and may find the link
+// full.
+void Revocations::ask(MemberId origin, const Appeal& appeal) {
   for (const MemberId voter : context_.roster->voters()) {
-    if (voter != origin && voter != context_.self)
+    if (voter != context_.self && !appeal.vouchers.contains(voter))
       outbox_.send(voter, ChainQuery{origin, *appeal.blocks.rbegin()});
   }
-  return true;
 }
 
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
@@ -60,7 +66,11 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
 
 void Revocations::tick(Instant now) {
   for (auto& [origin, appeal] : appeals_) {
-    if (now < appeal.ends_at) continue;
+    if (appeal.ends_at == kNever) continue;
+    if (now < appeal.ends_at) {
+      ask(origin, appeal);
+      continue;
+    }
     appeal.ends_at = kNever;
     appeal.is_lost = true;
     if (appeal.losses++ == 0) appeal.first_lost_at = now;

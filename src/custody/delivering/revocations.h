@@ -43,6 +43,8 @@ class Revocations {
     std::set<Landmark> cleared;  // by those that were won, and not taken yet
   };
 
+  void ask(MemberId origin, const Appeal& appeal);
+
   const Context& context_;
   Outbox& outbox_;
   const RosterAgreement& agreement_;
