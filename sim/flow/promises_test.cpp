@@ -141,6 +141,7 @@ TEST_F(Promises, CostNoRefusalAndNextToNoRepairBelowTheOptimum) {
     const Figures figures = play_it();
     EXPECT_EQ(figures["refused"], 0);
     EXPECT_LT(figures["setback_percent"]["repair"], 0.005);
+    EXPECT_LE(figures["repair_requests"], 1);
   }
 }
 

@@ -137,10 +137,15 @@ TEST_F(AHost, TakesEverythingAgainSoonAfterItsDiskHasStalled) {
 
 TEST_F(AHost, SendsAheadOnlyALittleAndHardlyAtAllIntoAShallowBuffer) {
   run(2s, 50ms);
-  EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, timing.sending_ahead_max(false));
+  EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, Duration(300ms) / 14);
   shallow = true;
   run(1s, 50ms);
-  EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, timing.sending_ahead_max(true));
+  EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, 3ms);
+}
+
+TEST_F(AHost, ThatIsPunctualSendsNothingAhead) {
+  run(2s, 0s);
+  EXPECT_EQ(host.leeway().uplink_slack, 0s);
 }
 
 TEST_F(AHost, AmongFewMembersKeepsItsRoundsShort) {
