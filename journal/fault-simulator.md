@@ -337,7 +337,7 @@ then 26 of 72,000, 30 of 256,000, and 27 of a million, while the oracle was stil
 | --- | --- | --- |
 | 40295968 | no early trim | The node had just been removed, and probably took a floor that a liar and a key retired since had signed. |
 | 40746828 | no early trim | A floor of a liar's stream that a member had never synced, just after the network had grown. |
-| 40585121 | a receipt is true | Not traced. In a like seed, a newcomer that began at a floor counted for "delivered to all". |
+| 40585121 | a receipt is true | Traced. A hostile member sent another member's heartbeat as its own, and so claimed a block that it had not yet synced. No origin can tell that from the truth, but the oracle takes a member that only replays for truthful. |
 | 40191857, 40362236 | a refusal is true | An origin whose stream has two histories answers by one of them after a recovery. |
 | 40925916, 40284159 | no sequence reused | Liars were waived while they held the tail; three members were rewound within a second. |
 | 40027248 | no fork is hidden | A damaged end was given up, with an error in the log. Probably the oracle had not seen the damage. |
@@ -345,3 +345,6 @@ then 26 of 72,000, 30 of 256,000, and 27 of a million, while the oracle was stil
 | 40583932, 40974496 | progress | Not traced. In a like seed, a wiped origin never got its own block of a revoked producer vouched for. |
 | 40008938, 40881249, 40956577 | progress | A member lacks blocks of a liar that others have, and does not say so. Not traced. |
 | 40864211, 40301569, 40304431, 40913377, 40369020, 40428011, 40471579 | progress | Not traced. |
+
+Since then a member that appeals for a revoked producer's block asks the voters again until the appeal ends. Seeds 40259611, 40925916, 40583932, 40974496 and 40471579 now pass, but any new
+message changes a seed's whole story, so that proves no cure. The other sixteen fail as before.
