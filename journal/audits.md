@@ -3,7 +3,7 @@
 [A black-box audit](../tests/audit) was written from the documents alone, with no sight of the code. It loads real nodes
 unevenly, at times beyond what they admit, injects faults, and checks what the clients saw against
 [a numbered list](../tests/audit/promises.md). `make audit` repeats it. A run on one machine has 5 to 8 members and some 155 faults,
-and takes about twenty minutes. Promises 27 and 31 to 34 are checked since `0254a3c`, 38 since `65e1863`, and 24 and 40 to 50 since seed 205.
+and took about twenty minutes until floors were added. Promises 27 and 31 to 34 are checked since `0254a3c`, 38 since `65e1863`, and 24 and 40 to 50 since seed 205.
 
 | commit | where | batches | outcome |
 | --- | --- | --- | --- |
@@ -114,3 +114,32 @@ Progress is given two minutes, which is generous: the same 16 MiB batch took abo
 was 60 s, with that batch on its way and a member that had one link left. At `6b1bea9`, with other seeds, it was 22 s, and at `d24d293` 43 s.
 To see that the audit can fail, its disks were once made to ignore the origin log's last
 syncs: it reported 1, 2, 10, 14, 15 and 19 as broken. Repeated after the disks had learned of renamings and holes, it reported all of those but 10.
+
+## After floors and revocations
+
+Promises 57 to 61 are checked since `a904e5a`. These runs played a few episodes each (`--only`), side by side on one busy machine, and each was made once.
+"All episodes" means all of them between the seeds named.
+
+| commit | seeds | episodes | batches | outcome |
+| --- | --- | --- | --- | --- |
+| `e3ab6ad` | 301 to 312 | all the older ones | 393,274 | **40 broken** at 301 and 305; the rest kept |
+| | 321 | `sign_a_floor` | | **ended by the audit's mistake**: it did not ask again when `roster floor` said so |
+| | 322 to 326, 331 | the new ones | 299,277 | **40 broken** at 325, **15 and 41** at 326; the rest kept |
+| | 341, 342 | `wipe_after_a_revocation` and `ratify_late_batches`, both shortened | 60,402 | all kept |
+| `a904e5a` | 351 to 356 | among 2 to 4 members: all but one wiped, a lost consumer, a join, a retired key, a revocation | 97,653 | all kept |
+| `e9f1d03` | 401, 402, 404 | a revocation, a lost consumer, all but one wiped, a replaced proposal | 88,048 | all kept |
+| | 403 | `ratify_late_batches` | | **stalled, and stopped by hand**: the log's wording had changed, so the episode never ratified. Mended in `f464e96` |
+| `fad7328` | 501 to 518 | all episodes | 622,405 | all 44 promises tried and kept; peak memory 137 MB |
+| `619b08e` | 601, 602, 604 | the three with a revocation | 79,096 | all kept |
+
+The four reports were the checks' fault. Judged again by the corrected checks, those records keep every promise.
+
+- **40**: members that had been down trimmed after less than a retention of their own running time. All were in their first retention since the founding, which the guarantees
+  except. The check knew only the exception for a recovery. It now also excuses what a node trims in that first retention; 17 still judges those trims by the clock.
+- **15 and 41**: readers got `INVALID` for a stream that waited for the governors to ratify it, as the guarantees allow. That is now accepted for that stream in that span alone.
+
+At seed 326, doing as the log said took 26 rosters, one for each late block. The log now points to the origin's last height, and at seed 602 one roster did.
+At seed 503 the revoked producer happened to save nothing while its node was cut off, so nothing needed ratifying.
+
+Not tried: hostile members and stolen keys, and so that a revocation binds a thief; a governors' floor that gives data up; separate machines; and the rest of
+[what is not checked](../tests/audit/promises.md#not-checked-here).
