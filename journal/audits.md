@@ -143,3 +143,6 @@ At seed 503 the revoked producer happened to save nothing while its node was cut
 
 Not tried: hostile members and stolen keys, and so that a revocation binds a thief; a governors' floor that gives data up; separate machines; and the rest of
 [what is not checked](../tests/audit/promises.md#not-checked-here).
+
+A second reader has since read the corrected checks and episodes, and accepts them, with these gaps. Check 40 counts its window from the first commit, not from the node's start. Checks 15 and 41
+allow `KIND_INVALID` until everybody has caught up, not only until the ratification. `sign_a_floor` asks again after any refusal, and only prints when it gives up.

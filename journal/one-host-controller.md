@@ -72,3 +72,12 @@ So only a late host pays in delay for fewer, and the aim of 0.6 of the CPU is **
 
 Among a thousand, an idle origin's turn no longer visits its relays, chores wait for the next turn, a brief status skips the other streams, and small freed memory stays for 30 s.
 `tests/costs` counts what a batch and an idle second cost.
+
+## Tests that became weaker
+
+A second reader compared the tests with those of `c2b03ca`. These differences stand.
+
+- **A calm run asked for no repair; now it asks for one.** The old assertion fails on its own seed, and the test allows one request since `d3d327b`.
+  That is a regression of the system, not an error of the old test. It is to be mended in the rule for overdue bytes, and the zero restored.
+- A late host's turn into a shallow buffer is 3 ms, where it was 2 ms. Into a deep one, only the sum of turn and slack is pinned.
+- Nothing tests any more a punctual host's turn of 1 ms, or the short turns of a late host on a fast link.

@@ -140,7 +140,8 @@ TEST_F(AHost, SendsAheadOnlyALittleAndHardlyAtAllIntoAShallowBuffer) {
   EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, Duration(300ms) / 14);
   shallow = true;
   run(1s, 50ms);
-  EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, 3ms);
+  EXPECT_EQ(host.leeway().turn, 3ms);
+  EXPECT_EQ(host.leeway().uplink_slack, 0s);
 }
 
 TEST_F(AHost, ThatIsPunctualSendsNothingAhead) {
