@@ -175,12 +175,18 @@ void Planner::hold_back_if_isolated(Instant now) {
 
 // Each byte of our own stream takes one copy of our uplink, whoever makes the other copies. First hops go
 // before the relay's work, so a stream that may surge needs room for that, or it would starve the relay.
+// If no neighbour offers to relay, there are no first hops, and our own relay must carry the stream.
 Rate Planner::relay_capacity() const {
   const Rate output = context_.report.output;
   const auto copies = static_cast<double>(plan_.copies);
   const bool relays = context_.settings.relaying && plan_.copies > 1;
   const Rate own = std::clamp(plan_.allowance, plan_.rate, plan_.rate * kSurge);
-  return std::max(relays ? (output - own) / (copies - 1) : output / copies, kTrickle);
+  const bool is_helped = std::ranges::any_of(context_.neighbours, [&](MemberId id) {
+    const std::optional<RelayTerms>& terms = context_.peer(id).report.terms;
+    return terms && terms->spare > Rate{};
+  });
+  const Rate beside_first_hops = relays ? (output - own) / (copies - 1) : Rate{};
+  return std::max({beside_first_hops, relays && is_helped ? Rate{} : output / copies, kTrickle});
 }
 
 void Planner::name_limit() {

@@ -54,6 +54,14 @@ TEST_F(Planning, OffersNoRelayingWithTheUplinkThatASurgeOfItsOwnStreamWouldTake)
   EXPECT_NEAR(megabytes(plan().relay_capacity), 0, 0.01);
 }
 
+TEST_F(Planning, KeepsItsOwnRelayForItsOwnStreamIfNoNeighbourOffersOne) {
+  for (const MemberId peer : {kBob, kCarol, kDave}) {
+    report_of(peer).demand = {};
+    report_of(peer).terms->spare = {};
+  }
+  EXPECT_NEAR(megabytes(plan().relay_capacity), 12.0 / 3, 0.01);
+}
+
 TEST_F(Planning, GivesAHeavierOriginMore) {
   context.peer(kAnn).weight = 5;
   EXPECT_NEAR(megabytes(plan().rate), 16.0 * 5 / 8, 0.01);
