@@ -163,6 +163,26 @@ TEST_F(Revocation, BindsAtAFirstStartFromAnOldRosterFile) {
   expect_thief_stopped({}, {});
 }
 
+TEST_F(Revocation, LetsPassABlockOfWhichTheVotersHaveOnlyASuccessorLeft) {
+  begin(24h);
+  const std::string payload(5000, 'a');
+  const History history = extend({}, {payload, ""});
+  network.kill(1);
+  hand({0, 2, 3}, history);
+  revoke();
+  network.run(kBound);
+  network.roster = network[0].roster();
+  for (const std::size_t member : {0, 2, 3}) {
+    network.kill(member);
+    for (const auto& [path, size] : network.node(member).disk.files()) {
+      if (path.ends_with(".segment") && size > payload.size()) network.node(member).disk.lose_file(path);
+    }
+  }
+  for (const std::size_t member : kHonest) network.start(member);
+  for (const Instant end = network.now + 20s; network.now < end;) hand({1}, history);
+  EXPECT_EQ(stream_at(1).tip, history.tip);
+}
+
 TEST_F(Revocation, AsksTheVotersAgainIfTheirRepliesAreLostAmidTheBlocks) {
   const std::string payload = "a genuine batch, long ago";
   network.start_all();

@@ -87,20 +87,20 @@ bool Replicator::is_barred(const ledger::HashedBlock& block, Instant now) const 
 }
 
 // They are asked about all that has been checked, so that a long history does not take a round trip a block.
-bool Replicator::awaits_voters(const Stream& stream, Instant now) {
-  std::vector<const ledger::HashedBlock*> barred;
-  ledger::Digest previous = stream.taken.hash;
-  for (const Check& check : stream.checks) {
+bool Replicator::awaits_voters(MemberId origin, Instant now) {
+  std::vector<Landmark> chain;
+  ledger::Digest previous = at(origin).taken.hash;
+  for (const Check& check : at(origin).checks) {
     if (!check.verified || check.verified->blocks.empty() ||
         check.verified->blocks.front().header.previous != previous)
       break;
     for (const ledger::HashedBlock& block : check.verified->blocks) {
-      if (is_barred(block, now)) barred.push_back(&block);
+      if (!chain.empty() || is_barred(block, now)) chain.push_back({block.header.height, block.hash});
     }
-    if (barred.empty()) break;
-    previous = check.verified->blocks.back().hash;
+    if (chain.empty()) break;
+    previous = chain.back().hash;
   }
-  return !barred.empty() && revocations_.appeal(barred, now);
+  return !chain.empty() && revocations_.appeal(origin, std::move(chain), now);
 }
 
 void Replicator::take_checked(MemberId origin, Instant now) {
@@ -108,7 +108,7 @@ void Replicator::take_checked(MemberId origin, Instant now) {
   std::vector<ledger::HashedBlock> blocks;
   Verdict verdict = Verdict::kNone;
   while (verdict == Verdict::kNone && !stream.checks.empty() && stream.checks.front().verified &&
-         !awaits_voters(stream, now)) {
+         !awaits_voters(origin, now)) {
     verdict = take(origin, stream.checks.front(), blocks, now);
     stream.checks.pop_front();
   }

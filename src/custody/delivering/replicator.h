@@ -113,7 +113,7 @@ class Replicator {
   void check(MemberId origin, std::vector<streams::Extract> run);
   void check_on(Executor executor, MemberId origin, std::uint64_t id, std::vector<streams::Extract> run);
   bool is_barred(const ledger::HashedBlock& block, Instant now) const;
-  bool awaits_voters(const Stream& stream, Instant now);
+  bool awaits_voters(MemberId origin, Instant now);
   Verdict take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
   void set_flaw(MemberId origin, ledger::BlockFlaw flaw);

@@ -1,5 +1,7 @@
 #include "custody/delivering/revocations.h"
 
+#include <bit>
+
 namespace tallyrun::custody {
 
 // An origin's lease is not renewed by members with a newer roster. That takes one lease, and the other two
@@ -25,45 +27,51 @@ const ledger::Producer* Revocations::bars(const ledger::HashedBlock& block, Inst
   return nullptr;
 }
 
-// The last blocks may be a thief's, so each loss halves what is asked about.
-bool Revocations::appeal(std::span<const ledger::HashedBlock* const> barred, Instant now) {
-  const MemberId origin = barred.front()->header.origin;
+bool Revocations::appeal(MemberId origin, std::vector<Landmark> chain, Instant now) {
   Appeal& appeal = appeals_[origin];
   if (std::exchange(appeal.is_lost, false)) return false;
+  appeal.chain = std::move(chain);
   if (appeal.ends_at != kNever) return true;
-  barred = barred.first(std::max<std::size_t>(1, barred.size() >> std::min(appeal.losses, 32)));
-  appeal.blocks.clear();
-  for (const ledger::HashedBlock* block : barred) appeal.blocks.insert({block->header.height, block->hash});
-  appeal.vouchers = {origin};  // by having signed it
   appeal.ends_at = now + context_.periods.exchange();
   ask(origin, appeal);
   return true;
 }
 
-// Again at each tick: the first replies come amid the very blocks that were fetched, and may find the link
-// full.
-void Revocations::ask(MemberId origin, const Appeal& appeal) {
+// The last blocks may be a thief's, and a voter may have trimmed the first. So it asks about the last block,
+// then about the one halfway to it, and so on down to the first, and round again.
+void Revocations::ask(MemberId origin, Appeal& appeal) {
+  const std::size_t size = appeal.chain.size();
+  const Landmark& block = appeal.chain[(size >> (appeal.questions++ % std::bit_width(size))) - 1];
   for (const MemberId voter : context_.roster->voters()) {
-    if (voter != context_.self && !appeal.vouchers.contains(voter))
-      outbox_.send(voter, ChainQuery{origin, *appeal.blocks.rbegin()});
+    if (voter != context_.self && voter != origin) outbox_.send(voter, ChainQuery{origin, block});
   }
 }
 
+// The origin has vouched by signing.
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
-  const auto found = appeals_.find(reply.query.origin);
-  if (found == appeals_.end() || found->second.blocks.empty() || !reply.agrees ||
-      reply.query.landmark != *found->second.blocks.rbegin())
-    return;
+  const auto& [origin, block] = reply.query;
+  const auto found = appeals_.find(origin);
+  if (found == appeals_.end() || !reply.agrees) return;
   Appeal& appeal = found->second;
-  appeal.vouchers.insert(peer);
-  const auto votes = std::ranges::count_if(appeal.vouchers, std::bind_front(&Context::is_voter, &context_));
-  if (std::cmp_less(votes, context_.roster->weak_quorum())) return;
-  const std::uint64_t taken = context_.archive.extent(reply.query.origin).end.height;
-  appeal.blocks.insert(appeal.cleared.lower_bound({taken + 1}), appeal.cleared.end());
-  appeal = {.cleared = std::move(appeal.blocks)};
-  on_verdict_(reply.query.origin, now);
+  const auto is_appealed = [&](const Landmark& it) { return std::ranges::binary_search(appeal.chain, it); };
+  if (!is_appealed(block)) return;
+  Landmark& held = appeal.held[peer];
+  if (held < block || !is_appealed(held)) held = block;
+  const auto vouches = [&](MemberId voter) {
+    return voter == origin || (appeal.held[voter] >= block && is_appealed(appeal.held[voter]));
+  };
+  if (std::cmp_less(std::ranges::count_if(context_.roster->voters(), vouches),
+                    context_.roster->weak_quorum()))
+    return;
+  std::set<Landmark> cleared{appeal.chain.begin(), std::ranges::upper_bound(appeal.chain, block)};
+  cleared.insert(appeal.cleared.lower_bound({context_.archive.extent(origin).end.height + 1}),
+                 appeal.cleared.end());
+  appeal = {.cleared = std::move(cleared)};
+  on_verdict_(origin, now);
 }
 
+// It asks at each tick: the first replies come amid the very blocks that were fetched, and may find the link
+// full.
 void Revocations::tick(Instant now) {
   for (auto& [origin, appeal] : appeals_) {
     if (appeal.ends_at == kNever) continue;
@@ -73,15 +81,14 @@ void Revocations::tick(Instant now) {
     }
     appeal.ends_at = kNever;
     appeal.is_lost = true;
-    if (appeal.losses++ == 0) appeal.first_lost_at = now;
+    appeal.first_lost_at = appeal.first_lost_at.value_or(now);
     on_verdict_(origin, now);
   }
 }
 
 ledger::BlockFlaw Revocations::objection(const ledger::HashedBlock& block, Instant now) const {
   const auto appeal = appeals_.find(block.header.origin);
-  if (appeal == appeals_.end() || appeal->second.losses == 0 ||
-      now - appeal->second.first_lost_at < context_.periods.lease())
+  if (appeal == appeals_.end() || now - appeal->second.first_lost_at.value_or(now) < context_.periods.lease())
     return std::nullopt;
   return fmt::format(
       "block {0} has a batch of the revoked producer '{1}', and too few members had it in time; if it is "

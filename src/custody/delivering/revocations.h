@@ -3,7 +3,8 @@
 // revoked producer's batch is taken only if there is reason to think it older than the revocation:
 //
 //   - an honest origin could still be saving such blocks, since a majority has only just had that roster;
-//   - a weak quorum of voters has that very block, so that an honest one took it in time; or
+//   - a weak quorum of voters has that very block or one built on it, so that an honest one took it in time;
+//   or
 //   - the governors say so.
 #pragma once
 
@@ -25,8 +26,9 @@ class Revocations {
   void follow_roster();
   // The revoked producer for whose sake the block may not be taken, or null.
   const ledger::Producer* bars(const ledger::HashedBlock& block, Instant now) const;
-  // Asks the voters about barred blocks of one chain. True until the verdict; false once, after one against.
-  [[nodiscard]] bool appeal(std::span<const ledger::HashedBlock* const> barred, Instant now);
+  // Asks the voters about a barred block and those after it. True until the verdict; false once, after one
+  // against.
+  [[nodiscard]] bool appeal(MemberId origin, std::vector<Landmark> chain, Instant now);
   // Why the stream stops at a barred block, once the voters have had a lease to get it.
   ledger::BlockFlaw objection(const ledger::HashedBlock& block, Instant now) const;
   void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
@@ -34,16 +36,16 @@ class Revocations {
 
  private:
   struct Appeal {
-    std::set<Landmark> blocks;  // the last vouches for all before it
-    std::set<MemberId> vouchers;
+    std::vector<Landmark> chain;
+    std::map<MemberId, Landmark> held;  // by voter: the last of the chain that it is known to have
+    unsigned questions = 0;
     Instant ends_at = kNever;  // unless it is open
     bool is_lost = false;
-    int losses = 0;  // in a row
-    Instant first_lost_at;
+    std::optional<Instant> first_lost_at;
     std::set<Landmark> cleared;  // by those that were won, and not taken yet
   };
 
-  void ask(MemberId origin, const Appeal& appeal);
+  void ask(MemberId origin, Appeal& appeal);
 
   const Context& context_;
   Outbox& outbox_;
