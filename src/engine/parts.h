@@ -45,7 +45,7 @@ struct Parts {
 
   custody::RetryState retries{0};
   custody::Saver saver{context, outbox, retries};
-  custody::Triage triage{context, outbox, retries, saver};
+  custody::Triage triage{context, outbox, random, retries, saver};
   custody::Drafter drafter{context, triage, saver};
 
   custody::Feed feed{*archive};

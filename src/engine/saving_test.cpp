@@ -142,6 +142,28 @@ TEST(Saving, TheQueueIsBoundedButNeverRefusesASavedBatch) {
   EXPECT_EQ(network.save(0, 1, "a"), receipt);
 }
 
+TEST(Saving, RetriesThatFoundNoRoomTogetherAreNotToldToComeBackTogether) {
+  TestNetwork network{3};
+  network.settings.custody.memory_bytes = 64 << 10;  // for checking one at a time
+  network.start_all();
+  const std::string payload(50'000, '.');
+  network.save(0, 1, payload);
+  const ledger::Batch batch = network.batch(0, 1, payload);
+  std::multiset<Instant> due;
+  while (due.size() < 50) due.insert(network.now);
+  int attempts = 0, receipts = 0;
+  const auto on_outcome = [&](custody::Outcome outcome) {
+    const auto* refusal = std::get_if<custody::Refusal>(&outcome);
+    refusal != nullptr ? void(due.insert(network.now + refusal->retry_after)) : void(++receipts);
+  };
+  ASSERT_TRUE(network.run_until([&] {
+    for (; !due.empty() && *due.begin() <= network.now; due.erase(due.begin()), ++attempts)
+      network[0].submit(batch, network.now + 2s, on_outcome, network.now);
+    return receipts == 50;
+  }));
+  EXPECT_LT(attempts, 4 * receipts);
+}
+
 TEST(SlowDisk, IsNamedAsTheReasonAndNotAMissingMajority) {
   TestNetwork network{4};
   network.start_all();

@@ -128,7 +128,8 @@ void Triage::refuse(Submission submission, Reason reason) {
   if (reason == Reason::kNetworkBusy || reason == Reason::kQueueFull) {
     refusal.retry_after = std::clamp<Duration>(rate_.time_for(static_cast<double>(room_.bytes())), 10ms, 5s);
   } else if (code == absl::StatusCode::kResourceExhausted || code == absl::StatusCode::kUnavailable) {
-    refusal.retry_after = context_.periods.heartbeat;
+    // Those that were turned away together would otherwise come back together, and be turned away again.
+    refusal.retry_after = context_.periods.heartbeat / 2 + random_.up_to(context_.periods.heartbeat);
   }
   last_refusal_ = reason;
   ++outbox_.counters.refusals.at(static_cast<std::size_t>(reason));

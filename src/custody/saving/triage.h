@@ -26,8 +26,8 @@ class Triage {
     bool forked = false;
   };
 
-  Triage(const Context& context, Outbox& outbox, const RetryState& retries, Saver& saver)
-      : context_{context}, outbox_{outbox}, retries_{retries}, saver_{saver} {}
+  Triage(const Context& context, Outbox& outbox, Random& random, const RetryState& retries, Saver& saver)
+      : context_{context}, outbox_{outbox}, random_{random}, retries_{retries}, saver_{saver} {}
 
   // Before submit, and before the Drafter is polled.
   void set_door(Door door);
@@ -55,6 +55,7 @@ class Triage {
 
   const Context& context_;
   Outbox& outbox_;
+  Random& random_;
   const RetryState& retries_;
   Saver& saver_;
   Door door_;
