@@ -414,6 +414,23 @@ TEST(Liars, CannotKeepADeadOriginsStreamFencedOff) {
   EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
 }
 
+TEST(FalseClaim, AndABoastOfANewerRosterDoNotOutliveTheirOrigin) {
+  TestNetwork network{5};
+  network.start_all();
+  network.kill(1);
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({2, 3}, 0, {"a"}));
+  const ledger::Incarnation incarnation = network.status(0).incarnation;
+  network.turn_liar(0);
+  network.isolate({0, 1});
+  network.start(1);
+  network.tell(0, 1, {.roster_version = 99, .claim = custody::Claim{incarnation + 1, 0, true}});
+  network.run(2s);
+  network.kill(0);
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
+}
+
 void flood(TestNetwork& network, std::size_t index) {
   multicast::Multicast& liar = network.turn_liar(index);
   network.node(index).on_liar_polled = [&liar](const multicast::Actions&) {

@@ -77,7 +77,8 @@ custody::Note Notes::note_for(MemberId peer) const {
     note.saved = parts_.saver.saved().next_sequence;
   if (note.tells_previous()) note.previous = parts_.startup.seal().incarnation;
   parts_.fences.describe(peer, note);
-  if (note.claim || (note.hurry && correspondent.counter_synced < attestation_.counter))
+  if (note.claim ||
+      ((note.hurry || correspondent.claims) && correspondent.counter_synced < attestation_.counter))
     note.attestation = attestation_;
 
   if (service_.has_begun() && parts_.proposer.proposal())

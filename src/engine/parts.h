@@ -58,7 +58,7 @@ struct Parts {
                                    }};
   custody::Replicator replicator{context,     outbox, states,          incarnation_ends,
                                  revocations, feed,   events.on_growth};
-  custody::Fences fences{context, keeper, replicator};
+  custody::Fences fences{context, keeper, agreement, replicator};
 
   custody::Consumers consumers{context, outbox, keeper};
   custody::Spread spread{context, retries, saver};

@@ -59,6 +59,91 @@ TEST(Restart, DoesNotCountAMemberThatHasLostItsMemory) {
   EXPECT_EQ(network.state(0), State::kStarting);
 }
 
+// m0 has a new key, which it must be given at every start.
+class NewKey : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.run(2s);
+  }
+  void rotate(bool retires) {
+    ledger::Roster next = *network.roster;
+    next.members[0].keys.insert(next.members[0].keys.begin(), test_key(0, kNextKey).public_key());
+    if (retires) next.members[0].retired_keys = {{next.members[0].keys.back(), 0}};
+    if (retires) next.members[0].keys.pop_back();
+    network.node(0).keys = {test_key(0, kNextKey)};
+    network[0].add_key(test_key(0, kNextKey), network.now);
+    ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+    network.run(2s);
+  }
+
+  TestNetwork network{3};
+};
+
+TEST_F(NewKey, SignsForAMemberAsSoonAsThatIsBackSoThatItIsAWitness) {
+  network.kill(1);
+  rotate(/*retires=*/true);
+  network.roster = network[0].roster();
+  network.run(400ms);  // between two rises of the counter
+  network.start(1);
+  ASSERT_TRUE(network.run_until_serving(1));
+  for (const std::size_t index : {0, 2}) network.kill(index);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST_F(NewKey, LeavesAMemberThatKeptOnlyWhatTheRetiredOneSignedNoWitness) {
+  network.kill(1);
+  rotate(/*retires=*/true);
+  for (const std::size_t index : {0, 2}) network.kill(index);
+  for (const std::size_t index : {0, 1}) network.start(index);
+  network.run(30s);
+  EXPECT_EQ(network.state(0), State::kStarting);
+}
+
+TEST_F(NewKey, DoesNotCostTheWordOfAMemberThatGotALateClaimBeforeTheRoster) {
+  network.isolate({1});
+  rotate(/*retires=*/false);
+  for (const std::size_t index : {0, 2}) network.kill(index);
+  network.heal();
+  const ledger::Incarnation before = network.status(1).incarnation >> 24 << 24;
+  custody::Attestation attestation{before + (1 << 24), 100};
+  attestation.signature =
+      test_key(0, kNextKey).sign(attestation.digest(network.roster->network, member_at(0)));
+  network.turn_liar(0);  // to play its own notes out of order
+  network.tell(0, 1, {.claim = custody::Claim{attestation.incarnation}, .attestation = attestation});
+  network.run(1s);
+  network.tell(0, 1, {.claim = custody::Claim{before}});
+  network.run(1s);
+  network.kill(0);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST(Restart, IsOrdinaryThoughAMemberRemembersStartsThatTheDiskHasSinceOvertaken) {
+  TestNetwork network{5};
+  network.start_all();
+  network.kill(0);
+  const auto image = network.node(0).disk.snapshot();
+  network.isolate({0, 1});
+  for (int start = 0; start < 3; ++start) {
+    network.start(0);
+    network.run(1s);
+    network.kill(0);
+  }
+  network.kill(1);
+  network.run(1s);
+  network.heal();
+  network.rewind(0, *image);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 1, "a");
+
+  for (const std::size_t index : {0, 3, 4}) network.kill(index);
+  for (const std::size_t index : {0, 1}) network.start(index);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 TEST(Recovery, AWipedNodeWaitsForEveryoneAndGetsBackItsStreamAndReceipts) {
   TestNetwork network{4};
   network.start_all();

@@ -51,6 +51,7 @@ class TestNetwork {
     bool syncs_hang = false;
     std::deque<custody::Completion> hanging;
     std::unique_ptr<Engine> engine;
+    std::vector<ledger::SigningKey> keys;  // besides its first
     std::string log;
     bool keeps_holds = false;  // as a client that does not read its receipts
     // In place of an engine: says whatever the test likes, in this member's name.
@@ -117,8 +118,9 @@ class TestNetwork {
 
   void start(std::size_t index) {
     settings.multicast.self = member_at(index);
-    auto engine =
-        Engine::open(settings, {node(index).disk, node(index), {test_key(index)}, roster, ++seed_}, now);
+    Host host{node(index).disk, node(index), node(index).keys, roster, ++seed_};
+    host.keys.push_back(test_key(index));
+    auto engine = Engine::open(settings, std::move(host), now);
     ASSERT_TRUE(engine.ok()) << engine.status();
     node(index).engine = *std::move(engine);
   }

@@ -47,25 +47,19 @@ void Fences::keep(MemberId peer, const Attestation& attestation, bool in_service
   memory.intact = true;
 }
 
-// The peer believes nothing else, so it could not outbid such a promise.
-void Fences::forget_unproven(MemberId peer, PeerMemory& memory) const {
-  const std::optional<Attestation>& proof = memory.proof_of_promise();
-  if (proof && proof->incarnation == memory.promised && proof->is_signed_by(peer, *context_.roster)) return;
-  memory.intact &= memory.promised == 0;
-  memory.promised = 0;
-}
-
 bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, Instant now) {
-  const bool may_be_retired =
-      claim.incarnation != memory.promised && !context_.roster->find(peer)->retired_keys.empty();
-  if (claim.incarnation < memory.promised || may_be_retired) forget_unproven(peer, memory);
+  // The peer believes only its own signature, so it could not outbid a promise that lacks it.
+  const std::optional<Attestation>& proof = memory.proof_of_promise();
+  if (claim.incarnation < memory.promised &&
+      !(proof && proof->incarnation == memory.promised && proof->is_signed_by(peer, *context_.roster)))
+    memory.promised = 0;
   // A lower claim is a late note, or a start that must bid higher. But one that has settled without this
   // node, and outlasts the promised incarnation, is the truth: that one never got a majority.
   const bool outlasted = claim.settled && now - at(peer).promise_heard_at > context_.periods.lease();
   if (claim.incarnation < memory.promised && !outlasted) return false;
 
   if (claim.incarnation != memory.promised) {
-    if (memory.proof_of_promise()) replicator_.restart(peer, now);
+    if (proof) replicator_.restart(peer, now);
     memory.promised = claim.incarnation;
     memory.settled = false;
   }
@@ -95,8 +89,9 @@ void Fences::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now)
   if (memory.settled && reply.promised <= memory.promised) {
     // It may have settled without that member. This node then answers it anew, in case it comes back.
     // But under a roster that this node lacks, that member may have left, and rightly have been left out.
-    const bool may_know_better =
-        context_.is_peer(origin) && at(origin).roster_version > context_.roster->version;
+    // The origin's word of such a roster counts until the other members have denied it.
+    const bool may_know_better = context_.is_peer(origin) && !agreement_.is_beyond_doubt(now) &&
+                                 at(origin).roster_version > context_.roster->version;
     if (!replicator_.stuck(origin) || may_know_better) return;
     memory_.change(now)[index_of(origin)].settled = false;
   }

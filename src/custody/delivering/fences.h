@@ -10,8 +10,9 @@ namespace tallyrun::custody {
 // to take no more of the old ones than the new one adopts. Only a synced promise is answered.
 class Fences {
  public:
-  Fences(const Context& context, Kept<&Memory::peers> memory, Replicator& replicator)
-      : context_{context}, memory_{memory}, replicator_{replicator} {}
+  Fences(const Context& context, Kept<&Memory::peers> memory, const RosterAgreement& agreement,
+         Replicator& replicator)
+      : context_{context}, memory_{memory}, agreement_{agreement}, replicator_{replicator} {}
 
   void follow_roster(Instant now);
   // The disk is not what it was: nothing that it says of others can be relied on.
@@ -40,10 +41,10 @@ class Fences {
   Peer& at(MemberId peer) { return peers_.at(index_of(peer)); }
   [[nodiscard]] bool hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, Instant now);
   void keep(MemberId peer, const Attestation& attestation, bool in_service, PeerMemory& memory) const;
-  void forget_unproven(MemberId peer, PeerMemory& memory) const;
 
   const Context& context_;
   Kept<&Memory::peers> memory_;
+  const RosterAgreement& agreement_;
   Replicator& replicator_;
   std::vector<Peer> peers_;
 };

@@ -12,15 +12,22 @@ class Evidence {
   Evidence(const Context& context, const OwnMemory& disk)
       : context_{context}, incarnation_{disk.incarnation}, counter_{disk.counter} {}
 
-  // These are true if they show that the disk is old.
-  [[nodiscard]] bool add(const Attestation& attestation, bool recovering) {
-    const bool is_news = attestation.incarnation > incarnation_ || attestation.counter > counter_;
-    const bool is_latest = attestation.counter > latest_.counter;
-    if (!(is_news || (recovering && is_latest)) || !attestation.is_signed_by(context_.self, *context_.roster))
-      return false;
-    incarnation_ = std::max(incarnation_, attestation.incarnation);
-    counter_ = std::max(counter_, attestation.counter);
-    if (is_latest) latest_ = attestation;
+  // Nearly all peers show the same one, so it is checked once.
+  [[nodiscard]] bool is_genuine(const Attestation& attestation) {
+    if (checked_ == std::pair{attestation, context_.roster}) return true;
+    if (!attestation.is_signed_by(context_.self, *context_.roster)) return false;
+    checked_ = {attestation, context_.roster};
+    return true;
+  }
+  // These are true if they show that the disk is old. A start whose counter the disk has passed does not:
+  // the stream has gone on without it, and it need only be outbid.
+  [[nodiscard]] bool add(const Attestation& genuine, bool recovering) {
+    attested_ = std::max(attested_, genuine.incarnation);
+    if (genuine.counter > latest_.counter) latest_ = genuine;
+    if (genuine.counter < counter_ && !recovering) return false;
+    const bool is_news = genuine.incarnation > incarnation_ || genuine.counter > counter_;
+    incarnation_ = std::max(incarnation_, genuine.incarnation);
+    counter_ = std::max(counter_, genuine.counter);
     return is_news;
   }
   [[nodiscard]] bool add(const ledger::Seal& seal) {
@@ -41,16 +48,17 @@ class Evidence {
   }
 
   // The highest that it has had before this start.
-  ledger::Incarnation incarnation() const { return incarnation_; }
+  ledger::Incarnation incarnation() const { return std::max(incarnation_, attested_); }
   std::uint64_t counter() const { return counter_; }
-  // By the latest attestation that was shown while it recovered.
+  // By the latest attestation that it was shown.
   const std::vector<ConsumerTag>& consumers() const { return latest_.consumers; }
 
  private:
   const Context& context_;
-  ledger::Incarnation incarnation_;
+  ledger::Incarnation incarnation_, attested_ = 0;
   std::uint64_t counter_;
   Attestation latest_;
+  std::pair<Attestation, std::shared_ptr<const ledger::Roster>> checked_;
 };
 
 }  // namespace tallyrun::custody

@@ -46,13 +46,18 @@ bool Startup::listens_to(MemberId peer) const {
 }
 
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
-  const bool shows_past = note.kept && note.kept->incarnation != incarnation();
-  if (shows_past && listens_to(peer) && evidence_.add(*note.kept, recovering())) on_evidence(peer, now);
-  if (phase_ != Phase::kSurveying || overruled_.contains(peer)) return;
+  if (!listens_to(peer)) return;
+  const bool is_genuine = note.kept && evidence_.is_genuine(*note.kept);
+  if (is_genuine && note.kept->incarnation != incarnation() && evidence_.add(*note.kept, recovering()))
+    on_evidence(peer, now);
+  if (phase_ != Phase::kSurveying) return;
   survey_.unwaive(peer);
   if (note.promised != incarnation() || !note.answer) return;
   if (awaits(peer)) survey_at_ = std::min(survey_at_, now + context_.periods.round_trip / 4);
-  survey_.add(peer, *note.answer, note.roster_version, now);
+  // What only a retired key has signed shows nothing, so whoever has kept that is no witness.
+  Answer answer = *note.answer;
+  answer.intact &= is_genuine || !note.kept;
+  survey_.add(peer, answer, note.roster_version, now);
 }
 
 void Startup::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
@@ -126,8 +131,9 @@ void Startup::survey(Instant now) {
   if (overdue && (may_settle || is_vouched_for)) adopted_ = end().offset;
 
   if (!replay_.advance(replay_from(), end().offset, now)) return;
-  // Peers that have lost their promises may still hold the blocks.
-  if (seal().incarnation >= incarnation()) return bid_above(seal().incarnation, now);
+  // Peers may hold blocks of a higher one, or have promised it.
+  const ledger::Incarnation known = std::max(seal().incarnation, evidence_.incarnation());
+  if (known >= incarnation()) return bid_above(known, now);
   // Peers may have taken, since they answered, what it has adopted on the word of a holder that is gone.
   if (may_settle && adopted_ > end().offset) return bid_above(incarnation(), now);
   if (may_settle) settle(tally, now);
