@@ -49,7 +49,8 @@ void Revocations::ask(MemberId origin, Appeal& appeal) {
 
 // The origin has vouched by signing.
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
-  const auto& [origin, block] = reply.query;
+  const MemberId origin = reply.query.origin;
+  const Landmark& block = reply.query.landmark;
   const auto found = appeals_.find(origin);
   if (found == appeals_.end() || !reply.agrees) return;
   Appeal& appeal = found->second;
