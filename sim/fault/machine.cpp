@@ -146,8 +146,8 @@ void Machine::perform(std::uint64_t run, const Action& action) {
 
 void Machine::receive(const Datagram& datagram) {
   if (!process_ || process_->datagrams_waiting == kSocketDatagramsMax) return;
-  // The transport has sessions only with the members of its roster, and none outlives a restart.
-  if (!roster_->find(datagram.from) || datagram.sent_at < started_at_) return;
+  // The transport has sessions only with those whom its roster lists, and none outlives a restart.
+  if (!roster_->find_present_or_former(datagram.from) || datagram.sent_at < started_at_) return;
   world_.oracle.on_received(datagram);
   ++process_->datagrams_waiting;
   perform(run_, [this, datagram, at = clock_.read(world_.timeline.now())](Instant now) {
