@@ -1,5 +1,6 @@
 #include "multicast/wire/frames.h"
 #include "sim/fault/frame_text.h"
+#include "sim/fault/oracle/progress.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -70,17 +71,11 @@ void Oracle::adopt(Entry& entry) {
   stream.chain.push_back(&entry);
 }
 
-// A restored origin log may end in a block that was replaced since. If nobody has the newer one any more, the
-// origin settles on the old one without writing anything.
-void Oracle::adopt_exhumed(MemberId origin, ledger::Sequence next) {
-  const Stream& stream = world_.chronicle.stream(origin);
-  Entry* end = nullptr;
-  for (Entry* entry : world_.machine(origin).origin_log().blocks()) {
-    if (entry->tip.next_sequence != next) continue;
-    if (stream.has(*entry)) return;
-    if (end == nullptr || entry->sealed_at > end->sealed_at) end = entry;
-  }
-  if (end != nullptr && record(origin).rewound_at > end->sealed_at) adopt(*end);
+// An origin may settle on a block that it had replaced, without writing anything: a restored log ends in it,
+// or the stream has forked and the other side is all that is left.
+void Oracle::adopt_settled_end(MemberId origin) {
+  Entry* end = world_.chronicle.find_block(stream_in(world_.machine(origin).status().custody, origin).tip);
+  if (end != nullptr && (end->may_be_held || record(origin).rewound_at > end->sealed_at)) adopt(*end);
 }
 
 // The origin goes on without this block, and so without all that follow it.

@@ -68,7 +68,7 @@ class Oracle {
  private:
   Entry* on_sealed(MemberId origin, ledger::Block block);
   void adopt(Entry& entry);
-  void adopt_exhumed(MemberId origin, ledger::Sequence next);
+  void adopt_settled_end(MemberId origin);
   void abandon(Entry& entry, const Entry& successor);
   void check_contents(const Entry& entry);
   bool was_harmed(const Entry& entry);

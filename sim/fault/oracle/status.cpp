@@ -24,13 +24,13 @@ void Oracle::on_work(MemberId member, std::uint64_t bytes) {
   world_.trace.expect(bytes <= bytes_max, "bounded work", "{} allocates {} bytes in one step", member, bytes);
 }
 
-// The text names the incarnation and the next sequence. It ends with the names of those who did not answer,
+// The text names the incarnation. It ends with the names of those who did not answer,
 // or with the first few of them.
 void Oracle::on_settled(MemberId member, std::string_view text) {
   Record& own = record(member);
   own.incarnation = std::stoull(std::string{text.substr(text.find(' '))});
   own.settled_at = world_.timeline.now();
-  adopt_exhumed(member, std::stoull(std::string{text.substr(text.find("sequence ") + 9)}));
+  adopt_settled_end(member);
   own.heard.clear();
   for (const ledger::Member& peer : world_.machine(member).roster()->members) {
     const bool named = text.ends_with(" " + peer.name) || text.find(" " + peer.name + ",") != text.npos;
