@@ -147,7 +147,8 @@ void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
     parts_.rosters.on_former_member_heard(former, now);
 }
 
-void Coordinator::serve(const multicast::Read& read) {
+void Coordinator::serve(multicast::Read read) {
+  if (read.origin == context_.self) read.range = read.range.within({0, parts_.startup.vouches_until()});
   context_.run(
       custody::Executor::kReads,
       [this, read] { return parts_.archive->read_bytes(read.origin, read.range).value_or(Slice{}); },

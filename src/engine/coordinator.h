@@ -27,7 +27,7 @@ class Coordinator {
   void follow_end(const ledger::Member& former, Instant now);
   void tick(Instant now);
   void tell_of_absent(Instant now);
-  void serve(const multicast::Read& read);
+  void serve(multicast::Read read);
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void on_growth(MemberId origin, const ledger::Tip& end);
   void follow_catch_up(MemberId origin);

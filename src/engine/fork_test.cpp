@@ -103,10 +103,56 @@ TEST_F(WaivedRuin, IsGivenUpAndDoesNotHoldUpTheOriginsNextStart) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+TEST_F(WaivedRuin, IsNotCalledDamagedOnceItIsGivenUp) {
+  go_on_without([](const std::string&) { return true; });
+  network.isolate({2});
+  const ledger::Cursor cursor{{{member_at(0), {.next = 3, .mark = 1}}}};
+  const auto is_told_of_damage = [&] {
+    return std::ranges::count(network.read_all(2, cursor).faults, custody::StreamFault::Kind::kDamaged,
+                              &custody::StreamFault::kind) > 0;
+  };
+  ASSERT_TRUE(network.run_until(is_told_of_damage));
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return network.status(2).streams[0].damaged_bytes == 0; }));
+  EXPECT_FALSE(is_told_of_damage());
+}
+
 TEST_F(WaivedRuin, ProvesTheForkIfItsLastBlockIsIntact) {
   go_on_without([](const std::string& segment) { return segment < "replicas/000000000005.segment"; });
   for (std::size_t index = 0; index < 3; ++index)
     EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; }));
+}
+
+// m2's disk is slow to say that the end is damaged, and m3 has supplied it by then.
+TEST(WaivedRuinThatIsMendedMeanwhile, IsKept) {
+  TestNetwork network{4};
+  network.start_all();
+  network.save(0, 1, "a");
+  network.run(5s);
+  for (const std::size_t index : {2, 3}) network.kill(index);
+  for (const auto& [path, size] : network.node(2).disk.files()) {
+    if (path.starts_with("replicas") && path.ends_with(".segment")) network.node(2).disk.lose_file(path);
+  }
+  network.wipe(0);
+  network.kill(1);
+  network.start(0);
+  ASSERT_TRUE(network[0].waive({member_at(1), member_at(2), member_at(3)}, network.now).ok());
+  network.wipe(1);
+  network.start(1);
+  network.run(1s);
+  TestNetwork::Node& slow = network.node(2);
+  slow.slow_executor = custody::Executor::kReads;
+  network.start(2);
+  network.run(2s);
+
+  network.isolate({2, 3});
+  network.start(3);
+  ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  slow.slow_executor.reset();
+  std::ranges::move(slow.hanging, std::back_inserter(slow.completions));
+  network.run(10ms);
+  EXPECT_THAT(slow.log, HasSubstr("unless it has just been mended"));
+  EXPECT_EQ(network.status(2).streams[0].tip.height, 1);
 }
 
 // With nobody waived: m0 is cut off together with m4, saves what only m4 gets, and is
@@ -183,7 +229,7 @@ TEST_F(ShortRewind, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
   EXPECT_TRUE(network.run_until_read({0, 4}, 1, {"other streams go on"}));
 }
 
-// "Already saved" names no history, so it would be false on the other side of the fork.
+// "Already saved" and "conflict" name no history, so they would be false on the other side of the fork.
 TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesWhoseReceiptsItHas) {
   network.settings.custody.memory_bytes = 512;  // one receipt
   network.start(0);
@@ -194,6 +240,7 @@ TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesWhoseReceiptsItHas) {
   network.heal();
   ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].forked; }));
   EXPECT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kHalted);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 3, "another")), Reason::kHalted);
   EXPECT_EQ(network.save(0, 3, "c"), last);
   EXPECT_TRUE(absl::IsFailedPrecondition(network.node(0).engine->high_water({}).status()));
 }

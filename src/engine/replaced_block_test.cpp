@@ -29,6 +29,7 @@ class ReplacedBlock : public testing::Test {
     };
     network.save(0, 1, "lost");
     ASSERT_TRUE(network.run_until([&] { return !lost_block.empty(); }));
+    backup = network.node(0).disk.snapshot();
     network.wipe(0);
     network.run(1s);
 
@@ -55,6 +56,7 @@ class ReplacedBlock : public testing::Test {
 
   TestNetwork network{4};
   Bytes lost_block;
+  std::shared_ptr<const store::MemoryFileSystem::Image> backup;  // of m0, with that block
 };
 
 TEST_F(ReplacedBlock, IsNotTakenAfterItsOriginHasStartedAgain) {
@@ -68,6 +70,50 @@ TEST_F(ReplacedBlock, IsNotTakenByAMemberThatHasLostItsFence) {
   network.wipe(1);
   network.start(1);
   expect_only_the_true_one();
+}
+
+// m1's fence is that of a later start, which has adopted as many bytes. m0 is slow to outbid that start.
+TEST_F(ReplacedBlock, IsNotServedByItsOriginFromABackup) {
+  network.kill(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.run(2s);
+  network.rewind(0, *backup);
+  network.start(0);
+  network.run(10ms);
+  network.node(0).slow_executor = custody::Executor::kSync;
+  network.isolate({0, 1});
+  network.passes = [](auto...) { return true; };
+  network.run(5s);
+  EXPECT_EQ(network.read(1, 0).value(), Payloads{});
+}
+
+// Only m3 has m0's block, and does not supply it to m0. While m0 waits, it lets all take what m3 has named.
+TEST(WaivedSupplier, LeavesNoBlockBehindThatAnotherMemberHasTakenSinceItAnswered) {
+  TestNetwork network{4};
+  network.start_all();
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to == 3 || !carries_chunk(datagram);
+  };
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({3}, 0, {"a"}));
+  network.wipe(0);
+  network.start(0);
+  network.run(10s);
+
+  network.isolate({1, 3});
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  ASSERT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+  network.run(100ms);
+  network.isolate({1});
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  const Reply reply = network.offer(0, network.batch(0, 2, "b"), 30s);
+  network.run(2s);
+  network.heal();
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network.run_until([&] { return reply->has_value(); }));
+  EXPECT_EQ(std::get<custody::Saved>(**reply).receipt.sequence, 2);
 }
 
 }  // namespace

@@ -167,12 +167,12 @@ TEST(Saving, RetriesThatFoundNoRoomTogetherAreNotToldToComeBackTogether) {
 TEST(SlowDisk, IsNamedAsTheReasonAndNotAMissingMajority) {
   TestNetwork network{4};
   network.start_all();
-  network.node(0).syncs_hang = true;
+  network.node(0).slow_executor = custody::Executor::kSync;
   ASSERT_TRUE(network.run_until([&] { return network.state(0) != State::kServing; }));
   EXPECT_EQ(network.state(0), State::kDiskSlow);
   EXPECT_EQ(network.refusal(0, network.batch(0, 1, "a")), Reason::kDiskSlow);
 
-  network.node(0).syncs_hang = false;
+  network.node(0).slow_executor.reset();
   for (custody::Completion& completion : network.node(0).hanging) network.node(0).post(std::move(completion));
   EXPECT_TRUE(network.run_until_serving(0));
 }

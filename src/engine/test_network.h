@@ -39,7 +39,7 @@ class TestNetwork {
     void run(custody::Executor executor, custody::Job job) override {
       ++jobs;
       bulk_jobs += executor == custody::Executor::kBulk ? 1 : 0;
-      syncs_hang&& executor == custody::Executor::kSync ? hanging.push_back(job()) : post(job());
+      (executor == slow_executor ? hanging : completions).push_back(job());
     }
     void post(custody::Completion completion) override { completions.push_back(std::move(completion)); }
 
@@ -47,8 +47,9 @@ class TestNetwork {
     std::deque<custody::Completion> completions;
     int polls = 0, jobs = 0, bulk_jobs = 0;
     bool has_news = false;
-    // As a slow disk: syncs take effect, but the node is not told until the test moves them to `completions`.
-    bool syncs_hang = false;
+    // As a slow disk: its jobs take effect, but the node is not told until the test moves them to
+    // `completions`.
+    std::optional<custody::Executor> slow_executor;
     std::deque<custody::Completion> hanging;
     std::unique_ptr<Engine> engine;
     std::vector<ledger::SigningKey> keys;  // besides its first

@@ -96,7 +96,7 @@ void ForkDetector::give_up_damaged_end(MemberId origin) {
 void ForkDetector::give_up(MemberId origin, const ledger::Tip& from, Instant now) {
   outbox_.alarm("fork",
                 fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
-                            "up from batch {}",
+                            "up from batch {}, unless it has just been mended",
                             context_.name_of(origin), from.next_sequence));
   replicator_.cut(origin, from, now);
 }

@@ -141,7 +141,8 @@ class Feed::Subscriber final : public Subscription {
       stop(origin, error);
     } else if (!absl::IsDataLoss(error)) {
       failure_ = error;  // the node's own trouble, and no stream's
-    } else if (stream.unmended) {
+    } else if (stream.unmended &&
+               std::ranges::count(feed_.archive_.damage(), origin, &store::Damage::origin) > 0) {
       const std::string what =
           fmt::format("the copy of the stream of member {} is damaged", index_of(origin));
       report({origin, Kind::kDamaged, what + ", and no member has supplied that part yet"}, reading);

@@ -1,5 +1,7 @@
 #include "custody/delivering/replicator.h"
 
+#include "custody/talking/compare.h"
+
 #include <variant>
 
 #include "base/try.h"
@@ -235,7 +237,7 @@ void Replicator::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
 }
 
 void Replicator::cut(MemberId origin, const ledger::Tip& tip, Instant now) {
-  at(origin).jump = Jump{.to = tip, .only_back = true};
+  at(origin).jump = Jump{.to = tip, .is_cut = true};
   restart(origin, now);
 }
 
@@ -271,11 +273,11 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   ++at(origin).writes;
   ++outbox_.counters.jumps;
   context_.run(
-      executor_of(origin),
+      jump.is_cut ? Executor::kSync : executor_of(origin),  // where damage is mended
       [&archive = context_.archive, origin, own = origin == context_.self, jump] {
         if (own) return archive.reset(origin, jump.to);
+        if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();
         if (jump.to.offset < archive.extent(origin).end.offset) return archive.cut(origin, jump.to);
-        if (jump.only_back) return absl::OkStatus();
         // Or a crash would leave the blocks that follow on the disk, with nothing that leads to them.
         archive.trim(origin, jump.to);
         return archive.sync(store::Store::kReplicas);

@@ -52,7 +52,7 @@ class Replicator {
   }
   // Forgets the whole stream, and goes on from `tip`. Going back, a replica keeps what lies before it.
   void jump(MemberId origin, const ledger::Tip& tip, Instant now);
-  // Gives up whatever a replica still has past `tip`, and never anything before it.
+  // Gives up what a replica has past `tip`, if all of that is still damaged when its turn comes.
   void cut(MemberId origin, const ledger::Tip& tip, Instant now);
 
   // The end of what has passed the gate, stored or about to be.
@@ -81,7 +81,7 @@ class Replicator {
   enum class Verdict { kNone, kReject, kSeek, kPause };
   struct Jump {
     ledger::Tip to;
-    bool only_back = false;
+    bool is_cut = false;
   };
   struct Stream {
     bool known = false, open = false, paused = false;

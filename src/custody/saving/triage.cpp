@@ -89,8 +89,8 @@ void Triage::check_retry(Submission submission) {
 void Triage::answer_retry(Submission submission) {
   constexpr std::size_t kAttemptsMax = 16;
   const ledger::Number number = submission.number();
-  if (const ledger::Receipt* receipt = retries_.receipt_of(number)) {
-    if (receipt->digest != submission.digest) return refuse(std::move(submission), Reason::kConflict);
+  const ledger::Receipt* receipt = retries_.receipt_of(number);
+  if (receipt != nullptr && receipt->digest == submission.digest) {
     ++outbox_.counters.retries_answered;
     return submission.answer(Saved{*receipt});
   }
@@ -101,8 +101,9 @@ void Triage::answer_retry(Submission submission) {
     ++outbox_.counters.retries_answered;
     return first->join(std::move(submission));
   }
-  // A receipt names its history. A bare "already saved" would be true of only one side of a fork.
+  // A receipt names its history. Any other answer would be true of only one side of a fork.
   if (door_.forked) return refuse(std::move(submission), Reason::kHalted);
+  if (receipt != nullptr) return refuse(std::move(submission), Reason::kConflict);
   const ledger::Known known = retries_.find(number);
   // Overtaken only by what is saved, for a write may yet fail.
   if (known == ledger::Known::kNeverSaved && !saver_.is_saving(number) &&

@@ -128,7 +128,7 @@ void Startup::survey(Instant now) {
   // Damage may keep the log from being read for ever. What lies before it must not depend on this disk alone.
   const bool is_vouched_for =
       !recovering() && tally.ahead.empty() && (tally.intact > 0 || tally.silent.empty());
-  if (overdue && (may_settle || is_vouched_for)) adopted_ = end().offset;
+  if (overdue && (may_settle || is_vouched_for)) adopted_ = std::max(adopted_, end().offset);
 
   if (!replay_.advance(replay_from(), end().offset, now)) return;
   // Peers may hold blocks of a higher one, or have promised it.

@@ -57,6 +57,8 @@ class Startup {
   std::optional<Claim> claim() const;
   ledger::Incarnation incarnation() const { return memory_.latest().incarnation; }
   bool settled() const { return phase_ == Phase::kSettled; }
+  // An old disk may end in blocks that were replaced since, so no more than this is handed to others.
+  Offset vouches_until() const { return settled() ? UINT64_MAX : adopted_; }
   // Of the last block that it has adopted.
   const ledger::Seal& seal() const { return replay_.seal(); }
   bool awaits(MemberId peer) const { return phase_ == Phase::kSurveying && !survey_.has_heard(peer); }

@@ -22,6 +22,7 @@ void Survey::forget() {
 
 Survey::Tally Survey::tally(Instant now) const {
   Tally tally;
+  const ledger::Tip own = context_.archive.extent(context_.self).end;
   for (const MemberId peer : context_.peers) {
     if (waived_.contains(peer)) continue;
     const auto found = replies_.find(peer);
@@ -31,7 +32,9 @@ Survey::Tally Survey::tally(Instant now) const {
       continue;
     }
     const auto& [answer, roster_version, first_at, at] = found->second;
-    tally.end_named = std::max(tally.end_named, answer.end);
+    const bool is_longer =
+        answer.landmark.height > own.height;  // else more bytes are another history's, or a lie
+    tally.end_named = std::max(tally.end_named, is_longer ? answer.end : std::min(answer.end, own.offset));
     const bool is_ahead = !confirmed_.contains(answer.landmark),
                is_newer = roster_version > context_.roster->version;
     if (is_ahead) tally.ahead[peer] = answer.landmark;
