@@ -81,7 +81,7 @@ bool Saboteur::has_just_replayed(const ledger::Signature& signature, MemberId vi
 bool Saboteur::tamper(Datagram& datagram) {
   if (!controls(datagram.from)) return true;
   if (recorded_.size() < 200) recorded_.emplace_back();
-  recorded_.back() = datagram.bytes;
+  recorded_.back() = datagram;
   std::swap(recorded_.back(), dice_.pick(recorded_));
   liar_.remember(datagram.bytes);
 

@@ -106,7 +106,7 @@ class Saboteur {
   std::uint64_t spell_ = 0;                           // counts the reforms
 
   std::map<MemberId, std::vector<custody::Attestation>> attestations_;  // that it has overheard, by signer
-  std::vector<Slice> recorded_;
+  std::vector<Datagram> recorded_;
   struct Replay {
     Moment at;
     MemberId victim;

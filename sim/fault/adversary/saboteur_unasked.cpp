@@ -47,8 +47,10 @@ Bytes Saboteur::invent(MemberId member, MemberId victim, Vice vice) {
   if (vice == Vice::kBabbles) return babble();
   if (vice == Vice::kInvents) liar_.invent(out, member);
   if (vice == Vice::kReplays) {
-    replays_.push_back({world_.timeline.now(), victim, dice_.pick(recorded_)});
-    out.bytes(replays_.back().bytes.view());
+    const Datagram& recording = dice_.pick(recorded_);
+    world_.oracle.record(member).has_borrowed_words |= recording.from != member;
+    replays_.push_back({world_.timeline.now(), victim, recording.bytes});
+    out.bytes(recording.bytes.view());
   }
   for (std::size_t frames = 0; vice == Vice::kFloods && frames < 100 && bytes.size() < 1200; ++frames) {
     const MemberId origin = dice_.pick(world_.machines).id();
@@ -67,7 +69,7 @@ Bytes Saboteur::invent(MemberId member, MemberId victim, Vice vice) {
 
 Bytes Saboteur::babble() {
   if (dice_.chance(0.5)) {
-    const ByteView old = dice_.pick(recorded_).view();
+    const ByteView old = dice_.pick(recorded_).bytes.view();
     Bytes bytes(old.begin(), old.end());
     for (std::size_t flips = dice_.size(1, 8); flips > 0; --flips) dice_.pick(bytes) ^= 1 << dice_.below(8);
     return bytes;

@@ -34,6 +34,7 @@ struct Record {
   bool hostile = false;                        // at any time
   bool has_lied = false;                       // with a vice that makes it a liar
   bool has_babbled = false;                    // which spoils its own notes too
+  bool has_borrowed_words = false;             // it has played back an accomplice's datagram as its own
   bool was_named = false;                      // for misconduct, in an honest member's status
 
   Moment key_retired_at = kNone;
@@ -70,7 +71,7 @@ struct Record {
     return std::any_of(disturbances.begin(), disturbances.upper_bound(until),
                        [&](const auto& span) { return span.second >= from; });
   }
-  bool is_truthful() const { return !has_lied && !has_babbled; }
+  bool is_truthful() const { return !has_lied && !has_babbled && !has_borrowed_words; }
   bool was_ever_harmed() const { return std::max(harmed_at, replicas_harmed_at) >= 0s; }
 };
 
