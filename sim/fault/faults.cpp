@@ -188,7 +188,7 @@ void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
     // The dead cannot contradict it, so they are no excuse for a fork.
     for (const MemberId other : absent) {
       if (!world_.oracle.record(other).dead)
-        world_.oracle.record(member).waived_at[other] = world_.timeline.now();
+        world_.oracle.record(member).waivers[other] = world_.timeline.now();
     }
   });
 }

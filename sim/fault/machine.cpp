@@ -93,7 +93,7 @@ bool Machine::died() {
 void Machine::start() {
   if (holds_ > 0 || process_) return;
   ++run_;
-  world_.oracle.record(id_).is_recovering = false;
+  world_.oracle.record(id_).begin_run();
   started_at_ = world_.timeline.now();
   const auto schedule = [this](Duration delay, Action action) { enter(delay, std::move(action)); };
   process_.reset(new Process{Crew{schedule, dice_.split(), world_.setup.paces[index_of(id_)]}});

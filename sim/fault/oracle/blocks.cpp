@@ -137,7 +137,7 @@ void Oracle::on_sent(const Datagram& datagram) {
                              datagram.from, frame ? "" : frames_as_text(datagram.bytes.view())))
       return;
     const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
-    if (chunk != nullptr) on_relayed(datagram.from, *chunk);
+    if (chunk != nullptr) on_relayed(datagram, *chunk);
     if (!chunk || chunk->leg == multicast::Leg::kUnverifiedRepair) continue;
     const bool own = chunk->origin == datagram.from;
     if (!own && chunk->leg != multicast::Leg::kRepair) continue;
@@ -159,12 +159,10 @@ void Oracle::on_sent(const Datagram& datagram) {
   }
 }
 
-void Oracle::on_relayed(MemberId member, const multicast::Chunk& chunk) {
-  Record& own = record(member);
-  own.streams_relayed.insert(chunk.origin);
-  if (!world_.saboteur.members().empty() && !own.has_relayed_false_bytes)
-    own.has_relayed_false_bytes =
-        !world_.chronicle.stream(chunk.origin).had_synced(chunk.offset, chunk.bytes);
+void Oracle::on_relayed(const Datagram& datagram, const multicast::Chunk& chunk) {
+  const bool is_false = !world_.saboteur.members().empty() &&
+                        !world_.chronicle.stream(chunk.origin).had_synced(chunk.offset, chunk.bytes);
+  record(datagram.to).supplies[datagram.from].chunks.push_back({chunk.origin, chunk.range(), is_false});
 }
 
 // A trimmed block may still lie in a file.

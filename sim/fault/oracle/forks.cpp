@@ -24,8 +24,15 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
            (lost.stored_at.contains(holder) && lost.stored_at.at(holder) > own.settled_at &&
             std::max(own.disturbed_until, record(holder).cut_off_until) > own.settled_at);
   };
+  // A waiver is no excuse once a later start has counted that member's answer.
+  const auto is_still_waived = [&](MemberId holder) {
+    return was_waived(holder) &&
+           (!own.counted_at.contains(holder) || own.counted_at.at(holder) <= own.waived_at.at(holder));
+  };
   std::vector<MemberId> missed = holders;
-  std::erase_if(missed, [&](MemberId holder) { return did_not_count(holder) || got_it_since(holder); });
+  std::erase_if(missed, [&](MemberId holder) {
+    return has_lied(holder) || is_still_waived(holder) || got_it_since(holder);
+  });
   const auto had_it = [&](MemberId member) {
     return member != origin && did_not_count(member) &&
            (lost.synced_by.contains(member) || world_.machine(member).has_bytes_of(lost) ||

@@ -39,9 +39,17 @@ struct Record {
 
   Moment key_retired_at = kNone;
 
-  // What it has passed on.
-  std::set<MemberId> streams_relayed;
-  bool has_relayed_false_bytes = false;  // which a hostile member had given it
+  // What it has been sent in this run, by sender.
+  struct Supply {
+    struct Chunk {
+      MemberId origin;
+      Range range;
+      bool is_false = false;  // as a hostile member had given it to the sender
+    };
+    std::vector<Chunk> chunks;
+    std::uint64_t charges_judged = 0;
+  };
+  std::map<MemberId, Supply> supplies;
 
   // Its starts.
   bool is_recovering = false;
@@ -50,7 +58,10 @@ struct Record {
   ledger::Incarnation incarnation = 0;    // in which it last settled
   std::set<MemberId> heard;               // by its own word, when it last settled
   std::map<MemberId, Moment> unheard_at;  // the last time that it settled without each
-  std::map<MemberId, Moment> waived_at;   // by its operator, while alive
+  // Living members that its operator has waived, and when.
+  std::map<MemberId, Moment> waivers;     // in this run, which is as long as they last
+  std::map<MemberId, Moment> waived_at;   // for a start that then settled
+  std::map<MemberId, Moment> counted_at;  // the last time that it settled on the answer of each
 
   // Its status and its log.
   custody::State state{};
@@ -66,6 +77,11 @@ struct Record {
   };
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
 
+  void begin_run() {
+    is_recovering = false;
+    waivers.clear();
+    supplies.clear();
+  }
   Moment forgot_at() const { return lapses.empty() ? kNone : lapses.back().at; }
   bool was_disturbed(Moment from, Moment until) const {
     return std::any_of(disturbances.begin(), disturbances.upper_bound(until),

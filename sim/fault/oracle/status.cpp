@@ -30,6 +30,7 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
   Record& own = record(member);
   own.incarnation = std::stoull(std::string{text.substr(text.find(' '))});
   own.settled_at = world_.timeline.now();
+  for (const auto& [peer, at] : own.waivers) own.waived_at[peer] = at;
   adopt_settled_end(member);
   own.heard.clear();
   for (const ledger::Member& peer : world_.machine(member).roster()->members) {
@@ -38,6 +39,7 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
       own.unheard_at[peer.id] = world_.timeline.now();
     } else {
       own.heard.insert(peer.id);
+      if (!own.waivers.contains(peer.id)) own.counted_at[peer.id] = world_.timeline.now();
     }
   }
   // Those who were waived are not named.
@@ -107,15 +109,29 @@ void Oracle::check_accusations(MemberId accuser, const multicast::MemberStatus& 
     record(accused.id).was_named |= proven || suspected;
     return;
   }
-  // A relay cannot check what it passes on, so it may really have sent false bytes, or those of another
-  // history.
-  const Record& own = record(accused.id);
-  const auto has_branches = [&](MemberId origin) { return world_.chronicle.stream(origin).has_branches(); };
+  std::uint64_t& judged = record(accuser).supplies[accused.id].charges_judged;
+  if (std::exchange(judged, accused.altered_chunks) == accused.altered_chunks &&
+      accused.malformed_datagrams == 0)
+    return;
   const bool is_true =
-      proven && accused.malformed_datagrams == 0 &&
-      (own.has_relayed_false_bytes || std::ranges::any_of(own.streams_relayed, has_branches));
-  world_.trace.expect(!proven || world_.trace.limit(is_true, "an honest relay passed on false bytes"),
-                      "no false alarm", "{} accuses the honest {}", accuser, accused.id);
+      accused.malformed_datagrams == 0 && accused.altered_chunks <= charges_earned(accuser, accused.id);
+  world_.trace.expect(world_.trace.limit(is_true, "an honest relay passed on false bytes"), "no false alarm",
+                      "{} accuses the honest {}", accuser, accused.id);
+}
+
+// A relay cannot check what it passes on, so it may really have sent false bytes, or bytes of a place where
+// the stream has two histories. Each such chunk counts for the length and the rest of each block that it
+// touches, and twice if the network doubles datagrams.
+std::uint64_t Oracle::charges_earned(MemberId accuser, MemberId relay) {
+  std::uint64_t blocks = 0;
+  for (const Record::Supply::Chunk& chunk : record(accuser).supplies[relay].chunks) {
+    const Stream& stream = world_.chronicle.stream(chunk.origin);
+    const auto is_touched = [&](const Entry& entry) { return !entry.range().within(chunk.range).empty(); };
+    const auto is_rival = [&](const Entry& entry) { return is_touched(entry) && !stream.has(entry); };
+    if (chunk.is_false || std::ranges::any_of(stream.entries, is_rival))
+      blocks += std::ranges::count_if(stream.entries, is_touched);
+  }
+  return blocks * (world_.setup.weather.duplication > 0 ? 4 : 2);
 }
 
 }  // namespace tallyrun::sim::fault
