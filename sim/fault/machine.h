@@ -36,6 +36,7 @@ class Machine {
   void spare_writes();
 
   bool is_up() const { return process_ != nullptr; }
+  bool fails_to_start() const { return holds_ == 0 && !is_up(); }
   bool is_awake() const;
   // Counts the starts.
   std::uint64_t run() const { return run_; }

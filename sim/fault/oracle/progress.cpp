@@ -168,6 +168,9 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
 }
 
 std::string lack_among(World& world, const Statuses& statuses, std::optional<MemberId> except_origin) {
+  for (const MemberId member : world.members()) {
+    if (world.machine(member).fails_to_start()) return fmt::format("{} cannot start", member);
+  }
   for (const auto& [member, status] : statuses) {
     if (status.roster_version < world.registry.roster()->version)
       return fmt::format("{} has an old roster", member);

@@ -42,8 +42,10 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
       if (!own.waivers.contains(peer.id)) own.counted_at[peer.id] = world_.timeline.now();
     }
   }
-  // Those who were waived are not named.
-  const std::size_t members = world_.machine(member).roster()->members.size();
+  // Those who were waived are not named. A node counts itself, also once it has been removed.
+  const ledger::Roster& roster = *world_.machine(member).roster();
+  const std::size_t members = roster.members.size() + (roster.find(member) ? 0 : 1);
+  own.heard.insert(member);
   const bool needs_all =
       own.is_recovering || world_.machine(member).settings().custody.restart_needs_everyone;
   const bool has_heard_enough =
