@@ -14,12 +14,19 @@ template <typename Value>
 class MemberMap {
  public:
   MemberMap() = default;
-  MemberMap(const MemberMap&) = delete;
+  // A copy would point into the original.
+  MemberMap(MemberMap&&) noexcept = default;
+  MemberMap& operator=(MemberMap&&) noexcept = default;
 
   Value* find(MemberId member) {
     return index_of(member) < index_.size() ? index_[index_of(member)] : nullptr;
   }
   const Value* find(MemberId member) const { return const_cast<MemberMap*>(this)->find(member); }
+  // A blank value, if it has none.
+  const Value& of(MemberId member) const {
+    static const Value kBlank{};
+    return find(member) != nullptr ? *find(member) : kBlank;
+  }
   Value& at(MemberId member) {
     TALLYRUN_CHECK(find(member) != nullptr);
     return *find(member);

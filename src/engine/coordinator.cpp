@@ -31,21 +31,20 @@ Parts::Events Coordinator::events() {
 
 void Coordinator::follow_roster(Instant now) {
   parts_.multicast.set_group(parts_.group(), now);
-  notes_.follow_roster();
   service_.follow_roster();
   parts_.revocations.follow_roster();
+  parts_.spread.follow_roster();
   parts_.floors.follow_roster(now);
   parts_.floor_fetcher.follow_roster();
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
-  for (const MemberId origin : context_.origins) follow_catch_up(origin);
   for (const ledger::Member& former : context_.roster->former_members) follow_end(former, now);
 }
 
 // What lies past the end stays on the disk, so that the governors can still move the end.
 void Coordinator::follow_end(const ledger::Member& former, Instant now) {
-  parts_.feed.set_end(former.id,
-                      former.end ? std::optional{ledger::Position::at(former.end->tip)} : std::nullopt);
+  parts_.feed.set(former.id, &custody::Feed::Stream::end,
+                  former.end ? std::optional{ledger::Position::at(former.end->tip)} : std::nullopt);
   if (!former.end) return;
   if (former.id == context_.self) {
     if (parts_.handover.beyond_end()) outbox_.alarm("roster", status(now).detail);
@@ -81,7 +80,6 @@ void Coordinator::tick(Instant now) {
   parts_.context.periods = {parts_.multicast.heartbeat_period(), parts_.multicast.round_trip_max()};
   tick_at_ = now + context_.periods.heartbeat;
   parts_.replicator.tick(now);
-  parts_.catch_up.tick(now);
   parts_.states.tick(now);
   parts_.mender.tick(now);
   parts_.downloads.tick(now);
@@ -100,7 +98,6 @@ void Coordinator::tick(Instant now) {
     parts_.voter.tick(now);
   }
   tell_of_absent(now);
-  notes_.tick(now);
 }
 
 void Coordinator::tell_of_absent(Instant now) {
@@ -158,6 +155,7 @@ void Coordinator::serve(multicast::Read read) {
 }
 
 void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now) {
+  parts_.last_notes[peer] = note;
   parts_.fences.on_note(peer, note, now);
   parts_.rosters.on_heard_of(note.roster_version, peer, now);
   if (note.roster_version <= parts_.rosters.version_seen()) parts_.agreement.on_note(peer, now);
@@ -165,15 +163,11 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
   parts_.floor_fetcher.on_heard_of(context_.self, note.floor_held, peer, now);
   parts_.voter.on_note(peer, note, now);
   parts_.startup.on_note(peer, note, now);
-  parts_.handover.on_note(peer, note);
   // A note that does not know of this start may be older than what was delivered before it.
   const bool is_fresh = note.promised == parts_.startup.incarnation();
   parts_.incarnation_ends.on_note(peer, note, (is_fresh || note.claim) && parts_.agreement.is_current(now),
                                   now);
-  if (note.saved && is_fresh) {
-    parts_.catch_up.on_announced(peer, *note.saved);
-    follow_catch_up(peer);
-  }
+  if (note.saved && is_fresh) parts_.feed.on_announced(peer, *note.saved);
   service_.on_note(peer, note, now);
   notes_.on_note(peer, note, now);
 }
@@ -182,14 +176,7 @@ void Coordinator::on_growth(MemberId origin, const ledger::Tip& end) {
   parts_.ages.on_end(origin, end.height);
   if (origin == context_.self) return;
   parts_.feed.offer(origin, end.next_sequence);
-  parts_.catch_up.on_held(origin, end.next_sequence);
-  follow_catch_up(origin);
   notes_.on_growth(origin);
-}
-
-// A node that has never run has delivered nothing.
-void Coordinator::follow_catch_up(MemberId origin) {
-  parts_.feed.set_behind(origin, !service_.is_first_start() && !parts_.catch_up.is_current(origin));
 }
 
 // This node holds `fork.one`. If that is its own block on an old disk, the fork need not be a real one.
@@ -209,7 +196,7 @@ void Coordinator::halt(MemberId origin, Instant now) {
                   "{}: its stream is halted, and members may have delivered different batches of it",
                   context_.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.height,
                   fork.other.incarnation));
-  parts_.feed.mark_forked(origin);
+  parts_.feed.set(origin, &custody::Feed::Stream::forked, true);
   if (context_.roster->find_present_or_former(origin) != nullptr)
     parts_.replicator.set_open(origin, false, now);
 }

@@ -1,12 +1,14 @@
 #include "engine/inbox.h"
 
+#include "base/overloaded.h"
+
 namespace tallyrun::engine {
 
-using Kind = custody::Subject::Kind;
+using namespace custody;
+using Kind = Subject::Kind;
 
 // Each peer has its own ration, so that none can use up another's. Downloads keep theirs in bytes.
-bool Inbox::has_time_for(MemberId peer, const custody::Message& message) {
-  using namespace custody;
+bool Inbox::has_time_for(MemberId peer, const Message& message) {
   constexpr std::size_t kChecksPerTick = 36, kReadsPerTickMin = 4, kReadsPerTickOfAll = 96;
   if (std::holds_alternative<FragmentRequest>(message) || std::holds_alternative<Fragment>(message))
     return true;
@@ -19,22 +21,45 @@ bool Inbox::has_time_for(MemberId peer, const custody::Message& message) {
          std::max(kReadsPerTickMin, kReadsPerTickOfAll / parts_.context.peers.size());
 }
 
-// A former member may have the rosters, and nothing else.
-void Inbox::on_message(MemberId peer, const custody::Message& message, Instant now) {
-  const auto* request = std::get_if<custody::FragmentRequest>(&message);
-  if (parts_.context.is_peer(peer) ? has_time_for(peer, message)
-                                   : request && request->subject.kind == Kind::kRoster)
-    std::visit([&](const auto& contents) { on(peer, contents, now); }, message);
+void Inbox::on_message(MemberId peer, const Message& message, Instant now) {
+  // A former member may have the rosters, and nothing else.
+  const auto* request = std::get_if<FragmentRequest>(&message);
+  const bool asks_for_roster = request != nullptr && request->subject.kind == Kind::kRoster;
+  if (parts_.context.is_peer(peer) ? !has_time_for(peer, message) : !asks_for_roster) return;
+
+  // Until it has settled, this node cannot vouch for its own log, nor speak for its consumers.
+  const bool in_service = service_.has_begun();
+  const Overloaded handlers{
+      [&](const ChainQuery& query) {
+        if (in_service || query.origin != parts_.context.self)
+          parts_.fork_detector.on_chain_query(peer, query,
+                                              in_service ? parts_.voter.spared(query.origin) : 0);
+      },
+      [&](const ChainReply& reply) { on_chain_reply(peer, reply, now); },
+      [&](const Fork& fork) {
+        if (!parts_.keeper.has_forked(fork.one.origin) && fork.is_proven(*parts_.context.roster))
+          on_fork_(fork, now);
+      },
+      [&](const FragmentRequest& wanted) { serve(peer, wanted); },
+      [&](const Fragment& fragment) {
+        if (const std::optional<Bytes> document = parts_.downloads.on_fragment(peer, fragment, now))
+          on_fetched(peer, fragment.subject, *document, now);
+      },
+      [&](const Confirmations& confirmations) {
+        if (in_service) parts_.voter.on_confirmations(peer, confirmations);
+      },
+      [&](const Endorsement& endorsement) {
+        if (in_service) parts_.proposer.on_endorsement(peer, endorsement, now);
+      },
+      [&](const RosterDigest& held) { parts_.rosters.on_digest(peer, held, now); },
+      [&](const IncarnationQuery& query) {
+        if (in_service) parts_.incarnation_ends.on_query(peer, query);
+      },
+      [&](const IncarnationEnd& reply) { parts_.incarnation_ends.on_reply(peer, reply, now); }};
+  std::visit(handlers, message);
 }
 
-// Until it has settled, this node cannot vouch for its own log, nor speak for its consumers.
-void Inbox::on(MemberId peer, const custody::ChainQuery& query, Instant) {
-  if (service_.has_begun())
-    return parts_.fork_detector.on_chain_query(peer, query, parts_.voter.spared(query.origin));
-  if (query.origin != parts_.context.self) parts_.fork_detector.on_chain_query(peer, query, 0);
-}
-
-void Inbox::on(MemberId peer, const custody::ChainReply& reply, Instant now) {
+void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   if (!parts_.context.roster->find_present_or_former(origin)) return;
   if (reply.instead && reply.instead->origin == parts_.context.self)
@@ -46,12 +71,7 @@ void Inbox::on(MemberId peer, const custody::ChainReply& reply, Instant now) {
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
 }
 
-void Inbox::on(MemberId, const custody::Fork& fork, Instant now) {
-  if (!parts_.keeper.has_forked(fork.one.origin) && fork.is_proven(*parts_.context.roster))
-    on_fork_(fork, now);
-}
-
-void Inbox::on(MemberId peer, const custody::FragmentRequest& request, Instant) {
+void Inbox::serve(MemberId peer, const FragmentRequest& request) {
   switch (request.subject.kind) {
     case Kind::kRoster:
       return parts_.rosters.on_fragment_request(peer, request);
@@ -62,37 +82,15 @@ void Inbox::on(MemberId peer, const custody::FragmentRequest& request, Instant) 
   }
 }
 
-void Inbox::on(MemberId peer, const custody::Fragment& fragment, Instant now) {
-  const std::optional<Bytes> document = parts_.downloads.on_fragment(peer, fragment, now);
-  if (!document) return;
-  switch (fragment.subject.kind) {
+void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instant now) {
+  switch (subject.kind) {
     case Kind::kRoster:
-      return parts_.rosters.on_fetched(peer, *document, now);
+      return parts_.rosters.on_fetched(peer, document, now);
     case Kind::kFloor:
-      return parts_.floor_fetcher.on_fetched(peer, fragment.subject.origin, *document);
+      return parts_.floor_fetcher.on_fetched(peer, subject.origin, document);
     case Kind::kProposal:
-      return parts_.voter.on_fetched(peer, *document);
+      return parts_.voter.on_fetched(peer, document);
   }
-}
-
-void Inbox::on(MemberId peer, const custody::Confirmations& confirmations, Instant) {
-  if (service_.has_begun()) parts_.voter.on_confirmations(peer, confirmations);
-}
-
-void Inbox::on(MemberId peer, const custody::Endorsement& endorsement, Instant now) {
-  if (service_.has_begun()) parts_.proposer.on_endorsement(peer, endorsement, now);
-}
-
-void Inbox::on(MemberId peer, const custody::RosterDigest& held, Instant now) {
-  parts_.rosters.on_digest(peer, held, now);
-}
-
-void Inbox::on(MemberId peer, const custody::IncarnationQuery& query, Instant) {
-  if (service_.has_begun()) parts_.incarnation_ends.on_query(peer, query);
-}
-
-void Inbox::on(MemberId peer, const custody::IncarnationEnd& reply, Instant now) {
-  parts_.incarnation_ends.on_reply(peer, reply, now);
 }
 
 }  // namespace tallyrun::engine

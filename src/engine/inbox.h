@@ -21,16 +21,9 @@ class Inbox {
   };
 
   [[nodiscard]] bool has_time_for(MemberId peer, const custody::Message& message);
-  void on(MemberId peer, const custody::ChainQuery& query, Instant now);
-  void on(MemberId peer, const custody::ChainReply& reply, Instant now);
-  void on(MemberId peer, const custody::Fork& fork, Instant now);
-  void on(MemberId peer, const custody::FragmentRequest& request, Instant now);
-  void on(MemberId peer, const custody::Fragment& fragment, Instant now);
-  void on(MemberId peer, const custody::Confirmations& confirmations, Instant now);
-  void on(MemberId peer, const custody::Endorsement& endorsement, Instant now);
-  void on(MemberId peer, const custody::RosterDigest& held, Instant now);
-  void on(MemberId peer, const custody::IncarnationQuery& query, Instant now);
-  void on(MemberId peer, const custody::IncarnationEnd& reply, Instant now);
+  void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
+  void serve(MemberId peer, const custody::FragmentRequest& request);
+  void on_fetched(MemberId peer, custody::Subject subject, ByteView document, Instant now);
 
   Parts& parts_;
   const Service& service_;

@@ -3,50 +3,37 @@
 namespace tallyrun::engine {
 
 void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
-  Correspondent& correspondent = correspondents_[index_of(peer)];
-  correspondent.settled_on = note.answer ? 0 : note.promised;
-  correspondent.counter_synced = note.counter_synced;
-  correspondent.floor = note.floor;
-  correspondent.claims = note.claim.has_value();
-  correspondent.wants_prompt = note.prompt;
-  // A start waits for promises. Only a client waits for blocks to be synced.
-  correspondent.wants_sync = note.hurry && !note.claim;
+  Correspondent& correspondent = correspondents_[peer];
   hurry_sync_for(peer);
   if (note.hurry && parts_.keeper.latest().peer(peer) != parts_.keeper.stored().peer(peer))
     parts_.keeper.hurry(now);
-  correspondent.hurried = note.hurry;
   // A start that is still asking has not had our answer. Two that hurry would repeat theirs for ever.
   if (note.claim && !note.claim->settled && !headline_.hurry) correspondent.sent_at_once.clear();
   if (note.hurry) send_if_changed(peer);
-  if (!std::exchange(correspondent.heard, true)) on_first_note(peer, now);
+  if (std::exchange(correspondent.heard, true)) return;
+  // Through a forwarder, a note counts only once its heartbeat can echo one of the peer's. So far ours could
+  // not.
+  if (headline_.hurry && parts_.startup.awaits(peer)) parts_.multicast.hurry_note(peer);
+  reminders_.begin(context_.periods, now);
 }
 
 void Notes::on_growth(MemberId origin) {
-  if (index_of(origin) >= correspondents_.size()) return;
   hurry_sync_for(origin);
-  if (correspondents_[index_of(origin)].wants_prompt) send_if_changed(origin);
-}
-
-void Notes::tick(Instant now) {
-  if (now >= choose_at_) choose_prompt_peers(now);
+  if (parts_.last_notes.of(origin).prompt) send_if_changed(origin);
 }
 
 void Notes::poll(Instant now) {
+  if (now >= choose_at_) choose_prompt_peers(now);
   update_headline(now);
   remind_silent_peers(now);
 }
 
+// A start waits for promises. Only a client waits for blocks to be synced.
 void Notes::hurry_sync_for(MemberId origin) {
-  if (!correspondents_[index_of(origin)].wants_sync) return;
+  const custody::Note& heard = parts_.last_notes.of(origin);
+  if (!heard.hurry || heard.claim) return;
   const store::Extent extent = parts_.archive->extent(origin);
   if (extent.durable != extent.end) parts_.disks.hurry();
-}
-
-// Through a forwarder, a note counts only once its heartbeat can echo one of the peer's. So far ours could
-// not.
-void Notes::on_first_note(MemberId peer, Instant now) {
-  if (headline_.hurry && parts_.startup.awaits(peer)) parts_.multicast.hurry_note(peer);
-  reminders_.begin(context_.periods, now);
 }
 
 void Notes::remind_silent_peers(Instant now) {
@@ -69,22 +56,20 @@ custody::Note Notes::note_for(MemberId peer) const {
       .received = std::max(extent.durable.next_sequence, extent.end.next_sequence)};
   // Until it has settled, this node cannot tell whether it has lost consumers.
   note.consumed = service_.has_begun() ? std::min(note.held.next, parts_.consumers.passed(peer)) : 0;
-  const Correspondent& correspondent = correspondents_[index_of(peer)];
-  if (!service_.has_begun() || correspondent.settled_on != parts_.startup.incarnation() ||
-      !parts_.catch_up.has_heard(peer))
+  const custody::Note& heard = parts_.last_notes.of(peer);
+  if (!service_.has_begun() || heard.answer || heard.promised != parts_.startup.incarnation() ||
+      !parts_.feed.stream(peer).announced)
     note.claim = headline_.claim;
-  if (service_.has_begun() && (correspondent.claims || note.final))
-    note.saved = parts_.saver.saved().next_sequence;
+  if (service_.has_begun() && (heard.claim || note.final)) note.saved = parts_.saver.saved().next_sequence;
   if (note.tells_previous()) note.previous = parts_.startup.seal().incarnation;
   parts_.fences.describe(peer, note);
-  if (note.claim ||
-      ((note.hurry || correspondent.claims) && correspondent.counter_synced < attestation_.counter))
+  if (note.claim || ((note.hurry || heard.claim) && heard.counter_synced < attestation_.counter))
     note.attestation = attestation_;
 
   if (service_.has_begun() && parts_.proposer.proposal())
     note.proposal = parts_.proposer.proposal()->tip.height;
   const ledger::Tip& floor = parts_.floors.known(peer).checkpoint.tip;
-  if (floor.height > correspondent.floor) note.floor_held = floor.height;
+  if (floor.height > heard.floor) note.floor_held = floor.height;
   if (note.answer && floor.may_follow(parts_.replicator.taken(peer)))
     note.answer = {floor.offset, custody::Landmark::at(floor), note.answer->intact};
   return note;
@@ -95,20 +80,19 @@ Bytes Notes::write(MemberId peer) {
   if (!headline_.claim) return {};
   custody::Note note = note_for(peer);
   // In each note it would be half of the control traffic. If this one is lost, the next rise makes up for it.
-  if (!std::exchange(correspondents_[index_of(peer)].is_attested, true)) note.attestation = attestation_;
+  if (!std::exchange(correspondents_[peer].is_attested, true)) note.attestation = attestation_;
   return encode(note);
 }
 
 void Notes::send_if_changed(MemberId peer) {
   if (!headline_.claim) return;
   const Bytes note = encode(note_for(peer));
-  if (std::exchange(correspondents_[index_of(peer)].sent_at_once, note) != note)
-    parts_.multicast.hurry_note(peer);
+  if (std::exchange(correspondents_[peer].sent_at_once, note) != note) parts_.multicast.hurry_note(peer);
 }
 
 void Notes::on_synced() {
   for (const MemberId peer : context_.peers) {
-    if (correspondents_[index_of(peer)].hurried) send_if_changed(peer);
+    if (parts_.last_notes.of(peer).hurry) send_if_changed(peer);
   }
 }
 
@@ -116,7 +100,7 @@ void Notes::update_headline(Instant now) {
   const custody::Periods& periods = context_.periods;
   const bool lease_is_short = !service_.has_begun() || now - service_.renewal().at > periods.lease() * 3 / 4;
   // When a large network is founded all start together, and hurrying would only be a storm.
-  const bool founding = service_.is_first_start() && periods.heartbeat > 1s && !service_.was_leased();
+  const bool founding = parts_.is_first_start && periods.heartbeat > 1s && !service_.was_leased();
   const Headline next{
       .roster_version = context_.roster->version,
       .own = parts_.keeper.stored().own,
@@ -129,7 +113,7 @@ void Notes::update_headline(Instant now) {
     attestation_ = {next.own.incarnation, next.own.counter, parts_.consumers.tags()};
     if (const ledger::SigningKey* key = context_.signing_key())
       attestation_.signature = key->sign(attestation_.digest(context_.network, context_.self));
-    for (Correspondent& correspondent : correspondents_) correspondent.is_attested = false;
+    for (auto& [peer, correspondent] : correspondents_) correspondent.is_attested = false;
   }
   headline_ = next;
   if (headline_.hurry) std::ranges::for_each(context_.peers, std::bind_front(&Notes::send_if_changed, this));

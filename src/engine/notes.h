@@ -13,13 +13,11 @@ class Notes {
     parts.multicast.write_notes_with(std::bind_front(&Notes::write, this));
   }
 
-  void follow_roster() { correspondents_.resize(std::max(correspondents_.size(), context_.id_limit)); }
   // After all other parts have seen it.
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void on_growth(MemberId origin);
   // Something has been synced that a peer in a hurry may be waiting for.
   void on_synced();
-  void tick(Instant now);
   void poll(Instant now);
   Instant next_deadline() const { return reminders_.next_deadline(); }
 
@@ -39,14 +37,10 @@ class Notes {
   struct Correspondent {
     Bytes sent_at_once;        // the last note that was
     bool is_attested = false;  // it has been sent the present attestation
-    ledger::Incarnation settled_on = 0;
-    std::uint64_t counter_synced = 0;  // of this node
-    std::uint64_t floor = 0;           // of its own stream
-    bool heard = false, claims = false, hurried = false, wants_sync = false, wants_prompt = false;
+    bool heard = false;
   };
 
   void hurry_sync_for(MemberId origin);
-  void on_first_note(MemberId peer, Instant now);
   custody::Note note_for(MemberId peer) const;
   Bytes write(MemberId peer);
   void send_if_changed(MemberId peer);
@@ -59,7 +53,7 @@ class Notes {
   const Service& service_;
   Headline headline_;
   custody::Attestation attestation_;
-  std::vector<Correspondent> correspondents_;  // by member
+  MemberMap<Correspondent> correspondents_;
   std::vector<MemberId> prompt_peers_;
   custody::Reminders reminders_;
   Instant choose_at_;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "custody/checking/mender.h"
-#include "custody/delivering/catch_up.h"
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
 #include "custody/saving/drafter.h"
@@ -38,7 +37,9 @@ struct Parts {
   Random random;
   custody::Outbox outbox{multicast};
   custody::Keeper keeper{context, outbox, events.on_synced};
+  const bool is_first_start = keeper.latest().own.counter == 0 && !keeper.latest().own.recovering;
   custody::Disks disks{context, outbox, events.on_synced};
+  custody::LastNotes last_notes;
   custody::Downloads downloads{context, outbox, random};
   custody::Rosters rosters{context, outbox, random, downloads, events.on_roster};
   custody::RosterAgreement agreement{context};
@@ -48,8 +49,7 @@ struct Parts {
   custody::Triage triage{context, outbox, random, retries, saver};
   custody::Drafter drafter{context, triage, saver};
 
-  custody::Feed feed{*archive};
-  custody::CatchUp catch_up;
+  custody::Feed feed{*archive, is_first_start};
   custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin).checkpoint; },
                                wake()};
   custody::IncarnationEnds incarnation_ends{context, outbox, wake()};
@@ -58,7 +58,7 @@ struct Parts {
                                    }};
   custody::Replicator replicator{context,     outbox, states,          incarnation_ends,
                                  revocations, feed,   events.on_growth};
-  custody::Fences fences{context, keeper, agreement, replicator};
+  custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
   custody::Consumers consumers{context, outbox, keeper};
   custody::Spread spread{context, retries, saver};
@@ -96,7 +96,7 @@ struct Parts {
                            fork_detector,
                            retries,
                            std::bind_front(&Parts::on_recovered, this)};
-  custody::Handover handover{context, spread};
+  custody::Handover handover{context, last_notes, spread};
 
  private:
   std::function<void(MemberId origin, Instant now)> wake();

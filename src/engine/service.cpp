@@ -17,6 +17,7 @@ void Service::poll(Instant now) {
     parts_.saver.begin(parts_.startup.incarnation(), parts_.archive->extent(context_.self).end,
                        parts_.startup.seal());
     lease_.on_raised(parts_.keeper.latest().own.counter, now);
+    parts_.feed.on_announced(context_.self, ledger::kFirstSequence);
     parts_.feed.set_recovered(true);
   }
   if (parts_.consumers.take_hurry()) term_->raise_at = awaited_at_ = now;

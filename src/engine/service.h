@@ -21,7 +21,6 @@ class Service {
 
   bool has_begun() const { return term_ && parts_.startup.settled(); }
   bool is_retiring() const { return retiring_; }
-  bool is_first_start() const { return first_start_; }
   bool was_leased() const { return term_ && term_->was_leased; }
   custody::Lease::Rise renewal() const { return lease_.renewal(context_.majority_peers()); }
   // When a client last waited for the peers' syncs.
@@ -44,7 +43,6 @@ class Service {
 
   Parts& parts_;
   const custody::Context& context_;
-  const bool first_start_ = parts_.keeper.latest().own.counter == 0 && !parts_.keeper.latest().own.recovering;
   std::optional<Term> term_;
   custody::Lease lease_;
   Instant awaited_at_ = kLongAgo;

@@ -10,7 +10,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
   const custody::PeerMemory& memory = parts.keeper.latest().peer(origin);
   const store::Extent extent = parts.archive->extent(origin);
   const bool own = origin == parts.context.self;
-  const ledger::Sequence offered = std::max(parts.feed.offered(origin), extent.begin.next_sequence);
+  const ledger::Sequence offered = std::max(parts.feed.stream(origin).offered(), extent.begin.next_sequence);
   // Its own batches are here from their receipt on, but offered only once a peer has them too.
   const ledger::Sequence next =
       own && service.has_begun() ? std::max(offered, parts.saver.saved().next_sequence) : offered;
@@ -94,13 +94,13 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
 
 // The stream of an origin that is gone may never become current. It counts only while it still grows.
 std::vector<MemberId> catching_up_on(const Parts& parts, Instant now) {
-  const custody::CatchUp& catch_up = parts.catch_up;
   std::vector<MemberId> origins = parts.context.origins;
   std::erase_if(origins, [&](MemberId origin) {
-    const bool is_there = catch_up.has_heard(origin) ? !parts.fences.is_silent(origin, now)
-                                                     : parts.multicast.is_live(origin, now);
-    return catch_up.is_current(origin) ||
-           !(is_there || catch_up.has_grown_since(origin, now - parts.context.periods.lease()));
+    const custody::Feed::Stream stream = parts.feed.stream(origin);
+    const bool is_there =
+        stream.announced ? !parts.fences.is_silent(origin, now) : parts.multicast.is_live(origin, now);
+    const bool grows = now - parts.replicator.grew_at(origin) < parts.context.periods.lease();
+    return !stream.is_behind() || !(is_there || grows);
   });
   return origins;
 }

@@ -32,7 +32,7 @@ void Mender::tick(Instant now) {
                       repair.wanted.begin, repair.wanted.end, context_.name_of(origin)));
     }
     context_.carrier.cancel_refetch(origin, repair.wanted);
-    feed_.set_unmended(origin, wanted);
+    feed_.set(origin, &Feed::Stream::unmended, wanted);
     next = repairs_.erase(next);
   }
 
@@ -85,7 +85,7 @@ void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now)
     ++outbox_.counters.blocks_mended;
     next_steps_[origin] = 8 * repair.wanted.size();
     repairs_.erase(origin);
-    feed_.set_unmended(origin, false);
+    feed_.set(origin, &Feed::Stream::unmended, false);
     tick(now);
   } else if (absl::IsInvalidArgument(status)) {
     // Either the holder lied, or the last block is longer than what was asked for.

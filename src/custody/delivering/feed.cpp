@@ -5,7 +5,6 @@
 #include <deque>
 #include <set>
 
-#include "base/member_map.h"
 #include "custody/delivering/stream_reader.h"
 
 namespace tallyrun::custody {
@@ -19,15 +18,12 @@ class Feed::Subscriber final : public Subscription {
     for (const auto& [origin, position] : interest.cursor.positions)
       readers_.try_emplace(origin, origin, position);
     const std::lock_guard lock{feed_.mutex_};
-    std::vector<MemberId> origins = interest.origins;
-    for (std::size_t index = 0; follows_all_ && index < feed_.streams_.size(); ++index) {
-      origins.push_back(member_at(index));
-    }
-    for (const MemberId origin : origins) {
-      flags_of(origin).named = !follows_all_;
-      if (!follows_all_) unended_.insert(origin);
+    for (const MemberId origin : interest.origins) {
+      flags_[origin].named = true;
+      unended_.insert(origin);
       enqueue(origin);
     }
+    for (const auto& [origin, stream] : feed_.streams_) enqueue(origin);
     feed_.subscribers_.push_back(this);
   }
 
@@ -50,7 +46,7 @@ class Feed::Subscriber final : public Subscription {
 
   // Needs the feed's lock.
   void enqueue(MemberId origin) {
-    Flags& flags = flags_of(origin);
+    Flags& flags = flags_[origin];
     if (flags.queued || !(follows_all_ || flags.named)) return;
     flags.queued = true;
     changed_.push_back(origin);
@@ -67,19 +63,14 @@ class Feed::Subscriber final : public Subscription {
     bool queued = false;
   };
 
-  Flags& flags_of(MemberId origin) {
-    flags_.resize(std::max(flags_.size(), index_of(origin) + 1));
-    return flags_[index_of(origin)];
-  }
-
   std::optional<std::pair<MemberId, Stream>> dequeue(bool or_sleep) {
     const std::lock_guard lock{feed_.mutex_};
     asleep_ = changed_.empty() && or_sleep;
     if (changed_.empty()) return std::nullopt;
     const MemberId origin = changed_.front();
     changed_.pop_front();
-    flags_of(origin).queued = false;
-    return std::pair{origin, index_of(origin) < feed_.streams_.size() ? feed_.stream_of(origin) : Stream{}};
+    flags_[origin].queued = false;
+    return std::pair{origin, feed_.streams_.of(origin)};
   }
 
   StreamReader& reader_of(MemberId origin) {
@@ -174,7 +165,7 @@ class Feed::Subscriber final : public Subscription {
   absl::Status first_fault_;
   absl::Status failure_;
   // Under the feed's lock.
-  std::vector<Flags> flags_;
+  MemberMap<Flags> flags_;
   std::deque<MemberId> changed_;
   bool asleep_ = false;
 };
@@ -185,13 +176,13 @@ std::unique_ptr<Subscription> Feed::subscribe(Interest interest, std::function<v
 
 absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
   const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
-  if (sequence < ledger::kFirstSequence || sequence >= offered(origin)) {
-    if (is_past_end(origin, sequence)) return absl::NotFoundError(batch + " lies past the end of its stream");
-    if (sequence >= ledger::kFirstSequence && sequence < archive_.extent(origin).end.next_sequence) {
+  const Stream known = stream(origin);
+  if (sequence < ledger::kFirstSequence || sequence >= known.offered()) {
+    if (known.end && sequence >= known.end->next)
+      return absl::NotFoundError(batch + " lies past the end of its stream");
+    if (sequence >= ledger::kFirstSequence && sequence < archive_.extent(origin).end.next_sequence)
       return absl::UnavailableError(batch + " is here, but not offered yet");
-    }
-    const std::lock_guard lock{mutex_};
-    if (!recovered_ || (index_of(origin) < streams_.size() && stream_of(origin).behind))
+    if (!recovered_ || (!is_first_start_ && known.next > 0 && known.is_behind()))
       return absl::UnavailableError(batch + ": cannot say yet, the node has not caught up since it started");
     return absl::NotFoundError(batch + " is not here yet");
   }
@@ -203,40 +194,13 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
 
 void Feed::offer(MemberId origin, ledger::Sequence next) {
   const std::lock_guard lock{mutex_};
-  if (std::exchange(stream_of(origin).next, next) != next) tell_subscribers(origin);
+  if (std::exchange(streams_[origin].next, next) != next) tell_subscribers(origin);
 }
 
-void Feed::set_unmended(MemberId origin, bool unmended) {
+// An origin that has lost its disk may go on with less than it once announced.
+void Feed::on_announced(MemberId origin, ledger::Sequence next) {
   const std::lock_guard lock{mutex_};
-  stream_of(origin).unmended = unmended;
-  tell_subscribers(origin);
-}
-
-void Feed::mark_forked(MemberId origin) {
-  const std::lock_guard lock{mutex_};
-  stream_of(origin).forked = true;
-  tell_subscribers(origin);
-}
-
-void Feed::set_invalid(MemberId origin, std::optional<std::string> why) {
-  const std::lock_guard lock{mutex_};
-  stream_of(origin).invalid = std::move(why);
-  tell_subscribers(origin);
-}
-
-void Feed::set_end(MemberId origin, std::optional<ledger::Position> end) {
-  const std::lock_guard lock{mutex_};
-  if (std::exchange(stream_of(origin).end, end) != end) tell_subscribers(origin);
-}
-
-void Feed::set_recovered(bool recovered) {
-  const std::lock_guard lock{mutex_};
-  recovered_ = recovered;
-}
-
-void Feed::set_behind(MemberId origin, bool behind) {
-  const std::lock_guard lock{mutex_};
-  stream_of(origin).behind = behind;
+  streams_[origin].announced = std::min(streams_[origin].announced.value_or(next), next);
 }
 
 void Feed::wake_subscribers() {
@@ -244,20 +208,9 @@ void Feed::wake_subscribers() {
   for (Subscriber* subscriber : subscribers_) subscriber->wake_if_changed();
 }
 
-ledger::Sequence Feed::offered(MemberId origin) const {
+Feed::Stream Feed::stream(MemberId origin) const {
   const std::lock_guard lock{mutex_};
-  return index_of(origin) < streams_.size() ? streams_[index_of(origin)].offered() : 0;
-}
-
-bool Feed::is_past_end(MemberId origin, ledger::Sequence sequence) const {
-  const std::lock_guard lock{mutex_};
-  const auto end = index_of(origin) < streams_.size() ? streams_[index_of(origin)].end : std::nullopt;
-  return end && sequence >= end->next;
-}
-
-Feed::Stream& Feed::stream_of(MemberId origin) {
-  streams_.resize(std::max(streams_.size(), index_of(origin) + 1));
-  return streams_[index_of(origin)];
+  return streams_.of(origin);
 }
 
 void Feed::tell_subscribers(MemberId origin) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
+#include "base/member_map.h"
 #include "custody/interface/delivery.h"
 #include "store/archive.h"
 
@@ -10,50 +12,53 @@ namespace tallyrun::custody {
 // Tells subscribers how far each stream may be read. They do the reading themselves, from the archive.
 class Feed final : public Delivery {
  public:
-  explicit Feed(store::Archive& archive) : archive_{archive} {}
+  struct Stream {
+    ledger::Sequence next = 0;  // the batches before it may be read
+    // After a start, a node may lack batches that it once delivered: its disk may be an old copy, or may have
+    // lost what was not synced. It cannot tell from the disk. So it is behind until it holds all that the
+    // origin had saved when it was first heard after the start.
+    std::optional<ledger::Sequence> announced;
+    bool forked = false;
+    bool unmended = false;                // the last attempt to mend damage has failed
+    std::optional<std::string> invalid;   // what is wrong with the block after those that are offered
+    std::optional<ledger::Position> end;  // by the roster
+
+    ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
+    bool is_behind() const { return !announced || std::max(next, ledger::kFirstSequence) < *announced; }
+  };
+
+  // A node that has never run has delivered nothing.
+  Feed(store::Archive& archive, bool is_first_start) : archive_{archive}, is_first_start_{is_first_start} {}
 
   std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) override;
   absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) override;
 
-  // Batches before `next` may be read.
   void offer(MemberId origin, ledger::Sequence next);
-  // After each attempt to mend damage. Subscribers that wait there try again, and are told if it has failed.
-  void set_unmended(MemberId origin, bool unmended);
-  void mark_forked(MemberId origin);
-  // What is wrong with the block after those that are offered, if anything.
-  void set_invalid(MemberId origin, std::optional<std::string> why);
-  // No batch is offered from `end` on, and a subscriber that gets there is told so.
-  void set_end(MemberId origin, std::optional<ledger::Position> end);
-  void set_recovered(bool recovered);
-  // While the node may lack batches of that stream that it once delivered, it cannot say that one is not
-  // there.
-  void set_behind(MemberId origin, bool behind);
+  // The origin, which is in service, says that it has saved the batches before `next`.
+  void on_announced(MemberId origin, ledger::Sequence next);
+  // Subscribers look again, also if the value is the same: those that wait at damage may get past it now.
+  template <typename Value>
+  void set(MemberId origin, Value Stream::*field, std::type_identity_t<Value> value) {
+    const std::lock_guard lock{mutex_};
+    streams_[origin].*field = std::move(value);
+    tell_subscribers(origin);
+  }
+  void set_recovered(bool recovered) { recovered_ = recovered; }
   // Once for all the changes above, or a subscriber would get a response for each.
   void wake_subscribers();
-  ledger::Sequence offered(MemberId origin) const;
+  Stream stream(MemberId origin) const;
 
  private:
   class Subscriber;
-  struct Stream {
-    ledger::Sequence next = 0;
-    bool forked = false, unmended = false;
-    std::optional<std::string> invalid;
-    bool behind = false;
-    std::optional<ledger::Position> end;
 
-    ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
-  };
-
-  bool is_past_end(MemberId origin, ledger::Sequence sequence) const;
-  // These need the lock.
-  Stream& stream_of(MemberId origin);
-  void tell_subscribers(MemberId origin);
+  void tell_subscribers(MemberId origin);  // needs the lock
 
   store::Archive& archive_;
+  const bool is_first_start_;
+  std::atomic<bool> recovered_ = false;
   mutable std::mutex mutex_;
-  std::vector<Stream> streams_;
+  MemberMap<Stream> streams_;
   std::vector<Subscriber*> subscribers_;
-  bool recovered_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -20,7 +20,6 @@ void Fences::distrust(Instant now) {
 void Fences::on_note(MemberId peer, const Note& note, Instant now) {
   PeerMemory memory = memory_.latest().at(index_of(peer));
   at(peer).heard_at = now;
-  at(peer).roster_version = note.roster_version;
   at(peer).outbid = note.claim && !hear_claim(peer, *note.claim, memory, now);
   if (at(peer).outbid) return;
   at(peer).promise_heard_at = now;
@@ -91,7 +90,7 @@ void Fences::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now)
     // But under a roster that this node lacks, that member may have left, and rightly have been left out.
     // The origin's word of such a roster counts until the other members have denied it.
     const bool may_know_better = context_.is_peer(origin) && !agreement_.is_beyond_doubt(now) &&
-                                 at(origin).roster_version > context_.roster->version;
+                                 notes_.of(origin).roster_version > context_.roster->version;
     if (!replicator_.stuck(origin) || may_know_better) return;
     memory_.change(now)[index_of(origin)].settled = false;
   }

@@ -10,9 +10,9 @@ namespace tallyrun::custody {
 // to take no more of the old ones than the new one adopts. Only a synced promise is answered.
 class Fences {
  public:
-  Fences(const Context& context, Kept<&Memory::peers> memory, const RosterAgreement& agreement,
-         Replicator& replicator)
-      : context_{context}, memory_{memory}, agreement_{agreement}, replicator_{replicator} {}
+  Fences(const Context& context, Kept<&Memory::peers> memory, const LastNotes& notes,
+         const RosterAgreement& agreement, Replicator& replicator)
+      : context_{context}, memory_{memory}, notes_{notes}, agreement_{agreement}, replicator_{replicator} {}
 
   void follow_roster(Instant now);
   // The disk is not what it was: nothing that it says of others can be relied on.
@@ -30,7 +30,6 @@ class Fences {
   struct Peer {
     Instant heard_at;
     Instant promise_heard_at;  // when the promised incarnation last spoke
-    std::uint64_t roster_version = 0;
     bool in_doubt = false;
     bool outbid = false;                // its last claim was below the promise
     bool wants_claim = false;           // once more, which an origin says to whoever answers it
@@ -44,6 +43,7 @@ class Fences {
 
   const Context& context_;
   Kept<&Memory::peers> memory_;
+  const LastNotes& notes_;
   const RosterAgreement& agreement_;
   Replicator& replicator_;
   std::vector<Peer> peers_;

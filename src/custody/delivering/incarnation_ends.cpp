@@ -22,30 +22,28 @@ Offset find_end(store::Archive& archive, MemberId origin, ledger::Incarnation in
 
 }  // namespace
 
-void IncarnationEnds::begin_start(Instant now) { starting_since_ = now; }
-
 void IncarnationEnds::end_start(Instant now) {
   if (std::exchange(starting_since_, kLongAgo) == kLongAgo) return;
   for (const MemberId origin : context_.origins) {
-    if (!at(origin).heard) release(origin, now);
+    if (!streams_[origin].heard) release(origin, now);
   }
 }
 
 void IncarnationEnds::on_note(MemberId origin, const Note& note, bool is_fresh, Instant now) {
-  Stream& stream = at(origin);
+  Stream& stream = streams_[origin];
   if (note.claim) stream.previous.reset();
   if (note.tells_previous()) stream.previous = note.previous;
   if (!is_fresh || std::exchange(stream.heard, true)) return;
   release(origin, now);
   // These streams have no origin to hear, and waited only for the roster.
   for (const ledger::Member& former : context_.roster->former_members) {
-    if (!std::exchange(at(former.id).heard, true)) release(former.id, now);
+    if (!std::exchange(streams_[former.id].heard, true)) release(former.id, now);
   }
-  if (!std::exchange(at(context_.self).heard, true)) release(context_.self, now);
+  if (!std::exchange(streams_[context_.self].heard, true)) release(context_.self, now);
 }
 
 void IncarnationEnds::on_reply(MemberId origin, const IncarnationEnd& reply, Instant now) {
-  std::optional<Question>& question = at(origin).question;
+  std::optional<Question>& question = streams_[origin].question;
   if (!question || question->about != reply.incarnation || question->answer) return;
   question->answer = reply.end;
   release(origin, now);
@@ -62,7 +60,7 @@ void IncarnationEnds::on_query(MemberId peer, const IncarnationQuery& query) {
 
 std::optional<Offset> IncarnationEnds::limit(MemberId origin, ledger::Incarnation incarnation,
                                              ledger::Incarnation present, Instant now) {
-  Stream& stream = at(origin);
+  Stream& stream = streams_[origin];
   const Duration patience = context_.periods.lease();
   if (!stream.heard && now - starting_since_ < patience) {
     stream.waits = true;
@@ -81,13 +79,8 @@ std::optional<Offset> IncarnationEnds::limit(MemberId origin, ledger::Incarnatio
   return std::nullopt;
 }
 
-IncarnationEnds::Stream& IncarnationEnds::at(MemberId origin) {
-  streams_.resize(std::max(streams_.size(), index_of(origin) + 1));
-  return streams_[index_of(origin)];
-}
-
 void IncarnationEnds::release(MemberId origin, Instant now) {
-  if (std::exchange(at(origin).waits, false)) restart_(origin, now);
+  if (std::exchange(streams_[origin].waits, false)) restart_(origin, now);
 }
 
 }  // namespace tallyrun::custody

@@ -20,7 +20,7 @@ class IncarnationEnds {
 
   // While a node starts, the fences and the roster on its disk may be old. So each stream waits until its
   // origin is heard, or until the start has settled without it.
-  void begin_start(Instant now);
+  void begin_start(Instant now) { starting_since_ = now; }
   void end_start(Instant now);
   // After the fence has followed the note. `is_fresh`: it was written since this node's start, and the
   // node's roster is current.
@@ -45,13 +45,12 @@ class IncarnationEnds {
     std::optional<Question> question;
   };
 
-  Stream& at(MemberId origin);
   void release(MemberId origin, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
   const std::function<void(MemberId, Instant)> restart_;
-  std::vector<Stream> streams_;  // by member
+  MemberMap<Stream> streams_;
   Instant starting_since_ = kLongAgo;
 };
 

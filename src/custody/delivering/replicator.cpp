@@ -168,12 +168,12 @@ void Replicator::await_roster(MemberId origin, std::uint64_t version) {
 void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
   if (at(origin).flaw.has_value() == flaw.has_value()) return;
   at(origin).flaw = std::move(flaw);
-  if (!at(origin).flaw) return feed_.set_invalid(origin, std::nullopt);
+  if (!at(origin).flaw) return feed_.set(origin, &Feed::Stream::invalid, std::nullopt);
   const std::string text =
       fmt::format("{} has signed a block that is not valid, and its stream stops before it: {}",
                   context_.name_of(origin), *at(origin).flaw);
   outbox_.alarm("invalid", text);
-  feed_.set_invalid(origin, text);
+  feed_.set(origin, &Feed::Stream::invalid, text);
 }
 
 void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) {
@@ -191,6 +191,7 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
       [this, origin, end, batches, bytes](const absl::Status& status, Instant now) {
         if (status.ok()) {
           at(origin).pauses = 0;
+          at(origin).grew_at = now;
           outbox_.counters.batches_received += batches;
           outbox_.counters.bytes_received += bytes;
           context_.carrier.accept(origin, end.offset, now);

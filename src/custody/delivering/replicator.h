@@ -69,6 +69,7 @@ class Replicator {
   const ledger::BlockFlaw& flaw(MemberId origin) const { return at(origin).flaw; }
   // Whether it has all of a closed stream.
   bool is_complete(MemberId origin) const { return at(origin).taken.offset >= at(origin).end; }
+  Instant grew_at(MemberId origin) const { return at(origin).grew_at; }
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
 
  private:
@@ -87,7 +88,7 @@ class Replicator {
     bool known = false, open = false, paused = false;
     bool can_judge = false;  // more blocks are wanted, and the state that they must follow is known
     int pauses = 0;          // since a block was last stored
-    Instant resume_at;
+    Instant resume_at, grew_at = kLongAgo;
     Gate gate;
     Offset end = UINT64_MAX;  // by the roster
     ledger::Tip taken;

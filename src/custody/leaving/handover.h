@@ -9,11 +9,9 @@ namespace tallyrun::custody {
 
 class Handover {
  public:
-  Handover(const Context& context, const Spread& spread) : context_{context}, spread_{spread} {}
+  Handover(const Context& context, const LastNotes& notes, const Spread& spread)
+      : context_{context}, notes_{notes}, spread_{spread} {}
 
-  void on_note(MemberId peer, const Note& note);
-
-  bool is_leaving(MemberId member) const;
   // Whether this node, which saves no more and has saved the batches before `next`, may call that final.
   bool is_done(ledger::Sequence next) const;
   // Whether that peer has called its stream final, and this node has synced all of it.
@@ -22,14 +20,9 @@ class Handover {
   std::optional<Sequences> beyond_end() const;
 
  private:
-  struct Peer {
-    std::uint64_t roster_version = 0;
-    std::optional<ledger::Sequence> final_next;  // of its stream
-  };
-
   const Context& context_;
+  const LastNotes& notes_;
   const Spread& spread_;
-  std::vector<Peer> peers_;  // by member
 };
 
 }  // namespace tallyrun::custody

@@ -13,8 +13,7 @@ void Lease::on_raised(std::uint64_t counter, Instant now) {
 
 void Lease::on_synced(MemberId peer, std::uint64_t counter) {
   if (rises_.empty() || counter > rises_.back().counter) return;
-  synced_.resize(std::max(synced_.size(), index_of(peer) + 1));
-  std::uint64_t& synced = synced_[index_of(peer)];
+  std::uint64_t& synced = synced_[peer];
   for (auto rise = rises_.rbegin(); rise != rises_.rend() && rise->counter > synced; ++rise) {
     if (rise->counter <= counter) ++rise->peers;
   }
@@ -22,8 +21,7 @@ void Lease::on_synced(MemberId peer, std::uint64_t counter) {
 }
 
 void Lease::forget(MemberId peer) {
-  if (index_of(peer) >= synced_.size()) return;
-  const std::uint64_t synced = std::exchange(synced_[index_of(peer)], 0);
+  const std::uint64_t synced = std::exchange(synced_[peer], 0);
   for (Rise& rise : rises_) rise.peers -= rise.counter <= synced ? 1 : 0;
 }
 

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <vector>
 
-#include "base/ids.h"
+#include "base/member_map.h"
 #include "base/time.h"
 
 namespace tallyrun::custody {
@@ -28,7 +27,7 @@ class Lease {
 
  private:
   std::deque<Rise> rises_;
-  std::vector<std::uint64_t> synced_;  // by member
+  MemberMap<std::uint64_t> synced_;
 };
 
 }  // namespace tallyrun::custody

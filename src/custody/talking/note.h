@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/member_map.h"
 #include "custody/talking/attestation.h"
 #include "ledger/cursor.h"
 
@@ -64,6 +65,9 @@ struct Note {
   bool tells_previous() const { return saved || (claim && claim->settled); }
   bool operator==(const Note&) const = default;
 };
+
+// From each peer.
+using LastNotes = MemberMap<Note>;
 
 Bytes encode(const Note& note);
 std::optional<Note> parse_note(ByteView bytes);

@@ -3,6 +3,7 @@
 // test is a majority's word that they have none.
 #pragma once
 
+#include "base/member_map.h"
 #include "custody/state/context.h"
 
 namespace tallyrun::custody {
@@ -13,14 +14,12 @@ class RosterAgreement {
 
   // That peer has no newer roster.
   void on_note(MemberId peer, Instant now) {
-    agreed_at_.resize(std::max(agreed_at_.size(), context_.id_limit), kLongAgo);
-    agreed_at_[index_of(peer)] = now;
+    agreed_at_[peer] = now;
     if (!is_current(now)) tick(now);
   }
   void tick(Instant now) {
     std::vector<Instant> times{now};
-    for (const MemberId peer : context_.peers)
-      times.push_back(index_of(peer) < agreed_at_.size() ? agreed_at_[index_of(peer)] : kLongAgo);
+    for (const MemberId peer : context_.peers) times.push_back(agreed_at_.try_emplace(peer, kLongAgo));
     const auto last = times.begin() + static_cast<std::ptrdiff_t>(context_.majority_peers());
     std::ranges::nth_element(times, last, std::greater{});
     if (!is_current(now)) current_since_ = now;
@@ -40,7 +39,7 @@ class RosterAgreement {
 
  private:
   const Context& context_;
-  std::vector<Instant> agreed_at_;  // by member
+  MemberMap<Instant> agreed_at_;
   Instant majority_at_ = kLongAgo, everybody_at_ = kLongAgo, current_since_ = kLongAgo;
 };
 

@@ -28,37 +28,36 @@ bool is_on_log(const Context& context, ledger::Position position) {
          ledger::mark_of(blocks->front().hash) == position.mark;
 }
 
-ledger::Sequence given_up_until(const Context& context) {
-  const Bytes& floor = context.roster->find_present_or_former(context.self)->floor;
-  return floor.empty() ? 0 : ledger::parse_checkpoint(floor).value_or(ledger::Checkpoint{}).tip.next_sequence;
-}
-
 }  // namespace
 
+void Spread::follow_roster() {
+  const Bytes& floor = context_.roster->find_present_or_former(context_.self)->floor;
+  given_up_until_ = ledger::parse_checkpoint(floor).value_or(ledger::Checkpoint{}).tip.next_sequence;
+}
+
 void Spread::on_note(MemberId peer, const Note& note, bool settled) {
-  peers_.resize(std::max(peers_.size(), index_of(peer) + 1));
   const ledger::Sequence next = note.held.next;
   if (!settled || next < ledger::kFirstSequence || next > saver_.saved().next_sequence)
     return credit(peer, note, false);
-  if (note.held == peers_[index_of(peer)].on_log) return credit(peer, note, true);
+  if (note.held == peers_[peer].on_log) return credit(peer, note, true);
   const std::optional<ledger::Mark> mark = saver_.mark_before(next);
   mark ? credit(peer, note, mark == note.held.mark) : look_up(peer, note);
 }
 
 // Of a peer that is far behind. Its notes go on coming, so it does not matter that some are passed over.
 void Spread::look_up(MemberId peer, const Note& note) {
-  Peer& known = peers_[index_of(peer)];
+  Peer& known = peers_[peer];
   if (note.held.next < known.progress.held) known.progress = {};
   if (std::exchange(known.looking_up, true)) return;
   context_.run(
       Executor::kReads, [&context = context_, held = note.held] { return is_on_log(context, held); },
       [this, peer, note](bool found, Instant) {
-        if (std::exchange(peers_[index_of(peer)].looking_up, false)) credit(peer, note, found);
+        if (std::exchange(peers_[peer].looking_up, false)) credit(peer, note, found);
       });
 }
 
 void Spread::credit(MemberId peer, const Note& note, bool is_on_log) {
-  Peer& known = peers_[index_of(peer)];
+  Peer& known = peers_[peer];
   known.looking_up = false;  // this is later news
   if (!is_on_log) {
     known.progress = {};
@@ -109,19 +108,18 @@ void Spread::poll(Instant now) {
 
 void Spread::release(Waiters& waiters, std::size_t peers_needed) {
   if (waiters.empty()) return;
+  const auto answer_before = [&](ledger::Sequence end, const absl::Status& status) {
+    while (!waiters.empty() && waiters.begin()->first < end)
+      waiters.extract(waiters.begin()).mapped().on_done(status);
+  };
   // Members go on from the governors' floor without ever having held what lies below it.
-  for (const ledger::Sequence end = given_up_until(context_);
-       !waiters.empty() && waiters.begin()->first < end;)
-    waiters.extract(waiters.begin())
-        .mapped()
-        .on_done(absl::OutOfRangeError("the batch is below the governors' floor"));
+  if (waiters.begin()->first < given_up_until_)
+    answer_before(given_up_until_, absl::OutOfRangeError("the batch is below the governors' floor"));
   std::vector<ledger::Sequence> held{UINT64_MAX};
   for (const MemberId peer : context_.peers) held.push_back(of(peer).held);
   const auto needed = held.begin() + static_cast<std::ptrdiff_t>(peers_needed);
   std::nth_element(held.begin(), needed, held.end(), std::greater{});
-  while (!waiters.empty() && waiters.begin()->first < *needed) {
-    waiters.extract(waiters.begin()).mapped().on_done(absl::OkStatus());
-  }
+  answer_before(*needed, absl::OkStatus());
 }
 
 void Spread::expire(Waiters& waiters, Instant now) {

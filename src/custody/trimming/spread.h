@@ -18,6 +18,7 @@ class Spread {
   Spread(const Context& context, const RetryState& retries, const Saver& saver)
       : context_{context}, retries_{retries}, saver_{saver} {}
 
+  void follow_roster();
   // `settled`: on this incarnation. Until then, what the peer has received may be of another history.
   void on_note(MemberId peer, const Note& note, bool settled);
   // For a batch that the log has reached.
@@ -25,9 +26,7 @@ class Spread {
   void poll(Instant now);
   Instant next_deadline() const { return expiry_; }
 
-  Progress of(MemberId peer) const {
-    return index_of(peer) < peers_.size() ? peers_[index_of(peer)].progress : Progress{};
-  }
+  Progress of(MemberId peer) const { return peers_.of(peer).progress; }
   // The first sequence that no other member has received.
   ledger::Sequence received_by_any() const { return context_.peers.empty() ? UINT64_MAX : received_; }
   bool is_awaited() const { return !for_majority_.empty() || !for_all_.empty(); }
@@ -53,8 +52,8 @@ class Spread {
   const Context& context_;
   const RetryState& retries_;
   const Saver& saver_;
-  std::vector<Peer> peers_;
-  ledger::Sequence received_ = 0;
+  MemberMap<Peer> peers_;
+  ledger::Sequence received_ = 0, given_up_until_ = 0;
   Waiters for_majority_, for_all_;
   std::size_t lookups_ = 0;
   bool changed_ = false;
