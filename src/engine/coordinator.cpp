@@ -47,7 +47,7 @@ void Coordinator::follow_end(const ledger::Member& former, Instant now) {
                   former.end ? std::optional{ledger::Position::at(former.end->tip)} : std::nullopt);
   if (!former.end) return;
   if (former.id == context_.self) {
-    if (parts_.handover.beyond_end()) outbox_.alarm("roster", status(now).detail);
+    if (parts_.handover.beyond_end()) outbox_.alarm("roster", status({}, now).detail);
     return;
   }
   if (parts_.archive->extent(former.id).end.offset <= former.end->tip.offset) return;

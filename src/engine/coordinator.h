@@ -17,9 +17,8 @@ class Coordinator {
 
   Parts& parts() { return parts_; }
   Service& service() { return service_; }
-  custody::Status status(Instant now) const { return status_of(parts_, service_, notes_, now); }
-  std::vector<custody::StreamStatus> streams(std::span<const MemberId> origins) const {
-    return streams_of(parts_, service_, notes_, origins);
+  custody::Status status(std::span<const MemberId> origins, Instant now) const {
+    return status_of(parts_, service_, notes_, origins, now);
   }
 
  private:

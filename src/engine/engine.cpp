@@ -182,7 +182,7 @@ bool Engine::is_catching_up(Instant now) const { return !catching_up_on(parts_, 
 custody::State Engine::state(Instant now) const { return coordinator_->service().state(now); }
 
 Status Engine::status(Instant now, bool brief) const {
-  Status status{coordinator_->status(now), parts_.multicast.status(now)};
+  Status status{.multicast = parts_.multicast.status(now)};
   std::vector<MemberId> origins;
   for (const multicast::MemberStatus& member : status.multicast.members) {
     if (!brief || member.relay_share > 0) origins.push_back(member.id);
@@ -192,7 +192,7 @@ Status Engine::status(Instant now, bool brief) const {
   }
   std::ranges::sort(origins);
   origins.erase(std::unique(origins.begin(), origins.end()), origins.end());
-  status.custody.streams = coordinator_->streams(origins);
+  status.custody = coordinator_->status(origins, now);
   return status;
 }
 

@@ -72,14 +72,13 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
 }
 
 void Inbox::serve(MemberId peer, const FragmentRequest& request) {
-  switch (request.subject.kind) {
-    case Kind::kRoster:
-      return parts_.rosters.on_fragment_request(peer, request);
-    case Kind::kFloor:
-      return parts_.floors.on_fragment_request(peer, request);
-    case Kind::kProposal:
-      return parts_.proposer.on_fragment_request(peer, request);
-  }
+  const ledger::Floor& floor = parts_.floors.known(request.subject.origin);
+  const ledger::Checkpoint* proposal = parts_.proposer.proposal();
+  if (request.subject.kind == Kind::kRoster) parts_.rosters.on_fragment_request(peer, request);
+  if (request.subject.kind == Kind::kFloor && floor.checkpoint.tip.height > 0)
+    parts_.downloads.serve(peer, request, floor.checkpoint.tip.height, encode(floor));
+  if (request.subject.kind == Kind::kProposal && proposal != nullptr)
+    parts_.downloads.serve(peer, request, proposal->tip.height, encode(*proposal));
 }
 
 void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instant now) {

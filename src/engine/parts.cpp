@@ -45,10 +45,6 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
 
 multicast::Group Parts::group() const { return group_of(*context.roster, context.self, &context); }
 
-std::function<void(MemberId origin, Instant now)> Parts::wake() {
-  return [this](MemberId origin, Instant now) { replicator.wake(origin, now); };
-}
-
 void Parts::endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now) {
   origin == context.self ? proposer.on_endorsement(origin, endorsement, now)
                          : outbox.send(origin, endorsement);

@@ -51,11 +51,11 @@ struct Parts {
 
   custody::Feed feed{*archive, is_first_start};
   custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin).checkpoint; },
-                               wake()};
-  custody::IncarnationEnds incarnation_ends{context, outbox, wake()};
-  custody::Revocations revocations{context, outbox, agreement, [this](MemberId origin, Instant now) {
-                                     replicator.take_checked(origin, now);
-                                   }};
+                               std::bind_front(&custody::Replicator::wake, &replicator)};
+  custody::IncarnationEnds incarnation_ends{context, outbox,
+                                            std::bind_front(&custody::Replicator::wake, &replicator)};
+  custody::Revocations revocations{context, outbox, agreement,
+                                   std::bind_front(&custody::Replicator::take_checked, &replicator)};
   custody::Replicator replicator{context,     outbox, states,          incarnation_ends,
                                  revocations, feed,   events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
@@ -63,9 +63,9 @@ struct Parts {
   custody::Consumers consumers{context, outbox, keeper};
   custody::Spread spread{context, retries, saver};
   custody::Ages ages{context, keeper};
-  custody::Floors floors{context, downloads};
+  custody::Floors floors{context};
   custody::FloorFetcher floor_fetcher{context, outbox, downloads, agreement, floors};
-  custody::Proposer proposer{context, random, keeper, saver, spread, consumers, ages, downloads, floors};
+  custody::Proposer proposer{context, random, keeper, saver, spread, consumers, ages, floors};
   custody::Voter voter{context,
                        outbox,
                        random,
@@ -99,7 +99,6 @@ struct Parts {
   custody::Handover handover{context, last_notes, spread};
 
  private:
-  std::function<void(MemberId origin, Instant now)> wake();
   void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);
   void on_recovered(std::span<const custody::ConsumerTag> consumers_had, Instant now);
 };

@@ -13,7 +13,7 @@ void Service::poll(Instant now) {
   }
   if (!parts_.startup.settled()) return;
   if (!term_) {
-    term_ = Term{.base = parts_.startup.claim()->adopted, .raise_at = now + context_.periods.background()};
+    term_ = Term{.raise_at = now + context_.periods.background()};
     parts_.saver.begin(parts_.startup.incarnation(), parts_.archive->extent(context_.self).end,
                        parts_.startup.seal());
     lease_.on_raised(parts_.keeper.latest().own.counter, now);
@@ -36,23 +36,23 @@ void Service::on_note(MemberId peer, const custody::Note& note, Instant now) {
   if (!is_ahead) parts_.spread.on_note(peer, note, is_fresh && !note.answer);
   if (!is_fresh) return;
   if (!is_ahead) lease_.on_synced(peer, note.counter_synced);
-  if (note.answer && note.answer->end > term_->base) on_more_held(peer, *note.answer, now);
+  if (note.answer && note.answer->end > parts_.startup.claim()->adopted)
+    on_more_held(peer, *note.answer, now);
 }
 
 // A member that did not answer in time may hold what this disk has lost. Its seal will tell.
 void Service::on_more_held(MemberId peer, const custody::Answer& answer, Instant now) {
   const store::Extent log = parts_.archive->extent(context_.self);
+  const bool has_saved = log.end.offset > parts_.startup.claim()->adopted;
   if (now >= term_->inquire_at) {
     term_->inquire_at = now + context_.periods.hurried();
     // Once this node has saved again, two seals of one height are the surest proof.
-    const std::uint64_t height = log.end.offset > term_->base ? log.end.height : UINT64_MAX;
+    const std::uint64_t height = has_saved ? log.end.height : UINT64_MAX;
     parts_.fork_detector.inquire(context_.self, peer, std::min(height, answer.landmark.height));
   }
   // More bytes than were trimmed, in fewer blocks: there may be no seal left to compare.
   const bool is_astray = answer.landmark.height < log.begin.height && answer.end > log.begin.offset;
-  if (now < term_->complain_at ||
-      !(is_astray || (answer.end > log.end.offset && log.end.offset > term_->base)))
-    return;
+  if (now < term_->complain_at || !(is_astray || (answer.end > log.end.offset && has_saved))) return;
   term_->complain_at = now + context_.periods.lease();
   parts_.outbox.alarm(
       "fork",
@@ -78,33 +78,15 @@ State Service::state(Instant now) const {
 }
 
 custody::Triage::Door Service::door(Instant now) const {
-  const auto closed = [&]() -> std::optional<Reason> {
-    switch (state(now)) {
-      case State::kServing:
-        return std::nullopt;
-      case State::kStarting:
-      case State::kRecovering:
-        return Reason::kRecovering;
-      case State::kNoMajority:
-        return Reason::kNoMajority;
-      case State::kDiskSlow:
-        return Reason::kDiskSlow;
-      case State::kDiskFull:
-        return Reason::kDiskFull;
-      case State::kDiskFailed:
-        return Reason::kDiskFailed;
-      case State::kStopping:
-        return Reason::kStopping;
-      case State::kLeaving:
-      case State::kRemoved:
-        return Reason::kLeft;
-      case State::kHalted:
-        break;
-    }
-    return Reason::kHalted;
-  };
+  static const std::map<State, std::optional<Reason>> kClosedFor{
+      {State::kServing, std::nullopt},           {State::kStarting, Reason::kRecovering},
+      {State::kRecovering, Reason::kRecovering}, {State::kNoMajority, Reason::kNoMajority},
+      {State::kDiskSlow, Reason::kDiskSlow},     {State::kDiskFull, Reason::kDiskFull},
+      {State::kDiskFailed, Reason::kDiskFailed}, {State::kStopping, Reason::kStopping},
+      {State::kLeaving, Reason::kLeft},          {State::kRemoved, Reason::kLeft},
+      {State::kHalted, Reason::kHalted}};
   return {.recovered = term_ && !lacks_own_roster(),
-          .closed = closed(),
+          .closed = kClosedFor.at(state(now)),
           .forked = parts_.keeper.has_forked(context_.self)};
 }
 

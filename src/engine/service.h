@@ -33,7 +33,6 @@ class Service {
 
  private:
   struct Term {
-    Offset base = 0;  // where the stream stood when the start settled
     Instant raise_at;
     Instant inquire_at = kLongAgo, complain_at = kLongAgo;
     bool was_leased = false;

@@ -105,7 +105,8 @@ std::vector<MemberId> catching_up_on(const Parts& parts, Instant now) {
   return origins;
 }
 
-custody::Status status_of(const Parts& parts, const Service& service, const Notes& notes, Instant now) {
+custody::Status status_of(const Parts& parts, const Service& service, const Notes& notes,
+                          std::span<const MemberId> origins, Instant now) {
   custody::Status status{.state = service.state(now),
                          .catching_up_on = catching_up_on(parts, now),
                          .beyond_end = parts.handover.beyond_end(),
@@ -127,23 +128,16 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   for (const auto& [origin, members] : parts.voter.pinned_by())
     pinned_by.insert(members.begin(), members.end());
   status.pinned_by.assign(pinned_by.begin(), pinned_by.end());
-  status.replicas_unwritable = std::ranges::any_of(parts.context.origins, [&](MemberId origin) {
-    return origin != parts.context.self && parts.replicator.cannot_store(origin);
-  });
-  return status;
-}
-
-std::vector<custody::StreamStatus> streams_of(const Parts& parts, const Service& service, const Notes& notes,
-                                              std::span<const MemberId> origins) {
+  status.replicas_unwritable = std::ranges::any_of(
+      parts.context.origins, [&](MemberId origin) { return parts.replicator.cannot_store(origin); });
   std::map<MemberId, std::uint64_t> damaged_bytes;
   for (const store::Damage& damage : parts.archive->damage())
     damaged_bytes[damage.origin] += damage.range.size();
-  std::vector<custody::StreamStatus> streams;
   for (const MemberId origin : origins) {
-    streams.push_back(stream_status(parts, service, notes, origin));
-    if (damaged_bytes.contains(origin)) streams.back().damaged_bytes = damaged_bytes[origin];
+    status.streams.push_back(stream_status(parts, service, notes, origin));
+    if (damaged_bytes.contains(origin)) status.streams.back().damaged_bytes = damaged_bytes[origin];
   }
-  return streams;
+  return status;
 }
 
 }  // namespace tallyrun::engine

@@ -80,25 +80,15 @@ void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
   if (reply.instead && reply.instead->origin == origin) examine(*reply.instead);
   const bool is_disowned = peer == origin && fences_.in_doubt(origin) && !reply.agrees && !reply.instead;
-  if (is_disowned && damaged_.contains(origin)) give_up_damaged_end(origin);
-}
-
-// The origin has settled without it, and has no block at that height yet that would stand against it. Nobody
-// can mend it, and the origin's next start would wait for it.
-void ForkDetector::give_up_damaged_end(MemberId origin) {
+  if (!is_disowned || !damaged_.contains(origin)) return;
+  // The origin has settled without the damaged end, and has no block at that height yet that would stand
+  // against it. Nobody can mend it, and the origin's next start would wait for it.
   context_.run(
-      Executor::kReads, [&archive = context_.archive, origin] { return before_damaged_end(archive, origin); },
-      [this, origin](const std::optional<ledger::Tip>& intact_until, Instant now) {
-        if (intact_until) give_up(origin, *intact_until, now);
-      });
-}
-
-void ForkDetector::give_up(MemberId origin, const ledger::Tip& from, Instant now) {
-  outbox_.alarm("fork",
-                fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
-                            "up from batch {}, unless it has just been mended",
-                            context_.name_of(origin), from.next_sequence));
-  replicator_.cut(origin, from, now);
+      Executor::kReads,
+      [&archive = context_.archive, origin] {
+        return Findings{.intact_until = before_damaged_end(archive, origin)};
+      },
+      std::bind_front(&ForkDetector::act_on, this, origin));
 }
 
 void ForkDetector::examine(const ledger::Seal& other) {
@@ -109,12 +99,19 @@ void ForkDetector::examine(const ledger::Seal& other) {
 
   context_.run(
       Executor::kReads,
-      [&archive = context_.archive, roster = context_.roster, other, kept = std::move(kept)] {
-        Findings findings{find_fork(archive, *roster, other), before_stray_damage(archive, *roster, other)};
+      [&archive = context_.archive, roster = context_.roster, other, kept = std::move(kept)]() -> Findings {
+        if (!other.signed_by(roster->network, roster->keys_of(other.origin))) return {};
+        const ledger::Tip end = archive.extent(other.origin).end;
+        const auto held = seal_at(archive, roster->network, other.origin, std::min(other.height, end.height));
+        // If its own block's key has been retired since, no other member will believe it, but this one must
+        // know.
+        if (held && Fork{*held, other}.is_contradiction()) return {Fork{*held, other}};
         for (const ledger::Seal& seal : kept) {
-          if (const Fork fork{seal, other}; !findings.fork && fork.is_proven(*roster)) findings.fork = fork;
+          if (Fork{seal, other}.is_proven(*roster)) return {Fork{seal, other}};
         }
-        return findings;
+        // Damage at the end cannot be mended by those who hold another block in its place.
+        if (other.height != end.height || other.hash(roster->network) == end.hash) return {};
+        return {.intact_until = before_damaged_end(archive, other.origin)};
       },
       std::bind_front(&ForkDetector::act_on, this, other.origin));
 }
@@ -137,7 +134,12 @@ void ForkDetector::on_stray_floor(const ledger::Checkpoint& floor) {
 
 void ForkDetector::act_on(MemberId origin, const Findings& findings, Instant now) {
   if (findings.fork) return on_contradiction_(*findings.fork, now);
-  if (findings.intact_until && origin != context_.self) give_up(origin, *findings.intact_until, now);
+  if (!findings.intact_until || origin == context_.self) return;
+  outbox_.alarm("fork",
+                fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
+                            "up from batch {}, unless it has just been mended",
+                            context_.name_of(origin), findings.intact_until->next_sequence));
+  replicator_.cut(origin, *findings.intact_until, now);
 }
 
 bool ForkDetector::record(const Fork& fork, Instant now) {

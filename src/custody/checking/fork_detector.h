@@ -48,8 +48,6 @@ class ForkDetector {
   };
 
   void act_on(MemberId origin, const Findings& findings, Instant now);
-  void give_up_damaged_end(MemberId origin);
-  void give_up(MemberId origin, const ledger::Tip& from, Instant now);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
 
   const Context& context_;

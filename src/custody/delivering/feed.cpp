@@ -96,10 +96,10 @@ class Feed::Subscriber final : public Subscription {
     if (*bytes_read > 0) {
       for (const Kind passed : {Kind::kDamaged, Kind::kInvalid}) reported_.erase({origin, passed});
     }
-    if (*bytes_read > 0 && reader.next() < stream.offered()) {
+    if (*bytes_read > 0 && reader.position().next < stream.offered()) {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
-    } else if (stream.end && reader.next() >= stream.end->next) {
+    } else if (stream.end && reader.position().next >= stream.end->next) {
       reach_end(origin, reader.position(), *stream.end, reading);
     } else if (forked) {
       stop(origin, absl::DataLossError(fork_text()));

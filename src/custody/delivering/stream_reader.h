@@ -19,7 +19,6 @@ class StreamReader {
   absl::StatusOr<std::size_t> read(store::Archive& archive, ledger::Sequence until, std::size_t bytes,
                                    std::vector<Run>& runs);
   ledger::Position position() const { return position_; }
-  ledger::Sequence next() const { return position_.next; }
 
  private:
   absl::Status check_position(store::Archive& archive);

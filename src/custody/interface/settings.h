@@ -10,7 +10,6 @@ struct Settings {
   // For batches that wait or are being saved, and for the retry state.
   std::size_t memory_bytes = 64 << 20;
   std::size_t payload_bytes_max = 16 << 20;
-  // How long this origin keeps a block at least, in time that it has been in service.
   // A start reads at least this much of the log, if it is retained, to answer retries with their receipts.
   std::uint64_t replay_bytes = 256 << 20;
   // Every start waits for every member. No rewind can then go unnoticed, but one absent member keeps

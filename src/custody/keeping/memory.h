@@ -97,7 +97,7 @@ struct Memory {
   bool operator==(const Memory&) const = default;
 };
 
-Bytes encode(const Memory& memory);
-std::optional<Memory> parse_memory(ByteView bytes);
+inline Bytes encode(const Memory& memory) { return encode_struct(memory); }
+inline std::optional<Memory> parse_memory(ByteView bytes) { return parse_struct<Memory>(bytes); }
 
 }  // namespace tallyrun::custody

@@ -33,8 +33,6 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
   return false;
 }
 
-void Replay::forget() { reached_.reset(); }
-
 Replay::Stretch Replay::read(const Context& context, Offset from, std::size_t bytes) {
   Stretch stretch{from};
   auto blocks = context.archive.read_blocks(context.self, from, bytes);

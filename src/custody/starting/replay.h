@@ -15,7 +15,7 @@ class Replay {
   // is mended.
   [[nodiscard]] bool advance(const ledger::Checkpoint& checkpoint, Offset end, Instant now);
   // The log that it has read is gone.
-  void forget();
+  void forget() { reached_.reset(); }
   // Of the last block before the point that it has reached.
   const ledger::Seal& seal() const { return seal_; }
 

@@ -28,25 +28,4 @@ std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId 
   return std::nullopt;
 }
 
-std::optional<ledger::Tip> before_stray_damage(store::Archive& archive, const ledger::Roster& roster,
-                                               const ledger::Seal& other) {
-  const ledger::Tip end = archive.extent(other.origin).end;
-  if (other.height != end.height || other.hash(roster.network) == end.hash ||
-      !other.signed_by(roster.network, roster.keys_of(other.origin))) {
-    return std::nullopt;
-  }
-  return before_damaged_end(archive, other.origin);
-}
-
-std::optional<Fork> find_fork(store::Archive& archive, const ledger::Roster& roster,
-                              const ledger::Seal& other) {
-  const std::optional<ledger::Seal> held = seal_at(
-      archive, roster.network, other.origin, std::min(other.height, archive.extent(other.origin).end.height));
-  // If its own block's key has been retired since, no other member will believe it, but this one must know.
-  if (!held || !Fork{*held, other}.is_contradiction() ||
-      !other.signed_by(roster.network, roster.keys_of(other.origin)))
-    return std::nullopt;
-  return Fork{*held, other};
-}
-
 }  // namespace tallyrun::custody

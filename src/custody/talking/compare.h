@@ -1,6 +1,5 @@
 #pragma once
 
-#include "custody/talking/fork.h"
 #include "custody/talking/note.h"
 #include "store/archive.h"
 
@@ -17,14 +16,5 @@ std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::Netwo
 
 // If the stream ends in damage: the point before it. It reads the disk.
 std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId origin);
-
-// If the stream ends in damage, and `other` is a signed block that stands in place of its last: the point
-// before the damage. No holder of that other history could mend it. It reads the disk.
-std::optional<ledger::Tip> before_stray_damage(store::Archive& archive, const ledger::Roster& roster,
-                                               const ledger::Seal& other);
-
-// If the stored stream contradicts `other`. It reads the disk.
-std::optional<Fork> find_fork(store::Archive& archive, const ledger::Roster& roster,
-                              const ledger::Seal& other);
 
 }  // namespace tallyrun::custody

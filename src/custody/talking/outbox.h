@@ -19,23 +19,19 @@ class Outbox {
   }
 
   void inform(std::string_view topic, std::string text) {
-    log(Notice::Severity::kInfo, topic, std::move(text));
+    notices_.push_back({Notice::Severity::kInfo, topic, std::move(text)});
   }
   void warn(std::string_view topic, std::string text) {
-    log(Notice::Severity::kWarning, topic, std::move(text));
+    notices_.push_back({Notice::Severity::kWarning, topic, std::move(text)});
   }
   void alarm(std::string_view topic, std::string text) {
-    log(Notice::Severity::kError, topic, std::move(text));
+    notices_.push_back({Notice::Severity::kError, topic, std::move(text)});
   }
   std::vector<Notice> take_notices() { return std::exchange(notices_, {}); }
 
   Counters counters;
 
  private:
-  void log(Notice::Severity severity, std::string_view topic, std::string text) {
-    notices_.push_back({severity, topic, std::move(text)});
-  }
-
   streams::Carrier& carrier_;
   std::vector<Notice> notices_;
 };

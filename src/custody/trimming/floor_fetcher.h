@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "custody/talking/downloads.h"
 #include "custody/talking/roster_agreement.h"
 #include "custody/trimming/floors.h"
 

@@ -23,7 +23,7 @@ void set_room_aside(store::Archive& archive, Store store, std::size_t record_byt
 
 }  // namespace
 
-Floors::Floors(const Context& context, Downloads& downloads) : context_{context}, downloads_{downloads} {
+Floors::Floors(const Context& context) : context_{context} {
   for (const Store store : kStores) {
     const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
     stored_.merge(parse_struct<Record>(record).value_or(Record{}));
@@ -81,11 +81,6 @@ void Floors::follow_roster(Instant now) {
     if (member->end && member->end->trimmed && member->id != context_.self)
       add({{member->id, member->end->tip}}, now);
   }
-}
-
-void Floors::on_fragment_request(MemberId peer, const FragmentRequest& request) {
-  const MemberId origin = request.subject.origin;
-  if (height(origin) > 0) downloads_.serve(peer, request, height(origin), ledger::encode(known(origin)));
 }
 
 void Floors::poll(Instant now) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/talking/downloads.h"
+#include "custody/state/context.h"
 #include "ledger/floor.h"
 
 namespace tallyrun::custody {
@@ -10,7 +10,7 @@ namespace tallyrun::custody {
 // stream outlives its origin and an origin outlives its disk.
 class Floors {
  public:
-  Floors(const Context& context, Downloads& downloads);
+  explicit Floors(const Context& context);
 
   // The stored one, or the stream's beginning. Nothing is done with one before it is stored.
   const ledger::Floor& stored(MemberId origin) const;
@@ -25,7 +25,6 @@ class Floors {
   void add(ledger::Floor floor, Instant now);
   // Takes the governors' floors, and signs all again with this node's present key.
   void follow_roster(Instant now);
-  void on_fragment_request(MemberId peer, const FragmentRequest& request);
   void poll(Instant now);
   Instant next_deadline() const { return writes_ > 0 ? kNever : store_at_; }
 
@@ -34,7 +33,6 @@ class Floors {
   void write(store::Store store);
 
   const Context& context_;
-  Downloads& downloads_;
   std::map<MemberId, ledger::Floor> stored_, unstored_;
   int writes_ = 0;  // in progress
   Instant store_at_ = kLongAgo;

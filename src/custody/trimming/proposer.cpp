@@ -69,10 +69,6 @@ void Proposer::follow_roster() {
   if (proposal_->counts(*context_.roster)) proposal_.reset();
 }
 
-void Proposer::on_fragment_request(MemberId peer, const FragmentRequest& request) {
-  if (proposal_) downloads_.serve(peer, request, proposal()->tip.height, ledger::encode(*proposal()));
-}
-
 void Proposer::on_endorsement(MemberId voter, const Endorsement& endorsement, Instant now) {
   follow_roster();
   if (!proposal_ || proposal_->signatures.contains(voter)) return;

@@ -12,8 +12,7 @@ namespace tallyrun::custody {
 class Proposer {
  public:
   Proposer(const Context& context, Random& random, Kept<&Memory::waypoints> memory, const Saver& saver,
-           const Spread& spread, const Consumers& consumers, const Ages& ages, Downloads& downloads,
-           Floors& floors)
+           const Spread& spread, const Consumers& consumers, const Ages& ages, Floors& floors)
       : context_{context},
         random_{random},
         memory_{memory},
@@ -21,14 +20,12 @@ class Proposer {
         spread_{spread},
         consumers_{consumers},
         ages_{ages},
-        downloads_{downloads},
         floors_{floors} {}
 
   // Only in service.
   void tick(Instant now);
   // Its waypoints may be of blocks that it no longer has.
   void on_recovered(Instant now);
-  void on_fragment_request(MemberId peer, const FragmentRequest& request);
   void on_endorsement(MemberId voter, const Endorsement& endorsement, Instant now);
 
   // Null if there is none.
@@ -47,7 +44,6 @@ class Proposer {
   const Spread& spread_;
   const Consumers& consumers_;
   const Ages& ages_;
-  Downloads& downloads_;
   Floors& floors_;
   std::optional<ledger::Floor> proposal_;  // with the signatures so far
   std::shared_ptr<const ledger::Roster> checked_under_;

@@ -70,12 +70,6 @@ bool Voter::is_due(const Proposal& proposal) const {
   return proposal.checkpoint.tip.height <= ages_.height_past_retention(proposal.checkpoint.origin);
 }
 
-std::vector<MemberId> Voter::unconfirmed_by(const Proposal& proposal) const {
-  std::vector<MemberId> members = context_.peers;
-  std::erase_if(members, [&](MemberId peer) { return proposal.confirmed_by.contains(peer); });
-  return members;
-}
-
 void Voter::tick(Instant now) {
   std::erase_if(proposals_, [&](const auto& entry) {
     return entry.first != context_.self &&
@@ -90,8 +84,11 @@ void Voter::tick(Instant now) {
       proposal.due_since = proposal.due_since.value_or(now);
       due.push_back(&proposal);
     }
-    if (votes && (is_floor_already(proposal) || (is_due(proposal) && unconfirmed_by(proposal).empty())))
-      endorse(proposal, now);
+    const auto has_confirmed = [&confirmed = proposal.confirmed_by](MemberId peer) {
+      return confirmed.contains(peer);
+    };
+    const bool is_agreed = is_due(proposal) && std::ranges::all_of(context_.peers, has_confirmed);
+    if (votes && (is_floor_already(proposal) || is_agreed)) endorse(proposal, now);
   }
   ask_for_confirmations(due, now);
 
@@ -172,8 +169,10 @@ void Voter::find_who_pins(MemberId origin, Instant now) {
 
   const auto found = proposals_.find(origin);
   std::vector<MemberId> members;
-  if (found != proposals_.end() && found->second.place == Place::kOnChain && is_due(found->second))
-    members = confirms(found->second) ? unconfirmed_by(found->second) : std::vector{context_.self};
+  if (found != proposals_.end() && found->second.place == Place::kOnChain && is_due(found->second)) {
+    members = confirms(found->second) ? context_.peers : std::vector{context_.self};
+    std::erase_if(members, [&](MemberId member) { return found->second.confirmed_by.contains(member); });
+  }
   if (members.empty() && origin != context_.self) members = {origin};
   pinned_by_[origin] = std::move(members);
 }

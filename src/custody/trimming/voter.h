@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "custody/talking/downloads.h"
 #include "custody/trimming/ages.h"
 #include "custody/trimming/consumers.h"
 #include "custody/trimming/floors.h"
@@ -70,7 +71,6 @@ class Voter {
   bool is_floor_already(const Proposal& proposal) const;
   bool confirms(const Proposal& proposal) const;
   bool is_due(const Proposal& proposal) const;
-  std::vector<MemberId> unconfirmed_by(const Proposal& proposal) const;
   void endorse(Proposal& proposal, Instant now);
   void ask_for_confirmations(std::span<const Proposal* const> due, Instant now);
   void send(MemberId peer, std::span<const Proposal* const> proposals, bool wants_reply);
