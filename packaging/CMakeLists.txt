@@ -28,7 +28,7 @@ if(IPSEC_MB)
   set(ipsec_mb_package ", libipsec-mb-dev")
 endif()
 configure_file(tallyrun.pc.in tallyrun.pc @ONLY)
-install(TARGETS client rpc ledger base proto ARCHIVE DESTINATION lib/tallyrun)
+install(TARGETS client rpc ledger ed25519 base proto ARCHIVE DESTINATION lib/tallyrun)
 install(DIRECTORY ../src/base ../src/ledger ${PROJECT_BINARY_DIR}/proto/tallyrun DESTINATION include/tallyrun
   FILES_MATCHING PATTERN *.h)
 install(FILES ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/subscriber.h

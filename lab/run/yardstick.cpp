@@ -1,5 +1,7 @@
 #include "lab/run/yardstick.h"
 
+#include <sodium.h>
+
 #include <barrier>
 #include <numeric>
 #include <thread>
@@ -40,7 +42,9 @@ void measure_machine(Yardstick& yardstick) {
   const ledger::SigningKey key = ledger::SigningKey::generate();
   yardstick.signature_checks_per_s = steps_per_second([&] {
     return [signer = key.public_key(), signature = key.sign({})] {
-      TALLYRUN_CHECK(ledger::verify(signer, {}, signature));
+      const ledger::Digest digest{};  // by the library alone, which is the same in every commit
+      TALLYRUN_CHECK(
+          crypto_sign_verify_detached(signature.data(), digest.data(), digest.size(), signer.data()) == 0);
     };
   });
   yardstick.memory_copy_gb_s = kBytesEach / 1e9 * steps_per_second([] {

@@ -1,5 +1,5 @@
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
-tallyrun_library(ledger USES base absl::strings absl::time OpenSSL::Crypto PkgConfig::sodium PkgConfig::toml)
+tallyrun_library(ledger USES base ed25519 absl::strings absl::time OpenSSL::Crypto PkgConfig::sodium PkgConfig::toml)
 
 # Debian has it only for x86-64. Without it, OpenSSL hashes and seals: see journal/sealing-datagrams.md.
 add_library(ipsec_mb INTERFACE)

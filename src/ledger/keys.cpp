@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "ed25519/verify.h"
 #include "ledger/hex.h"
 
 namespace tallyrun::ledger {
@@ -84,7 +85,7 @@ std::optional<PairSecret> SigningKey::pair_secret(const PublicKey& peer, const N
 
 bool verify(const PublicKey& key, const Digest& digest, const Signature& signature) {
   start_sodium();
-  return crypto_sign_verify_detached(signature.data(), digest.data(), digest.size(), key.data()) == 0;
+  return ed25519::verify(key, digest, signature);
 }
 
 bool verify(std::span<const PublicKey> keys, const Digest& digest, const Signature& signature) {

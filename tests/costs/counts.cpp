@@ -33,4 +33,10 @@ extern "C" int __wrap_crypto_sign_verify_detached(const unsigned char* signature
   ++tallyrun::costs::checks_made;
   return __real_crypto_sign_verify_detached(signature, message, bytes, key);
 }
+// A known key's check begins with this.
+extern "C" decltype(crypto_hash_sha512_init) __real_crypto_hash_sha512_init;
+extern "C" int __wrap_crypto_hash_sha512_init(crypto_hash_sha512_state* state) {
+  ++tallyrun::costs::checks_made;
+  return __real_crypto_hash_sha512_init(state);
+}
 // NOLINTEND
