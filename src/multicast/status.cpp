@@ -17,6 +17,7 @@ Status status_of(const Parts& parts, Instant now) {
                                 parts.dispatcher.memory() + parts.repair_server.memory() +
                                 parts.refetcher.memory(),
                 .counters = parts.outbox.counters};
+  status.members.reserve(context.group.members.size());
   for (const Group::Member& member : context.group.members) {
     const Peer& peer = context.peer(member.id);
     const bool self = member.id == context.self();

@@ -15,15 +15,16 @@ namespace tallyrun::node {
 
 namespace {
 
-// Memory that the allocator has had once is its own, and is used before any that is new.
-void take_up(std::size_t bytes) {
+// Addresses that the allocator has had once are its own, and are used before any that are new. They keep our
+// wish for huge pages, also when their memory is given back.
+void lay_out(std::size_t bytes, bool takes_up) {
   constexpr std::size_t kHugePage = 2 << 20, kPage = 4096, kParts = 8;
   bytes = bytes / kHugePage * kHugePage;
   void* const memory = std::aligned_alloc(kHugePage, bytes);
   if (memory == nullptr) return;
   madvise(memory, bytes, MADV_HUGEPAGE);
   // A virtual machine's host may have to find each page first, and that is mostly waiting.
-  in_parallel(kParts, [&](std::size_t part) {
+  in_parallel(takes_up ? kParts : 0, [&](std::size_t part) {
     for (std::size_t at = bytes / kParts * part; at < bytes / kParts * (part + 1); at += kPage)
       static_cast<volatile char*>(memory)[at] = 1;
   });
@@ -47,7 +48,7 @@ void tune_allocator(const Budget& budget) {
       mallctl("arena.0.oversize_threshold", nullptr, nullptr, &run_bytes, sizeof run_bytes) == 0)
     mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
   keep_freed_memory(budget);
-  if (mallctl != nullptr && budget.threads > 0) take_up(budget.taken_at_start_bytes);
+  if (mallctl != nullptr) lay_out(budget.working_bytes, budget.threads > 0);
 }
 
 }  // namespace tallyrun::node

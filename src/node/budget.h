@@ -12,7 +12,7 @@ struct Budget {
   engine::Memory engine;
   std::size_t api_bytes = 0;
   net::Resources transport;  // its socket's buffers are the kernel's memory, so not a part of the total
-  std::size_t taken_at_start_bytes = 0;  // of the total; see allocator.h
+  std::size_t working_bytes = 0;  // of the total; see allocator.h
   std::size_t threads = 0;
   std::size_t delivery_threads = 0;
 };

@@ -55,7 +55,7 @@ double HostController::stretch_for(Duration lateness, double most) {
 }
 
 Leeway HostController::leeway_for(bool shallow) const {
-  constexpr double kTurnStretchMax = 6, kGatherStretchMax = 2;
+  constexpr double kTurnStretchMax = 4, kGatherStretchMax = 2;
   constexpr double kMembersPerStretch = 15;    // among few members, a long round is a few long bursts
   constexpr double kTurnBytesMax = 256 << 10;  // so that a turn's datagrams fit the socket and the cache
   // The trickle of a large network grows with its members. Others wait for a hub, but the rest are last
@@ -91,9 +91,7 @@ void HostController::end_turn(bool has_sent, Instant now) {
   if (!keeps_coming) return;
   pace_.turn_until = now + leeway_.turn;
   if (now >= pace_.gather_until) pace_.gather_until = now + leeway_.gather;
-  const Duration spared = std::max<Duration>(leeway_.turn - context_.timing.turn_usual(), 0s);
-  pace_.store_interval =
-      std::max(kTurnsPerStore * spared, leeway_.gather > leeway_.turn ? leeway_.gather : 0s);
+  pace_.store_interval = std::max(kTurnsPerStore * leeway_.turn, leeway_.gather);
 }
 
 void HostController::judge(std::uint64_t received_bytes, Instant now) {

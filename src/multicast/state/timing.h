@@ -53,8 +53,8 @@ struct Timing {
   static Duration lateness_tolerated() { return 2 * lateness_usual(); }
   static Duration lateness_harmful() { return 8 * lateness_usual(); }  // all that the promise can spare
   static Duration storing_usual() { return 5 * lateness_usual(); }     // of a large block, on any host
-  Duration turn_usual() const { return std::max(trips(1, 150), kTurnMin); }
-  Duration sending_ahead_max(bool shallow) const { return trips(1, shallow ? 100 : 14); }
+  Duration turn_usual() const { return std::max(trips(1, 100), kTurnMin); }
+  Duration sending_ahead_max(bool shallow) const { return shallow ? turn_usual() : trips(1, 14); }
   Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 30 : 4); }  // only a hub is waited for
 
   // Admission. A block is as late as its last byte, so it holds only a moment of the stream. A slow stream's
