@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <mutex>
 
@@ -39,9 +40,10 @@ class BlockCache {
   }
 
  private:
+  // A smaller block counts as much, or a trickle would fill the cache with minutes that nobody reads again.
   static std::size_t cost(const Record& record) {
-    constexpr std::size_t kBookkeepingBytes = 256;
-    return record.block.size() + kBookkeepingBytes;
+    constexpr std::size_t kBytesLeast = 16 << 10;
+    return std::max(record.block.size(), kBytesLeast);
   }
 
   std::size_t bytes_max_;
