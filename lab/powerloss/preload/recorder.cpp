@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <sstream>
@@ -66,11 +67,15 @@ Recorder::Recorder(const char* journal, std::string_view folders, const char* sy
       ignore_syncs_{ignore_syncs} {
   require(journal_ >= 0 && sync_delay_ >= 0, "open its journal");
   std::istringstream lines{std::string{folders}};
-  for (std::string folder; std::getline(lines, folder);) folders_.push_back(folder);
+  for (std::string folder; std::getline(lines, folder);) {
+    folders_.push_back(folder);
+    devices_.push_back(status_of(fs::path{folder}).value_or(Status{}).st_dev);
+  }
 }
 
 bool Recorder::follows(int descriptor) const {
-  return descriptor != journal_ && S_ISREG(status_of(descriptor).st_mode);
+  const Status status = status_of(descriptor);
+  return descriptor != journal_ && S_ISREG(status.st_mode) && std::ranges::count(devices_, status.st_dev) > 0;
 }
 
 ssize_t Recorder::open(Place place, int flags, Call call) {

@@ -24,7 +24,7 @@ class Recorder {
 
   Recorder(const char* journal, std::string_view folders, const char* sync_delay, bool ignore_syncs);
 
-  // Any regular file: the lab passes over those that are not on the disk.
+  // Any regular file on the folders' file systems: the lab passes over those that are not on the disk.
   bool follows(int descriptor) const;
 
   ssize_t open(Place place, int flags, Call call);
@@ -60,6 +60,7 @@ class Recorder {
   int journal_;
   int sync_delay_;
   std::vector<std::string> folders_;
+  std::vector<dev_t> devices_;
   bool ignore_syncs_;
   std::mutex entries_lock_;
   std::array<std::mutex, 251> file_locks_;
