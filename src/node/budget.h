@@ -11,7 +11,7 @@ struct Budget {
   std::size_t total_bytes = 0;
   engine::Memory engine;
   std::size_t api_bytes = 0;
-  net::Resources transport;  // its socket's buffers are the kernel's memory, so not a part of the total
+  net::Resources transport;       // its socket's buffers are the kernel's memory, so not a part of the total
   std::size_t working_bytes = 0;  // of the total; see allocator.h
   std::size_t threads = 0;
   std::size_t delivery_threads = 0;
