@@ -101,5 +101,30 @@ TEST(RestoredBackup, BringsALostBlockBackAndEveryMemberSaysSo) {
   expect_alarm_everywhere(world);
 }
 
+// Once it waited for ever, since the seal that stood against its last block was no proof of a fork any more.
+TEST(RestoredBackup, ThatEndsInAReplacedBlockGivesWayToBlocksOfARetiredKey) {
+  TestWorld world{plain_setup(3)};
+  world.faults.partition({kOrigin}, 1s);
+  world.save(kOrigin, 1);
+  world.run_for(900ms);
+  Machine& origin = world.machine(kOrigin);
+  const Disk::Backup backup = origin.origin_log().backup();
+  world.faults.wipe(kOrigin, Disks::kOriginLog, 1s);
+  world.save(kOrigin, 8, 8s);
+  world.run_for(8s);
+  world.settle();
+  world.registry.rotate_key(kOrigin);
+  origin.engine().add_key(world.registry.keys_of(kOrigin).front(), origin.now());
+  world.registry.retire_key(kOrigin, world.chronicle.stream(kOrigin).chain.size());
+  world.faults.spread_roster();
+  world.run_for(5s);
+
+  world.faults.kill(kOrigin, 100ms);
+  world.faults.restore(kOrigin, origin.origin_log(), backup);
+  world.run_for(1s);
+  world.settle();
+  EXPECT_EQ(world.status(kOrigin).state, State::kServing);
+}
+
 }  // namespace
 }  // namespace tallyrun::sim::fault

@@ -33,13 +33,15 @@ class Evidence {
   [[nodiscard]] bool add(const ledger::Seal& seal) {
     const bool is_beyond = seal.height > context_.archive.extent(context_.self).end.height;
     if (!is_beyond && seal.incarnation <= incarnation_) return false;
-    if (!seal.signed_by(context_.network, context_.roster->keys_of(context_.self))) {
-      // A retired key proves no more than the governors have said: that the stream was once so long.
-      const ledger::Member* self = context_.roster->find(context_.self);
-      return is_beyond && self != nullptr && seal.signed_by(context_.network, self->keys_at(seal.height));
-    }
+    if (!is_signed(seal)) return is_beyond && stands_though_retired(seal);
     incarnation_ = std::max(incarnation_, seal.incarnation);
     return true;
+  }
+  // A retired key proves no more than the governors have said: that the stream was once so long.
+  bool stands_though_retired(const ledger::Seal& seal) const {
+    const ledger::Member* self = context_.roster->find(context_.self);
+    return self != nullptr && !is_signed(seal) &&
+           seal.signed_by(context_.network, self->keys_at(seal.height));
   }
   // After a recovery the disk is current again, so what was news before is none any more.
   void on_recovered(const OwnMemory& disk) {
@@ -54,6 +56,10 @@ class Evidence {
   const std::vector<ConsumerTag>& consumers() const { return latest_.consumers; }
 
  private:
+  bool is_signed(const ledger::Seal& seal) const {
+    return seal.signed_by(context_.network, context_.roster->keys_of(context_.self));
+  }
+
   const Context& context_;
   ledger::Incarnation incarnation_, attested_ = 0;
   std::uint64_t counter_;

@@ -60,8 +60,13 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   survey_.add(peer, answer, note.roster_version, now);
 }
 
-void Startup::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
-  if (listens_to(peer) && evidence_.add(seal)) on_evidence(peer, now);
+void Startup::on_seal(MemberId peer, const ledger::Seal& shown, Instant now) {
+  if (!listens_to(peer)) return;
+  if (evidence_.add(shown)) on_evidence(peer, now);
+  // A retired key proves no fork. But if the governors say that the stream went on so far, an old disk
+  // yields.
+  if (shown.height == end().height && shown.height == seal().height && evidence_.stands_though_retired(shown))
+    std::ignore = yields({seal(), shown}, now);
 }
 
 void Startup::on_evidence(MemberId peer, Instant now) {

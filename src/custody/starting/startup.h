@@ -43,7 +43,7 @@ class Startup {
   void begin(Instant now);
   void on_note(MemberId peer, const Note& note, Instant now);
   // A peer shows this as a block of this node's.
-  void on_seal(MemberId peer, const ledger::Seal& seal, Instant now);
+  void on_seal(MemberId peer, const ledger::Seal& shown, Instant now);
   // True if the node has given up its own block, `fork.one`, for the other.
   [[nodiscard]] bool yields(const Fork& fork, Instant now);
   // A member that is absent counts again if it turns up. One that is present is disbelieved for good.
