@@ -13,9 +13,11 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
     if (!block.ok()) return nullptr;
     const MemberId origin = block->header.origin;
     if (origin == member) return on_sealed(origin, *std::move(block));
-    world_.trace.expect(false, "no forgery", "{} stores a block {} that {} never wrote", member,
-                        block->header.height, origin);
-    return nullptr;
+    const std::uint64_t height = block->header.height;
+    entry = find_unspoiled(*std::move(block));
+    if (!world_.trace.expect(entry != nullptr, "no forgery", "{} stores a block {} that {} never wrote",
+                             member, height, origin))
+      return nullptr;
   }
   world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
   if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
@@ -26,6 +28,25 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
   check_revocation(member, *entry);
   if (member != entry->origin()) check_history(member, *entry);
   return entry;
+}
+
+// A forger spoils a true signature by one bit, and a lie on the way may flip that back.
+Entry* Oracle::find_unspoiled(ledger::Block block) {
+  const ledger::HashedBlock hashed = ledger::hash_block(world_.registry.network(), std::move(block));
+  const MemberId origin = hashed.header.origin;
+  if (!hashed.signed_by(world_.registry.roster()->keys_of(origin))) return nullptr;
+  for (const Entry& spoiled : world_.chronicle.stream(origin).entries) {
+    if (spoiled.is_signed ||
+        spoiled.block.seal().digest(hashed.network) != hashed.seal().digest(hashed.network))
+      continue;
+    Entry* entry = world_.chronicle.add(hashed);
+    entry->sealed_at = spoiled.sealed_at;
+    entry->roster = spoiled.roster;
+    entry->synced_by = {origin};
+    entry->may_be_held = entry->may_be_shown = true;
+    return entry;
+  }
+  return nullptr;
 }
 
 Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {

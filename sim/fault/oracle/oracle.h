@@ -66,6 +66,7 @@ class Oracle {
   void on_work(MemberId member, std::uint64_t bytes);
 
  private:
+  Entry* find_unspoiled(ledger::Block block);
   Entry* on_sealed(MemberId origin, ledger::Block block);
   void adopt(Entry& entry);
   void adopt_settled_end(MemberId origin);
