@@ -23,11 +23,13 @@ void Operator::attend(bool is_overdue) {
   }
 }
 
-// If the only copy of its tail is damaged, a start that needs that member's word waits for the operator.
+// If the only honest copy of its tail is damaged, a start that needs that member's word waits for the
+// operator.
 void Operator::waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
   const Offset end = stream_in(status, origin).retained.end;
+  const auto has_lied = [&](MemberId member) { return world_.oracle.record(member).has_lied; };
   for (const Entry& entry : world_.chronicle.stream(origin).entries) {
-    if (entry.range().begin == end && !world_.oracle.holders_of(entry).empty()) return;
+    if (entry.range().begin == end && !std::ranges::all_of(world_.oracle.holders_of(entry), has_lied)) return;
   }
   std::vector<MemberId> holders = status.waiting_for;
   std::erase_if(holders, [&](MemberId holder) {

@@ -29,6 +29,11 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
     return was_waived(holder) &&
            (!own.counted_at.contains(holder) || own.counted_at.at(holder) <= own.waived_at.at(holder));
   };
+  // No fence holds back a floor, so one may be fetched after the last answer that the origin got.
+  const auto has_only_a_new_floor = [&](MemberId holder) {
+    return !has_copy(holder, lost) &&
+           record(holder).extents[origin].floor_since > world_.machine(origin).started_at();
+  };
   std::vector<MemberId> missed = holders;
   std::erase_if(missed, [&](MemberId holder) {
     return has_lied(holder) || is_still_waived(holder) || got_it_since(holder);
@@ -38,7 +43,9 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
            (lost.synced_by.contains(member) || world_.machine(member).has_bytes_of(lost) ||
             stands_on(member, lost));
   };
-  if (missed.empty() && std::ranges::any_of(world_.machines, had_it, &Machine::id)) return true;
+  if (std::ranges::all_of(missed, has_only_a_new_floor) &&
+      std::ranges::any_of(world_.machines, had_it, &Machine::id))
+    return true;
 
   const auto was_out_of_earshot = [&](MemberId holder) {
     return !own.heard.contains(holder) &&

@@ -47,7 +47,8 @@ struct Record {
       bool is_false = false;  // as a hostile member had given it to the sender
     };
     std::vector<Chunk> chunks;
-    std::uint64_t charges_judged = 0;
+    std::uint64_t altered_chunks = 0;  // as its status last said
+    std::uint64_t charges = 0;         // how often that has risen
   };
   std::map<MemberId, Supply> supplies;
 
@@ -74,6 +75,7 @@ struct Record {
     ledger::Digest end{};
     bool is_damaged = false;
     const Entry* floor = nullptr;  // the block before the floor that it has stored
+    Moment floor_since = kNone;
   };
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
 

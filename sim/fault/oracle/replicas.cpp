@@ -79,8 +79,12 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
   // A run whose files were damaged under it still knows what the next will not.
   const bool is_unsure = (member == told.origin ? own.damaged_in_run : own.replicas_touched_in_run) ==
                          world_.machine(member).run();
-  known = {told.retained.begin, told.synced, told.tip.hash, told.damaged_bytes > 0,
-           is_unsure ? nullptr : floor};
+  known = {told.retained.begin,
+           told.synced,
+           told.tip.hash,
+           told.damaged_bytes > 0,
+           is_unsure ? nullptr : floor,
+           floor == known.floor ? known.floor_since : world_.timeline.now()};
 }
 
 // A floor must be true as soon as anybody has stored it, since it lets everybody jump.
