@@ -134,14 +134,12 @@ TEST_F(Promises, HoldForTheOthersWhileOneDownlinkIsBelowTheFloor) {
   EXPECT_GT(static_cast<double>(bytes), network.sites[0].offered.bytes_in(5s) * 0.8);
 }
 
-// Now and then a relay's own block holds up its round, and a member asks for what is still on its way.
-TEST_F(Promises, CostNoRefusalAndNextToNoRepairBelowTheOptimum) {
+TEST_F(Promises, CostNoRefusalAndNoRepairBelowTheOptimum) {
   lighten_load();
   for (network.seed = 1; network.seed <= 4; ++network.seed) {
     const Figures figures = play_it();
     EXPECT_EQ(figures["refused"], 0);
-    EXPECT_LT(figures["setback_percent"]["repair"], 0.005);
-    EXPECT_LE(figures["repair_requests"], 1);
+    EXPECT_EQ(figures["repair_requests"], 0);
   }
 }
 

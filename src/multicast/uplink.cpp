@@ -41,15 +41,15 @@ bool Uplink::send_data(Instant now) {
   Counters& counters = outbox_.counters;
   const bool repairs_waiting = repairs_.has_train();
   if (!repairs_waiting || repair_share_.debt(now) > 0) {
-    // A burst of our own takes turns with chunks that have waited long.
-    const bool yield = std::exchange(sent_first_hop_, false) && relay_.is_overdue(now);
+    // If a round stopped halfway, those who have had it would tell the rest, who would take it for lost.
+    if (!relay_.is_in_round()) lead_over_round_ = 0;
+    const bool yield = lead_over_round_ > pacer_.rate().bytes_in(context_.timing.reordering());
     if (std::optional<Train> train = yield ? std::nullopt : dispatcher_.next_train(now)) {
-      send(std::move(*train), counters.first_hop_bytes_sent, now);
-      sent_first_hop_ = true;
+      lead_over_round_ += send(std::move(*train), counters.first_hop_bytes_sent, now);
       return true;
     }
     if (std::optional<Train> train = relay_.next_train(now)) {
-      send(std::move(*train), counters.fan_out_bytes_sent, now);
+      lead_over_round_ -= send(std::move(*train), counters.fan_out_bytes_sent, now);
       return true;
     }
   }

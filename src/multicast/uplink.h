@@ -37,7 +37,7 @@ class Uplink {
   Pacer pacer_;
   Pacer repair_share_;
   Pacer control_share_;
-  bool sent_first_hop_ = false;
+  double lead_over_round_ = 0;  // since it began: the bytes of first hops, less its own
 };
 
 }  // namespace tallyrun::multicast

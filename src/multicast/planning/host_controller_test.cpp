@@ -135,18 +135,30 @@ TEST_F(AHost, TakesEverythingAgainSoonAfterItsDiskHasStalled) {
   EXPECT_GT(host.intake(), load);
 }
 
-TEST_F(AHost, SendsAheadOnlyALittleAndHardlyAtAllIntoAShallowBuffer) {
+TEST_F(AHost, SendsAheadOnlyALittleAndNotAtAllIntoAShallowBuffer) {
   run(2s, 50ms);
-  EXPECT_EQ(host.leeway().turn + host.leeway().uplink_slack, Duration(300ms) / 14);
+  EXPECT_EQ(host.leeway().turn, 12ms);
+  EXPECT_EQ(host.leeway().uplink_slack, Duration(300ms) / 14 - 12ms);
   shallow = true;
   run(1s, 50ms);
   EXPECT_EQ(host.leeway().turn, 3ms);
   EXPECT_EQ(host.leeway().uplink_slack, 0s);
 }
 
-TEST_F(AHost, ThatIsPunctualSendsNothingAhead) {
+TEST_F(AHost, ThatIsPunctualTakesShortTurnsAndSendsNothingAhead) {
   run(2s, 0s);
+  EXPECT_EQ(host.leeway().turn, 3ms);
   EXPECT_EQ(host.leeway().uplink_slack, 0s);
+  context.timing.round_trip_max = 100ms;
+  run(1s, 0s);
+  EXPECT_EQ(host.leeway().turn, Timing::kTurnMin);
+}
+
+TEST_F(AHost, OnAFastLinkKeepsItsTurnsShortHoweverLateItIs) {
+  load = Rate::megabits(10'000);
+  context.report.uplink = context.report.downlink = load;
+  run(1s, 50ms);
+  EXPECT_EQ(host.leeway().turn, Timing::kTurnMin);
 }
 
 TEST_F(AHost, AmongFewMembersKeepsItsRoundsShort) {

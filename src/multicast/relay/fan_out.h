@@ -42,7 +42,6 @@ class FanOut {
 
   std::vector<QueuedChunk>& chunks() { return round_.chunks; }
   const std::vector<QueuedChunk>& chunks() const { return round_.chunks; }
-  Instant queued_at() const { return round_.chunks.empty() ? kNever : round_.chunks.front().at; }
   // If no other round has begun by then, an empty one is needed to announce the last.
   Instant announcement_due() const { return announcement_due_; }
   void put_off_announcement() { announcement_due_ = kNever; }

@@ -32,7 +32,7 @@ class Relay {
   Duration penalty(Instant now) const;
 
   bool has_train() const { return !queue_.empty() || fan_out_.is_in_round(); }
-  bool is_overdue(Instant now) const { return fan_out_.queued_at() < now - context_.timing.relay_overdue(); }
+  bool is_in_round() const { return fan_out_.is_in_round(); }
   std::optional<Train> next_train(Instant now);
   void poll(Instant now);
   Instant next_deadline() const;

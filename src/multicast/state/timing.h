@@ -103,7 +103,6 @@ struct Timing {
   Duration relay_queue_smoothing() const { return trips(1, 12); }  // more than a round
   // Longer rounds cost fewer system calls.
   Duration fan_out_round() const { return scaled(trips(1, 16), host.stretch); }
-  Duration relay_overdue() const { return trips(1, 2); }  // then a round takes turns with our own first hops
   Duration head_start() const { return trips(2, 3); }     // of a chunk that is on its second way
   Duration shedding_queue() const { return relay_queue_target() * 6 / 5; }  // the most, just after a collapse
   Duration collapse_penalty() const { return trips(6, 5); }  // outlasts the round trip to the farthest origin
