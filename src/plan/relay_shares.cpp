@@ -10,6 +10,8 @@ constexpr std::size_t kRelaysMax = 20;
 // A relay that would get less of a stream is not worth its receipts.
 constexpr double kFractionMin = 0.012;
 constexpr double kFractionDropped = kFractionMin / 40;  // a share that is fading out ends here
+// An origin's relays have this many times its stream to spare. Other origins and its own bursts need the rest.
+constexpr double kRoomPerStream = 1.5;
 // How much of a stream may go through other relays than the ideal ones: the least, and what spare uplink
 // adds.
 constexpr double kSlackMin = 0.012, kSlackOfRoomMax = 0.06;
@@ -47,6 +49,23 @@ void normalise(std::vector<RelayShare>& shares) {
   double total = 0;
   for (const RelayShare& share : shares) total += share.fraction;
   for (RelayShare& share : shares) share.fraction /= total;
+}
+
+// All offers that cost no more than `level` count in full.
+Rate worth_of(const RelayOffer& offer, Duration level, Duration softness) {
+  return offer.spare * std::exp(-ratio(std::max(offer.cost, level) - level, softness));
+}
+
+// The lowest at which the offers are worth so much together, or else one at which all count in full.
+Duration level_for(Rate room, std::span<const RelayOffer> offers, Duration softness) {
+  const auto [cheapest, dearest] = std::ranges::minmax(offers, {}, &RelayOffer::cost);
+  Duration low = cheapest.cost, high = dearest.cost;
+  for (Duration level = low; high - low > 1us; level = low + (high - low) / 2) {
+    Rate worth;
+    for (const RelayOffer& offer : offers) worth += worth_of(offer, level, softness);
+    (worth < room ? low : high) = level;
+  }
+  return high;
 }
 
 // Of pressure and price, weighted by what is spare.
@@ -105,27 +124,30 @@ double spread_for(double block_length) {
   return 1 + kAtOneRoundTrip * block_length * block_length;
 }
 
-std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Duration softness, double spread) {
-  Duration cost_least = Duration::max();
-  for (const RelayOffer& offer : offers) {
-    if (offer.spare > Rate{}) cost_least = std::min(cost_least, offer.cost);
-  }
+std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Rate stream, Duration softness,
+                                     double spread) {
+  std::vector<RelayOffer> ranked;
+  std::ranges::copy_if(offers, std::back_inserter(ranked), [](auto& offer) { return offer.spare > Rate{}; });
+  if (ranked.empty()) return {};
+  const Rate room = stream * kRoomPerStream;
+  const Duration level = level_for(room, ranked, softness);
+  const auto weight = [&](const RelayOffer& offer) { return worth_of(offer, level, softness); };
+  std::ranges::stable_sort(ranked, std::greater{}, weight);
+
   std::vector<RelayShare> shares;
-  double total = 0;
-  for (const RelayOffer& offer : offers) {
-    if (offer.spare <= Rate{}) continue;
-    shares.push_back(
-        {offer.relay, offer.spare.bytes_per_second * std::exp(-ratio(offer.cost - cost_least, softness))});
-    total += shares.back().fraction;
+  Rate total, spare, least_needed;
+  for (const RelayOffer& offer : ranked) {
+    shares.push_back({offer.relay, weight(offer).bytes_per_second});
+    total += weight(offer);
+    if (spare <= room) least_needed = weight(offer);
+    spare += offer.spare;
   }
-  if (shares.empty()) return shares;
-  std::stable_sort(shares.begin(), shares.end(), [](auto& a, auto& b) { return a.fraction > b.fraction; });
 
   // Subtracting the cut-off, instead of only cutting, lets a relay enter and leave with a share of zero.
   const auto most = static_cast<std::size_t>(kRelaysMax * spread);
-  const double cut_off = std::min(
-      std::max(total * kFractionMin / (spread * spread), shares.size() > most ? shares[most].fraction : 0.0),
-      shares.front().fraction / 2);
+  const Rate too_little =
+      std::max(total * kFractionMin / (spread * spread), ranked.size() > most ? weight(ranked[most]) : Rate{});
+  const double cut_off = std::min(too_little, least_needed / 2).bytes_per_second;
   std::erase_if(shares, [&](const RelayShare& share) { return share.fraction <= cut_off; });
   for (RelayShare& share : shares) share.fraction -= cut_off;
   normalise(shares);

@@ -13,6 +13,7 @@ namespace tallyrun::plan {
 namespace {
 
 constexpr Duration kSoftness = 20ms;
+constexpr Rate kTrickle{100};
 constexpr MemberId kFirst{0}, kSecond{1}, kThird{2};
 
 double sum_of(const std::vector<RelayShare>& shares) {
@@ -23,7 +24,7 @@ double sum_of(const std::vector<RelayShare>& shares) {
 TEST(RelayShares, GoByWhatIsSpareAndFallWithTheCost) {
   const std::vector<RelayOffer> offers{
       {kFirst, {2e6}, 100ms}, {kSecond, {1e6}, 100ms}, {kThird, {2e6}, 100ms + kSoftness}};
-  const std::vector<RelayShare> shares = relay_shares(offers, kSoftness);
+  const std::vector<RelayShare> shares = relay_shares(offers, kTrickle, kSoftness);
   EXPECT_NEAR(sum_of(shares), 1, 1e-9);
   EXPECT_NEAR(share_of(shares, kSecond) / share_of(shares, kFirst), 0.5, 0.03);
   EXPECT_NEAR(share_of(shares, kThird) / share_of(shares, kFirst), 0.37, 0.03);
@@ -31,22 +32,32 @@ TEST(RelayShares, GoByWhatIsSpareAndFallWithTheCost) {
 
 TEST(RelayShares, LeaveOutAFarRelayAndOneWithNothingSpare) {
   const std::vector<RelayOffer> offers{{kFirst, {}, 0s}, {kSecond, {1e6}, 1min}, {kThird, {1e6}, 1h}};
-  EXPECT_EQ(share_of(relay_shares(offers, kSoftness), kSecond), 1);
-  EXPECT_TRUE(relay_shares(std::span{offers}.first(1), kSoftness).empty());
+  EXPECT_EQ(share_of(relay_shares(offers, kTrickle, kSoftness), kSecond), 1);
+  EXPECT_TRUE(relay_shares(std::span{offers}.first(1), kTrickle, kSoftness).empty());
 }
 
 TEST(RelayShares, SpreadALongBlockOverMoreAndSmallerRelays) {
   std::vector<RelayOffer> offers;
   for (std::size_t i = 0; i < 50; ++i) offers.push_back({member_at(i), {i < 15 ? 1e7 : 1e6}, 0s});
-  EXPECT_EQ(relay_shares(offers, kSoftness, spread_for(0.1)).size(), 15);
-  EXPECT_EQ(relay_shares(offers, kSoftness, spread_for(2)).size(), 50);
+  EXPECT_EQ(relay_shares(offers, kTrickle, kSoftness, spread_for(0.1)).size(), 15);
+  EXPECT_EQ(relay_shares(offers, kTrickle, kSoftness, spread_for(2)).size(), 50);
+}
+
+TEST(RelayShares, SpillABusyStreamOverToAsManyRelaysAsItNeeds) {
+  std::vector<RelayOffer> offers;
+  for (int i = 0; i < 100; ++i) offers.push_back({member_at(i), {1e6}, i * kSoftness});
+  EXPECT_LT(relay_shares(offers, {1e5}, kSoftness).size(), 6);
+  for (const Rate stream : {Rate{3e6}, Rate{40e6}, Rate{95e6}}) {
+    for (const RelayShare& share : relay_shares(offers, stream, kSoftness))
+      EXPECT_LT(stream * share.fraction, Rate{1e6});
+  }
 }
 
 TEST(RelayShares, LetARelayLeaveWithoutAJump) {
   double before = 0.5;
   for (Duration cost = 0s; cost < 10 * kSoftness; cost += 100us) {
     const std::vector<RelayOffer> offers{{kFirst, {1e6}, 0s}, {kSecond, {1e6}, cost}};
-    const double share = share_of(relay_shares(offers, kSoftness), kSecond);
+    const double share = share_of(relay_shares(offers, kTrickle, kSoftness), kSecond);
     ASSERT_NEAR(share, std::exchange(before, share), 0.002);
   }
   EXPECT_EQ(before, 0);
@@ -134,8 +145,9 @@ class Market {
       offers.push_back(
           {member_at(relay), terms.spare, std::min<Duration>(apart, 300ms - apart) + terms.price});
     }
-    std::vector<RelayShare> ideal = relay_shares(offers, kSoftness);
-    add_direct(ideal, member_at(origin), member.own.direct_fraction(member.rate, load_));
+    const double direct = member.own.direct_fraction(member.rate, load_);
+    std::vector<RelayShare> ideal = relay_shares(offers, member.rate * (1 - direct),kSoftness);
+    add_direct(ideal, member_at(origin), direct);
     member.shares = follow(member.shares, std::move(ideal), load_);
     EXPECT_NEAR(sum_of(member.shares), 1, 1e-9);
     return member.shares;

@@ -82,10 +82,11 @@ void RelayPlanner::choose_relays(const plan::OwnRelay& own, double load, bool ma
       std::max({usual_rate_, usual_total_ / static_cast<double>(rates_.copies + 1), ReceiverFloor::kTrickle});
   const double spread = plan::spread_for(usual_block_length_);
   const std::vector<plan::RelayOffer> offers = this->offers(spread, now);
-  std::vector<plan::RelayShare> ideal = plan::relay_shares(offers, context_.timing.relay_softness(), spread);
   // A node that reaches few members sends nothing directly, since the rest would have to fetch it.
   const bool reaches_all = (plan_.is_hub || may_meet) && !context_.reaches_few;
   const double direct = reaches_all ? own.direct_fraction(planned_for, load) : 0;
+  std::vector<plan::RelayShare> ideal =
+      plan::relay_shares(offers, planned_for * (1 - direct), context_.timing.relay_softness(), spread);
   const bool meets_for_room = direct > 0 && !ideal.empty();
   plan::add_direct(ideal, context_.self(), direct);
   std::erase_if(plan_.shares, [&](const plan::RelayShare& share) {
