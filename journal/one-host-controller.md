@@ -75,9 +75,8 @@ Among a thousand, an idle origin's turn no longer visits its relays, chores wait
 
 ## Tests that became weaker
 
-A second reader compared the tests with those of `c2b03ca`. These differences stand.
+A second reader compared the tests with those of `c2b03ca`, and found three that had become weaker. They are restored, except that a punctual host's turn is now 2 ms on purpose.
 
-- **A calm run asked for no repair; now it asks for one.** The old assertion fails on its own seed, and the test allows one request since `d3d327b`.
-  That is a regression of the system, not an error of the old test. It is to be mended in the rule for overdue bytes, and the zero restored.
-- A late host's turn into a shallow buffer is 3 ms, where it was 2 ms. Into a deep one, only the sum of turn and slack is pinned.
-- Nothing tests any more a punctual host's turn of 1 ms, or the short turns of a late host on a fast link.
+**A calm run asked for a repair,** on 8 of 24 seeds. A relay's own first hops stopped its round halfway, for up to half a round trip; those who had the round told their neighbours, who took it for lost.
+We had meant to make the receivers more patient, which would have slowed every true repair. Instead, first hops may get ahead of a round only by what receivers allow for reordering. No seed of the 24 asks now.
+Sharing the uplink equally did that too, but cost more: on 80 drawn networks the mean p99 went from 1.202 round trips to 1.211, against 1.207.

@@ -147,6 +147,18 @@ TEST_F(Trimming, ARewoundMemberJumpsButCarriesNoReaderOverTheGap) {
   EXPECT_TRUE(absl::IsOutOfRange(network.read(2, 0, after_a).status()));
 }
 
+TEST_F(Trimming, ARewoundMemberJumpsWithoutWaitingForWhatAllHaveTrimmed) {
+  network.save(0, 1, "a");
+  network.run(3s);
+  const auto image = network.node(2).disk.snapshot();
+  network.save(0, 2, "b");
+  for (std::size_t node = 0; node < 3; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 3));
+  network.rewind(2, *image);
+  network.start(2);
+  network.run(4s);  // less than a lease
+  EXPECT_EQ(oldest(2), 3);
+}
+
 TEST(WipedMember, DoesNotKeepOldBlocksForAWholeRetentionMore) {
   TestNetwork network{3};
   network.set_retention(60s);

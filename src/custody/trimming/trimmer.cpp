@@ -48,7 +48,7 @@ void Trimmer::tick(Instant now) {
     }
     const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage), now);
     if (floor.tip.may_follow(extent.end)) {
-      if (has_waited || extent.begin == extent.end) jump(floor);
+      if (has_waited || extent.begin == extent.end || ages_.has_short_memory()) jump(floor);
     } else if (floor.tip.height > extent.end.height) {
       on_mismatch_(floor);
     } else if (may_trim(floor) || (has_waited && floor.tip.offset > extent.end.offset)) {

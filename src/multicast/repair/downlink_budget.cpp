@@ -131,8 +131,10 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
       backlog_.below_floor && inputs.link < inputs.host && now - inputs.congested > timing.backlog_trend();
   const bool is_freed = felt_age >= 0s && (clearing || decision_.losing);
   const double freed = !is_freed ? 0 : felt_age < timing.withholding() ? kUse : kUse - kLiveMin;
+  // Nothing comes unasked to a muted node, so it needs no room for bursts.
+  const double use = searches ? kUseSearching : muted_ ? 1 : kUse;
   decision_.repairs =
-      std::max(intake * (searches ? kUseSearching : kUse) - live_expected(inputs, timing, now),
+      std::max(intake * use - live_expected(inputs, timing, now),
                intake * std::max(freed, kRepairsMin));
 
   // When the live rate falls below the plan, the link's buffer cannot wait for the next heartbeats.
