@@ -63,6 +63,15 @@ what it had put into its own relay waited for up to a second. It now keeps a qua
 
 Sixteen drawn networks and `eight` moved by at most 0.003 in share, except one that gained 0.02.
 
+## A disk that was rolled back
+
+In the lab, `crashes` took 22 s. We guessed at the wiped node, but it was the one whose disk was rolled back by 15 s. Floors are some 20 s old, so it had 160 MB to fetch. It waited a lease for 22 streams that all had trimmed,
+with its link idle for 3 s, and was level after 16 s. By then the next fault had begun, whose cut-off stream it is charged for too.
+
+The starting design lets no node jump before a lease has passed. But a floor beyond a recovered node's end was made on its own word, before it lost its disk, and the others trim as soon as they have that floor.
+So a node that is new or has lately recovered jumps at once. It may thus skip a gap that a slow peer could still have filled. Ending the wait once every peer has said that it has trimmed would be more general, but no message says so.
+And a muted node now asks for all of its downlink, not 95%. The next run took 13.1 s.
+
 ## Where it is weak
 
 In that three-member network, a pause of 0.7 s at full load took 12 s to recover from at ede0394, and 4 s at ab5c403. The member that is behind is given a *higher* rate

@@ -36,6 +36,20 @@ Doubling the weight of a relay's last reported queue seemed the obvious cure for
 
 The queue target was then a quarter of the largest round trip. A sixth gave a share of 0.92 with p99 about 325 ms; a quarter gave 0.94 with 360.
 
+## One origin far busier than the rest
+
+We drew 228 members with uplinks of 12 to 400 Mbit/s at 55% load, to see whether the host controller gives goodput away. The share was 0.73, but in the simulator, with unlimited CPU.
+One origin offered 45% of the load. It planned three quarters of that through two relays that could carry a sixth, while the far ones idled: prices move by 8 ms a heartbeat at most, and it uses twenty relays at most.
+Those two then policed it, and stopped counting its plan, so their prices stood still. Counting a policed origin's traffic gave only 0.78.
+
+An origin needs no price to know that it fills a relay by itself. Now the cheapest relays count alike until they have 1.5 times its stream to spare, and none of those is cut off.
+
+| simulated; p99 in round trips, geometric mean | seven networks with a busy origin | eighty drawn ones |
+| --- | --- | --- |
+| before | 1.48 | 1.20 |
+| room for 1.3 times the stream; for twice | 1.22; 1.15 | 1.21; 1.23 |
+| a logistic curve in place of the sharp limit, for twice | | 1.25 |
+
 ## Where it is weak
 
 Batches of up to 128 KiB at that scale only just kept the promise, with a p99 of 560 ms, until [long blocks spread wider](where-batches-wait.md). [Other networks](unseen-workloads.md) showed more.

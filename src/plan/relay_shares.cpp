@@ -10,7 +10,8 @@ constexpr std::size_t kRelaysMax = 20;
 // A relay that would get less of a stream is not worth its receipts.
 constexpr double kFractionMin = 0.012;
 constexpr double kFractionDropped = kFractionMin / 40;  // a share that is fading out ends here
-// An origin's relays have this many times its stream to spare. Other origins and its own bursts need the rest.
+// An origin's relays have this many times its stream to spare. Other origins and its own bursts need the
+// rest.
 constexpr double kRoomPerStream = 1.5;
 // How much of a stream may go through other relays than the ideal ones: the least, and what spare uplink
 // adds.
@@ -145,8 +146,8 @@ std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Rate st
 
   // Subtracting the cut-off, instead of only cutting, lets a relay enter and leave with a share of zero.
   const auto most = static_cast<std::size_t>(kRelaysMax * spread);
-  const Rate too_little =
-      std::max(total * kFractionMin / (spread * spread), ranked.size() > most ? weight(ranked[most]) : Rate{});
+  const Rate too_little = std::max(total * kFractionMin / (spread * spread),
+                                   ranked.size() > most ? weight(ranked[most]) : Rate{});
   const double cut_off = std::min(too_little, least_needed / 2).bytes_per_second;
   std::erase_if(shares, [&](const RelayShare& share) { return share.fraction <= cut_off; });
   for (RelayShare& share : shares) share.fraction -= cut_off;

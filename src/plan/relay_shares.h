@@ -44,7 +44,8 @@ double spread_for(double block_length);
 
 // Fractions that sum to 1, over a few of the offers, or nothing if nothing is spare. A relay that costs
 // `softness` more gets 1/e as much. They change continuously with the offers, so noise moves little.
-// A `stream` that would fill the cheapest relays by itself spills over to the next, without waiting for prices.
+// A `stream` that would fill the cheapest relays by itself spills over to the next, without waiting for
+// prices.
 std::vector<RelayShare> relay_shares(std::span<const RelayOffer> offers, Rate stream, Duration softness,
                                      double spread = 1);
 

@@ -146,7 +146,7 @@ class Market {
           {member_at(relay), terms.spare, std::min<Duration>(apart, 300ms - apart) + terms.price});
     }
     const double direct = member.own.direct_fraction(member.rate, load_);
-    std::vector<RelayShare> ideal = relay_shares(offers, member.rate * (1 - direct),kSoftness);
+    std::vector<RelayShare> ideal = relay_shares(offers, member.rate * (1 - direct), kSoftness);
     add_direct(ideal, member_at(origin), direct);
     member.shares = follow(member.shares, std::move(ideal), load_);
     EXPECT_NEAR(sum_of(member.shares), 1, 1e-9);

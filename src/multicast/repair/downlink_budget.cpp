@@ -134,8 +134,7 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
   // Nothing comes unasked to a muted node, so it needs no room for bursts.
   const double use = searches ? kUseSearching : muted_ ? 1 : kUse;
   decision_.repairs =
-      std::max(intake * use - live_expected(inputs, timing, now),
-               intake * std::max(freed, kRepairsMin));
+      std::max(intake * use - live_expected(inputs, timing, now), intake * std::max(freed, kRepairsMin));
 
   // When the live rate falls below the plan, the link's buffer cannot wait for the next heartbeats.
   const bool falls = live * kNoise < live_told_ && live < inputs.planned;

@@ -103,7 +103,7 @@ struct Timing {
   Duration relay_queue_smoothing() const { return trips(1, 12); }  // more than a round
   // Longer rounds cost fewer system calls.
   Duration fan_out_round() const { return scaled(trips(1, 16), host.stretch); }
-  Duration head_start() const { return trips(2, 3); }     // of a chunk that is on its second way
+  Duration head_start() const { return trips(2, 3); }  // of a chunk that is on its second way
   Duration shedding_queue() const { return relay_queue_target() * 6 / 5; }  // the most, just after a collapse
   Duration collapse_penalty() const { return trips(6, 5); }  // outlasts the round trip to the farthest origin
   Duration collapse_losses() const { return trips(4); }      // until receivers' reports would tell of them
