@@ -132,7 +132,7 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
   const bool is_freed = felt_age >= 0s && (clearing || decision_.losing);
   const double freed = !is_freed ? 0 : felt_age < timing.withholding() ? kUse : kUse - kLiveMin;
   // Nothing comes unasked to a muted node, so it needs no room for bursts.
-  const double use = searches ? kUseSearching : muted_ ? 1 : kUse;
+  const double use = searches ? kUseSearching : muted_ && !backlog_.below_floor ? 1 : kUse;
   decision_.repairs =
       std::max(intake * use - live_expected(inputs, timing, now), intake * std::max(freed, kRepairsMin));
 

@@ -100,7 +100,7 @@ TEST_F(Budget, MutesFromTheFirstOverflowUntilTheBacklogFitsTheMemory) {
   ++backlog.dropped_bytes;
   const auto decision = pass(2s);
   EXPECT_TRUE(decision.muted && decision.behind);
-  EXPECT_EQ(decision.repairs, kLink * 0.95);
+  EXPECT_EQ(decision.repairs, kLink);
   backlog.outgrows_memory = false;
   EXPECT_FALSE(pass(100ms).muted);
   backlog.below_floor = true;
