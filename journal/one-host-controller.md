@@ -75,7 +75,7 @@ Among a thousand, an idle origin's turn no longer visits its relays, chores wait
 
 ## Tests that became weaker
 
-A second reader compared the tests with those of `c2b03ca`, and found three that had become weaker. They are restored, except that a punctual host's turn is now 2 ms on purpose.
+A second reader compared the tests with those of `c2b03ca`, and found three that had become weaker. They are restored, except that the usual turn, also into a shallow buffer, is now 3 ms on purpose.
 
 **A calm run asked for a repair,** on 8 of 24 seeds. A relay's own first hops stopped its round halfway, for up to half a round trip; those who had the round told their neighbours, who took it for lost.
 We had meant to make the receivers more patient, which would have slowed every true repair. Instead, first hops may get ahead of a round only by what receivers allow for reordering. No seed of the 24 asks now.
