@@ -124,6 +124,28 @@ TEST_P(RosterConflict, IsLoudEverywhereAlsoAfterARestartUntilItIsOverruled) {
 
 INSTANTIATE_TEST_SUITE_P(LengthOfTheOtherBranch, RosterConflict, testing::Values(1, 3));
 
+TEST(RosterConflictOfOne, IsSoonKnownToAllAndToAMemberThatRestarts) {
+  constexpr std::size_t kSize = 20;
+  TestNetwork network{kSize};
+  network.start_all();
+  network.isolate({0});
+  for (const std::size_t member : {0, 1}) {
+    ledger::Roster child = ledger::child_of(network.roster);
+    child.retention += member * 1h;
+    child.sign(test_key(0, kGovernorKey));
+    ASSERT_TRUE(network[member].set_roster(std::make_shared<ledger::Roster>(child), network.now).ok());
+  }
+  network.run(2s);
+  network.heal();
+  for (int round = 0; round < 2; ++round) {
+    network.run(12s);  // two leases
+    for (std::size_t member = 0; member < kSize; ++member)
+      EXPECT_TRUE(network.status(member).roster_conflict) << member;
+    network.kill(1);
+    network.start(1);
+  }
+}
+
 TEST_F(RosterChange, AVoidRemovalIsUndoneAtTheNodesThatWereGivenItFirst) {
   network.save(1, 1, "a");
   network.isolate({1, 2});

@@ -155,13 +155,16 @@ void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
                fmt::format("{} sent a bad roster: {}", context_.name_of(holder), status.ToString()));
 }
 
-// A note has room only for the version. The digest goes to one peer at a time.
+// A note has room only for the version. The digest goes to one peer at a time; but in a conflict to all, for
+// this node may be the only one on its side.
 void Rosters::tick(Instant now) {
   store_chain();
   if (now < tell_at_) return;
-  tell_at_ = now + context_.periods.background();
-  if (const std::optional<MemberId> peer = context_.random_live_peer(random_, now))
-    outbox_.send(*peer, RosterDigest{context_.roster->version, digest_});
+  tell_at_ = now + (rival_ ? context_.periods.lease() : context_.periods.background());
+  const std::optional<MemberId> drawn = context_.random_live_peer(random_, now);
+  for (const MemberId peer : context_.peers) {
+    if (rival_ || peer == drawn) outbox_.send(peer, RosterDigest{context_.roster->version, digest_});
+  }
 }
 
 void Rosters::encode_chain() {

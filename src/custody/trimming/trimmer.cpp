@@ -133,7 +133,7 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const std::optional<le
   if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;
   if (last) memory_.change(now)[origin] = *last;
   if (end.height > 0) {
-    outbox_.alarm(
+    outbox_.warn(
         "jump",
         fmt::format("the stream of {} goes on from its floor, batch {}; what this node held before batch {} "
                     "cannot be verified against that history any more",
