@@ -93,6 +93,13 @@ std::vector<Rate> rates_above(std::span<const Site> sites, std::span<const Rate>
   return fill(origins, total);
 }
 
+// Any rates are sustainable whose total fits the narrowest downlink.
+Rate safe_total(std::span<const Site> sites) {
+  Rate total = loose_optimum(sites);
+  for (const Site& site : sites) total = std::min(total, site.downlink);
+  return total;
+}
+
 }  // namespace
 
 Rate optimum(std::span<const Site> sites) {
@@ -104,15 +111,15 @@ std::vector<Rate> fair_rates(std::span<const Site> sites) {
 }
 
 std::vector<Rate> guarded_rates(std::span<const Site> sites) {
-  // Any rates are sustainable whose total fits the narrowest downlink, so the minimums are shares of that.
-  Rate safe_total = loose_optimum(sites);
+  std::vector<Site> healed{sites.begin(), sites.end()};
   std::vector<Bounds> origins;
   origins.reserve(sites.size());
-  for (const Site& site : sites) {
-    safe_total = std::min(safe_total, site.downlink);
+  for (Site& site : healed) {
+    site.downlink = std::max(site.downlink, site.downlink_healed);
     origins.push_back({Rate{}, most_of(site), weight_of(site)});
   }
-  std::vector<Rate> minimums = fill(origins, safe_total);
+  // The minimums do not shrink with a downlink that is hampered, as long as they fit it.
+  std::vector<Rate> minimums = fill(origins, std::min(safe_total(healed), safe_total(sites) / kGuardedPart));
   for (Rate& minimum : minimums) minimum = minimum * kGuardedPart;
   return rates_above(sites, minimums);
 }

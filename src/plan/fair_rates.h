@@ -18,6 +18,7 @@ struct Site {
   Rate downlink;
   Rate demand;
   double weight = 1;
+  Rate downlink_healed;  // if `downlink` is less only for a while
 };
 
 // The largest sum of sustainable rates that stay within the demands.

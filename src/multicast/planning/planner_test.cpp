@@ -62,6 +62,15 @@ TEST_F(Planning, KeepsItsOwnRelayForItsOwnStreamIfNoNeighbourOffersOne) {
   EXPECT_NEAR(megabytes(plan().relay_capacity), 12.0 / 3, 0.01);
 }
 
+// Each of the two could send all that the other takes in, which would leave nothing to the rest.
+TEST_F(Planning, GuardsATenthOfAnEqualShareOfTheLinksWhileTwoMembersCatchUp) {
+  for (const MemberId peer : {kBob, kCarol}) {
+    report_of(peer).intake = kLink / 4;
+    report_of(peer).intake_limit = IntakeLimit::kBacklog;
+  }
+  EXPECT_GE(megabytes(plan().allowance), 12 * context.efficiency() / 4 / 10 - 0.01);
+}
+
 TEST_F(Planning, GivesAHeavierOriginMore) {
   context.peer(kAnn).weight = 5;
   EXPECT_NEAR(megabytes(plan().rate), 16.0 * 5 / 8, 0.01);
