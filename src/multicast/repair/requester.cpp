@@ -93,7 +93,7 @@ std::vector<Requester::Want> Requester::wants(Instant now) {
                      reassembler_.room_end(origin, now)});
   }
   for (Refetcher::Job& job : refetcher_.running())
-    wants.push_back({{job.origin, &job.suppliers}, &job.gaps, kOffsetMax, kOffsetMax});
+    wants.push_back({{job.origin, &job.suppliers}, &job.gaps, kOffsetMax, kOffsetMax, /*is_urgent=*/false});
   if (!wants.empty())
     std::rotate(wants.begin(), wants.begin() + static_cast<std::ptrdiff_t>(turn_ % wants.size()),
                 wants.end());
@@ -157,7 +157,8 @@ bool Requester::survey(Want& want, Instant now) {
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
       if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
-    } else if (!is_small(gap) || gap.attempts >= kBackOffSteps || !has_credit_for(debt_for_small, now)) {
+    } else if (!want.is_urgent || !is_small(gap) || gap.attempts >= kBackOffSteps ||
+               !has_credit_for(debt_for_small, now)) {
       // A small gap that nobody fills takes its turn too. A few would otherwise use up a narrow downlink's
       // budget.
       if (!large_due) want.next = gap.range.begin;

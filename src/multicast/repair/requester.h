@@ -42,10 +42,11 @@ class Requester {
   struct Want {
     Holders::Need need;
     Gaps* gaps = nullptr;
-    Offset wary_end = 0;   // below it, only verified bytes will do
-    Offset room_end = 0;   // from there on, there would be no memory for an answer
-    bool in_vain = false;  // an earlier gap has been refused again and again
-    Offset next = 0;       // where the search for a large gap that is due goes on
+    Offset wary_end = 0;    // below it, only verified bytes will do
+    Offset room_end = 0;    // from there on, there would be no memory for an answer
+    bool is_urgent = true;  // its small gaps are losses, and go before any backlog
+    bool in_vain = false;   // an earlier gap has been refused again and again
+    Offset next = 0;        // where the search for a large gap that is due goes on
   };
 
   std::vector<Want> wants(Instant now);

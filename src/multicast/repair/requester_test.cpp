@@ -42,6 +42,32 @@ TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
   EXPECT_LT(context.outbox.counters.repair_requests, 150U);
 }
 
+// Damage that nobody can mend is asked for again and again, and each time as if it were the first.
+TEST(Requester, GetsToABacklogBesideSmallRefetchesThatAreAlwaysRefused) {
+  TestContext context{4, kAnn};
+  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Refetcher refetcher{context, context.outbox};
+  Requester requester{context, reassembler, refetcher, context.outbox, context.random};
+  context.allowance_left = [&] { return 1000 - refetcher.memory(); };
+  context.meet(kBob, kStart, 10ms);
+  reassembler.on_group(kStart);
+  requester.on_group();
+  requester.set_downlink(Rate{10'000}, 0s, kStart);
+  for (const MemberId origin : {kAnn, kCarol, kDave}) refetcher.add(origin, {0, 400});
+
+  bool has_asked = false;
+  for (Instant now = kStart; now < kStart + 10s; now += 5ms) {
+    context.peer(kBob).heard = now;
+    if (now == kStart + 1s) reassembler.on_claim(kBob, kBob, 50'000, now);
+    requester.poll(now);
+    for (const Request& request : context.take<Request>(kBob)) {
+      has_asked |= request.origin == kBob;
+      requester.on_lack(kBob, {request.origin, request.range}, now);
+    }
+  }
+  EXPECT_TRUE(has_asked);
+}
+
 // Once it kept its memory for many seconds, and damage that could be mended took that long for each block.
 TEST(Refetcher, ARangeThatAllHaveRefusedMakesWayAtOnce) {
   TestContext context{2, kAnn};
