@@ -102,7 +102,8 @@ void Reassembler::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
          [&](Inflow& inflow) { taken = inflow.add(chunk, from, room, now + patience_, now); });
   outbox_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
   outbox_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
-  if (taken.bytes > 0) stream.suppliers.on_useful(from, is_answer(chunk.leg), now);
+  if (taken.bytes > 0)
+    stream.suppliers.on_useful(from, is_answer(chunk.leg), stream.inflow.gaps().first_missing(), now);
   if (taken.unasked) conduct_.of(from).on_false_bytes(/*vouched=*/false);
   if (is_favoured) on_favoured(taken, now);
 }

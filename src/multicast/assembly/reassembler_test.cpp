@@ -68,5 +68,22 @@ TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
   EXPECT_EQ(reassembler.memory(), 0U);
 }
 
+TEST(SoleSupplier, IsGivenUpIfItSendsCrumbsOrLeavesTheFirstGapOpen) {
+  for (const bool leaves_gap : {false, true}) {
+    TestContext context{3, kAnn};
+    Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+    reassembler.on_group(kStart);
+    reassembler.on_claim(kBob, kBob, 1'000'000, kStart);
+    reassembler.gaps(kBob).change({0, 1'000'000}, [](Gap& gap) { gap.asked = kCarol; });
+    reassembler.suppliers(kBob).set_sole(kCarol, kStart);
+    const Bytes bytes(leaves_gap ? 1000 : 1, 1);
+    for (int step = 0; step < 30; ++step) {
+      const Offset offset = (step + (leaves_gap ? 1 : 0)) * bytes.size();
+      reassembler.on_chunk(kCarol, Chunk{Leg::kRepair, kBob, offset, bytes}, kStart + step * 100ms);
+    }
+    EXPECT_FALSE(reassembler.suppliers(kBob).sole(kStart + 2s)) << leaves_gap;
+  }
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast

@@ -36,8 +36,14 @@ class Offenders {
 class Suppliers {
  public:
   void on_claim(MemberId from) { claimant_ = from; }
-  void on_useful(MemberId from, bool is_repair, Instant now) {
-    if (from == sole_) sole_useful_at_ = now;
+  // `whole_end`: up to where nothing is missing now. Crumbs, or bytes behind a gap, would let a liar stay the
+  // sole supplier for ever.
+  void on_useful(MemberId from, bool is_repair, Offset whole_end, Instant now) {
+    constexpr Offset kProgressMin = 1000;  // most of a datagram
+    if (from == sole_ && whole_end >= sole_reached_ + kProgressMin) {
+      sole_reached_ = whole_end;
+      sole_useful_at_ = now;
+    }
     if (is_repair) latest_ = from;
   }
   void on_lack(MemberId from, bool is_large, Instant now) {
@@ -50,6 +56,7 @@ class Suppliers {
   }
   void set_sole(std::optional<MemberId> member, Instant now) {
     sole_ = member;
+    sole_reached_ = 0;
     sole_useful_at_ = now;
   }
 
@@ -71,6 +78,7 @@ class Suppliers {
  private:
   std::optional<MemberId> claimant_, latest_, sole_;
   Instant lacked_at_ = kLongAgo, sole_useful_at_ = kLongAgo;
+  Offset sole_reached_ = 0;
   Offenders altered_, passed_on_;  // sent false bytes as true, and as unverified
 };
 

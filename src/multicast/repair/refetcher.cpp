@@ -37,7 +37,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
       job.bytes_fetched += gap.range.size();
       job.progressed = now;
       job.refusals = 0;
-      job.suppliers.on_useful(from, /*is_repair=*/true, now);
+      job.suppliers.on_useful(from, /*is_repair=*/true, job.range.begin + job.bytes_fetched, now);
       return true;
     });
     if (!job.gaps.empty()) return false;
