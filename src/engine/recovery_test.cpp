@@ -92,6 +92,17 @@ TEST_F(NewKey, SignsForAMemberAsSoonAsThatIsBackSoThatItIsAWitness) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+TEST_F(NewKey, SignsForAMemberAsSoonAsThatIsInReachAgain) {
+  network.isolate({1});
+  rotate(/*retires=*/true);
+  network.run(400ms);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return *network[1].roster() == *network[0].roster(); }));
+  for (const std::size_t index : {0, 2}) network.kill(index);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 TEST_F(NewKey, LeavesAMemberThatKeptOnlyWhatTheRetiredOneSignedNoWitness) {
   network.kill(1);
   rotate(/*retires=*/true);
