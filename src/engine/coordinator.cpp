@@ -69,7 +69,6 @@ void Coordinator::advance(Instant now) {
   parts_.keeper.poll(now);
   parts_.floors.poll(now);
   parts_.disks.poll(now);
-  if (parts_.spread.is_awaited()) service_.on_awaited(now);
   notes_.poll(now);
   // Were it read here and then lost with the disk, its sequence would be used again.
   if (service_.has_begun())

@@ -183,16 +183,14 @@ custody::State Engine::state(Instant now) const { return coordinator_->service()
 
 Status Engine::status(Instant now, bool brief) const {
   Status status{.multicast = parts_.multicast.status(now)};
-  std::vector<MemberId> origins;
+  std::set<MemberId> origins;
   for (const multicast::MemberStatus& member : status.multicast.members) {
-    if (!brief || member.relay_share > 0) origins.push_back(member.id);
+    if (!brief || member.relay_share > 0) origins.insert(member.id);
   }
   for (const ledger::Member& former : parts_.context.roster->former_members) {
-    if (!brief) origins.push_back(former.id);
+    if (!brief) origins.insert(former.id);
   }
-  std::ranges::sort(origins);
-  origins.erase(std::unique(origins.begin(), origins.end()), origins.end());
-  status.custody = coordinator_->status(origins, now);
+  status.custody = coordinator_->status(std::vector(origins.begin(), origins.end()), now);
   return status;
 }
 

@@ -20,6 +20,7 @@ void Service::poll(Instant now) {
     parts_.feed.on_announced(context_.self, ledger::kFirstSequence);
     parts_.feed.set_recovered(true);
   }
+  if (parts_.spread.is_awaited()) awaited_at_ = now;
   if (parts_.consumers.take_hurry()) term_->raise_at = awaited_at_ = now;
   if (now >= term_->raise_at) {
     term_->raise_at = now + context_.periods.background();

@@ -29,8 +29,6 @@ class Service {
   custody::State state(Instant now) const;
   custody::Triage::Door door(Instant now) const;
 
-  void on_awaited(Instant now) { awaited_at_ = now; }
-
  private:
   struct Term {
     Instant raise_at;

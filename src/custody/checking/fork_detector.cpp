@@ -36,11 +36,10 @@ std::optional<MemberId> ForkDetector::whom_to_ask(MemberId origin, Instant now) 
   if (fetcher_.is_unproven(origin)) return context_.random_live_peer(random_, now);
   if (origin == context_.self) return std::nullopt;
   if (replicator_.is_complete(origin) && !damaged_.contains(origin)) return std::nullopt;
-  if (fences_.is_silent(origin, now) || !context_.is_peer(origin))
-    return context_.random_live_peer(random_, now);
-  if (fences_.in_doubt(origin)) return origin;
-  if (replicator_.stuck(origin) || damaged_.contains(origin)) return context_.random_live_peer(random_, now);
-  return std::nullopt;
+  const bool is_gone = fences_.is_silent(origin, now) || !context_.is_peer(origin);
+  if (!is_gone && fences_.in_doubt(origin)) return origin;
+  if (!is_gone && !replicator_.stuck(origin) && !damaged_.contains(origin)) return std::nullopt;
+  return context_.random_live_peer(random_, now);
 }
 
 // Any block differs from a hash of zeros, so the peer answers with its seal.

@@ -47,14 +47,10 @@ void Replicator::on_candidates(std::vector<streams::Extract> candidates) {
       bytes += next->bytes.size();
       run.push_back(std::move(*next));
     }
-    if (!run.empty()) check(origin, std::move(run));
+    if (run.empty()) continue;
+    stream.checks.push_back({++last_check_, run.size()});
+    check_on(Executor::kCompute, origin, last_check_, std::move(run));
   }
-}
-
-void Replicator::check(MemberId origin, std::vector<streams::Extract> run) {
-  const std::uint64_t id = next_check_++;
-  at(origin).checks.push_back({id, run.size()});
-  check_on(Executor::kCompute, origin, id, std::move(run));
 }
 
 // Only the worker may read a run, so it is the worker that finds one too long for its executor.

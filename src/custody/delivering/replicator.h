@@ -111,7 +111,6 @@ class Replicator {
     return origin == context_.self ? Executor::kOriginLog : Executor::kReplicas;
   }
 
-  void check(MemberId origin, std::vector<streams::Extract> run);
   void check_on(Executor executor, MemberId origin, std::uint64_t id, std::vector<streams::Extract> run);
   bool is_barred(const ledger::HashedBlock& block, Instant now) const;
   bool awaits_voters(MemberId origin, Instant now);
@@ -132,7 +131,7 @@ class Replicator {
   Feed& feed_;
   OnGrowth on_growth_;
   std::vector<Stream> streams_;
-  std::uint64_t next_check_ = 0;
+  std::uint64_t last_check_ = 0;
   Instant complained_at_ = kLongAgo;
 };
 

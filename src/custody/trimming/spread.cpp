@@ -78,19 +78,15 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline
                       const absl::Status& status, Instant) mutable {
     --lookups_;
     if (!status.ok() || level == Level::kSaved) return waiter.on_done(status);
-    add_waiter(sequence, level, std::move(waiter));
+    expiry_ = std::min(expiry_, waiter.deadline);
+    changed_ = true;
+    (level == Level::kHeldByMajority ? for_majority_ : for_all_).emplace(sequence, std::move(waiter));
   };
   if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))
     return on_match(match(receipt, *saved), {});
   context_.run(
       Executor::kReads, [&context = context_, receipt] { return match_in_log(context, receipt); },
       std::move(on_match));
-}
-
-void Spread::add_waiter(ledger::Sequence sequence, Level level, Waiter waiter) {
-  expiry_ = std::min(expiry_, waiter.deadline);
-  changed_ = true;
-  (level == Level::kHeldByMajority ? for_majority_ : for_all_).emplace(sequence, std::move(waiter));
 }
 
 void Spread::poll(Instant now) {

@@ -45,7 +45,6 @@ class Spread {
 
   void look_up(MemberId peer, const Note& note);
   void credit(MemberId peer, const Note& note, bool is_on_log);
-  void add_waiter(ledger::Sequence sequence, Level level, Waiter waiter);
   void release(Waiters& waiters, std::size_t peers_needed);
   void expire(Waiters& waiters, Instant now);
 
