@@ -192,7 +192,7 @@ absl::StatusOr<Json> run_trial(const fs::path& program, const Options& options) 
   const scenario::Scenario scenario = load_of(options, in);
   const double stored = in.bytes_in(scenario.retention + kTrimLag);
   const auto workspace = Workspace::create(
-      {.replica_bytes = stored, .may_use_memory = !options.on_disk, .is_fast = true}, options.directory);
+      {.replica_bytes = stored, .may_use_memory = !options.on_disk, .growth = kUnlimited}, options.directory);
   TALLYRUN_TRY(workspace);
   report["storage"] =
       is_memory_backed((*workspace)->memory()) ? "in memory-backed files" : "on the real disk";

@@ -36,11 +36,11 @@ std::size_t bytes_free() {
 
 }  // namespace
 
-std::jthread keep_memory_warm(std::size_t bytes) {
+std::jthread keep_memory_warm(std::size_t bytes, bool large_pages) {
   bytes = bytes / kStepBytes * kStepBytes;
   void* const start = ::mmap(nullptr, bytes, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) return {};
-  ::madvise(start, bytes, MADV_HUGEPAGE);
+  ::madvise(start, bytes, large_pages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   ::madvise(start, bytes, MADV_DONTFORK);
   const std::span memory{static_cast<char*>(start), bytes};
   touch(memory);

@@ -7,7 +7,7 @@
 namespace tallyrun::lab {
 
 // Returns when `bytes` are warm. The thread frees them as the machine uses memory up, and the rest when it
-// stops.
-std::jthread keep_memory_warm(std::size_t bytes);
+// stops. The pages must be of the size that the stores take, or those get the cold scraps between large ones.
+std::jthread keep_memory_warm(std::size_t bytes, bool large_pages);
 
 }  // namespace tallyrun::lab

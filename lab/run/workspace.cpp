@@ -22,7 +22,8 @@ namespace fs = std::filesystem;
 const fs::path kMemory = "/dev/shm";
 constexpr double kReserveBytes = 500e6;
 // All stores together may grow this fast without warm memory.
-constexpr Rate kColdMemoryRate = Rate::megabytes(1500);
+constexpr Rate kColdMemoryRate = Rate::megabytes(300);
+constexpr Rate kSmallPagesRate = Rate::megabytes(1500);  // and without large pages
 // At that pace the first trim comes later than bytes_held allows for, and the stores would outgrow their
 // memory.
 constexpr double kWarmFactor = 2.25;
@@ -92,7 +93,7 @@ Workspace::Needs Workspace::needs_of(const scenario::Scenario& scenario) {
           .origin_log_bytes = own,
           .node_bytes = sites * kNodeBytes,
           .logs_may_use_memory = origin_logs_may_be_in_memory(scenario),
-          .is_fast = plan::optimum(scenario.plan_at({})) * sites > kColdMemoryRate};
+          .growth = plan::optimum(scenario.plan_at({})) * sites};
 }
 
 absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const Needs& needs, const fs::path& parent) {
@@ -118,14 +119,16 @@ absl::StatusOr<std::unique_ptr<Workspace>> Workspace::create(const Needs& needs,
   const auto memory = new_folder_in(in_memory ? kMemory : *disk);
   workspace->disk_ = *disk;
   workspace->memory_ = memory.value_or(*disk);
-  workspace->memory_bytes_ = in_memory && needs.is_fast ? static_cast<std::size_t>(kWarmFactor * all) : 0;
+  workspace->memory_bytes_ =
+      in_memory && needs.growth > kColdMemoryRate ? static_cast<std::size_t>(kWarmFactor * all) : 0;
   workspace->janitor_ = ::fork();
   if (workspace->janitor_ < 0) return absl::ErrnoToStatus(errno, "fork");
   if (workspace->janitor_ == 0) {
     workspace->lifeline_ = {};
     be_janitor(janitors_end.get(), {workspace->memory_, workspace->disk_});
   }
-  if (workspace->memory_bytes_ > 0 && memory.ok()) use_large_pages_in(*memory);
+  workspace->has_large_pages_ = in_memory && needs.growth > kSmallPagesRate;
+  if (workspace->has_large_pages_ && memory.ok()) use_large_pages_in(*memory);
   return workspace;
 }
 
@@ -135,7 +138,8 @@ Workspace::~Workspace() {
 }
 
 void Workspace::warm_memory() {
-  warming_ = keep_memory_warm(std::min(memory_bytes_, static_cast<std::size_t>(memory_available() / 2)));
+  warming_ = keep_memory_warm(std::min(memory_bytes_, static_cast<std::size_t>(memory_available() / 2)),
+                              has_large_pages_);
 }
 
 absl::Status Workspace::check_room() const {

@@ -16,7 +16,7 @@ class Workspace {
     double replica_bytes = 0, origin_log_bytes = 0;  // at any one time
     double node_bytes = 0;                           // of memory, for the processes
     bool may_use_memory = true, logs_may_use_memory = false;
-    bool is_fast = false;  // the stores grow faster than memory can be touched for the first time
+    Rate growth;  // of all stores together
   };
   static Needs needs_of(const scenario::Scenario& scenario);
   // Checks that they will fit. Call it before any thread is started.
@@ -38,6 +38,7 @@ class Workspace {
 
   std::filesystem::path disk_, memory_;
   std::size_t memory_bytes_ = 0;
+  bool has_large_pages_ = false;
   pid_t janitor_ = 0;
   wan::Descriptor lifeline_;
   std::jthread warming_;
