@@ -25,9 +25,11 @@ Planner::Network Planner::live_network(Instant now) const {
     network.sites.push_back({report.output, report.intake, report.demand, peer.weight});
     network.at_best.push_back({report.output_untried ? kUnlimited : report.output,
                                report.intake_untried ? kUnlimited : report.intake, report.demand});
-    if (report.intake_limit == IntakeLimit::kLink) return;
-    network.sites.back().downlink_healed = report.downlink * context_.efficiency();
-    network.hampered.push_back(network.sites.size() - 1);
+    // A backlog or a collapse passes, but a slow host stays slow.
+    if (report.intake_limit == IntakeLimit::kBacklog || report.intake_limit == IntakeLimit::kCollapse)
+      network.sites.back().downlink_healed = report.downlink * context_.efficiency();
+    if (report.intake_limit != IntakeLimit::kLink)
+      network.hampered.emplace_back(network.sites.size() - 1, report.downlink * context_.efficiency());
   };
   add(context_.peer(context_.self()), context_.report);
   for (const Peer& peer : context_.peers) {
@@ -95,10 +97,11 @@ Rate Planner::restrain_hampered(Network& network) const {
   const Rate own_max = std::min(stream_max(network.sites[0]), context_.settings.stream_rate_max);
   if (network.hampered.empty()) return own_max;
   std::vector<plan::Site> healed = network.sites;
-  for (plan::Site& site : healed) site.downlink = std::max(site.downlink, site.downlink_healed);
+  for (const auto& [site, downlink] : network.hampered)
+    healed[site].downlink = std::max(healed[site].downlink, downlink);
   const std::vector<Rate> fair = plan::guarded_rates(healed);
-  for (const std::size_t site : network.hampered) network.sites[site].demand = fair[site];
-  if (network.hampered.front() != 0) return own_max;
+  for (const auto& [site, downlink] : network.hampered) network.sites[site].demand = fair[site];
+  if (network.hampered.front().first != 0) return own_max;
   healed[0].demand = own_max;
   return plan::guarded_rates(healed)[0];
 }

@@ -45,8 +45,8 @@ class Planner {
   struct Network {
     std::vector<MemberId> members;
     std::vector<plan::Site> sites;
-    std::vector<plan::Site> at_best;    // with no limit on the links that are untried
-    std::vector<std::size_t> hampered;  // catching up or slow
+    std::vector<plan::Site> at_best;                     // with no limit on the links that are untried
+    std::vector<std::pair<std::size_t, Rate>> hampered;  // catching up or slow: with their whole downlink
   };
 
   Network live_network(Instant now) const;
