@@ -11,8 +11,8 @@ namespace {
 
 // How long the node may fail to read its socket without losing datagrams.
 constexpr Duration kSocketTime = 150ms;
-// What a busy node holds, in flight and in its cache.
-constexpr Duration kWorkingTime = 1800ms;
+// What a busy node holds, in flight and in its cache. A fast one adds its threads' queues.
+constexpr Duration kWorkingTime = 1s, kFastWorkingTime = 1800ms;
 // From here on the API has plenty with a smaller part.
 constexpr std::size_t kFastMemoryBytes = 1 << 30;
 constexpr Rate kRateOfAThread = Rate::megabits(2500);
@@ -44,7 +44,8 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
                         .sealing_threads = config.threads ? threads : std::min(for_uplink, threads),
                         .opening_threads = (threads + 1) / 2,
                         .queue_bytes = percent(1)},  // the rest is for the allocator and the program itself
-          .working_bytes = std::min(total / 5 * 3, static_cast<std::size_t>(link.bytes_in(kWorkingTime))),
+          .working_bytes = std::min(total / 5 * 3, static_cast<std::size_t>(link.bytes_in(
+                                                       threads > 0 ? kFastWorkingTime : kWorkingTime))),
           .threads = threads,
           .delivery_threads = config.threads || declares_a_link ? (threads + 3) / 4 : 1};
 }
