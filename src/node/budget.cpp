@@ -27,7 +27,7 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
   const std::size_t total = config.memory_bytes.value_or(engine::default_memory_limit(link));
   const auto percent = [&](std::size_t share) { return total / 100 * share; };
   const std::size_t threads = config.threads.value_or(
-      link < Rate::megabits(1000) ? 0 : std::min(std::ceil(link / kRateOfAThread), kThreadsMax));
+      link < kRateOfAThread / 2 ? 0 : std::min(std::ceil(link / kRateOfAThread), kThreadsMax));
   // A hand-over costs more than sealing a slow uplink's few trains while they are in the cache.
   const auto for_uplink = static_cast<std::size_t>(uplink / kRateOfAThread);
   // Its own blocks reach a subscriber only once a peer has them, and reading them again would cost a core.
