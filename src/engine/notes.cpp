@@ -63,9 +63,7 @@ custody::Note Notes::note_for(MemberId peer) const {
   if (service_.has_begun() && (heard.claim || note.final)) note.saved = parts_.saver.saved().next_sequence;
   if (note.tells_previous()) note.previous = parts_.startup.seal().incarnation;
   parts_.fences.describe(peer, note);
-  // A new roster may retire the key that signed what the peer has kept.
-  if (note.claim || heard.counter_synced <= counter_at_roster_ ||
-      (note.hurry && heard.counter_synced < attestation_.counter))
+  if (note.claim || (note.hurry && heard.counter_synced < attestation_.counter))
     note.attestation = attestation_;
 
   if (service_.has_begun() && parts_.proposer.proposal())
@@ -111,7 +109,6 @@ void Notes::update_headline(Instant now) {
       .final = service_.has_begun() && service_.state(now) == custody::State::kLeaving &&
                parts_.saver.idle() && parts_.handover.is_done(parts_.saver.saved().next_sequence)};
   if (next == headline_) return;
-  if (next.roster_version != headline_.roster_version) counter_at_roster_ = next.own.counter;
   if (next.own != headline_.own || next.roster_version != headline_.roster_version) {
     attestation_ = {next.own.incarnation, next.own.counter, parts_.consumers.tags()};
     if (const ledger::SigningKey* key = context_.signing_key())

@@ -53,7 +53,6 @@ class Notes {
   const Service& service_;
   Headline headline_;
   custody::Attestation attestation_;
-  std::uint64_t counter_at_roster_ = 0;  // when the present one came into force
   MemberMap<Correspondent> correspondents_;
   std::vector<MemberId> prompt_peers_;
   custody::Reminders reminders_;

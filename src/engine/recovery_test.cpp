@@ -80,33 +80,22 @@ class NewKey : public testing::Test {
   TestNetwork network{3};
 };
 
-TEST_F(NewKey, SignsForAMemberAsSoonAsThatIsBackSoThatItIsAWitness) {
+TEST_F(NewKey, DoesNotCostTheWordOfAMemberThatKeptOnlyWhatTheRetiredOneSigned) {
+  network.kill(1);
+  rotate(/*retires=*/true);
+  for (const std::size_t index : {0, 2}) network.kill(index);
+  for (const std::size_t index : {0, 1}) network.start(index);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST_F(NewKey, DoesNotLetAnOldDiskPassBecauseOnlyTheRetiredOneSpeaksAgainstIt) {
+  const auto image = network.node(0).disk.snapshot();
+  network.run(10s);
   network.kill(1);
   rotate(/*retires=*/true);
   network.roster = network[0].roster();
-  network.run(400ms);  // between two rises of the counter
-  network.start(1);
-  ASSERT_TRUE(network.run_until_serving(1));
-  for (const std::size_t index : {0, 2}) network.kill(index);
-  network.start(0);
-  EXPECT_TRUE(network.run_until_serving(0));
-}
-
-TEST_F(NewKey, SignsForAMemberAsSoonAsThatIsInReachAgain) {
-  network.isolate({1});
-  rotate(/*retires=*/true);
-  network.run(400ms);
-  network.heal();
-  ASSERT_TRUE(network.run_until([&] { return *network[1].roster() == *network[0].roster(); }));
-  for (const std::size_t index : {0, 2}) network.kill(index);
-  network.start(0);
-  EXPECT_TRUE(network.run_until_serving(0));
-}
-
-TEST_F(NewKey, LeavesAMemberThatKeptOnlyWhatTheRetiredOneSignedNoWitness) {
-  network.kill(1);
-  rotate(/*retires=*/true);
-  for (const std::size_t index : {0, 2}) network.kill(index);
+  network.kill(2);
+  network.rewind(0, *image);
   for (const std::size_t index : {0, 1}) network.start(index);
   network.run(30s);
   EXPECT_EQ(network.state(0), State::kStarting);

@@ -12,23 +12,25 @@ class Evidence {
   Evidence(const Context& context, const OwnMemory& disk)
       : context_{context}, incarnation_{disk.incarnation}, counter_{disk.counter} {}
 
-  // Nearly all peers show the same one, so it is checked once.
-  [[nodiscard]] bool is_genuine(const Attestation& attestation) {
-    if (checked_ == std::pair{attestation, context_.roster}) return true;
-    if (!attestation.is_signed_by(context_.self, *context_.roster)) return false;
-    checked_ = {attestation, context_.roster};
-    return true;
+  // A start whose counter the disk has passed is no news: the stream has gone on without it, and it need only
+  // be outbid.
+  bool is_news(const Attestation& attestation, bool recovering) const {
+    return (attestation.incarnation > incarnation_ || attestation.counter > counter_) &&
+           (attestation.counter >= counter_ || recovering);
   }
-  // These are true if they show that the disk is old. A start whose counter the disk has passed does not:
-  // the stream has gone on without it, and it need only be outbid.
-  [[nodiscard]] bool add(const Attestation& genuine, bool recovering) {
-    attested_ = std::max(attested_, genuine.incarnation);
-    if (genuine.counter > latest_.counter) latest_ = genuine;
-    if (genuine.counter < counter_ && !recovering) return false;
-    const bool is_news = genuine.incarnation > incarnation_ || genuine.counter > counter_;
-    incarnation_ = std::max(incarnation_, genuine.incarnation);
-    counter_ = std::max(counter_, genuine.counter);
-    return is_news;
+  // These are true if they show that the disk is old.
+  [[nodiscard]] bool add(const Attestation& attestation, bool recovering) {
+    const bool shows_old = is_news(attestation, recovering);
+    const bool is_latest = recovering && attestation.counter > latest_.counter;
+    if (!(shows_old || is_latest || attestation.incarnation > incarnation()) ||
+        !attestation.is_signed_by(context_.self, *context_.roster))
+      return false;
+    attested_ = std::max(attested_, attestation.incarnation);
+    if (attestation.counter > latest_.counter) latest_ = attestation;
+    if (!shows_old) return false;
+    incarnation_ = std::max(incarnation_, attestation.incarnation);
+    counter_ = std::max(counter_, attestation.counter);
+    return true;
   }
   [[nodiscard]] bool add(const ledger::Seal& seal) {
     const bool is_beyond = seal.height > context_.archive.extent(context_.self).end.height;
@@ -52,7 +54,7 @@ class Evidence {
   // The highest that it has had before this start.
   ledger::Incarnation incarnation() const { return std::max(incarnation_, attested_); }
   std::uint64_t counter() const { return counter_; }
-  // By the latest attestation that it was shown.
+  // By the latest attestation that was shown while it recovered.
   const std::vector<ConsumerTag>& consumers() const { return latest_.consumers; }
 
  private:
@@ -64,7 +66,6 @@ class Evidence {
   ledger::Incarnation incarnation_, attested_ = 0;
   std::uint64_t counter_;
   Attestation latest_;
-  std::pair<Attestation, std::shared_ptr<const ledger::Roster>> checked_;
 };
 
 }  // namespace tallyrun::custody

@@ -47,16 +47,15 @@ bool Startup::listens_to(MemberId peer) const {
 
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   if (!listens_to(peer)) return;
-  const bool is_genuine = note.kept && evidence_.is_genuine(*note.kept);
-  if (is_genuine && note.kept->incarnation != incarnation() && evidence_.add(*note.kept, recovering()))
-    on_evidence(peer, now);
+  const bool shows_past = note.kept && note.kept->incarnation != incarnation();
+  if (shows_past && evidence_.add(*note.kept, recovering())) on_evidence(peer, now);
   if (phase_ != Phase::kSurveying) return;
   survey_.unwaive(peer);
   if (note.promised != incarnation() || !note.answer) return;
   if (awaits(peer)) survey_at_ = std::min(survey_at_, now + context_.periods.round_trip / 4);
-  // What only a retired key has signed shows nothing, so whoever has kept that is no witness.
+  // News that it could not believe, as under a retired key, may still be true. That peer is no witness.
   Answer answer = *note.answer;
-  answer.intact &= is_genuine || !note.kept;
+  answer.intact &= !shows_past || !evidence_.is_news(*note.kept, recovering());
   survey_.add(peer, answer, note.roster_version, now);
 }
 

@@ -49,7 +49,7 @@ struct Note {
   ledger::Incarnation previous = 0;  // which wrote the last block that the present one adopted
   bool hurry = false;                // somebody waits: sync and reply at once
   bool prompt = false;               // say at once when more of its stream has been received
-  // With a claim, in a hurry or after a change of roster, and otherwise once for each rise of the counter.
+  // With a claim or in a hurry, and otherwise once for each rise of the counter.
   std::optional<Attestation> attestation;
 
   // Of the recipient and its stream. All but `received` is synced.
