@@ -78,6 +78,7 @@ before any code. To begin, read the first three.
 | --- | --- |
 | [Switching each mechanism off](mechanisms.md) | Which of the multicast's 45 mechanisms does anything need? |
 | [The fault simulator](fault-simulator.md) | What did random faults break? |
+| [Why streams and starts stood still](stalls.md) | What did the seeds that never finished have in common? |
 | [An adversary that finds its own lies](the-adversary.md) | How does a simulator find attacks that nobody thought of? |
 | [What the audits found](audits.md) | What did real nodes get wrong, seen from outside? |
 | [A security read](security-read.md) | What can a liar do? |
