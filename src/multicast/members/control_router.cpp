@@ -55,7 +55,7 @@ void ControlRouter::send(MemberId to, ControlMessage::Kind kind, ByteView body, 
     hand_over(to);
   }
   if (directly && context_.is_direct(peer, now) && (is_small(context_) || is_talking(peer, now))) return;
-  if (const std::optional<MemberId> forwarder = forwarder_to(to, now)) {
+  if (const std::optional<MemberId> forwarder = forwarder_to(to, kind, now)) {
     ControlMessage message{kind, ControlMessage::Route::kToForwarder, urgent, to, 0, body};
     if (kind == ControlMessage::Kind::kOneOff) {
       message.run = run_;
@@ -86,7 +86,7 @@ std::optional<MemberId> ControlRouter::first_hub_from(std::size_t start, MemberI
 
 // A hub prefers whoever last brought a message from the addressee. Another member prefers its nearest hub,
 // unless the addressee does not hear it. Failing those, any hub will do, and for a hub any neighbour.
-std::optional<MemberId> ControlRouter::forwarder_to(MemberId to, Instant now) {
+std::optional<MemberId> ControlRouter::forwarder_to(MemberId to, ControlMessage::Kind kind, Instant now) {
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty()) return std::nullopt;
   const bool is_hub = context_.report.is_hub();
@@ -95,8 +95,16 @@ std::optional<MemberId> ControlRouter::forwarder_to(MemberId to, Instant now) {
   const bool usual = !random_.chance(is_hub ? kDetourOfHub : kDetourOfOther);
   const Peer& addressee = context_.peer(to);
   const bool is_heard = addressee.hears_us && context_.is_live(addressee, now);
-  const std::optional<MemberId> known = addresses_[index_of(to)].forwarder;
-  const bool trusts_known = is_hub ? usual : !is_heard && random_.chance(kEven);
+  Address& address = addresses_[index_of(to)];
+  const std::optional<MemberId> known = address.forwarder;
+  // A question and its answer would hardly ever both take a detour. So half of the one-offs go the way that
+  // has worked; those of one instant go together, since they may be the fragments of a document.
+  const bool is_one_off = kind == ControlMessage::Kind::kOneOff;
+  if (!is_hub && is_one_off && std::exchange(address.tossed_at, now) != now)
+    address.goes_back = random_.chance(kEven);
+  const bool trusts_known = is_hub       ? usual
+                            : is_one_off ? address.goes_back
+                                         : !is_heard && random_.chance(kEven);
   if (known && trusts_known && (is_hub || context_.peer(*known).report.is_hub()) &&
       can_carry(*known, to, now))
     return known;

@@ -55,6 +55,8 @@ class ControlRouter {
     std::size_t held_bytes = 0;
     // Of the one-offs that go through forwarders.
     std::uint32_t sent = 0;
+    Instant tossed_at = kLongAgo;
+    bool goes_back = false;  // whether the one-offs of that instant take `forwarder`
     std::optional<std::uint32_t> run;
     ReplayWindow<512> received;
   };
@@ -62,7 +64,7 @@ class ControlRouter {
   bool is_talking(const Peer& peer, Instant now) const;
   bool can_carry(MemberId forwarder, MemberId to, Instant now) const;
   std::optional<MemberId> first_hub_from(std::size_t start, MemberId to, Instant now) const;
-  std::optional<MemberId> forwarder_to(MemberId to, Instant now);
+  std::optional<MemberId> forwarder_to(MemberId to, ControlMessage::Kind kind, Instant now);
   std::uint64_t tag(MemberId author, MemberId addressee, const ControlMessage& message);
   bool is_first_copy(const ControlMessage& message);
   void carry(MemberId author, const ControlMessage& message, Instant now);

@@ -71,6 +71,22 @@ TEST(Forwarder, IsNowAndThenNoHubIfTheHubsBringNoAnswer) {
   EXPECT_LT(by_dave, 25);
 }
 
+// Its nearest hub may be hostile, and a question and its answer must both get past that.
+TEST(Forwarder, OfOneOffsIsOftenTheHubThatBringsTheAddresseesWords) {
+  Forwarder network{200};
+  network.ann.context.meet(kDave, kStart);
+  network.ann.context.meet(kCarol, kStart);
+  network.ann.context.peer(kCarol).report.terms.reset();
+  network.ann.context.peer(kCarol).hears_us = true;
+  network.ann.context.report.terms.reset();
+  ControlMessage word{.route = ControlMessage::Route::kFromForwarder, .far_end = kCarol, .body = kText};
+  word.tag = tag_of(kCarol, word, network.ann.context.group.pair_key(kCarol));
+  ASSERT_TRUE(network.ann.router.on_message(kDave, word, kStart));
+  for (int message = 0; message < 100; ++message)
+    network.ann.router.send(kCarol, ControlMessage::Kind::kOneOff, kText, false, kStart + message * 1us);
+  EXPECT_GT(network.ann.context.take<ControlMessage>(kDave).size(), 30);
+}
+
 // Or it would not find that it is stranded, and never come to talk with that very forwarder.
 TEST(Forwarder, MustBeAHubIfTheAuthorIsNone) {
   Forwarder network;
