@@ -47,6 +47,27 @@ TEST_F(Floor, OneCopyIsEnoughForAllOthersAlsoItsOrigin) {
   EXPECT_TRUE(network->run_until_read({0, 1, 2, 3}, 0, {"b"}, {2}));
 }
 
+// Else the newcomer would begin at that floor, and its origin would say that all had synced the batch.
+TEST_F(Floor, WaitsForANewcomerOfWhichOnlyItsOriginHasHeard) {
+  begin(3);
+  network->passes = [](std::size_t, std::size_t, ByteView datagram) {
+    return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+      const auto* request = std::get_if<custody::FragmentRequest>(&message);
+      return request != nullptr && request->subject.kind == custody::Subject::Kind::kRoster;
+    });
+  };
+  enact(0, [](ledger::Roster& roster) { roster.members.push_back(test_member(3)); });
+  network->save(0, 2, "b");
+  network->run(20s);
+  ASSERT_LT(network->status(1).roster_version, network->roster->version);
+  EXPECT_EQ(network->status(0).streams[0].floor.next_sequence, 2);
+
+  network->passes = [](auto...) { return true; };
+  network->add_node();
+  network->start(3);
+  EXPECT_TRUE(network->run_until_trimmed(0, 0, 3));
+}
+
 TEST_F(Floor, OutlivesItsOriginsRemovalAndThenEitherHoldersDisk) {
   for (const std::size_t wiped : {1, 2}) {
     begin(3);

@@ -155,6 +155,31 @@ TEST(WaivedRuinThatIsMendedMeanwhile, IsKept) {
   EXPECT_EQ(network.status(2).streams[0].tip.height, 1);
 }
 
+// m0 goes on without m1, which holds two blocks, saves two others, and loses the second.
+TEST(DamagedOrigin, ComparesTheLastBlockThatItCanRead) {
+  TestNetwork network{3};
+  network.start_all();
+  network.isolate({0, 1});
+  for (const std::uint64_t number : {1, 2}) network.save(0, number, std::string(6000, 'a'));
+  network.run(2s);
+  network.isolate({1});
+  network.wipe(0);
+  network.start(0);
+  ASSERT_TRUE(network[0].waive({member_at(1)}, network.now).ok());
+  for (const std::uint64_t number : {3, 4}) network.save(0, number, std::string(5000, 'b'));
+  network.run(2s);
+  for (const std::size_t index : {0, 2}) network.kill(index);
+  std::string last;
+  for (const auto& [path, size] : network.node(0).disk.files()) {
+    if (path.starts_with("origin") && path.ends_with(".segment") && size > 5000) last = std::max(last, path);
+  }
+  network.node(0).disk.lose_file(last);
+  network.heal();
+  network.start(0);
+  ASSERT_GT(network.status(0).streams[0].damaged_bytes, 0);
+  EXPECT_TRUE(network.run_until([&] { return network.status(0).streams[0].forked; }));
+}
+
 // With nobody waived: m0 is cut off together with m4, saves what only m4 gets, and is
 // rewound to just before. To the majority that is an ordinary restart.
 class ShortRewind : public testing::Test {

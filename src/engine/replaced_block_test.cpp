@@ -88,6 +88,20 @@ TEST_F(ReplacedBlock, IsNotServedByItsOriginFromABackup) {
   EXPECT_EQ(network.read(1, 0).value(), Payloads{});
 }
 
+// m0 waits for m3, and meanwhile lets all take as much as m2 holds. It has not seen m2's seal yet.
+TEST_F(ReplacedBlock, IsNotServedByAnOriginThatHasLongBeenRecovering) {
+  network.kill(3);
+  network.run(2s);
+  network.rewind(0, *backup);
+  network.start(0);
+  network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
+    return from == 0 ? messages_in(datagram).empty() : !carries_chunk(datagram);
+  };
+  network.run(20s);
+  EXPECT_EQ(network.state(0), custody::State::kRecovering);
+  EXPECT_EQ(network.read(1, 0).value(), Payloads{});
+}
+
 // Only m3 has m0's block, and does not supply it to m0. While m0 waits, it lets all take what m3 has named.
 TEST(WaivedSupplier, LeavesNoBlockBehindThatAnotherMemberHasTakenSinceItAnswered) {
   TestNetwork network{4};

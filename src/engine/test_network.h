@@ -7,10 +7,12 @@
 #include <deque>
 #include <set>
 
+#include "custody/talking/message.h"
 #include "custody/talking/note.h"
 #include "engine/engine.h"
 #include "ledger/governance.h"
 #include "multicast/multicast.h"
+#include "multicast/wire/frames.h"
 #include "store/memory_file_system.h"
 
 namespace tallyrun::engine {
@@ -31,6 +33,18 @@ inline ledger::Member test_member(std::size_t index) {
           .address = "127.0.0.1:" + std::to_string(7000 + index),
           .keys = {test_key(index).public_key()},
           .producers = {{.name = "ledger", .key = test_key(index, kProducerKey).public_key()}}};
+}
+
+// The one-off messages in a datagram.
+inline std::vector<custody::Message> messages_in(ByteView datagram) {
+  std::vector<custody::Message> messages;
+  for (Reader in{datagram}; in.left() > 0;) {
+    const multicast::Frame frame = multicast::read_frame(in).value();
+    const auto* envelope = std::get_if<multicast::ControlMessage>(&frame);
+    if (envelope && envelope->kind == multicast::ControlMessage::Kind::kOneOff)
+      messages.push_back(custody::parse_message(envelope->body).value());
+  }
+  return messages;
 }
 
 class TestNetwork {

@@ -3,13 +3,9 @@
 #include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
-namespace {
-
-constexpr int kInquiriesPerTick = 16;
-
-}  // namespace
 
 void ForkDetector::tick(Instant now) {
+  constexpr int kInquiriesPerTick = 16;
   damaged_.clear();
   for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
   std::vector<MemberId> origins = context_.origins;
@@ -62,9 +58,8 @@ void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query, ledger
         const Landmark landmark = reply.query.landmark;
         const Comparison comparison = compare(context.archive, origin, landmark);
         reply.agrees = comparison == Comparison::kAgrees;
-        if (comparison == Comparison::kDiffers) {
+        if (comparison == Comparison::kDiffers)
           reply.instead = seal_at(context.archive, context.network, origin, landmark.height);
-        }
         // That block is damaged. A later one can still prove a fork, by its incarnation.
         const std::uint64_t last = context.archive.extent(origin).end.height;
         if (comparison == Comparison::kNotHeld && landmark.height < last)

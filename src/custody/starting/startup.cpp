@@ -125,6 +125,7 @@ void Startup::survey(Instant now) {
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
   if (overdue) adopted_ = std::max(adopted_, held_by_peers(tally));
+  vouched_ = recovering() && !may_settle ? tally.end_counted : adopted_;
   if (!replicator_.idle(context_.self)) return;
   inquire(tally, now);
   confirm(tally);
@@ -179,9 +180,12 @@ void Startup::inquire(const Survey::Tally& tally, Instant now) {
   if (tally.ahead.empty() || now < inquire_at_) return;
   inquire_at_ = now + context_.periods.heartbeat;
   for (const auto& [peer, landmark] : tally.ahead) {
-    if (random_.chance(kInquiriesMax / static_cast<double>(tally.ahead.size())))
-      fork_detector_.inquire(context_.self, peer,
-                             std::min(landmark.height, end().height + (recovering() ? 0 : 1)));
+    if (!random_.chance(kInquiriesMax / static_cast<double>(tally.ahead.size()))) continue;
+    const std::uint64_t height = std::min(landmark.height, end().height + (recovering() ? 0 : 1));
+    fork_detector_.inquire(context_.self, peer, height);
+    // Damage may have left no seal there to compare, so also where the replay has got to.
+    if (seal().height < std::min(height, end().height))
+      fork_detector_.inquire(context_.self, peer, seal().height);
   }
 }
 

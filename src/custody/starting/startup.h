@@ -58,7 +58,7 @@ class Startup {
   ledger::Incarnation incarnation() const { return memory_.latest().incarnation; }
   bool settled() const { return phase_ == Phase::kSettled; }
   // An old disk may end in blocks that were replaced since, so no more than this is handed to others.
-  Offset vouches_until() const { return settled() ? UINT64_MAX : adopted_; }
+  Offset vouches_until() const { return settled() ? UINT64_MAX : vouched_; }
   // Of the last block that it has adopted.
   const ledger::Seal& seal() const { return replay_.seal(); }
   bool awaits(MemberId peer) const { return phase_ == Phase::kSurveying && !survey_.has_heard(peer); }
@@ -101,7 +101,7 @@ class Startup {
   std::set<MemberId> overruled_;
   std::set<MemberId> late_witnesses_;  // each may make the node begin again only once
   Phase phase_ = Phase::kSurveying;
-  Offset adopted_ = 0;
+  Offset adopted_ = 0, vouched_ = 0;
   std::uint64_t floor_seen_ = 0;
   Instant began_at_, survey_at_, inquire_at_;
   std::optional<Instant> spreading_until_;

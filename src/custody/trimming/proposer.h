@@ -46,6 +46,7 @@ class Proposer {
   const Ages& ages_;
   Floors& floors_;
   std::optional<ledger::Floor> proposal_;  // with the signatures so far
+  ledger::Digest agreed_{};                // the last proposal that this node has endorsed
   std::shared_ptr<const ledger::Roster> checked_under_;
   std::optional<Instant> added_at_;
   std::optional<std::pair<ledger::Checkpoint, Instant>> next_replay_from_;

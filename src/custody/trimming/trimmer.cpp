@@ -116,15 +116,13 @@ void Trimmer::jump(const ledger::Checkpoint& floor) {
       [&context = context_, origin = floor.origin] {
         return seal_at(context.archive, context.network, origin, context.archive.extent(origin).end.height);
       },
-      [this, floor](const std::optional<ledger::Seal>& last, Instant now) {
-        --jobs_;
-        if (last && Fork{*last, floor.seal}.is_proven(*context_.roster)) return on_mismatch_(floor);
-        go_on_from(floor, last, now);
-      });
+      std::bind_front(&Trimmer::go_on_from, this, floor));
 }
 
 void Trimmer::go_on_from(const ledger::Checkpoint& floor, const std::optional<ledger::Seal>& last,
                          Instant now) {
+  --jobs_;
+  if (last && Fork{*last, floor.seal}.is_proven(*context_.roster)) return on_mismatch_(floor);
   const MemberId origin = floor.origin;
   const ledger::Tip end = context_.archive.extent(origin).end;
   if (!floor.tip.may_follow(end) || !replicator_.idle(origin)) return;

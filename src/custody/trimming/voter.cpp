@@ -75,12 +75,12 @@ void Voter::tick(Instant now) {
     return entry.first != context_.self &&
            !(context_.is_peer(entry.first) && context_.carrier.is_live(entry.first, now));
   });
-  const bool votes = context_.is_voter(context_.self);
   std::vector<const Proposal*> due;
   for (auto& [origin, proposal] : proposals_) {
     compare_with_chain(proposal);
     if (!confirms(proposal)) continue;
-    if (is_due(proposal) && (votes || origin == context_.self)) {
+    if (origin != context_.self && !context_.is_voter(context_.self)) continue;
+    if (is_due(proposal)) {
       proposal.due_since = proposal.due_since.value_or(now);
       due.push_back(&proposal);
     }
@@ -88,13 +88,13 @@ void Voter::tick(Instant now) {
       return confirmed.contains(peer);
     };
     const bool is_agreed = is_due(proposal) && std::ranges::all_of(context_.peers, has_confirmed);
-    if (votes && (is_floor_already(proposal) || is_agreed)) endorse(proposal, now);
+    if (is_floor_already(proposal) || is_agreed) endorse(proposal, now);
   }
   ask_for_confirmations(due, now);
 
   pinned_by_.clear();
   find_who_pins(context_.self, now);
-  if (!votes) return;
+  if (!context_.is_voter(context_.self)) return;
   for (const MemberId origin : context_.peers) find_who_pins(origin, now);
 }
 
