@@ -117,6 +117,13 @@ std::string Disk::damage(Dice& dice) {
   const auto& file = dice.pick(files);
   const bool touches_all = file.path.find("manifest") != std::string::npos;
   for (Copy& copy : copies_) copy.damaged |= (touches_all || copy.path == file.path) && is_intact(copy);
+  // Damage among unsynced writes is taken for a torn end, and so costs those that follow, in any file.
+  bool is_torn = false;
+  for (Copy& copy : copies_) {
+    if (copy.state == Copy::State::kSynced) continue;
+    is_torn |= copy.path == file.path;
+    copy.torn |= is_torn;
+  }
 
   const std::uint64_t position = dice.below(file.size);
   switch (dice.below(3)) {

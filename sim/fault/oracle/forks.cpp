@@ -16,23 +16,27 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
   };
   const auto did_not_count = [&](MemberId member) { return has_lied(member) || was_waived(member); };
   // One that was not heard may hand the block on: to a member that is new, has lost its promise, or has not
-  // heard from the origin for a lease.
+  // heard from the origin for a lease, or to any if the block's incarnation is above the origin's present
+  // one.
   const auto got_it_since = [&](MemberId holder) {
     const bool was_asked = own.heard.contains(holder) ||
                            (own.unheard_at.contains(holder) && own.unheard_at.at(holder) == own.settled_at);
     return !was_asked || record(holder).forgot_at() > world_.machine(origin).started_at() ||
            (lost.stored_at.contains(holder) && lost.stored_at.at(holder) > own.settled_at &&
-            std::max(own.disturbed_until, record(holder).cut_off_until) > own.settled_at);
+            (passes_for_new(lost) ||
+             std::max(own.disturbed_until, record(holder).cut_off_until) > own.settled_at));
   };
   // A waiver is no excuse once a later start has counted that member's answer.
   const auto is_still_waived = [&](MemberId holder) {
     return was_waived(holder) &&
            (!own.counted_at.contains(holder) || own.counted_at.at(holder) <= own.waived_at.at(holder));
   };
-  // No fence holds back a floor, so one may be fetched after the last answer that the origin got.
+  // No fence holds back a floor, so one may be fetched after the last answer that the origin got. That is
+  // half a lease old at most, besides its time on the way.
   const auto has_only_a_new_floor = [&](MemberId holder) {
     return !has_copy(holder, lost) &&
-           record(holder).extents[origin].floor_since > world_.machine(origin).started_at();
+           record(holder).extents[origin].floor_since >
+               std::max(world_.machine(origin).started_at(), own.settled_at - own.lease_max);
   };
   std::vector<MemberId> missed = holders;
   std::erase_if(missed, [&](MemberId holder) {

@@ -40,17 +40,20 @@ bool Oracle::is_blind(MemberId witness, MemberId member, Moment from, Moment unt
   const auto was_left_out = [&](const std::map<MemberId, Moment>& when) {
     return when.contains(witness) && when.at(witness) >= from;
   };
-  return witness == member || past.dead || past.has_lied || !world_.registry.is_member(witness) ||
-         has_lapsed(past, from, until) || was_left_out(record(member).unheard_at) ||
-         was_left_out(record(member).waived_at);
+  // The member's own garbage may have replaced what a witness kept.
+  return witness == member || record(member).has_babbled || past.dead || past.has_lied ||
+         !world_.registry.is_member(witness) || has_lapsed(past, from, until) ||
+         was_left_out(record(member).unheard_at) || was_left_out(record(member).waived_at);
 }
 
-// Nothing came between the two for a whole lease.
+// Its roster had the member, and nothing came between the two for a whole lease.
 bool Oracle::has_surely_seen(MemberId witness, MemberId member, Moment from) {
   const Record& own = record(member);
   const Moment until = from + own.lease_max;
   const Record& past = record(witness);
-  return until < world_.timeline.now() && past.joined_at < from && past.forgot_at() < from &&
+  const auto later = past.rosters.upper_bound(from);
+  const bool knew_it = later != past.rosters.begin() && std::prev(later)->second->find(member) != nullptr;
+  return knew_it && until < world_.timeline.now() && past.joined_at < from && past.forgot_at() < from &&
          !past.was_disturbed(from, until) && !own.was_disturbed(from, until);
 }
 
