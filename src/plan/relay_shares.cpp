@@ -36,7 +36,7 @@ constexpr int kHeartbeatsToFloat = 60;
 // The most of its stream that an origin sends directly. The rest keeps relays ready for a burst, and the
 // longer a block lasts, the more relays must share it.
 double direct_max(double block_length) {
-  constexpr double kAtZero = 0.95, kPerRoundTrip = 0.8, kMost = 0.6;
+  constexpr double kAtZero = 0.95, kPerRoundTrip = 0.8, kMost = 0.3;
   return std::clamp(kAtZero - kPerRoundTrip * block_length, 0.0, kMost);
 }
 

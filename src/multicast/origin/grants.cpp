@@ -28,6 +28,8 @@ constexpr double kHeadroomPerStep = 3, kHeadroomMax = 0.35;
 // just sent to a relay counts this many times, and so does the queue that it usually has. In a full network
 // the grants keep the origins apart, and this would only skew their shares.
 constexpr int kHerd = 2;
+// A block's direct part is its largest, and all of it leaves through one relay, so the block waits for that.
+constexpr int kOwnQueueWeight = 3;
 
 Duration queue_at(const Peer& relay) { return relay.relay_queue + relay.relay_penalty; }
 
@@ -181,7 +183,7 @@ MemberId Grants::quickest(Instant now) const {
   Duration soonest = Duration::max();
   for (const auto& [id, route] : routes_) {
     if (!route.usable) continue;
-    const Duration queue = id == context_.self() ? own_queue(now) : queue_at(context_.peer(id));
+    const Duration queue = id == context_.self() ? kOwnQueueWeight * own_queue(now) : queue_at(context_.peer(id));
     const Duration herd =
         (relays_.has_room ? kHerd : 0) * (route.capacity.time_for(route.burst.debt(now)) + route.queue_usual);
     const Duration arrival =
