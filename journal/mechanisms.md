@@ -46,6 +46,12 @@ so that one site stored slowly: p99 399 to 466 ms with it, 18.6 to 18.9 s withou
 
 We had also expected to remove `is_hiccup`, `Relay::penalty`, `Respread` and `judge_host`. The shipped scenarios do not need them, but each matters on a network made for it.
 
+## A second sieve
+
+At `cf6784f`, eleven switches ran on eighty small networks of `tallyrun-sim random`. Only `FanOut::announce` and `Jitter::limit_to` moved the paired p99 by over 1%: 4% each. But the means hide what the others are for.
+Without `Holders::second_to`, network 71 went from 1.7 to 2.6 round trips. Without `is_past_limit`, `one-narrow-of-eight` went from 1.3 to 1.9. With `headroom` and five more off, `big-batches` went from 1.8 to 2.2.
+`is_hiccup` and `StallWatch` answer stalls of real hosts, which the simulator lacks.
+
 ## What is weak
 
 - **The late host.** Among eight members only `BufferDepth` showed a gain, and it only limits the harm of `allow_for_lateness`. With 10 ms buffers the p99 was

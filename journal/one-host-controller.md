@@ -73,6 +73,12 @@ So only a late host pays in delay for fewer, and the aim of 0.6 of the CPU is **
 Among a thousand, an idle origin's turn no longer visits its relays, chores wait for the next turn, a brief status skips the other streams, and small freed memory stays for 30 s.
 `tests/costs` counts what a batch and an idle second cost.
 
+## What is left
+
+- **228 members on a full machine** (2 of 32 cores idle) had a share of 0.73 and a p99 of 3.3 s in the lab. Simulated on 16 cores they have 0.64 and 4.9 round trips. Lowering the intake by the hubs' lateness, in place of the
+  uplinks, gave 3.6, but cost sixty members a third of their goodput. Blocks that grow only with the stretch gave 2.8, and cost sixty a tenth. Stretching only blocks under 64 kB gave 3.8 and cost nothing, in one noisy run. None was kept.
+- **Forgetting a short spell of lateness sooner** made both of those networks later while they were short of CPU, so a stall still shows for ten seconds.
+
 ## Tests that became weaker
 
 A second reader compared the tests with those of `c2b03ca`, and found three that had become weaker. They are restored, except that the usual turn, also into a shallow buffer, is now 3 ms on purpose.

@@ -22,6 +22,18 @@ the largest round trip to a fifth gave 299 ms, for 0.4% of share. A sixth withou
 
 Counting the way 1.4 times gained 1 ms. A longer target for well-placed relays lost 8 ms. A faster response gained nothing.
 
+## The origin's own relay
+
+Later, longer turns cost `five-continents` 12 ms, and we looked again. Shorter queues at the relays gave 3 ms for 0.8% of share, and a cost that grows with the square of the way gave nothing.
+The log showed why: the slowest chunks had made no detour at all. They were a large block's direct part, 150 ms in the origin's own relay. A head start for those made p99 worse.
+Now at most 30% of a stream is planned to go directly, not 60%, and the own queue counts three times in the choice of a relay. Either alone gave about 5 ms.
+
+| p99 in round trips | `five-continents` | `two-hundred` | `one-narrow-of-eight`, six seeds | `big-batches` | eighty drawn networks, paired |
+| --- | --- | --- | --- | --- | --- |
+| before → after | 1.04 → 0.98 | 1.52 → 1.40 | 1.27 → 1.03 | 1.76 → 1.83 | no change |
+
+It also made a test of late hosts fail, by exposing a flaw: first hops could not hold up a round, but could keep the next from beginning. Their lead now counts from when a round is due.
+
 ## Long blocks spread wider
 
 A batch of `big-batches` lasts up to a second of its stream. A relay that has only one client needs that long to send its part, however the

@@ -41,8 +41,9 @@ bool Uplink::send_data(Instant now) {
   Counters& counters = outbox_.counters;
   const bool repairs_waiting = repairs_.has_train();
   if (!repairs_waiting || repair_share_.debt(now) > 0) {
-    // If a round stopped halfway, those who have had it would tell the rest, who would take it for lost.
-    if (!relay_.is_in_round()) lead_over_round_ = 0;
+    // First hops get only a little ahead of a round that waits. If it stopped halfway, those who have had it
+    // would tell the rest, who would take it for lost.
+    if (!relay_.has_train()) lead_over_round_ = 0;
     const bool yield = lead_over_round_ > pacer_.rate().bytes_in(context_.timing.reordering());
     if (std::optional<Train> train = yield ? std::nullopt : dispatcher_.next_train(now)) {
       lead_over_round_ += send(std::move(*train), counters.first_hop_bytes_sent, now);
@@ -50,6 +51,7 @@ bool Uplink::send_data(Instant now) {
     }
     if (std::optional<Train> train = relay_.next_train(now)) {
       lead_over_round_ -= send(std::move(*train), counters.fan_out_bytes_sent, now);
+      if (!relay_.is_in_round()) lead_over_round_ = 0;
       return true;
     }
   }

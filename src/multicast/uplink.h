@@ -37,7 +37,7 @@ class Uplink {
   Pacer pacer_;
   Pacer repair_share_;
   Pacer control_share_;
-  double lead_over_round_ = 0;  // since it began: the bytes of first hops, less its own
+  double lead_over_round_ = 0;  // since it was due: the bytes of first hops, less its own
 };
 
 }  // namespace tallyrun::multicast

@@ -183,7 +183,8 @@ MemberId Grants::quickest(Instant now) const {
   Duration soonest = Duration::max();
   for (const auto& [id, route] : routes_) {
     if (!route.usable) continue;
-    const Duration queue = id == context_.self() ? kOwnQueueWeight * own_queue(now) : queue_at(context_.peer(id));
+    const Duration queue =
+        id == context_.self() ? kOwnQueueWeight * own_queue(now) : queue_at(context_.peer(id));
     const Duration herd =
         (relays_.has_room ? kHerd : 0) * (route.capacity.time_for(route.burst.debt(now)) + route.queue_usual);
     const Duration arrival =
