@@ -52,6 +52,9 @@ At `cf6784f`, eleven switches ran on eighty small networks of `tallyrun-sim rand
 Without `Holders::second_to`, network 71 went from 1.7 to 2.6 round trips. Without `is_past_limit`, `one-narrow-of-eight` went from 1.3 to 1.9. With `headroom` and five more off, `big-batches` went from 1.8 to 2.2.
 `is_hiccup` and `StallWatch` answer stalls of real hosts, which the simulator lacks.
 
+We took out `live_expected`, which had made no difference on the eighty, and had done better without on six seeds of `one-narrow-of-eight` and four of `full-rate` with faults.
+Then `Promises.HoldAgainSoonAfterOneOfThreeFullMembersHasStalled` failed, with a p99 of 741 ms, so it stays. This sieve removed nothing.
+
 ## What is weak
 
 - **The late host.** Among eight members only `BufferDepth` showed a gain, and it only limits the harm of `allow_for_lateness`. With 10 ms buffers the p99 was
