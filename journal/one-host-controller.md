@@ -75,7 +75,8 @@ Among a thousand, an idle origin's turn no longer visits its relays, chores wait
 
 ## What is left
 
-- **228 members on a full machine** (2 of 32 cores idle) had a share of 0.73 and a p99 of 3.3 s in the lab. Simulated on 16 cores they have 0.64 and 4.9 round trips. Lowering the intake by the hubs' lateness, in place of the
+- **228 members on a full machine** (2 or 3 of 32 cores idle) had shares of 0.73 and, at `4118ebe`, 0.91, with a p99 of 3.3 and 2.9 s. The lab itself ran late in both. At half the load, 10 cores
+  were idle and nothing was given away: 0.99, no refusal, 286 ms. Simulated at the whole load on 16 cores, they have 0.64 and 4.9 round trips. Lowering the intake by the hubs' lateness, in place of the
   uplinks, gave 3.6, but cost sixty members a third of their goodput. Blocks that grow only with the stretch gave 2.8, and cost sixty a tenth. Stretching only blocks under 64 kB gave 3.8 and cost nothing, in one noisy run. None was kept.
 - **Forgetting a short spell of lateness sooner** made both of those networks later while they were short of CPU, so a stall still shows for ten seconds.
 
@@ -84,5 +85,5 @@ Among a thousand, an idle origin's turn no longer visits its relays, chores wait
 A second reader compared the tests with those of `c2b03ca`, and found three that had become weaker. They are restored, except that the usual turn, also into a shallow buffer, is now 3 ms on purpose.
 
 **A calm run asked for a repair,** on 8 of 24 seeds. A relay's own first hops stopped its round halfway, for up to half a round trip; those who had the round told their neighbours, who took it for lost.
-We had meant to make the receivers more patient, which would have slowed every true repair. Instead, first hops may get ahead of a round only by what receivers allow for reordering. No seed of the 24 asks now.
+We had meant to make the receivers more patient, which would have slowed every true repair. Instead, first hops may get ahead of a round only by what receivers allow for reordering. At `fa35808` none of 100 seeds asks, where 27 did.
 Sharing the uplink equally did that too, but cost more: on 80 drawn networks the mean p99 went from 1.202 round trips to 1.211, against 1.207.
