@@ -39,7 +39,8 @@ absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Option
 
 void answer(Call& call, custody::Outcome outcome) {
   if (auto* saved = std::get_if<custody::Saved>(&outcome)) {
-    return call.reply(serialize(rpc::to_message(saved->receipt)), std::move(saved->hold));
+    return call.reply(serialize(rpc::to_message(saved->receipt)),
+                      with_patience(*call.loop(), std::move(saved->hold)));
   }
   const v1::Refusal refusal = to_message(std::get<custody::Refusal>(outcome));
   call.context().AddTrailingMetadata("reason", refusal.reason());

@@ -15,7 +15,21 @@ Duration patience_of(const v1::SubmitRequest& request) {
   return asked == 0s ? 2s : std::min<Duration>(asked, 60s);
 }
 
+// Counted in steps, so that time in which this thread could not write is not held against the client.
+void count_down(rpc::Loop& loop, std::weak_ptr<custody::ForwardingHold> hold, int steps) {
+  constexpr Duration kStep = 100ms;
+  loop.after(kStep, [&loop, hold = std::move(hold), steps] {
+    if (const auto kept = hold.lock()) steps > 1 ? count_down(loop, hold, steps - 1) : kept->reset();
+  });
+}
+
 }  // namespace
+
+custody::ForwardingHold with_patience(rpc::Loop& loop, custody::ForwardingHold hold) {
+  const auto kept = std::make_shared<custody::ForwardingHold>(std::move(hold));
+  count_down(loop, kept, 5);
+  return kept;
+}
 
 void submit(Backend& backend, Budget& inbox, v1::SubmitRequest request, custody::OnOutcome on_outcome) {
   v1::Batch& message = *request.mutable_batch();
@@ -76,7 +90,7 @@ void SubmitStream::on_outcome(std::uint32_t producer, std::uint64_t producer_seq
   message.set_producer_sequence(producer_sequence);
   if (auto* saved = std::get_if<custody::Saved>(&outcome)) {
     *message.mutable_receipt() = rpc::to_message(saved->receipt);
-    holds_.push_back(std::move(saved->hold));
+    holds_.push_back(with_patience(*call_->loop(), std::move(saved->hold)));
   } else {
     *message.mutable_refusal() = to_message(std::get<custody::Refusal>(outcome));
   }

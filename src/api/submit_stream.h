@@ -11,6 +11,10 @@ namespace tallyrun::api {
 // Hands the request's batch to the engine, without copying its payload. `inbox` is charged until then.
 void submit(Backend& backend, Budget& inbox, v1::SubmitRequest request, custody::OnOutcome on_outcome);
 
+// Stands for `hold` while a receipt is written, but lets go of it if the client takes nothing for half a
+// second.
+custody::ForwardingHold with_patience(rpc::Loop& loop, custody::ForwardingHold hold);
+
 v1::Refusal to_message(const custody::Refusal& refusal);
 
 // It reads as fast as the engine takes, so that batches wait where their deadlines are kept and their

@@ -68,7 +68,7 @@ class TestNetwork {
     std::unique_ptr<Engine> engine;
     std::vector<ledger::SigningKey> keys;  // besides its first
     std::string log;
-    bool keeps_holds = false;  // as a client that does not read its receipts
+    bool keeps_holds = false;  // as an API thread that stands still
     // In place of an engine: says whatever the test likes, in this member's name.
     std::unique_ptr<multicast::Multicast> liar;
     std::map<MemberId, Bytes> notes;  // the liar's

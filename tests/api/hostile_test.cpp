@@ -1,6 +1,7 @@
 // Clients that stall, flood or lie cost the node bounded memory, and cost other clients nothing lasting.
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <grpcpp/create_channel.h>
 #include <unistd.h>
 
 #include <deque>
@@ -56,6 +57,32 @@ TEST_F(Hostile, AProducerThatNeverReadsIsReadNoFurther) {
   const v1::SubmitRequest empty = signed_request(0, 1, "");
   while (stream->Write(empty)) continue;
   expect_bounded_and_serving(0);
+}
+
+TEST_F(Hostile, AProducerThatTakesNoReceiptDoesNotStopTheStream) {
+  start_network(2);
+  grpc::ChannelArguments no_window;
+  no_window.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 0);
+  no_window.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  const auto channel =
+      CreateCustomChannel(member(0).config.api_listen, grpc::InsecureChannelCredentials(), no_window);
+  ASSERT_TRUE(submit(0, signed_request(0, 1, "served")).ok());
+  client::Subscriber peer{client(1), {}};
+  ASSERT_EQ(read_payloads(peer, 1).size(), 1U);
+
+  grpc::ClientContext streaming, single;
+  const auto stream = v1::Submission::Stub{channel}.SubmitStream(&streaming);
+  for (const std::uint64_t number : {2, 3}) {
+    ASSERT_TRUE(stream->Write(signed_request(0, number, "unread")));
+    EXPECT_EQ(read_payloads(peer, 1).size(), 1U);
+  }
+  using grpc::internal::RpcMethod;  // the stub's own Submit would read the receipt
+  const std::unique_ptr<grpc::ClientReader<v1::Receipt>> call{
+      grpc::internal::ClientReaderFactory<v1::Receipt>::Create(
+          channel.get(), {"/tallyrun.v1.Submission/Submit", RpcMethod::SERVER_STREAMING}, &single,
+          signed_request(0, 4, "unread"))};
+  EXPECT_EQ(read_payloads(peer, 1).size(), 1U);
+  streaming.TryCancel(), single.TryCancel();
 }
 
 TEST_F(Hostile, AHugeMessageIsNotGathered) {

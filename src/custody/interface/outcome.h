@@ -50,8 +50,9 @@ struct Refusal {
   Duration retry_after{};  // zero if trying again is of no use
 };
 
-// A block is forwarded when every hold on it is gone, or a short while after its receipts were handed out.
-// Drop it, on any thread but before the Workers are destroyed, once the receipt is written to the client.
+// A block is forwarded when every hold on it is gone. Only the holder can tell a late host from a late
+// client. Drop it, on any thread but before the Workers are destroyed, once the receipt is written to the
+// client.
 using ForwardingHold = std::shared_ptr<const void>;
 
 struct Saved {

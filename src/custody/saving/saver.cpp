@@ -3,9 +3,6 @@
 namespace tallyrun::custody {
 namespace {
 
-// Only a client that does not read its receipts uses this up. It delays blocks, but not their rate.
-constexpr Duration kReceiptPatience = 500ms;
-
 constexpr Duration kRoomPatience = 5ms;
 constexpr std::size_t kBlockOverheadUsual = 145;
 // More blocks than are saved while a peer that keeps up syncs one and says so.
@@ -116,16 +113,14 @@ void Saver::on_written(Written written, Instant now) {
     return;
   }
   syncing_ = false;
-  if (written.appended.ok() && written.synced.ok()) return acknowledge(written.blocks, written.bytes, now);
+  if (written.appended.ok() && written.synced.ok()) return acknowledge(written.blocks, written.bytes);
   backlog_bytes_ -= written.bytes + std::exchange(next_commit_, {}).bytes;
   give_up(written, now);
 }
 
-void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes, Instant now) {
-  Acknowledged& commit =
-      acknowledged_.emplace_back(Acknowledged{.bytes = bytes,
-                                              .next_sequence = blocks.back().header.next_sequence(),
-                                              .publish_at = now + kReceiptPatience});
+void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes) {
+  Acknowledged& commit = acknowledged_.emplace_back(Acknowledged{
+      .bytes = bytes, .next_sequence = blocks.back().header.next_sequence(), .publish_at = kNever});
   const ForwardingHold hold = hold_until_dropped(commit.next_sequence);
   for (const ledger::HashedBlock& block : blocks) {
     for (const RetryState::Entry& entry : RetryState::entries_of(block)) {

@@ -79,7 +79,7 @@ class Saver {
   void write();
   void sync_again();
   void on_written(Written written, Instant now);
-  void acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes, Instant now);
+  void acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes);
   void give_up(const Written& written, Instant now);
   ForwardingHold hold_until_dropped(ledger::Sequence next_sequence);
 
