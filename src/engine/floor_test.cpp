@@ -68,6 +68,26 @@ TEST_F(Floor, WaitsForANewcomerOfWhichOnlyItsOriginHasHeard) {
   EXPECT_TRUE(network->run_until_trimmed(0, 0, 3));
 }
 
+TEST_F(Floor, IsRenewedAlsoByAnOriginThatHasRestartedSince) {
+  for (const bool restarts : {false, true}) {
+    for (const std::size_t removed : {1, 2}) {
+      begin(3);
+      network->run(5s);
+      if (restarts) {
+        network->kill(0);
+        network->start(0);
+        ASSERT_TRUE(network->run_until_serving(0));
+      }
+      remove(removed, 0);
+      network->run(30s);
+      const auto signed_before = network->status(3 - removed).counters.checkpoints_signed;
+      network->run(30s);
+      EXPECT_EQ(network->status(3 - removed).counters.checkpoints_signed, signed_before)
+          << restarts << removed;
+    }
+  }
+}
+
 TEST_F(Floor, OutlivesItsOriginsRemovalAndThenEitherHoldersDisk) {
   for (const std::size_t wiped : {1, 2}) {
     begin(3);

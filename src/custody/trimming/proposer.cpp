@@ -72,12 +72,11 @@ void Proposer::follow_roster() {
 // Its own comes first, voter or not: the others may not have heard yet of a member that lacks the blocks.
 void Proposer::on_endorsement(MemberId voter, const Endorsement& endorsement, Instant now) {
   follow_roster();
-  if (!proposal_ || proposal_->signatures.contains(voter)) return;
+  if (!proposal_) return;
   const ledger::Digest digest = proposal()->digest(context_.network);
   if (voter == context_.self) agreed_ = digest;
-  if (agreed_ != digest ||
-      !ledger::is_signed_by_voter(*context_.roster, voter, digest, endorsement.signature))
-    return;
+  if (agreed_ != digest || proposal_->signatures.contains(voter)) return;
+  if (!ledger::is_signed_by_voter(*context_.roster, voter, digest, endorsement.signature)) return;
   proposal_->signatures[voter] = endorsement.signature;
   if (proposal_->counts(*context_.roster)) floors_.add(*std::exchange(proposal_, std::nullopt), now);
 }
