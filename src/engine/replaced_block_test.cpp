@@ -102,6 +102,24 @@ TEST_F(ReplacedBlock, IsNotServedByAnOriginThatHasLongBeenRecovering) {
   EXPECT_EQ(network.read(1, 0).value(), Payloads{});
 }
 
+// Each peer's seal is compared with the old disk, and some results come only after that has given way.
+TEST_F(ReplacedBlock, InABackupIsNoForkThoughItIsFoundSeveralTimes) {
+  network.passes = [](auto...) { return true; };
+  network.rewind(0, *backup);
+  network.start(0);
+  TestNetwork::Node& slow = network.node(0);
+  slow.slow_executor = custody::Executor::kReads;
+  network.run(2s);
+  slow.slow_executor.reset();
+  ASSERT_GT(slow.hanging.size(), 1);
+  for (custody::Completion& completion : slow.hanging) {
+    slow.completions.push_back(std::move(completion));
+    network.run(10ms);
+  }
+  EXPECT_TRUE(network.run_until_serving(0));
+  EXPECT_TRUE(network.run_until_read({0, 1}, 0, {"the true one"}));
+}
+
 // Only m3 has m0's block, and does not supply it to m0. While m0 waits, it lets all take what m3 has named.
 TEST(WaivedSupplier, LeavesNoBlockBehindThatAnotherMemberHasTakenSinceItAnswered) {
   TestNetwork network{4};

@@ -89,7 +89,9 @@ bool Startup::yields(const Fork& fork, Instant now) {
     doubt("a later start has gone on without this disk's last blocks", now);
   if (phase_ != Phase::kSurveying || !recovering()) return false;
   if (!replicator_.idle(context_.self) || !memory_.stored().recovering) return true;
-  if (std::exchange(yielded_, true)) return false;
+  // It yields only once, but other comparisons with the same blocks may have been under way.
+  if (yielded_) return yielded_ == fork.one.incarnation;
+  yielded_ = fork.one.incarnation;
   outbox_.warn("recovery",
                "the old disk ends in blocks that the stream went on without: fetching the log anew");
   replicator_.jump(context_.self, floors_.stored(context_.self).checkpoint.tip, now);

@@ -106,7 +106,8 @@ class Startup {
   Instant began_at_, survey_at_, inquire_at_;
   std::optional<Instant> spreading_until_;
   std::optional<Landmark> confirmed_floor_;
-  bool confirming_ = false, yielded_ = false;
+  bool confirming_ = false;
+  std::optional<ledger::Incarnation> yielded_;  // which had written the blocks that it gave up
 };
 
 }  // namespace tallyrun::custody
