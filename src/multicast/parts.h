@@ -47,7 +47,7 @@ struct Parts {
   Dispatcher dispatcher{context, planner.plan(), relay_planner.plan(), relay, outbox, conduct, random};
   Gate gate{context, planner.plan(), dispatcher};
   Respread respread{context, dispatcher};
-  Reassembler reassembler{context, outbox, conduct, random};
+  Reassembler reassembler{context, outbox, conduct};
   DownlinkBudget budget;
   Refetcher refetcher{context, outbox};
   Requester requester{context, reassembler, refetcher, outbox, random};

@@ -18,7 +18,7 @@ double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
   Relay relay{context, context.outbox, context.random};
   RelayPlan relays;
   Dispatcher dispatcher{context, plan, relays, relay, context.outbox, context.conduct, context.random};
-  const Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  const Reassembler reassembler{context, context.outbox, context.conduct};
   RepairServer repairs{context, reassembler, context.outbox, context.conduct};
   MtuDiscovery mtus{context, context.peers, context.outbox};
   Uplink uplink{context, context.outbox, dispatcher, relay, repairs, mtus};

@@ -84,7 +84,7 @@ TEST(Gaps, WhenCrowdedDoNotLetEndlessClaimsPutOffTheAsking) {
 
 TEST(Gaps, ThatAPeerTalksIntoEveryStreamAreBoundedInAll) {
   TestContext context{60, kAnn};
-  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Reassembler reassembler{context, context.outbox, context.conduct};
   reassembler.on_group(kStart);
   std::size_t count = 0;
   for (const Peer& origin : context.peers) {

@@ -15,9 +15,8 @@ constexpr std::size_t sixteenths(std::size_t count, std::size_t bytes) { return 
 constexpr std::size_t left_of(std::size_t bytes, std::size_t used) { return bytes - std::min(bytes, used); }
 
 // The favoured stream keeps its turn while it gains one part in this many of its block in each span of
-// liveness. Only seldom does it get the next turn too, so that another can step in.
+// liveness.
 constexpr std::size_t kFavouredSteps = 256;
-constexpr double kFavouredAgain = 0.1;
 // By then neighbours, the origin, a claimant and a stranger have all been asked.
 constexpr int kAttemptsOfEveryKind = 6;
 
@@ -89,7 +88,7 @@ std::size_t Reassembler::room_for_live() const {
 void Reassembler::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
   if (!is_gathered(chunk.origin) || !is_credible(from, chunk, now)) return;
   Stream& stream = at(chunk.origin);
-  if (stream.inflow.head_bytes() > sixteenths(kLarge, limit())) offer_favour(chunk.origin, now);
+  if (stream.inflow.head_bytes() > sixteenths(kLarge, limit())) ask_for_favour(chunk.origin, now);
   // What still comes unasked to a muted member is scattered, and far ahead of what it can use.
   if (is_answer(chunk.leg) || !context_.report.muted) push_out_for(chunk, now);
   Inflow::Room room{context_.report.muted ? 0 : room_for_live(), left_of(limit(), shared_memory())};
@@ -262,14 +261,15 @@ void Reassembler::forget_hopeless(Instant now) {
   });
 }
 
-void Reassembler::offer_favour(MemberId origin, Instant now) {
-  const Inflow* favoured = favoured_ ? &stream(*favoured_).inflow : nullptr;
-  const bool had_its_turn = favoured == nullptr || favoured->is_whole() ||
-                            favoured->accepted() != favoured_accepted_ ||
-                            now - favoured_since_ > context_.timing.liveness();
-  if (!had_its_turn || (favoured_ == origin && !random_.chance(kFavouredAgain))) return;
-  favoured_ = origin;
-  favoured_accepted_ = stream(origin).inflow.accepted();
+void Reassembler::ask_for_favour(MemberId origin, Instant now) {
+  turns_.ask(origin);
+  if (favoured_ && stream(*favoured_).inflow.accepted() == favoured_accepted_) {
+    const Duration span = context_.timing.liveness();
+    if (!stream(*favoured_).inflow.is_whole() && now - favoured_since_ <= span) return;
+    turns_.put_back(*favoured_, now + span * static_cast<Duration::rep>(unfinished_.size()));
+  }
+  favoured_ = turns_.give(now);
+  favoured_accepted_ = stream(*favoured_).inflow.accepted();
   favoured_since_ = now;
 }
 
@@ -277,7 +277,7 @@ Offset Reassembler::room_end(MemberId origin, Instant now) {
   if (shared_memory() < sixteenths(kNearlyFull, limit()) ||
       stream(origin).inflow.memory() < equal_share() / 2)
     return kOffsetMax;
-  offer_favour(origin, now);
+  ask_for_favour(origin, now);
   return favoured_ == origin ? stream(origin).inflow.head_end() : 0;
 }
 

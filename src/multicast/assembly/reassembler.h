@@ -6,9 +6,9 @@
 
 #include <set>
 
-#include "base/random.h"
 #include "multicast/assembly/inflow.h"
 #include "multicast/assembly/suppliers.h"
+#include "multicast/assembly/turns.h"
 #include "multicast/state/conduct.h"
 #include "multicast/state/outbox.h"
 
@@ -24,8 +24,8 @@ class Reassembler {
     Suppliers suppliers;
   };
 
-  Reassembler(const Context& context, Outbox& outbox, Conduct& conduct, Random& random)
-      : context_{context}, outbox_{outbox}, conduct_{conduct}, random_{random} {}
+  Reassembler(const Context& context, Outbox& outbox, Conduct& conduct)
+      : context_{context}, outbox_{outbox}, conduct_{conduct} {}
   void on_group(Instant now);
   // How long a chunk may be later than its successors before we ask for it.
   void set_patience(Duration patience, Instant now);
@@ -72,7 +72,7 @@ class Reassembler {
   MemberId largest_stream(std::size_t spared_of_favoured) const;
   void push_out_for(const Spliced& chunk, Instant now);
   void drop(MemberId origin, std::size_t bytes, Offset kept_end, Instant now);
-  void offer_favour(MemberId origin, Instant now);
+  void ask_for_favour(MemberId origin, Instant now);
   void on_favoured(const Inflow::Taken& taken, Instant now);
   void blame(MemberId origin, const Source& source, Instant now);
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
@@ -81,7 +81,6 @@ class Reassembler {
   const Context& context_;
   Outbox& outbox_;
   Conduct& conduct_;
-  Random& random_;
   std::vector<Stream> streams_;
   std::set<MemberId> unfinished_;
   Duration patience_ = Timing{}.round_trip_max;
@@ -89,6 +88,7 @@ class Reassembler {
   std::size_t memory_ = 0;
   // When memory is short, this stream may finish one block on the allowance, so that some block always ends.
   std::optional<MemberId> favoured_;
+  Turns turns_;
   Offset favoured_accepted_ = 0;
   Instant favoured_since_;
   std::size_t favoured_bytes_ = 0;  // taken since then

@@ -35,7 +35,7 @@ class SmallReassembler : public testing::Test {
   }
 
   TestContext context{4, {.self = kAnn, .memory_bytes = 3 * kBlockBytes / 2, .block_bytes_max = kBlockBytes}};
-  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Reassembler reassembler{context, context.outbox, context.conduct};
   Instant now = kStart;
   const Bytes block = block_of(kBlockBytes);
 };
@@ -68,10 +68,42 @@ TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
   EXPECT_EQ(reassembler.memory(), 0U);
 }
 
+TEST(Favour, GoesRoundAllStreamsThoughTheFirstTwoNeverEndABlock) {
+  constexpr std::size_t kMembers = 6;
+  TestContext context{kMembers, {.self = kAnn, .memory_bytes = kBlockBytes, .block_bytes_max = kBlockBytes}};
+  Reassembler reassembler{context, context.outbox, context.conduct};
+  context.allowance_left = [] { return std::size_t{0}; };
+  reassembler.on_group(kStart);
+  const Bytes block = block_of(kBlockBytes);
+  for (std::size_t index = 1; index < kMembers; ++index) {
+    reassembler.on_claim(member_at(index), member_at(index), kBlockBytes, kStart);
+    reassembler.gaps(member_at(index)).change({0, kBlockBytes}, [&](Gap& gap) {
+      gap = {gap.range, kStart, 1, member_at(index)};
+    });
+  }
+  // Together they fill the memory. None has a length yet.
+  for (Offset offset = kChunkBytes; offset < kBlockBytes / 4; offset += kChunkBytes) {
+    const ByteView bytes = ByteView{block}.subspan(offset, kChunkBytes);
+    for (const MemberId origin : reassembler.unfinished())
+      reassembler.on_chunk(origin, {Leg::kRepair, origin, offset, bytes}, kStart);
+  }
+
+  std::set<MemberId> favoured;
+  const Duration span = context.timing.liveness();
+  for (Instant now = kStart; now < kStart + kMembers * span; now += span / 100) {
+    for (const MemberId origin : reassembler.unfinished()) {
+      const Offset end = reassembler.room_end(origin, now);
+      ASSERT_NE(end, kOffsetMax);
+      if (end > 0) favoured.insert(origin);
+    }
+  }
+  EXPECT_EQ(favoured, reassembler.unfinished());
+}
+
 TEST(SoleSupplier, IsGivenUpIfItSendsCrumbsOrLeavesTheFirstGapOpen) {
   for (const bool leaves_gap : {false, true}) {
     TestContext context{3, kAnn};
-    Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+    Reassembler reassembler{context, context.outbox, context.conduct};
     reassembler.on_group(kStart);
     reassembler.on_claim(kBob, kBob, 1'000'000, kStart);
     reassembler.gaps(kBob).change({0, 1'000'000}, [](Gap& gap) { gap.asked = kCarol; });

@@ -2,6 +2,7 @@
 // how the tail of a dead origin spreads, and how a member learns of streams that it is cut off from.
 #pragma once
 
+#include "base/random.h"
 #include "multicast/assembly/reassembler.h"
 
 namespace tallyrun::multicast {

@@ -14,7 +14,7 @@ Chunk part_of_bobs(Range range, Leg leg = Leg::kFanOut) {
 // Ann and the parts that LazyPush reads.
 struct Follower {
   TestContext context{8, kAnn};
-  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Reassembler reassembler{context, context.outbox, context.conduct};
   Relay relay{context, context.outbox, context.random};
   LazyPush push{context, reassembler, relay, context.outbox};
 };

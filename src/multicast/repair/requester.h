@@ -3,6 +3,7 @@
 #pragma once
 
 #include "measure/meter.h"
+#include "base/random.h"
 #include "multicast/assembly/reassembler.h"
 #include "multicast/repair/holders.h"
 #include "multicast/repair/refetcher.h"

@@ -8,7 +8,7 @@ namespace {
 // A liar's probe can say that, and so can one from before a reboot.
 TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   TestContext context{2, kAnn};
-  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Reassembler reassembler{context, context.outbox, context.conduct};
   Refetcher refetcher{context, context.outbox};
   Requester requester{context, reassembler, refetcher, context.outbox, context.random};
   const Instant start = kStart + 1h;
@@ -26,7 +26,7 @@ TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
 // A thousand punctual members that all ask would keep their starved hubs from ever recovering.
 TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
   TestContext context{1000, kAnn};
-  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Reassembler reassembler{context, context.outbox, context.conduct};
   Refetcher refetcher{context, context.outbox};
   Requester requester{context, reassembler, refetcher, context.outbox, context.random};
   for (std::size_t hub = 1; hub <= 50; ++hub) context.meet(member_at(hub), kStart);
@@ -45,7 +45,7 @@ TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
 // Damage that nobody can mend is asked for again and again, and each time as if it were the first.
 TEST(Requester, GetsToABacklogBesideSmallRefetchesThatAreAlwaysRefused) {
   TestContext context{4, kAnn};
-  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Reassembler reassembler{context, context.outbox, context.conduct};
   Refetcher refetcher{context, context.outbox};
   Requester requester{context, reassembler, refetcher, context.outbox, context.random};
   context.allowance_left = [&] { return 1000 - refetcher.memory(); };
@@ -85,7 +85,7 @@ TEST(Refetcher, ARangeThatAllHaveRefusedMakesWayAtOnce) {
 // Once it kept its memory if a part had come, although nobody had the rest.
 TEST(Refetcher, ARangeWhoseEndAllHaveRefusedMakesWayToo) {
   TestContext context{2, kAnn};
-  Reassembler reassembler{context, context.outbox, context.conduct, context.random};
+  Reassembler reassembler{context, context.outbox, context.conduct};
   Refetcher refetcher{context, context.outbox};
   Requester requester{context, reassembler, refetcher, context.outbox, context.random};
   context.allowance_left = [&] { return 1000 - refetcher.memory(); };
