@@ -16,6 +16,7 @@ No rule of the oracle was changed for these.
 | 50822194 | Requests for damage that nobody could mend counted as urgent, and left no credit for a backlog. | Refetches take their turn. | `Requester.GetsToABacklogBesideSmallRefetchesThatAreAlwaysRefused` |
 | 50591661, 60403350, 60486088, 60728655 | After a false block a node takes a stream from one member. A liar stayed that member by sending crumbs. | It must move the first gap on by 1,000 bytes in each span of liveness. | `SoleSupplier.IsGivenUpIfItSendsCrumbsOrLeavesTheFirstGapOpen` |
 | 50608335, 50679992, 60185074, 60708746 | Two honest members were catching up. The plan guarded a tenth of what they then took in, and not of their links. | The guard goes by the links. | `Planning.GuardsATenthOfAnEqualShareOfTheLinksWhileTwoMembersCatchUp` |
+| 60516463 | With memory full, one stream at a time may finish a block. The turn went to the first that asked, and streams ask in the order of their ids. Three liars with low ids had all 17 turns in 40 s. | Turns go round, and a stream that wastes its turn is put back. Switched on in the middle of the same story, this ends it. | `Favour.GoesRoundAllStreamsThoughTheFirstTwoNeverEndABlock` |
 
 ## Who is a witness
 
@@ -38,9 +39,8 @@ repairs a second, where its test allows 500; leaving slow hosts out gave 320. A 
 
 | seeds | what is known |
 | --- | --- |
-| 60516463 | Four liars send blocks that never end to a node with 81 kB for blocks of up to 33 kB. Honest streams get a turn only every ten seconds or so, and had not finished in two minutes. |
-| 60778974 | While a liar sends a block that never ends, a node with 69 kB of memory drops three of five small chunks, and has them again within 30 ms. Why it drops them was not traced. |
-| 10885448, at ba33a44 | The network grew from four to seven while only two members had stored a floor, which then no longer counted. The blocks below it were left only at members to which the newcomers had no direct path. Repairs are not forwarded. |
+| 60778974 | A liar's blocks of a revoked producer wait for the voters, 1.7 s at a time. Blocks that have been cut cannot be pushed out, and these took 38 of 47 kB, which is more than live chunks may use. So honest chunks were dropped, and fetched again within 30 ms. A cap on what a stream may have cut would cure it, but appeals and adoption both look at later blocks, so it needs care. |
+| 10885448, at ba33a44 | The network grew from four to seven while only two members had stored a floor, which then needed three. The others do not sign it again before all have confirmed it, and the newcomers cannot, as they lack the blocks below it. Those were left only at members to which lasting cuts had closed their paths. Repairs are not forwarded. |
 | 40369020 | Slow, not stuck. With 12% of loss and a member that sends garbage, a downlink of 62 kB/s got about 11 kB/s. |
 
 A liar that is the sole supplier can still hold a block up, for as long as it takes to send that block at 1,000 bytes in each span of liveness.
