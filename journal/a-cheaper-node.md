@@ -1,4 +1,4 @@
-# A node at two thirds of the cost
+# A cheaper node
 
 ## The problem
 
@@ -29,6 +29,8 @@ Each block of the table is one run. The losing variants were switches in an unco
 | that | 212, 211 | 147 | 37 | 18 |
 | and larger caches in the allocator | 209 | 146 | 37 | 18 |
 
+With `--scale 5` the links are 1 Gbit/s, from which a node had threads to open datagrams and verify blocks. Without them it took 278 in place of 331, and 100 MB in place of 249. So threads now begin at 1.25 Gbit/s.
+
 The choice also removes two cases: a turn is now what a shallow buffer allows anyway, and a punctual host stores in groups as a late one does. It costs about 10 ms at the 99th percentile.
 
 What is left is flat: trains in the kernel and their sealing 19%, the API 17%, signatures 14%, reassembly 10%, the store 8%, the engine's poll 8%, hashing 4%.
@@ -45,3 +47,9 @@ the node had used the file again. A lab that is made 5 s late on purpose reports
 
 **Fresh memory** came from this virtual machine's host at 1 GB/s on some days, against 47 GB/s for memory that had just been used. The lab's replica stores are in memory and grow by 0.8 GB/s,
 so `five-continents` then stalled for seconds: 0.85 and 1,934 ms, and `c2b03ca` 0.82 and 1,090 ms. The lab now warms memory for such rates too.
+That does not suffice for `--scale 5`, whose stores grow by 3.8 GB/s to more than the half of the machine's memory that the lab will warm. Handing the warm memory over in smaller steps changed nothing (0.745 and 0.743).
+
+## What those stalls found
+
+In one such run, five batches reached a peer up to 206 ms before their producer had its receipts, which breaks the first promise. The engine waited half a second for a receipt to be written, and then forwarded
+the block, so that a client which does not read cannot stop the stream. But it cannot tell such a client from an API thread that stands still. Now the engine waits without limit, and the API's own thread counts the half second, in five steps (`306ef52`).

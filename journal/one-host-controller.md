@@ -68,7 +68,7 @@ the engine's system calls 3.1, its own code with allocations and copies 4.0, the
 | rounds of 30 ms (simulated) | 4% less | 311 → 325 ms |
 
 We had guessed that turns were the cost. It is mostly the first touch of each peer's and each stream's state in a cold cache, once for each train.
-So only a late host pays in delay for fewer, and the aim of 0.6 of the CPU is **missed**: what no batching removes is already half. [A finer measurement](a-cheaper-node.md) later found a third.
+So only a late host pays in delay for fewer, and the aim of 0.6 of the CPU is **missed**: what no batching removes is already half. [A finer measurement](a-cheaper-node.md) later found more.
 
 Among a thousand, an idle origin's turn no longer visits its relays, chores wait for the next turn, a brief status skips the other streams, and small freed memory stays for 30 s.
 `tests/costs` counts what a batch and an idle second cost.

@@ -63,7 +63,7 @@ Thread CPU time on the development machine, the median of seven rounds, with oth
 | the numbers' digest: no gaps, 256 runs | 0.3, 1.7 a block | the engine's thread |
 
 Payloads were hashed already. The tables would save a sixth, for another library and a second opinion on which odd signatures are good, where all members must have one.
-None of these libraries verifies signatures in batches.
+None of these libraries verifies signatures in batches. [Later](known-keys.md) tables of our own saved two thirds.
 
 So a node spends one core on every 24,000 batches a second in the whole network. With batches of 1 MB that is nothing, and with 1 kB it is the limit of the node. The
 multicast shares out bytes, and not signatures: a member that fills its share with tiny batches makes every node slow. That was not solved [until later](host-backpressure.md#tiny-batches-4573e67).
