@@ -91,7 +91,7 @@ void Faults::damage(MemberId member, Disks disks) {
     const bool spoils_later_writes =
         what.ends_with(" is lost") || what.find(" shrinks ") != std::string::npos;
     if (const Machine& machine = world_.machine(member);
-        machine.is_up() && disks != Disks::kOriginLog && spoils_later_writes)
+        machine.is_up() && disk == &world_.machine(member).replicas() && spoils_later_writes)
       world_.oracle.record(member).replicas_damaged_in_run = machine.run();
     if (what.find("origin/record") != std::string::npos)
       world_.oracle.record(member).lapses.push_back({world_.timeline.now(), Record::kNone});

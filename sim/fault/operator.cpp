@@ -3,6 +3,13 @@
 #include "sim/fault/oracle/progress.h"
 
 namespace tallyrun::sim::fault {
+namespace {
+
+bool asks_to_move_log_aside(const custody::Status& status) {
+  return status.detail.find("move the origin log aside") != std::string::npos;
+}
+
+}  // namespace
 
 void Operator::attend(bool is_overdue) {
   faults_.spread_roster();
@@ -20,6 +27,7 @@ void Operator::attend(bool is_overdue) {
     waive_holders_of_ruins(member, status);
     waive_liars(member, status);
     for (const custody::StreamStatus& told : status.streams) ratify_if_stranded(told);
+    move_stray_ruin_aside(member, status);
   }
 }
 
@@ -39,6 +47,16 @@ void Operator::waive_holders_of_ruins(MemberId origin, const custody::Status& st
   if (world_.trace.limit(!holders.empty() && needs(origin, status, holders),
                          "the only copy of a tail was damaged"))
     faults_.waive(origin, holders);
+}
+
+// A backup may end in a replaced block. If that is damaged, nobody can mend it, and it proves nothing.
+void Operator::move_stray_ruin_aside(MemberId origin, const custody::Status& status) {
+  Entry* end = world_.chronicle.find_block(stream_in(status, origin).tip);
+  const bool is_ruin = end != nullptr && !world_.chronicle.stream(origin).has(*end) &&
+                       !world_.machine(origin).has_bytes_of(*end) && world_.oracle.holders_of(*end).empty();
+  if (world_.trace.limit(is_ruin && asks_to_move_log_aside(status),
+                         "a backup's damaged end had been replaced"))
+    faults_.wipe(origin, Disks::kOriginLog, 100ms);
 }
 
 // A liar can keep a start waiting that needs its word, but status names it.
@@ -67,8 +85,10 @@ bool Operator::is_behind_its_chain(MemberId origin) {
   const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
   return !chain.empty() && !chain.back()->trimmed &&
          chain.back()->sealed_in_run != world_.machine(origin).run() &&
-         std::ranges::all_of(world_.oracle.holders_of(*chain.back()),
-                             [&](MemberId holder) { return world_.oracle.record(holder).has_lied; });
+         std::ranges::all_of(world_.oracle.holders_of(*chain.back()), [&](MemberId holder) {
+           return world_.oracle.record(holder).has_lied ||
+                  world_.oracle.record(origin).waivers.contains(holder);
+         });
 }
 
 // Too few have a revoked producer's block to show that it is older than the revocation.
@@ -116,8 +136,8 @@ bool Operator::move_log_aside(const Entry& hole) {
   const MemberId origin = hole.origin();
   if (std::ranges::count(world_.running(), origin) == 0) return false;
   const custody::Status status = world_.machine(origin).status().custody;
-  const bool is_asked_for = status.detail.find("move the origin log aside") != std::string::npos &&
-                            hole.tip.offset <= stream_in(status, origin).retained.end;
+  const bool is_asked_for =
+      asks_to_move_log_aside(status) && hole.tip.offset <= stream_in(status, origin).retained.end;
   if (!world_.trace.limit(is_asked_for, "an origin's damaged log was moved aside")) return false;
   faults_.wipe(origin, Disks::kOriginLog, 100ms);
   return true;
