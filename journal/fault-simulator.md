@@ -328,23 +328,61 @@ put the share at 6.3%; asking what the relay had really sent was little more cod
 Of these fixes only the third, fourth and fifth have a story that was seen to fail without them. Stories for the forgotten consumer and the crumbs passed without their fixes, and were removed.
 The stories for the twelve seeds were not run on the old code.
 
-### The second million
+## Five more millions
 
-**At b3386d2, 999,979 of seeds 40000001 to 41000000 passed, and 21 failed.** So the goal was missed again. 2.9% were partly unjudged. On the way there, 15 of 60,000 other new seeds had failed,
-then 26 of 72,000, 30 of 256,000, and 27 of a million, while the oracle was still being made stricter. Those with a cause below were read once, and none is proven.
+Each ran once, on seeds that had never been used. **None passed whole.** About 44% of the seeds meet a stated limit. Stalls have [their own page](stalls.md).
 
-| seeds | what broke | what we know |
+| seeds from | commit | failed | of those, a rule of safety | partly unjudged |
+| --- | --- | --- | --- | --- |
+| 40000001 | b3386d2 | 21 | 9 | 2.9% |
+| 50000001 | 1bd3091 | 14 | 7 | 2.9% |
+| 60000001 | c06033b | 18 | 7 | 2.9% |
+| 70000001 | 2f45742 | 6 | 3 | 2.9% |
+| 80000001 | 0b4fcd9 | 7 | 2 | 2.9% |
+
+### Bugs in the product
+
+Each has a story that was seen to fail without its fix.
+
+| seeds | what went wrong | rule now |
 | --- | --- | --- |
-| 40295968 | no early trim | The node had just been removed, and probably took a floor that a liar and a key retired since had signed. |
-| 40746828 | no early trim | A floor of a liar's stream that a member had never synced, just after the network had grown. |
-| 40585121 | a receipt is true | Traced. A hostile member sent another member's heartbeat as its own, and so claimed a block that it had not yet synced. No origin can tell that from the truth, but the oracle takes a member that only replays for truthful. |
-| 40191857, 40362236 | a refusal is true | An origin whose stream has two histories answers by one of them after a recovery. |
-| 40925916, 40284159 | no sequence reused | Liars were waived while they held the tail; three members were rewound within a second. |
-| 40027248 | no fork is hidden | A damaged end was given up, with an error in the log. Probably the oracle had not seen the damage. |
-| 40259611 | an error is true | Not traced. In a like seed, a subscriber was told of damage that had just been given up. |
-| 40583932, 40974496 | progress | Not traced. In a like seed, a wiped origin never got its own block of a revoked producer vouched for. |
-| 40008938, 40881249, 40956577 | progress | A member lacks blocks of a liar that others have, and does not say so. Not traced. |
-| 40864211, 40301569, 40304431, 40913377, 40369020, 40428011, 40471579 | progress | Not traced. |
+| 40284159, 60131409 | **A member took a replaced block,** which its restored origin served before it knew better. | A start serves only what it has adopted (3fb4cb1), and a recovery only what peers confirm (084bf67). |
+| 40925916 | **A recovery reused a sequence** that it had let others take. The guard against that (69a9988) had never worked: the line before it lowered what was adopted. | That only rises (3fb4cb1). |
+| 40027248 | **Intact blocks were erased,** and with them a side of a fork. They were mended between the verdict and the cut. | The cut looks again (3fb4cb1). |
+| 70293120 | **An honest stream was halted.** A second comparison with a backup's replaced block ended after the log had given way. | That is no fork (4eeb32d). |
+| 60463050 | **A false "delivered to all".** Voters signed a floor before they had heard of a newcomer, which then began there. | The origin's own endorsement comes first (084bf67). A reader found that this stopped renewals after a restart (2c5afc9). |
+| 40362236, 40259611 | A halted origin said "conflict", which is true of one history only. A reader was told of damage that was gone. | Both are checked when they are said (3fb4cb1). |
+| 50772016 | A backup never gave way to blocks of a retired key. | It does (d5960f4). The price: a thief of that key can make a recovering origin refetch its log, and lose what only that log held. Naming a hash in the retirement would end that. |
+| 60825606 | An origin compared only its damaged end, and missed a fork before it. | It also compares the last block that it can read (084bf67). |
+| 60686698 | Two members compared chains only through a hub that withheld. A question and its answer both had to take a rare detour. | Half of the one-offs go back the way that has worked (db9a559). The seed was not replayed with this. |
 
-Since then a member that appeals for a revoked producer's block asks the voters again until the appeal ends. Seeds 40259611, 40925916, 40583932, 40974496 and 40471579 now pass, but any new
-message changes a seed's whole story, so that proves no cure. The other sixteen fail as before.
+A wrong guess: 60686698 was first blamed on a member in doubt that asked only the origin. A story for that failed as predicted, but the member in the seed had never been in doubt.
+
+### Changes to the oracle
+
+| seeds | change | why |
+| --- | --- | --- |
+| 40295968, 40746828 | A removed member's datagrams are delivered (474d3aa). | The transport does so. Unheard, it never learned of its removal, and trusted a key that was retired since. One that is cut off just then still would: until it has the roster, the thief is a voter. |
+| 40191857 | The chain follows the block on which an origin settles (d652446). | It had gone back to a floor of its other history without writing anything, and answered truly of that. |
+| 40585121 | Who replays an accomplice's datagram as its own is not truthful (dc026bf). | It claims a copy that it lacks, which no origin can check. |
+| none | A waiver counts only if that start settles, and until a later one hears the member. A false chunk explains one charge, by its receiver, for each block (ece76ce, ee0026b). | Stricter. The first count was by pieces, which failed 50573671, 50708835 and 50910405. |
+| 45020797, 45000274 | A removed node counts its own answer. Progress waits for a node that cannot open its disks (1bd3091). | A miscount; and stricter. |
+| 50102077, 50727128, 50751089 | A spoiled signature whose bit a lie has flipped back is valid (ee0026b). | The origin did sign that block. |
+| 50376447 | A floor that a holder got in the lease before the start settled is excused, if a waived or lying member had it (c06033b, 2f45742). | No fence holds back a floor, and the waiver has forked the stream anyway. |
+| 60597226 | So is a block taken since, whose incarnation is above the origin's (2f45742). | It looks like a later start's. |
+| 60827027, 60700307 | A member is no witness of one that its roster lacks, or whose own garbage has replaced what it kept (2f45742). | The first could not hear it. The second is unjudged: peers could check each attestation, at a signature a second for each member, to protect only the babbler. |
+| 60293494, 70033819 | Unsynced blocks behind damage are unsure (2f45742). Damage counts against the disk that it hit (5b75d97). | The store takes them for a torn end; and a slip. |
+| 50826931, 70300452, 70660573 | The operator counts no liar's copy, saves again after a waiver, and moves aside a restored log that ends in a replaced and damaged block (c06033b, 5b75d97). | Status asks for the first and the last. Giving up a log that may be the only copy is for a person. |
+
+### Still open
+
+| seeds | what we know |
+| --- | --- |
+| 80862712 | **Memory above its limit.** The repair server held 45,615 bytes, with a share of 5,024. By its code, it admits a request by its range and then charges for each piece that it holds of that, which liars can make tiny. |
+| 70217277 | **Memory 5 kB above a limit of 160 kB,** with no liar, while a recovered node published a backlog. Not traced, and it does not replay at 0b4fcd9. |
+| 80370122 | **A held block was replaced.** Both of two members lost all disks. A floor of the old history surfaced at the peer after it had taken new blocks, and the origin, wiped again, went on from that floor before anybody reported the fork. We did not find whether a late datagram or a slow check had carried it. |
+| 80266611 | After a waiver the origin drew a lower incarnation than it had had. A floor shows the fork to the two members with new blocks. The two seals prove nothing to the third, which has trimmed those heights, so it reports only a fence. |
+| 80276453 | The only peer was waived, and holds a longer history under a retired key. The origin ignores those seals, and shows none of its own to one that is ahead. Nobody reports the fork; the origin logs that the peer holds more. |
+| 80043158 | The only peer was waived, and holds a partly damaged other history, which it neither proves nor gives up. The origin's own readers wait for a second copy. |
+| 80039682 | The governors retired a key at the height of a short history, and the origin then recovered the long one. It waits for blocks that no key covers any more. Status names their holder, whom the simulated operator does not waive. |
+| 80208444 | After every disk was lost, the one peer that is present has taken nothing of a member that had sent garbage, and its answer does not suffice for that member's restart. Why was not traced. |
