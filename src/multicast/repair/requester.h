@@ -2,8 +2,8 @@
 // has to spare beside the live streams.
 #pragma once
 
-#include "measure/meter.h"
 #include "base/random.h"
+#include "measure/meter.h"
 #include "multicast/assembly/reassembler.h"
 #include "multicast/repair/holders.h"
 #include "multicast/repair/refetcher.h"
