@@ -146,3 +146,41 @@ Not tried: hostile members and stolen keys, and so that a revocation binds a thi
 
 A second reader has since read the corrected checks and episodes, and accepts them, with these gaps. Check 40 counts its window from the first commit, not from the node's start. Checks 15 and 41
 allow `KIND_INVALID` until everybody has caught up, not only until the ratification. `sign_a_floor` asks again after any refusal, and only prints when it gives up.
+
+## After the tables for known keys
+
+The last two of those gaps are closed: `INVALID` is allowed at a node only until the stream goes on there (the slow reader keeps the wider span), and a step of an operator's that
+never succeeds breaks 27. At seed 701 the revoked producer again saved nothing late, so that episode now cuts the origin off until it has.
+
+| commit | seeds | episodes | batches | outcome |
+| --- | --- | --- | --- | --- |
+| `a61727e`, `287c9ca` | 701 to 708, 711 to 717 | about half | 367,714 | all kept |
+| `0b4fcd9` | 801 to 818 | all | 561,202 | all 44 promises tried; **10 broken** at 802, and **40** at 801; the rest kept; peak memory 156 MB |
+
+- **10 is open.** A 16 MiB batch was saved just before a storm of restarts, among seven members. It reached the others 147 s after the healing, when the load had
+  stopped; 120 are allowed. Its origin went on saving meanwhile, and nothing was lost. The machine's load average was about 100, on 32 cores. To look for the cause, the same
+  seed was played six more times, on a machine that was nearly as busy: 73, 49 and 56 s as it is, and 10, 50 and 46 s without `4ac4e5b`. That neither blames nor clears that commit.
+- **40** came from an attempt to close the first gap, by counting from the moment at which each node was ready. A node that had crashed twice followed a floor after 15.2 to 16.0 s of running,
+  by the audit's clock, with a retention of 15. A crash loses the uptime that was not yet stored, which the record cannot show. The attempt was withdrawn, so the check and its gap are as before, and
+  by that check the record keeps 40. It keeps 17 by either.
+
+### A second reading of the tests
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `474d3aa` | Former members are heard. | Accepted: the transport hears them too. |
+| `d652446` | The chain follows the side on which an origin settles. | Accepted: only for a block that a restored log or an excused fork explains. |
+| `dc026bf` | Who replays an accomplice's datagram is not truthful. | Looser, accepted: a hostile member could say the same itself (But 20). |
+| `ece76ce`, `ee0026b` | Waivers expire, charges are counted, and a repaired signature is known. | Accepted. The first two are stricter; the third needs the origin's true signature. |
+| `1bd3091` | A removed node counts itself; a node that cannot start is waited for. | Accepted: the first is looser only for a node that saves no more. |
+| `c06033b` | A floor that came after its holder's answer is excused. | Too wide, since it counted from the origin's start. Accepted as narrowed in `2f45742`. |
+| `2f45742`, `5b75d97` | More ways in which a witness or holder is blind; the operator moves a ruined backup aside. | Accepted. An unsynced copy behind damage stays unsure even once it is synced, which is wider than needed. |
+| `2be4f38` | A test wanted a current disk to wait after its key was retired. | Accepted: an old disk must still wait, and that is tested. |
+| `306ef52` | A stuck client is tested at the API, not in the engine. | Accepted: the new test hangs if either call loses its patience. |
+| `f6c35e1` | A muted node's budget is pinned at its whole link. | Accepted: the rule changed, and the pin is as exact. |
+| `6738b15` | The lab's disk passes over other file systems. | Accepted: every folder of a disk that is to be harmed or slowed is still followed. |
+
+Reading custody's changes found that a restarted origin never renewed an idle floor (fixed in `2c5afc9`), and that a stolen retired key can make a recovering origin drop its log, which But 21 now says.
+
+The [tables for known keys](known-keys.md) agreed with libsodium 1.0.18 on 3,040,000 signatures, among them keys and `R` with parts of small order, `R` that is not canonical, and `s` at and beyond the order.
+So did 1,368,000 multiplications by zero, even, sparse and maximal factors, and a million field operations with limbs up to 2^54 agreed with Python's integers. Eight threads that overfilled the cache drew nothing from ThreadSanitizer.

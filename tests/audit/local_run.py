@@ -10,6 +10,7 @@ import time
 from checking.changes import has_spread, is_recalled
 from checking.floors import has_trimmed
 from checking.forks import was_told_of_fork
+from checking.governance import has_late_receipt
 from checking.record import Events
 from checking.removal import knows_its_end
 from checking.reports import is_signalled, was_told_in_band
@@ -35,6 +36,7 @@ def watcher(folder):
         "signal": is_signalled,
         "in_band": was_told_in_band,
         "trimming": has_trimmed,
+        "late_receipt": has_late_receipt,
     }
     return lambda kind, demand: judges[kind](events.read(folder), demand)
 

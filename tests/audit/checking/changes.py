@@ -19,6 +19,8 @@ def has_spread(events, roster):
 def rosters_spread(record, expect):
     for roster in record.all("roster"):
         expect(has_spread(record, roster), "somebody lacks it", roster)
+    for order in record.all("order"):
+        expect(order["done"], "an operator's step never succeeded", order)
 
 
 def is_recalled(events, demand):

@@ -74,7 +74,7 @@ def errors_are_true(record, expect):
             expect(code in BREAKS or (code == "OUT_OF_RANGE" and unprotected), "no cause", call)
     for fault in record.all("stream_fault"):
         unprotected = fault["reader"] in ("browser", "sweeper", "historian")
-        late = fault["kind"] == "KIND_INVALID" and record.awaited_ratifying(fault["origin"], fault["ended"], fault["ended"])
+        late = fault["kind"] == "KIND_INVALID" and record.awaited_ratifying(fault)
         expect(late or (fault["kind"] == "KIND_TRIMMED" and unprotected), "no cause", fault)
     for call in record.all("fetch"):
         expect(call["code"] in BREAKS | {"NOT_FOUND", "OUT_OF_RANGE"}, "no cause", call)

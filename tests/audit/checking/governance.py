@@ -50,6 +50,12 @@ def revoked_batches_stay_valid(record, expect):
         expect(any(0 <= last - run["first"] < len(run["batches"]) for run in read), f"{last} was not read", errand)
 
 
+def has_late_receipt(events, demand):
+    """Whether that producer has had a batch saved which it first sent after that time."""
+    fresh = (attempt for attempt in events.ok("submit", demand["origin"]) if attempt["began"] > demand["began"])
+    return any(attempt.get("new") and name_of(attempt["batch"])[0] == demand["producer"] for attempt in fresh)
+
+
 @promise(61, "A revoked producer's late batches go on once the governors have done what the log says")
 def late_batches_can_be_ratified(record, expect):
     for late in record.all("late_batches"):

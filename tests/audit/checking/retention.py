@@ -4,10 +4,9 @@ import math
 
 from .delivery import trims
 from .promise import promise
-from .record import DOWN, LOSES_DATA
+from .record import DOWN, LOSES_DATA, SIGHTING_S
 
 RECOVERY_S = 60  # A node that has lost data may follow the others' trimming while it recovers, and for one retention more.
-SIGHTING_S = 1  # Status is asked for more often than this.
 
 
 def held_for(record, member, origin, sent, until):

@@ -145,6 +145,7 @@ FORKED = (
     run(47, 1, 3, 2, [batch(3, 3)], incarnation=2),
 )
 LATE = {**demand(60, 70, []), "event": "late_batches", "origin": 0, "went_on": True, "ratified": 9}
+RATIFIED = LATE, status(60, 1, next={0: 3}), roster("ratify", 61, origin=0), status(63, 1, next={0: 4})
 HELD = event("hold", 26, 1, consumer="dormant", cursor={0: 2})
 TRIMMING = {**demand(30, 70, [0]), "event": "trimming"}, status(31, 0, next=dict.fromkeys(MEMBERS, 3))
 REVOKED = roster("revoke", 35, origin=0, producer=0)
@@ -277,6 +278,9 @@ PLANTED = {
     "the stop is silent": (61, LATE),
     "a stream is invalid for no cause": (15, invalid(65)),
     "it is invalid after the ratifying": (15, LATE, invalid(75)),
+    "it is invalid where it has gone on": (15, *RATIFIED, invalid(66)),
+    "a position is invalid there": (41, *RATIFIED, {**bad_position(origin=0, faults=["KIND_INVALID"]), "member": 1}),
+    "an operator is refused for ever": (27, {"event": "order", "ended": 50, "done": False}),
     "another stream is invalid meanwhile": (15, LATE, invalid(65, origin=2)),
     "a position is called invalid": (41, bad_position(origin=0, faults=["KIND_INVALID"])),
 }
@@ -309,6 +313,7 @@ class VerdictTest(unittest.TestCase):
 
     def test_a_stream_may_stop_until_it_is_ratified(self):
         self.assertEqual(broken(LATE, invalid(65), bad_position(origin=0, faults=["KIND_INVALID"])), set())
+        self.assertNotIn(15, broken(*RATIFIED, invalid(62)))
 
     def test_trimming_may_go_on_once_a_stand_in_is_removed(self):
         removed, trimmed = event("abandon", 40, 1, consumer="(lost)"), status(65, 0, first=dict.fromkeys(MEMBERS, 3))

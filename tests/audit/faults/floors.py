@@ -111,12 +111,18 @@ def ratify_late_batches(stage):
     """The origin has saved for a lease when it was cut off, and returns long after the revocation. One roster must do."""
     operator, origin = stage.operator, stage.operator.pick_unrevoked()
     host, others = stage.hosts[origin], [stage.hosts[member] for member in stage.others(origin)]
-    with stage.isolated(origin):
-        stage.expect_signal("no_majority", [origin])
-        end = host.next_sequence(origin)
-        operator.revoke(origin, "skipping", origin)
-        stage.linger(THREE_LEASES_S, THREE_LEASES_S + 3)
-        healed, ratified = time.time(), 0
+    for attempts_left in reversed(range(8)):  # That producer may happen to save nothing in the lease.
+        with stage.isolated(origin):
+            late = {"began": time.time(), "origin": origin, "producer": operator.id_of(origin, "skipping")}
+            stage.expect_signal("no_majority", [origin])
+            if stage.shows("late_receipt", late) or not attempts_left:
+                end = host.next_sequence(origin)
+                operator.revoke(origin, "skipping", origin)
+                stage.linger(THREE_LEASES_S, THREE_LEASES_S + 3)
+                healed, ratified = time.time(), 0
+                break
+        stage.expect_progress()
+        stage.linger(1, 3)
 
     def ratify_as_the_logs_say():
         nonlocal ratified

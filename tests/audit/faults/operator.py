@@ -23,8 +23,18 @@ class Operator:
 
     def _insist(self, host, *arguments, command="roster"):
         """A node that is starting, or misses a member, may refuse for a while."""
-        if not self._stage.wait_until(lambda: host.ask(command, *arguments).returncode == 0):
-            print(f"member{host.member} refuses {arguments}:", host.ask(command, *arguments).stderr)
+        self._repeat(lambda: host.ask(command, *arguments))
+
+    def _repeat(self, run):
+        """Until it succeeds. The record keeps each kind of refusal, and a step that never does is a failure."""
+        began, refusals = time.time(), set()
+
+        def succeeds():
+            answer = run()
+            refusals.update([answer.stderr] if answer.returncode else [])
+            return answer.returncode == 0
+
+        self._stage.note("order", began=began, done=self._stage.wait_until(succeeds), refusals=sorted(refusals))
 
     def apply(self, change, origin, *absent, **details):
         """Signs the proposal, gives it to one node, and waits until all have it."""
@@ -81,10 +91,14 @@ class Operator:
         self._run("roster", "set-retention", f"{seconds} s")
         self.apply("retention", None, seconds=seconds)
 
+    def id_of(self, member, producer):
+        entry = tomllib.loads((self._folder / "roster.toml").read_text())["member"][member]
+        (number,) = (listed["id"] for listed in entry["producer"] if listed["name"] == producer)
+        return number
+
     def revoke(self, member, producer, *absent):
         self._run("roster", "revoke-producer", f"member{member}", producer)
-        entry = tomllib.loads((self._folder / "proposal.toml").read_text())["member"][member]
-        (number,) = (listed["id"] for listed in entry["producer"] if listed["name"] == producer)
+        number = self.id_of(member, producer)
         self.apply("revoke", member, *absent, producer=number)
         self._revoked[member] = number
 
@@ -138,6 +152,6 @@ class Operator:
         self._run("member", "rotate-key", "--config", home / "node.toml")
         self.apply("key", member)
         finish = (self._program, "member", "finish-rotation", "--config", home / "node.toml")
-        self._stage.wait_until(lambda: subprocess.run(finish, capture_output=True).returncode == 0)
+        self._repeat(lambda: subprocess.run(finish, capture_output=True, text=True))
         self._insist(host, "retire-keys", home.name)
         self.apply("retire", member)

@@ -13,7 +13,7 @@ class Stage:
         self.members = list(range(len(hosts)))
         self.copied_at = {}
         self.operator = None
-        self.note, self._shows = journal.note, shows
+        self.note, self.shows = journal.note, shows
 
     def pick(self, count):
         return self.random.sample(self.members, count)
@@ -57,7 +57,7 @@ class Stage:
         def is_met():
             demand["ended"] = time.time()
             time.sleep(0.1)  # For the recorders to write down what happened until then.
-            return self._shows(kind, demand)
+            return self.shows(kind, demand)
 
         met = self.wait_until(is_met)
         self.note(kind, **demand)
