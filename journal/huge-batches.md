@@ -31,3 +31,12 @@ Seconds from the last fault until all members have the batch. Each row adds to t
 
 All are in 80fe879. `HugeBatch.SpreadsSoonAfterTheLastFault` keeps six of the storms, and allows twice the fair share's time. Whether these were
 the causes of the audit's 146 s we cannot prove; they are what the same conditions produce.
+
+## It came back once
+
+At `0b4fcd9` the audit (seed 802) saw a 16 MiB batch take 147 s, where 120 are allowed, on a machine with three times more work than cores. The origin went on saving all that time, so it was not sending
+the tail round again: that closes its gate. In nine traced runs, six of them confined to one core, it did so whenever it had restarted, so **we have not reproduced the failure**. The traces showed three things.
+
+- A round began wherever the second asker happened to be, and nothing before that could ever go round. That is mended, but we cannot show that it was the cause.
+- A request of under four datagrams never starts a round, and a late host asks for as little as two.
+- On a starved host a round goes at the origin's fair rate, which was 100 to 200 kB/s. That alone takes 80 to 160 s.

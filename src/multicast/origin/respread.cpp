@@ -33,13 +33,15 @@ bool Respread::on_request(MemberId from, Range range, Offset own_end, Instant no
   // Relays send nothing to a member that is muted.
   const bool relays_help = context_.neighbours.size() >= kPeersMin && !context_.peer(from).report.muted;
   if (!relays_help || range.begin < held_end_) return false;
-  const Range tail{std::max(range.begin, respread_end_), own_end};
+  // What has gone round and is not held yet is one range, which grows at either end.
+  const Range gone = gone_round_.end > held_end_ ? gone_round_ : Range{range.begin, range.begin};
+  const Range tail = range.begin < gone.begin ? Range{range.begin, gone.begin} : Range{gone.end, own_end};
   const bool stuck = now - held_grew_ > context_.timing.liveness();
   if (is_bulk && !running() && stuck && !tail.empty() && tail.size() >= kTailBytesMin) {
     if (!first_asker_) first_asker_ = from;
     if (first_asker_ != from) {
       begin(tail);
-      respread_end_ = tail.end;
+      gone_round_ = {std::min(gone.begin, tail.begin), std::max(gone.end, tail.end)};
     }
   }
   // What has been read may wait in the dispatcher for seconds, if the network is busy.

@@ -36,8 +36,8 @@ class Respread {
   Offset held_end_ = 0;  // as far as that is vouched for
   Instant held_grew_ = kLongAgo;
   std::optional<MemberId> first_asker_;
-  Offset respread_end_ = 0;  // no request makes a byte go round a third time
-  Range round_, left_;       // all that goes round now, and what of it is not read yet
+  Range gone_round_;    // no request makes a byte go round a third time
+  Range round_, left_;  // all that goes round now, and what of it is not read yet
   std::optional<Offset> reading_;
 };
 

@@ -49,6 +49,19 @@ TEST_F(Respreading, LeavesToRepairWhatAnHonestMemberHolds) {
   EXPECT_FALSE(ask(kCarol, kStart + 10s));
 }
 
+TEST_F(Respreading, AlsoSendsWhatLiesBeforeARoundThatBeganFartherOn) {
+  constexpr Range kLate{kOwnEnd, 2 * kOwnEnd};
+  const auto bytes_sent_for = [&](Range range) {
+    respread.cancel();
+    for (const MemberId from : {kBob, kCarol}) respread.on_request(from, range, kLate.end, kStart);
+    return respread.bytes_left();
+  };
+  EXPECT_EQ(bytes_sent_for(kLate), kLate.size());
+  EXPECT_EQ(bytes_sent_for(kHead), kLate.begin);
+  EXPECT_EQ(bytes_sent_for(kHead), 0U);
+  EXPECT_EQ(bytes_sent_for(kLate), 0U);
+}
+
 TEST_F(Respreading, EndsOnAFailedReadAndIsNotRepeated) {
   ask(kBob);
   ASSERT_TRUE(ask(kCarol));
