@@ -33,7 +33,7 @@ With `--scale 5` the links are 1 Gbit/s, from which a node had threads to open d
 
 The choice also removes two cases: a turn is now what a shallow buffer allows anyway, and a punctual host stores in groups as a late one does. It costs about 10 ms at the 99th percentile.
 
-What is left is flat: trains in the kernel and their sealing 19%, the API 17%, signatures 14%, reassembly 10%, the store 8%, the engine's poll 8%, hashing 4%.
+In turn with `c2b03ca` on another machine, the nodes took 0.78 of its CPU, so the aim of 0.6 is **missed**. What is left is flat: trains in the kernel and their sealing 19%, the API 17%, signatures 14%, reassembly 10%, the store 8%, the engine's poll 8%, hashing 4%.
 We thought of serving a relay's near receivers only every second round, since nobody waits for them. That would save about 5%, for one more mechanism that every repair timer must know of, so we did not build it.
 
 ## Two stalls that were the lab's
