@@ -164,6 +164,12 @@ never succeeds breaks 27. At seed 701 the revoked producer again saved nothing l
   by the audit's clock, with a retention of 15. A crash loses the uptime that was not yet stored, which the record cannot show. The attempt was withdrawn, so the check and its gap are as before, and
   by that check the record keeps 40. It keeps 17 by either.
 
+The round was repeated once at `fd1f1a3`, with the same seeds and episodes (nine runs shuffled them into another order), but all 18 at once: the load average rose to 400, on 32 cores.
+The 17 runs that finished delivered 487,412 batches and tried 42 promises; peak memory was 131 MB. **10 broke again at 802**: a stream stood still after the storm, and went on 133 s after the healing,
+when the load had stopped. So `fd1f1a3` is not shown to cure it. **10 also broke at 803**, where member 0 showed no new receipt within 120 s, just after a guest was added. **38 broke at 811**: after
+member 0 had been paused while another was wiped, four members called it suspect until the end. No cause is known, and all three are open. The other 40 promises were kept. 807 was unfinished, so 44 and 45
+are untried; three of its waits for a removed guest had already run out their 120 s.
+
 ### A second reading of the tests
 
 | commit | change | verdict |
