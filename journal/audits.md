@@ -169,6 +169,10 @@ The 17 runs that finished delivered 487,412 batches and tried 42 promises; peak 
 when the load had stopped. So `fd1f1a3` is not shown to cure it. **10 also broke at 803**, where member 0 showed no new receipt within 120 s, just after a guest was added. **38 broke at 811**: after
 member 0 had been paused while another was wiped, four members called it suspect until the end. No cause is known, and all three are open. The other 40 promises were kept. 807 was unfinished, so 44 and 45
 are untried; three of its waits for a removed guest had already run out their 120 s.
+It ended without a verdict. The guest's node ran, but its client left no record at all.
+
+All three breaks are open. In seed 803 the origin saved two batches, which nobody got, and then nothing for three minutes. In seed 811, by the code, a relay is charged with altering if it passes on
+bytes of a history that their origin has lost, unless the receiver has just moved its place in that stream; a relay that was paused is later than that. Neither was traced.
 
 ### A second reading of the tests
 
