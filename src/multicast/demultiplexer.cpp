@@ -1,16 +1,8 @@
 #include "multicast/demultiplexer.h"
 
+#include "base/overloaded.h"
+
 namespace tallyrun::multicast {
-namespace {
-
-template <typename... Handlers>
-struct Cases : Handlers... {
-  using Handlers::operator()...;
-};
-template <typename... Handlers>
-Cases(Handlers...) -> Cases<Handlers...>;
-
-}  // namespace
 
 void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
   const MemberId from = arrival.from;
@@ -26,7 +18,7 @@ void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
   }
   parts_.links.on_datagram(sender, arrival);
 
-  const Cases handle{
+  const Overloaded handle{
       [](Padding) {},
       [&](const Chunk& chunk) { on_chunk(arrival, chunk, now); },
       [&](const Sent& sent) { parts_.reassembler.on_sent(sent, now); },

@@ -5,6 +5,22 @@
 namespace tallyrun::multicast {
 namespace {
 
+// Ann, who has met Bob, and has 1,000 bytes for what she fetches again.
+struct ShortOfMemory {
+  ShortOfMemory(std::size_t members, Rate downlink) : context{members, kAnn} {
+    context.allowance_left = [this] { return 1000 - refetcher.memory(); };
+    context.meet(kBob, kStart, 10ms);
+    reassembler.on_group(kStart);
+    requester.on_group();
+    requester.set_downlink(downlink, 0s, kStart);
+  }
+
+  TestContext context;
+  Reassembler reassembler{context, context.outbox, context.conduct};
+  Refetcher refetcher{context, context.outbox};
+  Requester requester{context, reassembler, refetcher, context.outbox, context.random};
+};
+
 // A liar's probe can say that, and so can one from before a reboot.
 TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   TestContext context{2, kAnn};
@@ -44,15 +60,8 @@ TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
 
 // Damage that nobody can mend is asked for again and again, and each time as if it were the first.
 TEST(Requester, GetsToABacklogBesideSmallRefetchesThatAreAlwaysRefused) {
-  TestContext context{4, kAnn};
-  Reassembler reassembler{context, context.outbox, context.conduct};
-  Refetcher refetcher{context, context.outbox};
-  Requester requester{context, reassembler, refetcher, context.outbox, context.random};
-  context.allowance_left = [&] { return 1000 - refetcher.memory(); };
-  context.meet(kBob, kStart, 10ms);
-  reassembler.on_group(kStart);
-  requester.on_group();
-  requester.set_downlink(Rate{10'000}, 0s, kStart);
+  ShortOfMemory node{4, Rate{10'000}};
+  auto& [context, reassembler, refetcher, requester] = node;
   for (const MemberId origin : {kAnn, kCarol, kDave}) refetcher.add(origin, {0, 400});
 
   bool has_asked = false;
@@ -84,15 +93,8 @@ TEST(Refetcher, ARangeThatAllHaveRefusedMakesWayAtOnce) {
 
 // Once it kept its memory if a part had come, although nobody had the rest.
 TEST(Refetcher, ARangeWhoseEndAllHaveRefusedMakesWayToo) {
-  TestContext context{2, kAnn};
-  Reassembler reassembler{context, context.outbox, context.conduct};
-  Refetcher refetcher{context, context.outbox};
-  Requester requester{context, reassembler, refetcher, context.outbox, context.random};
-  context.allowance_left = [&] { return 1000 - refetcher.memory(); };
-  context.meet(kBob, kStart, 10ms);
-  reassembler.on_group(kStart);
-  requester.on_group();
-  requester.set_downlink(TestNode::kLink, 0s, kStart);
+  ShortOfMemory node{2, TestNode::kLink};
+  auto& [context, reassembler, refetcher, requester] = node;
   refetcher.add(kAnn, {0, 1000});
   refetcher.add(kBob, {0, 1000});
 
