@@ -1,10 +1,9 @@
 #include "custody/delivering/replicator.h"
 
-#include "custody/talking/compare.h"
-
 #include <variant>
 
 #include "base/try.h"
+#include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
 namespace {

@@ -3,8 +3,8 @@
 // revoked producer's batch is taken only if there is reason to think it older than the revocation:
 //
 //   - an honest origin could still be saving such blocks, since a majority has only just had that roster;
-//   - a weak quorum of voters has that very block or one built on it, so that an honest one took it in time;
-//   or
+//   - a weak quorum of voters has that very block or one built on it, so that an honest one took it in
+//     time; or
 //   - the governors say so.
 #pragma once
 

@@ -32,8 +32,8 @@ Survey::Tally Survey::tally(Instant now) const {
       continue;
     }
     const auto& [answer, roster_version, first_at, at] = found->second;
-    const bool is_longer =
-        answer.landmark.height > own.height;  // else more bytes are another history's, or a lie
+    // Otherwise more bytes are another history's, or a lie.
+    const bool is_longer = answer.landmark.height > own.height;
     tally.end_named = std::max(tally.end_named, is_longer ? answer.end : std::min(answer.end, own.offset));
     const bool is_ahead = !confirmed_.contains(answer.landmark),
                is_newer = roster_version > context_.roster->version;

@@ -13,9 +13,8 @@ namespace tallyrun::custody {
 //     A node that is new or has recovered fetched blocks that were old already, so it takes the floor's word
 //     for their age.
 //   - It jumps over blocks that it lacks, or has damaged, once they have not come for a lease. It does not
-//   wait
-//     if it holds no block of the stream, or is new or has recovered: the floor was then made without it, or
-//     on its word before it lost its disk, and the others have trimmed.
+//     wait if it holds no block of the stream, or is new or has recovered: the floor was then made without
+//     it, or on its word before it lost its disk, and the others have trimmed.
 class Trimmer {
  public:
   // The floor does not lie on this node's chain.
