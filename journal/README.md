@@ -72,6 +72,14 @@ before any code. To begin, read the first three.
 | [Where the time goes at the true rates](true-rates.md) | What does a byte cost, and which of that can be avoided? |
 | [What one real member needs](one-real-member.md) | How large a machine must a bank buy? |
 
+## Bugs
+
+One entry for each bug that was mended after 88358b7: how it showed, its cause, the fix, its test, and what the fix cost.
+An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang.
+
+| entry | what happened |
+| --- | --- |
+
 ## Finding out
 
 | entry | the question |
