@@ -25,8 +25,7 @@ void block_broken_pipes() {
 }
 
 // A removed member must be able to hear of its removal, and of where its stream was closed. So keys are
-// exchanged with it until that stream is trimmed. The protocol gives it the rosters, and takes nothing from
-// it.
+// exchanged with it until that stream is trimmed. It gets the rosters, and no echoes.
 std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& roster, MemberId self) {
   auto all = std::make_shared<ledger::Roster>(roster);
   for (const ledger::Member& former : roster.former_members) {

@@ -109,7 +109,9 @@ void Receiver::open(const Message& message, Inbox& inbox, Cipher& cipher, Opened
   std::shared_ptr<Session> session;
   bool run_begun = false;
   message.for_each_datagram([&](ByteView sealed) {
-    const std::optional<SealHeader> header = read_seal_header(sealed);
+    // IPv6 carries a few bytes more than any node sends, or could send back.
+    const std::optional<SealHeader> header =
+        sealed.size() <= kMessageBytesMax ? read_seal_header(sealed) : std::nullopt;
     if (header &&
         (!session || session->peer != header->sender || session->key_number != header->key_number)) {
       session = keyring_.for_opening(header->sender, header->key_number, message.arrived_at);

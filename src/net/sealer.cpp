@@ -21,6 +21,7 @@ Sealer::~Sealer() {
 
 void Sealer::add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams,
                  std::size_t size) {
+  TALLYRUN_CHECK(size > 0 && size + kSealBytes <= kMessageBytesMax);
   const std::size_t piece_bytes_max =
       size * std::min(kMessageDatagramsMax, kMessageBytesMax / (size + kSealBytes));
   for (std::size_t from = 0; from < datagrams.size(); from += piece_bytes_max) {

@@ -13,6 +13,8 @@ namespace {
 constexpr std::string_view kVersions = "\x0atallyrun/5";
 constexpr std::string_view kExporterLabel = "EXPORTER-tallyrun-datagram-keys";
 constexpr long kCertificateBytesMax = 1024;
+// Several times what either side says in an exchange.
+constexpr std::uint64_t kHeardBytesMax = 8192;
 
 void use_identity(SSL_CTX* context, const ledger::SigningKey& key) {
   ledger::Seed seed = key.seed();
@@ -72,6 +74,17 @@ struct TlsConnection::Callbacks {
     return SSL_TLSEXT_ERR_ALERT_FATAL;
   }
 
+  // OpenSSL reads on for as long as records come that it has no use for, such as updates of its keys. That
+  // would hold the one thread of all key exchanges, and their deadlines with it.
+  static long limit_reading(BIO* socket, int operation, const char*, std::size_t, int, long, int result,
+                            std::size_t*) {
+    if (operation != BIO_CB_READ || BIO_number_read(socket) <= kHeardBytesMax) return result;
+    reinterpret_cast<TlsConnection*>(BIO_get_callback_arg(socket))->failure_ =
+        "it says more than a key exchange takes";
+    BIO_clear_retry_flags(socket);
+    return -1;
+  }
+
   // Replaces the check of the chain. TLS itself goes on to check that the peer holds the key.
   static int check_peer(X509_STORE_CTX* store, void*) {
     TlsConnection& connection =
@@ -118,6 +131,8 @@ TlsConnection::TlsConnection(std::shared_ptr<const TlsContext> context, int desc
                              std::optional<MemberId> dialled)
     : context_{std::move(context)}, dialled_{dialled}, ssl_{SSL_new(context_->context_.get()), SSL_free} {
   TALLYRUN_CHECK(ssl_ && SSL_set_fd(ssl_.get(), descriptor) && SSL_set_app_data(ssl_.get(), this));
+  BIO_set_callback_ex(SSL_get_rbio(ssl_.get()), Callbacks::limit_reading);
+  BIO_set_callback_arg(SSL_get_rbio(ssl_.get()), reinterpret_cast<char*>(this));
   if (dialled) {
     SSL_set_connect_state(ssl_.get());
     SSL_set_tlsext_host_name(ssl_.get(), context_->server_name_.c_str());

@@ -4,12 +4,15 @@
 
 #include <random>
 
+#include "net/echo_ration.h"
 #include "net/key_exchange.h"
 #include "net/receiver.h"
 #include "net/sender.h"
 
 namespace tallyrun::net {
 namespace {
+
+constexpr std::size_t kOverheadMax = 40 + 8 + kSealBytes;  // with IPv6 and UDP
 
 absl::StatusOr<Endpoint> local_endpoint(const std::string& listen, const ledger::Member& self) {
   if (listen.empty()) {
@@ -30,7 +33,7 @@ std::size_t datagram_overhead(const ledger::Roster& roster) {
         const absl::StatusOr<Address> address = parse_address(member.address);
         return address.ok() && address->literal() && address->literal()->address().is_v4();
       });
-  return (only_ipv4 ? 20 : 40) + 8 + kSealBytes;
+  return only_ipv4 ? kOverheadMax - 20 : kOverheadMax;
 }
 
 struct Transport::Parts {
@@ -62,13 +65,17 @@ struct Transport::Parts {
   }
 
   void echo(const Opened::Run& run, ByteView plaintext) {
-    if (run.session->datagrams_sealed >= Keyring::kDatagramsMax) return;
+    const MemberId peer = run.session->peer;
+    if (roster->find(peer) == nullptr || run.session->datagrams_sealed >= Keyring::kDatagramsMax) return;
+    if (!echoes.spend(peer, plaintext.size() + kOverheadMax, run.arrived_at)) return;
     sender.add(run.session, run.source, Slice::copy_of(plaintext),
                std::max<std::size_t>(plaintext.size(), 1));
     sender.flush();
   }
 
   const Complain complain;
+  std::shared_ptr<const ledger::Roster> roster;
+  EchoRation echoes;
   Traffic traffic;
   Counters counters;
   const std::unique_ptr<UdpSocket> socket;
@@ -89,6 +96,7 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open(const Settings& setti
   if (!socket.ok()) return socket.status();
 
   auto parts = std::make_unique<Parts>(settings, *std::move(socket));
+  parts->roster = roster;
   if (absl::Status started = parts->exchange.start(*local, std::move(roster), key); !started.ok())
     return started;
   std::unique_ptr<Transport> transport{new Transport{std::move(parts)}};
@@ -100,6 +108,7 @@ Transport::Transport(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
 Transport::~Transport() = default;
 
 void Transport::set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
+  parts_->roster = roster;
   parts_->exchange.set_roster(std::move(roster), key);
 }
 

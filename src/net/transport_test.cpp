@@ -4,11 +4,13 @@
 #include <gmock/gmock.h>
 
 #include <asio/ip/tcp.hpp>
+#include <asio/write.hpp>
 #include <csignal>
 #include <list>
 #include <thread>
 
 #include "base/random.h"
+#include "net/echo_ration.h"
 #include "net/free_ports.h"
 #include "net/key_exchange.h"
 #include "net/probe.h"
@@ -85,6 +87,29 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
       const std::lock_guard lock{mutex_};
       return complaints_.find(words) != complaints_.npos;
     });
+  }
+  // As member 0 gets it, without a transport of its own.
+  std::shared_ptr<Session> session_with(std::size_t member, std::uint8_t key_number) {
+    asio::io_context loop;
+    std::shared_ptr<Session> session;
+    const Handshake::Observer observer{[&](const auto& keys) { session = keys; }, [](const Session&) {},
+                                       [](const absl::Status& outcome) { EXPECT_TRUE(outcome.ok()); }};
+    std::make_shared<Handshake>(asio::ip::tcp::socket{loop}, std::make_shared<TlsContext>(roster(), keys_[0]),
+                                observer)
+        ->dial(member_at(member), key_number);
+    loop.run();
+    return session;
+  }
+  // Member 0 probes member 1.
+  ProbeResult probe_from_first(const std::shared_ptr<const ledger::Roster>& its_roster) {
+    std::atomic<bool> done = false;
+    ProbeResult result;
+    std::jthread prober{[&] { result = probe(its_roster, keys_[0], MemberId{1}, 1500), done = true; }};
+    std::string heard;
+    EXPECT_TRUE(eventually([&] { return receive(1, heard), done.load(); }));
+    prober.join();
+    EXPECT_EQ(heard.find('\0'), heard.npos);
+    return result;
   }
   Endpoint endpoint(std::size_t member) const { return {asio::ip::address_v4::loopback(), ports_[member]}; }
 
@@ -312,15 +337,72 @@ TEST_P(TransportTest, LetsMembersInWhileStrangersFromManyAddressesNameTheNetwork
 TEST_P(TransportTest, EchoesAProbeWithoutDisturbingTraffic) {
   start(0), start(1);
   ASSERT_TRUE(reaches(0, 1) && reaches(1, 0));
-  std::atomic<bool> done = false;
-  ProbeResult result;
-  std::jthread prober{[&] { result = probe(roster(), keys_[0], MemberId{1}, 1500), done = true; }};
-  std::string heard;
-  ASSERT_TRUE(eventually([&] { return receive(1, heard), done.load(); }));
-  EXPECT_EQ(result.path_mtu, 1500U);
-  EXPECT_EQ(heard.find('\0'), heard.npos);
+  EXPECT_EQ(probe_from_first(roster()).path_mtu, 1500U);
   EXPECT_TRUE(reaches(1, 0));
   EXPECT_EQ(nodes_[0]->counters().datagrams_unreadable, 0U);
+}
+
+// IPv6 carries twenty bytes more than one message to the kernel may hold.
+TEST_P(TransportTest, DropsADatagramThatIsLargerThanAnyThatItCouldSend) {
+  const Endpoint over_ipv6{asio::ip::address_v6::loopback(), ports_[1]};
+  const auto socket = UdpSocket::bind({over_ipv6.address(), 0}, 1 << 20);
+  if (!socket.ok()) GTEST_SKIP() << "no IPv6 here";
+  start(1);
+  Bytes sealed(kMessageBytesMax + 1);
+  Cipher{}.seal(session_with(1, kProbeKeyNumber)->sealing_key, {MemberId{0}, kProbeKeyNumber},
+                Bytes(sealed.size() - kSealBytes), sealed.data());
+  const int descriptor = ::socket(AF_INET6, SOCK_DGRAM, 0);  // which may fragment
+  ASSERT_EQ(sendto(descriptor, sealed.data(), sealed.size(), 0, over_ipv6.data(), over_ipv6.size()),
+            std::ssize(sealed));
+  close(descriptor);
+  std::string heard;
+  EXPECT_TRUE(eventually([&] { return receive(1, heard), nodes_[1]->counters().datagrams_unreadable == 1; }));
+}
+
+TEST_P(TransportTest, EchoesOnlySoMuchForOneMember) {
+  constexpr std::size_t kBytes = 60'000;
+  start(1), start(2);
+  const Instant began = now();
+  const std::shared_ptr<Session> session = session_with(1, kProbeKeyNumber);
+  const auto socket = UdpSocket::bind(endpoint(3), 1 << 20).value();
+  Inbox inbox;
+  std::size_t echoed = 0;
+  Bytes sealed(kBytes + kSealBytes);
+  for (std::uint32_t counter = 0; counter < 100; ++counter) {
+    Cipher{}.seal(session->sealing_key, {MemberId{0}, kProbeKeyNumber, counter}, Bytes(kBytes),
+                  sealed.data());
+    socket->send(std::vector{Message{endpoint(1), sealed, sealed.size()}});
+    ASSERT_TRUE(reaches(2, 1));
+    socket->receive(inbox);
+    echoed += inbox.messages().size() * kBytes;
+  }
+  EXPECT_GT(echoed, 0U);
+  EXPECT_LE(echoed, kBytes + EchoRation::kRate.bytes_in(EchoRation::kBurst + (now() - began)));
+}
+
+TEST_P(TransportTest, EchoesNothingForARemovedMember) {
+  const auto before = roster();
+  roster_.former_members.push_back(roster_.members[0]);
+  roster_.members.erase(roster_.members.begin());
+  start(1);
+  const ProbeResult result = probe_from_first(before);
+  EXPECT_TRUE(result.handshake.ok());
+  EXPECT_EQ(result.path_mtu, 0U);
+}
+
+// OpenSSL reads on for as long as there are records that are not the one that it waits for.
+TEST_P(TransportTest, HangsUpOnACallerThatSaysMoreThanAKeyExchangeTakes) {
+  start(0);
+  asio::io_context loop;
+  asio::ip::tcp::socket caller{loop};
+  caller.connect({endpoint(0).address(), ports_[0]});
+  // Records of one byte each, of a first message that is said to be 65,536 bytes long.
+  std::string records;
+  for (const char byte : std::string{"\1\1\0\0", 4} + std::string(20'000, 0))
+    records += std::string{"\x16\3\1\0\1", 5} + byte;
+  asio::error_code hung_up;
+  asio::write(caller, asio::buffer(records), hung_up);
+  EXPECT_TRUE(complains_of(0, 1, "it says more than a key exchange takes"));
 }
 
 TEST_P(TransportTest, SaysWhichPortIsInUse) {
