@@ -71,7 +71,7 @@ void Coordinator::advance(Instant now) {
   parts_.disks.poll(now);
   notes_.poll(now);
   // Were it read here and then lost with the disk, its sequence would be used again.
-  if (service_.has_begun())
+  if (service_.knows_log())
     parts_.feed.offer(context_.self, std::min(parts_.saver.published(), parts_.spread.received_by_any()));
 }
 

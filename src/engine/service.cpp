@@ -11,11 +11,13 @@ void Service::poll(Instant now) {
     lease_ = {};
     parts_.feed.set_recovered(false);
   }
+  // Where the stream has forked, a start may never settle. What it has saved must not wait for that.
+  const bool rests = !term_ && parts_.keeper.has_forked(context_.self) && parts_.startup.has_read_log();
+  if (!std::exchange(rests_, rests) && rests) take_up_log();
   if (!parts_.startup.settled()) return;
   if (!term_) {
     term_ = Term{.raise_at = now + context_.periods.background()};
-    parts_.saver.begin(parts_.startup.incarnation(), parts_.archive->extent(context_.self).end,
-                       parts_.startup.seal());
+    take_up_log();
     lease_.on_raised(parts_.keeper.latest().own.counter, now);
     parts_.feed.on_announced(context_.self, ledger::kFirstSequence);
     parts_.feed.set_recovered(true);
@@ -29,7 +31,13 @@ void Service::poll(Instant now) {
   term_->was_leased |= renewal().at != kLongAgo;
 }
 
+void Service::take_up_log() {
+  parts_.saver.begin(parts_.startup.incarnation(), parts_.archive->extent(context_.self).end,
+                     parts_.startup.seal());
+}
+
 void Service::on_note(MemberId peer, const custody::Note& note, Instant now) {
+  if (rests_) parts_.spread.on_note(peer, note, /*settled=*/true);
   if (!has_begun()) return;
   const bool is_fresh = note.promised == parts_.startup.incarnation();
   // So that it saves under an outdated roster for no more than a lease, and misses no floor in a newer one.
@@ -86,8 +94,10 @@ custody::Triage::Door Service::door(Instant now) const {
       {State::kDiskFailed, Reason::kDiskFailed}, {State::kStopping, Reason::kStopping},
       {State::kLeaving, Reason::kLeft},          {State::kRemoved, Reason::kLeft},
       {State::kHalted, Reason::kHalted}};
-  return {.recovered = term_ && !lacks_own_roster(),
-          .closed = kClosedFor.at(state(now)),
+  // A log that may be old can show that a batch is saved, but not that it is not.
+  const bool may_lack = rests_ && parts_.keeper.latest().own.recovering;
+  return {.recovered = knows_log() && !lacks_own_roster(),
+          .closed = may_lack ? Reason::kRecovering : kClosedFor.at(state(now)),
           .forked = parts_.keeper.has_forked(context_.self)};
 }
 

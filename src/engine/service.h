@@ -20,6 +20,8 @@ class Service {
   void retire() { retiring_ = true; }
 
   bool has_begun() const { return term_ && parts_.startup.settled(); }
+  // It can say what it has saved: in service, or halted for good with its log read.
+  bool knows_log() const { return has_begun() || rests_; }
   bool is_retiring() const { return retiring_; }
   bool was_leased() const { return term_ && term_->was_leased; }
   custody::Lease::Rise renewal() const { return lease_.renewal(context_.majority_peers()); }
@@ -36,6 +38,7 @@ class Service {
     bool was_leased = false;
   };
 
+  void take_up_log();
   void on_more_held(MemberId peer, const custody::Answer& answer, Instant now);
 
   Parts& parts_;
@@ -43,7 +46,7 @@ class Service {
   std::optional<Term> term_;
   custody::Lease lease_;
   Instant awaited_at_ = kLongAgo;
-  bool retiring_ = false;
+  bool retiring_ = false, rests_ = false;
 };
 
 }  // namespace tallyrun::engine

@@ -13,7 +13,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
   const ledger::Sequence offered = std::max(parts.feed.stream(origin).offered(), extent.begin.next_sequence);
   // Its own batches are here from their receipt on, but offered only once a peer has them too.
   const ledger::Sequence next =
-      own && service.has_begun() ? std::max(offered, parts.saver.saved().next_sequence) : offered;
+      own && service.knows_log() ? std::max(offered, parts.saver.saved().next_sequence) : offered;
   custody::StreamStatus status{
       .origin = origin,
       .first_sequence = extent.begin.next_sequence,

@@ -41,7 +41,9 @@ void Triage::sort(Submission submission) {
     if (is_taken(submission.number())) return check_retry(std::move(submission));
     if (!may_submit(submission.batch)) return refuse(std::move(submission), Reason::kUnknownProducer);
   }
-  if (is_lasting(door_.closed)) return turn_away(std::move(submission), *door_.closed);
+  // A halted node is about to have read its log.
+  if (is_lasting(door_.closed) && (door_.recovered || !door_.forked))
+    return turn_away(std::move(submission), *door_.closed);
   if (has_room_for(submission)) return room_.enter(std::move(submission));
   if (room_.has_twin(submission.batch)) return refuse(std::move(submission), Reason::kUnchecked);
   turn_away(std::move(submission), Reason::kQueueFull);
@@ -101,22 +103,22 @@ void Triage::answer_retry(Submission submission) {
     ++outbox_.counters.retries_answered;
     return first->join(std::move(submission));
   }
-  // A receipt names its history. Any other answer would be true of only one side of a fork.
-  if (door_.forked) return refuse(std::move(submission), Reason::kHalted);
-  if (receipt != nullptr) return refuse(std::move(submission), Reason::kConflict);
   const ledger::Known known = retries_.find(number);
+  if (receipt == nullptr && known == ledger::Known::kSaved)
+    return refuse(std::move(submission), Reason::kAlreadySaved);
+  // What this side of a fork has not saved, the other may have.
+  if (door_.forked) return refuse(std::move(submission), door_.closed.value_or(Reason::kHalted));
+  if (receipt != nullptr) return refuse(std::move(submission), Reason::kConflict);
   // Overtaken only by what is saved, for a write may yet fail.
   if (known == ledger::Known::kNeverSaved && !saver_.is_saving(number) &&
       retries_.numbers().find(number) == ledger::Known::kForgotten)
     return refuse(std::move(submission), Reason::kOvertaken);
-  refuse(std::move(submission), known == ledger::Known::kSaved       ? Reason::kAlreadySaved
-                                : known == ledger::Known::kForgotten ? Reason::kTooOld
-                                                                     : Reason::kUnchecked);
+  refuse(std::move(submission), known == ledger::Known::kForgotten ? Reason::kTooOld : Reason::kUnchecked);
 }
 
 // For want of room or of safety, which says nothing against the batch: it may even be saved already.
 void Triage::turn_away(Submission submission, Reason reason) {
-  if (code_of(reason) != absl::StatusCode::kUnavailable && !door_.forked) {
+  if (code_of(reason) != absl::StatusCode::kUnavailable) {
     if (!door_.recovered) reason = Reason::kRecovering;
     if (door_.recovered && is_taken(submission.number())) reason = Reason::kUnchecked;
   }

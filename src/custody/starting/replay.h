@@ -14,6 +14,7 @@ class Replay {
   // Takes the next step, and says whether the retry state has reached `end`. Damage holds it up until it
   // is mended.
   [[nodiscard]] bool advance(const ledger::Checkpoint& checkpoint, Offset end, Instant now);
+  bool has_reached(Offset end) const { return !reading_ && reached_ == end; }
   // The log that it has read is gone.
   void forget() { reached_.reset(); }
   // Of the last block before the point that it has reached.

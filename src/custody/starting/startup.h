@@ -57,6 +57,8 @@ class Startup {
   std::optional<Claim> claim() const;
   ledger::Incarnation incarnation() const { return memory_.latest().incarnation; }
   bool settled() const { return phase_ == Phase::kSettled; }
+  // The retry state covers the whole log. This needs no peer.
+  bool has_read_log() const { return replay_.has_reached(end().offset); }
   // An old disk may end in blocks that were replaced since, so no more than this is handed to others.
   Offset vouches_until() const { return settled() ? UINT64_MAX : vouched_; }
   // Of the last block that it has adopted.
