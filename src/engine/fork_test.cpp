@@ -254,8 +254,8 @@ TEST_F(ShortRewind, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
   EXPECT_TRUE(network.run_until_read({0, 4}, 1, {"other streams go on"}));
 }
 
-// "Already saved" and "conflict" name no history, so they would be false on the other side of the fork.
-TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesWhoseReceiptsItHas) {
+// "Conflict" names no history, so it would be false on the other side of the fork.
+TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesThatItsLogHas) {
   network.settings.custody.memory_bytes = 512;  // one receipt
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
@@ -264,7 +264,7 @@ TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesWhoseReceiptsItHas) {
   ASSERT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kAlreadySaved);
   network.heal();
   ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].forked; }));
-  EXPECT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kHalted);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kAlreadySaved);
   EXPECT_EQ(network.refusal(0, network.batch(0, 3, "another")), Reason::kHalted);
   EXPECT_EQ(network.save(0, 3, "c"), last);
   EXPECT_TRUE(absl::IsFailedPrecondition(network.node(0).engine->high_water({}).status()));
