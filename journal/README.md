@@ -79,8 +79,9 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 
 | entry | what happened |
 | --- | --- |
-| [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
+| [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L7](bug-l7-halted-origin.md) | A halted origin refused the retry of a saved batch. |
+| [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
 
 ## Finding out
 

@@ -22,23 +22,14 @@ ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256
 const Attestation kAttestation{1, 2, {3}, {4}};
 
 TEST(Note, SurvivesEncoding) {
-  Note note{1,
-            2,
-            3,
-            4,
-            true,
-            Claim{5, 6, true},
-            7,
-            true,
-            true,
-            std::nullopt,
-            8,
-            9,
-            {11, 12},
-            10,
-            13,
-            14,
-            Answer{15, {16, {17}}, true},
+  Note note{1,           2,
+            3,           4,
+            true,        Claim{5, 6, true},
+            7,           true,
+            true,        std::nullopt,
+            8,           9,
+            {11, 12},    10,
+            14,          Answer{15, {16, {17}}, true},
             kAttestation};
   expect_round_trip_and_no_prefix(note, parse_note);
   note.attestation = kAttestation;
@@ -52,8 +43,7 @@ TEST(Note, IsSmallAfterAnHourOfService) {
                   .promised = 5 << 24,
                   .counter_synced = 3600,
                   .held = {40'000, UINT64_MAX},
-                  .consumed = 39'980,
-                  .received = 40'010};
+                  .consumed = 39'980};
   EXPECT_LE(encode(note).size(), 18 + sizeof(ledger::Mark));
 }
 

@@ -26,6 +26,7 @@ Parts::Events Coordinator::events() {
                 follow_roster(now);
               },
           .on_growth = std::bind_front(&Coordinator::on_growth, this),
+          .on_offered = [this](MemberId origin) { notes_.on_offered(origin); },
           .on_contradiction = std::bind_front(&Coordinator::on_contradiction, this)};
 }
 
@@ -68,11 +69,12 @@ void Coordinator::advance(Instant now) {
   parts_.spread.poll(now);
   parts_.keeper.poll(now);
   parts_.floors.poll(now);
+  parts_.syncer.poll(now);
   parts_.disks.poll(now);
   notes_.poll(now);
   // Were it read here and then lost with the disk, its sequence would be used again.
   if (service_.knows_log())
-    parts_.feed.offer(context_.self, std::min(parts_.saver.published(), parts_.spread.received_by_any()));
+    parts_.feed.offer(context_.self, std::min(parts_.saver.published(), parts_.spread.held_by_any()));
 }
 
 void Coordinator::tick(Instant now) {
@@ -117,11 +119,11 @@ void Coordinator::tell_of_absent(Instant now) {
 }
 
 Instant Coordinator::next_deadline() const {
-  return std::min({tick_at_, notes_.next_deadline(), service_.next_deadline(),
-                   parts_.multicast.next_deadline(), parts_.startup.next_deadline(),
-                   parts_.drafter.next_deadline(), parts_.saver.next_deadline(),
-                   parts_.spread.next_deadline(), parts_.keeper.next_deadline(),
-                   parts_.floors.next_deadline(), parts_.disks.next_deadline()});
+  return std::min(
+      {tick_at_, notes_.next_deadline(), service_.next_deadline(), parts_.multicast.next_deadline(),
+       parts_.startup.next_deadline(), parts_.drafter.next_deadline(), parts_.saver.next_deadline(),
+       parts_.spread.next_deadline(), parts_.keeper.next_deadline(), parts_.floors.next_deadline(),
+       parts_.syncer.next_deadline(), parts_.disks.next_deadline()});
 }
 
 // Candidates come first, because a note may void them.
@@ -173,9 +175,7 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
 
 void Coordinator::on_growth(MemberId origin, const ledger::Tip& end) {
   parts_.ages.on_end(origin, end.height);
-  if (origin == context_.self) return;
-  parts_.feed.offer(origin, end.next_sequence);
-  notes_.on_growth(origin);
+  if (origin != context_.self) parts_.syncer.on_growth(origin);
 }
 
 // This node holds `fork.one`. If that is its own block on an old disk, the fork need not be a real one.

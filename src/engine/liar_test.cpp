@@ -330,7 +330,7 @@ TEST_F(Liar, CannotCountAsAHolderWithAnotherHistory) {
   const ledger::Receipt receipt = network.save(0, 1, "a");
   const ledger::Position true_one = ledger::Position::at(network.status(0).streams[0].tip);
   for (const ledger::Position held : {ledger::Position{true_one.next, true_one.mark + 1}, true_one}) {
-    tell(0, {.promised = network.status(0).incarnation, .held = held, .received = held.next});
+    tell(0, {.promised = network.status(0).incarnation, .held = held});
     std::optional<absl::Status> result;
     network[0].await(
         receipt, custody::Level::kHeldByMajority, network.now + 2s,
@@ -497,7 +497,7 @@ TEST_F(Liar, IsNamedAloneIfItConfirmsNothing) {
 }
 
 TEST_F(Liar, CannotSayInAdvanceThatItHasABlock) {
-  tell(0, {.promised = network.status(0).incarnation, .held = {1}, .received = 1ULL << 60});
+  tell(0, {.promised = network.status(0).incarnation, .held = {2}});
   network.run(1s);
   network.isolate({0});
   network.save(0, 1, "a");

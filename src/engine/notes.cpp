@@ -4,7 +4,6 @@ namespace tallyrun::engine {
 
 void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
   Correspondent& correspondent = correspondents_[peer];
-  hurry_sync_for(peer);
   if (note.hurry && parts_.keeper.latest().peer(peer) != parts_.keeper.stored().peer(peer))
     parts_.keeper.hurry(now);
   // A start that is still asking has not had our answer. Two that hurry would repeat theirs for ever.
@@ -17,23 +16,20 @@ void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
   reminders_.begin(context_.periods, now);
 }
 
-void Notes::on_growth(MemberId origin) {
-  hurry_sync_for(origin);
-  if (parts_.last_notes.of(origin).prompt) send_if_changed(origin);
+// All members reply to an origin that hurries, so they do not do it for every block.
+void Notes::on_offered(MemberId origin) {
+  const custody::Note& heard = parts_.last_notes.of(origin);
+  if (heard.prompt) return send_if_changed(origin);
+  owes_replies_ |= heard.hurry;
 }
 
 void Notes::poll(Instant now) {
   if (now >= choose_at_) choose_prompt_peers(now);
   update_headline(now);
   remind_silent_peers(now);
-}
-
-// A start waits for promises. Only a client waits for blocks to be synced.
-void Notes::hurry_sync_for(MemberId origin) {
-  const custody::Note& heard = parts_.last_notes.of(origin);
-  if (!heard.hurry || heard.claim) return;
-  const store::Extent extent = parts_.archive->extent(origin);
-  if (extent.durable != extent.end) parts_.disks.hurry();
+  if (now < reply_at_ || !std::exchange(owes_replies_, false)) return;
+  reply_at_ = now + context_.periods.hurried();
+  on_synced();
 }
 
 void Notes::remind_silent_peers(Instant now) {
@@ -45,15 +41,13 @@ void Notes::remind_silent_peers(Instant now) {
 }
 
 custody::Note Notes::note_for(MemberId peer) const {
-  const store::Extent extent = parts_.archive->extent(peer);
   custody::Note note{
       .roster_version = headline_.roster_version,
       .floor = parts_.floors.stored(context_.self).checkpoint.tip.height,
       .final = headline_.final,
       .hurry = headline_.hurry,
       .prompt = std::find(prompt_peers_.begin(), prompt_peers_.end(), peer) != prompt_peers_.end(),
-      .held = ledger::Position::at(extent.durable),
-      .received = std::max(extent.durable.next_sequence, extent.end.next_sequence)};
+      .held = ledger::Position::at(parts_.syncer.synced(peer))};
   // Until it has settled, this node cannot tell whether it has lost consumers.
   note.consumed = service_.has_begun() ? std::min(note.held.next, parts_.consumers.passed(peer)) : 0;
   const custody::Note& heard = parts_.last_notes.of(peer);

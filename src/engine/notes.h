@@ -15,11 +15,14 @@ class Notes {
 
   // After all other parts have seen it.
   void on_note(MemberId peer, const custody::Note& note, Instant now);
-  void on_growth(MemberId origin);
+  // More of that stream has been synced.
+  void on_offered(MemberId origin);
   // Something has been synced that a peer in a hurry may be waiting for.
   void on_synced();
   void poll(Instant now);
-  Instant next_deadline() const { return reminders_.next_deadline(); }
+  Instant next_deadline() const {
+    return std::min(reminders_.next_deadline(), owes_replies_ ? reply_at_ : kNever);
+  }
 
   // This node is leaving, and has handed over its stream.
   bool says_final() const { return headline_.final; }
@@ -40,7 +43,6 @@ class Notes {
     bool heard = false;
   };
 
-  void hurry_sync_for(MemberId origin);
   custody::Note note_for(MemberId peer) const;
   Bytes write(MemberId peer);
   void send_if_changed(MemberId peer);
@@ -56,7 +58,8 @@ class Notes {
   MemberMap<Correspondent> correspondents_;
   std::vector<MemberId> prompt_peers_;
   custody::Reminders reminders_;
-  Instant choose_at_;
+  Instant choose_at_, reply_at_ = kLongAgo;
+  bool owes_replies_ = false;
 };
 
 }  // namespace tallyrun::engine

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "custody/checking/mender.h"
+#include "custody/delivering/syncer.h"
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
 #include "custody/saving/drafter.h"
@@ -21,6 +22,7 @@ struct Parts {
     std::function<void()> on_synced;
     custody::Rosters::OnChange on_roster;
     std::function<void(MemberId origin, const ledger::Tip& end)> on_growth;
+    custody::Syncer::OnOffered on_offered;
     custody::ForkDetector::OnContradiction on_contradiction;
   };
 
@@ -38,7 +40,7 @@ struct Parts {
   custody::Outbox outbox{multicast};
   custody::Keeper keeper{context, outbox, events.on_synced};
   const bool is_first_start = keeper.latest().own.counter == 0 && !keeper.latest().own.recovering;
-  custody::Disks disks{context, outbox, events.on_synced};
+  custody::Disks disks{context, outbox};
   custody::LastNotes last_notes;
   custody::Downloads downloads{context, outbox, random};
   custody::Rosters rosters{context, outbox, random, downloads, events.on_roster};
@@ -50,6 +52,7 @@ struct Parts {
   custody::Drafter drafter{context, triage, saver};
 
   custody::Feed feed{*archive, is_first_start};
+  custody::Syncer syncer{context, feed, events.on_offered};
   custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin).checkpoint; },
                                std::bind_front(&custody::Replicator::wake, &replicator)};
   custody::IncarnationEnds incarnation_ends{context, outbox,

@@ -20,7 +20,6 @@ Liar::Liar(Dice dice, Mutator& mutator, const Registry& registry)
     ledger::Sequence& held = note.held.next;
     if (dice_.chance(0.5)) held = std::max(held, note.consumed);
     note.consumed = std::min(note.consumed, held);
-    note.received = std::max(note.received, held);
   });
 }
 

@@ -116,6 +116,16 @@ void Oracle::on_delivery(MemberId member, const ledger::Position& before, const 
                     "{} delivers a batch {} that {} never synced", member, run.first_sequence, origin)) {
     return;
   }
+  // A liar may claim a copy, a floor stands for one, and a node that is alone has nobody to give one to.
+  const auto has_copy = [&](const Machine& other) {
+    return other.id() != origin && has_held(other.id(), *entry);
+  };
+  trace.expect(member == origin ? std::ranges::any_of(world_.machines, has_copy) || entry->trimmed ||
+                                      entry->roster->members.size() == 1 ||
+                                      world_.machine(member).roster()->members.size() == 1
+                                : entry->synced_by.contains(member),
+               "only synced batches delivered", "{} delivers a batch {} that only {} has synced for certain",
+               member, run.first_sequence, origin);
   const Stream& stream = world_.chronicle.stream(origin);
   trace.expect(stream.has(*entry) || entry->may_be_held || record(member).has_lied ||
                    trace.unjudged(!world_.registry.is_member(member), "the history of a removed member"),

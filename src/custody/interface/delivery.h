@@ -1,5 +1,5 @@
 // Reading verified batches, from any thread. It may read the disk, so better not from the engine's.
-// The node's own stream is offered only as far as another member has it too.
+// Others' streams are offered as far as this node has synced them, and its own as far as another member has.
 #pragma once
 
 #include <functional>
@@ -63,7 +63,7 @@ class Delivery {
   // `wake` runs on the engine's thread, under a lock: it must be quick, and must not read or unsubscribe.
   virtual std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) = 0;
   // A run of one. NOT_FOUND: not here yet. OUT_OF_RANGE: trimmed. UNAVAILABLE: the node is recovering or
-  // mending it, or it is the node's own and no peer has reported it yet.
+  // mending it, or it is not on two disks yet.
   virtual absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) = 0;
 };
 

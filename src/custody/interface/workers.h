@@ -15,6 +15,7 @@ enum class Executor {
   kReads,      // parallel: reads for peers
   kCompute,    // parallel: hashes and checks signatures, and touches no disk
   kBulk,  // parallel: the same for floors and blocks of very many batches, which must not hold up the rest
+  kReplicaSync,  // serial: the syncs of others' blocks, for which delivery waits
 };
 
 // Runs on the engine's thread, which then polls.

@@ -4,45 +4,35 @@ namespace tallyrun::custody {
 
 using store::Store;
 
-// In each round. The replicas' next sync waits behind it.
+// In each round.
 constexpr std::size_t kCompactBytes = 16 << 20;
 
 Instant Disks::next_deadline() const {
-  if (working_) return kNever;
-  return hurried_ ? began_at_ + context_.periods.hurried() : rounded_at_ + context_.periods.background();
+  return working_ ? kNever : rounded_at_ + context_.periods.background();
 }
 
 void Disks::poll(Instant now) {
   if (now < next_deadline()) return;
   working_ = true;
-  hurried_ = false;
-  began_at_ = now;
-  const Duration span = now - rounded_at_;
-  const bool full_round = span >= context_.periods.background();
-  if (full_round) rounded_at_ = now;
+  const Duration span = now - std::exchange(rounded_at_, now);
   // Every byte is read about once a day.
   const auto scrub_bytes =
       std::max<std::size_t>(256 << 10, replicas_.usage.used_bytes / (24h / context_.periods.background()));
 
   context_.run(
       Executor::kSync,
-      [&archive = context_.archive, full_round, scrub_bytes] {
+      [&archive = context_.archive, scrub_bytes] {
         archive.sync(Store::kReplicas).IgnoreError();  // a failure shows in the gauge
-        if (full_round) {
-          archive.sync(Store::kOrigin).IgnoreError();
-          archive.plan_spares().IgnoreError();
-          archive.scrub(scrub_bytes);
-          archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
-        }
+        archive.sync(Store::kOrigin).IgnoreError();
+        archive.plan_spares().IgnoreError();
+        archive.scrub(scrub_bytes);
+        archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
         return std::pair{archive.usage(Store::kOrigin), archive.usage(Store::kReplicas)};
       },
-      [this, full_round, span](const std::pair<store::Usage, store::Usage>& usage, Instant) {
+      [this, span](const std::pair<store::Usage, store::Usage>& usage, Instant) {
         working_ = false;
-        if (full_round) {
-          read_gauge(Store::kOrigin, usage.first, span);
-          read_gauge(Store::kReplicas, usage.second, span);
-        }
-        on_synced_();
+        read_gauge(Store::kOrigin, usage.first, span);
+        read_gauge(Store::kReplicas, usage.second, span);
       });
 }
 

@@ -5,14 +5,12 @@
 
 namespace tallyrun::custody {
 
-// The stores' background work: syncing replicas, looking for damage, and watching the room that is left.
+// The stores' background work: syncing trims and mends, looking for damage, and watching the room that is
+// left.
 class Disks {
  public:
-  Disks(const Context& context, Outbox& outbox, std::function<void()> on_synced)
-      : context_{context}, outbox_{outbox}, on_synced_{std::move(on_synced)} {}
+  Disks(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
 
-  // Somebody waits for what has been appended.
-  void hurry() { hurried_ = true; }
   void poll(Instant now);
   Instant next_deadline() const;
 
@@ -32,10 +30,9 @@ class Disks {
 
   const Context& context_;
   Outbox& outbox_;
-  std::function<void()> on_synced_;
   Gauge origin_, replicas_;
-  Instant began_at_ = kLongAgo, rounded_at_ = kLongAgo;
-  bool working_ = false, hurried_ = false;
+  Instant rounded_at_ = kLongAgo;
+  bool working_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -17,8 +17,10 @@ struct Periods {
 
   // Between syncs that nobody waits for, and between rises of the counter: 1 s.
   Duration background() const { return std::max<Duration>(1s, 2 * heartbeat); }
-  // Between syncs that somebody waits for: 31 ms.
+  // Between writes of the memory, and between notes, that somebody waits for: 31 ms.
   Duration hurried() const { return heartbeat / 8; }
+  // Every delivery waits for one, and may take two round trips in all: 9 ms.
+  Duration between_replica_syncs() const { return round_trip / 32; }
   // For a question and its answer, even if only heartbeats carry them: 1.1 s.
   Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
   // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s.

@@ -1,5 +1,5 @@
 // note   = flags roster_version floor proposal promised counter_synced
-//          held mark:8 (held - consumed) (received - held) floor_held
+//          held mark:8 (held - consumed) floor_held
 //          [saved] [claim] [previous] [answer] [kept] [attestation]
 // claim  = incarnation adopted
 // Fields without a size are varints, and the last three are as declared.
@@ -33,14 +33,14 @@ std::uint64_t flags_of(const Note& note) {
 
 Bytes encode(const Note& note) {
   const ledger::Sequence held = note.held.next;
-  TALLYRUN_CHECK(note.consumed <= held && held <= note.received);
+  TALLYRUN_CHECK(note.consumed <= held);
   Bytes bytes;
   bytes.reserve(40);
   Writer writer{bytes};
   writer.varints({flags_of(note), note.roster_version, note.floor, note.proposal, note.promised,
                   note.counter_synced, held});
   writer.fixed(note.held.mark);
-  writer.varints({held - note.consumed, note.received - held, note.floor_held});
+  writer.varints({held - note.consumed, note.floor_held});
   if (note.saved) writer.varint(*note.saved);
   if (note.claim) writer.varints({note.claim->incarnation, note.claim->adopted});
   if (note.tells_previous()) writer.varint(note.previous);
@@ -63,7 +63,6 @@ std::optional<Note> parse_note(ByteView bytes) {
             .counter_synced = reader.varint(),
             .held = {reader.varint(), reader.fixed<ledger::Mark>()}};
   note.consumed = note.held.next - reader.varint(note.held.next);
-  note.received = note.held.next + reader.varint(UINT64_MAX - note.held.next);
   note.floor_held = reader.varint();
   if (has(kSaved)) note.saved = reader.varint();
   if (has(kClaim)) note.claim = Claim{reader.varint(), reader.varint(), has(kSettled)};

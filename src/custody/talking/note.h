@@ -48,16 +48,15 @@ struct Note {
   std::optional<Claim> claim;
   ledger::Incarnation previous = 0;  // which wrote the last block that the present one adopted
   bool hurry = false;                // somebody waits: sync and reply at once
-  bool prompt = false;               // say at once when more of its stream has been received
+  bool prompt = false;               // say at once when more of its stream has been synced
   // With a claim or in a hurry, and otherwise once for each rise of the counter.
   std::optional<Attestation> attestation;
 
-  // Of the recipient and its stream. All but `received` is synced.
+  // Of the recipient and its stream. All of it is synced.
   ledger::Incarnation promised = 0;
   std::uint64_t counter_synced = 0;  // as attested by that incarnation
   ledger::Position held{.next = 0};
-  // The first sequences that are not: consumed <= held <= received.
-  ledger::Sequence consumed = 0, received = 0;
+  ledger::Sequence consumed = 0;    // the first that is not, and at most `held`
   std::uint64_t floor_held = 0;     // its height, if that is more than the recipient has named
   std::optional<Answer> answer;     // until the fence is settled
   std::optional<Attestation> kept;  // while the recipient starts

@@ -49,16 +49,18 @@ void Spread::look_up(MemberId peer, const Note& note) {
   Peer& known = peers_[peer];
   if (note.held.next < known.progress.held) known.progress = {};
   if (std::exchange(known.looking_up, true)) return;
+  known.overtaken = false;
   context_.run(
       Executor::kReads, [&context = context_, held = note.held] { return is_on_log(context, held); },
       [this, peer, note](bool found, Instant) {
-        if (std::exchange(peers_[peer].looking_up, false)) credit(peer, note, found);
+        peers_[peer].looking_up = false;
+        if (!peers_[peer].overtaken) credit(peer, note, found);
       });
 }
 
 void Spread::credit(MemberId peer, const Note& note, bool is_on_log) {
   Peer& known = peers_[peer];
-  known.looking_up = false;  // this is later news
+  known.overtaken = true;
   if (!is_on_log) {
     known.progress = {};
     return;
@@ -66,7 +68,7 @@ void Spread::credit(MemberId peer, const Note& note, bool is_on_log) {
   changed_ |= note.held.next > known.progress.held;
   known.progress = {note.consumed, note.held.next};
   known.on_log = note.held;
-  received_ = std::max(received_, std::min(note.received, saver_.published()));
+  held_by_any_ = std::max(held_by_any_, note.held.next);
 }
 
 void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done) {

@@ -19,7 +19,7 @@ class Spread {
       : context_{context}, retries_{retries}, saver_{saver} {}
 
   void follow_roster();
-  // `settled`: on this incarnation. Until then, what the peer has received may be of another history.
+  // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
   void on_note(MemberId peer, const Note& note, bool settled);
   // For a batch that the log has reached.
   void await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done);
@@ -27,15 +27,15 @@ class Spread {
   Instant next_deadline() const { return expiry_; }
 
   Progress of(MemberId peer) const { return peers_.of(peer).progress; }
-  // The first sequence that no other member has received.
-  ledger::Sequence received_by_any() const { return context_.peers.empty() ? UINT64_MAX : received_; }
+  // The first sequence that no other member has synced.
+  ledger::Sequence held_by_any() const { return context_.peers.empty() ? UINT64_MAX : held_by_any_; }
   bool is_awaited() const { return !for_majority_.empty() || !for_all_.empty(); }
 
  private:
   struct Peer {
     Progress progress;
-    std::optional<ledger::Position> on_log;  // the last that it named, if that was
-    bool looking_up = false;
+    std::optional<ledger::Position> on_log;      // the last that it named, if that was
+    bool looking_up = false, overtaken = false;  // by later news
   };
   struct Waiter {
     Instant deadline;
@@ -52,7 +52,7 @@ class Spread {
   const RetryState& retries_;
   const Saver& saver_;
   MemberMap<Peer> peers_;
-  ledger::Sequence received_ = 0, given_up_until_ = 0;
+  ledger::Sequence held_by_any_ = 0, given_up_until_ = 0;
   Waiters for_majority_, for_all_;
   std::size_t lookups_ = 0;
   bool changed_ = false;
