@@ -143,6 +143,8 @@ TEST(WaivedRuinThatIsMendedMeanwhile, IsKept) {
   TestNetwork::Node& slow = network.node(2);
   slow.slow_executor = custody::Executor::kReads;
   network.start(2);
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).waiting_for == std::vector{member_at(2)}; }));
+  ASSERT_TRUE(network[0].waive({member_at(2)}, network.now).ok());
   network.run(2s);
 
   network.isolate({2, 3});
