@@ -62,8 +62,10 @@ void Inbox::on_message(MemberId peer, const Message& message, Instant now) {
 void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   if (!parts_.context.roster->find_present_or_former(origin)) return;
-  if (reply.instead && reply.instead->origin == parts_.context.self)
+  if (reply.instead && reply.instead->origin == parts_.context.self) {
     parts_.startup.on_seal(peer, *reply.instead, now);
+    if (const std::optional<Fork> fork = parts_.startup.fork_shown_by(*reply.instead)) on_fork_(*fork, now);
+  }
   parts_.fences.on_chain_reply(peer, reply, now);
   parts_.voter.on_chain_reply(peer, reply);
   parts_.revocations.on_chain_reply(peer, reply, now);

@@ -44,24 +44,34 @@ void Service::on_note(MemberId peer, const custody::Note& note, Instant now) {
   const bool is_ahead = note.roster_version > parts_.rosters.version_seen();
   if (!is_ahead) parts_.spread.on_note(peer, note, is_fresh && !note.answer);
   if (!is_fresh) return;
-  if (!is_ahead) lease_.on_synced(peer, note.counter_synced);
-  if (note.answer && note.answer->end > parts_.startup.claim()->adopted)
-    on_more_held(peer, *note.answer, now);
+  const bool holds_more = note.answer && note.answer->end > parts_.startup.claim()->adopted;
+  if (holds_more) on_more_held(peer, *note.answer, now);
+  if (!is_ahead && !(holds_more && awaits_proof(peer, now))) lease_.on_synced(peer, note.counter_synced);
+}
+
+bool Service::has_saved() const {
+  return parts_.archive->extent(context_.self).end.offset > parts_.startup.claim()->adopted;
+}
+
+// The note that says so must not give the lease under which those blocks are replaced. But it may be a lie.
+bool Service::awaits_proof(MemberId peer, Instant now) {
+  return !has_saved() &&
+         now - term_->more_held_since.try_emplace(peer, now).first->second < context_.periods.lease();
 }
 
 // A member that did not answer in time may hold what this disk has lost. Its seal will tell.
 void Service::on_more_held(MemberId peer, const custody::Answer& answer, Instant now) {
   const store::Extent log = parts_.archive->extent(context_.self);
-  const bool has_saved = log.end.offset > parts_.startup.claim()->adopted;
   if (now >= term_->inquire_at) {
     term_->inquire_at = now + context_.periods.hurried();
-    // Once this node has saved again, two seals of one height are the surest proof.
-    const std::uint64_t height = has_saved ? log.end.height : UINT64_MAX;
+    // Once this node has saved again, two seals of one height are the surest proof. But either may be
+    // damaged.
+    const std::uint64_t height = has_saved() && parts_.random.chance(0.5) ? log.end.height : UINT64_MAX;
     parts_.fork_detector.inquire(context_.self, peer, std::min(height, answer.landmark.height));
   }
   // More bytes than were trimmed, in fewer blocks: there may be no seal left to compare.
   const bool is_astray = answer.landmark.height < log.begin.height && answer.end > log.begin.offset;
-  if (now < term_->complain_at || !(is_astray || (answer.end > log.end.offset && has_saved))) return;
+  if (now < term_->complain_at || !(is_astray || (answer.end > log.end.offset && has_saved()))) return;
   term_->complain_at = now + context_.periods.lease();
   parts_.outbox.alarm(
       "fork",

@@ -35,10 +35,14 @@ class Service {
   struct Term {
     Instant raise_at;
     Instant inquire_at = kLongAgo, complain_at = kLongAgo;
+    std::map<MemberId, Instant> more_held_since;
     bool was_leased = false;
   };
 
   void take_up_log();
+  // In this term.
+  bool has_saved() const;
+  bool awaits_proof(MemberId peer, Instant now);
   void on_more_held(MemberId peer, const custody::Answer& answer, Instant now);
 
   Parts& parts_;

@@ -138,9 +138,20 @@ void ForkDetector::act_on(MemberId origin, const Findings& findings, Instant now
 
 bool ForkDetector::record(const Fork& fork, Instant now) {
   if (memory_.latest().contains(fork.one.origin)) return false;
-  memory_.change(now)[fork.one.origin] = fork;
+  memory_.change(now)[fork.one.origin] = fork.one.origin == context_.self ? confess(fork) : fork;
   outbox_.send(fork.one.origin, fork);
   return true;
+}
+
+// What convinces an origin may convince nobody else: a retired key, or two blocks of different heights. It
+// then signs both for one height, so that every member halts.
+Fork ForkDetector::confess(Fork fork) const {
+  const ledger::SigningKey* key = context_.signing_key();
+  if (key == nullptr || fork.is_proven(*context_.roster)) return fork;
+  fork.other.height = fork.one.height;
+  for (ledger::Seal* seal : {&fork.one, &fork.other})
+    seal->signature = key->sign(seal->digest(context_.network));
+  return fork;
 }
 
 }  // namespace tallyrun::custody

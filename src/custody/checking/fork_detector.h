@@ -47,6 +47,7 @@ class ForkDetector {
     std::optional<ledger::Tip> intact_until;  // after that lies damage of another history
   };
 
+  Fork confess(Fork fork) const;
   void act_on(MemberId origin, const Findings& findings, Instant now);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
 

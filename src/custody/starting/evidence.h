@@ -45,6 +45,7 @@ class Evidence {
     return self != nullptr && !is_signed(seal) &&
            seal.signed_by(context_.network, self->keys_at(seal.height));
   }
+  bool is_own(const ledger::Seal& seal) const { return is_signed(seal) || stands_though_retired(seal); }
   // After a recovery the disk is current again, so what was news before is none any more.
   void on_recovered(const OwnMemory& disk) {
     incarnation_ = disk.incarnation;

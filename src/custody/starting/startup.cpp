@@ -46,17 +46,28 @@ bool Startup::listens_to(MemberId peer) const {
 }
 
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
+  if (!overruled_.contains(peer)) end_waiver(peer, note, now);
   if (!listens_to(peer)) return;
   const bool shows_past = note.kept && note.kept->incarnation != incarnation();
   if (shows_past && evidence_.add(*note.kept, recovering())) on_evidence(peer, now);
   if (phase_ != Phase::kSurveying) return;
-  survey_.unwaive(peer);
   if (note.promised != incarnation() || !note.answer) return;
   if (awaits(peer)) survey_at_ = std::min(survey_at_, now + context_.periods.round_trip / 4);
   // News that it could not believe, as under a retired key, may still be true. That peer is no witness.
   Answer answer = *note.answer;
   answer.intact &= !shows_past || !evidence_.is_news(*note.kept, recovering());
   survey_.add(peer, answer, note.roster_version, now);
+}
+
+// Its first note tells how much it holds. The proof of that takes a round trip, in which a batch could be
+// saved.
+void Startup::end_waiver(MemberId peer, const Note& note, Instant now) {
+  if (!survey_.unwaive(peer) || phase_ == Phase::kSurveying || !may_doubt()) return;
+  if (note.received <= end().next_sequence && note.floor_held <= end().height) return;
+  outbox_.warn("recovery",
+               context_.name_of(peer) + " was waived, but is back with more of this node's stream");
+  awaits_everyone_ = true;
+  begin(now);
 }
 
 void Startup::on_seal(MemberId peer, const ledger::Seal& shown, Instant now) {
@@ -66,6 +77,13 @@ void Startup::on_seal(MemberId peer, const ledger::Seal& shown, Instant now) {
   // yields.
   if (shown.height == end().height && shown.height == seal().height && evidence_.stands_though_retired(shown))
     std::ignore = yields({seal(), shown}, now);
+}
+
+std::optional<Fork> Startup::fork_shown_by(const ledger::Seal& shown) const {
+  const bool was_given_up = shown.height > end().height && shown.incarnation != incarnation();
+  if (!settled() || end().offset == adopted_ || !was_given_up || !evidence_.is_own(shown))
+    return std::nullopt;
+  return Fork{saver_.checkpoint().seal, shown};
 }
 
 void Startup::on_evidence(MemberId peer, Instant now) {
@@ -121,7 +139,7 @@ void Startup::poll(Instant now) {
 void Startup::survey(Instant now) {
   const Survey::Tally tally = survey_.tally(now);
   if (memory_.stored().recovering) fetch_own_stream(std::max(tally.end_named, floor().tip.offset), now);
-  const bool everybody = recovering() || context_.settings.restart_needs_everyone;
+  const bool everybody = recovering() || awaits_everyone_;
   const bool may_settle =
       survey_.is_enough(tally, everybody, now) && has_roster_spread(tally, now) && claim();
   // While it waits, its stream need not wait too: what one member holds, all may take.

@@ -44,6 +44,9 @@ class Startup {
   void on_note(MemberId peer, const Note& note, Instant now);
   // A peer shows this as a block of this node's.
   void on_seal(MemberId peer, const ledger::Seal& shown, Instant now);
+  // It has gone on without that block, if it lies beyond the log. The two seals need not prove that to
+  // others.
+  std::optional<Fork> fork_shown_by(const ledger::Seal& shown) const;
   // True if the node has given up its own block, `fork.one`, for the other.
   [[nodiscard]] bool yields(const Fork& fork, Instant now);
   // A member that is absent counts again if it turns up. One that is present is disbelieved for good.
@@ -72,6 +75,7 @@ class Startup {
   bool recovering() const { return memory_.latest().recovering; }
   bool may_doubt() const;
   bool listens_to(MemberId peer) const;
+  void end_waiver(MemberId peer, const Note& note, Instant now);
   void on_evidence(MemberId peer, Instant now);
   void doubt(std::string_view why, Instant now);
   void bid_above(ledger::Incarnation known, Instant now);
@@ -108,6 +112,7 @@ class Startup {
   Instant began_at_, survey_at_, inquire_at_;
   std::optional<Instant> spreading_until_;
   std::optional<Landmark> confirmed_floor_;
+  bool awaits_everyone_ = context_.settings.restart_needs_everyone;
   bool confirming_ = false;
   std::optional<ledger::Incarnation> yielded_;  // which had written the blocks that it gave up
 };

@@ -33,7 +33,8 @@ class Survey {
   bool has_heard(MemberId peer) const { return replies_.contains(peer); }
   void confirm(Landmark landmark) { confirmed_.insert(landmark); }
   void waive(MemberId peer) { waived_.insert(peer); }
-  void unwaive(MemberId peer) { waived_.erase(peer); }
+  // False unless it was waived.
+  bool unwaive(MemberId peer) { return waived_.erase(peer) > 0; }
   // For another incarnation, or another log. Waivers last.
   void forget();
 
