@@ -69,14 +69,14 @@ void Operator::waive_liars(MemberId origin, const custody::Status& status) {
 
 // An ordinary start needs only half of its peers. But one that has lost its memory may be no witness, no
 // answer can be compared where either side is damaged, and a starter's own garbage may have spoiled what its
-// peers keep.
+// peers keep. One that begins again, since a waived member is back, needs everyone.
 bool Operator::needs(MemberId starter, const custody::Status& status, const std::vector<MemberId>& members) {
   const auto witnesses = std::ranges::count_if(world_.running(), [&](MemberId member) {
     Record& record = world_.oracle.record(member);
     return member != starter && std::ranges::count(members, member) == 0 && record.harmed_at < 0s &&
            !record.extents[starter].is_damaged && world_.oracle.record(starter).is_truthful();
   });
-  return status.state == custody::State::kRecovering ||
+  return status.state == custody::State::kRecovering || !world_.oracle.record(starter).waivers.empty() ||
          world_.setup.settings[0].custody.restart_needs_everyone ||
          2 * witnesses < std::ssize(world_.members()) - 1 || stream_in(status, starter).damaged_bytes > 0;
 }
