@@ -63,7 +63,7 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
 // saved.
 void Startup::end_waiver(MemberId peer, const Note& note, Instant now) {
   if (!survey_.unwaive(peer) || phase_ == Phase::kSurveying || !may_doubt()) return;
-  if (note.received <= end().next_sequence && note.floor_held <= end().height) return;
+  if (note.held.next <= end().next_sequence && note.floor_held <= end().height) return;
   outbox_.warn("recovery",
                context_.name_of(peer) + " was waived, but is back with more of this node's stream");
   awaits_everyone_ = true;
