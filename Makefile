@@ -104,7 +104,7 @@ tidy: checkers everything
 .PHONY: asan tsan test-asan test-tsan
 
 # Their unit tests run under ThreadSanitizer, and then whole nodes do, in the demo.
-THREADED = net node api
+THREADED = store net node api
 
 asan:
 	@$(MAKE) --no-print-directory everything BUILD=$(BUILD)/asan CMAKE_FLAGS=-DTALLYRUN_SANITIZE=address,undefined

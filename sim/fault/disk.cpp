@@ -5,15 +5,6 @@
 #include "sim/fault/oracle/chronicle.h"
 
 namespace tallyrun::sim::fault {
-namespace {
-
-bool is_in(store::File& file, const Disk::Copy& copy) {
-  const ByteView block = copy.entry->block.bytes.view();
-  Bytes found(block.size());
-  return file.read(copy.position, found).ok() && as_text(found) == as_text(block);
-}
-
-}  // namespace
 
 class Disk::WatchedFile final : public store::File {
  public:
@@ -43,6 +34,20 @@ class Disk::WatchedFile final : public store::File {
   std::string path_;
   std::unique_ptr<File> file_;
 };
+
+Disk::Disk(std::uint64_t seed, Watchers watchers)
+    : files_{seed}, watchers_{std::move(watchers)}, dice_{~seed} {
+  files_.set_trouble(std::bind_front(&Disk::allow, this));
+}
+
+absl::Status Disk::allow(store::MemoryFileSystem::Attempt attempt, const std::string& path) {
+  const bool is_read = attempt == store::MemoryFileSystem::Attempt::kRead;
+  const double share = is_read ? trouble_.reads : trouble_.opens;
+  if (share == 0 || !dice_.chance(share)) return absl::OkStatus();
+  if (!is_read && trouble_.lacks_descriptors)
+    return absl::ResourceExhaustedError("no descriptor for " + path);
+  return absl::UnavailableError((is_read ? "cannot read " : "cannot open ") + path);
+}
 
 absl::StatusOr<std::unique_ptr<store::File>> Disk::open(const std::string& path, store::Access access) {
   absl::StatusOr<std::unique_ptr<store::File>> file = files_.open(path, access);
@@ -86,9 +91,26 @@ std::set<Entry*> Disk::blocks() {
   return found;
 }
 
+// The record's own looks at the disk never fail.
+bool Disk::is_in(store::File& file, const Copy& copy) {
+  const ByteView block = copy.entry->block.bytes.view();
+  Bytes found(block.size());
+  const Trouble trouble = std::exchange(trouble_, {});
+  const absl::Status read = file.read(copy.position, found);
+  trouble_ = trouble;
+  return read.ok() && as_text(found) == as_text(block);
+}
+
 bool Disk::is_intact(const Copy& copy) {
+  const Trouble trouble = std::exchange(trouble_, {});
   const auto file = files_.open(copy.path, store::Access::kRead);
+  trouble_ = trouble;
   return file.ok() && is_in(**file, copy);
+}
+
+void Disk::on_start() {
+  if (trouble_.reads == 0 && trouble_.opens == 0) return;
+  for (Copy& copy : copies_) copy.torn |= copy.state != Copy::State::kSynced;
 }
 
 void Disk::lose_power() {

@@ -34,7 +34,13 @@ class Disk {
     std::vector<Copy> copies;
   };
 
-  Disk(std::uint64_t seed, Watchers watchers) : files_{seed}, watchers_{std::move(watchers)} {}
+  // The shares of the node's calls that fail, and change nothing.
+  struct Trouble {
+    double reads = 0, opens = 0;
+    bool lacks_descriptors = false;  // why opens fail
+  };
+
+  Disk(std::uint64_t seed, Watchers watchers);
 
   store::MemoryFileSystem& files() { return files_; }
   absl::StatusOr<std::unique_ptr<store::File>> open(const std::string& path, store::Access access);
@@ -45,6 +51,9 @@ class Disk {
   // All of which that is so.
   std::set<Entry*> blocks();
 
+  void set_trouble(Trouble trouble) { trouble_ = trouble; }
+  // A start that cannot read what was never synced may take it for a torn tail.
+  void on_start();
   void lose_power();
   Backup backup() const { return {files_.snapshot(), copies_}; }
   void restore(const Backup& backup);
@@ -55,6 +64,8 @@ class Disk {
  private:
   class WatchedFile;
 
+  absl::Status allow(store::MemoryFileSystem::Attempt attempt, const std::string& path);
+  bool is_in(store::File& file, const Copy& copy);
   bool is_intact(const Copy& copy);
   void written(const std::string& path, std::uint64_t position, ByteView bytes);
   void synced(const std::string& path, store::File& file, bool succeeded);
@@ -62,6 +73,8 @@ class Disk {
   store::MemoryFileSystem files_;
   Watchers watchers_;
   std::vector<Copy> copies_;
+  Dice dice_;
+  Trouble trouble_;
 };
 
 // A machine's two disks, as one tree of files.

@@ -117,6 +117,15 @@ void Faults::fail_syncs(MemberId member, Disks disks, Duration length) {
   later(length, [=, this] { dice_.chance(0.5) ? kill(member, 100ms) : cut_power(member, 100ms); });
 }
 
+void Faults::fail_reads(MemberId member, Disks disks, Disk::Trouble trouble, Duration length) {
+  note(member, fmt::format("cannot read or open {}", name_of(disks)), length);
+  disturb(member, length);
+  for (Disk* disk : disks_of(member, disks)) {
+    disk->set_trouble(trouble);
+    later(length, [disk] { disk->set_trouble({}); });
+  }
+}
+
 void Faults::cut(MemberId from, MemberId to, Duration length) {
   note(from, "is cut off one way", length);
   world_.trace.say(Detail::kFaults, "    from {}", to);

@@ -32,6 +32,9 @@ class Faults {
   // Until the operator restarts it, after `length`.
   void fail_syncs(MemberId member, Disks disks, Duration length);
 
+  // Some or all reads and opens fail, and nothing is damaged. The oracle excuses nothing for it but delay.
+  void fail_reads(MemberId member, Disks disks, Disk::Trouble trouble, Duration length);
+
   // One way.
   void cut(MemberId from, MemberId to, Duration length);
   // From all the other members, both ways.

@@ -99,6 +99,8 @@ void Machine::start() {
   process_.reset(new Process{Crew{schedule, dice_.split(), world_.setup.paces[index_of(id_)]}});
   // A node's file of the roster is not always kept up to date.
   if (!roster_ || dice_.chance(0.5)) roster_ = world_.registry.roster();
+  origin_log_.on_start();
+  replicas_.on_start();
   auto opened = engine::Engine::open(settings(),
                                      {.files = mounts_,
                                       .workers = process_->crew,

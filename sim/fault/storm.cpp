@@ -11,7 +11,7 @@ Storm::Storm(World& world, Faults& faults)
     Family family;
     double share;  // of the plain seeds that have it
   };
-  constexpr std::array<Kind, 22> kKinds{{
+  constexpr std::array<Kind, 23> kKinds{{
       {&Storm::kill, kProcessFaults, 0.4},
       {&Storm::cut_power, kProcessFaults, 0.4},
       {&Storm::pause, kProcessFaults, 0.3},
@@ -24,6 +24,7 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::rewind_out_of_sight, kDiskFaults, 0.1},
       {&Storm::fill, kDiskFaults, 0.15},
       {&Storm::fail_syncs, kDiskFaults, 0.15},
+      {&Storm::fail_reads, kDiskFaults, 0.25},
       {&Storm::cut, kNetworkFaults, 0.3},
       {&Storm::partition, kNetworkFaults, 0.3},
       {&Storm::flap, kNetworkFaults, 0.15},
@@ -115,6 +116,16 @@ void Storm::fill(MemberId member) {
 void Storm::fail_syncs(MemberId member) {
   const Disks which = disks();
   faults_.fail_syncs(member, which, length());
+}
+
+void Storm::fail_reads(MemberId member) {
+  const auto share = [&] { return dice_.chance(0.3) ? 1 : dice_.sometimes(0.7, 0.01, 0.5); };
+  const Disk::Trouble trouble{
+      .reads = share(), .opens = dice_.chance(0.5) ? share() : 0, .lacks_descriptors = dice_.chance(0.5)};
+  const Disks which = disks();
+  const Duration how_long = length();
+  faults_.fail_reads(member, which, trouble, how_long);
+  if (dice_.chance(0.5)) faults_.kill(member, dice_.up_to(how_long));
 }
 
 void Storm::cut(MemberId member) {

@@ -31,6 +31,7 @@ class Storm {
   void damage(MemberId member);
   void fill(MemberId member);
   void fail_syncs(MemberId member);
+  void fail_reads(MemberId member);
   void cut(MemberId member);
   void partition(MemberId member);
   void flap(MemberId member);

@@ -131,7 +131,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   status.replicas_unwritable = std::ranges::any_of(
       parts.context.origins, [&](MemberId origin) { return parts.replicator.cannot_store(origin); });
   std::map<MemberId, std::uint64_t> damaged_bytes;
-  for (const store::Damage& damage : parts.archive->damage())
+  for (const store::Damage& damage : parts.archive->unreadable())
     damaged_bytes[damage.origin] += damage.range.size();
   for (const MemberId origin : origins) {
     status.streams.push_back(stream_status(parts, service, notes, origin));

@@ -57,7 +57,7 @@ absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip
       !written.ok()) {
     // Durably, or a power loss could bring back a block whose batches were refused.
     TALLYRUN_TRY(fatal(active->file->file().truncate(position)));
-    TALLYRUN_TRY(fatal(active->file->file().sync()));
+    TALLYRUN_TRY(active->file->file().sync());
     return written;
   }
   active_records_ += blocks.size();

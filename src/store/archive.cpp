@@ -138,6 +138,12 @@ std::vector<Damage> Archive::damage() const {
   return damage;
 }
 
+std::vector<Damage> Archive::unreadable() const {
+  std::vector<Damage> unreadable = parts_->origin.catalog.unreadable();
+  for (const Damage& replica : parts_->replicas.catalog.unreadable()) unreadable.push_back(replica);
+  return unreadable;
+}
+
 absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes) {
   return store::mend(parts_->log(origin), origin, offset, bytes);
 }

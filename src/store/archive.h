@@ -4,10 +4,12 @@
 // nor appends, and the two stores never wait for each other. Destroying an Archive writes nothing.
 // Nothing damaged is ever returned: it is noted in damage() instead. Failures:
 //
-//   RESOURCE_EXHAUSTED  the disk is full; nothing has changed, and the call may be repeated
+//   RESOURCE_EXHAUSTED  the disk is full, or a file would not open; nothing has changed, and the call may be
+//                       repeated
 //   INTERNAL            a sync or write failed, now or earlier; that store takes no writes until reopened
 //   OUT_OF_RANGE        trimmed
 //   DATA_LOSS           damaged, until it is mended
+//   UNAVAILABLE         a read has failed. That says nothing about the data: conclude nothing, and ask again
 #pragma once
 
 #include <optional>
@@ -38,7 +40,8 @@ struct Opening {
 class Archive {
  public:
   // Begins anew in directories that are missing or empty. All that it finds is durable when it returns.
-  // FAILED_PRECONDITION if a directory is locked, somebody else's, or of a newer format.
+  // FAILED_PRECONDITION if a directory is locked, somebody else's, or of another format.
+  // UNAVAILABLE, with nothing changed, if what cannot be read has no twin that can.
   static absl::StatusOr<std::unique_ptr<Archive>> open(FileSystem& files, const Settings& settings);
   ~Archive();
 
@@ -90,12 +93,16 @@ class Archive {
 
   // All that is known, the origin log's first. Touches no disk, and is nearly free when there is none.
   std::vector<Damage> damage() const;
-  // Takes bytes that nobody vouches for, from `offset` up to the END of a Damage's range: all of the
+  // That, and what the disk has lately refused to read. It is worth fetching, but no reason to give anything
+  // up.
+  std::vector<Damage> unreadable() const;
+  // Takes bytes that nobody vouches for, from `offset` up to the END of an unreadable range: all of the
   // range, or as much of its end as can be fetched at once. Keeps the whole blocks that the hash chain
   // proves, from the end backwards. INVALID_ARGUMENT if there are none: ask another holder.
   // OK also if that range needs no mending any more.
   absl::Status mend(MemberId origin, Offset offset, const Slice& bytes);
   // Reads about this much of each store from the disk, in search of damage. Goes round and round.
+  // To be called about once a second: each call also tries again what the disk has refused.
   void scrub(std::size_t bytes);
 
   // Named records. A name is any 1 to 80 bytes. Each is kept twice, so that damage to one file cannot bring

@@ -151,6 +151,18 @@ TEST_F(Archives, RefuseANewerFormat) {
   EXPECT_THAT(std::string{Archive::open(disk, settings).status().message()}, HasSubstr("disk format 200"));
 }
 
+TEST_F(Archives, RefuseAnOlderFormatAndChangeNothingOfIt) {
+  save(own, 3);
+  archive.reset();
+  Bytes copy{'T', 'A', 'L', 'Y', kFormatVersion - 1, 0, 0, 0, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+  Writer{copy}.fixed(checksum(copy));
+  for (const std::string name : {"manifest.0", "manifest.1", "manifest.2", "000000000007.segment.spare"})
+    ASSERT_OK(disk.open("origin/" + name, Access::kWrite).value()->write(0, copy));
+  const auto before = contents();
+  EXPECT_THAT(std::string{Archive::open(disk, settings).status().message()}, HasSubstr("the older tallyrun"));
+  EXPECT_EQ(contents(), before);
+}
+
 // A run that is killed, or whose sync fails, leaves a copy that can be read but is not durable. Once the next
 // run overwrote the only durable one first.
 TEST(Mirror, OutlivesAnUnfinishedWriteAndThenAPowerLossInTheNext) {

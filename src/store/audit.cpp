@@ -29,8 +29,8 @@ class StreamAuditor {
     for (Offset offset = extent.begin.offset; offset < extent.end.offset;) {
       const absl::StatusOr<std::vector<StoredBlock>> blocks =
           read_blocks(log_, origin_, &Place::offset, offset, 1 << 20);
-      if (absl::IsDataLoss(blocks.status())) {
-        offset = skip_damage(offset);
+      if (absl::IsDataLoss(blocks.status()) || is_refusal(blocks.status())) {
+        offset = skip_damage(offset, blocks.status());
         continue;
       }
       TALLYRUN_TRY(blocks);
@@ -56,15 +56,17 @@ class StreamAuditor {
     if (audit_.problems.size() < kProblemsMax) audit_.problems.push_back(name() + ": " + problem);
   }
 
-  Offset skip_damage(Offset offset) {
+  Offset skip_damage(Offset offset, const absl::Status& read) {
     end_chain();
     // What follows may be damaged too, and only a read will tell.
-    for (const Damage& damage : log_.catalog.damage()) {
+    for (const Damage& damage : log_.catalog.unreadable()) {
       if (damage.origin != origin_ || offset < damage.range.begin || offset >= damage.range.end) continue;
-      complain(fmt::format("bytes {} to {} are damaged or missing", offset, damage.range.end));
+      complain(fmt::format(
+          "bytes {} to {} {}", offset, damage.range.end,
+          is_refusal(read) ? "cannot be read just now, and may be intact" : "are damaged or missing"));
       return damage.range.end;
     }
-    complain(fmt::format("the block at byte {} is malformed", offset));
+    complain(fmt::format("the block at byte {} cannot be read: {}", offset, std::string{read.message()}));
     return UINT64_MAX;
   }
 

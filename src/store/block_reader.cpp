@@ -12,6 +12,11 @@ absl::Status damaged(MemberId origin) {
       "that part of stream {} is damaged here, and not yet mended from a peer", index_of(origin)));
 }
 
+absl::Status unread(MemberId origin) {
+  return absl::UnavailableError(
+      fmt::format("that part of stream {} cannot be read just now", index_of(origin)));
+}
+
 absl::Status trimmed(MemberId origin, const Extent& extent) {
   return absl::OutOfRangeError(fmt::format("stream {} is trimmed; the first batch that is kept is {}",
                                            index_of(origin), extent.begin.next_sequence));
@@ -54,15 +59,21 @@ absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& ent
   const absl::Status opened = open_file(lookup);
   absl::StatusOr<Record> record = opened.ok() ? lookup.file->read_record(entry) : opened;
   if (!record.ok()) return note_failed_read(record.status(), lookup, entry.begin, entry.end());
+  if (lookup.has_refusals) catalog_.on_read(lookup, {entry.begin.offset, entry.end().offset});
   if (cache == Cache::kFill) cache_.put(key, *record);
   return record;
 }
 
 absl::Status BlockReader::note_failed_read(const absl::Status& read, const Lookup& lookup, const Place& begin,
                                            const Place& end) {
-  if (!is_damage(read)) return absl::UnavailableError(read.message());
-  catalog_.on_damage(lookup, begin, end);
-  return damaged(lookup.origin);
+  if (is_damage(read)) {
+    catalog_.on_damage(lookup, begin, end);
+    return damaged(lookup.origin);
+  }
+  // A want of descriptors is no reason to fetch a block again.
+  const bool has_lasted =
+      is_refusal(read) && catalog_.on_refused(lookup, {begin.offset, end.offset}).has_lasted();
+  return has_lasted ? damaged(lookup.origin) : absl::UnavailableError(read.message());
 }
 
 absl::Status BlockReader::walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache,
@@ -74,7 +85,7 @@ absl::Status BlockReader::walk(MemberId origin, Scale scale, std::uint64_t from,
     if (from < Place::at(lookup.extent.begin).*scale) return stop(trimmed(origin, lookup.extent));
     const Place end = Place::at(readable_end(lookup.extent));
     if (from >= end.*scale) return absl::OkStatus();
-    if (!lookup.run) return stop(damaged(origin));
+    if (!lookup.run) return stop(lookup.may_be_unread ? unread(origin) : damaged(origin));
     if (history && history != lookup.history) return absl::OkStatus();
     if (const absl::Status loaded = load_entries(lookup); !loaded.ok()) return stop(loaded);
     for (const Entry& entry : lookup.run->entries) {
@@ -94,18 +105,29 @@ Offset BlockReader::check(MemberId origin, Range range) {
   while (!range.empty()) {
     const Offset begin = range.begin = catalog_.first_intact(origin, range.begin);
     if (range.empty()) break;
-    const absl::Status status =
-        walk(origin, &Place::offset, begin, Cache::kBypass, [&](const Entry& entry, Record) {
-          range.begin = entry.end().offset;
-          return !range.empty();
-        });
-    if (range.begin == begin && !absl::IsDataLoss(status)) break;
+    walk(origin, &Place::offset, begin, Cache::kBypass, [&](const Entry& entry, Record) {
+      range.begin = entry.end().offset;
+      return !range.empty();
+    }).IgnoreError();  // the catalog has been told
+    if (range.begin == begin && catalog_.first_intact(origin, begin) == begin) break;
   }
   return range.begin;
 }
 
+void BlockReader::retry() {
+  const Catalog::Retries retries = catalog_.begin_round();
+  for (const auto& [origin, range] : retries.blocks) check(origin, range);
+  for (const auto& [segment, positions] : retries.positions) {
+    const auto file = directory_.open_segment(segment->number, Access::kRead);
+    const absl::StatusOr<std::uint64_t> size = file.ok() ? (*file)->file().size() : file.status();
+    const absl::StatusOr<Scan> scan = size.ok() ? (*file)->scan(positions.within({0, *size})) : size.status();
+    if (scan.ok()) catalog_.on_scanned(segment, positions, *scan);
+  }
+}
+
 void BlockReader::scrub(std::size_t bytes) {
   const std::lock_guard scrubbing{scrub_mutex_};
+  retry();
   for (const MemberId origin : catalog_.origins()) {
     if (origin < scrubbed_.first) continue;
     const Extent extent = catalog_.extent(origin);
@@ -113,6 +135,10 @@ void BlockReader::scrub(std::size_t bytes) {
     if (begin >= extent.durable.offset) continue;
     const std::uint64_t size = std::min<std::uint64_t>(bytes, extent.durable.offset - begin);
     scrubbed_ = {origin, check(origin, {begin, begin + size})};
+    for (const auto& [its_origin, range] : catalog_.unreadable()) {
+      if (its_origin == origin && range.begin <= scrubbed_.second)
+        scrubbed_.second = std::max(scrubbed_.second, range.end);
+    }
     if ((bytes -= size) == 0) return;
   }
   scrubbed_ = {};

@@ -1,4 +1,4 @@
-// Reads a log's blocks, and reports to the catalog those that turn out to be damaged. Any thread may call.
+// Reads a log's blocks, and reports to the catalog those that are damaged or unreadable. Any thread may call.
 #pragma once
 
 #include "store/block_cache.h"
@@ -17,14 +17,15 @@ class BlockReader {
 
   // Visits blocks from the one that has `from`, for as long as `visit` says so. Fails only if it visits none.
   absl::Status walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache, const Visit& visit);
-  // Reads from the disk the blocks that touch `range`, and says how far it came.
+  // Reads from the disk the blocks that touch `range`, and says how far it came. A refusal ends it.
   Offset check(MemberId origin, Range range);
-  // Checks the next `bytes`, going round all streams.
+  // Tries again all that the disk has refused, and checks the next `bytes`, going round all streams.
   void scrub(std::size_t bytes);
 
  private:
   using Lookup = Catalog::Lookup;
 
+  void retry();
   const ledger::Tip& readable_end(const Extent& extent) const;
   absl::Status open_file(Lookup& lookup) const;
   absl::Status load_entries(Lookup& lookup);

@@ -109,7 +109,7 @@ absl::StatusOr<ledger::Tip> tip_at(Log& log, MemberId origin, Offset offset) {
 absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes) {
   const std::uint64_t history = log.catalog.history();
   const Offset end = offset + bytes.size();
-  const std::vector<Damage> damage = log.catalog.damage();
+  const std::vector<Damage> damage = log.catalog.unreadable();
   const auto hole = std::find_if(damage.begin(), damage.end(), [&](const Damage& candidate) {
     return candidate.origin == origin && candidate.range.end == end;
   });

@@ -1,5 +1,7 @@
 #include "store/catalog.h"
 
+#include <algorithm>
+
 #include "store/checksum.h"
 
 namespace tallyrun::store {
@@ -35,6 +37,21 @@ std::vector<std::pair<MemberId, Run>> runs_of(const Table& table, const std::sha
   return runs;
 }
 
+// In order, and with neighbours made one.
+std::vector<Damage> joined(std::vector<Damage> holes) {
+  std::ranges::sort(holes, {}, [](const Damage& it) { return std::pair{it.origin, it.range.begin}; });
+  std::vector<Damage> joined;
+  for (const Damage& hole : holes) {
+    if (!joined.empty() && joined.back().origin == hole.origin &&
+        joined.back().range.end == hole.range.begin) {
+      joined.back().range.end = hole.range.end;
+    } else {
+      joined.push_back(hole);
+    }
+  }
+  return joined;
+}
+
 }  // namespace
 
 Extent Catalog::extent(MemberId origin) const {
@@ -52,17 +69,40 @@ std::vector<MemberId> Catalog::origins() const {
 
 std::vector<Damage> Catalog::damage() const {
   const std::lock_guard guard{mutex_};
-  return find_damage();
+  return find_holes(/*only_lasting=*/true);
 }
 
-std::vector<Damage> Catalog::find_damage() const {
-  std::vector<Damage> damage;
-  if (!maybe_damaged_) return damage;
+std::vector<Damage> Catalog::unreadable() const {
+  const std::lock_guard guard{mutex_};
+  return find_holes(/*only_lasting=*/false);
+}
+
+std::vector<Damage> Catalog::find_gaps() const {
+  std::vector<Damage> gaps;
+  if (!may_have_gaps_) return gaps;
   for (const auto& [origin, stream] : streams_) {
-    for (const Range& gap : stream.gaps()) damage.push_back({origin, gap});
+    for (const Range& gap : stream.gaps()) gaps.push_back({origin, gap});
   }
-  maybe_damaged_ = !damage.empty();
-  return damage;
+  may_have_gaps_ = !gaps.empty();
+  return gaps;
+}
+
+std::vector<Damage> Catalog::find_holes(bool only_lasting) const {
+  std::vector<Damage> holes = find_gaps();
+  if (only_lasting && !holes.empty() && may_gaps_be_unread()) holes.clear();
+  if (!may_have_refusals_) return holes;
+  for (const auto& [origin, stream] : streams_) {
+    for (const Refusals::Refusal& refusal : stream.refusals.all()) {
+      if (!only_lasting || refusal.has_lasted()) holes.push_back({origin, refusal.range});
+    }
+  }
+  return joined(std::move(holes));
+}
+
+bool Catalog::may_gaps_be_unread() const {
+  return std::ranges::any_of(segments_, [](const auto& entry) {
+    return !std::ranges::all_of(entry.second->unread.all(), &Refusals::Refusal::has_lasted);
+  });
 }
 
 Usage Catalog::usage() const {
@@ -88,6 +128,9 @@ Manifest Catalog::make_manifest() const {
                     .cuts = cuts_};
   manifest.streams.reserve(streams_.size());
   for (const auto& [origin, stream] : streams_) manifest.streams.emplace_back(origin, stream.extent);
+  for (const auto& [number, segment] : segments_) {
+    if (segment->untouched) manifest.untouched[number] = segment->size;
+  }
   return manifest;
 }
 
@@ -96,8 +139,11 @@ Catalog::Lookup Catalog::look_up(MemberId origin, Scale scale, std::uint64_t val
   const StreamIndex* stream = streams_.find(origin);
   if (stream == nullptr) return {origin};
   const Run* run = stream->find(scale, value);
-  if (run == nullptr) return {origin, stream->extent};
-  return {origin, stream->extent, *run, run->segment->file, history_};
+  if (run == nullptr) {
+    const bool is_gap = value < Place::at(stream->extent.end).*scale;
+    return {.origin = origin, .extent = stream->extent, .may_be_unread = is_gap && may_gaps_be_unread()};
+  }
+  return {origin, stream->extent, *run, run->segment->file, history_, !stream->refusals.all().empty()};
 }
 
 Offset Catalog::first_intact(MemberId origin, Offset from) const {
@@ -241,7 +287,7 @@ void Catalog::cut(MemberId origin, const ledger::Tip& tip, Keep keep) {
   stream.erase_from(from);
   stream.extent.end = tip;
   if (keep == Keep::kNothing || stream.extent.begin.offset > tip.offset) stream.extent.begin = tip;
-  if (stream.extent.durable.offset > from.offset) stream.extent.durable = tip;
+  stream.extent.durable = tip;
   cuts_.push_back({origin, from.offset, next_segment_});
   ++history_;
   changed_ = needs_all_copies_ = true;
@@ -261,13 +307,67 @@ void Catalog::trim(MemberId origin, const ledger::Tip& tip) {
   changed_ = true;
 }
 
+// Whether the block at `offset` still lies where it was looked up.
+bool Catalog::is_current(const Lookup& lookup, Offset offset) const {
+  const Run* run = streams_.at(lookup.origin).find(&Place::offset, offset);
+  return lookup.history == history_ && run != nullptr && run->segment == lookup.run->segment;
+}
+
 void Catalog::on_damage(const Lookup& lookup, const Place& begin, const Place& end) {
   const std::lock_guard guard{mutex_};
+  if (!is_current(lookup, begin.offset)) return;
+  lookup.run->segment->suspect = may_have_gaps_ = true;
+  streams_[lookup.origin].erase(begin, end);
+}
+
+Refusals::Refusal Catalog::on_refused(const Lookup& lookup, Range range) {
+  const std::lock_guard guard{mutex_};
   StreamIndex& stream = streams_[lookup.origin];
-  const Run* run = stream.find(&Place::offset, begin.offset);
-  if (lookup.history != history_ || !run || run->segment != lookup.run->segment) return;
-  run->segment->suspect = maybe_damaged_ = true;
-  stream.erase(begin, end);
+  range = range.within({stream.extent.begin.offset, UINT64_MAX});
+  if (range.empty() || !is_current(lookup, range.begin)) return {};
+  may_have_refusals_ = true;
+  return stream.refusals.add(range);
+}
+
+void Catalog::on_read(const Lookup& lookup, Range range) {
+  const std::lock_guard guard{mutex_};
+  if (is_current(lookup, range.begin)) streams_[lookup.origin].refusals.remove(range);
+}
+
+Catalog::Retries Catalog::begin_round() {
+  const std::lock_guard guard{mutex_};
+  Retries retries;
+  for (auto& [origin, stream] : streams_) {
+    stream.refusals.count_round();
+    for (const Refusals::Refusal& it : stream.refusals.all()) retries.blocks.emplace_back(origin, it.range);
+  }
+  may_have_refusals_ = !retries.blocks.empty();
+  const bool lacks_nothing = find_gaps().empty();
+  for (const auto& [number, segment] : segments_) {
+    if (lacks_nothing) segment->unread = {};
+    segment->unread.count_round();
+    for (const Refusals::Refusal& it : segment->unread.all())
+      retries.positions.emplace_back(segment, it.range);
+  }
+  return retries;
+}
+
+void Catalog::on_scanned(const std::shared_ptr<Segment>& segment, Range positions, const Scan& scan) {
+  const std::lock_guard guard{mutex_};
+  if (!segments_.contains(segment->number) || segment->unread.all().empty()) return;
+  for (const Scanned& record : scan.records) {
+    const Entry& entry = record.entry;
+    const auto voids_it = [&](const Cut& cut) { return cut.voids(entry, segment->number); };
+    StreamIndex* stream = streams_.find(entry.origin());
+    if (stream != nullptr && entry.end().offset <= stream->extent.end.offset &&
+        !stream->find(&Place::offset, entry.begin.offset) && std::ranges::none_of(cuts_, voids_it))
+      stream->insert(entry, segment);
+  }
+  for (const Range unread : scan.unread) {
+    segment->unread.remove({positions.begin, unread.begin});
+    positions.begin = unread.end;
+  }
+  segment->unread.remove(positions);
 }
 
 std::optional<Catalog::Commit> Catalog::prepare_commit() {
@@ -277,7 +377,7 @@ std::optional<Catalog::Commit> Catalog::prepare_commit() {
     return segments_.empty() || segments_.begin()->first >= cut.next_segment;
   });
   Commit commit{.names_changed = std::exchange(names_changed_, false), .manifest = make_manifest()};
-  const bool damaged = !find_damage().empty();
+  const bool damaged = !find_gaps().empty();
   for (const auto& [number, segment] : segments_) {
     if (std::exchange(segment->unsynced, false)) commit.unsynced.push_back(segment->file);
     if (segment.get() == active_) continue;
@@ -292,7 +392,7 @@ std::optional<Catalog::Commit> Catalog::prepare_commit() {
 void Catalog::on_commit_ended(const Commit& commit, bool succeeded) {
   const std::lock_guard guard{mutex_};
   if (!succeeded) {
-    changed_ = needs_all_copies_ = true;
+    changed_ = names_changed_ = needs_all_copies_ = true;
     return;
   }
   for (const auto& [origin, extent] : commit.manifest.streams) streams_[origin].extent.durable = extent.end;

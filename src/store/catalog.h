@@ -25,6 +25,13 @@ class Catalog {
     std::optional<Run> run;
     std::shared_ptr<const SegmentFile> file;  // null if the segment is closed
     std::uint64_t history = 0;
+    bool has_refusals = false;
+    bool may_be_unread = false;  // if there is no run
+  };
+  // What the scrub tries again.
+  struct Retries {
+    std::vector<std::pair<MemberId, Range>> blocks;
+    std::vector<std::pair<std::shared_ptr<Segment>, Range>> positions;
   };
   // All that one sync does, decided at one instant. Appends go on while it is carried out.
   struct Commit {
@@ -41,6 +48,7 @@ class Catalog {
   Extent extent(MemberId origin) const;
   std::vector<MemberId> origins() const;
   std::vector<Damage> damage() const;
+  std::vector<Damage> unreadable() const;
   Usage usage() const;  // without the free bytes
   // Changes with every cut.
   std::uint64_t history() const;
@@ -81,8 +89,13 @@ class Catalog {
   // The rest.
 
   void trim(MemberId origin, const ledger::Tip& tip);
-  // The blocks from `begin` to `end` of that run cannot be read.
+  // Three outcomes of reading blocks of that run. Only damage takes them out of the index.
   void on_damage(const Lookup& lookup, const Place& begin, const Place& end);
+  Refusals::Refusal on_refused(const Lookup& lookup, Range range);
+  void on_read(const Lookup& lookup, Range range);
+  Retries begin_round();
+  // These positions, which opening could not read, have been scanned again.
+  void on_scanned(const std::shared_ptr<Segment>& segment, Range positions, const Scan& scan);
   // Nothing if nothing has changed.
   std::optional<Commit> prepare_commit();
   void on_commit_ended(const Commit& commit, bool succeeded);
@@ -91,7 +104,10 @@ class Catalog {
  private:
   // These need the lock.
   Manifest make_manifest() const;
-  std::vector<Damage> find_damage() const;
+  std::vector<Damage> find_gaps() const;
+  std::vector<Damage> find_holes(bool only_lasting) const;
+  bool may_gaps_be_unread() const;
+  bool is_current(const Lookup& lookup, Offset offset) const;
 
   mutable std::mutex mutex_;
   MemberMap<StreamIndex> streams_;
@@ -105,7 +121,8 @@ class Catalog {
   bool names_changed_ = false;
   // The change must outlive the newest copy of the manifest, because the segments do not tell of it.
   bool needs_all_copies_ = false;
-  mutable bool maybe_damaged_ = true;
+  mutable bool may_have_gaps_ = true;
+  bool may_have_refusals_ = false;
 };
 
 }  // namespace tallyrun::store

@@ -5,6 +5,8 @@ namespace {
 
 // A power loss may tear one copy while another is damaged.
 constexpr unsigned kManifestCopies = 3;
+// With fewer, one spoiled copy would make the last sync's blocks look as if they had never been confirmed.
+constexpr unsigned kManifestCopiesInEachSync = 2;
 
 }  // namespace
 
@@ -33,11 +35,14 @@ absl::Status Committer::cut(MemberId origin, const ledger::Tip& tip, Keep keep) 
   if (keep == Keep::kBefore && (tip.offset < before.begin.offset || tip.offset >= before.end.offset)) {
     return absl::OutOfRangeError("cannot cut a stream outside its extent");
   }
-  // Once the cut is made here it must reach the disk, so a full disk has to say no before.
-  TALLYRUN_TRY(latch.note(manifest_file_.reserve(encode(catalog_.manifest()).size() + Manifest::kGrowthMax)));
+  // Once the cut is made here it must reach the disk, so all that may say no for a while comes before.
   TALLYRUN_TRY(latch.note(appender_.seal_active()));
+  TALLYRUN_TRY(commit());
+  TALLYRUN_TRY(latch.note(manifest_file_.prepare(encode(catalog_.manifest()).size() + Manifest::kGrowthMax)));
   catalog_.cut(origin, tip, keep);
-  return latch.note(fatal(commit()));
+  TALLYRUN_TRY(latch.note(fatal(manifest_file_.write_all(encode(catalog_.manifest())))));
+  commit().IgnoreError();  // it only frees segments, which the next can do as well
+  return latch.status();
 }
 
 absl::Status Committer::plan_spares() {
@@ -66,12 +71,10 @@ absl::Status Committer::commit() {
 // The order is the whole argument: the manifest promises only what is durable, and a segment goes only
 // when no copy of the manifest needs it.
 absl::Status Committer::carry_out(const Catalog::Commit& commit) {
-  for (const auto& segment : commit.unsynced) TALLYRUN_TRY(fatal(segment->file().sync()));
-  if (commit.names_changed)
-    TALLYRUN_TRY(fatal(directory_.files.sync_directory(directory_.options.directory)));
-  const Bytes manifest = encode(commit.manifest);
-  TALLYRUN_TRY(commit.needs_all_copies ? manifest_file_.write_all(manifest)
-                                       : manifest_file_.write_one(manifest));
+  for (const auto& segment : commit.unsynced) TALLYRUN_TRY(segment->file().sync());
+  if (commit.names_changed) TALLYRUN_TRY(directory_.files.sync_directory(directory_.options.directory));
+  TALLYRUN_TRY(manifest_file_.write(encode(commit.manifest),
+                                    commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync));
   return spares_.retire(commit.unused_segments);
 }
 

@@ -12,6 +12,7 @@ class Committer {
   Committer(Directory& directory, Catalog& catalog, Appender& appender, Spares& spares);
 
   absl::StatusOr<Mirror::Found> read_manifest() { return manifest_file_.read(); }
+  absl::Status renew_manifest(ByteView value) { return manifest_file_.write_all(value); }
   absl::Status sync();
   absl::Status cut(MemberId origin, const ledger::Tip& tip, Keep keep);
   // Keeps as many spare files as the last period's writing suggests.

@@ -78,6 +78,20 @@ TEST_F(Damaged, TheLastSavedBlockIsNotTakenForATornTailAfterAPowerLoss) {
   EXPECT_EQ(archive->opening().origin.torn_bytes, 0);
 }
 
+TEST_F(Damaged, TheLastSavedBlockIsNotTakenForATornTailIfACopyOfTheManifestIsSpoiledToo) {
+  save(own, 3);
+  archive.reset();
+  disk.flip_bit(segments("origin").back().path, 8 * segments("origin").back().size - 1);
+  const auto image = disk.snapshot();
+  for (const std::string copy : {"0", "1", "2"}) {
+    archive.reset();
+    disk.restore(*image);
+    disk.flip_bit("origin/manifest." + copy, 170);
+    reopen();
+    EXPECT_THAT(archive->damage(), ElementsAre(Damage{kSelf, own.range(3, 3)})) << copy;
+  }
+}
+
 TEST_F(Damaged, ATornTailIsCutAndIsNoDamage) {
   save(own, 3);
   const std::uint64_t synced = segments("origin").back().size;

@@ -7,17 +7,20 @@
 
 namespace tallyrun::store {
 
-// Whether a read failed for want of the data, and not of a descriptor or a permission.
+// Whether a read has shown that the data is gone or false. One that the disk refuses has shown nothing.
 inline bool is_damage(const absl::Status& read) {
   return absl::IsNotFound(read) || absl::IsOutOfRange(read) || absl::IsDataLoss(read);
 }
+
+inline bool is_refusal(const absl::Status& read) { return absl::IsUnavailable(read); }
 
 // For failures that leave a file's contents unknown, even if the cause was only a full disk.
 inline absl::Status fatal(const absl::Status& status) {
   return status.ok() ? status : absl::InternalError(status.message());
 }
 
-// Keeps a store's first failure to write, other than a full disk.
+// Keeps a store's first failure to write. A full disk is none, nor is a file that could not be opened: both
+// have changed nothing, and come out as RESOURCE_EXHAUSTED.
 class Latch {
  public:
   absl::Status status() const {
@@ -27,6 +30,7 @@ class Latch {
 
   absl::Status note(absl::Status outcome) {
     if (outcome.ok() || absl::IsResourceExhausted(outcome)) return outcome;
+    if (is_refusal(outcome)) return absl::ResourceExhaustedError(outcome.message());
     const std::lock_guard guard{mutex_};
     status_.Update(fatal(outcome));
     return status_;

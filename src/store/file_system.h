@@ -1,5 +1,10 @@
 // All that the stores ask of a disk. Every call may come from any thread.
-// A full disk is RESOURCE_EXHAUSTED, and a missing file NOT_FOUND. Errors name the path.
+// Errors name the path. These have a meaning:
+//
+//   NOT_FOUND, OUT_OF_RANGE  there is no such file, or it is shorter
+//   RESOURCE_EXHAUSTED       the disk is full, or the process has no descriptor left
+//   UNAVAILABLE              the disk has refused to read or to open. That may pass, and has changed nothing
+//   INTERNAL                 a change or a sync has failed, and nobody knows what the disk holds
 #pragma once
 
 #include <memory>

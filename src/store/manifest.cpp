@@ -1,5 +1,5 @@
 // manifest = network:16 member store salt:u32 open_segment synced_bytes
-//            count (origin begin:tip end:tip)* count (origin offset next_segment)*
+//            count (origin begin:tip end:tip)* count (origin offset next_segment)* count (segment size)*
 // Fields without a size are varints.
 #include "store/manifest.h"
 
@@ -27,6 +27,11 @@ Bytes encode(const Manifest& manifest) {
     writer.varint(cut.offset);
     writer.varint(cut.next_segment);
   }
+  writer.varint(manifest.untouched.size());
+  for (const auto& [segment, size] : manifest.untouched) {
+    writer.varint(segment);
+    writer.varint(size);
+  }
   return bytes;
 }
 
@@ -47,6 +52,10 @@ absl::StatusOr<Manifest> parse_manifest(ByteView bytes) {
   }
   for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
     manifest.cuts.push_back({member_at(reader.varint(UINT16_MAX)), reader.varint(), reader.varint()});
+  }
+  for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    const std::uint64_t segment = reader.varint();
+    manifest.untouched[segment] = reader.varint();
   }
   if (!reader.done()) return absl::DataLossError("the manifest is malformed");
   return manifest;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "store/entry.h"
 #include "store/stream.h"
 
 namespace tallyrun::store {
@@ -11,6 +12,10 @@ struct Cut {
   MemberId origin{};
   Offset offset = 0;               // blocks that end after it,
   std::uint64_t next_segment = 0;  // in segments before this one
+
+  bool voids(const Entry& entry, std::uint64_t segment) const {
+    return entry.origin() == origin && segment < next_segment && entry.end().offset > offset;
+  }
 };
 
 // What a store must hold, written after each sync of its segments. Whatever the manifest promises and the
@@ -25,6 +30,9 @@ struct Manifest {
   std::uint64_t synced_bytes = 0;
   std::vector<std::pair<MemberId, Extent>> streams;  // each durable to its end
   std::vector<Cut> cuts;
+  // Unfinished segments that a start has left as they were, because it could not read all of them, and their
+  // sizes. What lies beyond was never acknowledged, and is void.
+  std::map<std::uint64_t, std::uint64_t> untouched;
 
   // The most that one more stream and one more cut can add to the encoding.
   static constexpr std::size_t kGrowthMax = 192;

@@ -69,7 +69,6 @@ void MemoryFile::settle() {
 }
 
 void MemoryFile::tear_unsynced(Random& random) {
-  constexpr std::size_t kSectorBytes = 512;
   enum { kNothing, kEverything, kBeginning, kSomeSectors, kOutcomes };
   const std::uint64_t kept = random.below(kOutcomes);
   if (kept == kEverything) sync();
@@ -94,6 +93,11 @@ void MemoryFile::flip_bit(std::uint64_t bit) {
   for (Contents* contents : {&seen_, &held_}) {
     if (byte < contents->size) contents->own_page(byte / kPageBytes)[byte % kPageBytes] ^= 1U << bit % 8;
   }
+}
+
+bool MemoryFile::has_bad_sector(std::uint64_t position, std::uint64_t size) const {
+  const auto next = bad_sectors_.lower_bound(position / kSectorBytes);
+  return size > 0 && next != bad_sectors_.end() && *next * kSectorBytes < position + size;
 }
 
 void MemoryFile::truncate_durably(std::uint64_t size) {

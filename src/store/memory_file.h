@@ -25,8 +25,11 @@ class MemoryFile {
 
   void flip_bit(std::uint64_t bit);
   void truncate_durably(std::uint64_t size);
+  void spoil_sector(std::uint64_t position) { bad_sectors_.insert(position / kSectorBytes); }
+  bool has_bad_sector(std::uint64_t position, std::uint64_t size) const;
 
  private:
+  static constexpr std::size_t kSectorBytes = 512;
   static constexpr std::size_t kPageBytes = 2048;
   using Page = std::array<std::uint8_t, kPageBytes>;
 
@@ -43,6 +46,7 @@ class MemoryFile {
   Contents seen_;
   Contents held_;
   std::set<std::size_t> dirty_;  // pages
+  std::set<std::size_t> bad_sectors_;
 };
 
 }  // namespace tallyrun::store

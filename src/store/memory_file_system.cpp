@@ -47,6 +47,11 @@ struct MemoryFileSystem::Disk {
   bool syncs_fail = false;
   std::optional<std::uint64_t> changes_left;
   bool dead = false;
+  Trouble trouble;
+
+  absl::Status allow(Attempt attempt, const std::string& path) const {
+    return trouble ? trouble(attempt, path) : absl::OkStatus();
+  }
 
   std::uint64_t used_bytes() const {
     std::uint64_t used = 0;
@@ -81,6 +86,8 @@ class MemoryFileSystem::OpenFile final : public File {
 
   absl::Status read(std::uint64_t position, MutableByteView to) override {
     const std::lock_guard guard{disk_->mutex};
+    TALLYRUN_TRY(disk_->allow(Attempt::kRead, path_));
+    if (file_->has_bad_sector(position, to.size())) return absl::UnavailableError("cannot read " + path_);
     if (position + to.size() > file_->size()) return absl::OutOfRangeError(path_ + " ends too early");
     file_->read(position, to);
     return absl::OkStatus();
@@ -91,6 +98,7 @@ class MemoryFileSystem::OpenFile final : public File {
     TALLYRUN_TRY(disk_->allow_change());
     const std::uint64_t size_max = file_->size() + disk_->free_bytes();
     for (const ByteView part : parts) {
+      if (file_->has_bad_sector(position, part.size())) return absl::InternalError("cannot write " + path_);
       const std::uint64_t room = size_max - std::min(size_max, position);
       if (room > 0) file_->write(position, part.first(std::min<std::uint64_t>(part.size(), room)));
       if (part.size() > room) return absl::ResourceExhaustedError("no space left for " + path_);
@@ -102,6 +110,7 @@ class MemoryFileSystem::OpenFile final : public File {
   absl::Status truncate(std::uint64_t size) override {
     const std::lock_guard guard{disk_->mutex};
     TALLYRUN_TRY(disk_->allow_change());
+    if (file_->has_bad_sector(size, 1)) return absl::InternalError("cannot truncate " + path_);
     file_->truncate(size);
     return absl::OkStatus();
   }
@@ -111,7 +120,7 @@ class MemoryFileSystem::OpenFile final : public File {
     TALLYRUN_TRY(disk_->allow_change());
     if (disk_->syncs_fail) {
       file_->fail_sync();
-      return absl::DataLossError("cannot sync " + path_);
+      return absl::InternalError("cannot sync " + path_);
     }
     file_->sync();
     return absl::OkStatus();
@@ -210,6 +219,16 @@ void MemoryFileSystem::fail_syncs(bool failing) {
   disk_->syncs_fail = failing;
 }
 
+void MemoryFileSystem::set_trouble(Trouble trouble) {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->trouble = std::move(trouble);
+}
+
+void MemoryFileSystem::spoil_sector(const std::string& path, std::uint64_t position) {
+  const std::lock_guard guard{disk_->mutex};
+  if (disk_->names.contains(path)) disk_->names[path]->spoil_sector(position);
+}
+
 void MemoryFileSystem::die_after(std::uint64_t changes) {
   const std::lock_guard guard{disk_->mutex};
   disk_->changes_left = changes;
@@ -228,6 +247,7 @@ void MemoryFileSystem::revive() {
 
 absl::StatusOr<std::unique_ptr<File>> MemoryFileSystem::open(const std::string& path, Access access) {
   const std::lock_guard guard{disk_->mutex};
+  TALLYRUN_TRY(disk_->allow(Attempt::kOpen, path));
   if (!disk_->names.contains(path)) {
     if (access == Access::kRead || !disk_->directories.contains(directory_of(path))) return missing(path);
     TALLYRUN_TRY(disk_->change_name({.to = path, .file = std::make_shared<MemoryFile>()}));
@@ -251,8 +271,9 @@ absl::Status MemoryFileSystem::make_directory(const std::string& directory) {
 
 absl::Status MemoryFileSystem::sync_directory(const std::string& directory) {
   const std::lock_guard guard{disk_->mutex};
+  TALLYRUN_TRY(disk_->allow(Attempt::kOpen, directory));
   TALLYRUN_TRY(disk_->allow_change());
-  if (disk_->syncs_fail) return absl::DataLossError("cannot sync " + directory);
+  if (disk_->syncs_fail) return absl::InternalError("cannot sync " + directory);
   for (const NameChange& change : disk_->unsynced[directory]) change.apply(disk_->durable_names);
   disk_->unsynced.erase(directory);
   return absl::OkStatus();
@@ -260,6 +281,7 @@ absl::Status MemoryFileSystem::sync_directory(const std::string& directory) {
 
 absl::StatusOr<std::vector<std::string>> MemoryFileSystem::list(const std::string& directory) {
   const std::lock_guard guard{disk_->mutex};
+  TALLYRUN_TRY(disk_->allow(Attempt::kOpen, directory));
   if (!disk_->directories.contains(directory)) return missing(directory);
   std::vector<std::string> names;
   for (const auto& [path, file] : disk_->names) {

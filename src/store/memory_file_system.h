@@ -1,6 +1,8 @@
 // A disk in memory that fails as real ones do, repeatably from a seed. For tests and the simulator.
 #pragma once
 
+#include <functional>
+
 #include "store/file_system.h"
 
 namespace tallyrun::store {
@@ -39,6 +41,12 @@ class MemoryFileSystem final : public FileSystem {
   std::uint64_t used_bytes() const;
   // As on Linux, what a failed sync should have written stays readable, and no later sync writes it.
   void fail_syncs(bool failing);
+  // Is asked before each read, and before each call that needs a descriptor. Its error is that call's.
+  enum class Attempt { kRead, kOpen };
+  using Trouble = std::function<absl::Status(Attempt attempt, const std::string& path)>;
+  void set_trouble(Trouble trouble);
+  // For as long as the file lasts, the 512 bytes around this position can be neither read nor changed.
+  void spoil_sector(const std::string& path, std::uint64_t position);
   // After this many more writes, syncs and changes of names, all such calls fail, as if the process had
   // died there. Lasts until revive or lose_power.
   void die_after(std::uint64_t changes);

@@ -1,5 +1,5 @@
 // copy = "TALY" version:u32 generation:u64 length:u32 value checksum:u32, and then anything.
-// This envelope stays the same in all versions, so that a newer format is never taken for damage.
+// This envelope stays the same in all versions, so that another format is never taken for damage.
 #include "store/mirror.h"
 
 #include <fmt/format.h>
@@ -16,6 +16,7 @@ namespace tallyrun::store {
 namespace {
 
 constexpr std::string_view kMagic = "TALY";
+constexpr const char* kNewSuffix = ".new";
 constexpr std::size_t kEnvelopeBytes = 24;
 constexpr std::size_t kFileBytesMin = 512;
 constexpr std::uint64_t kFileBytesMax = 64 << 20;
@@ -49,6 +50,20 @@ std::optional<Copy> parse_copy(ByteView bytes) {
   return copy;
 }
 
+std::size_t file_bytes_for(std::size_t value_bytes) {
+  return std::max(kFileBytesMin, std::bit_ceil(kEnvelopeBytes + value_bytes));
+}
+
+absl::Status other_format(const std::string& path, std::uint32_t version) {
+  const char* advice =
+      version > kFormatVersion
+          ? "run a newer tallyrun"
+          : "it is left as it is: run the older tallyrun that wrote it, or use another directory";
+  return absl::FailedPreconditionError(
+      fmt::format("{} has disk format {}, but this program knows only format {}; {}", path, version,
+                  kFormatVersion, advice));
+}
+
 absl::StatusOr<Bytes> read_file(FileSystem& files, const std::string& path) {
   const absl::StatusOr<std::unique_ptr<File>> file = files.open(path, Access::kRead);
   if (absl::IsNotFound(file.status())) return Bytes{};
@@ -66,8 +81,15 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
   Found found;
   std::vector<std::uint64_t> generations(copies_);
   bool last_is_blank = false;
+  absl::Status refusal;
   for (unsigned index = 0; index < copies_; ++index) {
     const absl::StatusOr<Bytes> bytes = read_file(files_, path(index));
+    if (is_refusal(bytes.status())) {
+      refusal = bytes.status();
+      unread_.insert(index);
+      found.unread.push_back(path(index));
+      continue;
+    }
     if (!bytes.ok() && !is_damage(bytes.status())) return bytes.status();
     last_is_blank = bytes.ok() && std::count(bytes->begin(), bytes->end(), 0) == std::ssize(*bytes);
     const std::optional<Copy> copy = bytes.ok() ? parse_copy(*bytes) : std::nullopt;
@@ -75,14 +97,15 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
       found.spoiled.push_back(path(index));
       continue;
     }
-    if (copy->version != kFormatVersion) {
-      return absl::FailedPreconditionError(
-          fmt::format("{} has disk format {}, but this program knows only format {}; run a newer tallyrun",
-                      path(index), copy->version, kFormatVersion));
-    }
+    if (copy->version != kFormatVersion) return other_format(path(index), copy->version);
     generations[index] = copy->generation;
     if (copy->generation > generation_) found.value.assign(copy->value.begin(), copy->value.end());
     generation_ = std::max(generation_, copy->generation);
+  }
+  if (generation_ == 0 && !refusal.ok()) {
+    return absl::UnavailableError(
+        fmt::format("{}, and no other copy is whole; nothing was changed, so start again once the disk works",
+                    std::string{refusal.message()}));
   }
   // The first write reaches the last copy only when the others are whole.
   if (generation_ == 0 && last_is_blank) return absl::NotFoundError(path(0) + " was never written");
@@ -93,39 +116,68 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
 }
 
 absl::Status Mirror::reserve(std::size_t value_bytes) {
-  const std::size_t needed = std::max(kFileBytesMin, std::bit_ceil(kEnvelopeBytes + value_bytes));
-  TALLYRUN_CHECK(needed <= kFileBytesMax);
-  if (needed <= reserved_bytes_) return absl::OkStatus();
-  for (unsigned index = 0; index < copies_; ++index) {
-    const absl::StatusOr<std::unique_ptr<File>> file = files_.open(path(index), Access::kWrite);
-    TALLYRUN_TRY(file);
-    const absl::StatusOr<std::uint64_t> size = (*file)->size();
-    TALLYRUN_TRY(size);
-    if (*size < needed) TALLYRUN_TRY((*file)->write(*size, Bytes(needed - *size)));
-    // The last run may have died before it synced this copy, and the other is about to be overwritten.
-    if (reserved_bytes_ == 0) TALLYRUN_TRY(fatal((*file)->sync()));
-  }
-  if (reserved_bytes_ == 0) TALLYRUN_TRY(fatal(files_.sync_directory(directory_)));
-  reserved_bytes_ = needed;
+  if (file_bytes_for(value_bytes) <= reserved_bytes_) return absl::OkStatus();
+  TALLYRUN_TRY(prepare(value_bytes));
+  prepared_.clear();
   return absl::OkStatus();
 }
 
-absl::Status Mirror::write(ByteView value, unsigned copies) {
-  TALLYRUN_TRY(reserve(value.size()));
-  const Bytes bytes = encode({kFormatVersion, ++generation_, value});
-  for (; copies > 0; --copies) {
-    const absl::StatusOr<std::unique_ptr<File>> file = files_.open(path(oldest_), Access::kWrite);
+absl::Status Mirror::prepare(std::size_t value_bytes) {
+  if (!prepared_.empty() && file_bytes_for(value_bytes) <= reserved_bytes_) return absl::OkStatus();
+  const std::size_t size = std::max(reserved_bytes_, file_bytes_for(value_bytes));
+  TALLYRUN_CHECK(size <= kFileBytesMax);
+  std::vector<std::unique_ptr<File>> files;
+  for (unsigned copy = 0; copy < copies_; ++copy) {
+    absl::StatusOr<std::unique_ptr<File>> file = open(copy, size);
     TALLYRUN_TRY(file);
-    const bool name_was_lost = (*file)->size().value_or(0) == 0;
-    TALLYRUN_TRY((*file)->write(0, bytes));
-    if (const absl::Status synced = (*file)->sync(); !synced.ok()) {
-      // No later sync would write it, so the next run must not take it for a good copy.
-      (*file)->write(0, Bytes(kMagic.size())).IgnoreError();
-      return fatal(synced);
-    }
-    if (name_was_lost) TALLYRUN_TRY(fatal(files_.sync_directory(directory_)));
-    oldest_ = (oldest_ + 1) % copies_;
+    files.push_back(*std::move(file));
   }
+  TALLYRUN_TRY(sync_names());
+  prepared_ = std::move(files);
+  reserved_bytes_ = size;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<File>> Mirror::open(unsigned copy, std::size_t size) {
+  const std::string name = unread_.contains(copy) ? path(copy) + kNewSuffix : path(copy);
+  if (unread_.contains(copy)) files_.remove(name).IgnoreError();  // an earlier attempt's
+  absl::StatusOr<std::unique_ptr<File>> file = files_.open(name, Access::kWrite);
+  TALLYRUN_TRY(file);
+  const absl::StatusOr<std::uint64_t> found = (*file)->size();
+  TALLYRUN_TRY(found);
+  names_changed_ |= *found == 0;
+  if (*found < size) TALLYRUN_TRY((*file)->write(*found, Bytes(size - *found)));
+  // The last run may have died before it synced this copy, and the other is about to be overwritten.
+  if (reserved_bytes_ == 0) TALLYRUN_TRY((*file)->sync());
+  return file;
+}
+
+absl::Status Mirror::write(ByteView value, unsigned copies) {
+  TALLYRUN_TRY(prepare(value.size()));
+  const std::vector<std::unique_ptr<File>> files = std::exchange(prepared_, {});
+  const Bytes bytes = encode({kFormatVersion, ++generation_, value});
+  for (; copies > 0; --copies, oldest_ = (oldest_ + 1) % copies_)
+    TALLYRUN_TRY(write_oldest(*files[oldest_], bytes));
+  return absl::OkStatus();
+}
+
+absl::Status Mirror::write_oldest(File& file, ByteView bytes) {
+  TALLYRUN_TRY(file.write(0, bytes));
+  if (absl::Status synced = file.sync(); !synced.ok()) {
+    // No later sync would write it, so the next run must not take it for a good copy.
+    file.write(0, Bytes(kMagic.size())).IgnoreError();
+    return synced;
+  }
+  if (!unread_.contains(oldest_)) return absl::OkStatus();
+  TALLYRUN_TRY(files_.rename(path(oldest_) + kNewSuffix, path(oldest_)));
+  unread_.erase(oldest_);
+  names_changed_ = true;
+  return sync_names();
+}
+
+absl::Status Mirror::sync_names() {
+  if (names_changed_) TALLYRUN_TRY(files_.sync_directory(directory_));
+  names_changed_ = false;
   return absl::OkStatus();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/file_system.h"
 
 namespace tallyrun::store {
@@ -16,20 +18,25 @@ class Mirror {
   struct Found {
     Bytes value;                       // the newest
     std::vector<std::string> spoiled;  // copies that are torn, damaged or missing
+    std::vector<std::string> unread;   // the disk has refused, so they may be whole, and newer
   };
   // Comes before any write. NOT_FOUND if no write ever finished, DATA_LOSS if every copy is spoiled,
-  // and FAILED_PRECONDITION for a newer format.
+  // UNAVAILABLE if none is whole but some are unread, and FAILED_PRECONDITION for another format.
   absl::StatusOr<Found> read();
 
   // Afterwards, a value of this size needs no more of the disk.
   absl::Status reserve(std::size_t value_bytes);
-  // Replaces the oldest copy. Should that be damaged later, the value before comes back.
-  absl::Status write_one(ByteView value) { return write(value, 1); }
+  // Besides, the next write then needs no file to be opened.
+  absl::Status prepare(std::size_t value_bytes);
+  // Replaces the oldest copies. Should all of those be damaged later, the value before comes back.
+  absl::Status write(ByteView value, unsigned copies);
   absl::Status write_all(ByteView value) { return write(value, copies_); }
 
  private:
   std::string path(unsigned copy) const { return directory_ + '/' + name_ + '.' + std::to_string(copy); }
-  absl::Status write(ByteView value, unsigned copies);
+  absl::StatusOr<std::unique_ptr<File>> open(unsigned copy, std::size_t size);
+  absl::Status write_oldest(File& file, ByteView bytes);
+  absl::Status sync_names();
 
   FileSystem& files_;
   std::string directory_;
@@ -38,6 +45,10 @@ class Mirror {
   std::uint64_t generation_ = 0;
   unsigned oldest_ = 0;
   std::size_t reserved_bytes_ = 0;
+  // To write into a bad page the kernel would have to read it, so these copies get new files.
+  std::set<unsigned> unread_;
+  bool names_changed_ = true;
+  std::vector<std::unique_ptr<File>> prepared_;  // by copy
 };
 
 }  // namespace tallyrun::store

@@ -6,7 +6,7 @@ namespace tallyrun::store {
 namespace {
 
 // What is done after each step.
-enum class Chore { kNone, kCompact, kPlanSpares };
+enum class Chore { kNone, kCompact, kPlanSpares, kRefuse };
 
 class Trial {
  public:
@@ -24,6 +24,7 @@ class Trial {
       if (random_.chance(0.03)) disk_.die_after(random_.below(12));
       if (random_.chance(0.05)) disk_.set_capacity(random_.chance(0.3) ? disk_.used_bytes() + 300 : 1 << 30);
       disk_.fail_syncs(random_.chance(0.01));
+      if (chore_ == Chore::kRefuse) refuse_some();
       act(streams_[random_.below(streams_.size())]);
       if (chore_ == Chore::kCompact) compact();
       if (chore_ == Chore::kPlanSpares && step % 16 == 0) archive_->plan_spares().IgnoreError();
@@ -32,6 +33,8 @@ class Trial {
       if (failed || random_.chance(0.03)) restart();
     }
     if (testing::Test::HasFailure()) return;
+    refused_share_ = 0;
+    disk_.set_trouble({});
     restart();
     for (Stream& stream : streams_) mend_and_compare(stream);
   }
@@ -78,7 +81,9 @@ class Trial {
     EXPECT_EQ(tip.value_or(stream.tips[height]), stream.tips[height]);
     const ledger::Sequence from = stream.tips[height].next_sequence;
     const auto blocks = archive_->read_batches(stream.origin, from, 3000);
-    ASSERT_TRUE(blocks.ok() || (spoiled_ && absl::IsDataLoss(blocks.status()))) << blocks.status();
+    ASSERT_TRUE(blocks.ok() || (spoiled_ && absl::IsDataLoss(blocks.status())) ||
+                was_refused(blocks.status()))
+        << blocks.status();
     ledger::Sequence next = from;
     for (const StoredBlock& block : blocks.value_or(std::vector<StoredBlock>{})) {
       ASSERT_EQ(block.header.first_sequence, next);
@@ -104,6 +109,22 @@ class Trial {
     if (status.ok()) stream.rewind(height);
   }
 
+  // Reads and opens fail for a while, also in a start. Nothing is spoiled, so no damage may ever be found.
+  void refuse_some() {
+    if (random_.chance(0.1)) archive_->scrub(2000);
+    if (!random_.chance(0.1)) return;
+    refused_share_ = random_.chance(0.5) ? 0 : 0.3 * random_.fraction();
+    disk_.set_trouble([this](MemoryFileSystem::Attempt attempt, const std::string& path) {
+      if (!random_.chance(refused_share_)) return absl::OkStatus();
+      const bool lacks_descriptor = attempt == MemoryFileSystem::Attempt::kOpen && random_.chance(0.5);
+      return lacks_descriptor ? absl::ResourceExhaustedError(path) : absl::UnavailableError(path);
+    });
+  }
+
+  bool was_refused(const absl::Status& status) const {
+    return chore_ == Chore::kRefuse && (absl::IsUnavailable(status) || absl::IsResourceExhausted(status));
+  }
+
   void compact() {
     disk_.set_capacity(disk_.used_bytes() + random_.below(3000));
     archive_->compact(random_.below(3000)).IgnoreError();
@@ -126,7 +147,7 @@ class Trial {
   void spoil_segment() {
     const std::vector<MemoryFileSystem::Listing> files = disk_.files();
     const auto& [path, size] = files[random_.below(files.size())];
-    if (!path.ends_with(".segment") || size == 0) return;
+    if (!path.ends_with(".segment") || size == 0 || chore_ == Chore::kRefuse) return;
     spoiled_ = true;
     if (random_.chance(0.5)) return disk_.flip_bit(path, random_.below(8 * size));
     random_.chance(0.5) ? disk_.truncate_file(path, random_.below(size)) : disk_.lose_file(path);
@@ -140,7 +161,8 @@ class Trial {
       disk_.set_capacity(1 << 30);
       if (random_.chance(0.3)) disk_.die_after(random_.below(40));
       absl::StatusOr<std::unique_ptr<Archive>> opened = Archive::open(disk_, settings_);
-      ASSERT_TRUE(opened.ok() || disk_.dead()) << opened.status();
+      ASSERT_TRUE(opened.ok() || disk_.dead() || was_refused(opened.status())) << opened.status();
+      refused_share_ *= 0.9;
       if (opened.ok()) archive_ = *std::move(opened);
     } while (!archive_);
     disk_.revive();
@@ -181,6 +203,7 @@ class Trial {
   std::vector<Stream> streams_;
   std::vector<std::optional<Bytes>> states_{std::nullopt};  // what the record may be
   bool spoiled_ = false;
+  double refused_share_ = 0;
 };
 
 void run_trials(Chore chore) {
@@ -195,6 +218,7 @@ void run_trials(Chore chore) {
 TEST(ArchiveModel, AgreesThroughCrashesFullDisksAndDamage) { run_trials(Chore::kNone); }
 TEST(ArchiveModel, AgreesWhileSegmentsAreCompacted) { run_trials(Chore::kCompact); }
 TEST(ArchiveModel, AgreesWhileTrimmedSegmentsAreWrittenOver) { run_trials(Chore::kPlanSpares); }
+TEST(ArchiveModel, AgreesWhileReadsAndOpensFail) { run_trials(Chore::kRefuse); }
 
 }  // namespace
 }  // namespace tallyrun::store

@@ -26,22 +26,25 @@ absl::Status write_again(File& file, Range range) {
   Bytes buffer(std::min<std::uint64_t>(range.size(), 1 << 20));
   for (; !range.empty(); range.begin += buffer.size()) {
     buffer.resize(std::min<std::uint64_t>(range.size(), buffer.size()));
-    const absl::Status read = file.read(range.begin, buffer);
-    if (!is_damage(read)) TALLYRUN_TRY(read.ok() ? file.write(range.begin, buffer) : read);
+    TALLYRUN_TRY(file.read(range.begin, buffer));
+    TALLYRUN_TRY(file.write(range.begin, buffer));
   }
   return absl::OkStatus();
 }
 
+// It reads all before it changes anything, and leaves as it is each segment of which a read has failed.
 class Opener {
  public:
   explicit Opener(Log& log) : log_{log}, files_{log.directory.files}, options_{log.directory.options} {}
 
   absl::StatusOr<Findings> run() {
     TALLYRUN_TRY(lock_directory());
-    TALLYRUN_TRY(list_segments());
+    TALLYRUN_TRY(list_files());
     TALLYRUN_TRY(load_manifest());
     for (const auto& [number, segment] : segments_) log_.catalog.add_segment(segment);
     for (const auto& [number, segment] : segments_) TALLYRUN_TRY(load_segment(segment));
+    TALLYRUN_TRY(check_tail());
+    if (writable()) TALLYRUN_TRY(put_right());
     log_.catalog.finish_opening(orphaned_);
     check_newest_segments();
     segments_.clear();  // a segment stays for as long as anybody holds it
@@ -50,6 +53,13 @@ class Opener {
   }
 
  private:
+  // A segment that has no table to go by.
+  struct Unfinished {
+    std::shared_ptr<Segment> segment;
+    Range unsynced;  // its intact records past the last sync, after which it ends
+    bool is_read = false;
+  };
+
   bool writable() const { return options_.access == Access::kWrite; }
 
   absl::Status lock_directory() {
@@ -65,11 +75,11 @@ class Opener {
                     options_.directory));
   }
 
-  absl::Status list_segments() {
+  absl::Status list_files() {
     const absl::StatusOr<std::vector<std::string>> names = files_.list(options_.directory);
     TALLYRUN_TRY(names);
     for (const std::string& name : *names) {
-      if (writable() && Spares::is_spare(name)) TALLYRUN_TRY(files_.remove(options_.directory + '/' + name));
+      if (Spares::is_spare(name)) spares_.push_back(name);
       const std::optional<std::uint64_t> number = segment_number(name);
       if (!number) continue;
       segments_[*number] = std::make_shared<Segment>(Segment{.number = *number});
@@ -79,20 +89,21 @@ class Opener {
 
   absl::Status load_manifest() {
     const absl::StatusOr<Mirror::Found> found = log_.committer.read_manifest();
+    if (writable() && is_damage(found.status())) return begin_anew(found.status());
     const absl::StatusOr<Manifest> manifest = found.ok() ? parse_manifest(found->value) : found.status();
-    if (writable() && is_damage(manifest.status())) return begin_anew(manifest.status());
     TALLYRUN_TRY(manifest);
     if (writable()) TALLYRUN_TRY(check_owner(*manifest, options_));
     for (const std::string& path : found->spoiled) {
       findings_.warnings.push_back(path + " was torn or damaged; another copy is whole");
     }
+    for (const std::string& path : found->unread)
+      findings_.warnings.push_back(path + " could not be read; another copy is whole");
     options_.owner = manifest->owner;
     options_.store = manifest->store;
     log_.directory.salt = manifest->salt;
     log_.catalog.load(*manifest);
-    cuts_ = manifest->cuts;
-    open_segment_ = manifest->open_segment;
-    synced_bytes_ = manifest->synced_bytes;
+    manifest_ = *manifest;
+    copies_ = *found;
     return absl::OkStatus();
   }
 
@@ -113,55 +124,117 @@ class Opener {
     return absl::OkStatus();
   }
 
-  absl::Status load_segment(const std::shared_ptr<Segment>& segment) {
-    const auto file = log_.directory.open_segment(segment->number, options_.access);
-    TALLYRUN_TRY(file);
-    const absl::StatusOr<std::uint64_t> size = (*file)->file().size();
-    TALLYRUN_TRY(size);
-    segment->size = *size;
-    const absl::StatusOr<Table> table = (*file)->read_table(*size);
-    if (!table.ok() && !is_damage(table.status())) return table.status();
-    // A table may have reached the disk before the records that it lists, unless a sync has come since.
-    if (table.ok() && segment->number < open_segment_) {
-      log_.catalog.index_table(segment, *table,
-                               [&](const Entry& entry) { return is_promised(entry, *segment); });
-      return absl::OkStatus();
-    }
-    segment->file = *file;
-    segment->suspect = true;
-    return scan_segment(segment, table.ok() ? table->position : *size);
+  // Only what was never synced can be a torn tail.
+  std::uint64_t synced_bytes_of(std::uint64_t segment) const {
+    if (manifest_.untouched.contains(segment)) return manifest_.untouched.at(segment);
+    if (segment == manifest_.open_segment) return manifest_.synced_bytes;
+    return segment < manifest_.open_segment ? UINT64_MAX : 0;
   }
 
-  absl::Status scan_segment(const std::shared_ptr<Segment>& segment, std::uint64_t records_end) {
-    const absl::StatusOr<std::vector<Scanned>> records = segment->file->scan(records_end);
-    TALLYRUN_TRY(records);
-    // Only what was never synced can be a torn tail.
-    const std::uint64_t synced = segment->number < open_segment_    ? segment->size
-                                 : segment->number == open_segment_ ? std::min(synced_bytes_, segment->size)
-                                                                    : 0;
-    std::uint64_t kept = synced;
-    for (const Scanned& record : *records) {
+  absl::Status load_segment(const std::shared_ptr<Segment>& segment) {
+    const auto file = log_.directory.open_segment(segment->number, options_.access);
+    const absl::StatusOr<std::uint64_t> size = file.ok() ? (*file)->file().size() : file.status();
+    if (is_refusal(size.status())) {
+      pass_over(*segment);
+      return absl::OkStatus();
+    }
+    TALLYRUN_TRY(size);
+    const bool was_untouched = manifest_.untouched.contains(segment->number);
+    segment->size = was_untouched ? std::min(*size, synced_bytes_of(segment->number)) : *size;
+    if (was_untouched) return scan_segment(segment, *file, segment->size, /*is_read=*/true);
+
+    const absl::StatusOr<Table> table = (*file)->read_table(*size);
+    if (is_damage(table.status()) || is_refusal(table.status()))
+      return scan_segment(segment, *file, *size, !is_refusal(table.status()));
+    TALLYRUN_TRY(table);
+    // A table may have reached the disk before the records that it lists, unless a sync has come since.
+    if (segment->number >= manifest_.open_segment)
+      return scan_segment(segment, *file, table->position, /*is_read=*/true);
+    log_.catalog.index_table(segment, *table,
+                             [&](const Entry& entry) { return is_promised(entry, *segment); });
+    return absl::OkStatus();
+  }
+
+  // A segment that would not even open.
+  void pass_over(Segment& segment) {
+    const std::uint64_t synced = synced_bytes_of(segment.number);
+    segment.suspect = true;
+    if (synced > 0) segment.unread.add({0, synced});
+    if (synced != UINT64_MAX) segment.size = synced;
+    leave_untouched(segment);
+  }
+
+  void leave_untouched(Segment& segment) {
+    segment.untouched = synced_bytes_of(segment.number) != UINT64_MAX;
+    is_tail_unread_ |= segment.number >= manifest_.open_segment;
+    findings_.warnings.push_back(log_.directory.path_of(segment.number) +
+                                 " could not be read in full, and is left as it is");
+  }
+
+  absl::Status scan_segment(const std::shared_ptr<Segment>& segment, std::shared_ptr<const SegmentFile> file,
+                            std::uint64_t records_end, bool is_read) {
+    const std::uint64_t synced = std::min(synced_bytes_of(segment->number), segment->size);
+    absl::StatusOr<Scan> head = file->scan({0, std::min(synced, records_end)});
+    TALLYRUN_TRY(head);
+    const absl::StatusOr<Scan> tail = file->scan({synced, records_end});
+    TALLYRUN_TRY(tail);
+    segment->file = std::move(file);
+    segment->suspect = true;
+    for (const Range unread : head->unread) segment->unread.add(unread);
+    // A power loss can leave a sector unreadable, so the tail ends at the first that is.
+    const std::uint64_t tail_end = tail->unread.empty() ? records_end : tail->unread.front().begin;
+    std::ranges::copy_if(tail->records, std::back_inserter(head->records),
+                         [&](const Scanned& record) { return record.entry.position < tail_end; });
+
+    const std::uint64_t kept = std::max(synced, add_blocks(head->records, segment));
+    findings_.torn_bytes += records_end - std::min(records_end, kept);
+    is_read = is_read && head->unread.empty() && tail->unread.empty();
+    if (!is_read) leave_untouched(*segment);
+    unfinished_.push_back({segment, {synced, kept}, is_read});
+    return absl::OkStatus();
+  }
+
+  // Returns the position after the last one that counts.
+  std::uint64_t add_blocks(std::span<const Scanned> records, const std::shared_ptr<Segment>& segment) {
+    std::uint64_t kept = 0;
+    for (const Scanned& record : records) {
       const bool promised = is_promised(record.entry, *segment);
       const std::optional<ledger::Tip> end = promised ? std::nullopt : extension_by(record, *segment);
       if (!promised && !end) continue;
       log_.catalog.add_block(record.entry, segment, end ? &*end : nullptr);
-      kept = std::max<std::uint64_t>(kept, record.entry.position + kRecordHeaderBytes + record.entry.length);
+      kept = record.entry.position + kRecordHeaderBytes + record.entry.length;
     }
-    findings_.torn_bytes += records_end - std::min(records_end, kept);
-    if (!writable()) return absl::OkStatus();
+    return kept;
+  }
 
-    TALLYRUN_TRY(segment->file->file().truncate(kept));
-    TALLYRUN_TRY(write_again(segment->file->file(), {synced, kept}));
-    segment->size = kept;
-    segment->unsynced = true;
-    return log_.appender.seal(segment);
+  // Each sync writes two copies of the manifest. If those may both be missing here, so may its promises.
+  absl::Status check_tail() const {
+    const std::vector<std::string>& unread = copies_.unread;
+    const bool may_be_old = !unread.empty() && unread.size() + copies_.spoiled.size() > 1;
+    if (!may_be_old || (findings_.torn_bytes == 0 && !is_tail_unread_)) return absl::OkStatus();
+    return absl::UnavailableError(
+        fmt::format("cannot read {}, which may tell whether the last bytes in {} were confirmed; nothing was "
+                    "changed, so start again once the disk works",
+                    fmt::join(unread, " and "), options_.directory));
+  }
+
+  absl::Status put_right() {
+    for (const std::string& spare : spares_) TALLYRUN_TRY(files_.remove(options_.directory + '/' + spare));
+    // Or such a copy might be read again later, and promise what is cut off below.
+    if (!copies_.unread.empty()) TALLYRUN_TRY(log_.committer.renew_manifest(copies_.value));
+    for (const auto& [segment, unsynced, is_read] : std::exchange(unfinished_, {})) {
+      if (is_read) TALLYRUN_TRY(segment->file->file().truncate(unsynced.end));
+      TALLYRUN_TRY(write_again(segment->file->file(), unsynced));
+      segment->size = unsynced.end;
+      segment->unsynced = true;
+      if (is_read) TALLYRUN_TRY(log_.appender.seal(segment));
+    }
+    return absl::OkStatus();
   }
 
   bool is_cut(const Entry& entry, const Segment& segment) const {
-    return std::any_of(cuts_.begin(), cuts_.end(), [&](const Cut& cut) {
-      return cut.origin == entry.origin() && segment.number < cut.next_segment &&
-             entry.end().offset > cut.offset;
-    });
+    return std::ranges::any_of(manifest_.cuts,
+                               [&](const Cut& cut) { return cut.voids(entry, segment.number); });
   }
 
   bool is_promised(const Entry& entry, const Segment& segment) const {
@@ -197,9 +270,11 @@ class Opener {
   LogOptions& options_;
   Findings findings_;
   std::map<std::uint64_t, std::shared_ptr<Segment>> segments_;
-  std::vector<Cut> cuts_;
-  std::uint64_t open_segment_ = 0;
-  std::uint64_t synced_bytes_ = 0;
+  std::vector<std::string> spares_;
+  Mirror::Found copies_;  // of the manifest
+  Manifest manifest_;
+  std::vector<Unfinished> unfinished_;
+  bool is_tail_unread_ = false;
   std::set<MemberId> orphaned_;  // streams with blocks behind a torn one, which must never count again
 };
 

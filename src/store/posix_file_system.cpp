@@ -11,16 +11,27 @@
 #include <random>
 
 #include "base/try.h"
+#include "store/failure.h"
 #include "store/file_system.h"
 
 namespace tallyrun::store {
 namespace {
 
-absl::Status failure(const char* action, const std::string& path, int error = errno) {
-  const std::string text = std::string{"cannot "} + action + ' ' + path;
-  const absl::Status status = absl::ErrnoToStatus(error, text);
-  const bool damaged = error == EIO || error == EBADMSG || error == EUCLEAN;
-  return damaged ? absl::DataLossError(status.message()) : status;
+// Abseil's own codes will not do: it takes a device that is away for a file that is missing.
+absl::Status failure(absl::StatusCode otherwise, const char* action, const std::string& path, int error) {
+  const absl::Status status = absl::ErrnoToStatus(error, std::string{"cannot "} + action + ' ' + path);
+  const bool is_plain = error == ENOENT || error == ENOTDIR || absl::IsPermissionDenied(status) ||
+                        absl::IsResourceExhausted(status);
+  return is_plain ? status : absl::Status{otherwise, status.message()};
+}
+
+// Of a call that changes nothing.
+absl::Status refusal(const char* action, const std::string& path, int error = errno) {
+  return failure(absl::StatusCode::kUnavailable, action, path, error);
+}
+
+absl::Status failure(const char* action, const std::string& path) {
+  return failure(absl::StatusCode::kInternal, action, path, errno);
 }
 
 absl::Status outcome(int result, const char* action, const std::string& path) {
@@ -46,7 +57,7 @@ class PosixFile final : public File {
     while (!to.empty()) {
       const ssize_t count = ::pread(descriptor_, to.data(), to.size(), static_cast<off_t>(position));
       if (count < 0 && errno == EINTR) continue;
-      if (count < 0) return failure("read", path_);
+      if (count < 0) return refusal("read", path_);
       if (count == 0) return absl::OutOfRangeError(path_ + " ends too early");
       to = to.subspan(count);
       position += count;
@@ -74,11 +85,11 @@ class PosixFile final : public File {
     return outcome(::ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
   }
 
-  absl::Status sync() override { return outcome(::fdatasync(descriptor_), "sync", path_); }
+  absl::Status sync() override { return fatal(outcome(::fdatasync(descriptor_), "sync", path_)); }
 
   absl::StatusOr<std::uint64_t> size() override {
     struct stat facts {};
-    TALLYRUN_TRY(outcome(::fstat(descriptor_, &facts), "measure", path_));
+    if (::fstat(descriptor_, &facts) != 0) return refusal("measure", path_);
     return facts.st_size;
   }
 
@@ -98,7 +109,7 @@ class PosixFileSystem final : public FileSystem {
   absl::StatusOr<std::unique_ptr<File>> open(const std::string& path, Access access) override {
     const int flags = access == Access::kRead ? O_RDONLY : O_RDWR | O_CREAT;
     const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0640);
-    if (descriptor < 0) return failure("open", path);
+    if (descriptor < 0) return refusal("open", path);
     return std::make_unique<PosixFile>(descriptor, path);
   }
 
@@ -124,9 +135,9 @@ class PosixFileSystem final : public FileSystem {
 
   absl::Status sync_directory(const std::string& directory) override {
     const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-    if (descriptor < 0) return failure("open", directory);
+    if (descriptor < 0) return refusal("open", directory);
     const PosixFile closer{descriptor, directory};
-    return outcome(::fsync(descriptor), "sync", directory);
+    return fatal(outcome(::fsync(descriptor), "sync", directory));
   }
 
   absl::StatusOr<std::vector<std::string>> list(const std::string& directory) override {
@@ -136,14 +147,14 @@ class PosixFileSystem final : public FileSystem {
          entry.increment(error)) {
       if (std::error_code ignored; !entry->is_directory(ignored)) names.push_back(entry->path().filename());
     }
-    if (error) return failure("list", directory, error.value());
+    if (error) return refusal("list", directory, error.value());
     std::sort(names.begin(), names.end());
     return names;
   }
 
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override {
     struct statvfs facts {};
-    TALLYRUN_TRY(outcome(::statvfs(directory.c_str(), &facts), "measure", directory));
+    if (::statvfs(directory.c_str(), &facts) != 0) return refusal("measure", directory);
     return std::uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 

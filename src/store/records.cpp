@@ -59,6 +59,8 @@ absl::Status Records::load(Access access, std::vector<std::string>& warnings) {
     TALLYRUN_TRY(found);
     for (const std::string& path : found->spoiled)
       warnings.push_back(path + " was torn or damaged; its twin is whole");
+    for (const std::string& path : found->unread)
+      warnings.push_back(path + " could not be read; its twin is whole");
     values_[name] = found->value;
     // Also when the copies agree: the last run may have died, or failed, before the second was durable.
     if (access == Access::kRead) continue;

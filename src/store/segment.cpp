@@ -16,6 +16,9 @@ namespace {
 constexpr std::string_view kMagic = "TREC";
 constexpr std::size_t kTrailerBytes = 8;
 constexpr std::size_t kTableEntriesMax = 1 << 22;
+constexpr std::size_t kPageBytes = 4096;
+
+std::uint64_t next_page(std::uint64_t position) { return (position / kPageBytes + 1) * kPageBytes; }
 
 }  // namespace
 
@@ -61,7 +64,7 @@ absl::StatusOr<std::uint64_t> SegmentFile::write_records(std::uint64_t position,
   }
   TALLYRUN_CHECK(end <= UINT32_MAX);
   // To change a part of an old page, the kernel would first wait for the disk to read it.
-  static constexpr std::array<std::uint8_t, 4096> kPage{};
+  static constexpr std::array<std::uint8_t, kPageBytes> kPage{};
   const std::size_t rest = -end % kPage.size();
   if (rest > 0 && end + rest <= old_end) parts.push_back(ByteView{kPage}.first(rest));
   TALLYRUN_TRY(file_->write(position, parts));
@@ -125,12 +128,13 @@ absl::StatusOr<Table> SegmentFile::read_table(std::uint64_t file_size) const {
   return Table{position, *std::move(entries)};
 }
 
-absl::StatusOr<Scanned> SegmentFile::scan_record(std::uint64_t position, std::uint64_t file_size,
-                                                 Bytes& buffer) const {
+// The record at the first of these positions.
+absl::StatusOr<Scanned> SegmentFile::scan_record(Range positions, Bytes& buffer) const {
+  const std::uint64_t position = positions.begin;
   std::array<std::uint8_t, kRecordHeaderBytes> header_bytes;
   TALLYRUN_TRY(file_->read(position, header_bytes));
   const std::optional<Header> header = parse_header(position, header_bytes);
-  if (!header || header->length > std::min<std::uint64_t>(file_size, INT_MAX)) {
+  if (!header || kRecordHeaderBytes + header->length > std::min<std::uint64_t>(positions.size(), INT_MAX)) {
     return absl::DataLossError("no record");
   }
   buffer.resize(std::max<std::size_t>(buffer.size(), header->length));
@@ -142,29 +146,45 @@ absl::StatusOr<Scanned> SegmentFile::scan_record(std::uint64_t position, std::ui
                  parsed->previous, header->hash};
 }
 
-// The next position where a record might begin, or the file's size.
-std::uint64_t SegmentFile::find_magic(std::uint64_t from, std::uint64_t file_size) const {
-  std::array<std::uint8_t, 4096> buffer;
-  while (from + kRecordHeaderBytes < file_size) {
-    const MutableByteView window{buffer.data(), std::min<std::uint64_t>(buffer.size(), file_size - from)};
-    const std::size_t found = file_->read(from, window).ok() ? as_text(window).find(kMagic) : kMagic.npos;
-    if (found != kMagic.npos) return from + found;
-    from += window.size() - (kMagic.size() - 1);
+// Searches the rest of one page, with one read whatever a payload has put there. Returns where a header
+// begins, or else the next page.
+absl::StatusOr<std::uint64_t> SegmentFile::find_header(Range positions) const {
+  const std::uint64_t end = next_page(positions.begin);
+  std::array<std::uint8_t, kPageBytes + kRecordHeaderBytes> buffer;
+  const MutableByteView window{buffer.data(), positions.within({0, end + kRecordHeaderBytes - 1}).size()};
+  TALLYRUN_TRY(file_->read(positions.begin, window));
+  const std::string_view text = as_text(window);
+  for (std::size_t at = text.find(kMagic); at != text.npos; at = text.find(kMagic, at + 1)) {
+    if (at + kRecordHeaderBytes > window.size()) break;
+    if (parse_header(positions.begin + at, window.subspan(at))) return positions.begin + at;
   }
-  return file_size;
+  return end;
 }
 
-absl::StatusOr<std::vector<Scanned>> SegmentFile::scan(std::uint64_t file_size) const {
-  std::vector<Scanned> records;
+absl::StatusOr<Scan> SegmentFile::scan(Range positions) const {
+  Scan scan;
   Bytes buffer;
-  for (std::uint64_t position = 0; position < file_size;) {
-    const absl::StatusOr<Scanned> record = scan_record(position, file_size, buffer);
-    if (!record.ok() && !is_damage(record.status())) return record.status();
-    if (record.ok()) records.push_back(*record);
-    position = record.ok() ? position + kRecordHeaderBytes + record->entry.length
-                           : find_magic(position + 1, file_size);
+  std::uint64_t intact_until = positions.begin;
+  bool was_refused = false;  // since then
+  const auto note = [&](const absl::Status& read) {
+    was_refused |= is_refusal(read);
+    return is_refusal(read) || is_damage(read) ? absl::OkStatus() : read;
+  };
+  while (!positions.empty()) {
+    const absl::StatusOr<Scanned> record = scan_record(positions, buffer);
+    TALLYRUN_TRY(note(record.status()));
+    if (record.ok()) {
+      if (std::exchange(was_refused, false)) scan.unread.push_back({intact_until, positions.begin});
+      scan.records.push_back(*record);
+      intact_until = positions.begin += kRecordHeaderBytes + record->entry.length;
+    } else {
+      const absl::StatusOr<std::uint64_t> next = find_header({positions.begin + 1, positions.end});
+      TALLYRUN_TRY(note(next.status()));
+      positions.begin = next.value_or(next_page(positions.begin + 1));
+    }
   }
-  return records;
+  if (was_refused) scan.unread.push_back({intact_until, positions.end});
+  return scan;
 }
 
 }  // namespace tallyrun::store

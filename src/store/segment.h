@@ -41,6 +41,11 @@ struct Scanned {
   ledger::Digest hash{};
 };
 
+struct Scan {
+  std::vector<Scanned> records;
+  std::vector<Range> unread;  // positions where more may lie, but the disk refused to read
+};
+
 // It has no state but the file's, so any number of threads may use it.
 class SegmentFile {
  public:
@@ -57,8 +62,8 @@ class SegmentFile {
   absl::StatusOr<Record> read_record(const Entry& entry) const;
   absl::StatusOr<std::vector<Entry>> read_entries(std::uint64_t position, std::size_t count) const;
   absl::StatusOr<Table> read_table(std::uint64_t file_size) const;
-  // Every intact record in order, also those behind damage.
-  absl::StatusOr<std::vector<Scanned>> scan(std::uint64_t file_size) const;
+  // Every intact record within these positions, in order, also those behind damage.
+  absl::StatusOr<Scan> scan(Range positions) const;
 
  private:
   struct Header;
@@ -66,8 +71,8 @@ class SegmentFile {
   // Valid only at this position of this segment of this store.
   std::uint32_t checksum_at(std::uint64_t position, ByteView bytes) const;
   std::optional<Header> parse_header(std::uint64_t position, ByteView bytes) const;
-  absl::StatusOr<Scanned> scan_record(std::uint64_t position, std::uint64_t file_size, Bytes& buffer) const;
-  std::uint64_t find_magic(std::uint64_t from, std::uint64_t file_size) const;
+  absl::StatusOr<Scanned> scan_record(Range positions, Bytes& buffer) const;
+  absl::StatusOr<std::uint64_t> find_header(Range positions) const;
 
   std::unique_ptr<File> file_;
   std::uint32_t salt_;

@@ -1,7 +1,6 @@
 #include "store/spares.h"
 
 #include "base/try.h"
-#include "store/failure.h"
 #include "store/segment.h"
 
 namespace tallyrun::store {
@@ -30,7 +29,10 @@ absl::Status Spares::retire(std::span<const Unused> segments) {
   }
   if (kept.empty()) return absl::OkStatus();
   // Or a power loss could leave new bytes under an old segment's name.
-  TALLYRUN_TRY(fatal(files_.sync_directory(directory_)));
+  if (absl::Status synced = files_.sync_directory(directory_); !synced.ok()) {
+    for (const Unused& spare : kept) TALLYRUN_TRY(remove(path_of(spare.number, kSuffix)));
+    return synced;
+  }
   const std::lock_guard guard{mutex_};
   spares_.insert(spares_.end(), kept.begin(), kept.end());
   return absl::OkStatus();

@@ -31,6 +31,7 @@ void StreamIndex::insert(Run run) {
 }
 
 void StreamIndex::erase(const Place& begin, const Place& end) {
+  refusals.remove({begin.offset, end.offset});
   auto first = runs_.begin() + first_ending_after(&Place::offset, begin.offset);
   if (first != runs_.end() && first->begin.offset < begin.offset) {
     Run head = *first;
@@ -44,6 +45,7 @@ void StreamIndex::erase(const Place& begin, const Place& end) {
 }
 
 void StreamIndex::drop_trimmed() {
+  refusals.remove({0, extent.begin.offset});
   runs_.erase(runs_.begin(), runs_.begin() + first_ending_after(&Place::offset, extent.begin.offset));
 }
 

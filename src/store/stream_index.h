@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/refusals.h"
 #include "store/segment.h"
 #include "store/stream.h"
 
@@ -14,6 +15,10 @@ struct Segment {
   bool unsynced = false;
   // It may hold what somebody could still salvage, so it stays for as long as the store has damage.
   bool suspect = false;
+  // See Manifest::untouched.
+  bool untouched = false;
+  // The positions that opening could not read. Any block that the store lacks may lie there.
+  Refusals unread;
 };
 
 // Consecutive blocks of one stream in one segment. Once the segment has a table, their entries stay
@@ -35,10 +40,11 @@ struct Run {
   }
 };
 
-// Where the blocks of one stream are. Whatever lies within the extent and in no run is damage.
+// Where the blocks of one stream are. Whatever lies within the extent and in no run is a gap.
 class StreamIndex {
  public:
   Extent extent;
+  Refusals refusals;  // of blocks that are in runs
 
   // Both replace whatever was there.
   void insert(const Entry& entry, const std::shared_ptr<Segment>& segment);

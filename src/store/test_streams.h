@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "base/try.h"
 #include "store/archive.h"
 #include "store/memory_file_system.h"
@@ -86,6 +88,14 @@ class ArchiveFixture : public testing::Test {
     std::erase_if(found, [&](const auto& file) {
       return !file.path.starts_with(directory) || !file.path.ends_with(".segment");
     });
+    return found;
+  }
+
+  // By path.
+  std::map<std::string, Bytes> contents() {
+    std::map<std::string, Bytes> found;
+    for (const auto& [path, size] : disk.files())
+      TALLYRUN_CHECK(disk.open(path, Access::kRead).value()->read(0, found[path] = Bytes(size)).ok());
     return found;
   }
 

@@ -54,20 +54,28 @@ void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query, ledger
                    .spared = spared};
   context_.run(
       Executor::kReads,
-      [&context = context_, origin, reply, oldest = floors_.known(origin).checkpoint.seal]() mutable {
+      [&context = context_, origin, reply,
+       oldest = floors_.known(origin).checkpoint.seal]() mutable -> std::optional<ChainReply> {
         const Landmark landmark = reply.query.landmark;
         const Comparison comparison = compare(context.archive, origin, landmark);
+        // A reply that neither agrees nor shows a seal disowns the block, so a failed read gets none.
+        if (comparison == Comparison::kUnreadable) return std::nullopt;
         reply.agrees = comparison == Comparison::kAgrees;
-        if (comparison == Comparison::kDiffers)
-          reply.instead = seal_at(context.archive, context.network, origin, landmark.height);
-        // That block is damaged. A later one can still prove a fork, by its incarnation.
+        // If that block is damaged, a later one can still prove a fork, by its incarnation.
         const std::uint64_t last = context.archive.extent(origin).end.height;
-        if (comparison == Comparison::kNotHeld && landmark.height < last)
-          reply.instead = seal_at(context.archive, context.network, origin, last);
+        const bool differs = comparison == Comparison::kDiffers;
+        if (differs || (comparison == Comparison::kNotHeld && landmark.height < last)) {
+          const auto seal =
+              read_seal(context.archive, context.network, origin, differs ? landmark.height : last);
+          if (absl::IsUnavailable(seal.status())) return std::nullopt;
+          if (seal.ok()) reply.instead = *seal;
+        }
         if (!reply.agrees && !reply.instead && oldest.height >= landmark.height) reply.instead = oldest;
         return reply;
       },
-      [this, peer](const ChainReply& found, Instant) { outbox_.send(peer, found); });
+      [this, peer](const std::optional<ChainReply>& found, Instant) {
+        if (found) outbox_.send(peer, *found);
+      });
 }
 
 void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {

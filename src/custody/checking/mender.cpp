@@ -11,7 +11,8 @@ constexpr std::uint64_t kStepBytes = 1 << 20;
 }  // namespace
 
 void Mender::tick(Instant now) {
-  std::vector<store::Damage> damage = context_.archive.damage();
+  feed_.retry_reads();
+  std::vector<store::Damage> damage = context_.archive.unreadable();
   std::erase_if(damage,
                 [&](const store::Damage& it) { return !context_.roster->find_present_or_former(it.origin); });
 
@@ -24,13 +25,7 @@ void Mender::tick(Instant now) {
       ++next;
       continue;
     }
-    if (wanted) {
-      outbox_.alarm(
-          "damage",
-          fmt::format("no member has yet supplied the damaged bytes {} to {} of the stream of {}; "
-                      "if none has them, the governors can give them up with `tallyrun roster floor`",
-                      repair.wanted.begin, repair.wanted.end, context_.name_of(origin)));
-    }
+    if (wanted) complain(origin, repair);
     context_.carrier.cancel_refetch(origin, repair.wanted);
     feed_.set(origin, &Feed::Stream::unmended, wanted);
     next = repairs_.erase(next);
@@ -40,11 +35,28 @@ void Mender::tick(Instant now) {
   for (std::size_t seen = 0; seen < damage.size() && repairs_.size() < kRepairsMax; ++seen) {
     const auto& [origin, range] = damage[(first + seen) % damage.size()];
     if (repairs_.contains(origin)) continue;
-    outbox_.warn("damage", fmt::format("fetching the damaged bytes {} to {} of the stream of {} again",
-                                       range.begin, range.end, context_.name_of(origin)));
+    outbox_.warn("damage", fmt::format("fetching the {} bytes {} to {} of the stream of {} again",
+                                       is_damaged(origin, range) ? "damaged" : "unreadable", range.begin,
+                                       range.end, context_.name_of(origin)));
     fetch(origin, repairs_[origin] = {.damage = range},
           std::clamp(std::exchange(next_steps_[origin], 0), kFirstStepBytes, kStepBytes), now);
   }
+}
+
+// And not merely unreadable.
+bool Mender::is_damaged(MemberId origin, Range range) const {
+  return std::ranges::count(context_.archive.damage(), store::Damage{origin, range}) > 0;
+}
+
+void Mender::complain(MemberId origin, const Repair& repair) {
+  const bool damaged = is_damaged(origin, repair.damage);
+  outbox_.alarm(
+      "damage",
+      fmt::format("no member has yet supplied the {} bytes {} to {} of the stream of {}; {}",
+                  damaged ? "damaged" : "unreadable", repair.wanted.begin, repair.wanted.end,
+                  context_.name_of(origin),
+                  damaged ? "if none has them, the governors can give them up with `tallyrun roster floor`"
+                          : "they may be intact here, so look after the disk"));
 }
 
 // Only whole blocks can be kept, so on a slow path giving up would mean never to finish.

@@ -8,8 +8,8 @@
 
 namespace tallyrun::custody {
 
-// Fetches damaged parts of either store from peers, from the end backwards, since each block's hash is in
-// the block after it.
+// Fetches damaged or unreadable parts of either store from peers, from the end backwards, since each block's
+// hash is in the block after it.
 class Mender {
  public:
   Mender(const Context& context, Outbox& outbox, Random& random, Feed& feed)
@@ -28,6 +28,8 @@ class Mender {
   };
 
   void fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now);
+  bool is_damaged(MemberId origin, Range range) const;
+  void complain(MemberId origin, const Repair& repair);
   bool deserves_time(MemberId origin, Repair& repair, Instant now);
   void on_mended(MemberId origin, const absl::Status& status, Instant now);
 

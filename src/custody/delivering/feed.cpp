@@ -130,10 +130,17 @@ class Feed::Subscriber final : public Subscription {
     if (absl::IsOutOfRange(error) || absl::IsFailedPrecondition(error)) {
       report({origin, absl::IsOutOfRange(error) ? Kind::kTrimmed : Kind::kOtherHistory, text}, reading);
       stop(origin, error);
-    } else if (!absl::IsDataLoss(error)) {
+    } else if (!absl::IsDataLoss(error) && !absl::IsUnavailable(error)) {
       failure_ = error;  // the node's own trouble, and no stream's
-    } else if (stream.unmended &&
-               std::ranges::count(feed_.archive_.damage(), origin, &store::Damage::origin) > 0) {
+    } else {
+      wait_at_hole(origin, stream, reading);
+    }
+  }
+
+  void wait_at_hole(MemberId origin, const Stream& stream, Reading& reading) {
+    feed_.retry_later(origin);
+    if (stream.unmended &&
+        std::ranges::count(feed_.archive_.unreadable(), origin, &store::Damage::origin) > 0) {
       const std::string what =
           fmt::format("the copy of the stream of member {} is damaged", index_of(origin));
       report({origin, Kind::kDamaged, what + ", and no member has supplied that part yet"}, reading);
@@ -188,7 +195,7 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
   }
   absl::StatusOr<std::vector<store::StoredBlock>> blocks = archive_.read_batches(origin, sequence, 1);
   if (absl::IsOutOfRange(blocks.status())) return absl::OutOfRangeError(batch + " is trimmed");
-  if (!blocks.ok() || blocks->empty()) return absl::UnavailableError(batch + " is being fetched again");
+  if (!blocks.ok() || blocks->empty()) return absl::UnavailableError(batch + " cannot be read just now");
   return run_of(std::move(blocks->front()), sequence, sequence + 1);
 }
 
@@ -201,6 +208,16 @@ void Feed::offer(MemberId origin, ledger::Sequence next) {
 void Feed::on_announced(MemberId origin, ledger::Sequence next) {
   const std::lock_guard lock{mutex_};
   streams_[origin].announced = std::min(streams_[origin].announced.value_or(next), next);
+}
+
+void Feed::retry_later(MemberId origin) {
+  const std::lock_guard lock{mutex_};
+  to_retry_.insert(origin);
+}
+
+void Feed::retry_reads() {
+  const std::lock_guard lock{mutex_};
+  for (const MemberId origin : std::exchange(to_retry_, {})) tell_subscribers(origin);
 }
 
 void Feed::wake_subscribers() {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 
 #include "base/member_map.h"
 #include "custody/interface/delivery.h"
@@ -44,6 +45,8 @@ class Feed final : public Delivery {
     tell_subscribers(origin);
   }
   void set_recovered(bool recovered) { recovered_ = recovered; }
+  // Subscribers whose read has failed look again: nothing else tells them when a disk works once more.
+  void retry_reads();
   // Once for all the changes above, or a subscriber would get a response for each.
   void wake_subscribers();
   Stream stream(MemberId origin) const;
@@ -51,6 +54,7 @@ class Feed final : public Delivery {
  private:
   class Subscriber;
 
+  void retry_later(MemberId origin);
   void tell_subscribers(MemberId origin);  // needs the lock
 
   store::Archive& archive_;
@@ -59,6 +63,7 @@ class Feed final : public Delivery {
   mutable std::mutex mutex_;
   MemberMap<Stream> streams_;
   std::vector<Subscriber*> subscribers_;
+  std::set<MemberId> to_retry_;
 };
 
 }  // namespace tallyrun::custody

@@ -5,14 +5,15 @@ namespace {
 
 constexpr Offset kNoLimit = UINT64_MAX;
 
-// Incarnations only rise along a chain, so this searches by halves. A block that cannot be read counts as
-// early enough, which makes the answer too high and never too low.
-Offset find_end(store::Archive& archive, MemberId origin, ledger::Incarnation incarnation) {
+// Incarnations only rise along a chain, so this searches by halves. A damaged block counts as
+// early enough, which makes the answer too high and never too low. After a failed read there is no answer.
+std::optional<Offset> find_end(store::Archive& archive, MemberId origin, ledger::Incarnation incarnation) {
   const store::Extent extent = archive.extent(origin);
   Offset end = extent.durable.offset;
   for (std::uint64_t early = extent.begin.height, late = extent.durable.height + 1; early + 1 < late;) {
     const std::uint64_t middle = early + (late - early) / 2;
     const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, middle);
+    if (absl::IsUnavailable(block.status())) return std::nullopt;
     const bool is_late = block.ok() && block->header.incarnation > incarnation;
     (is_late ? late : early) = middle;
     if (is_late) end = block->offset;
@@ -53,8 +54,8 @@ void IncarnationEnds::on_query(MemberId peer, const IncarnationQuery& query) {
   context_.run(
       Executor::kReads,
       [&context = context_, query] { return find_end(context.archive, context.self, query.incarnation); },
-      [this, peer, query](Offset end, Instant) {
-        outbox_.send(peer, IncarnationEnd{query.incarnation, end});
+      [this, peer, query](std::optional<Offset> end, Instant) {
+        if (end) outbox_.send(peer, IncarnationEnd{query.incarnation, *end});
       });
 }
 

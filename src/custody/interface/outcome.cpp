@@ -17,7 +17,7 @@ Meaning meaning_of(Reason reason) {
     case Reason::kQueueFull:
       return {kResourceExhausted, "queue_full", "too many batches are waiting for the network"};
     case Reason::kDiskFull:
-      return {kResourceExhausted, "disk_full", "the origin log's disk is full"};
+      return {kResourceExhausted, "disk_full", "the origin log's disk is full, or its files will not open"};
     case Reason::kDiskSlow:
       return {kResourceExhausted, "disk_slow", "the origin log's disk takes too long to sync"};
     case Reason::kNoMajority:

@@ -10,14 +10,21 @@ Comparison compare(store::Archive& archive, MemberId origin, Landmark landmark) 
   }
   if (landmark.height < extent.begin.height) return Comparison::kTrimmed;
   const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, landmark.height);
+  if (absl::IsUnavailable(block.status())) return Comparison::kUnreadable;
   return block.ok() ? agrees_if(block->hash == landmark.hash) : Comparison::kNotHeld;
+}
+
+absl::StatusOr<ledger::Seal> read_seal(store::Archive& archive, const ledger::NetworkId& network,
+                                       MemberId origin, std::uint64_t height) {
+  absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
+  if (!block.ok()) return block.status();
+  return ledger::hash_block(network, *std::move(block)).seal();
 }
 
 std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::NetworkId& network,
                                     MemberId origin, std::uint64_t height) {
-  absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
-  if (!block.ok()) return std::nullopt;
-  return ledger::hash_block(network, *std::move(block)).seal();
+  const absl::StatusOr<ledger::Seal> seal = read_seal(archive, network, origin, height);
+  return seal.ok() ? std::optional{*seal} : std::nullopt;
 }
 
 std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId origin) {

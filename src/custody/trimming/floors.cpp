@@ -17,8 +17,11 @@ constexpr std::array kStores{Store::kOrigin, Store::kReplicas};
 // the store, to spare a large and idle network.
 void set_room_aside(store::Archive& archive, Store store, std::size_t record_bytes_max) {
   const std::size_t affordable = std::max<std::size_t>(32'000, archive.usage(store).used_bytes / 4);
-  if (record_bytes_max > 0)
-    archive.reserve(kRecord, std::min(record_bytes_max, affordable), store).IgnoreError();
+  if (record_bytes_max == 0) return;
+  // A blank copy cannot stand in for a twin that the disk will not read.
+  if (absl::IsNotFound(archive.get(kRecord, store).status()))
+    archive.put(kRecord, encode_struct(Record{}), store).IgnoreError();
+  archive.reserve(kRecord, std::min(record_bytes_max, affordable), store).IgnoreError();
 }
 
 }  // namespace

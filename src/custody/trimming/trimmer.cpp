@@ -24,9 +24,11 @@ Offset end_of_damage(const ledger::Checkpoint& floor, std::span<const store::Dam
 }
 
 // The next block says where the lost one ended.
-std::optional<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, Offset offset) {
+absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, Offset offset) {
   const auto blocks = archive.read_blocks(origin, offset, 1);
-  if (!blocks.ok() || blocks->empty() || blocks->front().offset != offset) return std::nullopt;
+  if (!blocks.ok()) return blocks.status();
+  if (blocks->empty() || blocks->front().offset != offset)
+    return absl::NotFoundError("no block begins there");
   const ledger::BlockHeader& next = blocks->front().header;
   return ledger::Tip{offset, next.height - 1, next.first_sequence, next.previous,
                      ledger::mark_of(next.previous)};
@@ -98,14 +100,15 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
       [&archive = context_.archive, origin = floor.origin, tip = floor.tip, until] {
         if (tip.offset > archive.extent(origin).end.offset) return false;
         const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, tip.offset);
+        if (absl::IsUnavailable(held.status())) return true;  // a later tick asks again
         if (held.ok() ? *held != tip : !absl::IsDataLoss(held.status())) return false;
-        archive.trim(origin,
-                     until < tip.offset ? tip_after_damage(archive, origin, until).value_or(tip) : tip);
+        const auto begin = until < tip.offset ? tip_after_damage(archive, origin, until) : tip;
+        if (!absl::IsUnavailable(begin.status())) archive.trim(origin, begin.value_or(tip));
         return true;
       },
-      [this, floor](bool is_trimmed, Instant) {
+      [this, floor](bool may_fit, Instant) {
         --jobs_;
-        if (!is_trimmed) on_mismatch_(floor);
+        if (!may_fit) on_mismatch_(floor);
       });
 }
 
@@ -114,22 +117,23 @@ void Trimmer::jump(const ledger::Checkpoint& floor) {
   context_.run(
       Executor::kReads,
       [&context = context_, origin = floor.origin] {
-        return seal_at(context.archive, context.network, origin, context.archive.extent(origin).end.height);
+        return read_seal(context.archive, context.network, origin, context.archive.extent(origin).end.height);
       },
       std::bind_front(&Trimmer::go_on_from, this, floor));
 }
 
-void Trimmer::go_on_from(const ledger::Checkpoint& floor, const std::optional<ledger::Seal>& last,
+void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last,
                          Instant now) {
   --jobs_;
-  if (last && Fork{*last, floor.seal}.is_proven(*context_.roster)) return on_mismatch_(floor);
+  if (absl::IsUnavailable(last.status())) return;
+  if (last.ok() && Fork{*last, floor.seal}.is_proven(*context_.roster)) return on_mismatch_(floor);
   const MemberId origin = floor.origin;
   const ledger::Tip end = context_.archive.extent(origin).end;
   if (!floor.tip.may_follow(end) || !replicator_.idle(origin)) return;
   // Only a recovery may move the end of the node's own log.
   const Keeper& keeper = memory_.keeper();
   if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;
-  if (last) memory_.change(now)[origin] = *last;
+  if (last.ok()) memory_.change(now)[origin] = *last;
   if (end.height > 0) {
     outbox_.warn(
         "jump",

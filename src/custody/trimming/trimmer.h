@@ -45,7 +45,7 @@ class Trimmer {
   bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
   void trim(const ledger::Checkpoint& floor, Offset until);
   void jump(const ledger::Checkpoint& floor);
-  void go_on_from(const ledger::Checkpoint& floor, const std::optional<ledger::Seal>& last, Instant now);
+  void go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last, Instant now);
 
   const Context& context_;
   Outbox& outbox_;

@@ -45,7 +45,8 @@ void Voter::compare_with_chain(Proposal& proposal) {
         if (found == proposals_.end() || found->second.checkpoint != checkpoint) return;
         Place& place = found->second.place;
         place = held.ok() && *held == checkpoint.tip ? Place::kOnChain : Place::kOffChain;
-        if (absl::IsDataLoss(held.status())) place = Place::kUnknown;  // until the damage is mended
+        // Until the damage is mended, or the disk reads again.
+        if (absl::IsDataLoss(held.status()) || absl::IsUnavailable(held.status())) place = Place::kUnknown;
         if (place == Place::kOffChain) on_mismatch_(checkpoint.seal);
       });
 }
