@@ -18,7 +18,9 @@ class Unreadable : public testing::Test {
     });
   }
   void fail_reads(std::size_t index) { fail(index, Attempt::kRead, absl::StatusCode::kUnavailable); }
-  void take_descriptors(std::size_t index) { fail(index, Attempt::kOpen, absl::StatusCode::kResourceExhausted); }
+  void take_descriptors(std::size_t index) {
+    fail(index, Attempt::kOpen, absl::StatusCode::kResourceExhausted);
+  }
   void heal(std::size_t index) { network.node(index).disk.set_trouble({}); }
 
   TestNetwork network{3};
@@ -49,7 +51,7 @@ TEST_F(Unreadable, ABadSectorIsMendedFromPeers) {
   }
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
-  EXPECT_EQ(*network.read(0, 0), (Payloads{large, "b"}));
+  EXPECT_TRUE(network.run_until_read({0}, 0, {large, "b"}));
 }
 
 TEST_F(Unreadable, ASubscriberWaitsAndGoesOnByItself) {

@@ -25,6 +25,14 @@ LogOptions options_of(const Settings& settings, Store store) {
           .check_at_open_bytes = settings.check_at_open_bytes};
 }
 
+std::size_t count_for_one_append(std::span<const ledger::HashedBlock> blocks) {
+  std::size_t count = 1;
+  for (std::size_t bytes = blocks.front().bytes.size(); count < blocks.size(); ++count) {
+    if ((bytes += blocks[count].bytes.size()) > kAppendBytesMax) break;
+  }
+  return count;
+}
+
 absl::Status check_record(std::string_view name, ByteView value) {
   if (!name.empty() && name.size() <= kNameBytesMax && value.size() <= kValueBytesMax)
     return absl::OkStatus();
@@ -83,8 +91,12 @@ std::vector<MemberId> Archive::origins() const {
 }
 
 absl::Status Archive::append(std::span<const ledger::HashedBlock> blocks) {
-  return blocks.empty() ? absl::OkStatus()
-                        : parts_->log(blocks.front().header.origin).appender.append(blocks);
+  while (!blocks.empty()) {
+    const std::size_t count = count_for_one_append(blocks);
+    TALLYRUN_TRY(parts_->log(blocks.front().header.origin).appender.append(blocks.first(count)));
+    blocks = blocks.subspan(count);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Archive::sync(Store store) { return parts_->log(store).committer.sync(); }

@@ -19,6 +19,9 @@
 
 namespace tallyrun::store {
 
+// Positions in a segment have 32 bits, and it may hold this much already.
+inline constexpr std::size_t kAppendBytesMax = 1 << 30;
+
 struct Settings {
   Owner owner;
   std::string origin_directory = "origin";
@@ -54,7 +57,8 @@ class Archive {
   // Writing.
 
   // Blocks of one origin, all or none. INVALID_ARGUMENT unless each follows the one before, and the first
-  // the stream's end. Signatures are the caller's business.
+  // the stream's end. Signatures are the caller's business. More than kAppendBytesMax go in several steps, of
+  // which a failure leaves the first.
   absl::Status append(std::span<const ledger::HashedBlock> blocks);
   absl::Status append(const ledger::HashedBlock& block) { return append({&block, 1}); }
   // Makes all earlier changes durable, and removes segments that nothing needs. Free if there are none.

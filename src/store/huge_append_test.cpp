@@ -10,12 +10,18 @@ class Bottomless final : public FileSystem {
     if (path.ends_with(".segment")) return std::make_unique<Sink>();
     return files_.open(path, access);
   }
-  absl::Status rename(const std::string& from, const std::string& to) override { return files_.rename(from, to); }
+  absl::Status rename(const std::string& from, const std::string& to) override {
+    return files_.rename(from, to);
+  }
   absl::Status remove(const std::string& path) override { return files_.remove(path); }
   absl::Status make_directory(const std::string& path) override { return files_.make_directory(path); }
   absl::Status sync_directory(const std::string& path) override { return files_.sync_directory(path); }
-  absl::StatusOr<std::vector<std::string>> list(const std::string& path) override { return files_.list(path); }
-  absl::StatusOr<std::uint64_t> free_bytes(const std::string& path) override { return files_.free_bytes(path); }
+  absl::StatusOr<std::vector<std::string>> list(const std::string& path) override {
+    return files_.list(path);
+  }
+  absl::StatusOr<std::uint64_t> free_bytes(const std::string& path) override {
+    return files_.free_bytes(path);
+  }
   std::uint32_t entropy() override { return files_.entropy(); }
 
  private:

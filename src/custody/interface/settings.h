@@ -1,6 +1,7 @@
 #pragma once
 
-#include <cstddef>
+#include <algorithm>
+#include <cstdint>
 
 #include "base/time.h"
 
@@ -18,7 +19,8 @@ struct Settings {
 
   std::size_t block_bytes_max() const { return payload_bytes_max + 1024; }
   std::size_t waiting_bytes() const { return memory_bytes / 2; }
-  std::size_t saving_bytes() const { return memory_bytes / 8; }
+  // Well under what the store appends in one step, since a commit must be saved whole or not at all.
+  std::size_t saving_bytes() const { return std::min<std::size_t>(memory_bytes / 8, 512 << 20); }
   std::size_t retry_bytes() const { return memory_bytes / 4; }
 };
 
