@@ -55,6 +55,7 @@ absl::StatusOr<Manifest> parse_manifest(ByteView bytes) {
   }
   for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
     const std::uint64_t segment = reader.varint();
+    if (manifest.untouched.lower_bound(segment) != manifest.untouched.end()) reader.fail();
     manifest.untouched[segment] = reader.varint();
   }
   if (!reader.done()) return absl::DataLossError("the manifest is malformed");
