@@ -129,7 +129,7 @@ std::vector<Bytes> examples() {
   const ledger::HashedBlock block =
       seal_block({past().roster->network, liar, next}, own.tip, {}, engine::test_key(kLiar), own.seal.terms);
   const ChainQuery query{honest, Landmark::at(end.tip)};
-  const Attestation largest{next, UINT64_MAX, std::vector(kConsumersMax, UINT32_MAX)};
+  const Attestation largest{next, UINT64_MAX, std::vector(kConsumersMax, UINT32_MAX), UINT64_MAX};
   Confirmations crowd{.wants_reply = true};
   while (encode(crowd).size() < streams::kMessageBytesMax - 3)
     crowd.proposals[member_at(crowd.proposals.size())] = 0;

@@ -19,7 +19,7 @@ void expect_round_trip_and_no_prefix(const Value& value, std::optional<Value> (*
 
 ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
 
-const Attestation kAttestation{1, 2, {3}, {4}};
+const Attestation kAttestation{1, 2, {3}, 5, {4}};
 
 TEST(Note, SurvivesEncoding) {
   Note note{1,           2,
@@ -81,7 +81,7 @@ TEST(Memory, SurvivesEncoding) {
   memory.consumers.named["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, true};
   memory.consumers.lost = {10};
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 64039730168035487U)
+  EXPECT_EQ(fingerprint(encode(memory)), 15222767284566658970U)
       << "the format has changed, and so must the disk's version";
 }
 

@@ -15,6 +15,7 @@ struct Attestation {
   ledger::Incarnation incarnation = 0;
   std::uint64_t counter = 0;
   std::vector<ConsumerTag> consumers;
+  std::uint64_t roster_version = 0;  // what it confirms later is kept by a majority of this or a later one
   ledger::Signature signature{};
 
   ledger::Digest digest(const ledger::NetworkId& network, MemberId member) const {
@@ -23,6 +24,7 @@ struct Attestation {
         .fixed(incarnation)
         .fixed(counter)
         .bytes(encode_struct(consumers))
+        .fixed(roster_version)
         .finish();
   }
   // By a key that is not retired.
