@@ -39,7 +39,8 @@ absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
       continue;
     }
     absl::Status end = rpc::from_grpc(std::exchange(reader_, nullptr)->Finish());
-    if (is_final(end)) return end;
+    const bool is_one_too_many = absl::IsResourceExhausted(end) && !started_ && !request_.consumer().empty();
+    if (is_final(end) || is_one_too_many) return end;
     std::this_thread::sleep_for(50ms);
   }
   return absl::CancelledError("the subscriber was cancelled");
@@ -56,6 +57,8 @@ bool Subscriber::subscribe() {
   if (started_) {
     *request_.mutable_cursor() = rpc::to_message(cursor_);
     request_.set_start(v1::SubscribeRequest::START_BEGINNING);
+    // The cursor says it all, even of a member that joins later. The node's copy may have been lost.
+    if (request_.origins().empty()) request_.clear_consumer();
   }
   {
     const std::lock_guard lock{mutex_};
@@ -85,7 +88,7 @@ absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
     absl::StatusOr<ledger::Cursor> start = rpc::from_message(response.start());
     TALLYRUN_TRY(start);
     cursor_ = *std::move(start);
-    started_ = true;
+    if (!std::exchange(started_, true)) start_ = cursor_;
   }
   for (const v1::Run& run : response.runs()) {
     ledger::Position& position = cursor_.positions[member_at(run.origin())];

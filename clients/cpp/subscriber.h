@@ -23,6 +23,8 @@ class Subscriber {
   absl::StatusOr<v1::SubscribeResponse> next();
   // The position after all that `next` has returned: what to store with the batches' effects.
   const ledger::Cursor& cursor() const { return cursor_; }
+  // Where the subscription began, once `next` has returned batches.
+  const ledger::Cursor& start() const { return start_; }
   // Ends a waiting `next`, from any thread.
   void cancel();
 
@@ -34,7 +36,7 @@ class Subscriber {
   Node node_;
   v1::SubscribeRequest request_;
   OnFault on_fault_;
-  ledger::Cursor cursor_;
+  ledger::Cursor start_, cursor_;
   // The node repeats its faults after each break, and `on_fault_` need not hear them again.
   std::set<std::pair<std::uint32_t, v1::StreamFault::Kind>> reported_;
   absl::Status failure_;

@@ -40,11 +40,12 @@ class Consuming final : public Channel {
   Consuming(Subscriber& subscriber, CommitSchedule schedule, Memory& memory)
       : subscriber_{subscriber}, schedule_{schedule}, memory_{memory} {
     v1::SubscribeRequest request;
-    request.set_consumer(kConsumer);
     request.set_linger_ms(2);
     forget_commits();
     take_moves(*request.mutable_cursor());
     forget_commits();
+    // Once it has read something, its own cursor is all that counts, and its commits keep the consumer.
+    if (request.cursor().positions().empty()) request.set_consumer(kConsumer);
     call("Delivery/Subscribe", request,
          {[this](const Slice& bytes) { return take(bytes); },
           [this](const absl::Status& status) { end(status); }});

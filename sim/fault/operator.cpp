@@ -23,12 +23,32 @@ void Operator::attend(bool is_overdue) {
     std::vector<MemberId> dead = status.waiting_for;
     std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
     if (!dead.empty() && needs(member, status, dead)) faults_.waive(member, dead);
+    dismiss_stand_in(member, status);
     if (!is_overdue || status.roster_version < world_.registry.roster()->version) continue;
     waive_holders_of_ruins(member, status);
     waive_liars(member, status);
     for (const custody::StreamStatus& told : status.streams) ratify_if_stranded(told);
     move_stray_ruin_aside(member, status);
   }
+}
+
+// Once every consumer that it knows of is back.
+void Operator::dismiss_stand_in(MemberId member, const custody::Status& status) {
+  Machine& machine = world_.machine(member);
+  const std::string name{custody::kLostConsumers};
+  const auto is_missing = [&](const Subscriber& it) {
+    return it.home() == member && it.kind() == Subscriber::Kind::kNamed && !it.is_known();
+  };
+  if (status.state != custody::State::kServing || std::ranges::any_of(world_.subscribers, is_missing) ||
+      std::ranges::count(machine.engine().consumers(), name, &custody::Consumer::name) == 0)
+    return;
+  world_.trace.expect(world_.trace.limit(world_.oracle.record(member).harmed_at >= 0s,
+                                         "nobody could name a node's lost consumers"),
+                      "an error is true", "{} has lost no disk, but says that it has lost consumers", member);
+  machine.enter(0s, [&machine, name](Instant now) {
+    machine.engine().remove_consumer(
+        name, [](const absl::Status&) {}, now);
+  });
 }
 
 // If the only honest copy of its tail is damaged, a start that needs that member's word waits for the

@@ -17,7 +17,7 @@ Subscriber::Subscriber(World& world, Machine& machine, Kind kind)
       slowness_{dice_.spread(100us, 200ms)} {
   machine.on_exit([this] {
     subscription_.reset();
-    commit_due_ = false;
+    commit_due_ = resuming_ = false;
   });
   connect_soon();
 }
@@ -25,17 +25,26 @@ Subscriber::Subscriber(World& world, Machine& machine, Kind kind)
 MemberId Subscriber::home() const { return machine_.id(); }
 
 bool Subscriber::pins(const Entry& entry) const {
-  if (!registered_at_ || entry.sealed_at < *registered_at_ || entry.block.batches.empty()) return false;
+  if (!first_hold_ || entry.block.batches.empty()) return false;
   const auto furthest = furthest_committed_.find(entry.origin());
   if (furthest != furthest_committed_.end() && furthest->second >= entry.tip.next_sequence) return false;
-  return !is_forgotten(first_began_at_, *registered_at_);
+  return !is_forgotten(*first_hold_);
 }
 
-// A commit is confirmed once a majority would notice its loss.
-bool Subscriber::is_forgotten(Moment committed_at, Moment confirmed_at) const {
+bool Subscriber::is_known() const {
+  return std::ranges::count(machine_.engine().consumers(), kName, &custody::Consumer::name) > 0;
+}
+
+// A commit is confirmed once a majority would notice its loss. Only a false witness can hide it.
+bool Subscriber::is_forgotten(const Confirmation& commit) const {
+  const auto may_mislead = [&](const Machine& witness) {
+    const Record& past = world_.oracle.record(witness.id());
+    return !past.is_truthful() || past.rewound_at >= commit.began;
+  };
   return world_.oracle.record(home()).has_lied ||
-         world_.trace.unjudged(world_.oracle.may_have_forgotten(home(), committed_at, confirmed_at),
-                               "a named consumer whose witnesses cannot speak");
+         world_.trace.unjudged(std::ranges::any_of(world_.machines, may_mislead) &&
+                                   world_.oracle.may_have_forgotten(home(), commit.began, commit.ended),
+                               "a named consumer whose witnesses are false");
 }
 
 ledger::Position Subscriber::position(MemberId origin) const {
@@ -53,9 +62,14 @@ void Subscriber::connect_soon() {
   });
 }
 
+// A ledger that has run all along need not ask where it is.
 void Subscriber::connect(Instant now) {
+  if (resuming_) return;
   subscription_.reset();
-  if (kind_ == Kind::kNamed && !commit_due_ && !resume()) return;
+  kind_ == Kind::kNamed && !commit_due_ && dice_.chance(0.7) ? resume(now) : subscribe(now);
+}
+
+void Subscriber::subscribe(Instant now) {
   if (kind_ == Kind::kNamed && must_commit_ && !commit_due_) commit(now);
   const auto start = kind_ == Kind::kAuditor ? custody::Start::kOldest : custody::Start::kBeginning;
   const auto wake = [this] { machine_.enter(dice_.up_to(slowness_), [this](Instant) { read(); }); };
@@ -63,30 +77,43 @@ void Subscriber::connect(Instant now) {
   read();
 }
 
-// Goes back to the cursor that the node has kept. False if the node cannot say yet.
-bool Subscriber::resume() {
-  const absl::StatusOr<ledger::Cursor> kept = machine_.engine().resume(kName);
-  if (absl::IsUnavailable(kept.status())) return false;
-  if (must_commit_) return true;
+void Subscriber::resume(Instant now) {
+  resuming_ = true;
+  const auto on_answer = [this](const absl::StatusOr<ledger::Cursor>& kept) {
+    machine_.enter(0s, [this, kept](Instant later) {
+      resuming_ = false;
+      if (absl::IsUnavailable(kept.status())) return;
+      if (!must_commit_) on_resumed(kept);
+      subscribe(later);
+    });
+  };
+  machine_.engine().resume(kName, {}, on_answer, now);
+}
+
+// Goes back to the cursor that the node has kept.
+void Subscriber::on_resumed(const absl::StatusOr<ledger::Cursor>& kept) {
   if (!kept.ok()) {
     const bool is_told =
         absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).harmed_at >= 0s;
-    world_.trace.expect(world_.trace.limit(is_told, "a named cursor lost, and said so") ||
-                            is_forgotten(confirmed_at_, last_ended_at_),
-                        "a cursor is kept", "{} says {}", home(), kept.status().ToString());
-    return must_commit_ = true;
+    world_.trace.expect(
+        world_.trace.limit(is_told, "a named cursor lost, and said so") || is_forgotten(*last_commit_),
+        "a cursor is kept", "{} says {}", home(), kept.status().ToString());
+    must_commit_ = true;
+    return;
   }
-  for (const Machine& origin : world_.machines) {
-    const ledger::Sequence next = kept->of(origin.id()).next, least = confirmed_.of(origin.id()).next;
-    world_.trace.expect((next >= least || is_forgotten(confirmed_at_, last_ended_at_)) &&
-                            next <= std::max(furthest_committed_[origin.id()], least),
-                        "a cursor is kept", "{} resumes {} at {}, after a commit of {}", home(), origin.id(),
-                        next, least);
-    // A later commit than the confirmed one may still be undone.
-    if (next < least) confirmed_.positions[origin.id()] = kept->of(origin.id());
+  for (const Machine& machine : world_.machines) {
+    const MemberId origin = machine.id();
+    const ledger::Sequence next = kept->of(origin).next;
+    const auto& possible = possible_.try_emplace(origin, std::set{ledger::kFirstSequence}).first->second;
+    world_.trace.expect(possible.contains(next) ||
+                            (confirmations_.contains(origin) && is_forgotten(confirmations_.at(origin)) &&
+                             next <= furthest_committed_[origin]),
+                        "a cursor is kept", "{} resumes {} at {}, after a commit of {}", home(), origin, next,
+                        confirmed_.of(origin).next);
   }
+  // What the node hands out is as good as confirmed.
+  on_confirmed(*kept, last_sent_at_);
   cursor_ = *kept;
-  return true;
 }
 
 void Subscriber::read() {
@@ -174,30 +201,44 @@ void Subscriber::on_fault(const custody::StreamFault& fault) {
   subscription_.reset();
 }
 
+// Often only of the streams that have moved.
 void Subscriber::commit(Instant now) {
   commit_due_ = true;
-  ledger::Cursor cursor;
-  for (const ledger::Member& member : machine_.roster()->members)
-    cursor.positions[member.id] = cursor_.of(member.id);
-  for (const auto& [origin, position] : cursor_.positions) {
-    cursor.positions[origin] = position;
+  for (const ledger::Member* member : machine_.roster()->everybody())
+    cursor_.positions.try_emplace(member->id);
+  ledger::Cursor cursor = cursor_;
+  const bool is_whole = must_commit_ || dice_.chance(0.3);
+  std::erase_if(cursor.positions, [&](const auto& entry) {
+    const auto& possible = possible_.try_emplace(entry.first, std::set{ledger::kFirstSequence}).first->second;
+    return !is_whole && entry.second == confirmed_.of(entry.first) && possible.size() == 1;
+  });
+  for (const auto& [origin, position] : cursor.positions) {
+    possible_[origin].insert(position.next);
     furthest_committed_[origin] = std::max(furthest_committed_[origin], position.next);
   }
-  const auto on_done = [this, cursor, run = machine_.run(),
-                        began = world_.timeline.now()](const absl::Status& status) {
+  last_sent_at_ = world_.timeline.now();
+  const auto on_done = [this, cursor, is_whole, read = cursor_, run = machine_.run(),
+                        began = last_sent_at_](const absl::Status& status) {
     if (!machine_.is_up() || machine_.run() != run) return;
-    commit_due_ = !status.ok() || cursor_.positions != cursor.positions;
+    const bool is_stored = status.ok() || world_.trace.limit(absl::IsOutOfRange(status),
+                                                             "a hold came too late, and was told so");
+    commit_due_ = !is_stored || cursor_ != read;
     if (commit_due_) machine_.enter(500ms, [this](Instant later) { commit(later); });
-    if (!status.ok()) return;
-    confirmed_ = cursor;
-    confirmed_at_ = began;
-    last_ended_at_ = world_.timeline.now();
-    if (!registered_at_) first_began_at_ = began;
-    registered_at_ = registered_at_.value_or(world_.timeline.now());
+    if (!is_stored) return;
+    on_confirmed(cursor, began);
+    if (status.ok() && is_whole && !first_hold_) first_hold_ = last_commit_;
     must_commit_ = must_commit_ && commit_due_;
   };
-  cursor_ = cursor;
   machine_.engine().commit(kName, cursor, on_done, now);
+}
+
+void Subscriber::on_confirmed(const ledger::Cursor& cursor, Moment began) {
+  last_commit_ = {began, world_.timeline.now()};
+  for (const auto& [origin, position] : cursor.positions) {
+    if (possible_[origin] != std::set{position.next}) confirmations_[origin] = *last_commit_;
+    possible_[origin] = {position.next};
+    confirmed_.positions[origin] = position;
+  }
 }
 
 }  // namespace tallyrun::sim::fault

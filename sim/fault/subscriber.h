@@ -1,6 +1,8 @@
 // A member's ledger: reads every stream, and resumes from its cursor after any interruption.
 #pragma once
 
+#include <set>
+
 #include "custody/interface/delivery.h"
 #include "custody/interface/status.h"
 #include "sim/fault/dice.h"
@@ -25,20 +27,29 @@ class Subscriber {
   Kind kind() const { return kind_; }
   // Whether the block must be kept for it.
   bool pins(const Entry& entry) const;
+  // Its node has stored it.
+  bool is_known() const;
   ledger::Position position(MemberId origin) const;
 
  private:
-  bool is_forgotten(Moment committed_at, Moment confirmed_at) const;
+  struct Confirmation {
+    Moment began, ended;
+  };
+
+  bool is_forgotten(const Confirmation& commit) const;
   bool is_beyond_promises(MemberId origin) const;
   bool is_true(const custody::StreamFault& fault) const;
   custody::StreamStatus told_of(MemberId origin) const;
   void connect_soon();
   void connect(Instant now);
-  bool resume();
+  void subscribe(Instant now);
+  void resume(Instant now);
+  void on_resumed(const absl::StatusOr<ledger::Cursor>& kept);
   void read();
   void take(const custody::Run& run);
   void on_fault(const custody::StreamFault& fault);
   void commit(Instant now);
+  void on_confirmed(const ledger::Cursor& cursor, Moment began);
 
   World& world_;
   Machine& machine_;
@@ -49,13 +60,16 @@ class Subscriber {
   ledger::Cursor cursor_;
 
   // Of a named one.
-  std::optional<Moment> registered_at_;
+  std::optional<Confirmation> first_hold_;  // of a commit that left nothing to be trimmed under it
+  std::optional<Confirmation> last_commit_;
+  Moment last_sent_at_{};
   ledger::Cursor confirmed_;
-  Moment first_began_at_{}, confirmed_at_{};  // when the first and the last confirmed commit began
-  Moment last_ended_at_{};
+  // Where the node may resume each stream: at its confirmed position, or at one that was sent since.
+  std::map<MemberId, std::set<ledger::Sequence>> possible_;
+  std::map<MemberId, Confirmation> confirmations_;           // the last of each stream
   std::map<MemberId, ledger::Sequence> furthest_committed_;  // confirmed or not
-  bool commit_due_ = false;
-  bool must_commit_ = true;  // before the node's cursor counts again
+  bool commit_due_ = false, resuming_ = false;
+  bool must_commit_ = true;  // every stream, before the node's cursor counts again
 };
 
 }  // namespace tallyrun::sim::fault

@@ -13,6 +13,10 @@ bool is_starting(custody::State state) {
   return state == custody::State::kStarting || state == custody::State::kRecovering;
 }
 
+bool is_known(const engine::Engine& engine, const std::string& consumer) {
+  return std::ranges::count(engine.consumers(), consumer, &custody::Consumer::name) > 0;
+}
+
 }  // namespace
 
 absl::Status check_consumer_name(std::string_view name) {
@@ -52,38 +56,44 @@ void Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
         is_starting(engine.state(now)) ? absl::StatusCode::kUnavailable : absl::StatusCode::kNotFound;
     return on_open(absl::Status{code, "the roster has no member " + std::to_string(index_of(origin))});
   }
-  absl::StatusOr<ledger::Cursor> stored = consumer_.empty() ? ledger::Cursor{} : stored_cursor(engine);
-  const bool must_commit =
-      absl::IsNotFound(stored.status()) || (absl::IsFailedPrecondition(stored.status()) && brings_cursor_);
-  if (!stored.ok() && !must_commit) return on_open(stored.status());
-  if (stored.ok()) interest_.cursor.positions.merge(stored->positions);
-
-  if (const absl::Status placed = place_other_streams(engine, now); !placed.ok()) return on_open(placed);
-  if (!must_commit) return on_open(std::move(interest_));
-  custody::OnDone on_committed = [on_open, interest = interest_](const absl::Status& status) {
-    status.ok() ? on_open(interest) : on_open(status);
+  const auto open_if = [&](const absl::Status& status) {
+    status.ok() ? on_open(interest_) : on_open(status);
   };
-  const auto scope = interest_.origins.empty() ? custody::Scope::kAllStreams : custody::Scope::kNamedStreams;
-  // Only a place that the node has chosen needs to be safe first: the client could not name it again.
-  if (start_ == v1::SubscribeRequest::START_BEGINNING)
-    return on_committed(engine.enrol(consumer_, interest_.cursor, scope, now));
-  engine.commit(consumer_, interest_.cursor, std::move(on_committed), now, scope);
+  if (consumer_.empty()) return open_if(place_other_streams(engine, now));
+  // A starting node cannot vouch for its consumers yet, but this client needs no word of the node's.
+  if (is_starting(engine.state(now)) && brings_every_position())
+    return open_if(is_known(engine, consumer_)
+                       ? absl::OkStatus()
+                       : engine.enrol(consumer_, interest_.cursor, interest_.scope(), now));
+
+  // `start` counts only at creation. Afterwards, a stream without a position is one that has not been read.
+  auto on_resumed = [self = *this, &engine, on_open, now](absl::StatusOr<ledger::Cursor> cursor) mutable {
+    if (absl::IsNotFound(cursor.status())) return self.create_consumer(engine, on_open, now);
+    cursor.ok() ? on_open(custody::Interest{self.interest_.origins, *std::move(cursor)})
+                : on_open(cursor.status());
+  };
+  engine.resume(consumer_, interest_, on_resumed, now);
 }
 
-// A starting node cannot vouch for its consumers yet. But a client need not wait if its own cursor names
-// every stream that the stored one has read from.
-absl::StatusOr<ledger::Cursor> Opening::stored_cursor(const engine::Engine& engine) const {
-  absl::StatusOr<ledger::Cursor> stored = engine.resume(consumer_);
-  if (!absl::IsUnavailable(stored.status()) || interest_.cursor.positions.empty()) return stored;
-  for (const custody::Consumer& consumer : engine.consumers()) {
-    if (consumer.name != consumer_) continue;
-    for (const auto& [origin, position] : consumer.cursor.positions) {
-      if (position.next > ledger::kFirstSequence && !interest_.cursor.positions.contains(origin))
-        return stored;
-    }
-    return ledger::Cursor{};
+bool Opening::brings_every_position() const {
+  const auto is_brought = [&](MemberId origin) { return interest_.cursor.positions.contains(origin); };
+  return !interest_.origins.empty() && std::ranges::all_of(interest_.origins, is_brought);
+}
+
+void Opening::create_consumer(engine::Engine& engine, const OnOpen& on_open, Instant now) {
+  if (const absl::Status placed = place_other_streams(engine, now); !placed.ok()) return on_open(placed);
+  if (interest_.origins.empty()) {
+    for (const ledger::Member* member : engine.roster()->everybody())
+      interest_.cursor.positions.try_emplace(member->id);
   }
-  return absl::NotFoundError("the consumer is new, or was lost");
+  // One that comes too late to hold a stream may still read this node's copy. Its commits will say so.
+  custody::OnDone on_committed = [on_open, interest = interest_](const absl::Status& status) {
+    status.ok() || absl::IsOutOfRange(status) ? on_open(interest) : on_open(status);
+  };
+  // A place that the client has named itself, it can name again.
+  if (brings_cursor_ && start_ == v1::SubscribeRequest::START_BEGINNING)
+    return on_committed(engine.enrol(consumer_, interest_.cursor, interest_.scope(), now));
+  engine.commit(consumer_, interest_.cursor, std::move(on_committed), now, interest_.scope());
 }
 
 absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant now) {

@@ -19,7 +19,8 @@ class Opening {
   void open(engine::Engine& engine, const OnOpen& on_open, Instant now);
 
  private:
-  absl::StatusOr<ledger::Cursor> stored_cursor(const engine::Engine& engine) const;
+  bool brings_every_position() const;
+  void create_consumer(engine::Engine& engine, const OnOpen& on_open, Instant now);
   absl::Status place_other_streams(const engine::Engine& engine, Instant now);
 
   custody::Interest interest_;

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/ascii.h"
@@ -8,6 +9,7 @@
 #include "absl/strings/strip.h"
 #include "api/wording.h"
 #include "base/try.h"
+#include "cli/hand_over.h"
 #include "cli/target.h"
 #include "clients/cpp/subscriber.h"
 
@@ -61,19 +63,32 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Strea
 
 absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v1::NodeStatus& status) {
   v1::SubscribeRequest request;
-  std::vector<std::string> names;
-  // A number is left to the node, which may yet have to fetch the roster that has it.
   for (const std::string& origin : options.origins) {
+    const absl::StatusOr<const v1::MemberStatus*> member = find_member(status, origin);
+    // An unknown number is left to the node, which may yet have to fetch the roster that has it.
     std::uint32_t number = 0;
-    absl::SimpleAtoi(origin, &number) ? request.add_origins(number) : names.push_back(origin);
+    if (!member.ok() && !absl::SimpleAtoi(origin, &number)) return member.status();
+    request.add_origins(member.ok() ? (*member)->id() : number);
   }
-  const absl::StatusOr<std::vector<MemberId>> origins = find_members(status, names);
-  TALLYRUN_TRY(origins);
-  for (const MemberId origin : *origins) request.add_origins(index_of(origin));
   request.set_consumer(options.consumer);
   if (options.from == "oldest") request.set_start(v1::SubscribeRequest::START_OLDEST);
   if (options.from == "new") request.set_start(v1::SubscribeRequest::START_NEW);
   return request;
+}
+
+// Prints at most `left` batches, and moves `printed` past those that have reached the reader.
+absl::Status print(const Options& options, const v1::NodeStatus& status,
+                   const v1::SubscribeResponse& response, std::uint64_t& left, ledger::Cursor& printed) {
+  for (const v1::Run& run : response.runs()) {
+    for (int index = 0; index < run.batches_size() && left > 0; ++index, --left) {
+      print(options, status, run, index);
+      if (options.consumer.empty()) continue;
+      TALLYRUN_TRY(hand_over(stdout));
+      printed.positions[member_at(run.origin())] = {run.first_sequence() + index + 1, run.mark()};
+    }
+  }
+  return std::fflush(stdout) == 0 ? absl::OkStatus()
+                                  : absl::UnavailableError("cannot write to standard output");
 }
 
 absl::Status run_tail(const Options& options) {
@@ -89,22 +104,25 @@ absl::Status run_tail(const Options& options) {
                                   print(options, *status, fault);
                                   outcome = absl::DataLossError("not every stream could be read; see above");
                                 }};
-  ledger::Cursor uncommitted;
+  // A consumer has yet to commit when its reader goes away.
+  if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
+  ledger::Cursor printed;
+  bool has_warned = false;
   for (std::uint64_t left = options.count; left > 0;) {
     const absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
     TALLYRUN_TRY(response);
-    for (const v1::Run& run : response->runs()) {
-      for (int index = 0; index < run.batches_size() && left > 0; ++index, --left) {
-        print(options, *status, run, index);
-        uncommitted.positions[member_at(run.origin())] = {run.first_sequence() + index + 1, run.mark()};
-      }
+    const absl::Status written = print(options, *status, *response, left, printed);
+    if (!options.consumer.empty()) {
+      // Every stream, since the node may have lost those that have not moved.
+      printed.positions.insert(subscriber.start().positions.begin(), subscriber.start().positions.end());
+      const absl::Status committed = node->commit(options.consumer, printed);
+      const bool is_late = absl::IsOutOfRange(committed);
+      if (is_late && !std::exchange(has_warned, true))
+        fmt::print(stderr, "tallyrun: {}\n", std::string{committed.message()});
+      // If the node is away just now, the next commit makes up for this one.
+      if (!is_late && (left == 0 || !written.ok())) TALLYRUN_TRY(options.target.explain(committed));
     }
-    if (std::fflush(stdout) != 0) return absl::UnavailableError("cannot write to standard output");
-    if (options.consumer.empty()) continue;
-    // If the node is away just now, the next commit makes up for this one.
-    absl::Status committed = node->commit(options.consumer, uncommitted);
-    if (committed.ok()) uncommitted = {};
-    if (left == 0) outcome.Update(committed);
+    TALLYRUN_TRY(written);
   }
   return outcome;
 }
@@ -114,11 +132,12 @@ absl::Status run_tail(const Options& options) {
 void add_tail(Commands& commands) {
   auto [command, options] = commands.add("tail", "Print batches as a node delivers them", run_tail);
   command.add_option("--origin", options.origins, "Only these members' streams, by name or number");
-  command.add_option("--from", options.from, "Where to begin")
+  command.add_option("--from", options.from, "Where to begin; for a consumer, only when it is created")
       ->check(CLI::IsMember({"beginning", "oldest", "new"}))
       ->capture_default_str();
-  command.add_option("--consumer", options.consumer,
-                     "Go on where this name stopped, and commit what is printed; holds back trimming");
+  command.add_option(
+      "--consumer", options.consumer,
+      "Go on where this name stopped, and commit what the reader has taken; holds back trimming");
   command.add_option("-n,--count", options.count, "Stop after this many batches");
   CLI::Option* json = command.add_flag("--json", options.json, "One JSON object for each batch");
   command.add_flag("--raw", options.raw, "Only the payloads, each followed by a newline")->excludes(json);

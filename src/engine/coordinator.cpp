@@ -164,6 +164,8 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
   parts_.floor_fetcher.on_heard_of(context_.self, note.floor_held, peer, now);
   parts_.voter.on_note(peer, note, now);
   parts_.startup.on_note(peer, note, now);
+  if (!service_.has_begun()) parts_.recollection.on_note(peer, note);
+  if (parts_.recollection.take_rumour()) parts_.consumers.on_recovered({custody::kAnyConsumer}, now);
   // A note that does not know of this start may be older than what was delivered before it.
   const bool is_fresh = note.promised == parts_.startup.incarnation();
   parts_.incarnation_ends.on_note(peer, note, (is_fresh || note.claim) && parts_.agreement.is_current(now),

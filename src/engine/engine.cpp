@@ -108,10 +108,11 @@ void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_don
   parts_.consumers.remove(consumer, std::move(on_done), now);
 }
 
-absl::StatusOr<ledger::Cursor> Engine::resume(const std::string& consumer) const {
+void Engine::resume(const std::string& consumer, const custody::Interest& interest,
+                    custody::OnResumed on_resumed, Instant now) {
   if (!coordinator_->service().has_begun())
-    return absl::UnavailableError("the node does not know yet whether its disk is current");
-  return parts_.consumers.resume(consumer);
+    return on_resumed(absl::UnavailableError("the node does not know yet whether its disk is current"));
+  parts_.consumers.resume(consumer, interest, std::move(on_resumed), now);
 }
 
 std::vector<custody::Consumer> Engine::consumers() const { return parts_.consumers.list(); }

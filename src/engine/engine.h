@@ -82,16 +82,20 @@ class Engine {
 
   // Changes the positions that `cursor` names, and creates an unknown consumer. Done once it is on disk and a
   // majority would notice its loss, which takes a second or two. UNAVAILABLE: not yet; commit again.
+  // OUT_OF_RANGE: done, but the node had agreed to trim some of what the consumer would hold.
   void commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done, Instant now,
               custody::Scope scope = custody::Scope::kAllStreams);
   // A commit that nobody waits for. It holds back trimming from now on.
   absl::Status enrol(const std::string& consumer, const ledger::Cursor& cursor, custody::Scope scope,
                      Instant now);
   void remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now);
-  // Where a consumer that brings no cursor of its own goes on. NOT_FOUND: it is new. UNAVAILABLE: the node
-  // does not know yet whether its disk is current. FAILED_PRECONDITION: the cursor was, or may have been,
-  // rewound or lost with the disk; a commit puts that right.
-  absl::StatusOr<ledger::Cursor> resume(const std::string& consumer) const;
+  // Where a consumer goes on in each stream of interest: at the position that it brings, or else at its last
+  // commit, once that is confirmed. NOT_FOUND, at once: it is new. UNAVAILABLE: the node cannot say yet.
+  // FAILED_PRECONDITION: a position that it needs was, or may have been, rewound or lost with the disk. A
+  // commit of that stream puts it right, and so does bringing it.
+  void resume(const std::string& consumer, const custody::Interest& interest, custody::OnResumed on_resumed,
+              Instant now);
+  // As the disk has them.
   std::vector<custody::Consumer> consumers() const;
 
   // Operating.

@@ -31,6 +31,7 @@ void Inbox::on_message(MemberId peer, const Message& message, Instant now) {
   const bool in_service = service_.has_begun();
   const Overloaded handlers{
       [&](const ChainQuery& query) {
+        if (in_service && parts_.context.roster->find(query.origin)) parts_.voter.on_chain_query(query);
         if (in_service || query.origin != parts_.context.self)
           parts_.fork_detector.on_chain_query(peer, query,
                                               in_service ? parts_.voter.spared(query.origin) : 0);

@@ -50,8 +50,8 @@ void Parts::endorse(MemberId origin, const custody::Endorsement& endorsement, In
                          : outbox.send(origin, endorsement);
 }
 
-void Parts::on_recovered(std::span<const custody::ConsumerTag> consumers_had, Instant now) {
-  consumers.on_recovered(consumers_had, now);
+void Parts::on_recovered(Instant now) {
+  consumers.on_recovered(recollection.consumers(), now);
   ages.on_recovered(now);
   proposer.on_recovered(now);
 }

@@ -7,6 +7,7 @@
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
 #include "custody/saving/drafter.h"
+#include "custody/starting/recollection.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
 #include "custody/trimming/proposer.h"
@@ -63,10 +64,10 @@ struct Parts {
                                  revocations, feed,   events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
-  custody::Consumers consumers{context, outbox, keeper};
   custody::Spread spread{context, retries, saver};
   custody::Ages ages{context, keeper};
   custody::Floors floors{context};
+  custody::Consumers consumers{context, outbox, keeper, floors};
   custody::FloorFetcher floor_fetcher{context, outbox, downloads, agreement, floors};
   custody::Proposer proposer{context, random, keeper, saver, spread, consumers, ages, floors};
   custody::Voter voter{context,
@@ -88,6 +89,7 @@ struct Parts {
   custody::Mender mender{context, outbox, random, feed};
   custody::ForkDetector fork_detector{
       context, outbox, random, keeper, replicator, fences, floors, floor_fetcher, events.on_contradiction};
+  custody::Recollection recollection{context, keeper.latest().own};
   custody::Startup startup{context,
                            outbox,
                            random,
@@ -103,7 +105,7 @@ struct Parts {
 
  private:
   void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);
-  void on_recovered(std::span<const custody::ConsumerTag> consumers_had, Instant now);
+  void on_recovered(Instant now);
 };
 
 }  // namespace tallyrun::engine

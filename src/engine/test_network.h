@@ -221,6 +221,22 @@ class TestNetwork {
     return refusal ? std::optional{refusal->reason} : std::nullopt;
   }
 
+  absl::Status commit(std::size_t node, const std::string& consumer, const ledger::Cursor& cursor) {
+    std::optional<absl::Status> result;
+    (*this)[node].commit(
+        consumer, cursor, [&](absl::Status status) { result = std::move(status); }, now);
+    while (!result) step();
+    return *result;
+  }
+  absl::StatusOr<ledger::Cursor> resume(std::size_t node, const std::string& consumer,
+                                        const custody::Interest& interest = {}) {
+    std::optional<absl::StatusOr<ledger::Cursor>> result;
+    (*this)[node].resume(
+        consumer, interest, [&](auto cursor) { result = std::move(cursor); }, now);
+    while (!result) step();
+    return *result;
+  }
+
   // All that a new subscriber gets of one stream now.
   absl::StatusOr<Payloads> read(std::size_t reader, std::size_t origin, ledger::Position from = {}) {
     const auto subscription =

@@ -21,6 +21,9 @@ class Trimming : public testing::Test {
         "ledger", cursor, [&](absl::Status status) { result = status; }, network.now);
     ASSERT_TRUE(network.run_until([&] { return result == absl::OkStatus(); }));
   }
+  absl::StatusOr<ledger::Cursor> resume(std::size_t node) {
+    return network.resume(node, "ledger", {.origins = {member_at(0)}});
+  }
   ledger::Sequence oldest(std::size_t node) { return network.status(node).streams[0].first_sequence; }
 
   TestNetwork network{3};
@@ -66,7 +69,7 @@ TEST_F(Trimming, WaitsForANamedConsumerEvenWhenItsNodeIsWiped) {
   EXPECT_EQ(*network.read(2, 0), Payloads{"a"});
   EXPECT_EQ(oldest(0), 1);
   EXPECT_EQ(network[2].consumers().at(0).name, custody::kLostConsumers);
-  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].resume("ledger").status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(resume(2).status()));
   commit(2, 2);
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
 }
@@ -81,7 +84,7 @@ TEST_F(Trimming, AnotherConsumerDoesNotReleaseTheHoldOfALostOne) {
       network[2].enrol("dashboard", {{{member_at(0), {2}}}}, custody::Scope::kAllStreams, network.now).ok());
   network.run(40s);
   EXPECT_EQ(oldest(0), 1);
-  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].resume("ledger").status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(resume(2).status()));
 }
 
 TEST_F(Trimming, WhatFollowsAJumpOutlivesAKillAndTheOriginsDisk) {
@@ -106,11 +109,11 @@ TEST_F(Trimming, ARewoundConsumerIsNotResumedByName) {
   commit(2, 2);
   network.rewind(2, *image);
   network.start(2);
-  EXPECT_TRUE(absl::IsUnavailable(network[2].resume("ledger").status()));
+  EXPECT_TRUE(absl::IsUnavailable(resume(2).status()));
   ASSERT_TRUE(network.run_until_serving(2));
-  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].resume("ledger").status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(resume(2).status()));
   commit(2, 2);
-  EXPECT_EQ(network[2].resume("ledger")->of(member_at(0)).next, 2);
+  EXPECT_EQ(resume(2)->of(member_at(0)).next, 2);
 }
 
 TEST_F(Trimming, AWipedMemberGetsTheCheckpointOfADeadOrigin) {

@@ -28,6 +28,40 @@ TEST_F(Command, TailsWhatWasSubmitted) {
   EXPECT_EQ(command(2, "consumer list").output, "");
 }
 
+TEST_F(Command, TailCommitsOnlyWhatItsPipeHasTaken) {
+  start_network(1);
+  ASSERT_EQ(command(0, "submit one two three").exit_code, 0);
+  const std::string tail = fmt::format("{} tail --raw --count 3 --consumer audit --config {} 2>/dev/null",
+                                       TALLYRUN_PROGRAM, member(0).config_file.string());
+  EXPECT_EQ(shell(tail + " | head -1").output, "one\n");
+  EXPECT_EQ(command(0, "consumer list").output, "audit: 2 batches unread\n");
+}
+
+TEST_F(Command, TailSaysThatItsConsumerIsOneTooMany) {
+  start_network(1);
+  for (int count = 0; count < 64; ++count)
+    ASSERT_EQ(client(0).commit(std::to_string(count), {}), absl::OkStatus());
+  const Ran ran = command(0, "tail --consumer late");
+  EXPECT_THAT(ran.output, HasSubstr("at most 64 consumers"));
+  EXPECT_EQ(ran.exit_code, 1);
+}
+
+TEST_F(Command, TailTakesAnOriginForANameBeforeANumber) {
+  start_network(2);
+  const Ran added = shell(fmt::format(
+      R"sh(cd {0} && {1} member create guest --name 1 --address 127.0.0.1:9 --producer "ledger=$({1} keygen guest.key)" &&
+           {1} roster add guest/entry.toml && {1} roster sign --yes --key governors/*.key &&
+           {1} roster apply --config {2})sh",
+      directory().string(), TALLYRUN_PROGRAM, member(0).config_file.string()));
+  ASSERT_EQ(added.exit_code, 0) << added.output;
+  const node::Process tail{
+      {TALLYRUN_PROGRAM, "tail", "--origin", "1", "--consumer", "audit", "--config", member(0).config_file},
+      directory() / "tail"};
+  ASSERT_TRUE(eventually([&] { return !must(client(0).consumers()).empty(); }));
+  EXPECT_THAT(must(client(0).consumers()).at("audit").positions,
+              testing::ElementsAre(testing::Key(member_at(2))));
+}
+
 TEST_F(Command, TailReportsAStreamsFaultGoesOnWithTheOthersAndFails) {
   start_network(2);
   ASSERT_EQ(command(0, "submit one --wait all").exit_code, 0);

@@ -107,6 +107,19 @@ TEST_F(Delivery, ResumesANamedConsumerAfterAKill) {
   EXPECT_TRUE(absl::IsInvalidArgument(client(1).commit("../ledger", {})));
 }
 
+TEST_F(Delivery, AConsumerSkipsNoStreamThatItHasNotCommittedYet) {
+  start_network(2);
+  ASSERT_EQ(client(0).commit("ledger", {{{member(0).id, {}}}}), absl::OkStatus());
+  save(1, {"unread"});
+  save(0, {"own"});
+  v1::SubscribeRequest request;
+  request.set_consumer("ledger");
+  request.set_start(v1::SubscribeRequest::START_NEW);
+  client::Subscriber subscriber{client(0), request};
+  ASSERT_TRUE(subscriber.next().ok());
+  EXPECT_EQ(subscriber.start().of(member(1).id).next, 1);
+}
+
 TEST_F(Delivery, TellsANewSubscriberWhereItBegins) {
   start_network(2);
   save(0, {"old"});

@@ -243,6 +243,13 @@ class Reading(ClientTest):
         with self.assertRaisesRegex(CursorError, "failed_precondition"):
             next(self.subscriber(peer, consumer="reader"))
 
+    def test_one_consumer_too_many_is_an_error(self):
+        (member,) = start(lay_out(self, 1))
+        for count in range(64):
+            member.node.commit(str(count), {})
+        with self.assertRaisesRegex(CursorError, "resource_exhausted"):
+            next(self.subscriber(member, consumer="late"))
+
     def test_a_cursor_from_another_history_is_an_error(self):
         (member,) = start(lay_out(self, 1))
         self.save(member, b"1", b"2")

@@ -82,7 +82,10 @@ class Node:
         self._call(self.submission.Await, submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]))
 
     def commit(self, consumer: str, cursor: Cursor):
-        """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are."""
+        """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are.
+
+        The error "out_of_range" means that the positions are stored, but lie where the network may trim already.
+        """
         request = delivery_pb2.CommitRequest(consumer=consumer, cursor=cursor_to_message(cursor))
         self._call(self.delivery.Commit, request)
 

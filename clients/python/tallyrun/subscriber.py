@@ -35,7 +35,7 @@ class Subscriber:
     """Iterates over lists of batches: each stream in order, without gaps or repeats, across restarts of the node.
 
     A stream begins at its position in `cursor`; else where `consumer` last committed; else at `start`, which is
-    "beginning", "oldest" or "new".
+    "beginning", "oldest" or "new". For a consumer, `start` counts only when it is created.
 
     When one stream stops or forks, `on_fault` is called with a StreamFault, and the others go on. Without `on_fault`
     it is raised, so that it cannot go unnoticed. CursorError is raised when the subscription as a whole cannot go on.
@@ -63,6 +63,7 @@ class Subscriber:
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._call = None
+        self._started = False
         self._batches = self._follow()
 
     def __iter__(self):
@@ -91,7 +92,9 @@ class Subscriber:
                     if batches := self._advance(response):
                         yield batches
             except grpc.RpcError as failure:
-                if (reason := failure.code().name.lower()) in _FINAL:
+                reason = failure.code().name.lower()
+                is_one_too_many = reason == "resource_exhausted" and self._request.consumer and not self._started
+                if reason in _FINAL or is_one_too_many:
                     raise CursorError(reason, failure.details()) from None
             finally:
                 call.cancel()
@@ -125,6 +128,10 @@ class Subscriber:
             # From here on the cursor says it all: "new" must not be applied again after a break.
             self.cursor.update(cursor_from_message(response.start))
             self._request.start = SubscribeRequest.START_BEGINNING
+            self._started = True
+            # Nor is the node's copy needed, even for a member that joins later, and it may get lost.
+            if not self._request.origins:
+                self._request.consumer = ""
         batches, cursor = [], dict(self.cursor)
         for run in response.runs:
             due = max(1, cursor.get(run.origin, Position(1))[0])

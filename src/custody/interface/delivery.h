@@ -37,7 +37,12 @@ struct Interest {
   std::vector<MemberId> origins;  // empty: all, also those who join later
   ledger::Cursor cursor;
   Start start = Start::kBeginning;
+
+  // Of a named consumer that is created with it.
+  Scope scope() const { return origins.empty() ? Scope::kAllStreams : Scope::kNamedStreams; }
 };
+
+using OnResumed = std::function<void(absl::StatusOr<ledger::Cursor>)>;
 
 // For one thread at a time. Must not outlive the engine.
 class Subscription {

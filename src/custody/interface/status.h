@@ -53,12 +53,12 @@ struct StreamStatus {
 struct Consumer {
   std::string name;
   ledger::Cursor cursor;
-  // The disk was rewound since its last commit, so it may have read further than `cursor`.
+  // The disk was lost or rewound, and it has not committed every stream since.
   bool rewound = false;
 };
 
 // Stands in for the named consumers that were lost with a disk. It holds back all trimming until they
-// have been created again, or until it is removed.
+// have been created again or, if nobody can tell their names, until it is removed.
 inline constexpr std::string_view kLostConsumers = "(lost)";
 
 // Running totals.

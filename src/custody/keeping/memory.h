@@ -38,14 +38,15 @@ struct PeerMemory {
 struct NamedCursor {
   ledger::Cursor cursor;
   Scope scope = Scope::kAllStreams;
-  bool rewound = false;
+  std::set<MemberId> in_doubt;  // the streams that it has not committed since a disk was lost or rewound
 
   bool operator==(const NamedCursor&) const = default;
 };
 
 struct ConsumerMemory {
   std::map<std::string, NamedCursor> named;
-  std::set<ConsumerTag> lost;  // with a disk, and not back yet
+  std::set<ConsumerTag> lost;                     // with a disk, and not back yet
+  std::map<MemberId, ledger::Sequence> released;  // by origin: the node has agreed to trim what lies before
 
   bool operator==(const ConsumerMemory&) const = default;
 };

@@ -21,12 +21,10 @@ class Evidence {
   // These are true if they show that the disk is old.
   [[nodiscard]] bool add(const Attestation& attestation, bool recovering) {
     const bool shows_old = is_news(attestation, recovering);
-    const bool is_latest = recovering && attestation.counter > latest_.counter;
-    if (!(shows_old || is_latest || attestation.incarnation > incarnation()) ||
+    if (!(shows_old || attestation.incarnation > incarnation()) ||
         !attestation.is_signed_by(context_.self, *context_.roster))
       return false;
     attested_ = std::max(attested_, attestation.incarnation);
-    if (attestation.counter > latest_.counter) latest_ = attestation;
     if (!shows_old) return false;
     incarnation_ = std::max(incarnation_, attestation.incarnation);
     counter_ = std::max(counter_, attestation.counter);
@@ -55,8 +53,6 @@ class Evidence {
   // The highest that it has had before this start.
   ledger::Incarnation incarnation() const { return std::max(incarnation_, attested_); }
   std::uint64_t counter() const { return counter_; }
-  // By the latest attestation that was shown while it recovered.
-  const std::vector<ConsumerTag>& consumers() const { return latest_.consumers; }
 
  private:
   bool is_signed(const ledger::Seal& seal) const {
@@ -66,7 +62,6 @@ class Evidence {
   const Context& context_;
   ledger::Incarnation incarnation_, attested_ = 0;
   std::uint64_t counter_;
-  Attestation latest_;
 };
 
 }  // namespace tallyrun::custody

@@ -250,7 +250,7 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
   OwnMemory& memory = memory_.change(now);
   memory.counter = std::max(memory.counter, evidence_.counter()) + (memory.recovering ? kLeap : 1);
   if (std::exchange(memory.recovering, false)) {
-    on_recovered_(evidence_.consumers(), now);
+    on_recovered_(now);
     evidence_.on_recovered(memory);
   }
   adopted_ = end().offset;

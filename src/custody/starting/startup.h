@@ -22,8 +22,8 @@ struct Hindrance {
 // before the first save, makes it begin again.
 class Startup {
  public:
-  // The disk was old or empty, and the node had these named consumers.
-  using OnRecovered = std::function<void(std::span<const ConsumerTag> consumers, Instant now)>;
+  // The disk was old or empty.
+  using OnRecovered = std::function<void(Instant now)>;
 
   Startup(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::own> memory,
           const Saver& saver, Replicator& replicator, Fences& fences, const Floors& floors,

@@ -10,6 +10,8 @@ namespace tallyrun::custody {
 inline constexpr std::size_t kConsumersMax = 64;
 // Of a consumer's name: 28 bits of its hash, which take four bytes.
 using ConsumerTag = std::uint32_t;
+// Stands for consumers whose names, if there were any, nobody can tell.
+inline constexpr ConsumerTag kAnyConsumer = 0;
 
 struct Attestation {
   ledger::Incarnation incarnation = 0;

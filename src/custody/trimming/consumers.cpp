@@ -6,24 +6,56 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr std::size_t kNameBytesMax = 64;
-constexpr std::size_t kCommitsWaitingMax = 4096;
+constexpr std::size_t kCallsWaitingMax = 4096;
 
 ConsumerTag tag_of(std::string_view name) {
-  constexpr int kBitsDropped = 64 - 28;
-  return static_cast<ConsumerTag>(ledger::mark_of(ledger::sha256(as_bytes(name))) >> kBitsDropped);
+  constexpr int kBitsDropped = 32 - 28;
+  const ledger::Digest hash = ledger::sha256(as_bytes(name));
+  return std::max(Reader{hash}.fixed<ConsumerTag>() >> kBitsDropped, kAnyConsumer + 1);
+}
+
+// One of some streams may have had more of them than an old disk shows, until it is back to say so.
+bool is_in_scope(const NamedCursor& consumer, MemberId origin) {
+  if (consumer.scope == Scope::kAllStreams || consumer.cursor.positions.contains(origin)) return true;
+  const auto is_in_doubt = [&](const auto& entry) { return consumer.in_doubt.contains(entry.first); };
+  return consumer.in_doubt.contains(origin) && std::ranges::all_of(consumer.cursor.positions, is_in_doubt);
+}
+
+std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
+  if (!is_in_scope(consumer, origin)) return std::nullopt;
+  return consumer.in_doubt.contains(origin) ? ledger::kFirstSequence : consumer.cursor.of(origin).next;
 }
 
 ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) {
   if (!memory.lost.empty()) return 0;
   ledger::Sequence passed = UINT64_MAX;
-  for (const auto& [name, consumer] : memory.named) {
-    if (consumer.scope == Scope::kNamedStreams && !consumer.cursor.positions.contains(origin)) continue;
-    passed = std::min(passed, consumer.cursor.of(origin).next);
-  }
+  for (const auto& [name, consumer] : memory.named)
+    passed = std::min(passed, hold_of(consumer, origin).value_or(passed));
   return passed;
 }
 
+ledger::Sequence released_in(const ConsumerMemory& memory, MemberId origin) {
+  const auto found = memory.released.find(origin);
+  return found == memory.released.end() ? ledger::kFirstSequence : found->second;
+}
+
+absl::Status not_found(const std::string& name) {
+  return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
+}
+
 }  // namespace
+
+bool Consumers::is_lost(const std::string& name) const {
+  const ConsumerMemory& memory = memory_.latest();
+  return !memory.named.contains(name) &&
+         (memory.lost.contains(tag_of(name)) || memory.lost.contains(kAnyConsumer));
+}
+
+std::set<MemberId> Consumers::all_streams() const {
+  std::set<MemberId> origins;
+  for (const ledger::Member* member : context_.roster->everybody()) origins.insert(member->id);
+  return origins;
+}
 
 absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cursor) const {
   if (name.empty() || name.size() > kNameBytesMax || name == kLostConsumers) {
@@ -35,26 +67,50 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
                                                      : absl::StatusCode::kInvalidArgument,
             "the cursor names a member that is not in the roster"};
   }
-  const auto& [named, lost] = memory_.latest();
-  if (named.size() + lost.size() >= kConsumersMax && !named.contains(name) && !lost.contains(tag_of(name))) {
-    return absl::ResourceExhaustedError(fmt::format("a node keeps at most {} consumers", kConsumersMax));
+  const ConsumerMemory& memory = memory_.latest();
+  const std::size_t count = memory.named.size() + memory.lost.size() - memory.lost.count(kAnyConsumer);
+  if (count >= kConsumersMax && !memory.named.contains(name) && !memory.lost.contains(tag_of(name))) {
+    return absl::ResourceExhaustedError(
+        fmt::format("a node keeps at most {} consumers; an operator can remove one", kConsumersMax));
   }
-  if (unconfirmed_.size() >= kCommitsWaitingMax)
-    return absl::ResourceExhaustedError("too many commits are waiting");
+  return absl::OkStatus();
+}
+
+// A stream that is trimmed already, and that the commit does not name, is no news: its reader gets a fault.
+absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor& committed) const {
+  const auto found = memory_.latest().named.find(name);
+  if (found == memory_.latest().named.end()) return absl::OkStatus();
+  for (const MemberId origin : all_streams()) {
+    const std::optional<ledger::Sequence> hold = hold_of(found->second, origin);
+    const ledger::Sequence safe_from =
+        std::max(released_in(memory_.latest(), origin), floors_.known(origin).checkpoint.tip.next_sequence);
+    if (!hold || *hold >= safe_from || found->second.in_doubt.contains(origin)) continue;
+    if (!committed.positions.contains(origin) && *hold < context_.archive.extent(origin).begin.next_sequence)
+      continue;
+    return absl::OutOfRangeError(fmt::format(
+        "'{}' is stored, but comes too late to hold the stream of {} before batch {}: the members "
+        "have trimmed that, or may",
+        name, context_.name_of(origin), safe_from));
+  }
   return absl::OkStatus();
 }
 
 absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope,
                               Instant now) {
   TALLYRUN_TRY(check(name, cursor));
-  const bool is_new = !memory_.latest().named.contains(name);
+  const bool is_new = !memory_.latest().named.contains(name), was_lost = is_lost(name);
   ConsumerMemory& memory = memory_.change(is_new ? now : now + context_.periods.background());
-  if (is_new) memory.lost.erase(tag_of(name));
   NamedCursor& consumer = memory.named.try_emplace(name, NamedCursor{.scope = scope}).first->second;
-  for (const auto& [origin, position] : cursor.positions) consumer.cursor.positions[origin] = position;
-  if (!cursor.positions.empty()) {
-    consumer.rewound = false;
-    committed_.insert(name);
+  if (was_lost) {
+    consumer.in_doubt = all_streams();
+    memory.lost.erase(tag_of(name));
+  }
+  Recent& recent = recent_.try_emplace(name, Recent{.is_new = is_new && !was_lost}).first->second;
+  recent.counter = next_counter();
+  for (const auto& [origin, position] : cursor.positions) {
+    consumer.cursor.positions[origin] = position;
+    consumer.in_doubt.erase(origin);
+    recent.committed.insert(origin);
   }
   return absl::OkStatus();
 }
@@ -64,28 +120,72 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
   const bool is_new = !memory_.latest().named.contains(name);
   if (const absl::Status status = enrol(name, cursor, scope, now); !status.ok()) return on_done(status);
   hurry_ |= is_new;
-  await_confirmation(std::move(on_done), now);
+  auto on_confirmed = [this, name, cursor, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    on_done(status.ok() ? check_hold(name, cursor) : status);
+  };
+  await(next_counter(), std::move(on_confirmed), now);
 }
 
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
-  if (name == kLostConsumers && !memory_.latest().lost.empty()) {
+  const ConsumerMemory& memory = memory_.latest();
+  if (name == kLostConsumers && !memory.lost.empty()) {
     memory_.change(now).lost.clear();
-  } else if (memory_.latest().named.contains(name)) {
+  } else if (memory.named.contains(name)) {
     memory_.change(now).named.erase(name);
-    committed_.erase(name);
+    recent_.erase(name);
+  } else if (memory.lost.contains(tag_of(name))) {
+    memory_.change(now).lost.erase(tag_of(name));
   } else {
-    return on_done(absl::NotFoundError(fmt::format("there is no consumer '{}'", name)));
+    return on_done(not_found(name));
   }
   hurry_ = true;
-  await_confirmation(std::move(on_done), now);
+  await(next_counter(), std::move(on_done), now);
 }
 
-void Consumers::await_confirmation(OnDone on_done, Instant now) {
-  unconfirmed_.push_back(
-      {memory_.keeper().latest().own.counter + 1, now + context_.periods.lease(), std::move(on_done)});
+void Consumers::resume(const std::string& name, const Interest& interest, OnResumed on_resumed, Instant now) {
+  const bool was_lost = is_lost(name);
+  if (!was_lost && !memory_.latest().named.contains(name)) return on_resumed(not_found(name));
+  const NamedCursor kept =
+      was_lost ? NamedCursor{.in_doubt = all_streams()} : memory_.latest().named.at(name);
+
+  ledger::Cursor cursor = interest.cursor, restored;
+  std::vector<MemberId> unknown;
+  const auto& wanted = interest.origins;
+  for (const MemberId origin : wanted.empty() ? all_streams() : std::set(wanted.begin(), wanted.end())) {
+    const auto [place, is_ours] = cursor.positions.try_emplace(origin, kept.cursor.of(origin));
+    if (!kept.in_doubt.contains(origin)) continue;
+    if (is_ours) unknown.push_back(origin);
+    restored.positions.insert(*place);
+  }
+  if (!unknown.empty()) {
+    return on_resumed(absl::FailedPreconditionError(fmt::format(
+        "this node's disk was lost or rewound, so it cannot tell how far '{}' has read the streams of {}; "
+        "commit or bring a position for each, or have an operator remove '{}'",
+        name, context_.names_of(unknown),
+        was_lost && !memory_.latest().lost.contains(tag_of(name)) ? kLostConsumers : name)));
+  }
+  if (!restored.positions.empty()) {
+    const absl::Status status = enrol(name, restored, interest.scope(), now);
+    if (!status.ok()) return on_resumed(status);
+  }
+
+  // What is not confirmed yet, a crash could take back.
+  const std::uint64_t counter = recent_.contains(name) ? recent_.at(name).counter : 1;
+  if (counter <= confirmed_) return on_resumed(std::move(cursor));
+  hurry_ = true;
+  auto on_confirmed = [cursor, on_resumed = std::move(on_resumed)](const absl::Status& status) {
+    status.ok() ? on_resumed(cursor) : on_resumed(status);
+  };
+  await(counter, std::move(on_confirmed), now);
+}
+
+void Consumers::await(std::uint64_t counter, OnDone on_done, Instant now) {
+  if (unconfirmed_.size() >= kCallsWaitingMax) return on_done(absl::UnavailableError("too many calls wait"));
+  unconfirmed_.push_back({counter, now + context_.periods.lease(), std::move(on_done)});
 }
 
 void Consumers::confirm(std::uint64_t counter, Instant now) {
+  confirmed_ = counter;
   for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
     Change& change = unconfirmed_.front();
     if (change.counter > counter && now < change.deadline) return;
@@ -96,50 +196,55 @@ void Consumers::confirm(std::uint64_t counter, Instant now) {
   }
 }
 
-absl::StatusOr<ledger::Cursor> Consumers::resume(const std::string& name) const {
-  const ConsumerMemory& memory = memory_.latest();
-  const auto found = memory.named.find(name);
-  if (found == memory.named.end() ? memory.lost.contains(tag_of(name)) : found->second.rewound) {
-    return absl::FailedPreconditionError(fmt::format(
-        "this node's disk was lost or rewound, so it cannot tell how far '{}' has read; commit a cursor",
-        name));
-  }
-  if (found == memory.named.end()) return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
-  return found->second.cursor;
-}
-
 std::vector<Consumer> Consumers::list() const {
   std::vector<Consumer> consumers;
-  if (!memory_.latest().lost.empty()) consumers.push_back({std::string{kLostConsumers}, {}, true});
-  for (const auto& [name, consumer] : memory_.latest().named) {
-    consumers.push_back({name, consumer.cursor, consumer.rewound});
+  if (!memory_.stored().lost.empty()) consumers.push_back({std::string{kLostConsumers}, {}, true});
+  for (const auto& [name, consumer] : memory_.stored().named) {
+    const bool rewound =
+        std::ranges::any_of(consumer.in_doubt, std::bind_front(is_in_scope, std::cref(consumer)));
+    consumers.push_back({name, consumer.cursor, rewound});
   }
   return consumers;
 }
 
-void Consumers::on_recovered(std::span<const ConsumerTag> remembered, Instant now) {
+void Consumers::on_recovered(const std::set<ConsumerTag>& remembered, Instant now) {
   ConsumerMemory& memory = memory_.change(now);
-  memory.lost = {remembered.begin(), remembered.end()};
+  const bool is_whole = !remembered.contains(kAnyConsumer);
+  memory.lost = remembered;
   for (auto& [name, consumer] : memory.named) {
-    consumer.rewound = !committed_.contains(name);
     memory.lost.erase(tag_of(name));
+    const Recent& recent = recent_[name];
+    if (recent.is_new && is_whole && !remembered.contains(tag_of(name))) continue;
+    consumer.in_doubt = all_streams();
+    for (const MemberId origin : recent.committed) consumer.in_doubt.erase(origin);
   }
   if (memory.lost.empty()) return;
-  outbox_.warn("consumers", fmt::format("{} named consumers were lost with the disk; no member trims until "
-                                        "they are back, or the consumer '{}' is removed",
-                                        memory.lost.size(), kLostConsumers));
+  outbox_.warn(
+      "consumers",
+      is_whole ? fmt::format("{} named consumers were lost with the disk; no member trims until they are "
+                             "back, or the consumer '{}' is removed",
+                             memory.lost.size(), kLostConsumers)
+               : fmt::format("too few members can say which named consumers were lost with the disk; no "
+                             "member trims, and no unknown name resumes, until the consumer '{}' is removed",
+                             kLostConsumers));
 }
 
 std::vector<ConsumerTag> Consumers::tags() const {
   std::vector<ConsumerTag> tags{memory_.stored().lost.begin(), memory_.stored().lost.end()};
   for (const auto& [name, consumer] : memory_.stored().named) tags.push_back(tag_of(name));
-  tags.resize(
-      std::min(tags.size(), kConsumersMax));  // an old disk may have brought back some that were removed
-  return tags;
+  // An old disk may have brought back some that were removed.
+  return tags.size() <= kConsumersMax ? tags : std::vector{kAnyConsumer};
 }
 
 ledger::Sequence Consumers::passed(MemberId origin) const {
   return std::min(passed_in(memory_.stored(), origin), passed_in(memory_.latest(), origin));
 }
+
+void Consumers::release(MemberId origin, ledger::Sequence next, Instant now) {
+  if (next > released_in(memory_.latest(), origin))
+    memory_.change(now + context_.periods.background()).released[origin] = next;
+}
+
+ledger::Sequence Consumers::released(MemberId origin) const { return released_in(memory_.stored(), origin); }
 
 }  // namespace tallyrun::custody

@@ -4,37 +4,46 @@
 #include <set>
 
 #include "custody/keeping/keeper.h"
+#include "custody/trimming/floors.h"
 
 namespace tallyrun::custody {
 
 // Cursors that the node keeps by name. Peers remember which there are, so that losing the disk does not
 // let them trim what a consumer has yet to read. A change is confirmed once a majority has synced a later
 // value of the counter, so that it cannot be undone unnoticed.
+//
+// After a disk was lost or rewound, each of a consumer's positions is in doubt until it is committed again.
+// Such a stream is held from its beginning, and is not resumed by name.
 class Consumers {
  public:
-  Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory)
-      : context_{context}, outbox_{outbox}, memory_{memory} {}
+  Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory, const Floors& floors)
+      : context_{context}, outbox_{outbox}, memory_{memory}, floors_{floors} {}
 
-  // A commit that nobody waits for.
+  // Engine says what these answer. An enrolment is a commit that nobody waits for.
   absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
   void commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
               Instant now);
   void remove(const std::string& name, OnDone on_done, Instant now);
-  // `counter` is stored here and by a majority.
-  void confirm(std::uint64_t counter, Instant now);
-  // Whether a consumer has come or gone since the last call, which somebody is likely to wait for.
-  [[nodiscard]] bool take_hurry() { return std::exchange(hurry_, false); }
   // Only once the node knows whether its disk was current.
-  absl::StatusOr<ledger::Cursor> resume(const std::string& name) const;
+  void resume(const std::string& name, const Interest& interest, OnResumed on_resumed, Instant now);
   std::vector<Consumer> list() const;
 
+  // `counter` is stored here and by a majority.
+  void confirm(std::uint64_t counter, Instant now);
+  // Whether, since the last call, something has come up that a client is likely to wait for.
+  [[nodiscard]] bool take_hurry() { return std::exchange(hurry_, false); }
   // The disk was old or empty, and peers remember these consumers.
-  void on_recovered(std::span<const ConsumerTag> remembered, Instant now);
+  void on_recovered(const std::set<ConsumerTag>& remembered, Instant now);
 
   // Of those that are stored.
   std::vector<ConsumerTag> tags() const;
   // The first sequence that some consumer has not passed, or would not have after a crash.
   ledger::Sequence passed(MemberId origin) const;
+  // The node is about to agree that the batches before `next` may go. It cannot take that back, so it
+  // remembers, and confirms no hold on them any more.
+  void release(MemberId origin, ledger::Sequence next, Instant now);
+  // As far as that is stored.
+  ledger::Sequence released(MemberId origin) const;
 
  private:
   struct Change {
@@ -42,15 +51,27 @@ class Consumers {
     Instant deadline;
     OnDone on_done;
   };
+  // What has become of a consumer in this run.
+  struct Recent {
+    bool is_new = false;
+    std::set<MemberId> committed;
+    std::uint64_t counter = 0;  // which confirms its last change
+  };
 
-  void await_confirmation(OnDone on_done, Instant now);
   absl::Status check(const std::string& name, const ledger::Cursor& cursor) const;
+  absl::Status check_hold(const std::string& name, const ledger::Cursor& committed) const;
+  bool is_lost(const std::string& name) const;
+  std::set<MemberId> all_streams() const;
+  std::uint64_t next_counter() const { return memory_.keeper().latest().own.counter + 1; }
+  void await(std::uint64_t counter, OnDone on_done, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
   Kept<&Memory::consumers> memory_;
-  std::set<std::string> committed_;  // in this run
+  const Floors& floors_;
+  std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;
+  std::uint64_t confirmed_ = 0;  // zero until a majority has heard this start
   bool hurry_ = false;
 };
 

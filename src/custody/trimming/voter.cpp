@@ -2,8 +2,12 @@
 
 namespace tallyrun::custody {
 
-// After a start, the same height may be of another history.
+// After a start, the same height may be of another history, and the member may have forgotten what it has
+// released.
 void Voter::on_note(MemberId origin, const Note& note, Instant now) {
+  if (note.claim && !note.claim->settled) {
+    for (auto& [stream, proposal] : proposals_) proposal.confirmed_by.erase(origin);
+  }
   const std::uint64_t height = note.claim ? 0 : note.proposal;
   const auto held = proposals_.find(origin);
   if (held != proposals_.end() && held->second.checkpoint.tip.height == height) return;
@@ -56,9 +60,14 @@ bool Voter::is_floor_already(const Proposal& proposal) const {
 }
 
 // A stream that has forked is evidence, and stays as it is.
-ledger::Sequence Voter::spared(MemberId origin) const {
+ledger::Sequence Voter::releasable(MemberId origin) const {
   if (keeper_.has_forked(origin)) return 0;
   return std::min(context_.archive.extent(origin).durable.next_sequence, consumers_.passed(origin));
+}
+
+ledger::Sequence Voter::spared(MemberId origin) const {
+  const ledger::Sequence floor = floors_.known(origin).checkpoint.tip.next_sequence;
+  return std::min(releasable(origin), std::max(consumers_.released(origin), floor));
 }
 
 bool Voter::confirms(const Proposal& proposal) const {
@@ -79,6 +88,9 @@ void Voter::tick(Instant now) {
   std::vector<const Proposal*> due;
   for (auto& [origin, proposal] : proposals_) {
     compare_with_chain(proposal);
+    const ledger::Sequence next = proposal.checkpoint.tip.next_sequence;
+    if (proposal.place == Place::kOnChain && next <= releasable(origin))
+      consumers_.release(origin, next, now);
     if (!confirms(proposal)) continue;
     if (origin != context_.self && !context_.is_voter(context_.self)) continue;
     if (is_due(proposal)) {
@@ -134,6 +146,25 @@ void Voter::on_confirmations(MemberId peer, const Confirmations& confirmations) 
     if (confirms(found->second)) confirmed.push_back(&found->second);
   }
   if (confirmations.wants_reply) send(peer, confirmed, false);
+}
+
+// For the next time that it is asked. Anybody may ask about any block, so it goes by its own retention.
+void Voter::on_chain_query(const ChainQuery& query) {
+  const MemberId origin = query.origin;
+  const std::uint64_t height = query.landmark.height;
+  if (height <= floors_.height(origin) || height > ages_.height_past_retention(origin) ||
+      spared(origin) >= releasable(origin) || !looking_up_.insert(origin).second)
+    return;
+  context_.run(
+      Executor::kReads,
+      [&archive = context_.archive, origin, height] {
+        const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
+        return block.ok() ? block->header.next_sequence() : 0;
+      },
+      [this, origin](ledger::Sequence next, Instant now) {
+        looking_up_.erase(origin);
+        if (next <= releasable(origin)) consumers_.release(origin, next, now);
+      });
 }
 
 void Voter::on_chain_reply(MemberId peer, const ChainReply& reply) {

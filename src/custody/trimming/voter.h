@@ -12,19 +12,19 @@ namespace tallyrun::custody {
 // This node's say on the origins' proposals, its own included.
 //
 //   - Every member confirms a proposal that lies on the chain that it has synced, once its named consumers
-//     have passed it.
+//     have passed it, and it has stored that it releases those batches.
 //   - A voter endorses it once every member has confirmed it, and the voter has held it for the retention.
 //
-// Nothing here is stored. After a restart the proposals are fetched and the members are asked again.
+// Nothing else is stored. After a restart the proposals are fetched and the members are asked again.
 class Voter {
  public:
   using OnEndorsed = std::function<void(MemberId origin, const Endorsement& endorsement, Instant now)>;
   // Is given the seal of a proposal that does not lie on this node's chain. It may prove a fork.
   using OnMismatch = std::function<void(const ledger::Seal& seal)>;
 
-  Voter(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper,
-        const Consumers& consumers, const Ages& ages, Downloads& downloads, const Floors& floors,
-        OnEndorsed on_endorsed, OnMismatch on_mismatch)
+  Voter(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper, Consumers& consumers,
+        const Ages& ages, Downloads& downloads, const Floors& floors, OnEndorsed on_endorsed,
+        OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
         random_{random},
@@ -45,6 +45,7 @@ class Voter {
   void on_confirmations(MemberId peer, const Confirmations& confirmations);
   void tick(Instant now);
   // A member to which the origin has not proposed confirms in this way, so that it cannot be blamed for that.
+  void on_chain_query(const ChainQuery& query);
   void on_chain_reply(MemberId peer, const ChainReply& reply);
   // The first sequence that this node could not confirm.
   ledger::Sequence spared(MemberId origin) const;
@@ -68,6 +69,7 @@ class Voter {
   };
 
   void compare_with_chain(Proposal& proposal);
+  ledger::Sequence releasable(MemberId origin) const;
   bool is_floor_already(const Proposal& proposal) const;
   bool confirms(const Proposal& proposal) const;
   bool is_due(const Proposal& proposal) const;
@@ -80,7 +82,7 @@ class Voter {
   Outbox& outbox_;
   Random& random_;
   const Keeper& keeper_;
-  const Consumers& consumers_;
+  Consumers& consumers_;
   const Ages& ages_;
   Downloads& downloads_;
   const Floors& floors_;
@@ -89,7 +91,8 @@ class Voter {
   std::map<MemberId, Proposal> proposals_;  // by origin
   std::map<MemberId, Overdue> overdue_;     // by origin
   std::map<MemberId, std::vector<MemberId>> pinned_by_;
-  std::size_t turn_ = 0;  // among the peers
+  std::set<MemberId> looking_up_;  // the streams in which it reads a block that it was asked about
+  std::size_t turn_ = 0;           // among the peers
 };
 
 }  // namespace tallyrun::custody

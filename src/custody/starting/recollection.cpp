@@ -1,0 +1,49 @@
+#include "custody/starting/recollection.h"
+
+namespace tallyrun::custody {
+
+void Recollection::on_note(MemberId peer, const Note& note) {
+  if (!note.answer) return;
+  Testimony& testimony = testimonies_[peer];
+  testimony.intact = note.answer->intact;
+  if (std::exchange(testimony.kept, note.kept) == note.kept) return;
+  testimony.is_believed = !note.kept || believe(*note.kept);
+  if (testimony.is_believed || had_rumour_) return;
+  has_rumour_ = had_rumour_ = note.kept->counter > on_disk_ && is_signed_by_retired_key(*note.kept);
+}
+
+bool Recollection::believe(const Attestation& attestation) {
+  if (attestation == of_last_start_) return true;
+  if (!attestation.is_signed_by(context_.self, *context_.roster)) return false;
+  const auto rank = [](const Attestation& it) { return std::pair{it.incarnation, it.counter}; };
+  if (rank(attestation) > rank(of_last_start_)) of_last_start_ = attestation;
+  if (attestation.counter > of_highest_counter_.counter) of_highest_counter_ = attestation;
+  return true;
+}
+
+bool Recollection::is_signed_by_retired_key(const Attestation& attestation) const {
+  const ledger::Member* self = context_.roster->find(context_.self);
+  return self != nullptr && ledger::verify(self->keys_at(0), attestation.digest(context_.network, self->id),
+                                           attestation.signature);
+}
+
+std::set<ConsumerTag> Recollection::consumers() const {
+  // Whatever was confirmed after the last attestation, was so under its roster or a later one.
+  for (const ledger::Roster* roster = context_.roster.get(); roster; roster = roster->parent.roster.get()) {
+    if (roster->find(context_.self) && !has_witness_in_every_majority(*roster)) return {kAnyConsumer};
+    if (roster->version <= of_last_start_.roster_version) break;
+  }
+  std::set<ConsumerTag> tags{of_last_start_.consumers.begin(), of_last_start_.consumers.end()};
+  tags.insert(of_highest_counter_.consumers.begin(), of_highest_counter_.consumers.end());
+  return tags;
+}
+
+// This node is part of each, and is no witness itself.
+bool Recollection::has_witness_in_every_majority(const ledger::Roster& roster) const {
+  const std::size_t witnesses = std::ranges::count_if(testimonies_, [&](const auto& entry) {
+    return entry.second.intact && entry.second.is_believed && roster.find(entry.first) != nullptr;
+  });
+  return 2 * (roster.members.size() - witnesses) <= roster.members.size();
+}
+
+}  // namespace tallyrun::custody

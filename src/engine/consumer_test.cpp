@@ -1,0 +1,222 @@
+// A named consumer resumes at its confirmed commit, or gets an error. Nothing that it holds is trimmed.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using absl::IsFailedPrecondition;
+
+ledger::Cursor at(std::initializer_list<std::pair<std::size_t, ledger::Sequence>> places) {
+  ledger::Cursor cursor;
+  for (const auto& [origin, next] : places) cursor.positions[member_at(origin)] = {next};
+  return cursor;
+}
+
+class Consumer : public testing::Test {
+ protected:
+  void begin(std::size_t members) {
+    network = std::make_unique<TestNetwork>(members);
+    network->set_retention(10s);
+    network->start_all();
+  }
+  void commit(std::size_t node, const ledger::Cursor& cursor) {
+    ASSERT_EQ(network->commit(node, "ledger", cursor), absl::OkStatus());
+  }
+  absl::Status resume(std::size_t node) { return network->resume(node, "ledger").status(); }
+  void restart(std::size_t node) {
+    network->kill(node);
+    network->start(node);
+    ASSERT_TRUE(network->run_until_serving(node));
+  }
+  void wipe(std::size_t node) {
+    network->wipe(node);
+    restart(node);
+  }
+  void enact(const std::function<void(ledger::Roster&)>& change) {
+    ledger::Roster next = *network->roster;
+    change(next);
+    network->roster = network->enact(next);
+    ASSERT_TRUE((*network)[0].set_roster(network->roster, network->now).ok());
+    network->run(2s);
+  }
+  void retire_key(std::size_t node) {
+    network->node(node).keys = {test_key(node, kNextKey)};
+    enact([&](ledger::Roster& roster) {
+      roster.members[node].retired_keys = {{roster.members[node].keys.back(), 0}};
+      roster.members[node].keys = {test_key(node, kNextKey).public_key()};
+    });
+  }
+  void remove_consumer(std::size_t node, std::string_view name) {
+    (*network)[node].remove_consumer(
+        std::string{name}, [](const absl::Status&) {}, network->now);
+  }
+  ledger::Sequence oldest_after_a_while(std::size_t node, std::size_t origin) {
+    network->run(40s);
+    return network->status(node).streams[origin].first_sequence;
+  }
+
+  std::unique_ptr<TestNetwork> network;
+};
+
+TEST_F(Consumer, ACommitOfOneStreamDoesNotHideTheLossOfTheOthers) {
+  begin(3);
+  commit(2, at({{0, 3}, {1, 3}}));
+  wipe(2);
+  commit(2, at({{0, 4}}));
+  restart(2);
+  EXPECT_THAT(resume(2).ToString(), testing::HasSubstr("has read the streams of m1, m2;"));
+  EXPECT_TRUE((*network)[2].consumers().at(0).rewound);
+  EXPECT_EQ(network->resume(2, "ledger", {{member_at(0)}}).value(), at({{0, 4}}));
+
+  commit(2, at({{1, 3}, {2, 1}}));
+  EXPECT_EQ(network->resume(2, "ledger").value(), at({{0, 4}, {1, 3}, {2, 1}}));
+  EXPECT_FALSE((*network)[2].consumers().at(0).rewound);
+}
+
+TEST_F(Consumer, NorDoesOneThatComesWhileTheNodeRecoversFromAnOldDisk) {
+  begin(3);
+  commit(2, {});
+  const auto backup = network->node(2).disk.snapshot();
+  commit(2, at({{0, 3}, {1, 3}}));
+  network->rewind(2, *backup);
+  network->start(2);
+  commit(2, at({{0, 4}}));
+  EXPECT_TRUE(IsFailedPrecondition(resume(2)));
+}
+
+TEST_F(Consumer, ThatWasLostMustBringEveryPosition) {
+  begin(3);
+  commit(2, at({{0, 3}, {1, 3}}));
+  wipe(2);
+  EXPECT_TRUE(IsFailedPrecondition(network->resume(2, "ledger", {.cursor = at({{0, 3}})}).status()));
+  const ledger::Cursor whole = at({{0, 3}, {1, 3}, {2, 1}});
+  EXPECT_EQ(network->resume(2, "ledger", {.cursor = whole}).value(), whole);
+  EXPECT_EQ(network->resume(2, "ledger").value(), whole);
+}
+
+TEST_F(Consumer, OfSomeStreamsHoldsThoseThatAnOldDiskDoesNotShow) {
+  begin(3);
+  ASSERT_TRUE((*network)[2].enrol("ledger", at({{0, 1}}), custody::Scope::kNamedStreams, network->now).ok());
+  network->run(2s);
+  const auto backup = network->node(2).disk.snapshot();
+  commit(2, at({{1, 1}}));
+  network->save(1, 1, "a");
+  network->rewind(2, *backup);
+  restart(2);
+  EXPECT_EQ(oldest_after_a_while(1, 1), 1);
+}
+
+TEST_F(Consumer, IsNotForgottenBecauseItsNodesKeyWasRetired) {
+  begin(3);
+  commit(2, {});
+  network->save(0, 1, "a");
+  network->wipe(2);
+  retire_key(2);
+  restart(2);
+  EXPECT_TRUE(IsFailedPrecondition(resume(2)));
+  wipe(2);
+  EXPECT_TRUE(IsFailedPrecondition(resume(2))) << "the doubt itself must outlive a disk";
+
+  commit(2, at({{0, 2}, {1, 1}, {2, 1}}));
+  EXPECT_EQ(oldest_after_a_while(0, 0), 1) << "there may have been others";
+  remove_consumer(2, custody::kLostConsumers);
+  EXPECT_EQ(oldest_after_a_while(0, 0), 2);
+  EXPECT_TRUE(absl::IsNotFound(network->resume(2, "other").status()));
+}
+
+TEST_F(Consumer, DoesNotGoBackWithAnOldDiskBecauseItsNodesKeyWasRetired) {
+  begin(3);
+  commit(2, at({{0, 2}}));
+  const auto backup = network->node(2).disk.snapshot();
+  commit(2, at({{0, 3}}));
+  network->rewind(2, *backup);
+  retire_key(2);
+  restart(2);
+  EXPECT_TRUE(IsFailedPrecondition(resume(2)));
+}
+
+TEST_F(Consumer, IsNotForgottenBecauseItsKeeperWasWipedToo) {
+  begin(3);
+  network->isolate({0});
+  commit(2, {});
+  for (const std::size_t node : {1, 2}) network->wipe(node);
+  network->heal();
+  network->start(1);
+  restart(2);
+  EXPECT_TRUE(IsFailedPrecondition(resume(2)));
+}
+
+TEST_F(Consumer, IsNotForgottenBecauseItsKeeperWasRemoved) {
+  begin(3);
+  network->isolate({0});
+  commit(2, {});
+  network->kill(1);
+  network->wipe(2);
+  network->heal();
+  enact([](ledger::Roster& roster) {
+    roster.former_members.push_back(roster.members[1]);
+    roster.members.erase(roster.members.begin() + 1);
+  });
+  restart(2);
+  EXPECT_TRUE(IsFailedPrecondition(resume(2)));
+}
+
+TEST_F(Consumer, NoneIsSuspectedWhileEveryMajorityHasAWitness) {
+  begin(5);
+  network->run(2s);
+  for (const std::size_t node : {3, 4}) network->wipe(node);
+  network->start(3);
+  restart(4);
+  EXPECT_TRUE(absl::IsNotFound(resume(4)));
+  EXPECT_THAT((*network)[4].consumers(), testing::IsEmpty());
+}
+
+TEST_F(Consumer, ThatWasLostCanBeRemovedByItsName) {
+  begin(3);
+  commit(2, {});
+  wipe(2);
+  remove_consumer(2, "ledger");
+  EXPECT_TRUE(absl::IsNotFound(resume(2)));
+}
+
+// m1 holds the batch back, so there is no floor. But m2 has agreed to one.
+TEST_F(Consumer, IsToldIfItsNodeHasAgreedToTrimWhatItWouldHold) {
+  begin(3);
+  commit(1, {});
+  network->save(0, 1, "a");
+  ASSERT_EQ(oldest_after_a_while(0, 0), 1);
+  restart(2);
+  for (int attempt = 0; attempt < 2; ++attempt)
+    EXPECT_TRUE(absl::IsOutOfRange(network->commit(2, "ledger", {})));
+  commit(2, at({{0, 2}}));
+  EXPECT_TRUE(absl::IsOutOfRange(network->commit(2, "ledger", at({{0, 1}}))));
+}
+
+TEST_F(Consumer, HoldsWhatItsNodeHadAgreedToTrimOnADiskThatIsLost) {
+  begin(3);
+  commit(1, {});
+  network->save(0, 1, "a");
+  ASSERT_EQ(oldest_after_a_while(0, 0), 1);
+  network->wipe(2);
+  network->start(2);
+  commit(2, {});
+  commit(1, at({{0, 2}}));
+  EXPECT_EQ(oldest_after_a_while(0, 0), 1);
+}
+
+TEST_F(Consumer, IsNotHandedACursorThatAKillTakesBack) {
+  begin(3);
+  commit(1, at({{0, 2}}));
+  (*network)[1].commit(
+      "ledger", at({{0, 3}}), [](const absl::Status&) {}, network->now);
+  EXPECT_EQ((*network)[1].consumers().at(0).cursor, at({{0, 2}})) << "the list shows what is stored";
+  const ledger::Cursor before = network->resume(1, "ledger").value();
+  restart(1);
+  EXPECT_EQ(network->resume(1, "ledger").value(), before);
+  EXPECT_EQ(before.of(member_at(0)).next, 3);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
