@@ -79,10 +79,12 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 
 | entry | what happened |
 | --- | --- |
-| [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |
-| [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
+| [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L7](bug-l7-halted-origin.md) | A halted origin refused the retry of a saved batch. |
+| [L10](bug-l10-partial-commit.md) | After a lost disk, a commit of one stream hid the loss of the others. |
+| [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. |
+| [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
 
 ## Finding out
