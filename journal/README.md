@@ -86,6 +86,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. |
 | [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
+| [S3](bug-s3-members-exhaust-memory.md) | A member exhausted another's memory, in four ways. Where each frame, note and message is charged. |
+| [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 
 ## Finding out
 

@@ -1,1 +1,1 @@
-tallyrun_library(engine USES custody multicast)
+tallyrun_library(engine USES custody multicast absl::function_ref)

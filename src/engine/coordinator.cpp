@@ -130,11 +130,13 @@ Instant Coordinator::next_deadline() const {
 void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
   parts_.replicator.on_candidates(std::move(actions.candidates));
   for (multicast::Extract& extract : actions.refetched) parts_.mender.on_refetched(std::move(extract));
-  for (const multicast::Read& read : actions.reads) serve(read);
-  for (const auto& [peer, text] : actions.notes) {
-    const std::optional<custody::Note> note = custody::parse_note(text);
-    if (note && context_.is_peer(peer)) on_note(peer, *note, now);
-    if (!note && !text.empty()) ++outbox_.counters.malformed_messages;
+  for (const multicast::Read& read : actions.reads)
+    parts_.peer_jobs.on_behalf_of(read.client, PeerJobs::Purpose::kRepair, [&] { serve(read); });
+  for (const multicast::PeerMessage& heard : actions.notes) {
+    const MemberId peer = heard.from;
+    const std::optional<custody::Note> note = custody::parse_note(heard.text);
+    if (note && context_.is_peer(peer)) inbox_.hear_note(peer, [&] { on_note(peer, *note, now); });
+    if (!note && !heard.text.empty()) ++outbox_.counters.malformed_messages;
   }
   for (const auto& [peer, text] : actions.messages) {
     const std::optional<custody::Message> message = custody::parse_message(text);

@@ -7,26 +7,52 @@ namespace tallyrun::engine {
 using namespace custody;
 using Kind = Subject::Kind;
 
-// Each peer has its own ration, so that none can use up another's. Downloads keep theirs in bytes.
+namespace {
+
+using Purpose = PeerJobs::Purpose;
+
+// With so many jobs waiting for a peer, its messages are dropped if they could add another. Its notes renew
+// leases, so they have room beyond that, which only notes can fill.
+constexpr std::size_t kBacklogMax = 16, kBacklogMaxForNotes = 2 * kBacklogMax;
+
+Purpose purpose_of(const Message& message) {
+  const bool asks =
+      std::holds_alternative<ChainQuery>(message) || std::holds_alternative<IncarnationQuery>(message);
+  return asks ? Purpose::kQuestion : Purpose::kNews;
+}
+
+}  // namespace
+
+// Each peer has its own ration, so that none can use up another's. Downloads keep theirs in bytes too.
 bool Inbox::has_time_for(MemberId peer, const Message& message) {
   constexpr std::size_t kChecksPerTick = 36, kReadsPerTickMin = 4, kReadsPerTickOfAll = 96;
-  if (std::holds_alternative<FragmentRequest>(message) || std::holds_alternative<Fragment>(message))
-    return true;
+  constexpr std::size_t kDocumentsPerTick = 1024;  // the floors of the largest network
+  const bool is_behind = parts_.peer_jobs.backlog(peer, purpose_of(message)) >= kBacklogMax;
+  if (std::holds_alternative<FragmentRequest>(message))
+    return ++handled_[peer].documents <= kDocumentsPerTick;
+  if (const auto* fragment = std::get_if<Fragment>(&message))
+    return fragment->subject.kind != Kind::kFloor || !is_behind;
   const auto* reply = std::get_if<ChainReply>(&message);
-  const bool reads = reply ? reply->instead.has_value()
-                           : std::holds_alternative<ChainQuery>(message) ||
-                                 std::holds_alternative<IncarnationQuery>(message);
+  const bool reads = reply ? reply->instead.has_value() : purpose_of(message) == Purpose::kQuestion;
   if (!reads) return ++handled_[peer].checks <= kChecksPerTick;
-  return ++handled_[peer].reads <=
-         std::max(kReadsPerTickMin, kReadsPerTickOfAll / parts_.context.peers.size());
+  return !is_behind && ++handled_[peer].reads <=
+                           std::max(kReadsPerTickMin, kReadsPerTickOfAll / parts_.context.peers.size());
+}
+
+void Inbox::hear_note(MemberId peer, absl::FunctionRef<void()> take) {
+  if (parts_.peer_jobs.backlog(peer, Purpose::kNews) < kBacklogMaxForNotes)
+    parts_.peer_jobs.on_behalf_of(peer, Purpose::kNews, take);
 }
 
 void Inbox::on_message(MemberId peer, const Message& message, Instant now) {
   // A former member may have the rosters, and nothing else.
   const auto* request = std::get_if<FragmentRequest>(&message);
   const bool asks_for_roster = request != nullptr && request->subject.kind == Kind::kRoster;
-  if (parts_.context.is_peer(peer) ? !has_time_for(peer, message) : !asks_for_roster) return;
+  if ((parts_.context.is_peer(peer) || asks_for_roster) && has_time_for(peer, message))
+    parts_.peer_jobs.on_behalf_of(peer, purpose_of(message), [&] { route(peer, message, now); });
+}
 
+void Inbox::route(MemberId peer, const Message& message, Instant now) {
   // Until it has settled, this node cannot vouch for its own log, nor speak for its consumers.
   const bool in_service = service_.has_begun();
   const Overloaded handlers{

@@ -1,6 +1,7 @@
 // Hands peers' messages to the parts that they concern.
 #pragma once
 
+#include "absl/functional/function_ref.h"
 #include "engine/service.h"
 
 namespace tallyrun::engine {
@@ -13,14 +14,18 @@ class Inbox {
       : parts_{parts}, service_{service}, on_fork_{std::move(on_fork)} {}
 
   void on_message(MemberId peer, const custody::Message& message, Instant now);
+  // Has `take` called, unless the peer's earlier notes have left too much to do. It repeats them anyway.
+  void hear_note(MemberId peer, absl::FunctionRef<void()> take);
   void tick() { handled_.clear(); }
 
  private:
   struct Handled {
-    std::size_t reads = 0, checks = 0;  // messages that may cost a read of the disk, or a signature check
+    // Messages that may cost a read of the disk, a signature check, or the encoding of a document.
+    std::size_t reads = 0, checks = 0, documents = 0;
   };
 
   [[nodiscard]] bool has_time_for(MemberId peer, const custody::Message& message);
+  void route(MemberId peer, const custody::Message& message, Instant now);
   void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
   void serve(MemberId peer, const custody::FragmentRequest& request);
   void on_fetched(MemberId peer, custody::Subject subject, ByteView document, Instant now);

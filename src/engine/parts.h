@@ -14,6 +14,7 @@
 #include "custody/trimming/trimmer.h"
 #include "custody/trimming/voter.h"
 #include "engine/engine.h"
+#include "engine/peer_jobs.h"
 
 namespace tallyrun::engine {
 
@@ -36,6 +37,7 @@ struct Parts {
   const Events events;
   std::unique_ptr<store::Archive> archive;
   multicast::Multicast multicast;
+  PeerJobs peer_jobs;
   custody::Context context;
   Random random;
   custody::Outbox outbox{multicast};

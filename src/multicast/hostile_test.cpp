@@ -93,6 +93,14 @@ TEST(HostilePeer, CannotMakeARelaySendAMalformedReceipt) {
   EXPECT_EQ(ann.status_of(kBob).malformed_datagrams, 1);
 }
 
+TEST(HostilePeer, CannotHandOverAMessageThatNoHonestOneCouldSend) {
+  TestNode ann{3};
+  const Bytes text(60'000);
+  ann.hear(kBob, {ControlMessage{.kind = ControlMessage::Kind::kOneOff, .body = text}});
+  EXPECT_TRUE(ann.node.poll(ann.now).messages.empty());
+  EXPECT_EQ(ann.status_of(kBob).malformed_datagrams, 1);
+}
+
 TEST(HostilePeer, CannotHaveAnothersStreamRelayed) {
   TestNode ann{4};
   ann.hear(kBob, {Chunk{Leg::kFirstHop, kCarol, 0, block_of(100), 1}});

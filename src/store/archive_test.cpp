@@ -43,6 +43,13 @@ TEST_F(Archives, NeverServeTheirOwnStreamBeforeItIsDurable) {
   expect_whole(own);
 }
 
+TEST_F(Archives, HandOutBytesThatDoNotKeepTheirBlockAlive) {
+  archive->set_cache_bytes(1 << 20);
+  ASSERT_OK(archive->append(peer.grow()));
+  const Slice byte = archive->read_bytes(kPeer, {5, 6}).value();
+  EXPECT_NE(byte.data(), archive->read_block(kPeer, 1)->bytes.data() + 5);
+}
+
 TEST_F(Archives, RefuseABlockThatDoesNotFollow) {
   own.grow();
   EXPECT_TRUE(absl::IsInvalidArgument(archive->append(own.grow())));

@@ -55,7 +55,8 @@ absl::StatusOr<Slice> read_bytes(Log& log, MemberId origin, Range range) {
         size += part.size();
         return part.end < range.end;
       }));
-  if (parts.size() <= 1) return parts.empty() ? Slice{} : parts.front();
+  if (parts.empty()) return Slice{};
+  // A copy, even of one part: that would keep its whole block alive.
   return Slice::build(size, [&](MutableByteView to) {
     std::uint8_t* next = to.data();
     for (const Slice& part : parts) next = std::copy_n(part.data(), part.size(), next);

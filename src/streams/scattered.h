@@ -19,6 +19,7 @@ class Scattered {
   }
 
   std::size_t size() const { return size_; }
+  std::size_t parts() const { return parts_.size(); }
   // Empty unless this keeps its bytes alive.
   const Slice& storage() const { return storage_; }
 

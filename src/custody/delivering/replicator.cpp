@@ -1,15 +1,11 @@
 #include "custody/delivering/replicator.h"
 
-#include <variant>
-
 #include "base/try.h"
 #include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
 namespace {
 
-// Only separate runs are checked in parallel.
-constexpr std::size_t kRunBytesMax = 1 << 20;
 // After this many, fetching again is unlikely to help soon: the roster may be old, or the stream forked.
 constexpr int kRejectsInARow = 4;
 
@@ -38,42 +34,14 @@ void Replicator::on_candidates(std::vector<streams::Extract> candidates) {
     const MemberId origin = next->origin;
     Stream& stream = at(origin);
     const bool wanted = stream.open && stream.can_judge && !stream.paused && stream.verdict == Verdict::kNone;
-    std::vector<streams::Extract> run;
-    for (std::size_t bytes = 0; next != candidates.end() && next->origin == origin && bytes < kRunBytesMax;
-         ++next) {
+    Checks::Run run;
+    for (; next != candidates.end() && next->origin == origin; ++next) {
       if (!wanted || next->offset != stream.expected) continue;
       stream.expected += next->bytes.size();
-      bytes += next->bytes.size();
       run.push_back(std::move(*next));
     }
-    if (run.empty()) continue;
-    stream.checks.push_back({++last_check_, run.size()});
-    check_on(Executor::kCompute, origin, last_check_, std::move(run));
+    checks_.add(origin, std::move(run));
   }
-}
-
-// Only the worker may read a run, so it is the worker that finds one too long for its executor.
-void Replicator::check_on(Executor executor, MemberId origin, std::uint64_t id,
-                          std::vector<streams::Extract> run) {
-  using Outcome = std::variant<CheckedRun, std::vector<streams::Extract>>;
-  context_.run(
-      executor,
-      [roster = context_.roster, executor, origin, run = std::move(run)]() mutable -> Outcome {
-        std::vector<Slice> blocks;
-        for (const streams::Extract& candidate : run) blocks.push_back(candidate.settled());
-        if (executor != Executor::kBulk && is_bulk(blocks)) return std::move(run);
-        return check_run(*roster, origin, blocks);
-      },
-      [this, origin, id](Outcome outcome, Instant now) {
-        std::list<Check>& checks = at(origin).checks;
-        const auto check =
-            std::find_if(checks.begin(), checks.end(), [&](const Check& it) { return it.id == id; });
-        if (check == checks.end()) return;
-        if (auto* bulk = std::get_if<std::vector<streams::Extract>>(&outcome))
-          return check_on(Executor::kBulk, origin, id, std::move(*bulk));
-        check->verified = std::get<CheckedRun>(std::move(outcome));
-        take_checked(origin, now);
-      });
 }
 
 // One that goes back to an older roster is plainly flawed, whatever the voters say.
@@ -87,7 +55,7 @@ bool Replicator::is_barred(const ledger::HashedBlock& block, Instant now) const 
 bool Replicator::awaits_voters(MemberId origin, Instant now) {
   std::vector<Landmark> chain;
   ledger::Digest previous = at(origin).taken.hash;
-  for (const Check& check : at(origin).checks) {
+  for (const Checks::Check& check : checks_.of(origin)) {
     if (!check.verified || check.verified->blocks.empty() ||
         check.verified->blocks.front().header.previous != previous)
       break;
@@ -104,18 +72,20 @@ void Replicator::take_checked(MemberId origin, Instant now) {
   Stream& stream = at(origin);
   std::vector<ledger::HashedBlock> blocks;
   Verdict verdict = Verdict::kNone;
-  while (verdict == Verdict::kNone && !stream.checks.empty() && stream.checks.front().verified &&
+  std::size_t charge = 0;
+  while (verdict == Verdict::kNone && !checks_.of(origin).empty() && checks_.of(origin).front().verified &&
          !awaits_voters(origin, now)) {
-    verdict = take(origin, stream.checks.front(), blocks, now);
-    stream.checks.pop_front();
+    Checks::Check check = checks_.take(origin);
+    charge += check.charge;
+    verdict = take(origin, check, blocks, now);
   }
-  if (!blocks.empty()) append(origin, std::move(blocks));
+  blocks.empty() ? checks_.release(origin, charge) : append(origin, std::move(blocks), charge);
   if (verdict == Verdict::kNone) return;
   interrupt(origin, ++stream.failures % kRejectsInARow == 0 ? Verdict::kPause : verdict, now);
 }
 
-Replicator::Verdict Replicator::take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken,
-                                     Instant now) {
+Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check,
+                                     std::vector<ledger::HashedBlock>& taken, Instant now) {
   Stream& stream = at(origin);
   auto& [blocks, sound, flaw] = *check.verified;
   // An incarnation adopts all that it builds on.
@@ -171,7 +141,7 @@ void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
   feed_.set(origin, &Feed::Stream::invalid, text);
 }
 
-void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks) {
+void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks, std::size_t charge) {
   ++at(origin).writes;
   const ledger::Tip end = at(origin).taken;
   const std::uint64_t batches = end.next_sequence - blocks.front().header.first_sequence;
@@ -183,7 +153,7 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
         TALLYRUN_TRY(archive.append(blocks));
         return own ? archive.sync(store::Store::kOrigin) : absl::OkStatus();
       },
-      [this, origin, end, batches, bytes](const absl::Status& status, Instant now) {
+      [this, origin, end, batches, bytes, charge](const absl::Status& status, Instant now) {
         if (status.ok()) {
           at(origin).pauses = 0;
           at(origin).grew_at = now;
@@ -193,6 +163,7 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
           on_growth_(origin, end);
         }
         on_written(origin, status, now);
+        checks_.release(origin, charge);
       });
 }
 
@@ -239,7 +210,7 @@ void Replicator::cut(MemberId origin, const ledger::Tip& tip, Instant now) {
 
 void Replicator::interrupt(MemberId origin, Verdict verdict, Instant now) {
   Stream& stream = at(origin);
-  stream.checks.clear();
+  checks_.clear(origin);
   stream.verdict = std::max(stream.verdict, verdict);
   conclude(origin, now);
 }

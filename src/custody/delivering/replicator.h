@@ -1,12 +1,10 @@
 #pragma once
 
-#include <list>
-
+#include "custody/delivering/checks.h"
 #include "custody/delivering/feed.h"
 #include "custody/delivering/incarnation_ends.h"
 #include "custody/delivering/revocations.h"
 #include "custody/delivering/stream_states.h"
-#include "custody/delivering/verify.h"
 
 namespace tallyrun::custody {
 
@@ -73,11 +71,6 @@ class Replicator {
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
 
  private:
-  struct Check {
-    std::uint64_t id = 0;
-    std::size_t candidates = 0;
-    std::optional<CheckedRun> verified;
-  };
   // What the multicast is told once the writes in progress have ended. A later one overrides an earlier.
   enum class Verdict { kNone, kReject, kSeek, kPause };
   struct Jump {
@@ -95,7 +88,6 @@ class Replicator {
     std::optional<ledger::Tip> gated_at;
     ledger::Incarnation incarnation = 0;
     Offset expected = 0;  // where the next candidate begins
-    std::list<Check> checks;
     int writes = 0;
     bool last_write_failed = false;
     int failures = 0;  // since a block was last taken
@@ -111,13 +103,12 @@ class Replicator {
     return origin == context_.self ? Executor::kOriginLog : Executor::kReplicas;
   }
 
-  void check_on(Executor executor, MemberId origin, std::uint64_t id, std::vector<streams::Extract> run);
   bool is_barred(const ledger::HashedBlock& block, Instant now) const;
   bool awaits_voters(MemberId origin, Instant now);
-  Verdict take(MemberId origin, Check& check, std::vector<ledger::HashedBlock>& taken, Instant now);
+  Verdict take(MemberId origin, Checks::Check& check, std::vector<ledger::HashedBlock>& taken, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
   void set_flaw(MemberId origin, ledger::BlockFlaw flaw);
-  void append(MemberId origin, std::vector<ledger::HashedBlock> blocks);
+  void append(MemberId origin, std::vector<ledger::HashedBlock> blocks, std::size_t charge);
   void on_written(MemberId origin, const absl::Status& status, Instant now);
   void interrupt(MemberId origin, Verdict verdict, Instant now);
   void conclude(MemberId origin, Instant now);
@@ -131,7 +122,7 @@ class Replicator {
   Feed& feed_;
   OnGrowth on_growth_;
   std::vector<Stream> streams_;
-  std::uint64_t last_check_ = 0;
+  Checks checks_{context_, std::bind_front(&Replicator::take_checked, this)};
   Instant complained_at_ = kLongAgo;
 };
 

@@ -29,12 +29,4 @@ CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<co
   return run;
 }
 
-bool is_bulk(std::span<const Slice> candidates) {
-  constexpr std::uint64_t kBatchesUsualMax = 128;
-  std::uint64_t batches = 0;
-  for (const Slice& candidate : candidates)
-    batches += ledger::parse_block_header(candidate.view()).value_or(ledger::BlockHeader{}).batch_count;
-  return batches > kBatchesUsualMax;
-}
-
 }  // namespace tallyrun::custody

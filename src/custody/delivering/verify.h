@@ -20,7 +20,4 @@ struct CheckedRun {
 };
 CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<const Slice> candidates);
 
-// Whether these candidates claim so many batches that checking their signatures takes several milliseconds.
-bool is_bulk(std::span<const Slice> candidates);
-
 }  // namespace tallyrun::custody

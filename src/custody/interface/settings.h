@@ -8,7 +8,7 @@
 namespace tallyrun::custody {
 
 struct Settings {
-  // For batches that wait or are being saved, and for the retry state.
+  // For batches that wait or are being saved or checked, and for the retry state.
   std::size_t memory_bytes = 64 << 20;
   std::size_t payload_bytes_max = 16 << 20;
   // A start reads at least this much of the log, if it is retained, to answer retries with their receipts.
@@ -21,6 +21,7 @@ struct Settings {
   std::size_t waiting_bytes() const { return memory_bytes / 2; }
   // Well under what the store appends in one step, since a commit must be saved whole or not at all.
   std::size_t saving_bytes() const { return std::min<std::size_t>(memory_bytes / 8, 512 << 20); }
+  std::size_t checking_bytes() const { return memory_bytes / 8; }
   std::size_t retry_bytes() const { return memory_bytes / 4; }
 };
 

@@ -73,8 +73,29 @@ std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragm
   transfer.bytes.insert(transfer.bytes.end(), fragment.bytes.begin(), fragment.bytes.end());
   if (transfer.bytes.size() >= fragment.size) return std::move(transfers_.extract(found).mapped().bytes);
   if (fragment.bytes.size() == kFragmentBytes) transfer.silences = 0;
-  if (transfer.bytes.size() >= transfer.asked_until) ask(found->first, transfer, now);
+  if (transfer.bytes.size() < transfer.asked_until) return std::nullopt;
+  ask(found->first, transfer, now);
+  keep_to_memory();
   return std::nullopt;
+}
+
+// Liars could each keep documents open that never end. Whoever holds most loses its shortest.
+void Downloads::keep_to_memory() {
+  std::map<MemberId, std::size_t> held;
+  std::size_t total = 0;
+  for (const auto& [source, transfer] : transfers_) {
+    held[source.second] += transfer.bytes.size();
+    total += transfer.bytes.size();
+  }
+  while (total > kHeldBytesMax) {
+    auto& [greediest, bytes] = *std::ranges::max_element(held, {}, [](const auto& it) { return it.second; });
+    const auto shortest = std::ranges::min_element(transfers_, {}, [holder = greediest](const auto& it) {
+      return it.first.second == holder && !it.second.bytes.empty() ? it.second.bytes.size() : SIZE_MAX;
+    });
+    bytes -= shortest->second.bytes.size();
+    total -= shortest->second.bytes.size();
+    transfers_.erase(shortest);
+  }
 }
 
 void Downloads::tick(Instant now) {

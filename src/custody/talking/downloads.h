@@ -11,6 +11,9 @@ namespace tallyrun::custody {
 // at a time.
 class Downloads {
  public:
+  // Of documents that are not whole yet. Twice the longest chain of rosters.
+  static constexpr std::size_t kHeldBytesMax = 8 << 20;
+
   Downloads(const Context& context, Outbox& outbox, Random& random)
       : context_{context}, outbox_{outbox}, random_{random} {}
 
@@ -40,6 +43,7 @@ class Downloads {
 
   void begin(Source source, const Transfer& fresh, Instant now);
   void ask(Source source, Transfer& transfer, Instant now);
+  void keep_to_memory();
   void call_on_bystanders(Instant now);
 
   const Context& context_;

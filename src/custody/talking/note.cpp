@@ -71,6 +71,7 @@ std::optional<Note> parse_note(ByteView bytes) {
   if (has(kKept)) note.kept = read_struct<Attestation>(reader);
   if (reader.left() > 0) note.attestation = read_struct<Attestation>(reader);
   if (note.attestation && note.attestation->consumers.size() > kConsumersMax) reader.fail();
+  if (note.kept && note.kept->consumers.size() > kConsumersMax) reader.fail();
   if (!reader.ok()) return std::nullopt;
   return note;
 }

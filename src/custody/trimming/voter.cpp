@@ -37,7 +37,8 @@ void Voter::compare_with_chain(Proposal& proposal) {
     proposal.place = Place::kUnknown;
     return;
   }
-  if (proposal.place != Place::kUnknown) return;
+  // One at a time, however fast the origin changes its proposal.
+  if (proposal.place != Place::kUnknown || !comparing_.insert(checkpoint.origin).second) return;
   proposal.place = Place::kComparing;
   context_.run(
       Executor::kReads,
@@ -45,6 +46,7 @@ void Voter::compare_with_chain(Proposal& proposal) {
         return archive.tip_at(origin, offset);
       },
       [this, checkpoint](const absl::StatusOr<ledger::Tip>& held, Instant) {
+        comparing_.erase(checkpoint.origin);
         const auto found = proposals_.find(checkpoint.origin);
         if (found == proposals_.end() || found->second.checkpoint != checkpoint) return;
         Place& place = found->second.place;

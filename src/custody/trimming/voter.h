@@ -89,6 +89,7 @@ class Voter {
   const OnEndorsed on_endorsed_;
   const OnMismatch on_mismatch_;
   std::map<MemberId, Proposal> proposals_;  // by origin
+  std::set<MemberId> comparing_;            // origins
   std::map<MemberId, Overdue> overdue_;     // by origin
   std::map<MemberId, std::vector<MemberId>> pinned_by_;
   std::set<MemberId> looking_up_;  // the streams in which it reads a block that it was asked about

@@ -31,6 +31,7 @@ class Gaps {
   // The stream is known to reach this far.
   Offset known_end() const { return end_; }
   Offset first_missing() const { return gaps_.empty() ? end_ : gaps_.begin()->second.range.begin; }
+  std::size_t size() const { return gaps_.size(); }
   bool empty() const { return gaps_.empty(); }
   const Gap& first() const { return gaps_.begin()->second; }
 

@@ -211,7 +211,7 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
       pieces_.insert(std::move(piece));
     }
   }
-  memory_ += kPieceBytes;
+  memory_ += candidate.overhead();
   candidates.push_back(candidate);
   candidates_.push_back(std::move(candidate));
   cut_ = end;
@@ -226,7 +226,7 @@ bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
     verdict.bytes += candidate.bytes.size();
     verdict.waited = now - candidate.cut_at;
     accepted_ += candidate.bytes.size();
-    memory_ -= candidate.bytes.size() + kPieceBytes;
+    memory_ -= candidate.bytes.size() + candidate.overhead();
     candidates_.pop_front();
   }
   return accepted_ >= end;
@@ -237,7 +237,7 @@ void Inflow::reject(Instant now) {
   const Candidate& wrong = candidates_.front();
   provenance_.record(wrong.offset, wrong.settled().view(), wrong.sources);
   wary_end_ = std::max(wary_end_, wrong.offset + wrong.bytes.size());
-  for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + kPieceBytes;
+  for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + candidate.overhead();
   candidates_.clear();
   release_buffer();
   gaps_.reopen({accepted_, cut_}, now);
@@ -247,23 +247,24 @@ void Inflow::reject(Instant now) {
   progressed_ = now;
 }
 
-void Inflow::for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const {
+void Inflow::for_each_held(Range range, const std::function<bool(Offset, const Slice&)>& visit) const {
   const auto offer = [&](Offset offset, const Slice& bytes) {
     const Range part = range.within({offset, offset + bytes.size()});
-    if (!part.empty()) visit(part.begin, bytes.part(part.begin - offset, part.size()));
+    return part.empty() || visit(part.begin, bytes.part(part.begin - offset, part.size()));
   };
   const auto overlaps = [&](Range other) { return !range.within(other).empty(); };
   if (range.begin < cut_) {
     for (const Candidate& candidate : candidates_) {
-      if (overlaps({candidate.offset, candidate.offset + candidate.bytes.size()}))
-        offer(candidate.offset, candidate.settled());
+      if (overlaps({candidate.offset, candidate.offset + candidate.bytes.size()}) &&
+          !offer(candidate.offset, candidate.settled()))
+        return;
     }
   }
   if (buffer_ && overlaps(buffer_->range())) buffer_->settle();
   auto piece = pieces_.upper_bound(range.begin);
   if (piece != pieces_.begin()) --piece;
-  for (; piece != pieces_.end() && piece->first < range.end; ++piece)
-    offer(piece->first, piece->second.bytes);
+  while (piece != pieces_.end() && piece->first < range.end && offer(piece->first, piece->second.bytes))
+    ++piece;
 }
 
 }  // namespace tallyrun::multicast

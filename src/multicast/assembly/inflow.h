@@ -17,7 +17,12 @@ namespace tallyrun::multicast {
 class Inflow {
  public:
   Inflow(MemberId origin, Offset from, Instant now, std::size_t gaps_crowded = Gaps::kCrowded)
-      : origin_{origin}, accepted_{from}, cut_{from}, gaps_{from, gaps_crowded}, progressed_{now} {}
+      : origin_{origin},
+        accepted_{from},
+        cut_{from},
+        gaps_{from, gaps_crowded},
+        progressed_{now},
+        provenance_{2 * gaps_crowded} {}
 
   // What a piece costs besides its bytes, with the gap that it may cause.
   static constexpr std::size_t kPieceBytes = 256;
@@ -62,8 +67,8 @@ class Inflow {
   // They will be fetched again.
   void shed(std::size_t bytes, Offset kept_end, Instant now);
 
-  // Visits what is held of the range beyond accepted(), in order.
-  void for_each_held(Range range, const std::function<void(Offset, Slice)>& visit) const;
+  // Visits what is held of the range beyond accepted(), in order, until `visit` returns false.
+  void for_each_held(Range range, const std::function<bool(Offset, const Slice&)>& visit) const;
 
   Offset accepted() const { return accepted_; }
   // The end of the block in progress, or of its length if that is not known yet.
@@ -87,6 +92,9 @@ class Inflow {
   struct Candidate : Extract {
     std::vector<Source> sources;
     Instant cut_at;
+
+    // Senders that take turns byte by byte would make the list far longer than the block.
+    std::size_t overhead() const { return std::max(kPieceBytes, sources.size() * sizeof(Source)); }
   };
 
   void keep(Offset offset, Scattered bytes, MemberId from, bool vouched);

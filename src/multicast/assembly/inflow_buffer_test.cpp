@@ -42,7 +42,8 @@ TEST(ReassemblyBuffer, GivesTheSameBlocksWhateverComesAndIsRejectedOrForgotten) 
                  kOrigin, {}, {}, {});
       if (random.chance(0.1)) {
         inflow.for_each_held({begin, begin + 100'000}, [&](Offset offset, const Slice& held) {
-          ASSERT_TRUE(as_text(held.view()) == as_text(truth).substr(offset, held.size())) << seed;
+          EXPECT_TRUE(as_text(held.view()) == as_text(truth).substr(offset, held.size())) << seed;
+          return true;
         });
       }
       if (random.chance(0.02)) inflow.forget_pieces({});

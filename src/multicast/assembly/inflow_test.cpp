@@ -170,7 +170,10 @@ TEST_F(Reassembly, ShowsWhatItHoldsOfARangeInOrder) {
   give(truth, {0, 150}, kBob);
   give(truth, {300, 350}, kBob);
   std::vector<Range> held;
-  inflow.for_each_held({90, 320}, [&](Offset at, Slice bytes) { held.push_back({at, at + bytes.size()}); });
+  inflow.for_each_held({90, 320}, [&](Offset at, const Slice& bytes) {
+    held.push_back({at, at + bytes.size()});
+    return true;
+  });
   EXPECT_EQ(held, (std::vector<Range>{{90, 100}, {100, 150}, {300, 320}}));
 }
 

@@ -19,12 +19,14 @@ struct Source {
 
 class Provenance {
  public:
+  explicit Provenance(std::size_t statements_max) : statements_max_{statements_max} {}
+
   void record(Offset offset, ByteView wrong, const std::vector<Source>& sources) {
     for (const Source& source : sources) {
       // The length is kept apart: if that is what was altered, the rest does not line up with any block.
       for (const Range part : {source.range.within({offset, offset + kLengthBytes}),
                                source.range.within({offset + kLengthBytes, source.range.end})}) {
-        if (part.empty() || statements_.size() >= kStatementsMax) continue;
+        if (part.empty() || statements_.size() >= statements_max_) continue;
         statements_.push_back(
             {{part, source.from, source.vouched}, digest(wrong.subspan(part.begin - offset, part.size()))});
       }
@@ -45,8 +47,6 @@ class Provenance {
   }
 
  private:
-  static constexpr std::size_t kStatementsMax = 16'384;
-
   struct Statement {
     Source source;
     std::size_t digest = 0;
@@ -54,6 +54,7 @@ class Provenance {
 
   static std::size_t digest(ByteView bytes) { return std::hash<std::string_view>{}(as_text(bytes)); }
 
+  std::size_t statements_max_;
   std::vector<Statement> statements_;
 };
 

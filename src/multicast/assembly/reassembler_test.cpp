@@ -68,6 +68,39 @@ TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
   EXPECT_EQ(reassembler.memory(), 0U);
 }
 
+TEST(Splicer, JoinsOnlySoManyCrumbsThatStayInTheirDatagrams) {
+  const Slice storage = Slice::adopt(Bytes(60'000));
+  Splicer splicer;
+  const auto crumb = [&](Offset at) { return Chunk{Leg::kFanOut, kBob, at, storage.view().subspan(at, 1)}; };
+  Offset joined = 0;
+  do {
+    splicer.add(kBob, crumb(joined), &storage);
+  } while (++joined < storage.size() && splicer.is_continued_by(kBob, crumb(joined), &storage));
+  EXPECT_LT(joined, 1000);
+}
+
+TEST_F(SmallReassembler, CountsTheListOfABlocksSendersAsMemory) {
+  constexpr std::uint32_t kBytes = 1000;
+  const Bytes small = block_of(kBytes);
+  for (Offset at = 0; at < kBytes; ++at)
+    reassembler.on_chunk(at % 2 == 0 ? kCarol : kDave,
+                         {Leg::kFanOut, kBob, at, ByteView{small}.subspan(at, 1)}, now);
+  ASSERT_EQ(context.outbox.actions.candidates.size(), 1U);
+  EXPECT_GE(reassembler.memory(), kBytes * sizeof(Source));
+  reassembler.accept(kBob, kBytes, now);
+  EXPECT_EQ(reassembler.memory(), 0U);
+}
+
+TEST_F(SmallReassembler, PushesOutTheFarBytesOfTheFullestStreamForOneThatHasNone) {
+  const ByteView chunk = ByteView{block}.subspan(kChunkBytes, kChunkBytes);
+  for (Offset at = kChunkBytes; at < kBlockBytes; at += kChunkBytes)
+    reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, at, chunk}, now);
+  ASSERT_LT(reassembler.room_for_live(), 2 * kChunkBytes);
+  const Bytes small = block_of(20 * kChunkBytes);
+  reassembler.on_chunk(kDave, {Leg::kFanOut, kDave, 0, ByteView{small}}, now);
+  EXPECT_EQ(context.outbox.actions.candidates.size(), 1U);
+}
+
 TEST(Favour, GoesRoundAllStreamsThoughTheFirstTwoNeverEndABlock) {
   constexpr std::size_t kMembers = 6;
   TestContext context{kMembers, {.self = kAnn, .memory_bytes = kBlockBytes, .block_bytes_max = kBlockBytes}};

@@ -28,6 +28,7 @@ class Splicer {
   bool is_continued_by(MemberId from, const Chunk& chunk, const Slice* storage = nullptr) const {
     return from == from_ && chunk.leg == head_.leg && chunk.origin == head_.origin &&
            chunk.offset == head_.offset + size() && size() + chunk.bytes.size() <= kTrainBytesMax &&
+           kept_.parts() < kPartsMax &&
            kept_.storage().data() == (storage != nullptr ? storage->data() : nullptr);
   }
 
@@ -51,6 +52,9 @@ class Splicer {
   }
 
  private:
+  // More than a train has datagrams. Each gap that a chunk fills walks its parts.
+  static constexpr std::size_t kPartsMax = 128;
+
   std::size_t size() const { return copied_.size() + kept_.size(); }
 
   MemberId from_{};

@@ -18,11 +18,13 @@ using streams::kMessageBytesMax;
 using streams::ReassemblyBuffer;
 using streams::Scattered;
 
-// Asks for stored bytes of a stream, for a peer. To be answered with Multicast::on_read, always.
+// Asks for stored bytes of a stream, for a peer. To be answered with Multicast::on_read, always, and with
+// bytes that keep no others alive.
 struct Read {
   std::uint64_t id = 0;
   MemberId origin{};
   Range range;
+  MemberId client{};  // for whom; this node, if it sends a tail again
 };
 
 // Writes the note for a heartbeat that is about to leave. Keep it to a few dozen bytes: all pairs exchange

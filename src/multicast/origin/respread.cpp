@@ -56,7 +56,7 @@ std::optional<Read> Respread::poll() {
       dispatcher_.memory() > context_.memory_for_sending() - bytes)
     return std::nullopt;
   reading_ = left_.begin;
-  return Read{kReadId, context_.self(), left_.within({0, left_.begin + bytes})};
+  return Read{kReadId, context_.self(), left_.within({0, left_.begin + bytes}), context_.self()};
 }
 
 void Respread::on_read(Slice bytes) {

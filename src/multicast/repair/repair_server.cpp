@@ -31,10 +31,14 @@ std::size_t RepairServer::room_for(MemberId client) {
   return std::clamp(bytes_ == waiting ? limit : (limit - bytes_) / 2, little, context_.answer_bytes_max());
 }
 
-bool RepairServer::admits_request(MemberId from, Instant now) {
+bool RepairServer::affords_refusal(MemberId client, Instant now) {
   const Rate pool = std::max(context_.report.uplink * kRefusalShare, kRefusalsMin);
   const Rate own = pool / static_cast<double>(context_.group.members.size());
-  if (requests_.spend(from, kRefusalBytes, own, pool, context_.timing.liveness(), now)) return true;
+  return requests_.spend(client, kRefusalBytes, own, pool, context_.timing.liveness(), now);
+}
+
+bool RepairServer::admits_request(MemberId from, Instant now) {
+  if (affords_refusal(from, now)) return true;
   clients_[from].flooded_at = now;
   conduct_.of(from).on_excess_request(now);
   return false;
@@ -51,7 +55,7 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   const std::size_t bytes_max = floods ? kSmallDatagrams * context_.datagram_bytes : kRequestBytesMax;
   if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= bytes_max) {
     refusals = std::max(0, refusals - 2);
-    return serve(from, request, room);
+    return serve(from, request, room, now);
   }
   if (++refusals > kRefusalsTolerated) conduct_.of(from).on_excess_request(now);
   outbox_.send(from, Lack{origin, request.range, /*busy=*/true});
@@ -62,7 +66,7 @@ void RepairServer::put_off(MemberId from, const Request& request) {
 }
 
 // Every byte of the range is answered: from the store, unverified, or with a Lack.
-void RepairServer::serve(MemberId client, const Request& request, std::size_t bytes_max) {
+void RepairServer::serve(MemberId client, const Request& request, std::size_t bytes_max, Instant now) {
   const MemberId origin = request.origin;
   const Range range = request.range.within({0, request.range.begin + bytes_max});
   if (range != request.range)
@@ -71,21 +75,33 @@ void RepairServer::serve(MemberId client, const Request& request, std::size_t by
   const Inflow& inflow = reassembler_.stream(origin).inflow;
   read(client, origin, range.within({0, inflow.accepted()}));
   Range rest = range.within({inflow.accepted(), range.end});
-  if (!request.verified_only) {
-    inflow.for_each_held(rest, [&](Offset offset, Slice bytes) {
-      if (offset > rest.begin) outbox_.send(client, Lack{origin, {rest.begin, offset}});
-      rest.begin = offset + bytes.size();
-      answer(client, {Leg::kUnverifiedRepair, origin, {offset, std::move(bytes)}});
-    });
-  }
+  if (!request.verified_only) rest.begin = serve_unverified(client, origin, rest, now);
   if (!rest.empty()) outbox_.send(client, Lack{origin, rest});
+}
+
+// A member can leave crumbs of any stream here, and each draws an answer and a refusal. So every hole is
+// charged as a request, and a range gets only so many answers as the smallest blocks would need.
+Offset RepairServer::serve_unverified(MemberId client, MemberId origin, Range range, Instant now) {
+  Offset answered = range.begin;
+  std::size_t answers_left = 2 + 2 * range.size() / kAnswerBytes;
+  reassembler_.stream(origin).inflow.for_each_held(range, [&](Offset offset, const Slice& bytes) {
+    if (offset > answered) {
+      if (!affords_refusal(client, now)) return false;
+      outbox_.send(client, Lack{origin, {answered, offset}});
+    }
+    answered = offset + bytes.size();
+    // A copy, since a part would keep its whole block alive, also once that is no longer counted.
+    answer(client, {Leg::kUnverifiedRepair, origin, {offset, Slice::copy_of(bytes.view())}});
+    return --answers_left > 0;
+  });
+  return answered;
 }
 
 void RepairServer::read(MemberId client, MemberId origin, Range range) {
   if (range.empty()) return;
   account(client, static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
   readings_.emplace(next_read_, Reading{client, origin, range});
-  outbox_.actions.reads.push_back({next_read_++, origin, range});
+  outbox_.actions.reads.push_back({next_read_++, origin, range, client});
 }
 
 void RepairServer::on_read(std::uint64_t id, Slice bytes) {

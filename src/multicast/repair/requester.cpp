@@ -8,6 +8,10 @@ namespace {
 // A scan visits every gap, so it is not done at every poll. With gaps in very many streams it is done less.
 constexpr Duration kScanSpacing = 2ms, kScanSpacingEach = 100us;
 constexpr std::size_t kStreamsFew = 64;
+// Any member can leave millions of gaps, at two bytes each. So the streams share this many visits, each from
+// its front, and a scan is followed by a pause of about ten times what it took.
+constexpr std::size_t kVisitsInAll = 32'768, kVisitsEachMin = 64;
+constexpr Duration kScanSpacingPerVisit = 1us;
 // However punctual this host is, its requests land on others, which may be too late even to say so. So those
 // in vain are bounded: to a part of the datagrams that come, and to a trickle that all members share.
 constexpr double kVainPerDatagram = 0.1;
@@ -112,8 +116,13 @@ void Requester::poll(Instant now) {
   vain_.set_rate(datagrams * kVainPerDatagram + kVainOfAll / static_cast<double>(context_.peers.size()), now);
   std::vector<Want> large = wants(now);
   const std::size_t streams_beyond = large.size() - std::min(large.size(), kStreamsFew);
-  scan_spacing_ = kScanSpacing + kScanSpacingEach * static_cast<Duration::rep>(streams_beyond);
-  std::erase_if(large, [&](Want& want) { return !survey(want, now); });
+  const std::size_t visits_each =
+      std::max(kVisitsEachMin, kVisitsInAll / std::max<std::size_t>(large.size(), 1));
+  std::size_t visits = 0;
+  for (const Want& want : large) visits += std::min(want.gaps->size(), visits_each);
+  scan_spacing_ = std::max(kScanSpacing + kScanSpacingEach * static_cast<Duration::rep>(streams_beyond),
+                           kScanSpacingPerVisit * static_cast<Duration::rep>(visits));
+  std::erase_if(large, [&](Want& want) { return !survey(want, visits_each, now); });
   ask_large(large, now);
   turn_ = random_.below(UINT16_MAX);
   if (!large.empty())
@@ -143,7 +152,7 @@ void Requester::ask_large(std::vector<Want>& wants, Instant now) {
     std::erase_if(wants, [&](Want& want) { return has_credit() && !ask_next_large(want, now); });
 }
 
-bool Requester::survey(Want& want, Instant now) {
+bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
   const double debt_for_small = pacer_.rate().bytes_in(context_.timing.small_request_credit());
   // A tail that its origin is sending again is no backlog. Counting it would slow the stream that we wait
   // for.
@@ -152,6 +161,11 @@ bool Requester::survey(Want& want, Instant now) {
   bool large_due = false;
   for (const Gap* next = want.gaps->after(0); next != nullptr;) {
     const Gap gap = *next;
+    if (visits_max-- == 0) {
+      want.room_end = std::min(want.room_end, gap.range.begin);
+      due_ = std::min(due_, now + context_.timing.receipt_interval());
+      break;
+    }
     if (!is_due(gap, now)) {
       due_ = std::min(due_, gap.due);
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {

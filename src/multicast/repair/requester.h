@@ -52,7 +52,7 @@ class Requester {
 
   std::vector<Want> wants(Instant now);
   // Asks for the small gaps that are due. True if large ones are due too.
-  bool survey(Want& want, Instant now);
+  bool survey(Want& want, std::size_t visits_max, Instant now);
   bool has_credit_for(double debt, Instant now) const;
   void settle(double cost, Instant now);
   // The streams take turns. Leaves those that are still waiting when the pacer's credit ends.

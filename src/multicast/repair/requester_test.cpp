@@ -39,6 +39,19 @@ TEST(Requester, SoonAsksAgainAlthoughTheHolderSeemsHalfAnHourAway) {
   EXPECT_LT(requester.next_deadline(), start + 5s);
 }
 
+TEST(Requester, PausesLongerAfterItHasVisitedAMembersCrumbs) {
+  ShortOfMemory ann{2, TestNode::kLink};
+  const Bytes crumb(1);
+  for (Offset offset = 1000; offset < 200'000; offset += 2)
+    ann.reassembler.on_chunk(kBob, Chunk{Leg::kFanOut, kBob, offset, crumb}, kStart);
+  ASSERT_GT(ann.reassembler.gaps(kBob).size(), 90'000);
+  ann.requester.poll(kStart + 1s);
+  ann.reassembler.revise_patience(0s, kStart + 1s);
+  ann.requester.poll(kStart + 1001ms);
+  EXPECT_GT(ann.requester.next_deadline(), kStart + 1020ms);
+  EXPECT_LT(ann.requester.next_deadline(), kStart + 1050ms);
+}
+
 // A thousand punctual members that all ask would keep their starved hubs from ever recovering.
 TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
   TestContext context{1000, kAnn};

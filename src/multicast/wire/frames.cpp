@@ -142,6 +142,7 @@ ControlMessage read_message(Reader& in) {
     message.number = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   }
   message.body = in.sized_bytes();
+  if (message.body.size() > kControlBytesMax) in.fail();
   return message;
 }
 

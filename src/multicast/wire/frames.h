@@ -69,6 +69,9 @@ struct Lack {
   bool busy = false;  // it may well have the bytes
 };
 
+// Control frames fit the datagram that every path carries, so a longer body is malformed.
+inline constexpr std::size_t kControlBytesMax = 1200;
+
 // A heartbeat or a one-off message, on one leg of its way.
 struct ControlMessage {
   enum class Kind : std::uint8_t { kHeartbeat, kOneOff };

@@ -1,0 +1,71 @@
+// Candidates on their way through the workers, in runs, and what that costs beyond their bytes.
+//
+// The multicast counts a candidate's bytes until it is accepted or voided. So a voided run is freed at once,
+// although its job may still wait. A checked block takes more than its bytes, up to three times as much. That
+// is charged to its stream, from the moment at which it is known until the block is stored or dropped.
+#pragma once
+
+#include <list>
+#include <variant>
+
+#include "base/member_map.h"
+#include "custody/delivering/verify.h"
+#include "custody/state/context.h"
+
+namespace tallyrun::custody {
+
+class Checks {
+ public:
+  using Run = std::vector<streams::Extract>;
+  struct Check {
+    std::uint64_t id = 0;
+    std::size_t candidates = 0, bytes = 0;
+    std::shared_ptr<Run> run;  // until it is verified
+    Executor executor = Executor::kCompute;
+    bool is_begun = false;
+    std::size_t charge = 0;
+    std::optional<CheckedRun> verified;
+  };
+  using OnVerified = std::function<void(MemberId origin, Instant now)>;
+
+  // Of one stream, voided ones included. Enough for the threads of the fastest node.
+  static constexpr std::size_t kJobsMax = 64;
+
+  Checks(const Context& context, OnVerified on_verified)
+      : context_{context}, on_verified_{std::move(on_verified)} {}
+
+  // Each continues the one before.
+  void add(MemberId origin, Run candidates);
+  // In the stream's order.
+  const std::list<Check>& of(MemberId origin) const { return streams_.of(origin).checks; }
+  // The first, which must be verified. Its charge stays until it is released.
+  Check take(MemberId origin);
+  void release(MemberId origin, std::size_t charge);
+  void clear(MemberId origin);
+
+ private:
+  struct Stream {
+    std::list<Check> checks;
+    std::size_t jobs = 0;
+    std::size_t charged = 0;
+  };
+  // Of a run that is too long for its executor.
+  struct Claimed {
+    std::uint64_t batches = 0;
+  };
+  using Outcome = std::variant<CheckedRun, Claimed>;
+
+  bool has_room(const Stream& stream, const Check& check) const;
+  void begin_checks(MemberId origin);
+  void begin(MemberId origin, Check& check);
+  void on_done(MemberId origin, std::uint64_t id, Outcome outcome, Instant now);
+  void account(MemberId origin, std::ptrdiff_t bytes);
+
+  const Context& context_;
+  const OnVerified on_verified_;
+  MemberMap<Stream> streams_;
+  std::size_t charged_ = 0;
+  std::uint64_t last_id_ = 0;
+};
+
+}  // namespace tallyrun::custody

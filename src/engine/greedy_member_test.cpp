@@ -1,0 +1,174 @@
+// Whatever a member makes a node hold or do is charged to it, until it is freed or done. Here m4 sends each
+// kind as fast as it likes, while the workers of m0 stand still.
+#include "custody/delivering/checks.h"
+#include "custody/talking/downloads.h"
+#include "engine/test_hostile_origin.h"
+#include "multicast/wire/report.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::Executor;
+
+class GreedyMember : public HostileOrigin {
+ protected:
+  GreedyMember() { begin(1h); }
+
+  void say(const multicast::Frame& frame) {
+    Bytes datagram;
+    Writer writer{datagram};
+    write_frame(writer, frame);
+    network[0].on_datagram({kLiar, datagram, network.now}, network.now);
+  }
+  void send_bytes(Offset offset, ByteView bytes) {
+    for (std::size_t at = 0; at < bytes.size(); at += 50'000) {
+      say(multicast::Chunk{multicast::Leg::kFanOut, kLiar, offset + at,
+                           bytes.subspan(at, std::min<std::size_t>(50'000, bytes.size() - at))});
+    }
+    network.run(4ms);
+  }
+  // Nobody gets as far as the signatures of its batches.
+  ledger::HashedBlock crowded_block(std::size_t batches) {
+    return seal_block({network.roster->network, kLiar, incarnation}, {},
+                      std::vector<ledger::HashedBatch>(batches), test_key(4));
+  }
+  std::size_t jobs_waiting() { return network.node(0).hanging.size(); }
+  void resume_workers() {
+    TestNetwork::Node& node = network.node(0);
+    node.slow_executor.reset();
+    std::ranges::move(std::exchange(node.hanging, {}), std::back_inserter(node.completions));
+  }
+};
+
+TEST_F(GreedyMember, CannotPileUpChecksByRestartingItsStream) {
+  const ledger::HashedBlock block = crowded_block(14'000);
+  network.node(0).slow_executor = Executor::kBulk;
+  for (ledger::Incarnation next = incarnation + 1; next < incarnation + 30; ++next) {
+    send_bytes(0, block.bytes.view());
+    custody::Attestation attestation{next, 1};
+    attestation.signature = test_key(4).sign(attestation.digest(network.roster->network, kLiar));
+    network.tell(4, 0, {.claim = custody::Claim{next}, .attestation = attestation});
+    network.run(100ms);
+  }
+  EXPECT_GT(jobs_waiting(), 0);
+  EXPECT_LE(jobs_waiting() * block.batches.size() * sizeof(ledger::Batch),
+            network.settings.custody.checking_bytes());
+}
+
+TEST_F(GreedyMember, CannotPileUpChecksOfSmallBlocksAndLosesNoneOfThem) {
+  const Payloads payloads(3 * custody::Checks::kJobsMax, "x");
+  network.node(0).slow_executor = Executor::kCompute;
+  Offset offset = 0;
+  for (const ledger::HashedBlock& block : extend({}, payloads).blocks)
+    send_bytes(std::exchange(offset, offset + block.bytes.size()), block.bytes.view());
+  EXPECT_EQ(jobs_waiting(), custody::Checks::kJobsMax);
+  resume_workers();
+  EXPECT_TRUE(network.run_until_read({0}, 4, payloads));
+}
+
+TEST_F(GreedyMember, HasOneQuestionAtATimeWithTheWorkersAndOnlyAFewBehindIt) {
+  network.node(0).slow_executor = Executor::kReads;
+  network.isolate({0, 4});
+  int replies = 0;
+  network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages)
+      replies += std::holds_alternative<custody::ChainReply>(custody::parse_message(text).value()) ? 1 : 0;
+  };
+  network.run(100ms);
+  const std::size_t others = jobs_waiting();
+  for (int question = 0; question < 200; ++question) {
+    liar->send_message(member_at(0), encode(custody::ChainQuery{kLiar, {2}}));
+    network.run(20ms);
+  }
+  EXPECT_EQ(jobs_waiting() - others, 1);
+  resume_workers();
+  network.run(2s);
+  EXPECT_GT(replies, 1);
+  EXPECT_LT(replies, 20);
+}
+
+TEST_F(GreedyMember, HasOnlyAFewRepairsWithTheWorkersAndGetsAllInTheEnd) {
+  constexpr Offset kRequests = 100;
+  network.save(1, 1, std::string(1000, 'x'));
+  ASSERT_TRUE(network.run_until_read({0}, 1, {std::string(1000, 'x')}));
+  network.isolate({0, 4});
+  network.node(0).slow_executor = Executor::kReads;
+  for (Offset offset = 0; offset < kRequests; ++offset)
+    say(multicast::Request{member_at(1), {2 * offset, 2 * offset + 1}});
+  network.run(4ms);
+  EXPECT_LT(jobs_waiting(), 10);
+
+  const int before = network.node(0).jobs - static_cast<int>(jobs_waiting());
+  resume_workers();
+  network.run(100ms);
+  EXPECT_GE(network.node(0).jobs - before, kRequests);
+}
+
+TEST_F(GreedyMember, CannotPileUpLookUpsWithNotesThatNameOldBlocks) {
+  for (std::uint64_t number = 1; number <= 3; ++number) network.save(0, number, "x");
+  network.kill(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.run(1s);
+  network.isolate({0, 4});
+  network.run(100ms);
+  network.node(0).slow_executor = Executor::kReads;
+  const ledger::Incarnation present = network.status(0).incarnation;
+  for (std::uint64_t serial = 1'000'000; serial < 1'000'400; ++serial) {
+    const ledger::Sequence held = serial % 2 == 0 ? 2 : 0;
+    const Bytes note = encode(custody::Note{.promised = present, .held = {held}});
+    say(multicast::ControlMessage{.body = encode(multicast::Heartbeat{.serial = serial, .note = note})});
+  }
+  const int before = network.node(0).jobs;
+  network.run(4ms);
+  EXPECT_EQ(jobs_waiting(), 1);
+  resume_workers();
+  network.run(200ms);
+  EXPECT_LT(network.node(0).jobs - before, 50);
+}
+
+TEST_F(GreedyMember, AndItsFriendsCannotKeepManyLongRostersOpenNorPushOutAShortOne) {
+  constexpr std::size_t kRosterBytes = 4 << 20, kFragmentBytes = 960;
+  store::MemoryFileSystem disk;
+  const auto archive = store::Archive::open(disk, {}).value();
+  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
+  context.use(network.roster);
+  custody::Outbox outbox{*liar};
+  Random random{1};
+  custody::Downloads downloads{context, outbox, random};
+  const custody::Subject roster;
+  Instant now = network.now;
+  std::map<std::size_t, std::size_t> sent;
+  const auto send = [&](std::size_t holder, std::size_t size, std::size_t until) {
+    std::optional<Bytes> whole;
+    for (std::size_t& from = sent[holder]; from < until; from += kFragmentBytes) {
+      const Bytes bytes(std::min(kFragmentBytes, size - from));
+      whole = downloads.on_fragment(member_at(holder), {roster, 2, size, from, bytes}, now);
+    }
+    return whole.has_value();
+  };
+  context.periods = {10ms, 10ms};
+  for (std::size_t holder = 1; holder <= 4; ++holder) {
+    downloads.fetch(roster, member_at(holder), kRosterBytes, now);
+    downloads.tick(now += context.periods.exchange());
+    for (std::size_t open = 1; open <= holder; ++open) send(open, kRosterBytes, sent[open] + 1);
+  }
+  for (std::size_t holder = 2; holder <= 4; ++holder) send(holder, kRosterBytes, kRosterBytes - 10'000);
+
+  EXPECT_TRUE(send(1, 100'000, 100'000));
+  std::size_t kept = 0;
+  for (std::size_t holder = 2; holder <= 4; ++holder)
+    kept += send(holder, kRosterBytes, kRosterBytes) ? 1 : 0;
+  EXPECT_GT(kept, 0);
+  EXPECT_LE(kept * kRosterBytes, custody::Downloads::kHeldBytesMax);
+}
+
+TEST(ANote, MayNameNoMoreConsumersThanANodeCanHave) {
+  const custody::Attestation padded{.consumers =
+                                        std::vector<custody::ConsumerTag>(custody::kConsumersMax + 1)};
+  EXPECT_FALSE(custody::parse_note(encode(custody::Note{.attestation = padded})));
+  EXPECT_FALSE(custody::parse_note(encode(custody::Note{.kept = padded})));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

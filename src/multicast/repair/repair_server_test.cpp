@@ -1,0 +1,49 @@
+#include "multicast/repair/repair_server.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+class Answers : public testing::Test {
+ protected:
+  Answers() {
+    context.allowance_left = [] { return std::size_t{0}; };
+    context.meet(kBob, kStart);
+    reassembler.on_group(kStart);
+  }
+
+  TestContext context{3, kAnn};
+  Reassembler reassembler{context, context.outbox, context.conduct};
+  RepairServer server{context, reassembler, context.outbox, context.conduct};
+};
+
+TEST_F(Answers, OfCrumbsKeepToTheirMemoryAndDrawFewRefusals) {
+  constexpr Offset kEnd = 200'000;
+  const Bytes crumb(1);
+  for (Offset offset = 1000; offset < kEnd; offset += 2)
+    reassembler.on_chunk(kBob, Chunk{Leg::kFanOut, kBob, offset, crumb}, kStart);
+  ASSERT_GT(reassembler.memory(), 2 * context.memory_for_repairs());
+
+  server.on_request(kBob, {kBob, {1000, kEnd}}, kStart);
+  EXPECT_LE(server.memory(), context.memory_for_repairs());
+  const std::vector<Lack> lacks = context.take<Lack>(kBob);
+  EXPECT_LT(context.taken.size(), kEnd / 10);
+  EXPECT_EQ(std::ranges::max(lacks, {}, [](const Lack& lack) { return lack.range.end; }).range.end, kEnd);
+}
+
+TEST_F(Answers, ThatWaitDoNotKeepAVoidedBlockAlive) {
+  const Bytes block = block_of(200'000);
+  reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, 0, ByteView{block}}, kStart);
+  const Slice candidate = context.outbox.actions.candidates.at(0).settled();
+  server.on_request(kBob, {kBob, {100, 101}}, kStart);
+  reassembler.seek(kBob, 0, true, kStart);
+
+  // As whoever gets that memory next would.
+  const_cast<std::uint8_t*>(candidate.data())[100] ^= 1;
+  const Train train = server.next_train();
+  EXPECT_EQ(frames_in<Chunk>(train).at(0).bytes[0], block[100]);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast
