@@ -88,6 +88,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
 | [S3](bug-s3-members-exhaust-memory.md) | A member exhausted another's memory, in four ways. Where each frame, note and message is charged. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
+| [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
+| [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
 
 ## Finding out
 

@@ -2,12 +2,22 @@
 
 #include <grpcpp/create_channel.h>
 
+#include <thread>
+
 #include "base/try.h"
 #include "rpc/convert.h"
 #include "rpc/tls.h"
 
 namespace tallyrun::client {
 namespace {
+
+constexpr Duration kRetryPause = 50ms;
+
+// The node is away, stopping, starting or busy, or has ended a long call.
+bool is_passing(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status) ||
+         absl::IsDeadlineExceeded(status);
+}
 
 grpc::ChannelArguments channel_arguments() {
   grpc::ChannelArguments arguments;
@@ -67,10 +77,20 @@ absl::StatusOr<v1::NodeStatus> Node::status(bool brief) const {
 }
 
 absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level) const {
+  return await(receipt, level, Instant::clock::now() + timeout_);
+}
+
+absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level, Instant deadline) const {
   v1::AwaitRequest request;
   *request.mutable_receipt() = rpc::to_message(receipt);
   request.set_level(level);
-  return call(channel_, timeout_, &v1::Submission::Stub::Await, request).status();
+  while (true) {
+    const Duration left = std::max<Duration>(deadline - Instant::clock::now(), 1ms);
+    absl::Status status = call(channel_, left, &v1::Submission::Stub::Await, request).status();
+    if (!is_passing(status)) return status;
+    if (Instant::clock::now() + kRetryPause >= deadline) return absl::DeadlineExceededError(status.message());
+    std::this_thread::sleep_for(kRetryPause);
+  }
 }
 
 absl::StatusOr<v1::Run> Node::fetch(MemberId origin, ledger::Sequence sequence) const {

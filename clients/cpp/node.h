@@ -29,7 +29,9 @@ class Node {
 
   absl::StatusOr<v1::Identity> describe(std::optional<ledger::ProducerId> producer = {}) const;
   absl::StatusOr<v1::NodeStatus> status(bool brief = false) const;
+  // Outlasts a restart of the node. Covers the earlier receipts of the same incarnation; see Producer::await.
   absl::Status await(const ledger::Receipt& receipt, v1::Level level) const;
+  absl::Status await(const ledger::Receipt& receipt, v1::Level level, Instant deadline) const;
 
   absl::StatusOr<v1::Run> fetch(MemberId origin, ledger::Sequence sequence) const;
   // Changes only the streams that `cursor` names.

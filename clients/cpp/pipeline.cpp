@@ -3,27 +3,47 @@
 #include "rpc/convert.h"
 
 namespace tallyrun::client {
+namespace {
+
+// Whether the batch can never be saved under its number, and so may safely take another. The key's last user
+// may have had batches under way when we asked for its last number, even with the same payload. What is
+// saved under ours can be our own only if an attempt was in doubt.
+bool is_number_lost(const v1::Outcome& outcome, bool in_doubt) {
+  const std::string& reason = outcome.refusal().reason();
+  if (reason == "conflict" || reason == "overtaken") return true;
+  return (outcome.repeat() || reason == "already_saved") && !in_doubt;
+}
+
+}  // namespace
+
+void Pipeline::Entry::fail(const absl::Status& why) const {
+  done(in_doubt ? absl::UnknownError("an attempt may have saved it; " + std::string{why.message()}) : why);
+}
 
 Pipeline::Pipeline(const Node& node, const ledger::SigningKey& key, v1::Identity identity,
-                   ledger::ProducerId producer, Duration patience)
+                   ledger::ProducerId producer, const ProducerOptions& options)
     : channel_{node.channel()},
       key_{key},
       producer_{producer},
       identity_{std::move(identity)},
-      patience_{patience},
+      patience_{options.patience},
       sequence_last_{identity_.producer_sequence_last()} {
   TALLYRUN_CHECK(rpc::copy_exactly(identity_.network(), network_));
-  loop_.post([this] { connect(); });
+  loop_.post([this, options] {
+    connect();
+    if (options.patience_in_doubt) keep_giving_up_unanswered(*options.patience_in_doubt);
+  });
 }
 
 Pipeline::~Pipeline() {
   loop_.post([this] {
     closing_ = true;
     if (stream_) stream_->context.TryCancel();
+    if (greeting_) greeting_->context.TryCancel();
   });
   loop_.stop();
-  unsent_.merge(sent_);
-  for (auto& [sequence, entry] : unsent_) entry.done(absl::CancelledError("the producer was destroyed"));
+  doubt_the_sent();
+  for (auto& [sequence, entry] : unsent_) entry.fail(absl::CancelledError("the producer was destroyed"));
 }
 
 void Pipeline::submit(std::string payload, Producer::Done done) {
@@ -56,11 +76,27 @@ void Pipeline::connect() {
   finish_reconnecting(*channel_);
   stream_ = std::make_shared<Stream>();
   stream_->call = v1::Submission::Stub{channel_}.PrepareAsyncSubmitStream(&stream_->context, loop_.queue());
-  stream_->call->StartCall(loop_.then([this](bool ok) {
-    if (!ok) return on_broken();
-    stream_->writable = true;
-    read();
-    write();
+  stream_->call->StartCall(loop_.then([this](bool ok) { ok && !closing_ ? greet() : on_broken(); }));
+}
+
+// Another node may have the address by now. It could say nothing of our batches, and must not be shown them.
+void Pipeline::greet() {
+  greeting_ = std::make_unique<Greeting>();
+  greeting_->call = v1::Submission::Stub{channel_}.AsyncDescribe(&greeting_->context, {}, loop_.queue());
+  greeting_->call->Finish(&greeting_->identity, &greeting_->status, loop_.then([this](bool) {
+    const std::unique_ptr<Greeting> greeting = std::move(greeting_);
+    const bool is_ours = greeting->identity.network() == identity_.network() &&
+                         greeting->identity.member() == identity_.member();
+    // A node that has left the roster has no identity, but still answers retries.
+    if (is_ours || greeting->status.error_code() == grpc::FAILED_PRECONDITION) {
+      stream_->writable = true;
+      read();
+      return write();
+    }
+    obstacle_ = greeting->status.ok() ? "another member's node has the address"
+                                      : "the node is out of reach: " + greeting->status.error_message();
+    stream_->context.TryCancel();
+    on_broken();
   }));
 }
 
@@ -89,54 +125,71 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   Entries::node_type answered = sent_.extract(outcome.producer_sequence());
   if (answered.empty()) return;
   Entry& entry = answered.mapped();
-  if (outcome.has_receipt()) {
-    const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(outcome.receipt());
-    if (!receipt.ok() || receipt->digest == entry.digest) return entry.done(receipt);
-    return entry.done(absl::InternalError("the node's receipt is for another batch"));
-  }
-
-  const v1::Refusal& refusal = outcome.refusal();
-  // The key's last user had batches under way when we asked for its last number. Ours can never be saved
-  // under this one, so it may safely take another. "Already saved" can be of ours only if it was in doubt.
-  // Nor can a number ever be saved that too many others have overtaken.
-  if (refusal.reason() == "conflict" || refusal.reason() == "overtaken" ||
-      (refusal.reason() == "already_saved" && !entry.in_doubt)) {
+  if (is_number_lost(outcome, entry.in_doubt)) {
     entry.in_doubt = false;
     return enqueue(std::move(entry));
   }
+  if (!outcome.has_receipt()) return on_refusal(std::move(answered), outcome.refusal());
+  const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(outcome.receipt());
+  if (receipt.ok() && receipt->digest == entry.digest) return entry.done(receipt);
+  entry.done(absl::UnknownError("the node's receipt is for another batch"));
+}
 
+void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusal) {
+  Entry& entry = answered.mapped();
   const absl::Status why{static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
   entry.in_doubt |= absl::IsUnavailable(why);
   const bool worth_retrying = entry.in_doubt || Instant::clock::now() < entry.deadline;
   if (!absl::IsUnavailable(why) && !(absl::IsResourceExhausted(why) && worth_retrying))
-    return entry.done(why);
+    return entry.fail(why);
 
   unsent_.insert(std::move(answered));
+  obstacle_ = refusal.message();
   if (std::exchange(resting_, true)) return;
-  loop_.after(std::max(refusal.retry_after_ms(), 1U) * 1ms, [this, why] {
+  loop_.after(std::max(refusal.retry_after_ms(), 1U) * 1ms, [this] {
     resting_ = false;
-    give_up_overdue(absl::ResourceExhaustedError(why.message()));
+    give_up_overdue();
     write();
   });
 }
 
 void Pipeline::on_broken() {
-  for (auto& [sequence, entry] : sent_) entry.in_doubt = true;
-  unsent_.merge(sent_);
+  doubt_the_sent();
   const std::shared_ptr<Stream> stream = std::exchange(stream_, nullptr);
   stream->call->Finish(&stream->status, loop_.then([this, stream](bool) {
-    give_up_overdue(
-        absl::ResourceExhaustedError("the node is out of reach: " + stream->status.error_message()));
+    // If the call was cancelled here, the greeting has said why.
+    if (stream->status.error_code() != grpc::CANCELLED)
+      obstacle_ = "the node is out of reach: " + stream->status.error_message();
+    give_up_overdue();
     loop_.after(50ms, [this] { connect(); });
   }));
 }
 
-void Pipeline::give_up_overdue(const absl::Status& why) {
+void Pipeline::doubt_the_sent() {
+  for (auto& [sequence, entry] : sent_) entry.in_doubt = true;
+  unsent_.merge(sent_);
+}
+
+void Pipeline::give_up_overdue() {
   const Instant now = Instant::clock::now();
-  for (auto next = unsent_.begin(); next != unsent_.end();) {
+  give_up(unsent_, [&](const Entry& entry) { return !entry.in_doubt && entry.deadline <= now; });
+}
+
+// On a timer of its own, for a silent node causes no other event.
+void Pipeline::keep_giving_up_unanswered(Duration patience_in_doubt) {
+  const Instant due = Instant::clock::now() - patience_in_doubt;
+  const auto is_hopeless = [&](const Entry& entry) { return entry.deadline <= due; };
+  for (auto& [sequence, entry] : sent_) entry.in_doubt |= is_hopeless(entry);
+  give_up(sent_, is_hopeless);
+  give_up(unsent_, is_hopeless);
+  loop_.after(100ms, [this, patience_in_doubt] { keep_giving_up_unanswered(patience_in_doubt); });
+}
+
+void Pipeline::give_up(Entries& entries, absl::FunctionRef<bool(const Entry&)> is_hopeless) {
+  for (auto next = entries.begin(); next != entries.end();) {
     const auto present = next++;
-    if (present->second.in_doubt || present->second.deadline > now) continue;
-    unsent_.extract(present).mapped().done(why);
+    if (is_hopeless(present->second))
+      entries.extract(present).mapped().fail(absl::ResourceExhaustedError(obstacle_));
   }
 }
 

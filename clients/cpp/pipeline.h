@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "absl/functional/function_ref.h"
 #include "clients/cpp/producer.h"
 #include "rpc/loop.h"
 
@@ -11,7 +12,7 @@ namespace tallyrun::client {
 class Pipeline {
  public:
   Pipeline(const Node& node, const ledger::SigningKey& key, v1::Identity identity,
-           ledger::ProducerId producer, Duration patience);
+           ledger::ProducerId producer, const ProducerOptions& options);
   ~Pipeline();
 
   // From any thread. All else happens on the loop's.
@@ -25,6 +26,8 @@ class Pipeline {
     Producer::Done done;
     // An attempt's outcome is unknown, so it must not be given up as refused.
     bool in_doubt = false;
+
+    void fail(const absl::Status& why) const;
   };
   // By producer_sequence.
   using Entries = std::map<std::uint64_t, Entry>;
@@ -37,13 +40,25 @@ class Pipeline {
     bool writable = false;
   };
 
+  struct Greeting {
+    grpc::ClientContext context;
+    std::unique_ptr<grpc::ClientAsyncResponseReader<v1::Identity>> call;
+    v1::Identity identity;
+    grpc::Status status;
+  };
+
   void enqueue(Entry entry);
   void connect();
+  void greet();
   void read();
   void write();
   void on_outcome(const v1::Outcome& outcome);
+  void on_refusal(Entries::node_type answered, const v1::Refusal& refusal);
   void on_broken();
-  void give_up_overdue(const absl::Status& why);
+  void doubt_the_sent();
+  void give_up_overdue();
+  void keep_giving_up_unanswered(Duration patience_in_doubt);
+  void give_up(Entries& entries, absl::FunctionRef<bool(const Entry&)> is_hopeless);
 
   const std::shared_ptr<grpc::Channel> channel_;
   const ledger::SigningKey key_;
@@ -55,7 +70,9 @@ class Pipeline {
   std::uint64_t sequence_last_;
   Entries unsent_, sent_;
   std::shared_ptr<Stream> stream_;
-  bool resting_ = false;  // as a retry hint asked
+  std::unique_ptr<Greeting> greeting_;
+  std::string obstacle_ = "the node does not answer";  // the latest
+  bool resting_ = false;                               // as a retry hint asked
   bool closing_ = false;
   rpc::Loop loop_;
 };

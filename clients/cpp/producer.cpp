@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "absl/strings/str_cat.h"
 #include "base/try.h"
 #include "clients/cpp/pipeline.h"
 
@@ -37,16 +38,19 @@ absl::StatusOr<std::unique_ptr<Producer>> Producer::open(const Node& node, const
                                                          ProducerOptions options) {
   const absl::StatusOr<ledger::ProducerId> producer = find_producer(node, key.public_key());
   TALLYRUN_TRY(producer);
-  absl::StatusOr<v1::Identity> identity = describe_patiently(node, *producer);
+  const absl::StatusOr<v1::Identity> identity = describe_patiently(node, *producer);
   TALLYRUN_TRY(identity);
   if (identity->network().size() != ledger::NetworkId{}.size())
     return absl::InternalError("not a network's id");
-  auto pipeline = std::make_unique<Pipeline>(node, key, *std::move(identity), *producer, options.patience);
-  return std::unique_ptr<Producer>{new Producer{std::move(pipeline), options.window_bytes}};
+  return std::unique_ptr<Producer>{new Producer{node, key, *identity, *producer, options}};
 }
 
-Producer::Producer(std::unique_ptr<Pipeline> pipeline, std::size_t window_bytes)
-    : window_bytes_{window_bytes}, pipeline_{std::move(pipeline)} {}
+Producer::Producer(const Node& node, const ledger::SigningKey& key, const v1::Identity& identity,
+                   ledger::ProducerId producer, const ProducerOptions& options)
+    : node_{node},
+      window_bytes_{options.window_bytes},
+      payload_bytes_max_{identity.payload_bytes_max()},
+      pipeline_{std::make_unique<Pipeline>(node, key, identity, producer, options)} {}
 
 Producer::~Producer() = default;
 
@@ -58,11 +62,18 @@ void Producer::submit(std::string payload, Done done) {
   lock.unlock();
 
   pipeline_->submit(std::move(payload), [this, bytes, done = std::move(done)](auto answer) {
+    if (answer.ok()) remember(*answer);
     done(std::move(answer));
     const std::lock_guard guard{mutex_};
     unanswered_bytes_ -= bytes;
     answered_.notify_all();
   });
+}
+
+void Producer::remember(const ledger::Receipt& receipt) {
+  const std::lock_guard guard{mutex_};
+  ledger::Receipt& last = last_receipts_[receipt.incarnation];
+  if (receipt.sequence >= last.sequence) last = receipt;
 }
 
 void Producer::flush() {
@@ -74,6 +85,20 @@ absl::StatusOr<ledger::Receipt> Producer::save(std::string payload) {
   const auto answer = std::make_shared<std::promise<absl::StatusOr<ledger::Receipt>>>();
   submit(std::move(payload), [answer](auto receipt) { answer->set_value(std::move(receipt)); });
   return answer->get_future().get();
+}
+
+absl::Status Producer::await(v1::Level level) {
+  flush();
+  const Instant deadline = Instant::clock::now() + node_.timeout();
+  std::unique_lock lock{mutex_};
+  const std::map<ledger::Incarnation, ledger::Receipt> receipts = last_receipts_;
+  lock.unlock();
+  for (const auto& [incarnation, receipt] : receipts) {
+    const absl::Status spread = node_.await(receipt, level, deadline);
+    if (!spread.ok())
+      return {spread.code(), absl::StrCat("batch ", receipt.sequence, ": ", spread.message())};
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace tallyrun::client

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "clients/cpp/node.h"
@@ -12,9 +13,10 @@ namespace tallyrun::client {
 class Pipeline;
 
 struct ProducerOptions {
-  // A refused batch is offered again, when the node's hint says, until this long after submit. A batch whose
-  // outcome is unknown is repeated for as long as it takes to learn it.
+  // A refused batch is offered again, when the node's hint says, until this long after submit.
   Duration patience = 30s;
+  // A batch without an answer is pursued for this much longer; by default, for as long as it takes.
+  std::optional<Duration> patience_in_doubt;
   // submit blocks while this much is unanswered.
   std::size_t window_bytes = 32 << 20;
 };
@@ -23,9 +25,10 @@ struct ProducerOptions {
 // refused batch may be overtaken; to rule that out, flush between batches.
 class Producer {
  public:
-  // Called once for each batch, on the producer's thread; it must not block. RESOURCE_EXHAUSTED: patience
-  // ran out, and the batch is not saved. CANCELLED: the producer was destroyed, and the outcome is unknown.
-  // ALREADY_EXISTS: an attempt was in doubt, and its number is saved, but too long ago for a receipt.
+  // Called once for each batch, on the producer's thread; it must not block. There are three answers:
+  //   - a receipt: the batch is saved;
+  //   - UNKNOWN: an attempt may have saved it, and the producer could not find out;
+  //   - any other error: it is not saved, and will not be. RESOURCE_EXHAUSTED means that patience ran out.
   using Done = std::function<void(absl::StatusOr<ledger::Receipt>)>;
 
   // Asks the node which producer the key belongs to, and which number comes next. Within the node's timeout,
@@ -40,14 +43,25 @@ class Producer {
   void flush();
   // Submits, and waits for the answer.
   absl::StatusOr<ledger::Receipt> save(std::string payload);
+  // Flushes, and waits within the node's timeout until every batch that got a receipt has spread so far.
+  // NOT_FOUND: some were lost with the node's disk. OUT_OF_RANGE: some are too old to tell.
+  absl::Status await(v1::Level level);
+
+  std::size_t payload_bytes_max() const { return payload_bytes_max_; }
 
  private:
-  Producer(std::unique_ptr<Pipeline> pipeline, std::size_t window_bytes);
+  Producer(const Node& node, const ledger::SigningKey& key, const v1::Identity& identity,
+           ledger::ProducerId producer, const ProducerOptions& options);
 
-  const std::size_t window_bytes_;
+  void remember(const ledger::Receipt& receipt);
+
+  const Node node_;
+  const std::size_t window_bytes_, payload_bytes_max_;
   std::mutex mutex_;
   std::condition_variable answered_;
   std::size_t unanswered_bytes_ = 0;
+  // A receipt vouches only for its own incarnation: the next may have begun on another disk.
+  std::map<ledger::Incarnation, ledger::Receipt> last_receipts_;
   std::unique_ptr<Pipeline> pipeline_;
 };
 

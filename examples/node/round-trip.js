@@ -71,7 +71,9 @@ async function save(key) {
     const batch = signedBatch(key, identity, producer.id, ++sequence, Buffer.from(text));
     receipts.push(await call("submit", { batch }));
   }
-  await call("await", { receipt: receipts.at(-1), level: "LEVEL_HELD_BY_MAJORITY" });
+  // A receipt vouches for the earlier ones of its own incarnation only.
+  const lastOfEach = new Map(receipts.map((receipt) => [receipt.incarnation, receipt]));
+  for (const receipt of lastOfEach.values()) await call("await", { receipt, level: "LEVEL_HELD_BY_MAJORITY" });
   return receipts;
 }
 

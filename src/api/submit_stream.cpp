@@ -90,6 +90,7 @@ void SubmitStream::on_outcome(std::uint32_t producer, std::uint64_t producer_seq
   message.set_producer_sequence(producer_sequence);
   if (auto* saved = std::get_if<custody::Saved>(&outcome)) {
     *message.mutable_receipt() = rpc::to_message(saved->receipt);
+    message.set_repeat(saved->repeat);
     holds_.push_back(with_patience(*call_->loop(), std::move(saved->hold)));
   } else {
     *message.mutable_refusal() = to_message(std::get<custody::Refusal>(outcome));

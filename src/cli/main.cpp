@@ -1,6 +1,10 @@
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include "cli/arguments.h"
 #include "cli/commands.h"
+#include "cli/exit_status.h"
 
 // jemalloc's settings. What is freed stays resident for a while, so any of it must serve any thread and size.
 const char* malloc_conf = "narenas:1,oversize_threshold:0,lg_extent_max_active_fit:64,dirty_decay_ms:300";
@@ -32,6 +36,17 @@ void add_all(Commands& commands) {
   add_verify(commands);
 }
 
+// The next file or socket would take the number of a stream that is closed, and be read or written in its
+// place. These stand-ins fail like the closed ones.
+void fill_closed_streams(int, char**, char**) {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(stream, F_GETFD) < 0) ::open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+// Libraries open descriptors before main.
+[[gnu::used, gnu::section(".preinit_array")]] constexpr auto kBeforeAllElse = fill_closed_streams;
+
 }  // namespace
 }  // namespace tallyrun::cli
 
@@ -40,10 +55,16 @@ int main(int argc, char** argv) {
   program.set_version_flag("--version", "tallyrun " TALLYRUN_VERSION);
   tallyrun::cli::Commands commands{program};
   tallyrun::cli::add_all(commands);
-  CLI11_PARSE(program, argc, argv);
+  try {
+    tallyrun::cli::parse_verbatim(program, {argv + 1, argv + argc});
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error);
+  }
 
-  const absl::Status outcome = commands.run_chosen();
+  absl::Status outcome = commands.run_chosen();
   std::fflush(stdout);  // so that the error comes last
-  if (!outcome.ok()) fmt::print(stderr, "tallyrun: {}\n", std::string{outcome.message()});
-  return outcome.ok() ? 0 : 1;
+  if (std::ferror(stdout) != 0) outcome.Update(absl::UnavailableError("cannot write to standard output"));
+  if (!outcome.ok())
+    std::fputs(fmt::format("tallyrun: {}\n", std::string{outcome.message()}).c_str(), stderr);
+  return tallyrun::cli::exit_status_of(outcome);
 }

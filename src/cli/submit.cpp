@@ -1,10 +1,11 @@
 #include <fmt/core.h>
 
-#include <fstream>
-#include <iostream>
 #include <map>
 
 #include "base/try.h"
+#include "cli/exit_status.h"
+#include "cli/input.h"
+#include "cli/key_lock.h"
 #include "cli/target.h"
 #include "clients/cpp/producer.h"
 #include "ledger/hex.h"
@@ -13,113 +14,160 @@
 namespace tallyrun::cli {
 namespace {
 
+// Besides 0, and 1 for "not saved".
+constexpr int kExitUnknown = 2, kExitSavedOnly = 3;
+
 struct Options {
   Target target;
   std::filesystem::path key;
-  std::vector<std::string> texts;
-  std::vector<std::filesystem::path> files;
-  bool lines = false;
+  Input input;
   std::string wait = "saved";
   double timeout_seconds = 30;
   bool json = false;
 };
 
-std::string read_all(std::istream& input) { return {std::istreambuf_iterator<char>{input}, {}}; }
+// Prints the answers in the order of the input, since only its place says whose receipt a line is.
+class Answers {
+ public:
+  Answers(std::string origin, bool json) : origin_{std::move(origin)}, json_{json} {}
 
-void for_each_payload(const Options& options, const std::function<void(std::string)>& use) {
-  for (const std::string& text : options.texts) use(text);
-  for (const std::filesystem::path& path : options.files) {
-    std::ifstream file{path, std::ios::binary};
-    use(read_all(file));
+  // A batch that is sent again is answered after later ones.
+  void add(std::size_t index, const absl::StatusOr<ledger::Receipt>& answer) {
+    early_.emplace(index, answer);
+    while (const auto next = early_.extract(told_)) {
+      ++told_;
+      next.mapped().ok() ? tell(*next.mapped()) : tell(next.mapped().status());
+    }
   }
-  if (!options.texts.empty() || !options.files.empty()) return;
-  if (!options.lines) return use(read_all(std::cin));
-  for (std::string line; std::getline(std::cin, line);) {
-    if (!line.empty()) use(line);
-  }
-}
 
-void print(const ledger::Receipt& receipt, const std::string& origin, bool json) {
-  const std::string digest = ledger::to_hex(receipt.digest);
-  if (json) {
-    fmt::print("{{\"origin\":{},\"incarnation\":\"{}\",\"sequence\":{},\"digest\":\"{}\"}}\n",
-               index_of(receipt.origin), receipt.incarnation, receipt.sequence, digest);
-  } else {
-    fmt::print("saved as batch {} of {}, digest {}\n", receipt.sequence, origin, digest);
+  absl::Status verdict() const {
+    if (unknown_ + refused_ == 0) return absl::OkStatus();
+    const absl::Status failure = absl::AbortedError(
+        fmt::format("{} saved, {} not saved, {} unknown", told_ - refused_ - unknown_, refused_, unknown_));
+    return unknown_ > 0 ? with_exit_status(kExitUnknown, failure) : failure;
   }
-  std::fflush(stdout);
-}
 
-absl::StatusOr<ledger::SigningKey> read_producer_key(const Options& options) {
-  if (!options.key.empty()) return ledger::read_key_file(options.key);
+ private:
+  void tell(const ledger::Receipt& receipt) const {
+    const std::string digest = ledger::to_hex(receipt.digest);
+    const std::string line =
+        json_ ? fmt::format(R"({{"origin":{},"incarnation":"{}","sequence":{},"digest":"{}"}})",
+                            index_of(receipt.origin), receipt.incarnation, receipt.sequence, digest)
+              : fmt::format("saved as batch {} of {}, digest {}", receipt.sequence, origin_, digest);
+    std::puts(line.c_str());
+    std::fflush(stdout);
+  }
+
+  void tell(const absl::Status& failure) {
+    const bool is_unknown = absl::IsUnknown(failure);
+    ++(is_unknown ? unknown_ : refused_);
+    const std::string line = fmt::format("input {}: {}: {}\n", told_, is_unknown ? "unknown" : "not saved",
+                                         std::string{failure.message()});
+    std::fputs(line.c_str(), stderr);
+  }
+
+  const std::string origin_;
+  const bool json_;
+  std::map<std::size_t, absl::StatusOr<ledger::Receipt>> early_;
+  std::size_t told_ = 0, refused_ = 0, unknown_ = 0;
+};
+
+absl::StatusOr<std::filesystem::path> find_key_file(const Options& options) {
+  if (!options.key.empty()) return options.key;
   std::error_code ignored;
   const std::filesystem::path home = std::filesystem::canonical(options.target.config, ignored).parent_path();
-  absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(node::producer_key_file(home));
-  if (key.ok() && !home.empty()) return key;
+  if (!home.empty() && std::filesystem::exists(node::producer_key_file(home), ignored))
+    return node::producer_key_file(home);
   return absl::InvalidArgumentError("name the producer's key with --key");
 }
 
+// A refusal is definite only once it has come, so the end of the time is kept for hearing it.
+client::ProducerOptions within(Duration timeout) {
+  const Duration for_the_answer = std::min<Duration>(timeout / 4, 5s);
+  return {.patience = timeout - for_the_answer, .patience_in_doubt = for_the_answer};
+}
+
+absl::Status save_all(const Input& input, client::Producer& producer, Answers answers) {
+  std::size_t count = 0;
+  const absl::Status read = input.for_each(producer.payload_bytes_max(), [&](std::string payload) {
+    producer.submit(std::move(payload),
+                    [&, index = count++](const auto& answer) { answers.add(index, answer); });
+  });
+  producer.flush();
+  if (read.ok()) return answers.verdict();
+  const absl::Status unread =
+      absl::InvalidArgumentError(fmt::format("{}; nothing is saved{}", std::string{read.message()},
+                                             count == 0 ? "" : fmt::format(" from input {} on", count + 1)));
+  return with_exit_status(std::max(exit_status_of(answers.verdict()), 1), unread);
+}
+
+absl::Status await_spread(client::Producer& producer, v1::Level level) {
+  const absl::Status spread = producer.await(level);
+  if (spread.ok()) return spread;
+  const std::string why{spread.message()};
+  if (absl::IsNotFound(spread) || absl::IsOutOfRange(spread))
+    return with_exit_status(kExitUnknown, absl::DataLossError("some of these receipts may be void: " + why));
+  return with_exit_status(
+      kExitSavedOnly,
+      absl::DeadlineExceededError(fmt::format(
+          "saved, but not yet spread that far ({}); `tallyrun status` shows who is behind", why)));
+}
+
 absl::Status run_submit(const Options& options) {
-  const absl::StatusOr<ledger::SigningKey> key = read_producer_key(options);
-  TALLYRUN_TRY(key);
   const Duration timeout = from_seconds(options.timeout_seconds);
+  const Instant deadline = Instant::clock::now() + timeout;
+  const absl::StatusOr<std::filesystem::path> key_file = find_key_file(options);
+  TALLYRUN_TRY(key_file);
+  const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(*key_file);
+  TALLYRUN_TRY(key);
   const absl::StatusOr<client::Node> node = options.target.connect(timeout);
   TALLYRUN_TRY(node);
-  const absl::StatusOr<v1::NodeStatus> status =
-      options.target.await_status(*node, Instant::clock::now() + timeout);
+  const absl::StatusOr<v1::NodeStatus> status = options.target.await_status(*node, deadline);
   TALLYRUN_TRY(status);
-  const auto producer = client::Producer::open(*node, *key, {.patience = timeout});
+  absl::StatusOr<KeyLock> lock = lock_key(*key_file, deadline);
+  TALLYRUN_TRY(lock);
+  const auto producer = client::Producer::open(*node, *key, within(timeout));
   TALLYRUN_TRY(producer);
 
-  absl::Status outcome;
-  ledger::Receipt last;
-  std::size_t count = 0, reported = 0;
-  const auto report = [&](const absl::StatusOr<ledger::Receipt>& receipt) {
-    ++reported;
-    if (!receipt.ok()) {
-      fmt::print(stderr, "input {}: {}\n", reported, std::string{receipt.status().message()});
-      return outcome.Update(absl::AbortedError("not every batch got a receipt"));
-    }
-    print(*receipt, status->member_name(), options.json);
-    if (receipt->sequence > last.sequence) last = *receipt;
-  };
-  // A batch that is sent again is answered after later ones. Only its place says whose receipt a line is.
-  std::map<std::size_t, absl::StatusOr<ledger::Receipt>> early;
-  for_each_payload(options, [&](std::string payload) {
-    (*producer)->submit(std::move(payload),
-                        [&, number = count++](const absl::StatusOr<ledger::Receipt>& receipt) {
-                          early.emplace(number, receipt);
-                          while (const auto next = early.extract(reported)) report(next.mapped());
-                        });
-  });
-  (*producer)->flush();
-  if (!outcome.ok() || count == 0 || options.wait == "saved") return outcome;
-
-  absl::Status spread =
-      node->await(last, options.wait == "all" ? v1::LEVEL_DELIVERED_TO_ALL : v1::LEVEL_HELD_BY_MAJORITY);
-  if (!absl::IsDeadlineExceeded(spread)) return spread;
-  return absl::DeadlineExceededError(
-      "saved, but not yet spread that far; `tallyrun status` shows who is behind");
+  TALLYRUN_TRY(save_all(options.input, **producer, Answers{status->member_name(), options.json}));
+  lock->reset();
+  if (options.wait != "saved") {
+    TALLYRUN_TRY(await_spread(
+        **producer, options.wait == "all" ? v1::LEVEL_DELIVERED_TO_ALL : v1::LEVEL_HELD_BY_MAJORITY));
+  }
+  if (std::ferror(stdout) == 0) return absl::OkStatus();
+  return with_exit_status(
+      kExitSavedOnly, absl::UnavailableError("saved, but the receipts cannot be written to standard output"));
 }
 
 }  // namespace
 
 void add_submit(Commands& commands) {
   auto [command, options] = commands.add("submit", "Sign batches and have a node save them", run_submit);
-  command.add_option("text", options.texts, "One batch each; without any, standard input is one batch");
-  command.add_option("--file", options.files, "A file that is one batch")->check(CLI::ExistingFile);
-  command.add_flag("--lines", options.lines, "Each line of standard input is one batch");
+  CLI::Option* texts = command.add_option("text", options.input.texts,
+                                          "One batch each; without any, standard input is one batch");
+  CLI::Option* files = command.add_option("--file", options.input.files, "A file that is one batch")
+                           ->check(CLI::ExistingFile)
+                           ->excludes(texts);
+  command
+      .add_flag("--lines", options.input.lines,
+                "Each line of standard input is one batch, unless it is empty")
+      ->excludes(texts, files);
   command.add_option("--key", options.key,
                      "The producer's key; with --config, that of `init` or `up` is found");
   command.add_option("--wait", options.wait, "Also wait until a majority, or all, hold the batches")
       ->check(CLI::IsMember({"saved", "majority", "all"}));
   command
       .add_option("--timeout", options.timeout_seconds,
-                  "Seconds to keep offering a refused batch, and to wait")
+                  "Seconds for each step: to reach the node, to save a batch, and to wait")
       ->check(CLI::Range(0.001, 86400.0))
       ->capture_default_str();
   command.add_flag("--json", options.json, "One JSON object for each receipt");
   options.target.add_flags(command);
+  command.footer(
+      "Exit status 0: all is saved, and has spread as asked. 1: what has no receipt is not saved.\n"
+      "2: it is unknown whether some batch is saved; look in the stream before you submit it again.\n"
+      "3: all is saved, but the wait ran out, or the receipts could not be printed.");
 }
 
 }  // namespace tallyrun::cli

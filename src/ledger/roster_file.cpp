@@ -1,9 +1,9 @@
 #include "ledger/roster_file.h"
 
-#include <fstream>
 #include <sstream>
 
 #include "absl/strings/escaping.h"
+#include "base/read.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
 #include "ledger/toml_fields.h"
@@ -272,11 +272,9 @@ absl::StatusOr<Member> parse_member_toml(std::string_view text, std::string_view
 }
 
 absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path, SignatureCheck signature) {
-  std::ifstream file{path, std::ios::binary};
-  if (!file) return absl::ErrnoToStatus(errno, fmt::format("cannot read the roster {}", path.string()));
-  std::ostringstream contents;
-  contents << file.rdbuf();
-  const std::string text = std::move(contents).str();
+  const absl::StatusOr<std::string> contents = read_file(path);
+  TALLYRUN_TRY(contents);
+  const std::string& text = *contents;
   if (!text.starts_with(kRosterMagic)) return parse_roster_toml(text, path.string(), signature);
   const absl::StatusOr<std::shared_ptr<const Roster>> roster = parse_roster(as_bytes(text));
   if (roster.ok()) return **roster;

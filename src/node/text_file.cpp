@@ -1,20 +1,14 @@
 #include "node/text_file.h"
 
 #include <fstream>
-#include <sstream>
 
+#include "base/read.h"
 #include "base/try.h"
 #include "store/file_system.h"
 
 namespace tallyrun::node {
 
-absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path) {
-  std::ifstream in{path};
-  if (!in) return absl::ErrnoToStatus(errno, "cannot read " + path.string());
-  std::ostringstream text;
-  text << in.rdbuf();
-  return text.str();
-}
+absl::StatusOr<std::string> read_text_file(const std::filesystem::path& path) { return read_file(path); }
 
 absl::Status write_text_file(const std::filesystem::path& path, std::string_view text) {
   std::error_code ignored;  // the write reports it

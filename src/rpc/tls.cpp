@@ -1,6 +1,7 @@
 #include "rpc/tls.h"
 
-#include <fstream>
+#include "base/read.h"
+#include "base/try.h"
 
 namespace tallyrun::rpc {
 
@@ -13,8 +14,10 @@ absl::StatusOr<std::optional<grpc::SslCredentialsOptions>> read_tls_files(
        {std::pair{&authority, &files.pem_root_certs}, std::pair{&certificate, &files.pem_cert_chain},
         std::pair{&key, &files.pem_private_key}}) {
     if (path->empty()) return absl::InvalidArgumentError("TLS needs a certificate, its key and an authority");
-    std::ifstream file{*path};
-    if (!std::getline(file, *text, '\0')) return absl::NotFoundError("cannot read " + path->string());
+    absl::StatusOr<std::string> contents = read_file(*path);
+    TALLYRUN_TRY(contents);
+    if (contents->empty()) return absl::InvalidArgumentError(path->string() + " is empty");
+    *text = *std::move(contents);
   }
   return files;
 }

@@ -4,9 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
-#include <sstream>
 
+#include "base/read.h"
 #include "scenario/fields.h"
 
 namespace tallyrun::scenario {
@@ -187,11 +186,9 @@ absl::StatusOr<Scenario> parse(std::string_view text, std::string_view file_name
 }
 
 absl::StatusOr<Scenario> read(const std::filesystem::path& file) {
-  const std::ifstream in{file};
-  if (!in) return absl::NotFoundError(fmt::format("{}: cannot be read", file.string()));
-  std::ostringstream text;
-  text << in.rdbuf();
-  return parse(text.str(), file.string());
+  const absl::StatusOr<std::string> text = read_file(file);
+  if (!text.ok()) return absl::NotFoundError(fmt::format("{}: cannot be read", file.string()));
+  return parse(*text, file.string());
 }
 
 }  // namespace tallyrun::scenario

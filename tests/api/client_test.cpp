@@ -1,7 +1,10 @@
+#include <sys/wait.h>
+
 #include <atomic>
 #include <future>
 #include <thread>
 
+#include "absl/strings/match.h"
 #include "ledger/roster_file.h"
 #include "ledger/validity.h"
 #include "store/archive.h"
@@ -157,6 +160,47 @@ TEST_F(Client, TakesAnotherNumberWhenItsOwnIsTaken) {
   const auto sender = producer(0);
   ASSERT_TRUE(submit(0, signed_request(0, 1, "the last user's")).ok());
   EXPECT_EQ(must(sender->save("ours")).sequence, 2);
+}
+
+TEST_F(Client, DoesNotTakeAnothersReceiptForTheSamePayload) {
+  start_network(1);
+  const auto sender = producer(0);
+  ASSERT_TRUE(submit(0, signed_request(0, 1, "pay 10")).ok());
+  EXPECT_EQ(must(sender->save("pay 10")).sequence, 2);
+}
+
+TEST_F(Client, CallsABatchInDoubtUnknownWhateverEndsIt) {
+  start_network(2);
+  auto sender = producer(0);
+  must(sender->save("first"));
+  const std::string name = must(client(0).describe()).producers(0).name();
+  ASSERT_EQ(network_->edit_roster({"revoke-producer", "node0", name}).exit_code, 0);
+  process(0).signal(SIGSTOP);
+  ASSERT_EQ(::waitpid(process(0).id(), nullptr, WUNTRACED), process(0).id());
+  std::promise<absl::Status> answer;
+  sender->submit("in doubt", [&](const auto& receipt) { answer.set_value(receipt.status()); });
+  // Answered on the producer's thread, and so after the other was sent.
+  ASSERT_FALSE(sender->save(std::string(sender->payload_bytes_max() + 1, 'x')).ok());
+  kill(0);
+  std::filesystem::copy_file(network_->edited_roster(), member(0).config.roster,
+                             std::filesystem::copy_options::overwrite_existing);
+  start(0);
+  const absl::Status status = answer.get_future().get();
+  EXPECT_TRUE(absl::IsUnknown(status)) << status;
+}
+
+TEST_F(Client, ShowsItsBatchesToNoOtherNodeAtTheAddress) {
+  start_network(2);
+  const auto key = must(ledger::read_key_file(member(0).producer_key));
+  const auto sender = must(client::Producer::open(client(0), key, {.patience = 1s, .patience_in_doubt = 1s}));
+  kill(0);
+  kill(1);
+  network_->configure(1, [&](node::Config& config) { config.api_listen = member(0).config.api_listen; });
+  start(1);
+  ASSERT_TRUE(eventually([&] { return client(0).describe().ok(); }));
+  EXPECT_TRUE(eventually(
+      [&] { return absl::StrContains(sender->save("ours").status().message(), "another member"); }));
+  EXPECT_THAT(must(client(0).status()).refusals(), testing::Each(testing::Pair(testing::_, 0)));
 }
 
 TEST_F(Client, TakesAnotherNumberWhenItsOwnIsOvertaken) {

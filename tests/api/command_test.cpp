@@ -93,6 +93,7 @@ TEST_F(Command, StatusNamesASilentMemberAndARefusal) {
   EXPECT_TRUE(
       eventually([&] { return command(0, "status").output.find("Yes, all 3") != std::string::npos; }));
   EXPECT_EQ(command(0, "submit < /dev/null").exit_code, 1);
+  EXPECT_TRUE(absl::IsInvalidArgument(submit(0, signed_request(0, 1, "")).status()));
   kill(2);
   EXPECT_TRUE(
       eventually([&] { return command(0, "status").output.find("Silent: node2") != std::string::npos; }));

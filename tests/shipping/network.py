@@ -54,6 +54,8 @@ class Process:
 
     def send(self, number):
         self._process.send_signal(number)
+        if number == signal.SIGSTOP:
+            os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def stop(self, number=signal.SIGKILL):
         """Fails if the process has ended by itself."""

@@ -7,10 +7,11 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from nacl.signing import SigningKey
-from network import PATIENCE, REPOSITORY, eventually, lay_out, run, scratch, start
-from tallyrun import CursorError, Error, Node, OutcomeUnknown, Position, Producer, Refused, Subscriber
+from network import PATIENCE, PROGRAM, REPOSITORY, eventually, lay_out, run, scratch, start
+from tallyrun import AlreadySaved, CursorError, Error, Node, OutcomeUnknown, Position, Producer, Refused, Subscriber
 from tallyrun.outbox import Entry, Outbox
 from tallyrun.v1.submission_pb2 import Identity, Outcome, Refusal
+from tallyrun.v1.types_pb2 import Receipt
 
 
 class ClientTest(unittest.TestCase):
@@ -99,6 +100,35 @@ class Saving(ClientTest):
         first = old.submit(b"old")
         first.result(PATIENCE)
         self.assert_stream_is(member, [b"old", b"new"], [first, new.submit(b"new")])
+
+    def test_the_same_payload_of_another_producer_is_not_taken_for_ones_own(self):
+        (member,) = start(lay_out(self, 1))
+        producers = [self.producer(member) for _ in range(5)]
+        self.assert_stream_is(member, [b"pay 10"] * 5, [producer.submit(b"pay 10") for producer in producers])
+
+    def test_already_saved_is_said_only_of_that_very_batch(self):
+        (member,) = lay_out(self, 1)
+        member.config.write_text(member.config.read_text() + '[resources]\nmemory = "64 MB"\n')
+        start([member])
+        producer = self.producer(member, patience=PATIENCE)
+        producer.submit(b"pay A", sequence=1).result(PATIENCE)
+        run(PROGRAM, "submit", "--lines", "--timeout", PATIENCE, "--config", member.config, input="x\n" * 30_000)
+        self.assertIsInstance(producer.submit(b"pay A", sequence=1).exception(PATIENCE), AlreadySaved)
+        self.assertIsInstance(producer.submit(b"pay B", sequence=1).exception(PATIENCE), Refused)
+
+    def test_waiting_outlasts_a_restart_and_finds_a_receipt_that_was_lost(self):
+        origin, *_ = start(lay_out(self, 3))
+        producer = self.producer(origin, patience=PATIENCE)
+        first = producer.submit(b"first").result(PATIENCE)
+        origin.stop(signal.SIGTERM)
+        origin.start()
+        origin.node.wait_for(first, "all")
+        second = producer.submit(b"second").result(PATIENCE)
+        origin.node.wait_for([second, first], "all")
+        lost = Receipt(origin=first.origin, incarnation=first.incarnation, sequence=2, digest=bytes(32))
+        third = producer.submit(b"third").result(PATIENCE)
+        with self.assertRaisesRegex(Error, "not_found"):
+            origin.node.wait_for([first, lost, second, third], "all")
 
     def test_a_kept_number_makes_a_repeat_by_another_process_harmless(self):
         (member,) = start(lay_out(self, 1))
@@ -196,6 +226,18 @@ class Rules(unittest.TestCase):
         self.outbox.on_broken()
         self.assertTrue(self.outbox.next_request(now=99))
         self.assertEqual(self.refuse(now=99), [])
+
+    def test_a_number_that_cannot_be_looked_up_leaves_the_outcome_unknown(self):
+        self.outbox.on_broken()
+        self.assertTrue(self.outbox.next_request(now=1))
+        self.assertEqual(self.refuse(now=1, code=6, reason="already_saved"), [])
+        self.assertEqual([type(error) for _, error in self.outbox.on_looked_up(1, None)], [OutcomeUnknown])
+
+    def test_no_room_does_not_settle_what_an_earlier_process_may_have_sent(self):
+        self.refuse(now=99)
+        self.outbox.add(Entry(b"kept", deadline=10, pinned=True), sequence=1)
+        self.assertTrue(self.outbox.next_request(now=100))
+        self.assertEqual(self.refuse(now=100), [OutcomeUnknown])
 
     def test_a_revoked_key_does_not_prove_that_an_earlier_attempt_failed(self):
         self.outbox.on_broken()

@@ -14,7 +14,7 @@ class Refused(Error):
 
 
 class AlreadySaved(Error):
-    """A batch of this number is saved, but too long ago for the node to have its receipt."""
+    """This very batch is saved, but too long ago for the node to have its receipt."""
 
 
 class OutcomeUnknown(Error):

@@ -1,5 +1,6 @@
+import time
 from pathlib import Path
-from typing import NamedTuple, Optional
+from typing import Iterable, NamedTuple, Optional, Union
 
 import grpc
 
@@ -24,6 +25,8 @@ _CHANNEL_OPTIONS = [
     ("grpc.keepalive_timeout_ms", 10_000),
     ("grpc.http2.max_pings_without_data", 0),
 ]
+# The node is away, stopping, starting or busy, or has ended a long call.
+_PASSING = {"unavailable", "cancelled", "resource_exhausted", "deadline_exceeded"}
 _LEVELS = {"majority": submission_pb2.LEVEL_HELD_BY_MAJORITY, "all": submission_pb2.LEVEL_DELIVERED_TO_ALL}
 
 
@@ -77,9 +80,18 @@ class Node:
     def status(self) -> monitoring_pb2.NodeStatus:
         return self._call(self.monitoring.GetStatus, monitoring_pb2.GetStatusRequest())
 
-    def wait_for(self, receipt: types_pb2.Receipt, level: str):
-        """Returns once the batch, and all before it, is on the disks of a "majority" or of "all"."""
-        self._call(self.submission.Await, submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]))
+    def wait_for(self, receipts: Union[types_pb2.Receipt, Iterable[types_pb2.Receipt]], level: str):
+        """Returns once these batches are on the disks of a "majority" or of "all". It outlasts a restart of the node.
+
+        Give it every receipt that matters, not only the last: an earlier batch may have been lost with the node's
+        disk, which is the Error "not_found".
+        """
+        receipts = [receipts] if isinstance(receipts, types_pb2.Receipt) else receipts
+        # A receipt vouches for the earlier ones of its own incarnation.
+        last = {(each.origin, each.incarnation): each for each in sorted(receipts, key=lambda each: each.sequence)}
+        deadline = time.monotonic() + self.timeout
+        for _, receipt in sorted(last.items()):
+            self._await(submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]), deadline)
 
     def commit(self, consumer: str, cursor: Cursor):
         """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are.
@@ -99,8 +111,18 @@ class Node:
     def __exit__(self, *_):
         self.close()
 
-    def _call(self, method, request):
+    def _await(self, request, deadline: float):
+        while (left := deadline - time.monotonic()) > 0:
+            try:
+                return self._call(self.submission.Await, request, left)
+            except Error as error:
+                if error.reason not in _PASSING:
+                    raise
+            time.sleep(RECONNECT_SECONDS)
+        raise Error("deadline_exceeded", f"batch {request.receipt.sequence} is not known to have spread so far")
+
+    def _call(self, method, request, timeout: Optional[float] = None):
         try:
-            return method(request, timeout=self.timeout, wait_for_ready=True)
+            return method(request, timeout=timeout or self.timeout, wait_for_ready=True)
         except grpc.RpcError as failure:
             raise Error(failure.code().name.lower(), failure.details()) from None

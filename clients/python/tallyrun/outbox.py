@@ -14,8 +14,8 @@ from .v1.types_pb2 import Batch
 
 _UNAVAILABLE = grpc.StatusCode.UNAVAILABLE.value[0]
 _RESOURCE_EXHAUSTED = grpc.StatusCode.RESOURCE_EXHAUSTED.value[0]
-# These endings do not say whether a number is saved.
-_NO_VERDICT = {"unreachable", "closed", "halted", "left", "too_old"}
+# After these, no attempt can save the batch, not even one that is still on its way from an earlier process.
+_VERDICTS = {"bad_signature", "unknown_producer"}
 # What Python spends on an entry besides its payload, roughly.
 _ENTRY_BYTES = 2048
 
@@ -36,9 +36,12 @@ class Entry:
     def cost(self) -> int:
         return len(self.payload) + _ENTRY_BYTES
 
+    def may_have_been_sent(self) -> bool:
+        return self.pinned or self.in_doubt
+
     def failure(self, reason: str, message: str) -> Error:
-        # Under a kept number an earlier process may have saved it, and only the node can rule that out.
-        unknown = self.in_doubt or (self.pinned and reason in _NO_VERDICT)
+        # Under a kept number an earlier process may have sent it.
+        unknown = self.in_doubt or (self.pinned and reason not in _VERDICTS)
         return OutcomeUnknown(reason, message, self.sequence) if unknown else Refused(reason, message)
 
 
@@ -50,6 +53,8 @@ class Outbox:
         self._entries: dict[int, Entry] = {}
         self._unsent: list[int] = []  # a heap, so that repeats go before newer batches
         self._sent: set[int] = set()
+        # Saved with some payload, too long ago for the node to compare. Only the stream can tell with which.
+        self.to_look_up: set[int] = set()
         self.sequence_last = identity.producer_sequence_last
         self.resting_until = 0.0
 
@@ -81,9 +86,26 @@ class Outbox:
         if outcome.HasField("refusal"):
             error = self._on_refusal(entry, outcome.refusal, now)
             return [(entry, error)] if error else []
+        if outcome.repeat and not entry.may_have_been_sent():
+            self.add(entry)  # the key's last user gave this number to the same payload
+            return []
         if outcome.receipt.digest != entry.digest:
             return [(entry, OutcomeUnknown("internal", "the node's receipt is for another batch", entry.sequence))]
         return [(entry, outcome.receipt)]
+
+    def on_looked_up(self, sequence: int, signature: Optional[bytes]) -> list:
+        """With the signature of the batch that has this number in the stream, if that could be read."""
+        if sequence not in self.to_look_up:
+            return []
+        self.to_look_up.remove(sequence)
+        entry = self._entries.pop(sequence)
+        if signature is None:
+            error = OutcomeUnknown("already_saved", "its number is saved, but the payload cannot be compared", sequence)
+        elif signature == entry.signature:
+            error = AlreadySaved("already_saved", "the batch is saved, but its receipt is forgotten")
+        else:
+            error = self._on_number_lost(entry, "conflict", "another batch is saved under this number")
+        return [(entry, error)] if error else []
 
     def on_broken(self):
         for sequence in self._sent:
@@ -96,17 +118,18 @@ class Outbox:
         lost = [entry for entry in self._entries.values() if hopeless(entry)]
         for entry in lost:
             del self._entries[entry.sequence]
-        self._unsent = sorted(self._entries)
+        self.to_look_up &= self._entries.keys()
+        self._unsent = sorted(self._entries.keys() - self.to_look_up)
         return [(entry, entry.failure(reason, message)) for entry in lost]
 
     def _on_refusal(self, entry: Entry, refusal, now: float) -> Optional[Error]:
         reason = refusal.reason
-        if reason == "already_saved" and (entry.pinned or entry.in_doubt):
-            return AlreadySaved(reason, refusal.message)
+        if reason == "already_saved" and entry.may_have_been_sent():
+            self._entries[entry.sequence] = entry
+            self.to_look_up.add(entry.sequence)
+            return None
         if reason in ("conflict", "already_saved", "overtaken"):
-            # This one can never be saved under that number: the key's last user took it, or it is too far behind.
-            entry.in_doubt = False
-            return Refused(reason, refusal.message) if entry.pinned else self.add(entry)
+            return self._on_number_lost(entry, reason, refusal.message)
 
         retry_at = now + max(refusal.retry_after_ms, 1) / 1000
         entry.in_doubt |= refusal.code == _UNAVAILABLE
@@ -118,3 +141,8 @@ class Outbox:
         self._entries[entry.sequence] = entry
         heapq.heappush(self._unsent, entry.sequence)
         return None
+
+    def _on_number_lost(self, entry: Entry, reason: str, message: str) -> Optional[Error]:
+        """It can never be saved under that number: the key's last user took it, or it is too far behind."""
+        entry.in_doubt = False
+        return Refused(reason, message) if entry.pinned else self.add(entry)

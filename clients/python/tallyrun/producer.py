@@ -8,6 +8,7 @@ import grpc
 from .errors import Error, Refused
 from .node import RECONNECT_SECONDS, Node
 from .outbox import Entry, Outbox
+from .search import Search
 from .v1.submission_pb2 import DescribeRequest
 
 
@@ -23,18 +24,22 @@ class Producer:
         producer, self._identity = _introduce(node, key)
         self._outbox = Outbox(key, self._identity, producer)
         lock = threading.RLock()
-        self._sendable, self._answered = threading.Condition(lock), threading.Condition(lock)
+        self._sendable, self._answered, self._searchable = (threading.Condition(lock) for _ in range(3))
         self._unanswered_bytes = 0
         self._call = None
         self._closed = False
-        self._thread = threading.Thread(target=self._run, name="tallyrun-producer", daemon=True)
-        self._thread.start()
+        self._search = Search(node, self._identity.member, producer, patience)
+        self._threads = [
+            threading.Thread(target=run, name="tallyrun-producer", daemon=True) for run in (self._run, self._look_up)
+        ]
+        for thread in self._threads:
+            thread.start()
 
     def submit(self, payload: bytes, *, sequence: Optional[int] = None) -> Future:
         """Returns a future of the receipt, or of Refused, AlreadySaved or OutcomeUnknown. Blocks on a full window.
 
         To be exactly once across a crash of this process too, keep a `sequence` with each payload, and submit
-        both again afterwards. The future's callbacks run on the producer's thread, and must not block or submit.
+        both again afterwards. The future's callbacks run on the producer's threads, and must not block or submit.
         """
         entry = Entry(bytes(memoryview(payload)), time.monotonic() + self._patience, pinned=sequence is not None)
         entry.sequence = sequence or 0
@@ -65,7 +70,10 @@ class Producer:
             if self._call:
                 self._call.cancel()
             self._answered.notify_all()
-        self._thread.join()
+            self._searchable.notify_all()
+        self._search.cancel()
+        for thread in self._threads:
+            thread.join()
 
     def __enter__(self):
         return self
@@ -86,6 +94,19 @@ class Producer:
         finally:
             self._closed = True
             self._give_up("closed", "the producer is closed", lambda entry: True)
+
+    def _look_up(self):
+        while True:
+            with self._searchable:
+                self._searchable.wait_for(lambda: self._closed or self._outbox.to_look_up)
+                if self._closed:
+                    return
+                numbers = set(self._outbox.to_look_up)
+            signatures = self._search.signatures_of(numbers)
+            with self._sendable:
+                settled = [pair for each in numbers for pair in self._outbox.on_looked_up(each, signatures.get(each))]
+                self._sendable.notify_all()
+            self._settle(settled)
 
     def _node_answers(self) -> bool:
         try:
@@ -111,6 +132,8 @@ class Producer:
                     now = time.monotonic()
                     settled = [pair for outcome in response.outcomes for pair in self._outbox.on_outcome(outcome, now)]
                     self._sendable.notify_all()
+                    if self._outbox.to_look_up:
+                        self._searchable.notify_all()
                 self._settle(settled)
         except grpc.RpcError:
             pass

@@ -58,6 +58,7 @@ using ForwardingHold = std::shared_ptr<const void>;
 struct Saved {
   ledger::Receipt receipt;
   ForwardingHold hold;
+  bool repeat = false;  // an earlier attempt brought the batch
 };
 
 using Outcome = std::variant<Saved, Refusal>;

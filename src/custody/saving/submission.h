@@ -24,8 +24,11 @@ struct Submission {
     deadline = std::max(deadline, retry.deadline);
     for (OnOutcome& callback : retry.callbacks) callbacks.push_back(std::move(callback));
   }
-  void answer(const Outcome& outcome) {
-    for (OnOutcome& callback : callbacks) callback(outcome);
+  void answer(Outcome outcome) {
+    for (OnOutcome& callback : callbacks) {
+      callback(outcome);
+      if (auto* saved = std::get_if<Saved>(&outcome)) saved->repeat = true;
+    }
   }
 };
 

@@ -94,7 +94,7 @@ void Triage::answer_retry(Submission submission) {
   const ledger::Receipt* receipt = retries_.receipt_of(number);
   if (receipt != nullptr && receipt->digest == submission.digest) {
     ++outbox_.counters.retries_answered;
-    return submission.answer(Saved{*receipt});
+    return submission.answer(Saved{.receipt = *receipt, .repeat = true});
   }
   if (Submission* first = saver_.find_saving(number);
       first != nullptr && first->callbacks.size() < kAttemptsMax) {

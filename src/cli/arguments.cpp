@@ -1,0 +1,59 @@
+#include "cli/arguments.h"
+
+#include <cmath>
+
+#include "absl/strings/numbers.h"
+
+namespace tallyrun::cli {
+namespace {
+
+// No argument can hold this. At the end of one, it keeps the parser from seeing its own syntax there.
+constexpr char kShield = '\0';
+
+std::string shield(std::string word) {
+  if (word.ends_with(']') || word == "++") word += kShield;
+  return word;
+}
+
+// These return what is wrong with a word, as CLI11's validators do.
+
+std::string unshield(std::string& word) {
+  if (word.ends_with(kShield)) word.pop_back();
+  return word.empty() ? "must not be empty" : "";
+}
+
+std::string make_decimal(std::string& word) {
+  std::uint64_t number = 0;
+  if (!absl::SimpleAtoi(word, &number)) return word + " is not a whole number from 0 up";
+  word = std::to_string(number);
+  return "";
+}
+
+std::string check_finite(const std::string& word) {
+  double number = 0;
+  return absl::SimpleAtod(word, &number) && std::isfinite(number) ? "" : word + " is not a number";
+}
+
+// A transform goes before all that an option has already.
+void guard(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;  // a flag
+    if (option->get_type_name().starts_with("UINT")) option->transform({make_decimal, ""});
+    if (option->get_type_name().starts_with("FLOAT")) option->transform({check_finite, ""});
+    option->transform({unshield, ""});
+  }
+  // After one command, the name of another is a word like any other.
+  command.require_subcommand(command.get_require_subcommand_min(), 1);
+  for (CLI::App* subcommand : command.get_subcommands({})) guard(*subcommand);
+}
+
+}  // namespace
+
+void parse_verbatim(CLI::App& program, std::span<char*> arguments) {
+  guard(program);
+  std::vector<std::string> last_first;
+  std::transform(arguments.rbegin(), arguments.rend(), std::back_inserter(last_first), shield);
+  program.parse(last_first);
+}
+
+}  // namespace tallyrun::cli

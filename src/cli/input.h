@@ -1,0 +1,24 @@
+// The payloads that `submit` is given: each whole and as it is, or not at all.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "absl/status/status.h"
+
+namespace tallyrun::cli {
+
+// One of the three, or else all of standard input.
+struct Input {
+  std::vector<std::string> texts;
+  std::vector<std::filesystem::path> files;
+  bool lines = false;
+
+  // Lines are used as they come, up to the first that is at fault. Of other input, none is used unless all
+  // can be.
+  absl::Status for_each(std::size_t bytes_max, const std::function<void(std::string)>& use) const;
+};
+
+}  // namespace tallyrun::cli

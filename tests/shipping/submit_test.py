@@ -1,0 +1,147 @@
+"""`tallyrun submit` saves what it is given, and says truly what became of it."""
+
+import fcntl
+import os
+import shutil
+import signal
+import subprocess
+import termios
+import unittest
+from subprocess import PIPE
+
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
+
+NOT_SAVED, UNKNOWN, SAVED_ONLY, NONSENSE = 1, 2, 3, 105
+
+
+class SubmitTest(unittest.TestCase):
+    def command(self, member, *words, timeout=PATIENCE):
+        return [PROGRAM, "submit", "--config", member.config, "--timeout", str(timeout), *words]
+
+    def begin(self, command, **streams):
+        streams = {"stdin": PIPE, "stdout": PIPE, **streams}
+        process = self.enterContext(subprocess.Popen(command, text=True, bufsize=1, **streams))
+        self.addCleanup(process.kill)
+        return process
+
+    def save(self, process, line):
+        print(line, file=process.stdin)
+        self.assertIn("saved as batch", process.stdout.readline())
+
+    def end(self, process):
+        process.stdin.close()
+        return process.wait(2 * PATIENCE)
+
+    def stream_of(self, member):
+        count = int(run(*self.command(member, "the end")).split()[3])
+        return run(PROGRAM, "tail", "--raw", "--count", count, "--config", member.config).splitlines()[:-1]
+
+
+class Input(SubmitTest):
+    def setUp(self):
+        (self.member,) = start(lay_out(self, 1))
+
+    def test_texts_are_taken_verbatim(self):
+        texts = ['[{"to":"B","amount":"1,000"}]', "status", "++", "[]", "submit", " a, b ", "{}", "010"]
+        run(*self.command(self.member, *texts))
+        run(*self.command(self.member, "--", "--json", "-h"))
+        self.assertEqual(self.stream_of(self.member), [*texts, "--json", "-h"])
+
+    def test_other_arguments_mean_what_they_say_too(self):
+        file = scratch(self) / "[a,b]"
+        file.write_text("from a file")
+        run(*self.command(self.member, "--file", file.name), cwd=file.parent)
+        run(*self.command(self.member, *"abcdefghijk"))
+        tail = [PROGRAM, "tail", "--raw", "--config", self.member.config]
+        self.assertEqual(run(*tail, "--count", "010").splitlines(), ["from a file", *"abcdefghi"])
+        for words in (["--count", "-1"], ["--count", ""], ["--count", "1", "--consumer", ""]):
+            run(*tail, *words, expect=NONSENSE)
+        run(*self.command(self.member, "text", timeout="nan"), expect=NONSENSE)
+
+    def test_a_pipe_that_does_not_block_is_read_to_its_end(self):
+        source, sink = os.pipe()
+        self.addCleanup(os.close, source)
+        os.set_blocking(source, False)
+        process = self.begin(self.command(self.member, "--lines"), stdin=source)
+        os.write(sink, b"first\npay B 10")
+        process.stdout.readline()
+        eventually(lambda: fcntl.ioctl(source, termios.FIONREAD, bytes(4)) == bytes(4), "the pipe to be read")
+        os.write(sink, b"00\nlast")
+        os.close(sink)
+        self.assertEqual(process.wait(PATIENCE), 0)
+        self.assertEqual(self.stream_of(self.member), ["first", "pay B 1000", "last"])
+
+    def test_nothing_is_saved_of_input_that_is_at_fault(self):
+        good, empty = scratch(self) / "good", scratch(self) / "empty"
+        good.write_text("good")
+        empty.touch()
+        for bad in (empty, "/dev/zero", "/proc/self/mem"):
+            self.assertIn("nothing is saved", run(*self.command(self.member, "--file", good, bad), expect=NOT_SAVED))
+        self.assertIn("cannot read", run("sh", "-c", '"$@" <&-', "-", *self.command(self.member, "--lines"), expect=1))
+        for words in (["good", ""], ["good", "--lines"], ["good", "--file", good]):
+            self.assertGreaterEqual(subprocess.run(self.command(self.member, *words), stderr=PIPE).returncode, 100)
+        self.assertEqual(self.stream_of(self.member), [])
+
+
+class Outcome(SubmitTest):
+    def test_each_of_many_runs_at_once_saves_its_own_batch(self):
+        (member,) = start(lay_out(self, 1))
+        processes = [self.begin(self.command(member, "pay 10 to B")) for _ in range(10)]
+        self.assertEqual([self.end(process) for process in processes], [0] * 10)
+        self.assertEqual(self.stream_of(member), ["pay 10 to B"] * 10)
+
+    def test_a_key_has_one_user_at_a_time(self):
+        (member,) = start(lay_out(self, 1))
+        holder = self.begin(self.command(member, "--lines"))
+        self.save(holder, "first")
+        run(*self.command(member, "second", timeout=1), expect=NOT_SAVED)
+        self.assertEqual(self.end(holder), 0)
+        self.assertEqual(self.stream_of(member), ["first"])
+
+    def test_waiting_notices_batches_that_went_with_the_disk(self):
+        members = origin, peer = start(lay_out(self, 2))
+        process = self.begin(self.command(origin, "--lines", "--wait", "all"))
+        self.save(process, "first")
+        peer.send(signal.SIGSTOP)  # saving goes on for a lease
+        self.save(process, "lost")
+        origin.stop()
+        peer.stop()
+        shutil.rmtree(origin.home / "data")
+        start(members)
+        self.save(process, "kept")
+        self.save(process, "kept too")
+        self.assertEqual(self.end(process), UNKNOWN)
+
+    def test_waiting_outlasts_a_restart(self):
+        origin, _, late = start(lay_out(self, 3))
+        late.stop(signal.SIGTERM)
+        process = self.begin(self.command(origin, "--wait", "all", "pay"))
+        process.stdout.readline()
+        origin.stop(signal.SIGTERM)
+        start([origin, late])
+        self.assertEqual(self.end(process), 0)
+
+    def test_a_wait_that_runs_out_is_not_a_refusal(self):
+        origin, _, absent = start(lay_out(self, 3))
+        absent.stop()
+        process = self.begin(self.command(origin, "--wait", "all", "pay", timeout=10))
+        self.assertIn("saved as batch", process.stdout.readline())
+        self.assertEqual(self.end(process), SAVED_ONLY)
+
+    def test_a_silent_node_leaves_the_outcome_unknown_within_the_timeout(self):
+        (member,) = start(lay_out(self, 1))
+        process = self.begin(self.command(member, "--lines", timeout=10))
+        self.save(process, "first")
+        member.send(signal.SIGSTOP)
+        print("in doubt", file=process.stdin)
+        self.assertEqual(self.end(process), UNKNOWN)
+
+    def test_receipts_that_cannot_be_written_are_no_success(self):
+        (member,) = start(lay_out(self, 1))
+        with open("/dev/full", "w") as full:
+            self.assertEqual(self.end(self.begin(self.command(member, "pay"), stdout=full)), SAVED_ONLY)
+        self.assertEqual(self.stream_of(member), ["pay"])
+
+
+if __name__ == "__main__":
+    unittest.main()
