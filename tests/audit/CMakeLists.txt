@@ -21,7 +21,8 @@ add_dependencies(audit audit_undo_log tallyrun)
 
 add_test(NAME audit_checker COMMAND /usr/bin/python3 -m unittest discover -p *_test.py
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(audit_checker PROPERTIES ENVIRONMENT AUDIT_UNDO_LIBRARY=$<TARGET_FILE:audit_undo_log>)
+set_tests_properties(audit_checker PROPERTIES ENVIRONMENT
+                     "AUDIT_UNDO_LIBRARY=$<TARGET_FILE:audit_undo_log>;AUDIT_BUILD=${PROJECT_BINARY_DIR}")
 
 # A sanitizer's own memory would count against the node's limit.
 if(NOT TALLYRUN_SANITIZE)

@@ -3,7 +3,6 @@
 import json
 import random
 import signal
-import subprocess
 import sys
 import time
 
@@ -16,11 +15,12 @@ from checking.removal import knows_its_end
 from checking.reports import is_signalled, was_told_in_band
 from checking.spreading import progress
 from checking.verdict import check_folder
+from clients import Clients
 from faults.host import Host
 from faults.operator import Operator
 from faults.stage import Stage
 from faults.wires import Wires
-from founding import API_PORT, GUESTS, found
+from founding import GUESTS, found
 from journal import Journal
 
 
@@ -56,24 +56,20 @@ def play(stage, episodes, seed):
 def run(build, folder, members, shuffled, last, seed):
     program, wires = build / "bin/tallyrun", Wires(members + GUESTS)
     found(program, folder, wires.hosts[:members])
-    journal = Journal(folder / "faults.jsonl")
+    journal, clients = Journal(folder / "faults.jsonl"), Clients(build, folder, wires.hosts, seed)
 
     def start_host(member):
         host = Host(member, folder, program, build / "audit/libaudit_undo_log.so", journal)
         host.start()
         return host
 
-    def start_client(member, command="record", *more):
-        target = ["--member", str(member), "--address", f"{wires.hosts[member]}:{API_PORT}", "--seed", str(seed)]
-        return subprocess.Popen([sys.executable, sys.argv[0], "--build", build, command, folder, *target, *more])
-
     hosts = [start_host(member) for member in range(members)]
-    if any([client.wait() for client in [start_client(member, "enrol") for member in range(members)]]):
+    if any([client.wait() for client in [clients.start(member, "enrol") for member in range(members)]]):
         sys.exit(f"The nodes did not start. Their logs are in {folder}.")
 
-    recorders = [start_client(member) for member in range(members)]
+    recorders = [clients.record(member) for member in range(members)]
     stage = Stage(hosts, recorders, wires, random.Random(seed), journal, watcher(folder))
-    stage.operator = Operator(stage, program, folder, start_host, start_client)
+    stage.operator = Operator(stage, program, folder, start_host, clients)
     play(stage, [*stage.random.sample(shuffled, len(shuffled)), *last], seed)
     for recorder in recorders:
         recorder.terminate()

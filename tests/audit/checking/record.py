@@ -91,6 +91,10 @@ class Events:
             and fault["ended"] + self.skew_s >= since
         ]
 
+    def stalled(self, member, since, until):
+        """For how much of that span the member's clients were not run."""
+        return sum(max(0, min(until, stall["ended"]) - max(since, stall["began"])) for stall in self.all("stall", member))
+
     def ordered_at(self, changes, origin):
         """The earliest that a node can have had a roster with one of these changes."""
         times = (r["began"] for r in self.all("roster") if r["change"] in changes and r["origin"] == origin)

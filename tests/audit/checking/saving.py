@@ -104,7 +104,8 @@ def nothing_is_dropped_silently(record, expect):
                 expect(left, "told that it has left, though it is a member", attempt)
         elif code == "DEADLINE_EXCEEDED":
             span = attempt["member"], attempt["began"], attempt["ended"]
-            expect(record.faults(None, *span), "an untouched node never answered", attempt)
+            complaint = f"an untouched node never answered, and its clients stood still for {record.stalled(*span):.0f} s"
+            expect(record.faults(None, *span), complaint, attempt)
     for stray in record.all("stray_outcome"):
         expect(False, "an outcome without a request", stray)
 

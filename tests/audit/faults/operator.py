@@ -12,10 +12,10 @@ from .forger import Forger
 
 
 class Operator:
-    def __init__(self, stage, program, folder, start_host, start_client):
+    def __init__(self, stage, program, folder, start_host, clients):
         self._stage, self._program, self._folder = stage, program, folder
-        self._start_host, self._start_client = start_host, start_client
-        self._clients, self._next_guest = {}, len(stage.members)
+        self._start_host, self._clients = start_host, clients
+        self._recorders, self._next_guest = {}, len(stage.members)
         self.guests, self._revoked = {}, {}
 
     def _run(self, *arguments):
@@ -53,13 +53,13 @@ class Operator:
         invite(self._program, self._folder, guest, self._stage.wires.hosts[guest])
         self.apply("add", guest)
         host = self.guests[guest] = self._start_host(guest)
-        self._clients[guest] = self._start_client(guest)
+        self._recorders[guest] = self._clients.record(guest)
         self._stage.wait_until(lambda: host.status().get("ready"))
         return guest
 
     def flood(self, member):
         """Turns it on or off."""
-        (self._clients.get(member) or self._stage.recorders[member]).send_signal(signal.SIGUSR2)
+        (self._recorders.get(member) or self._stage.recorders[member]).send_signal(signal.SIGUSR2)
 
     def restart(self, guest):
         """After a power loss."""
@@ -70,7 +70,7 @@ class Operator:
     def destroy(self, guest, kind="wipe"):
         with self._stage.fault(kind, [guest], self.guests.pop(guest).stop, lambda: None):
             pass
-        client = self._clients.pop(guest)
+        client = self._recorders.pop(guest)
         client.terminate()
         client.wait()
 
@@ -112,7 +112,7 @@ class Operator:
     def reread(self, member, origin):
         """The stream has a revoked producer."""
         began = time.time()
-        self._start_client(member, "reread", "--origin", str(origin)).wait()
+        self._clients.start(member, "reread", "--origin", str(origin)).wait()
         self._stage.note("reread", member=member, origin=origin, producer=self._revoked[origin], began=began)
 
     def propose_floor(self, origin, member, *options):
@@ -128,7 +128,7 @@ class Operator:
         self.apply("replace", None)
 
     def hold(self, member, consumer, ahead=False):
-        self._start_client(member, "hold", "--consumer", consumer, *["--ahead"] * ahead).wait()
+        self._clients.start(member, "hold", "--consumer", consumer, *["--ahead"] * ahead).wait()
 
     def abandon(self, member, consumer):
         self._stage.note("abandon", member=member, consumer=consumer, began=time.time())
@@ -140,7 +140,7 @@ class Operator:
         self._stage.note("consumers", member=member, names=names, one_is_lost=one_is_lost)
 
     def forger(self):
-        return Forger(self._stage, self._program, self._folder, self._start_client)
+        return Forger(self._stage, self._program, self._folder, self._clients.start)
 
     def close(self, guest, trim=False):
         host = self._stage.random.choice(self._stage.hosts)

@@ -1,6 +1,7 @@
 """Single questions and bad input, asked again and again beside the load."""
 
 import asyncio
+import time
 
 from tallyrun.v1 import delivery_pb2, delivery_pb2_grpc, monitoring_pb2, submission_pb2, types_pb2
 
@@ -8,6 +9,7 @@ from .node import CALL_TIMEOUT_S
 from .submitting import Signer, Single
 
 UNUSED_NUMBER = 1 << 40
+STALL_S = 1
 
 
 class Probes:
@@ -23,6 +25,7 @@ class Probes:
             self.foreign_cursor: 1,
             self.one_bad_position: 1,
             self.stranger: 10,
+            self.own_lateness: 0,
         }
         return [self.keep_asking_for_status(), *(self._repeat(probe, pause_s) for probe, pause_s in pauses_s.items())]
 
@@ -112,6 +115,13 @@ class Probes:
                 if call["went_on"] or call["served"]:
                     responses.cancel()
                     break
+
+    async def own_lateness(self):
+        """On a starved machine the clients stand still too. That excuses nothing, but tells whose silence it was."""
+        began = time.time()
+        await asyncio.sleep(0.1)
+        if time.time() - began > STALL_S:
+            self._node.note("stall", began=began)
 
     async def stranger(self):
         async with self._node.connect(name=None) as channel:

@@ -45,7 +45,7 @@ async def visit(node, *parts):
 async def record(folder, member, address, journal, seed):
     """Runs until SIGTERM, then ends its own stream and reads all streams to their ends.
 
-    SIGUSR1 asks for a batch of 16 MiB, and SIGUSR2 turns a flood on or off.
+    SIGUSR1 asks for a batch of 16 MiB, and SIGUSR2 turns a flood on or off. Send none before its first line.
     """
     node = Node(folder, member, address, journal)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, node.closing.set)
@@ -56,6 +56,7 @@ async def record(folder, member, address, journal, seed):
     ledger, named, careful, hasty = make(Ledger), make(Named), make(Careful), make(Hasty)
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, hasty.toggle_flood)
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, setattr, careful, "wants_the_largest", True)
+    print(f"Recording member {member}.", flush=True)
     probes = make(Probes, ledger)
     if member not in node.origins:
         return await visit(node, hasty.run(), careful.run(), make(Historian).run(), probes.keep_asking_for_status())
