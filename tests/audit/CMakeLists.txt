@@ -17,7 +17,7 @@ target_compile_options(audit_undo_log PRIVATE -fno-sanitize=all -U_FORTIFY_SOURC
 target_link_options(audit_undo_log PRIVATE -fno-sanitize=all)
 
 add_custom_target(audit ALL DEPENDS ${tools}/tallyrun/v1/types_pb2.py)
-add_dependencies(audit audit_undo_log tallyrun)
+add_dependencies(audit audit_undo_log python_client tallyrun)
 
 add_test(NAME audit_checker COMMAND /usr/bin/python3 -m unittest discover -p *_test.py
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -9,11 +9,12 @@ import tempfile
 
 import local_run
 from checking.verdict import check_folder
-from faults import changes, episodes, floors, wires
+from faults import changes, disks, episodes, floors, holders, users, wires
 from founding import found, invite, sign
 from journal import Journal
 
 SKIPPED = 77
+IN_ORDER = episodes.LAST + changes.ALL + floors.ALL + holders.ALL + disks.ALL + users.ALL
 
 
 def path(text):
@@ -24,9 +25,9 @@ def run(options):
     if reason := wires.why_not_isolated():
         print(f"Skipped: the audit needs user and network namespaces, tc and nft. ({reason})")
         return SKIPPED
-    shuffled, last = (episodes.SHORT, ()) if options.short else (episodes.LONG, episodes.LAST + changes.ALL + floors.ALL)
+    shuffled, last = (episodes.SHORT, ()) if options.short else (episodes.LONG, IN_ORDER)
     if options.only:
-        by_name = {episode.__name__: episode for episode in episodes.LONG + episodes.LAST + changes.ALL + floors.ALL}
+        by_name = {episode.__name__: episode for episode in episodes.LONG + IN_ORDER}
         shuffled, last = [by_name[name] for name in options.only], ()
     scratch = path(tempfile.mkdtemp(prefix="tallyrun-audit-"))
     folder = options.keep or scratch / "run"
@@ -49,7 +50,9 @@ def client(options):
     elif options.command == "offer":
         asyncio.run(recorder.offer(*target, options.roster, options.flaw))
     elif options.command == "hold":
-        asyncio.run(errands.hold(*target, options.consumer, options.ahead))
+        asyncio.run(errands.hold(*target, options.consumer, options.ahead, options.origin))
+    elif options.command == "resume":
+        asyncio.run(errands.resume(*target, options.consumer))
     elif options.command == "reread":
         asyncio.run(errands.reread(*target, options.origin))
     else:
@@ -85,7 +88,7 @@ def parse():
     add("--seed", type=int, default=1)
     add("--members", type=int, help="by default 5 to 8, by the seed")
     add("--short", action="store_true", help="play four episodes only")
-    add("--only", nargs="+", metavar="EPISODE", help="play these, of faults/episodes.py, changes.py or floors.py")
+    add("--only", nargs="+", metavar="EPISODE", help="play these, by their functions' names in faults/")
     add("--keep", type=path, metavar="FOLDER", help="record there; by default only failures stay")
 
     add = command("found", found_network, "make keys and configurations for separate machines")
@@ -102,6 +105,7 @@ def parse():
         "record": "load a node until SIGTERM",
         "offer": "hand a node a roster",
         "hold": "commit a consumer that never reads",
+        "resume": "see where a consumer would go on",
         "reread": "read all that a node retains of one stream",
     }
     for name, text in clients.items():
@@ -115,6 +119,9 @@ def parse():
         elif name == "hold":
             add("--consumer", required=True)
             add("--ahead", action="store_true", help="so far that it holds nothing back")
+            add("--origin", type=int, help="name only this stream")
+        elif name == "resume":
+            add("--consumer", required=True)
         elif name == "reread":
             add("--origin", type=int, required=True)
 

@@ -1,7 +1,13 @@
 """The one thing that recorders, fault injection and the checker share: files of JSON lines."""
 
+import hashlib
 import json
 import time
+
+
+def fingerprint_of_text(payload):
+    """A shipped client numbers and signs by itself, so the record knows its batches by their payloads alone."""
+    return hashlib.sha256(payload).hexdigest()[:16]
 
 
 class Journal:

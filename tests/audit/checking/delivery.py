@@ -93,6 +93,10 @@ def commits_are_kept(record, expect):
         for origin in record.origins:
             allowed = {commit["cursor"].get(origin, 1) for commit in possible}
             expect(start["start"].get(origin, 1) in allowed, f"{origin} was at {allowed}", start)
+    for call in record.all("resume"):
+        holds = [h for h in record.ok("hold", call["member"]) if h["consumer"] == call["consumer"] and h["ended"] < call["began"]]
+        committed = {origin: at for hold in holds for origin, at in hold["cursor"].items()}
+        expect("start" not in call or committed.items() <= call["start"].items(), f"it had committed {committed}", call)
 
 
 def trims(record):

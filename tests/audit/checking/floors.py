@@ -27,9 +27,9 @@ def who_pins_is_named(record, expect):
     expect_signals(record, expect, "pins")
 
 
-def released_at(record, hold):
-    """When its consumer next committed, or an operator removed it or its stand-in."""
-    commits = (later for later in record.all("hold", hold["member"]) if later["consumer"] == hold["consumer"])
+def released_at(record, hold, origin):
+    """When its consumer next committed that stream, or an operator removed it or its stand-in."""
+    commits = (c for c in record.all("hold", hold["member"]) if c["consumer"] == hold["consumer"] and origin in c["cursor"])
     removals = (r for r in record.all("abandon", hold["member"]) if r["consumer"] in (hold["consumer"], "(lost)"))
     return min((event["began"] for event in (*commits, *removals) if event["began"] > hold["ended"]), default=math.inf)
 
@@ -39,7 +39,7 @@ def holds_last(record, expect):
     for listing in record.all("consumers"):
         expect(("(lost)" in listing["names"]) == listing["one_is_lost"], "not so with the stand-in", listing)
     for hold in record.ok("hold"):
-        until = released_at(record, hold) - record.skew_s
+        until = {origin: released_at(record, hold, origin) - record.skew_s for origin in hold["cursor"]}
         for event, origin, sequence in trims(record):
-            if hold["ended"] < event["ended"] < until and origin in hold["cursor"]:
+            if origin in until and hold["ended"] < event["ended"] < until[origin]:
                 expect(sequence < hold["cursor"][origin], f"{origin}/{sequence} is gone", (hold, event))

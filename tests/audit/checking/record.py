@@ -168,6 +168,10 @@ class Record(Events):
         attempts = collections.defaultdict(list)
         for attempt in self.all("submit"):
             attempts[attempt["member"], attempt["batch"]].append(attempt)
+        for run in self.all("payments"):
+            for place in self.history[run["member"]].values():
+                if digest_of(place.batch) in run["texts"]:
+                    attempts[run["member"], place.batch].append(run)
         return dict(attempts)
 
     @functools.cached_property

@@ -37,7 +37,8 @@ def recovery_waits_for_everyone(record, expect):
             expect(attempt["code"] != "OK", f"{fault['members']} was away", attempt)
         for status in meanwhile(record.ok("status", member)):
             named = set(fault["members"]) <= set(status["waiting_for"])
-            expect(named or status["state"] == "starting", f"{fault['members']} was away", status)
+            waived = any(restarted < waiver["began"] < status["ended"] for waiver in record.all("waive", member))
+            expect(named or waived or status["state"] == "starting", f"{fault['members']} was away", status)
 
 
 @promise(19, "Damage is mended: all that is retained can be read, and verifies")
@@ -69,8 +70,15 @@ def bad_input_is_refused(record, expect):
 @promise(21, "A node does not crash, and its memory stays bounded")
 def processes_stay_sound(record, expect):
     for process in record.all("exit"):
-        expect(process["clean"], "it ended by itself", process)
+        refused_to_start = process["code"] == 1 and record.faults({"unreadable"}, process["member"], process["ended"], process["ended"])
+        expect(process["clean"] or refused_to_start, "it ended by itself", process)
         expect(process["peak_mb"] <= PEAK_MB_MAX, "too much memory", process)
+
+
+@promise(64, "After a flood of connections, new clients are served")
+def floods_cost_only_time(record, expect):
+    for client in record.all("new_client"):
+        expect(client["served"], "it was never let in", client)
 
 
 @promise(31, "A client may make the calls of its role, and no others")

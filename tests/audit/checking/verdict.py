@@ -6,7 +6,7 @@ import json
 
 # They register their checks.
 from . import changes, delivery, floors, forks, governance, numbers, removal  # noqa: F401
-from . import reports, retention, saving, soundness, spreading  # noqa: F401
+from . import reports, retention, saving, shipped, soundness, spreading  # noqa: F401
 from .promise import CHECKS, Outcome
 from .record import Record
 

@@ -201,7 +201,7 @@ PLANTED = {
     "a forgery is taken": (20, saved(40, 0, 4, flaw="bad_signature")),
     "a foreign cursor is served": (20, event("foreign_cursor", 50, 0, runs=1)),
     "a stranger is served": (20, event("stranger", 50, 0)),
-    "a crash": (21, event("exit", 50, 0, clean=False, peak_mb=0)),
+    "a crash": (21, event("exit", 50, 0, code=1, clean=False, peak_mb=0)),
     "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
     "a fork is not in the status": (24, *FORKED, signal("3 is forked"), status(65, 0)),
     "a ledger is not told of it": (24, *FORKED, {**departure(None), "event": "fork"}),
@@ -282,6 +282,19 @@ PLANTED = {
     "a position is invalid there": (41, *RATIFIED, {**bad_position(origin=0, faults=["KIND_INVALID"]), "member": 1}),
     "an operator is refused for ever": (27, {"event": "order", "ended": 50, "done": False}),
     "another stream is invalid meanwhile": (15, LATE, invalid(65, origin=2)),
+    "a partial commit hides a loss": (
+        *(16, event("hold", 26, 1, consumer="thrifty", cursor={0: 3, 1: 3})),
+        *(event("hold", 40, 1, consumer="thrifty", cursor={0: 4}), event("resume", 41, 1, consumer="thrifty", start={0: 4, 1: 1})),
+    ),
+    "a commit of one stream releases another": (59, HELD, {**HELD, "began": 40, "cursor": {1: 4}}, status(65, 0, first={0: 3})),
+    "it saves though nobody stores": (
+        *(63, {**fault("full", 1, 12, 40), "members": [1, 2]}),
+        *(status(time, member, state="disk_full", next={0: 1}) for time in (13, 29) for member in (1, 2)),
+    ),
+    "a flood ends the API": (64, event("new_client", 50, 0, served=False)),
+    "a payment is said to be held": (65, event("payments", 50, 0, texts=["digest04"], code=0)),
+    "two payments are saved as one": (65, *(event("payments", time, 0, texts=["digest03"], code=0) for time in (28, 29))),
+    "a command fails for no cause": (65, event("payments", 50, 0, texts=[], code=1, said="no")),
     "a position is called invalid": (41, bad_position(origin=0, faults=["KIND_INVALID"])),
 }
 

@@ -14,9 +14,21 @@ def wipe(stage, member):
 def retire_a_key(stage):
     """Blocks under the old key are still retained, and two nodes must fetch them again."""
     member, other = stage.pick(2)
-    stage.operator.rotate_key(member)
+    stage.operator.begin_rotation(member)
+    stage.operator.finish_rotation(member)
     wipe(stage, other)
     wipe(stage, member)
+
+
+def rotate_a_key_while_down(stage):
+    """The member comes back with neither the new roster nor a key that the others still list."""
+    (member,) = stage.pick(1)
+    with stage.hosts[member].stale_roster_file():
+        with stage.down("kill", member):
+            stage.operator.begin_rotation(member, member)
+        is_back = stage.expect_progress()
+    if is_back:
+        stage.operator.finish_rotation(member)
 
 
 def expect_stream(stage, guest, state):
@@ -205,5 +217,5 @@ def fork_behind_a_waiver(stage):
 ALL = (
     *(retire_a_key, guests_come_and_go, leave_under_load, expel_under_load),
     *(lengthen_the_retention, offer_forged_rosters, undo_a_revocation, fork_behind_a_waiver),
-    complete_a_replaced_proposal,
+    *(complete_a_replaced_proposal, rotate_a_key_while_down),
 )

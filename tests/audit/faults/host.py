@@ -1,9 +1,11 @@
 """One member's process and disk."""
 
+import contextlib
 import json
 import os
 import pathlib
 import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -18,37 +20,56 @@ DISK_BYTES = 3 << 30
 
 class Host:
     def __init__(self, member, folder, program, undo_library, journal):
-        self.member, self._program, self._journal = member, program, journal
-        self._network, self._home = folder, folder / f"member{member}"
-        self._disk, self._undo_log = self._home / "disk", self._home / "undo.log"
+        self.member, self.program, self._journal = member, program, journal
+        self._network, self.home = folder, folder / f"member{member}"
+        self._disk, self._undo_log = self.home / "disk", self.home / "undo.log"
         self.data = self._disk / "data"
-        self._preload = {
+        self._until_reboot = pathlib.Path(f"/run/member{member}")
+        self._environment = {
             "LD_PRELOAD": undo_library,
             "AUDIT_DATA": self.data,
             "AUDIT_UNDO_LOG": self._undo_log,
             "AUDIT_UNLINKED": self._disk / "unlinked",
+            "RUNTIME_DIRECTORY": self._until_reboot,
         }
-        self._process = None
+        self.credentials = folder / "api.crt", folder / "api.key"
+        self._process = self._open_files = None
         self._disk.mkdir()
+        self._until_reboot.mkdir()
         shell(f"mount -t tmpfs -o size={DISK_BYTES} disk '{self._disk}'")
-        self._tallyrun("member", "format", "--config", self._home / "node.toml").check_returncode()
+        self._tallyrun("member", "format", "--config", self.home / "node.toml").check_returncode()
         self.sync()
 
     def _tallyrun(self, *arguments):
-        command = [*Wires.inside(self.member), self._program, *arguments]
+        command = [*Wires.inside(self.member), self.program, *arguments]
         return subprocess.run(command, cwd=self._network, capture_output=True, text=True)
 
     def start(self):
         if self._process:
             return
-        with open(self._home / "node.log", "a") as log:
+        with open(self.home / "node.log", "a") as log:
             self._process = subprocess.Popen(
-                [*Wires.inside(self.member), self._program, "node", "--config", "node.toml"],
-                cwd=self._home,
-                env={**os.environ, **self._preload},
+                [*Wires.inside(self.member), self.program, "node", "--config", "node.toml"],
+                cwd=self.home,
+                env={**os.environ, **self._environment},
                 stdout=log,
                 stderr=log,
+                preexec_fn=self._open_files and (lambda: resource.setrlimit(resource.RLIMIT_NOFILE, [self._open_files] * 2)),
             )
+
+    def limit_open_files(self, count):
+        """From its next start on. None lifts the limit."""
+        self._open_files = count
+
+    @contextlib.contextmanager
+    def stale_roster_file(self):
+        """Nodes share the governors' file. Meanwhile this one starts with a copy, as on a machine of its own."""
+        configuration = self.home / "node.toml"
+        usual = configuration.read_text()
+        shutil.copy(self._network / "roster.toml", self.home)
+        configuration.write_text(usual.replace("../roster.toml", "roster.toml"))
+        yield
+        configuration.write_text(usual)
 
     def send(self, number):
         self._process.send_signal(number)
@@ -72,14 +93,14 @@ class Host:
 
     def ask(self, *arguments):
         """Runs a command that talks to this node."""
-        certificate, key = self._network / "api.crt", self._network / "api.key"
-        return self._tallyrun(
-            *(*arguments, "--node", f"127.0.0.1:{API_PORT}", "--tls-ca", certificate),
-            *("--tls-certificate", certificate, "--tls-key", key),
-        )
+        return self._tallyrun(*arguments, *self.api_options())
+
+    def api_options(self):
+        certificate, key = self.credentials
+        return "--node", f"127.0.0.1:{API_PORT}", "--tls-ca", certificate, "--tls-certificate", certificate, "--tls-key", key
 
     def log(self):
-        return (self._home / "node.log").read_text()
+        return (self.home / "node.log").read_text()
 
     def status(self):
         return json.loads(self.ask("status", "--json").stdout or "{}")
@@ -102,7 +123,13 @@ class Host:
     def writes_over_old_bytes(self):
         return power.is_reusing_a_segment(self._undo_log)
 
+    def reboot(self):
+        """While the node is down."""
+        shutil.rmtree(self._until_reboot)
+        self._until_reboot.mkdir()
+
     def drop_unsynced(self, random):
+        self.reboot()
         lost = power.lose_power(self._undo_log, self._disk, random)
         self.sync()
         return lost
@@ -112,11 +139,13 @@ class Host:
         self.sync()
 
     def copy_disk(self):
-        self.send(signal.SIGSTOP)
-        os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        if self._process:
+            self.send(signal.SIGSTOP)
+            os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         shutil.rmtree(self._disk / "copy", ignore_errors=True)
         shutil.copytree(self.data, self._disk / "copy")
-        self.send(signal.SIGCONT)
+        if self._process:
+            self.send(signal.SIGCONT)
 
     def rewind(self):
         self.wipe()
@@ -129,3 +158,8 @@ class Host:
     def slow_disk(self, slow):
         flag = self._undo_log.with_suffix(".log.slow")
         flag.touch() if slow else flag.unlink()
+
+    def fail_reads(self, count, prefix=""):
+        """So many in each process, of the files whose paths in the data folder begin so."""
+        order = self._undo_log.with_suffix(".log.unreadable")
+        order.write_text(f"{count} {self.data}/{prefix}") if count else order.unlink()

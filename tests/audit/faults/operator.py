@@ -82,10 +82,17 @@ class Operator:
         self._run("roster", "leave", f"member{guest}")
         self.apply("leave", guest, *absent)
 
-    def release(self, guest):
+    def propose_release(self, guest):
         """At the first moment at which the command allows it."""
         self._insist(self._stage.random.choice(self._stage.hosts), "release", f"member{guest}")
+
+    def release(self, guest):
+        self.propose_release(guest)
         self.apply("release", guest)
+
+    def waive(self, member, absent):
+        self._stage.note("waive", member=member, began=time.time())
+        self._insist(self._stage.hosts[member], f"member{absent}", command="waive")
 
     def set_retention(self, seconds):
         self._run("roster", "set-retention", f"{seconds} s")
@@ -127,8 +134,12 @@ class Operator:
         self._run("roster", "replace", proposal)
         self.apply("replace", None)
 
-    def hold(self, member, consumer, ahead=False):
-        self._clients.start(member, "hold", "--consumer", consumer, *["--ahead"] * ahead).wait()
+    def hold(self, member, consumer, ahead=False, origin=None):
+        only = [] if origin is None else ["--origin", str(origin)]
+        self._clients.start(member, "hold", "--consumer", consumer, *["--ahead"] * ahead, *only).wait()
+
+    def resume(self, member, consumer):
+        self._clients.start(member, "resume", "--consumer", consumer).wait()
 
     def abandon(self, member, consumer):
         self._stage.note("abandon", member=member, consumer=consumer, began=time.time())
@@ -147,10 +158,12 @@ class Operator:
         self._insist(host, "close", f"member{guest}", *["--trim"] * trim)
         self.apply("trim" if trim else "close", guest)
 
-    def rotate_key(self, member):
-        host, home = self._stage.hosts[member], self._folder / f"member{member}"
-        self._run("member", "rotate-key", "--config", home / "node.toml")
-        self.apply("key", member)
+    def begin_rotation(self, member, *absent):
+        self._run("member", "rotate-key", "--config", self._stage.hosts[member].home / "node.toml")
+        self.apply("key", member, *absent)
+
+    def finish_rotation(self, member):
+        host, home = self._stage.hosts[member], self._stage.hosts[member].home
         finish = (self._program, "member", "finish-rotation", "--config", home / "node.toml")
         self._repeat(lambda: subprocess.run(finish, capture_output=True, text=True))
         self._insist(host, "retire-keys", home.name)

@@ -2,6 +2,7 @@
 
 import os
 import random
+import resource
 import socket
 import subprocess
 import sys
@@ -32,6 +33,7 @@ def why_not_isolated():
 class Wires:
     def __init__(self, count):
         self.hosts = [f"192.0.2.{member + 1}" for member in range(count)]
+        self._idle = []
         shell(
             f"""mount -t tmpfs run /run
             ip link set lo up
@@ -60,7 +62,8 @@ class Wires:
               nft add chain marks out "{{ type filter hook output priority 0; }}"
               nft add rule marks out ip daddr {CLIENTS} meta priority set 1:0
               nft add table cuts
-              nft add chain cuts in "{{ type filter hook input priority 0; }}"'"""
+              nft add chain cuts in "{{ type filter hook input priority 0; }}"
+              nft add chain cuts clients "{{ type filter hook input priority 0; }}"'"""
         )
 
     @staticmethod
@@ -82,7 +85,14 @@ class Wires:
         self.cut(those, these)
 
     def shut_out_clients(self, member):
-        self._nft(member, f"add rule cuts in ip saddr {CLIENTS} tcp dport {API_PORT} drop")
+        self._nft(member, f"add rule cuts clients ip saddr {CLIENTS} tcp dport {API_PORT} drop")
+
+    def let_in_clients(self, member):
+        self._nft(member, "flush chain cuts clients")
+
+    def deafen(self, member):
+        """It can still exchange keys, and be heard."""
+        self._nft(member, "add rule cuts in ip protocol udp drop")
 
     @staticmethod
     def narrow_downlink(member):
@@ -100,7 +110,18 @@ class Wires:
 
     def heal(self):
         for member in range(len(self.hosts)):
-            self._nft(member, "flush chain cuts in")
+            self._nft(member, "flush table cuts")
+
+    def besiege(self, member, port, count):
+        """A stranger's connections, on which nothing is ever sent."""
+        resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+        for _ in range(count):
+            self._idle.append(socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
+            self._idle[-1].connect_ex((self.hosts[member], port))
+
+    def hang_up(self):
+        while self._idle:
+            self._idle.pop().close()
 
     def pester(self, member, count):
         """A stranger's datagrams and handshakes."""

@@ -19,10 +19,13 @@ async def stream_ends(node):
     return {member.id: member.next_sequence for member in status.members}
 
 
-async def hold(folder, member, address, journal, consumer, ahead):
-    """Commits a consumer that never reads: at the streams' present ends, or so far ahead that it holds nothing back."""
+async def hold(folder, member, address, journal, consumer, ahead, only):
+    """Commits a consumer that never reads: at the streams' present ends, or so far ahead that it holds nothing back.
+
+    It names every stream, or only one.
+    """
     node = Node(folder, member, address, journal)
-    ends = (await stream_ends(node)).items()
+    ends = [(origin, end) for origin, end in (await stream_ends(node)).items() if only in (None, origin)]
     positions = (types_pb2.Position(origin=origin, next_sequence=FAR_AHEAD if ahead else end) for origin, end in ends)
     request = delivery_pb2.CommitRequest(consumer=consumer, cursor=types_pb2.Cursor(positions=positions))
     async with asyncio.timeout(PATIENCE_S):
@@ -30,6 +33,20 @@ async def hold(folder, member, address, journal, consumer, ahead):
             with node.call("hold", consumer=consumer, cursor=describe(request.cursor)) as call:
                 await node.delivery.Commit(request, timeout=CALL_TIMEOUT_S)
             if call["code"] == "OK":
+                return
+            await asyncio.sleep(0.2)
+
+
+async def resume(folder, member, address, journal, consumer):
+    """Subscribes by the name alone, and notes where the streams begin."""
+    node = Node(folder, member, address, journal)
+    async with asyncio.timeout(PATIENCE_S):
+        while True:
+            with node.call("resume", consumer=consumer) as call:
+                responses = node.delivery.Subscribe(Request(consumer=consumer), timeout=CALL_TIMEOUT_S)
+                call["start"] = describe((await responses.read()).start)
+                responses.cancel()
+            if "start" in call or call["code"] == "FAILED_PRECONDITION":
                 return
             await asyncio.sleep(0.2)
 

@@ -1,0 +1,13 @@
+"""Uses the Python client as its README does: saves each line, and then waits until a majority holds them all."""
+
+import sys
+
+from tallyrun import Node, Producer, read_key
+
+address, key, certificate, certificates_key = sys.argv[1:]
+with Node(address, tls_ca=certificate, tls_certificate=certificate, tls_key=certificates_key, timeout=120) as node:
+    with Producer(node, read_key(key), patience=120) as producer:
+        for line in sys.stdin.buffer:
+            receipt = producer.submit(line.rstrip(b"\n")).result()
+            print(receipt.sequence, flush=True)
+    node.wait_for(receipt, "majority")
