@@ -90,6 +90,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
 | [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
+| [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
 
 ## Finding out
 
@@ -100,6 +101,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Why streams and starts stood still](stalls.md) | What did the seeds that never finished have in common? |
 | [An adversary that finds its own lies](the-adversary.md) | How does a simulator find attacks that nobody thought of? |
 | [What the audits found](audits.md) | What did real nodes get wrong, seen from outside? |
+| [Checking the promises](promise-checks.md) | Which of the frozen promises did each run keep? |
 | [A security read](security-read.md) | What can a liar do? |
 | [What the operator's drills found](what-the-drills-found.md) | What broke when the guide was followed? |
 | [An emulator that nodes cannot tell from a network](emulator.md) | How does one machine span the world? |
