@@ -72,7 +72,15 @@ class Reader:
         if run.batches[-1].payload == LAST_WORDS:
             self.closed.add(run.origin)
 
+    async def name_every_stream(self):
+        """After a lost disk, a stream stays lost until it is named, even if nothing of it was ever read."""
+        with self.node.call("streams"):
+            status = await self.node.monitoring.GetStatus(monitoring_pb2.GetStatusRequest(), timeout=CALL_TIMEOUT_S)
+            for member in (*status.members, *status.former_members):
+                self.positions.setdefault(member.id, types_pb2.Position(origin=member.id, next_sequence=1))
+
     async def commit(self):
+        await self.name_every_stream()
         request = delivery_pb2.CommitRequest(consumer=self.name, cursor=cursor_of(self.positions))
         with self.node.call("commit", reader=self.name, cursor=describe(request.cursor)) as call:
             await self.node.delivery.Commit(request, timeout=CALL_TIMEOUT_S)
@@ -106,6 +114,7 @@ class Named(Reader):
 
     async def run(self):
         while not self.is_done():
+            await self.name_every_stream()
             cursor = cursor_of(self.positions) if self._lost or self.node.closing.is_set() else None
             request = Request(consumer=self.name, cursor=cursor, linger_ms=50)
             if await self.subscribe(request) == "FAILED_PRECONDITION":
