@@ -79,6 +79,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 
 | entry | what happened |
 | --- | --- |
+| [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |
+| [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |
 | [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L7](bug-l7-halted-origin.md) | A halted origin refused the retry of a saved batch. |

@@ -11,7 +11,7 @@ Storm::Storm(World& world, Faults& faults)
     Family family;
     double share;  // of the plain seeds that have it
   };
-  constexpr std::array<Kind, 23> kKinds{{
+  constexpr auto kKinds = std::to_array<Kind>({
       {&Storm::kill, kProcessFaults, 0.4},
       {&Storm::cut_power, kProcessFaults, 0.4},
       {&Storm::pause, kProcessFaults, 0.3},
@@ -23,6 +23,7 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::damage, kDiskFaults, 0.25},
       {&Storm::rewind_out_of_sight, kDiskFaults, 0.1},
       {&Storm::fill, kDiskFaults, 0.15},
+      {&Storm::fill_most_replicas, kDiskFaults, 0.02},
       {&Storm::fail_syncs, kDiskFaults, 0.15},
       {&Storm::fail_reads, kDiskFaults, 0.25},
       {&Storm::cut, kNetworkFaults, 0.3},
@@ -35,7 +36,7 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::corrupt, kHostility, 0.25},
       {&Storm::corrupt_several, kHostility, 0.3},
       {&Storm::ambush, kHostility, 0.1},
-  }};
+  });
   const Profile& profile = world.setup.profile;
   std::vector<Strike> strikes;
   for (const auto& [strike, family, share] : kKinds) {
@@ -111,6 +112,17 @@ void Storm::damage(MemberId member) {
 void Storm::fill(MemberId member) {
   const Disks which = disks();
   faults_.fill(member, which, length());
+}
+
+// For several leases, while the member's producers go on.
+void Storm::fill_most_replicas(MemberId member) {
+  const Duration how_long = dice_.spread(15s, 25s);
+  for (const MemberId other : world_.members()) {
+    if (other != member && dice_.chance(0.9)) faults_.fill(other, Disks::kReplicas, how_long);
+  }
+  for (Producer& producer : world_.producers) {
+    if (producer.origin() == member) producer.produce(10, how_long);
+  }
 }
 
 void Storm::fail_syncs(MemberId member) {

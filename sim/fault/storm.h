@@ -30,6 +30,7 @@ class Storm {
   void rewind_out_of_sight(MemberId member);
   void damage(MemberId member);
   void fill(MemberId member);
+  void fill_most_replicas(MemberId member);
   void fail_syncs(MemberId member);
   void fail_reads(MemberId member);
   void cut(MemberId member);

@@ -47,6 +47,7 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kInvalid, "Stopped at a block that is not valid");
   name_group(answer, groups, Condition::kSilent, "Silent");
+  name_group(answer, groups, Condition::kNotStoring, "Storing no more of our stream");
   name_group(answer, groups, Condition::kAbsent, "Absent, for being too slow to wait for");
   name_group(answer, groups, Condition::kCatchingUp, "Catching up");
   name_group(answer, groups, Condition::kBehind, "This node is behind on");
@@ -125,6 +126,7 @@ Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& sta
   if (member.forked()) return Condition::kForked;
   if (member.invalid()) return Condition::kInvalid;
   if (!self && !member.live()) return Condition::kSilent;
+  if (member.not_storing()) return Condition::kNotStoring;
   if (member.absent()) return Condition::kAbsent;
   if (member.catching_up()) return Condition::kCatchingUp;
   if (static_cast<double>(member.bytes_behind()) > bytes_excused(member.fair_rate(), status) ||
@@ -144,8 +146,8 @@ Concern concern_of(Condition condition) {
 }
 
 std::string_view name_of(Condition condition) {
-  constexpr std::array kNames{"current",     "indirect", "congested", "strained", "suspect", "behind",
-                              "catching up", "absent",   "silent",    "invalid",  "forked"};
+  constexpr std::array kNames{"current",     "indirect", "congested",   "strained", "suspect", "behind",
+                              "catching up", "absent",   "not storing", "silent",   "invalid", "forked"};
   return kNames[static_cast<std::size_t>(condition)];
 }
 

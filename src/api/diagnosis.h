@@ -18,6 +18,7 @@ enum class Condition {
   kBehind,
   kCatchingUp,
   kAbsent,
+  kNotStoring,
   kSilent,
   kInvalid,
   kForked

@@ -38,6 +38,12 @@ TEST_F(Diagnosis, ANodeThatIsCatchingUpIsNotHealthy) {
   EXPECT_EQ(answer(0), "No. This node is behind on: lima.");
 }
 
+TEST_F(Diagnosis, AMemberThatStoresNoMoreIsNotCurrent) {
+  member(2).set_not_storing(true);
+  EXPECT_EQ(answer(0), "No. Storing no more of our stream: lima.");
+  EXPECT_EQ(diagnose(status_)[0].concern, Concern::kAlarm);
+}
+
 TEST_F(Diagnosis, WhatArrivesBeyondTheOptimumIsBacklog) {
   v1::NodeStatus after = status_;
   after.set_uptime_seconds(2);

@@ -22,14 +22,23 @@ ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256
 const Attestation kAttestation{1, 2, {3}, 5, {4}};
 
 TEST(Note, SurvivesEncoding) {
-  Note note{1,           2,
-            3,           4,
-            true,        Claim{5, 6, true},
-            7,           true,
-            true,        std::nullopt,
-            8,           9,
-            {11, 12},    10,
-            14,          Answer{15, {16, {17}}, true},
+  Note note{1,
+            2,
+            3,
+            4,
+            true,
+            Claim{5, 6, true},
+            7,
+            true,
+            true,
+            std::nullopt,
+            8,
+            9,
+            {11, 12},
+            10,
+            true,
+            14,
+            Answer{15, {16, {17}}, true},
             kAttestation};
   expect_round_trip_and_no_prefix(note, parse_note);
   note.attestation = kAttestation;

@@ -24,6 +24,7 @@ void Notes::on_offered(MemberId origin) {
 }
 
 void Notes::poll(Instant now) {
+  polled_at_ = now;
   if (now >= choose_at_) choose_prompt_peers(now);
   update_headline(now);
   remind_silent_peers(now);
@@ -73,6 +74,8 @@ custody::Note Notes::note_for(MemberId peer) const {
 Bytes Notes::write(MemberId peer) {
   if (!headline_.claim) return {};
   custody::Note note = note_for(peer);
+  // No reason to write before the next heartbeat.
+  note.underway = !parts_.syncer.is_waiting(peer) && parts_.replicator.is_underway(peer, polled_at_);
   // In each note it would be half of the control traffic. If this one is lost, the next rise makes up for it.
   if (!std::exchange(correspondents_[peer].is_attested, true)) note.attestation = attestation_;
   return encode(note);

@@ -9,7 +9,7 @@ namespace tallyrun::engine {
 class Notes {
  public:
   Notes(Parts& parts, const Service& service, Instant now)
-      : parts_{parts}, context_{parts.context}, service_{service}, choose_at_{now} {
+      : parts_{parts}, context_{parts.context}, service_{service}, polled_at_{now}, choose_at_{now} {
     parts.multicast.write_notes_with(std::bind_front(&Notes::write, this));
   }
 
@@ -58,7 +58,7 @@ class Notes {
   MemberMap<Correspondent> correspondents_;
   std::vector<MemberId> prompt_peers_;
   custody::Reminders reminders_;
-  Instant choose_at_, reply_at_ = kLongAgo;
+  Instant polled_at_, choose_at_, reply_at_ = kLongAgo;
   bool owes_replies_ = false;
 };
 

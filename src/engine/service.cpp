@@ -16,7 +16,7 @@ void Service::poll(Instant now) {
   if (!std::exchange(rests_, rests) && rests) take_up_log();
   if (!parts_.startup.settled()) return;
   if (!term_) {
-    term_ = Term{.raise_at = now + context_.periods.background()};
+    term_ = Term{.began_at = now, .raise_at = now + context_.periods.background()};
     take_up_log();
     lease_.on_raised(parts_.keeper.latest().own.counter, now);
     parts_.feed.on_announced(context_.self, ledger::kFirstSequence);
@@ -37,12 +37,12 @@ void Service::take_up_log() {
 }
 
 void Service::on_note(MemberId peer, const custody::Note& note, Instant now) {
-  if (rests_) parts_.spread.on_note(peer, note, /*settled=*/true);
+  if (rests_) parts_.spread.on_note(peer, note, /*settled=*/true, now);
   if (!has_begun()) return;
   const bool is_fresh = note.promised == parts_.startup.incarnation();
   // So that it saves under an outdated roster for no more than a lease, and misses no floor in a newer one.
   const bool is_ahead = note.roster_version > parts_.rosters.version_seen();
-  if (!is_ahead) parts_.spread.on_note(peer, note, is_fresh && !note.answer);
+  if (!is_ahead) parts_.spread.on_note(peer, note, is_fresh && !note.answer, now);
   if (!is_fresh) return;
   const bool holds_more = note.answer && note.answer->end > parts_.startup.claim()->adopted;
   if (holds_more) on_more_held(peer, *note.answer, now);
@@ -90,7 +90,10 @@ State Service::state(Instant now) const {
   if (self->leaving) return State::kLeaving;
   if (lacks_own_roster()) return State::kStarting;
   if (parts_.saver.disk_full(now) || parts_.disks.is_nearly_full()) return State::kDiskFull;
-  if (now - renewal().at <= context_.periods.lease()) return State::kServing;
+  if (now - renewal().at <= context_.periods.lease()) {
+    if (parts_.spread.uptake().has_majority(now)) return State::kServing;
+    return now - term_->began_at < context_.periods.lease() / 2 ? State::kStarting : State::kNotReplicated;
+  }
   // A rise of the counter waits for the write before it and then for its own, and may take half the lease.
   if (2 * parts_.keeper.write_time(now) > context_.periods.lease() / 2) return State::kDiskSlow;
   return term_->was_leased ? State::kNoMajority : State::kStarting;
@@ -103,7 +106,7 @@ custody::Triage::Door Service::door(Instant now) const {
       {State::kDiskSlow, Reason::kDiskSlow},     {State::kDiskFull, Reason::kDiskFull},
       {State::kDiskFailed, Reason::kDiskFailed}, {State::kStopping, Reason::kStopping},
       {State::kLeaving, Reason::kLeft},          {State::kRemoved, Reason::kLeft},
-      {State::kHalted, Reason::kHalted}};
+      {State::kHalted, Reason::kHalted},         {State::kNotReplicated, Reason::kNotReplicated}};
   // A log that may be old can show that a batch is saved, but not that it is not.
   const bool may_lack = rests_ && parts_.keeper.latest().own.recovering;
   return {.recovered = knows_log() && !lacks_own_roster(),

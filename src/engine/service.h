@@ -33,7 +33,7 @@ class Service {
 
  private:
   struct Term {
-    Instant raise_at;
+    Instant began_at, raise_at;
     Instant inquire_at = kLongAgo, complain_at = kLongAgo;
     std::map<MemberId, Instant> more_held_since;
     bool was_leased = false;

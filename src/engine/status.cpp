@@ -6,7 +6,7 @@ namespace {
 using custody::State;
 
 custody::StreamStatus stream_status(const Parts& parts, const Service& service, const Notes& notes,
-                                    MemberId origin) {
+                                    MemberId origin, Instant now) {
   const custody::PeerMemory& memory = parts.keeper.latest().peer(origin);
   const store::Extent extent = parts.archive->extent(origin);
   const bool own = origin == parts.context.self;
@@ -35,6 +35,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
   }
   if (!parts.context.is_peer(origin) || !service.has_begun()) return status;
 
+  status.not_storing = parts.spread.uptake().has_stalled(origin, now);
   // Notes count batches, so these go by the mean size of a retained one.
   const store::Extent log = parts.archive->extent(parts.context.self);
   const auto bytes_from = [&](ledger::Sequence first) -> std::uint64_t {
@@ -61,6 +62,9 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
                  : "waiting for a majority to store this start";
     case State::kNoMajority:
       return "fewer than half of the other members have answered lately, so saving is not safe";
+    case State::kNotReplicated:
+      return "too few members still store this node's stream; see the status of " +
+             parts.context.names_of(parts.spread.uptake().not_storing(now));
     case State::kDiskSlow:
       return fmt::format("a sync of the origin log's disk takes {:.1f} s, too long for saving to be safe",
                          to_seconds(parts.keeper.write_time(now)));
@@ -134,7 +138,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   for (const store::Damage& damage : parts.archive->unreadable())
     damaged_bytes[damage.origin] += damage.range.size();
   for (const MemberId origin : origins) {
-    status.streams.push_back(stream_status(parts, service, notes, origin));
+    status.streams.push_back(stream_status(parts, service, notes, origin, now));
     if (damaged_bytes.contains(origin)) status.streams.back().damaged_bytes = damaged_bytes[origin];
   }
   return status;

@@ -80,6 +80,10 @@ void Multicast::reject(MemberId origin, Instant now) {
   if (parts_->reassembler.has_stream(origin)) parts_->reassembler.reject(origin, now);
 }
 
+bool Multicast::has_gathered(MemberId origin, Instant since) const {
+  return parts_->reassembler.has_gathered(origin, since);
+}
+
 void Multicast::refetch(MemberId origin, Range range, Instant) {
   if (parts_->reassembler.has_stream(origin) && !range.empty()) parts_->refetcher.add(origin, range);
 }

@@ -39,6 +39,7 @@ class Multicast final : public streams::Carrier {
   void suspend(MemberId origin) override;
   void accept(MemberId origin, Offset end, Instant now) override;
   void reject(MemberId origin, Instant now) override;
+  bool has_gathered(MemberId origin, Instant since) const override;
   void refetch(MemberId origin, Range range, Instant now) override;
   void cancel_refetch(MemberId origin, Range range) override;
   std::uint64_t bytes_refetched(MemberId origin, Range range) const override;

@@ -52,6 +52,8 @@ class Carrier {
   // The first unaccepted candidate is not what the origin signed. Voids it and all later ones, fetches
   // it again from members who vouch for it, and then names whoever altered it.
   virtual void reject(MemberId origin, Instant now) = 0;
+  // Whether a block of the stream is incomplete, and since then has grown or has waited for one that has.
+  virtual bool has_gathered(MemberId origin, Instant since) const = 0;
   // Fetches already accepted bytes again (at most block_bytes_max), to mend a store. Tries for ever, and
   // answers once, with an Extract. If they prove wrong, call again: another holder is asked.
   virtual void refetch(MemberId origin, Range range, Instant now) = 0;

@@ -67,11 +67,34 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
   entry->sealed_at = world_.timeline.now();
   entry->sealed_in_run = entry->written_in_run = machine.run();
   entry->roster = machine.roster();
+  if (!record(origin).hostile) check_uptake(*entry);
   return entry;
+}
+
+// The second lease is for the notes and the disks, which may be seconds late. Just after a pause in the
+// saving, a peer may be gathering blocks that it has not synced yet.
+void Oracle::check_uptake(const Entry& entry) {
+  const Record& origin = record(entry.origin());
+  const Moment since = entry.sealed_at - 2 * origin.lease_max;
+  if (origin.state != custody::State::kServing || std::max(origin.state_since, origin.settled_at) > since)
+    return;
+  const Entry* old = entry.parent;
+  while (old != nullptr && (old->sealed_at > since || !old->forwarded)) old = old->parent;
+  if (old == nullptr || old->trimmed) return;
+  const auto stores = [&](const ledger::Member& member) {
+    const auto& synced_at = record(member.id).synced_at;
+    return has_held(member.id, *old) ||
+           (synced_at.contains(entry.origin()) && synced_at.at(entry.origin()) > since);
+  };
+  const auto storing = std::ranges::count_if(entry.roster->members, stores);
+  world_.trace.expect(2 * storing > std::ssize(entry.roster->members), "receipts need a majority that stores",
+                      "{} saves block {}, but only {} have block {} or have lately stored any",
+                      entry.origin(), entry.height(), storing, old->height());
 }
 
 void Oracle::on_sync(MemberId member, Entry& entry) {
   entry.synced_by.insert(member);
+  record(member).synced_at[entry.origin()] = world_.timeline.now();
   if (member != entry.origin()) return;
   // A backup may hold an unsynced block that was replaced since. Opening the disk syncs it, but does not yet
   // go on from it.

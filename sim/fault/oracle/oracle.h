@@ -72,6 +72,7 @@ class Oracle {
   void adopt_settled_end(MemberId origin);
   void abandon(Entry& entry, const Entry& successor);
   void check_contents(const Entry& entry);
+  void check_uptake(const Entry& entry);
   bool was_harmed(const Entry& entry);
   void on_relayed(const Datagram& datagram, const multicast::Chunk& chunk);
   bool has_copy(MemberId member, const Entry& entry);

@@ -25,6 +25,8 @@ struct Record {
   Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of its origin log
   std::vector<Lapse> lapses;
 
+  std::map<MemberId, Moment> synced_at;  // by origin: the last time that it synced a block
+
   // Its place in the network.
   Moment joined_at = kNone;        // unless it is a founder
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
@@ -66,6 +68,7 @@ struct Record {
 
   // Its status and its log.
   custody::State state{};
+  Moment state_since = kNone;
   Duration lease_max = custody::Periods{}.lease();
   bool has_complained = false;    // with a notice of severity error
   std::set<MemberId> jumps_told;  // the streams in which it has logged a jump, until that is seen

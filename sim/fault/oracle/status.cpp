@@ -59,6 +59,7 @@ void Oracle::inspect(Machine& machine) {
   const MemberId member = machine.id();
   const engine::Status status = machine.status();
   if (std::exchange(record(member).state, status.custody.state) != status.custody.state) {
+    record(member).state_since = world_.timeline.now();
     trace.say(Detail::kFaults, "{} is {}: {}", member, name_of(status.custody.state), status.custody.detail);
     trace.count(fmt::format("state: {}", name_of(status.custody.state)));
   }

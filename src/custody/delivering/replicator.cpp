@@ -187,6 +187,12 @@ void Replicator::tick(Instant now) {
   }
 }
 
+bool Replicator::is_underway(MemberId origin, Instant now) const {
+  if (stuck(origin) || cannot_store(origin) || !idle(origin)) return false;
+  if (!checks_.of(origin).empty()) return !checks_.of(origin).front().verified;
+  return context_.carrier.has_gathered(origin, now - context_.periods.exchange());
+}
+
 void Replicator::set_gate(MemberId origin, Gate gate, Instant now) {
   Stream& stream = at(origin);
   if (std::exchange(stream.gate, gate) != gate && stream.paused && stream.open) restart(origin, now);

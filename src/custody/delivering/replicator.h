@@ -67,6 +67,9 @@ class Replicator {
   const ledger::BlockFlaw& flaw(MemberId origin) const { return at(origin).flaw; }
   // Whether it has all of a closed stream.
   bool is_complete(MemberId origin) const { return at(origin).taken.offset >= at(origin).end; }
+  // Whether the next block is arriving or being checked, and nothing is known that would keep it off the
+  // disk.
+  bool is_underway(MemberId origin, Instant now) const;
   Instant grew_at(MemberId origin) const { return at(origin).grew_at; }
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
 

@@ -21,6 +21,7 @@ class Syncer {
   void poll(Instant now);
   Instant next_deadline() const { return syncing_ || unsynced_.empty() ? kNever : not_before_; }
 
+  bool is_waiting(MemberId origin) const { return unsynced_.contains(origin); }
   // The end of what is both synced and offered.
   ledger::Tip synced(MemberId origin) const;
 

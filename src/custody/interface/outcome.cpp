@@ -22,6 +22,9 @@ Meaning meaning_of(Reason reason) {
       return {kResourceExhausted, "disk_slow", "the origin log's disk takes too long to sync"};
     case Reason::kNoMajority:
       return {kResourceExhausted, "no_majority", "the node is out of touch with a majority of the members"};
+    case Reason::kNotReplicated:
+      return {kResourceExhausted, "not_replicated",
+              "a majority of the members stores no more of this node's stream"};
     case Reason::kRecovering:
       return {kUnavailable, "recovering", "the node has not recovered its stream yet; send the batch again"};
     case Reason::kDiskFailed:

@@ -17,7 +17,8 @@ enum class Reason {
   kQueueFull,
   kDiskFull,
   kDiskSlow,
-  kNoMajority,  // too few members are in touch for saving to be safe
+  kNoMajority,     // too few members are in touch for saving to be safe
+  kNotReplicated,  // too few still store the stream
   // UNAVAILABLE, with a hint. No refusal: whether the batch is saved is unknown, so send it again.
   kRecovering,
   kDiskFailed,

@@ -13,8 +13,9 @@ enum class State {
   kStarting,    // asking a majority whether its disk is current
   kRecovering,  // its disk is empty, old or damaged: hearing every member, and fetching its own stream
   kServing,
-  kNoMajority,  // out of touch with a majority: delivers, but does not save
-  kDiskSlow,    // its own syncs take so long that it cannot keep its lease
+  kNoMajority,     // out of touch with a majority: delivers, but does not save
+  kNotReplicated,  // a majority is in touch, but stores no more of its stream
+  kDiskSlow,       // its own syncs take so long that it cannot keep its lease
   kDiskFull,
   kDiskFailed,  // until a restart
   kHalted,      // its own stream has forked
@@ -46,6 +47,7 @@ struct StreamStatus {
   bool invalid = false;             // its next block breaks the rules
   std::vector<MemberId> pinned_by;  // the first few
   std::uint64_t damaged_bytes = 0;  // being fetched again
+  bool not_storing = false;  // this member lacks some of the stream of this node, and has ceased to store it
   // What this member lacks, and what its named consumers have not passed, of the stream of this node.
   std::uint64_t own_bytes_unheld = 0, own_bytes_unconsumed = 0;
 };

@@ -47,6 +47,8 @@ class Saver {
     return {context_.self, saved_, retries_.numbers().encode(), seal_};
   }
   ledger::Sequence published() const { return published_; }
+  // Since it began.
+  bool has_saved() const { return ends_.size() > 1; }
   bool syncing() const { return syncing_; }
   bool idle() const { return backlog_bytes_ == 0; }
   // Admitted, and not forwarded yet.

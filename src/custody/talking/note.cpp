@@ -19,14 +19,16 @@ enum Flag : std::uint16_t {
   kClaim = 16,
   kSettled = 32,
   kAnswer = 64,
-  kKept = 128
+  kKept = 128,
+  kUnderway = 256
 };
 
 std::uint64_t flags_of(const Note& note) {
   const auto flag = [](bool set, Flag value) { return set ? std::uint64_t{value} : 0; };
   return flag(note.claim.has_value(), kClaim) | flag(note.claim && note.claim->settled, kSettled) |
          flag(note.answer.has_value(), kAnswer) | flag(note.hurry, kHurry) | flag(note.prompt, kPrompt) |
-         flag(note.final, kFinal) | flag(note.saved.has_value(), kSaved) | flag(note.kept.has_value(), kKept);
+         flag(note.final, kFinal) | flag(note.saved.has_value(), kSaved) |
+         flag(note.kept.has_value(), kKept) | flag(note.underway, kUnderway);
 }
 
 }  // namespace
@@ -63,6 +65,7 @@ std::optional<Note> parse_note(ByteView bytes) {
             .counter_synced = reader.varint(),
             .held = {reader.varint(), reader.fixed<ledger::Mark>()}};
   note.consumed = note.held.next - reader.varint(note.held.next);
+  note.underway = has(kUnderway);
   note.floor_held = reader.varint();
   if (has(kSaved)) note.saved = reader.varint();
   if (has(kClaim)) note.claim = Claim{reader.varint(), reader.varint(), has(kSettled)};

@@ -33,15 +33,16 @@ bool is_on_log(const Context& context, ledger::Position position) {
 void Spread::follow_roster() {
   const Bytes& floor = context_.roster->find_present_or_former(context_.self)->floor;
   given_up_until_ = ledger::parse_checkpoint(floor).value_or(ledger::Checkpoint{}).tip.next_sequence;
+  uptake_.follow_roster();
 }
 
-void Spread::on_note(MemberId peer, const Note& note, bool settled) {
+void Spread::on_note(MemberId peer, const Note& note, bool settled, Instant now) {
   const ledger::Sequence next = note.held.next;
   if (!settled || next < ledger::kFirstSequence || next > saver_.saved().next_sequence)
-    return credit(peer, note, false);
-  if (note.held == peers_[peer].on_log) return credit(peer, note, true);
+    return credit(peer, note, false, now);
+  if (note.held == peers_[peer].on_log) return credit(peer, note, true, now);
   const std::optional<ledger::Mark> mark = saver_.mark_before(next);
-  mark ? credit(peer, note, mark == note.held.mark) : look_up(peer, note);
+  mark ? credit(peer, note, mark == note.held.mark, now) : look_up(peer, note);
 }
 
 // Of a peer that is far behind. Its notes go on coming, so it does not matter that some are passed over.
@@ -52,15 +53,17 @@ void Spread::look_up(MemberId peer, const Note& note) {
   known.overtaken = false;
   context_.run(
       Executor::kReads, [&context = context_, held = note.held] { return is_on_log(context, held); },
-      [this, peer, note](bool found, Instant) {
+      [this, peer, note](bool found, Instant now) {
         peers_[peer].looking_up = false;
-        if (!peers_[peer].overtaken) credit(peer, note, found);
+        if (!peers_[peer].overtaken) credit(peer, note, found, now);
       });
 }
 
-void Spread::credit(MemberId peer, const Note& note, bool is_on_log) {
+void Spread::credit(MemberId peer, const Note& note, bool is_on_log, Instant now) {
   Peer& known = peers_[peer];
   known.overtaken = true;
+  const bool gets_on = is_on_log && (note.underway || (known.on_log && note.held.next > known.on_log->next));
+  uptake_.on_word(peer, gets_on || lacks_nothing(note, is_on_log), now);
   if (!is_on_log) {
     known.progress = {};
     return;
@@ -69,6 +72,12 @@ void Spread::credit(MemberId peer, const Note& note, bool is_on_log) {
   known.progress = {note.consumed, note.held.next};
   known.on_log = note.held;
   held_by_any_ = std::max(held_by_any_, note.held.next);
+}
+
+// A peer that has more than this start adopted may give that up, once it is shown the next block.
+bool Spread::lacks_nothing(const Note& note, bool is_on_log) const {
+  if (note.held.next >= saver_.published() && (is_on_log || !saver_.has_saved())) return true;
+  return context_.archive.extent(context_.self).begin.next_sequence >= saver_.published();
 }
 
 void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done) {

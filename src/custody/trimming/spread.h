@@ -4,6 +4,7 @@
 
 #include "custody/saving/saver.h"
 #include "custody/talking/note.h"
+#include "custody/trimming/uptake.h"
 
 namespace tallyrun::custody {
 
@@ -20,7 +21,7 @@ class Spread {
 
   void follow_roster();
   // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
-  void on_note(MemberId peer, const Note& note, bool settled);
+  void on_note(MemberId peer, const Note& note, bool settled, Instant now);
   // For a batch that the log has reached.
   void await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done);
   void poll(Instant now);
@@ -29,6 +30,7 @@ class Spread {
   Progress of(MemberId peer) const { return peers_.of(peer).progress; }
   // The first sequence that no other member has synced.
   ledger::Sequence held_by_any() const { return context_.peers.empty() ? UINT64_MAX : held_by_any_; }
+  const Uptake& uptake() const { return uptake_; }
   bool is_awaited() const { return !for_majority_.empty() || !for_all_.empty(); }
 
  private:
@@ -44,7 +46,8 @@ class Spread {
   using Waiters = std::multimap<ledger::Sequence, Waiter>;
 
   void look_up(MemberId peer, const Note& note);
-  void credit(MemberId peer, const Note& note, bool is_on_log);
+  void credit(MemberId peer, const Note& note, bool is_on_log, Instant now);
+  bool lacks_nothing(const Note& note, bool is_on_log) const;
   void release(Waiters& waiters, std::size_t peers_needed);
   void expire(Waiters& waiters, Instant now);
 
@@ -52,6 +55,7 @@ class Spread {
   const RetryState& retries_;
   const Saver& saver_;
   MemberMap<Peer> peers_;
+  Uptake uptake_{context_};
   ledger::Sequence held_by_any_ = 0, given_up_until_ = 0;
   Waiters for_majority_, for_all_;
   std::size_t lookups_ = 0;

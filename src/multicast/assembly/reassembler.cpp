@@ -105,6 +105,16 @@ void Reassembler::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
     stream.suppliers.on_useful(from, is_answer(chunk.leg), stream.inflow.gaps().first_missing(), now);
   if (taken.unasked) conduct_.of(from).on_false_bytes(/*vouched=*/false);
   if (is_favoured) on_favoured(taken, now);
+  if (const Offset reached = stream.inflow.gaps().first_missing(); reached > stream.reached) {
+    stream.reached = reached;
+    stream.reached_at = now;
+  }
+}
+
+bool Reassembler::has_gathered(MemberId origin, Instant since) const {
+  const auto is_unfinished = [&](MemberId it) { return is_gathered(it) && !stream(it).inflow.is_whole(); };
+  const auto grows = [&](MemberId it) { return is_unfinished(it) && stream(it).reached_at >= since; };
+  return grows(origin) || (is_unfinished(origin) && favoured_ && grows(*favoured_));
 }
 
 void Reassembler::push_out_for(const Spliced& chunk, Instant now) {

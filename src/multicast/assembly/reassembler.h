@@ -22,6 +22,9 @@ class Reassembler {
 
     Instant sought = kLongAgo;
     Suppliers suppliers;
+    // How far it has ever been without a gap. Bytes that are dropped and come again are no progress.
+    Offset reached = 0;
+    Instant reached_at = kLongAgo;
   };
 
   Reassembler(const Context& context, Outbox& outbox, Conduct& conduct)
@@ -49,6 +52,7 @@ class Reassembler {
   Suppliers& suppliers(MemberId origin) { return at(origin).suppliers; }
   const Stream& stream(MemberId origin) const { return streams_[index_of(origin)]; }
   bool has_stream(MemberId origin) const { return index_of(origin) < streams_.size(); }
+  bool has_gathered(MemberId origin, Instant since) const;
   // The streams that have gaps, and some that lately had.
   const std::set<MemberId>& unfinished() const { return unfinished_; }
   // The earliest time at which a gap, made or changed since the last call, is due.

@@ -8,7 +8,7 @@ from .record import LOSES_OWN_STREAM, Highest, digest_of, name_of
 
 LEASE_MAX_S = 15  # The documents say "about 6 s".
 REASONS = {
-    "RESOURCE_EXHAUSTED": {"network_busy", "queue_full", "disk_full", "disk_slow", "no_majority"},
+    "RESOURCE_EXHAUSTED": {"network_busy", "queue_full", "disk_full", "disk_slow", "no_majority", "not_replicated"},
     "UNAVAILABLE": {"recovering", "disk_failed", "stopping", "unchecked"},
     "ALREADY_EXISTS": {"already_saved"},
     "OUT_OF_RANGE": {"too_old"},

@@ -1,0 +1,20 @@
+# L4: receipts went on while no peer could store the stream
+
+**How it showed.** With the peers' replica disks full, an origin gave 45 receipts in 45 seconds, its status said that all were current, and one lost disk took them all.
+
+**Cause.** The lease asks that a majority stores a counter. That goes into a record whose room is set aside, on the other disk.
+
+**Fix.** The origin also needs a majority that is *storing*, as of one lease ago. A peer is, when its note shows that it lacks nothing, or has synced more, or
+that the next block is underway: its unbroken part has grown lately, it waits for its turn behind a large block that grows, or it is being checked. Otherwise the node is
+`not_replicated`, refuses, and names the members. It goes on by itself. A start has no grace, so a restart buys no more receipts.
+
+Two simpler rules fail. *The peer says when its disk is full* misses a disk that hangs, and a path that carries only heartbeats. *The peer's synced end must move* refuses
+whenever one block takes a lease to arrive.
+
+**What is left.** Peers that get on, but more slowly than the origin saves, count as storing. [The receiver floor](the-receiver-floor.md) governs those.
+
+**Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most
+replica disks at once, and has the rule "receipts need a majority that stores".
+
+**Cost.** A stream that has stopped at a majority, for any cause, now stops saving too; so does one whose peers' syncs each take over a lease. A note has one more flag, which
+costs a byte while it is set. The API has a new state and reason, `not_replicated`, and the field `not_storing`.

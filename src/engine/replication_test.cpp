@@ -1,0 +1,110 @@
+// Receipts stop when a majority has ceased to store the stream, and only then.
+#include <gmock/gmock.h>
+
+#include "custody/state/periods.h"
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::Reason;
+using custody::State;
+
+class Receipts : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.run(2s);
+  }
+  void fill_disk(std::size_t member) {
+    network.node(member).disk.set_capacity(network.node(member).disk.used_bytes() + 2000);
+  }
+  // Saves a batch every half second, until one is refused or half a minute is over.
+  void save_until_refused() {
+    for (const Instant began = network.now; network.now < began + 30s; network.run(500ms)) {
+      refusal = network.refusal(0, network.batch(0, saved + 1, std::string(10'000, 'a')));
+      if (refusal) return;
+      ++saved;
+      last_receipt_after = network.now - began;
+    }
+  }
+  void expect_to_stop_within_a_lease() {
+    save_until_refused();
+    EXPECT_EQ(refusal, Reason::kNotReplicated);
+    const multicast::Status measured = network[0].status(network.now).multicast;
+    EXPECT_LE(last_receipt_after,
+              (custody::Periods{measured.heartbeat_period, measured.round_trip_max}.lease()));
+    EXPECT_EQ(network.state(0), State::kNotReplicated);
+  }
+
+  TestNetwork network{3};
+  std::uint64_t saved = 0;
+  std::optional<Reason> refusal;
+  Duration last_receipt_after{};
+};
+
+TEST_F(Receipts, StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom) {
+  for (const std::size_t peer : {1, 2}) fill_disk(peer);
+  expect_to_stop_within_a_lease();
+  EXPECT_THAT(network.status(0).detail, testing::HasSubstr("m1, m2"));
+  EXPECT_TRUE(network.status(0).streams[1].not_storing);
+  EXPECT_EQ(network.save(0, 1, std::string(10'000, 'a')).sequence, 1) << "a retry is answered";
+
+  network.node(1).disk.set_capacity(UINT64_MAX);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, saved + 1, "b").sequence, saved + 1);
+  EXPECT_FALSE(network.status(0).streams[1].not_storing);
+}
+
+TEST_F(Receipts, StopWhenThePeersDisksHang) {
+  for (const std::size_t peer : {1, 2}) network.node(peer).slow_executor = custody::Executor::kReplicas;
+  expect_to_stop_within_a_lease();
+}
+
+TEST_F(Receipts, StopWhenOnlyHeartbeatsGetThrough) {
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) {
+    return as_text(datagram).find("aaaaaaaa") == std::string_view::npos;
+  };
+  expect_to_stop_within_a_lease();
+}
+
+TEST_F(Receipts, DoNotBeginAgainWithARestart) {
+  for (const std::size_t peer : {1, 2}) fill_disk(peer);
+  save_until_refused();
+  network.kill(0);
+  network.start(0);
+  for (int attempt = 0; attempt < 10; ++attempt)
+    ASSERT_TRUE(network.refusal(0, network.batch(0, saved + 1, "b")).has_value());
+  EXPECT_EQ(network.state(0), State::kNotReplicated);
+}
+
+TEST_F(Receipts, GoOnWhileAMajorityStores) {
+  fill_disk(2);
+  save_until_refused();
+  EXPECT_EQ(refusal, std::nullopt);
+  EXPECT_TRUE(network.status(0).streams[2].not_storing);
+}
+
+TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
+  TestNetwork network{3};
+  network.settings.multicast.uplink_hint = network.settings.multicast.downlink_hint = Rate::megabits(1);
+  // A narrow link, whatever the nodes try.
+  std::map<std::size_t, Instant> busy_until;
+  network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
+    Instant& until = busy_until[to];
+    if (until > network.now + 100ms) return false;
+    until = std::max(until, network.now) + Rate::megabits(1).time_for(static_cast<double>(datagram.size()));
+    return true;
+  };
+  network.start_all();
+  network.save(0, 1, std::string(3'000'000, 'a'));
+  const Instant began = network.now;
+  ASSERT_TRUE(network.run_until([&] {
+    return network.state(0) != State::kServing || network[1].delivery().fetch(member_at(0), 1).ok();
+  }));
+  EXPECT_EQ(network.state(0), State::kServing);
+  EXPECT_GT(network.now - began, 20s);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
