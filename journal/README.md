@@ -84,10 +84,14 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |
 | [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L7](bug-l7-halted-origin.md) | A halted origin refused the retry of a saved batch. |
+| [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
+| [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
 | [L10](bug-l10-partial-commit.md) | After a lost disk, a commit of one stream hid the loss of the others. |
 | [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. |
 | [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
+| [L13](bug-l13-no-tip.md) | `roster close --amend` and `retire-keys --amend` used block 0. |
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
+| [S2](bug-s2-retired-key-fork.md) | A member forked its stream unseen, with its retired key. |
 | [S3](bug-s3-members-exhaust-memory.md) | A member exhausted another's memory, in four ways. Where each frame, note and message is charged. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |

@@ -10,7 +10,7 @@ So no rule can both refuse every thief and deliver every saved batch. The questi
 
 ## The options
 
-- **The revocation names a last height,** as a retired key does. All judge alike. But signing takes hours, during which an honest origin goes on saving that producer's
+- **The revocation names a last height.** All judge alike. But signing takes hours, during which an honest origin goes on saving that producer's
   batches. They would be delivered first, and be invalid afterwards, and every later joiner would stop there. Not built.
 - **Drop the revoked batches, and deliver the rest.** It makes gaps, and different ones at different members. Not built.
 - **A few leases of grace, then the voters, then the governors.** Built.

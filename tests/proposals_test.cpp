@@ -103,13 +103,5 @@ TEST_F(Proposals, ChangeWhoVotesButLeaveFour) {
   EXPECT_EQ(proposal().voters().size(), 4);
 }
 
-TEST_F(Proposals, RatifyOnlyARevokedProducer) {
-  EXPECT_THAT(run({"ratify", "node0", "producer", "7"}, 1), HasSubstr("not revoked"));
-  ASSERT_EQ(network_.edit_roster({"revoke-producer", "node0", "producer"}).exit_code, 0);
-  ASSERT_EQ(network_.edit_roster({"ratify", "node0", "producer", "7"}).exit_code, 0);
-  EXPECT_EQ(ledger::read_roster_file(network_.edited_roster())->members[0].producers[0].valid_through, 7);
-  EXPECT_THAT(run({"ratify", "node0", "producer", "6"}, 1), HasSubstr("must stay ratified"));
-}
-
 }  // namespace
 }  // namespace tallyrun::tests

@@ -1,8 +1,11 @@
 #include <fmt/core.h>
+#include <gmock/gmock.h>
 
 #include <csignal>
 
+#include "ledger/roster_file.h"
 #include "net/free_ports.h"
+#include "rpc/convert.h"
 #include "tests/under_load.h"
 
 namespace tallyrun::tests {
@@ -197,6 +200,41 @@ TEST_F(RosterChange, AMemberRotatesItsKeyAndItsOldBlocksStayVerifiable) {
   network_.start(1);
   ASSERT_TRUE(load_->flows());
   EXPECT_TRUE(sees_directly(2, 1));
+}
+
+// The proposal that names the end of a stream must follow the one that stops it from growing.
+TEST_F(RosterChange, AStreamIsNotClosedNorAKeyRetiredInTheProposalThatCallsForIt) {
+  const auto expect_refused = [&](const std::string& command, const std::string& member, std::size_t node) {
+    Ran ran;
+    // A node that is catching up refuses for that reason.
+    EXPECT_TRUE(eventually([&] {
+      ran = network_.roster({command, member, "--amend", "--node", network_.member(node).config.api_listen});
+      return ran.exit_code == 0 || ran.output.find("in the next proposal") != std::string::npos;
+    }));
+    EXPECT_EQ(ran.exit_code, 1) << ran.output;
+  };
+  ASSERT_EQ(network_.roster({"remove", "node3"}).exit_code, 0);
+  ASSERT_EQ(network_.roster({"set", "node1", "--amend", "--key", make_key(network_.directory() / "next.key")})
+                .exit_code,
+            0);
+  for (const std::size_t node : {0, 1}) {
+    expect_refused("close", "node3", node);
+    expect_refused("retire-keys", "node1", node);
+  }
+}
+
+TEST_F(RosterChange, OnlyARevokedProducerIsRatifiedAndByTheHashOfANodesCopy) {
+  load_->stop_producing_at(0);
+  ASSERT_TRUE(load_->flows());
+  const std::vector<std::string> ratify{"ratify", "node0", "producer", "--node",
+                                        network_.member(0).config.api_listen};
+  EXPECT_THAT(network_.roster(ratify).output, testing::HasSubstr("not revoked"));
+  ASSERT_TRUE(change({"revoke-producer", "node0", "producer"}));
+  ASSERT_TRUE(change(ratify));
+  const ledger::Tip ratified =
+      ledger::read_roster_file(network_.edited_roster())->members[0].producers[0].ratified;
+  EXPECT_GT(ratified.height, 0);
+  EXPECT_EQ(ratified, rpc::from_message(network_.api(0).status()->members(0).tip()).value());
 }
 
 TEST_F(RosterChange, AProducerSubmitsOnlyBetweenItsAdditionAndItsRevocation) {

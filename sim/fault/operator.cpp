@@ -122,11 +122,11 @@ void Operator::ratify_if_stranded(const custody::StreamStatus& told) {
   };
   const ledger::Roster& roster = *world_.registry.roster();
   if (std::cmp_greater_equal(std::ranges::count_if(roster.voters(), vouches), roster.weak_quorum()) ||
-      roster.find_present_or_former(told.origin)->find(Registry::kSecondProducer)->valid_through >=
+      roster.find_present_or_former(told.origin)->find(Registry::kSecondProducer)->ratified.height >=
           next.height())
     return;
   world_.trace.limit(true, "the governors ratified a revoked producer's blocks");
-  world_.registry.ratify(told.origin, chain.size());
+  world_.registry.ratify(told.origin, chain.back()->tip);
 }
 
 bool Operator::give_up_holes() {

@@ -58,11 +58,11 @@ void Registry::rotate_key(MemberId member) {
   issue(std::move(roster));
 }
 
-void Registry::retire_key(MemberId member, std::uint64_t last_height) {
+void Registry::retire_key(MemberId member, const ledger::Tip& last) {
   retired_keys_.insert_or_assign(member, keys_.at(member).back());
   keys_.at(member).pop_back();
   amend(member, [&](ledger::Member& entry) {
-    entry.retired_keys.push_back({entry.keys.back(), last_height});
+    entry.retired_keys.push_back({entry.keys.back(), last});
     entry.keys.pop_back();
   });
 }
@@ -71,10 +71,10 @@ void Registry::revoke(MemberId member) {
   amend(member, [&](ledger::Member& entry) { entry.producers.back().revoked_in = roster_->version + 1; });
 }
 
-void Registry::ratify(MemberId member, std::uint64_t last_height) {
+void Registry::ratify(MemberId member, const ledger::Tip& last) {
   amend(member, [&](ledger::Member& entry) {
-    std::uint64_t& valid_through = entry.producers.back().valid_through;
-    valid_through = std::max(valid_through, last_height);
+    ledger::Tip& ratified = entry.producers.back().ratified;
+    if (last.height >= ratified.height) ratified = last;
   });
 }
 

@@ -34,9 +34,9 @@ class Registry {
   void dismiss(MemberId member);
   void rotate_key(MemberId member);
   // The oldest, of a member that has several.
-  void retire_key(MemberId member, std::uint64_t last_height);
+  void retire_key(MemberId member, const ledger::Tip& last);
   void revoke(MemberId member);
-  void ratify(MemberId member, std::uint64_t last_height);
+  void ratify(MemberId member, const ledger::Tip& last);
   void decree(const ledger::Checkpoint& floor);
 
  private:

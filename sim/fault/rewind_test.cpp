@@ -115,7 +115,7 @@ TEST(RestoredBackup, ThatEndsInAReplacedBlockGivesWayToBlocksOfARetiredKey) {
   world.settle();
   world.registry.rotate_key(kOrigin);
   origin.engine().add_key(world.registry.keys_of(kOrigin).front(), origin.now());
-  world.registry.retire_key(kOrigin, world.chronicle.stream(kOrigin).chain.size());
+  world.registry.retire_key(kOrigin, world.chronicle.stream(kOrigin).tip());
   world.faults.spread_roster();
   world.run_for(5s);
 

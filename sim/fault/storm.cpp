@@ -211,7 +211,7 @@ void Storm::retire_key(MemberId member) {
     world_.trace.say(Detail::kFaults, "*** {} has its oldest key retired", member);
     world_.trace.count("roster: a key is retired");
     world_.oracle.record(member).key_retired_at = world_.timeline.now();
-    world_.registry.retire_key(member, world_.chronicle.stream(member).chain.size());
+    world_.registry.retire_key(member, world_.chronicle.stream(member).tip());
     faults_.spread_roster();
   });
 }

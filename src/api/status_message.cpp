@@ -142,7 +142,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
 }
 
 void add_members(v1::NodeStatus& message, const engine::Status& status, const ledger::Roster& roster,
-                 MemberId self, bool brief) {
+                 bool brief) {
   std::map<MemberId, v1::MemberStatus*> listed;
   for (const multicast::MemberStatus& member : status.multicast.members) {
     if ((brief && member.relay_share == 0) || roster.find(member.id) == nullptr) continue;
@@ -162,9 +162,7 @@ void add_members(v1::NodeStatus& message, const engine::Status& status, const le
     const auto found = listed.find(stream.origin);
     if (found == listed.end()) continue;
     fill(*found->second, stream);
-    const ledger::Member* member = roster.find(stream.origin);
-    if (member == nullptr || member->leaving || member->keys_at(0).size() > 1 || stream.origin == self)
-      *found->second->mutable_tip() = rpc::to_message(stream.tip);
+    *found->second->mutable_tip() = rpc::to_message(stream.tip);
   }
 }
 
@@ -177,7 +175,7 @@ v1::NodeStatus to_message(const engine::Status& status, const ledger::Roster& ro
   message.set_member_name(roster.name_of(self));
   fill(message, status.multicast);
   fill(message, status.custody);
-  add_members(message, status, roster, self, brief);
+  add_members(message, status, roster, brief);
   return message;
 }
 

@@ -30,7 +30,6 @@ struct Options {
   std::optional<std::string> key;
   Duration retention{};
   std::optional<bool> voter;
-  std::uint64_t height = 0;
   bool trim = false;
   bool at_end = false;
   bool amend = false;
@@ -73,12 +72,18 @@ absl::Status leave(Roster& roster, const Options& options) {
   return node::mark_leaving(roster, options.member);
 }
 
-// Under an older roster, a stream might still grow unnoticed.
-absl::StatusOr<v1::NodeStatus> ask_current_node(const Roster& roster, const Options& options) {
+absl::StatusOr<v1::NodeStatus> ask_node(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
   absl::StatusOr<v1::NodeStatus> status = node->status();
   if (!status.ok()) return options.target.explain(status.status());
+  return status;
+}
+
+// Under an older roster, a stream might still grow unnoticed.
+absl::StatusOr<v1::NodeStatus> ask_current_node(const Roster& roster, const Options& options) {
+  absl::StatusOr<v1::NodeStatus> status = ask_node(options);
+  TALLYRUN_TRY(status);
   const std::uint64_t version = roster.parent.roster ? roster.parent.roster->version : 0;
   if (status->roster_version() != version || !status->ready()) {
     return absl::FailedPreconditionError(
@@ -101,15 +106,33 @@ absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Op
   return **member;
 }
 
+// No tip is not the beginning of the stream.
+absl::StatusOr<ledger::Tip> tip_of(const v1::MemberStatus& stream) {
+  if (stream.has_tip()) return rpc::from_message(stream.tip());
+  return absl::FailedPreconditionError(
+      fmt::format("the node does not say where its copy of the stream of {} ends", stream.name()));
+}
+
 absl::Status close_at(const v1::MemberStatus& stream, Roster& roster, bool trim) {
-  const absl::StatusOr<ledger::Tip> tip = stream.has_tip() ? rpc::from_message(stream.tip()) : ledger::Tip{};
+  const absl::StatusOr<ledger::Tip> tip = tip_of(stream);
   TALLYRUN_TRY(tip);
   return node::close_stream(roster, member_at(stream.id()), {*tip, trim});
+}
+
+// Null unless the roster in force lists it as a present member.
+const ledger::Member* member_in_force(const Roster& draft, const v1::MemberStatus& stream) {
+  return draft.parent.roster->find(member_at(stream.id()));
 }
 
 absl::Status close(Roster& roster, const Options& options) {
   const absl::StatusOr<v1::MemberStatus> stream = ask_about_stream(roster, options);
   TALLYRUN_TRY(stream);
+  if (member_in_force(roster, *stream) != nullptr) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} is still a member, and may still save; apply its removal first, and close its stream "
+                    "in the next proposal",
+                    stream->name()));
+  }
   return close_at(*stream, roster, options.trim);
 }
 
@@ -130,7 +153,17 @@ absl::Status release(Roster& roster, const Options& options) {
 absl::Status retire_keys(Roster& roster, const Options& options) {
   const absl::StatusOr<v1::MemberStatus> stream = ask_about_stream(roster, options);
   TALLYRUN_TRY(stream);
-  return node::retire_keys(roster, stream->name(), stream->tip().height());
+  const ledger::Member *const before = member_in_force(roster, *stream), *const after = roster.find(
+                                                                             member_at(stream->id()));
+  if (before != nullptr && after != nullptr && before->key() != after->key()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} still signs with the key that would be retired; apply its new key first, and retire "
+                    "the old one in the next proposal",
+                    stream->name()));
+  }
+  const absl::StatusOr<ledger::Tip> tip = tip_of(*stream);
+  TALLYRUN_TRY(tip);
+  return node::retire_keys(roster, stream->name(), *tip);
 }
 
 // The node need not be ready: the floor may be just what it waits for.
@@ -165,8 +198,15 @@ absl::Status revoke_producer(Roster& roster, const Options& options) {
   return node::revoke_producer(roster, options.member, options.producer);
 }
 
+// The node need not be ready, nor have the latest roster: it is often the only one that has those blocks.
 absl::Status ratify(Roster& roster, const Options& options) {
-  return node::ratify_producer(roster, options.member, options.producer, options.height);
+  const absl::StatusOr<v1::NodeStatus> status = ask_node(options);
+  TALLYRUN_TRY(status);
+  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
+  TALLYRUN_TRY(stream);
+  const absl::StatusOr<ledger::Tip> tip = tip_of(**stream);
+  TALLYRUN_TRY(tip);
+  return node::ratify_producer(roster, (*stream)->name(), options.producer, *tip);
 }
 
 absl::Status declare_key_lost(Roster& roster, const Options& options) {
@@ -314,7 +354,7 @@ void add_roster(Commands& commands) {
   }
   {
     auto [command, options] = offer_for_member(
-        "retire-keys", "Let a member's older keys sign nothing beyond a node's copy", edit<retire_keys>);
+        "retire-keys", "Let a member's older keys stand only for a node's copy", edit<retire_keys>);
     options.target.add_flags(command);
   }
   {
@@ -338,9 +378,9 @@ void add_roster(Commands& commands) {
   }
   {
     auto [command, options] =
-        offer_for_member("ratify", "Let a revoked producer's late batches stand", edit<ratify>);
+        offer_for_member("ratify", "Let a revoked producer's batches in a node's copy stand", edit<ratify>);
     command.add_option("producer", options.producer, "The producer's name")->required();
-    command.add_option("height", options.height, "The last block in which they do")->required();
+    options.target.add_flags(command);
   }
   {
     auto [command, options] =

@@ -44,7 +44,7 @@ class Consumer : public testing::Test {
   void retire_key(std::size_t node) {
     network->node(node).keys = {test_key(node, kNextKey)};
     enact([&](ledger::Roster& roster) {
-      roster.members[node].retired_keys = {{roster.members[node].keys.back(), 0}};
+      roster.members[node].retired_keys = {{roster.members[node].keys.back(), {}}};
       roster.members[node].keys = {test_key(node, kNextKey).public_key()};
     });
   }

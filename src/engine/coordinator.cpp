@@ -86,6 +86,7 @@ void Coordinator::tick(Instant now) {
   parts_.downloads.tick(now);
   parts_.rosters.tick(now);
   parts_.agreement.tick(now);
+  parts_.lineages.tick();
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);
   inbox_.tick();
@@ -129,7 +130,10 @@ Instant Coordinator::next_deadline() const {
 // Candidates come first, because a note may void them.
 void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
   parts_.replicator.on_candidates(std::move(actions.candidates));
-  for (multicast::Extract& extract : actions.refetched) parts_.mender.on_refetched(std::move(extract));
+  for (multicast::Extract& extract : actions.refetched) {
+    parts_.lineages.on_refetched(extract);
+    parts_.mender.on_refetched(std::move(extract));
+  }
   for (const multicast::Read& read : actions.reads)
     parts_.peer_jobs.on_behalf_of(read.client, PeerJobs::Purpose::kRepair, [&] { serve(read); });
   for (const multicast::PeerMessage& heard : actions.notes) {

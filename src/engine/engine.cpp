@@ -18,6 +18,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
   store_settings.owner = {host.roster->network, self};
   absl::StatusOr<std::unique_ptr<store::Archive>> archive = store::Archive::open(host.files, store_settings);
   TALLYRUN_TRY(archive);
+  TALLYRUN_TRY(custody::Rosters::check_format(**archive));
 
   const auto configured = host.roster;
   host.roster = custody::Rosters::in_force(configured, **archive);

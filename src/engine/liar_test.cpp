@@ -181,7 +181,7 @@ class Thief : public Liar {
     tip = network.status(1).streams[0].tip;
     ledger::Roster next = *network.roster;
     next.members[0].keys = {test_key(0, kNextKey).public_key()};
-    next.members[0].retired_keys = {{test_key(0).public_key(), tip.height}};
+    next.members[0].retired_keys = {{test_key(0).public_key(), tip}};
     network[0].add_key(test_key(0, kNextKey), network.now);
     ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
     network.run(2s);

@@ -60,7 +60,8 @@ struct Parts {
                                std::bind_front(&custody::Replicator::wake, &replicator)};
   custody::IncarnationEnds incarnation_ends{context, outbox,
                                             std::bind_front(&custody::Replicator::wake, &replicator)};
-  custody::Revocations revocations{context, outbox, agreement,
+  custody::Lineages lineages{context, std::bind_front(&custody::Revocations::on_traced, &revocations)};
+  custody::Revocations revocations{context, outbox, agreement, lineages,
                                    std::bind_front(&custody::Replicator::take_checked, &replicator)};
   custody::Replicator replicator{context,     outbox, states,          incarnation_ends,
                                  revocations, feed,   events.on_growth};

@@ -69,7 +69,7 @@ class NewKey : public testing::Test {
   void rotate(bool retires) {
     ledger::Roster next = *network.roster;
     next.members[0].keys.insert(next.members[0].keys.begin(), test_key(0, kNextKey).public_key());
-    if (retires) next.members[0].retired_keys = {{next.members[0].keys.back(), 0}};
+    if (retires) next.members[0].retired_keys = {{next.members[0].keys.back(), {}}};
     if (retires) next.members[0].keys.pop_back();
     network.node(0).keys = {test_key(0, kNextKey)};
     network[0].add_key(test_key(0, kNextKey), network.now);

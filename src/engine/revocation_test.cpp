@@ -109,8 +109,34 @@ TEST_F(Revocation, OfBatchesThatWereNotForwardedInTimeWaitsForTheGovernors) {
   network.run(kBound);
   network.heal();
   ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
-  enact([](ledger::Producer& producer) { producer.valid_through = 1; });
+  enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+}
+
+TEST_F(Revocation, IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen) {
+  begin(24h);
+  revoke();
+  network.run(kBound);
+  const History genuine = extend({}, {"a", "b", "c"});
+  enact([&](ledger::Producer& producer) { producer.ratified = genuine.tip; });
+  network.run(2s);
+  expect_thief_stopped({}, {});
+  for (const Instant end = network.now + 10s; network.now < end;) hand(kHonest, genuine);
+  expect_kept(kHonest, {"a", "b", "c"});
+}
+
+TEST_F(Revocation, IsLiftedForMoreBlocksThanCanWaitInMemory) {
+  network.settings.multicast.memory_bytes = 24 << 20;
+  network.start_all();
+  for (std::uint64_t number = 1; number <= 60; ++number) network.save(4, number, std::string(600'000, 'a'));
+  revoke();
+  network.run(kBound);
+  enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
+  network.run(2s);
+  network.roster = network[0].roster();
+  for (const std::size_t member : kHonest) network.wipe(member);
+  for (const std::size_t member : kHonest) network.start(member);
+  EXPECT_TRUE(network.run_until([&] { return stream_at(0).next_sequence == 61; }));
 }
 
 TEST_F(Revocation, BindsThoughAVoterHoldsAnotherBlockThere) {

@@ -49,7 +49,7 @@ TEST_F(Floors, DoNotCountTheSignatureOfAFormerMember) {
 
 TEST_F(Floors, DoNotCountARetiredKey) {
   roster.members[1].keys = {key_of(9).public_key()};
-  roster.members[1].retired_keys = {{key_of(1).public_key(), 100}};
+  roster.members[1].retired_keys = {{key_of(1).public_key(), {20'000, 100, 101, {1}}}};
   EXPECT_FALSE(counts());
 }
 

@@ -9,14 +9,12 @@ namespace {
 
 // Whether a key could sign a block that it could not sign before, or takes the present key's place.
 bool widens_keys(const Member& before, const Member& after) {
-  const auto could_sign = [&](const PublicKey& key, std::uint64_t height) {
-    return std::ranges::count(before.keys_at(height), key) > 0;
+  const auto was_listed = [&](const PublicKey& key) { return std::ranges::count(before.keys, key) > 0; };
+  const auto is_no_wider = [&](const RetiredKey& it) {
+    return was_listed(it.key) || std::ranges::count(before.retired_keys, it) > 0;
   };
-  return after.key() != before.key() ||
-         !std::ranges::all_of(after.keys,
-                              [&](const PublicKey& key) { return could_sign(key, UINT64_MAX); }) ||
-         !std::ranges::all_of(after.retired_keys,
-                              [&](const RetiredKey& it) { return could_sign(it.key, it.last_height); });
+  return after.key() != before.key() || !std::ranges::all_of(after.keys, was_listed) ||
+         !std::ranges::all_of(after.retired_keys, is_no_wider);
 }
 
 bool adds_producer(const Member& before, const Member& after) {

@@ -42,6 +42,8 @@ bool is_plain(std::string_view text, std::string_view punctuation, std::size_t s
          });
 }
 
+bool is_plausible(const Tip& tip) { return tip == Tip{} || (tip.may_follow({}) && tip.hash != Digest{}); }
+
 std::optional<std::string> flaw_of(const Member& member) {
   if (member.name.empty() || !is_plain(member.name, "-_.", 64)) {
     return "needs a name of 1 to 64 letters, digits, '-', '_' or '.'";
@@ -55,11 +57,14 @@ std::optional<std::string> flaw_of(const Member& member) {
     if (!floor.ok() || floor->origin != member.id)
       return "needs a floor that is a checkpoint of its own stream";
   }
+  if (!std::ranges::all_of(member.retired_keys, is_plausible, &RetiredKey::last) ||
+      !std::ranges::all_of(member.producers, is_plausible, &Producer::ratified))
+    return "needs keys that are retired, and producers that are ratified, at a point of its stream";
   if (!ids_rise(member.producers)) return "needs a different id for each producer, in rising order";
   for (const Producer& producer : member.producers) {
     if (!producer.may_sign_under(producer.added_in) || producer.added_in == 0)
       return "needs producers that are added in version 1 or later, and revoked only after that";
-    if (producer.valid_through > 0 && !producer.revoked_in) return "can have only revoked producers ratified";
+    if (producer.ratified != Tip{} && !producer.revoked_in) return "can have only revoked producers ratified";
     if (!is_plain(producer.name, "-_.", 64)) {
       return "needs producers' names of at most 64 letters, digits, '-', '_' or '.'";
     }
@@ -93,7 +98,7 @@ const Producer* Member::find(ProducerId producer) const { return find_by_id(prod
 std::vector<PublicKey> Member::keys_at(std::uint64_t height) const {
   std::vector<PublicKey> good = keys;
   for (const RetiredKey& retired : retired_keys) {
-    if (height <= retired.last_height) good.push_back(retired.key);
+    if (height <= retired.last.height) good.push_back(retired.key);
   }
   return good;
 }

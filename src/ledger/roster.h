@@ -21,8 +21,8 @@ struct Producer {
   PublicKey key{};
   std::uint64_t added_in = 1;               // the first version under which it may sign
   std::optional<std::uint64_t> revoked_in;  // the first under which it may not
-  // The governors' word that its batches in blocks up to this height stand, however late they arrive.
-  std::uint64_t valid_through = 0;
+  // The governors' word that its batches in the blocks that lead here stand, however late they arrive.
+  Tip ratified;
 
   bool may_sign_under(std::uint64_t version) const {
     return added_in <= version && version < revoked_in.value_or(UINT64_MAX);
@@ -30,10 +30,10 @@ struct Producer {
   bool operator==(const Producer&) const = default;
 };
 
-// It signs no block above `last_height`, and proves no fork.
+// It stands only for the blocks that lead to `last`, and proves no fork.
 struct RetiredKey {
   PublicKey key{};
-  std::uint64_t last_height = 0;
+  Tip last;
 
   bool operator==(const RetiredKey&) const = default;
 };
@@ -62,7 +62,7 @@ struct Member {
   Bytes floor;
 
   const PublicKey& key() const { return keys.front(); }
-  // Those that may have signed the block of this height.
+  // Those that may have signed the block of this height. A retired one does not prove that it is that block.
   std::vector<PublicKey> keys_at(std::uint64_t height) const;
   const Producer* find(ProducerId producer) const;
   bool operator==(const Member&) const = default;

@@ -59,8 +59,9 @@ void reweigh(Roster& roster) { roster.members[0].weight += 1; }
 void rotate(Roster& roster) {
   roster.members[0].keys.insert(roster.members[0].keys.begin(), public_key("next"));
 }
+Tip tip_at(std::uint64_t height) { return {200 * height, height, height + 1, Digest{1}, 1}; }
 void retire(Roster& roster) {
-  roster.members[0].retired_keys = {{roster.members[0].keys.back(), 7}};
+  roster.members[0].retired_keys = {{roster.members[0].keys.back(), tip_at(7)}};
   roster.members[0].keys.pop_back();
 }
 void revoke(Roster& roster) { roster.members[0].producers[0].revoked_in = roster.version; }
@@ -84,7 +85,7 @@ TEST(Governance, SetsAFloorOnlyByTheRecoveryQuorumAndOnlyOfThatStream) {
 
 TEST(Governance, RatifiesOnlyARevokedProducerAndNeverTakesThatBack) {
   const auto ratify = [](std::uint64_t height) -> Edit {
-    return [=](Roster& it) { it.members[0].producers[0].valid_through = height; };
+    return [=](Roster& it) { it.members[0].producers[0].ratified = tip_at(height); };
   };
   EXPECT_FALSE(passes(founded(), ratify(7)));
   const Shared ratified = child(child(founded(), revoke), ratify(7));
@@ -111,7 +112,7 @@ TEST(Governance, LetsNobodyNewSignInAMembersNameWithoutThatMember) {
   const std::vector<Edit> edits{
       rotate, [](Roster& it) { it.members[0].keys.push_back(public_key("thief")); },
       [](Roster& it) {
-        it.members[0].retired_keys = {{public_key("thief"), 1000}};
+        it.members[0].retired_keys = {{public_key("thief"), tip_at(1000)}};
       },
       [](Roster& it) {
         it.members[0].producers.push_back({ProducerId{1}, "", public_key("thief"), 2});
@@ -127,9 +128,10 @@ TEST(Governance, LetsNobodyNewSignInAMembersNameWithoutThatMember) {
   EXPECT_FALSE(passes(first, [](Roster& it) { std::swap(it.members[0].name, it.members[1].name); }));
 
   const Shared retired = child(child(first, rotate, {"a", "b", "c", "m0"}), retire);
-  const Edit raise = [](Roster& it) { ++it.members[0].retired_keys[0].last_height; };
+  const Edit raise = [](Roster& it) { ++it.members[0].retired_keys[0].last.height; };
   EXPECT_FALSE(passes(retired, raise, {"a", "b", "c", "m0"}));
   EXPECT_TRUE(passes(retired, raise, {"a", "b", "c", "next"}));
+  EXPECT_FALSE(passes(retired, [](Roster& it) { it.members[0].retired_keys[0].last.hash = {2}; }));
 }
 
 TEST(Governance, RevokesAndRemovesWithoutTheMember) {
@@ -364,9 +366,10 @@ TEST(RosterChanges, TellAnyTwoEditsApart) {
                                 [](Roster& it) { it.members[0].floor = encode(Checkpoint{}); },
                                 [](Roster& it) { it.members[0].keys.emplace_back(); },
                                 [](Roster& it) { it.members[0].retired_keys.clear(); },
-                                [](Roster& it) { ++it.members[0].retired_keys[0].last_height; },
+                                [](Roster& it) { ++it.members[0].retired_keys[0].last.height; },
+                                [](Roster& it) { it.members[0].retired_keys[0].last.hash = {2}; },
                                 [](Roster& it) { it.members[0].producers[0].name = "other"; },
-                                [](Roster& it) { it.members[0].producers[0].valid_through = 1; },
+                                [](Roster& it) { it.members[0].producers[0].ratified = tip_at(1); },
                                 [](Roster& it) { it.members[0].producers[0].revoked_in = it.version; },
                                 [](Roster& it) { it.members[1].producers[0].revoked_in = it.version; },
                                 [](Roster& it) { it.members[1].producers[0].revoked_in = it.version + 1; },

@@ -61,7 +61,7 @@ std::string name_of(const std::string& member, const Producer& producer) {
 // A producer's past never changes, but for a roster that overrules.
 void compare(Lines& lines, const std::string& member, const Producer* before, const Producer& after,
              std::uint64_t version) {
-  const auto& [id, name, key, added_in, revoked_in, valid_through] = after;
+  const auto& [id, name, key, added_in, revoked_in, ratified] = after;
   const std::string who = name_of(member, after);
   if (!before)
     say(lines, "{} is added as number {}, with key {}", who, static_cast<std::uint32_t>(id), to_hex(key));
@@ -77,8 +77,8 @@ void compare(Lines& lines, const std::string& member, const Producer* before, co
     say(lines, "{} is {}revoked{}", who, revoked_in ? "" : "no longer ",
         revoked_in > version ? fmt::format(", but only from version {} on", *revoked_in) : "");
   }
-  if (was.valid_through != valid_through)
-    say(lines, "WARNING: the batches of {} stand up to block {}, although it is revoked", who, valid_through);
+  if (was.ratified != ratified)
+    say(lines, "WARNING: although it is revoked, the batches of {} stand until {}", who, text_of(ratified));
 }
 
 void compare_keys(Lines& lines, const Member& before, const Member& after) {
@@ -89,8 +89,8 @@ void compare_keys(Lines& lines, const Member& before, const Member& after) {
   }
   for (const RetiredKey& retired : after.retired_keys) {
     if (std::ranges::count(before.retired_keys, retired) == 0)
-      say(lines, "{}'s former key {} signs up to block {}", after.name, to_hex(retired.key),
-          retired.last_height);
+      say(lines, "{}'s former key {} signs nothing {}", after.name, to_hex(retired.key),
+          text_of(retired.last));
   }
   for (const PublicKey& key : before.keys_at(0)) {
     if (std::ranges::count(after.keys_at(0), key) == 0)

@@ -1,12 +1,12 @@
 // Fields without a size are varints. Texts, floors and contents begin with their length.
 //   chain      = step+
-//   step       = "TRR3" contents count (key:32 signature:64)*
+//   step       = "TRR4" contents count (key:32 signature:64)*
 //   contents   = parent:32 network:16 version governance floor_bytes_per_second retention_ms
 //                count lost_key_id* count replaced_digest:32* count member*
 //   governance = 0 | count (name key:32)* quorum recovery_quorum
 //   member     = id former name address weight:f64 leaving count key:32* count producer*
-//                count (retired_key:32 last_height)* voter floor (0 | 1 tip trimmed)
-//   producer   = id name key:32 added_in (0 | revoked_in) valid_through
+//                count (retired_key:32 tip)* voter floor (0 | 1 tip trimmed)
+//   producer   = id name key:32 added_in (0 | revoked_in) (0 | 1 ratified_tip)
 // A step leaves out the governance and the members that are as in its parent.
 #include "ledger/roster_codec.h"
 
@@ -62,12 +62,13 @@ void write_member(Writer& writer, const Member& member) {
     writer.bytes(producer.key);
     writer.varint(producer.added_in);
     writer.varint(producer.revoked_in.value_or(0));
-    writer.varint(producer.valid_through);
+    writer.varint(producer.ratified != Tip{});
+    if (producer.ratified != Tip{}) write_tip(writer, producer.ratified);
   }
   writer.varint(member.retired_keys.size());
   for (const RetiredKey& retired : member.retired_keys) {
     writer.bytes(retired.key);
-    writer.varint(retired.last_height);
+    write_tip(writer, retired.last);
   }
   writer.varint(member.voter);
   writer.sized_bytes(member.floor);
@@ -92,10 +93,10 @@ Member read_member(Reader& reader, MemberId id) {
     producer.key = read_key(reader);
     producer.added_in = reader.varint(INT64_MAX);
     if (const std::uint64_t version = reader.varint(INT64_MAX)) producer.revoked_in = version;
-    producer.valid_through = reader.varint(INT64_MAX);
+    if (reader.varint(1) == 1) producer.ratified = read_tip(reader);
   }
   member.retired_keys.resize(read_count(reader));
-  for (RetiredKey& retired : member.retired_keys) retired = {read_key(reader), reader.varint(INT64_MAX)};
+  for (RetiredKey& retired : member.retired_keys) retired = {read_key(reader), read_tip(reader)};
   member.voter = reader.varint(1) == 1;
   const ByteView floor = reader.sized_bytes();
   member.floor.assign(floor.begin(), floor.end());
@@ -142,6 +143,7 @@ struct Step {
 absl::Status malformed() { return absl::InvalidArgumentError("malformed roster"); }
 
 absl::StatusOr<std::vector<Step>> split(ByteView chain) {
+  TALLYRUN_TRY(check_roster_format(chain));
   std::vector<Step> steps;
   Reader reader{chain};
   do {
@@ -220,6 +222,16 @@ absl::StatusOr<Shared> expand(const News& news) {
 
 }  // namespace
 
+absl::Status check_roster_format(ByteView bytes) {
+  const std::string_view magic = as_text(bytes).substr(0, kRosterMagic.size());
+  if (magic == kRosterMagic || magic.size() < kRosterMagic.size() || !magic.starts_with("TRR") ||
+      std::isdigit(static_cast<unsigned char>(magic.back())) == 0)
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "the roster is in format {}, but this program reads only format {}; use the version that wrote it",
+      magic.back(), kRosterFormat));
+}
+
 Bytes encode_contents(const Roster& roster) {
   const Roster* const parent = roster.parent.roster.get();
   Bytes bytes;
@@ -240,7 +252,7 @@ Bytes encode_contents(const Roster& roster) {
 }
 
 Digest digest_of_contents(const NetworkId& network, ByteView contents) {
-  return Hasher{"tallyrun roster v3", network}.bytes(contents).finish();
+  return Hasher{"tallyrun roster v4", network}.bytes(contents).finish();
 }
 
 Bytes encode_step(const Roster& roster) {

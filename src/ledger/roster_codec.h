@@ -8,7 +8,11 @@
 
 namespace tallyrun::ledger {
 
-inline constexpr std::string_view kRosterMagic = "TRR3";
+inline constexpr std::string_view kRosterMagic = "TRR4";
+inline constexpr int kRosterFormat = kRosterMagic.back() - '0';
+
+// FAILED_PRECONDITION if these bytes begin a chain in another version of the format.
+absl::Status check_roster_format(ByteView bytes);
 
 // What a roster's digest covers: its parent's digest, and how it differs from that parent.
 Bytes encode_contents(const Roster& roster);

@@ -19,12 +19,10 @@ std::string in_quotes(std::string_view text) {
 
 using MarkBytes = std::array<std::uint8_t, sizeof(Mark)>;
 
-std::string to_toml(const StreamEnd& end, std::string_view heading) {
-  const Tip& tip = end.tip;
-  return fmt::format(
-      "\n[{}.end]\nbytes = {}\nheight = {}\nnext_sequence = {}\nhash = \"{}\"\nmark = \"{}\"\ntrimmed = {}\n",
-      heading, tip.offset, tip.height, tip.next_sequence, to_hex(tip.hash),
-      to_hex(std::bit_cast<MarkBytes>(tip.mark)), end.trimmed);
+std::string to_toml(const Tip& tip) {
+  return fmt::format("bytes = {}\nheight = {}\nnext_sequence = {}\nhash = \"{}\"\nmark = \"{}\"\n",
+                     tip.offset, tip.height, tip.next_sequence, to_hex(tip.hash),
+                     to_hex(std::bit_cast<MarkBytes>(tip.mark)));
 }
 
 std::string to_toml(const Member& member, std::string_view heading) {
@@ -45,13 +43,16 @@ std::string to_toml(const Member& member, std::string_view heading) {
     text += fmt::format("key = \"{}\"\n", to_hex(producer.key));
     if (producer.added_in != 1) text += fmt::format("added_in = {}\n", producer.added_in);
     if (producer.revoked_in) text += fmt::format("revoked_in = {}\n", *producer.revoked_in);
-    if (producer.valid_through > 0) text += fmt::format("valid_through = {}\n", producer.valid_through);
+    if (producer.ratified != Tip{})
+      text += fmt::format("\n[{}.producer.ratified]\n{}", heading, to_toml(producer.ratified));
   }
   for (const RetiredKey& retired : member.retired_keys) {
-    text += fmt::format("\n[[{}.retired_key]]\nkey = \"{}\"\nlast_height = {}\n", heading,
-                        to_hex(retired.key), retired.last_height);
+    text += fmt::format("\n[[{}.retired_key]]\nkey = \"{}\"\n{}", heading, to_hex(retired.key),
+                        to_toml(retired.last));
   }
-  return member.end ? text + to_toml(*member.end, heading) : text;
+  if (!member.end) return text;
+  return text +
+         fmt::format("\n[{}.end]\n{}trimmed = {}\n", heading, to_toml(member.end->tip), member.end->trimmed);
 }
 
 std::string settings_to_toml(const Roster& roster) {
@@ -68,30 +69,39 @@ std::string settings_to_toml(const Roster& roster) {
   return text;
 }
 
+Tip read_tip(TomlFields& fields) {
+  return {.offset = fields.integer("bytes", INT64_MAX),
+          .height = fields.integer("height", INT64_MAX),
+          .next_sequence = fields.integer("next_sequence", INT64_MAX),
+          .hash = fields.hex<Digest>("hash"),
+          .mark = std::bit_cast<Mark>(fields.hex<MarkBytes>("mark"))};
+}
+
 RetiredKey read_retired_key(const toml::table& table, absl::Status& status) {
-  TomlFields fields{table, {"key", "last_height"}, status};
-  return {fields.hex<PublicKey>("key"), fields.integer("last_height", INT64_MAX)};
+  TomlFields fields{table, {"key", "bytes", "height", "next_sequence", "hash", "mark"}, status};
+  return {fields.hex<PublicKey>("key"), read_tip(fields)};
 }
 
 StreamEnd read_end(const toml::table& table, absl::Status& status) {
   TomlFields fields{table, {"bytes", "height", "next_sequence", "hash", "mark", "trimmed"}, status};
-  return {{.offset = fields.integer("bytes", INT64_MAX),
-           .height = fields.integer("height", INT64_MAX),
-           .next_sequence = fields.integer("next_sequence", INT64_MAX),
-           .hash = fields.hex<Digest>("hash"),
-           .mark = std::bit_cast<Mark>(fields.hex<MarkBytes>("mark"))},
-          fields.flag("trimmed")};
+  return {read_tip(fields), fields.flag("trimmed")};
+}
+
+Tip read_ratified(const toml::table* table, absl::Status& status) {
+  if (table == nullptr) return {};
+  TomlFields fields{*table, {"bytes", "height", "next_sequence", "hash", "mark"}, status};
+  return read_tip(fields);
 }
 
 Producer read_producer(const toml::table& table, absl::Status& status) {
-  TomlFields fields{table, {"id", "name", "key", "added_in", "revoked_in", "valid_through"}, status};
+  TomlFields fields{table, {"id", "name", "key", "added_in", "revoked_in", "ratified"}, status};
   return {.id = static_cast<ProducerId>(fields.integer("id", UINT32_MAX)),
           .name = fields.has("name") ? fields.text("name") : "",
           .key = fields.hex<PublicKey>("key"),
           .added_in = fields.has("added_in") ? fields.integer("added_in", INT64_MAX) : 1,
           .revoked_in = fields.has("revoked_in") ? std::optional{fields.integer("revoked_in", INT64_MAX)}
                                                  : std::nullopt,
-          .valid_through = fields.has("valid_through") ? fields.integer("valid_through", INT64_MAX) : 0};
+          .ratified = read_ratified(fields.table("ratified"), status)};
 }
 
 Member read_member(const toml::table& table, absl::Status& status) {
@@ -169,6 +179,17 @@ absl::StatusOr<toml::table> parse_toml(std::string_view text, std::string_view f
   }
 }
 
+// Files did not name their format before the fourth.
+absl::Status check_format(const toml::table& file) {
+  const int format = file["format"].value_or(file.contains("network") ? 3 : kRosterFormat);
+  if (format == kRosterFormat) return absl::OkStatus();
+  return error_at(
+      file.source(),
+      fmt::format(
+          "the roster is in format {}, but this program reads only format {}; use the version that wrote it",
+          format, kRosterFormat));
+}
+
 // The last table with this member's id, since it is the later of two that is blamed for a clash.
 const toml::source_region& place_of(const Member* member, const toml::table& file) {
   const toml::node* place = &file;
@@ -193,8 +214,8 @@ std::string to_toml(const Member& member) { return to_toml(member, "member"); }
 std::string to_toml(const Roster& roster) {
   std::string text = fmt::format(
       "# Any edit voids the signatures. Begin a change with `tallyrun roster propose`.\n"
-      "network = \"{}\"\nversion = {}\n",
-      to_hex(roster.network), roster.version);
+      "format = {}\nnetwork = \"{}\"\nversion = {}\n",
+      kRosterFormat, to_hex(roster.network), roster.version);
   if (roster.parent.roster) text += fmt::format("parent = \"{}\"\n", to_hex(roster.parent.digest));
   std::vector<std::size_t> lost;
   for (const MemberId id : roster.lost_keys) lost.push_back(index_of(id));
@@ -220,11 +241,12 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                                          const std::shared_ptr<const Roster>& trusted) {
   const absl::StatusOr<toml::table> file = parse_toml(text, file_name);
   if (!file.ok()) return file.status();
+  TALLYRUN_TRY(check_format(*file));
   absl::Status status;
   TomlFields fields{*file,
-                    {"network", "version", "parent", "lost_keys", "replaces", "quorum", "recovery_quorum",
-                     "receiver_floor_mbit_s", "retention_ms", "governor", "member", "former_member",
-                     "signature", "history"},
+                    {"format", "network", "version", "parent", "lost_keys", "replaces", "quorum",
+                     "recovery_quorum", "receiver_floor_mbit_s", "retention_ms", "governor", "member",
+                     "former_member", "signature", "history"},
                     status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
@@ -275,7 +297,8 @@ absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path, Signa
   const absl::StatusOr<std::string> contents = read_file(path);
   TALLYRUN_TRY(contents);
   const std::string& text = *contents;
-  if (!text.starts_with(kRosterMagic)) return parse_roster_toml(text, path.string(), signature);
+  if (!text.starts_with(kRosterMagic) && check_roster_format(as_bytes(text)).ok())
+    return parse_roster_toml(text, path.string(), signature);
   const absl::StatusOr<std::shared_ptr<const Roster>> roster = parse_roster(as_bytes(text));
   if (roster.ok()) return **roster;
   return absl::InvalidArgumentError(

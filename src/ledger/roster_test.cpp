@@ -43,7 +43,8 @@ TEST(Roster, SurvivesBothFormsWithEveryField) {
   roster.retention = 1500ms;
   roster.members[0].weight = 0.1;
   roster.members[0].keys.push_back(key_for("older"));
-  roster.members[1].producers.push_back({ProducerId{0}, "", key_for("revoked"), 2, 3, 70});
+  roster.members[1].producers.push_back(
+      {ProducerId{0}, "", key_for("revoked"), 2, 3, {9000, 70, 80, {1}, 2}});
   roster.members[1].floor = encode(Checkpoint{.origin = MemberId{1}});
   roster.members[2].voter = false;
   roster.former_members.push_back(roster.members.back());
@@ -81,7 +82,8 @@ TEST(Roster, HasFromFourToAHundredVoters) {
 
 TEST(Roster, SignsAndKeepsWhereKeysAndStreamsEnd) {
   Roster roster = roster_of(3);
-  roster.members[0].retired_keys = {{key_for("older"), 70}, {key_for("oldest"), 7}};
+  roster.members[0].retired_keys = {{key_for("older"), {9000, 70, 80, {1}, 2}},
+                                    {key_for("oldest"), {900, 7, 8, {3}, 4}}};
   roster.members[2].end = {{1000, 5, 9, sha256(as_bytes("block")), UINT64_MAX - 1}, true};
   EXPECT_FALSE(check_contents(roster).ok());
   roster.former_members.push_back(roster.members.back());
@@ -126,18 +128,27 @@ TEST(RosterFile, ThatNestsWithoutEndDoesNotExhaustTheStack) {
   EXPECT_FALSE(parse_roster_toml(tables, "").ok());
 }
 
+TEST(RosterFile, OfAnotherFormatIsRefusedAsSuch) {
+  EXPECT_THAT(complaint_about("format = 4\n", ""),
+              HasSubstr("is in format 3, but this program reads only format 4"));
+  EXPECT_THAT(complaint_about("format = 4", "format = 5\nnews = 1"), HasSubstr("is in format 5"));
+  Bytes bytes = encode(roster_of(2));
+  bytes[3] = '3';
+  EXPECT_THAT(std::string{parse_roster(bytes).status().message()}, HasSubstr("is in format 3"));
+}
+
 TEST(RosterFile, ErrorsNameTheLineAndTheRemedy) {
   EXPECT_THAT(complaint_about("address", "adress"),
-              HasSubstr("roster.toml:26: unknown key \"adress\"; the keys"));
+              HasSubstr("roster.toml:27: unknown key \"adress\"; the keys"));
   EXPECT_THAT(complaint_about("version = 1", "version = \"1\""),
-              HasSubstr(":3: \"version\" must be a whole"));
-  EXPECT_THAT(complaint_about("version = 1", "version = 2"), HasSubstr(":3: the roster has version 2"));
+              HasSubstr(":4: \"version\" must be a whole"));
+  EXPECT_THAT(complaint_about("version = 1", "version = 2"), HasSubstr(":4: the roster has version 2"));
   EXPECT_THAT(complaint_about("\"site-1\"", "\"site-0\""),
-              HasSubstr(":23: member \"site-0\" needs a name of its"));
+              HasSubstr(":24: member \"site-0\" needs a name of its"));
   EXPECT_THAT(complaint_about("\"ledger\"\nkey = \"", "\"ledger\"\nkey = \"0"),
-              HasSubstr(":32: \"key\" must be 64 hexadecimal"));
-  EXPECT_THAT(complaint_about("site-1.example", "other"), HasSubstr(":3: a signature does not match"));
-  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:23: "));
+              HasSubstr(":33: \"key\" must be 64 hexadecimal"));
+  EXPECT_THAT(complaint_about("site-1.example", "other"), HasSubstr(":4: a signature does not match"));
+  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:24: "));
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ void carry_producers(Member& ours, const Member& theirs, std::uint64_t version) 
       ours.producers.push_back(their);
     } else if (our->key == their.key) {
       our->added_in = std::min(our->added_in, their.added_in);
-      our->valid_through = std::max(our->valid_through, their.valid_through);
+      if (their.ratified.height > our->ratified.height) our->ratified = their.ratified;
       if (our->revoked_in || their.revoked_in)
         our->revoked_in = std::max(our->revoked_in.value_or(version), their.revoked_in.value_or(version));
     }

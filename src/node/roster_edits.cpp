@@ -65,14 +65,17 @@ absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger:
   return absl::FailedPreconditionError("only a former member's stream can be closed; remove it first");
 }
 
-absl::Status retire_keys(ledger::Roster& roster, std::string_view name, std::uint64_t last_height) {
+absl::Status retire_keys(ledger::Roster& roster, std::string_view name, const ledger::Tip& last) {
   const auto found = find_named(roster.members, "member", name);
   TALLYRUN_TRY(found);
   std::vector<ledger::PublicKey>& keys = (*found)->keys;
   std::vector<ledger::RetiredKey>& retired = (*found)->retired_keys;
-  for (; keys.size() > 1; keys.pop_back()) retired.push_back({keys.back(), last_height});
+  for (; keys.size() > 1; keys.pop_back()) retired.push_back({keys.back(), last});
   if (retired.empty()) return absl::FailedPreconditionError(fmt::format("{} has had no other key", name));
-  retired.back().last_height = std::max(retired.back().last_height, last_height);
+  const ledger::Tip before = retired.back().last;
+  for (ledger::RetiredKey& key : retired) {
+    if (key.last == before) key.last = last;
+  }
   return absl::OkStatus();
 }
 
@@ -111,7 +114,7 @@ absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, st
 }
 
 absl::Status ratify_producer(ledger::Roster& roster, std::string_view member, std::string_view name,
-                             std::uint64_t height) {
+                             const ledger::Tip& last) {
   ledger::Member* const found = to_edit(roster.find_present_or_former(member));
   if (!found) return absl::NotFoundError(fmt::format(R"(the roster has no member "{}")", member));
   const auto producer = find_named(found->producers, "producer", name);
@@ -119,7 +122,7 @@ absl::Status ratify_producer(ledger::Roster& roster, std::string_view member, st
   if (!(*producer)->revoked_in)
     return absl::FailedPreconditionError(
         fmt::format(R"(producer "{}" is not revoked, so its batches stand anyway)", name));
-  (*producer)->valid_through = height;
+  (*producer)->ratified = last;
   return absl::OkStatus();
 }
 

@@ -12,8 +12,8 @@ absl::Status mark_leaving(ledger::Roster& roster, std::string_view name);
 absl::Status remove_member(ledger::Roster& roster, std::string_view name);
 // Again, to move the end or to trim.
 absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end);
-// All but its present key sign nothing above this height. Again, to raise that for the latest of them.
-absl::Status retire_keys(ledger::Roster& roster, std::string_view name, std::uint64_t last_height);
+// All but its present key stand only for the blocks that lead to `last`. Again, to move that for the latest.
+absl::Status retire_keys(ledger::Roster& roster, std::string_view name, const ledger::Tip& last);
 
 struct MemberChange {
   std::optional<std::string> address;
@@ -28,7 +28,7 @@ absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::
 absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, std::string_view name);
 // These two are for a former member as well.
 absl::Status ratify_producer(ledger::Roster& roster, std::string_view member, std::string_view name,
-                             std::uint64_t height);
+                             const ledger::Tip& last);
 absl::Status set_floor(ledger::Roster& roster, const ledger::Checkpoint& floor);
 
 }  // namespace tallyrun::node

@@ -68,6 +68,7 @@ struct Stream {
     return entry.height() <= chain.size() && chain[entry.height() - 1] == &entry;
   }
   const Entry* end() const { return chain.empty() ? nullptr : chain.back(); }
+  ledger::Tip tip() const { return chain.empty() ? ledger::Tip{} : chain.back()->tip; }
   // Of the chain; null if there is none.
   Entry* block_of(ledger::Sequence sequence) const;
   const Entry* block_of(ledger::ProducerId producer, std::uint64_t number) const;

@@ -135,7 +135,11 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   if (world.chronicle.stream(origin).may_fork() &&
       (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
     const std::string lack = lack_of_alarm(world, statuses, origin);
-    const bool is_unprovable = !lack.empty() && has_branch_under_retired_key(world, origin);
+    const auto has_complained = [&](const auto& told) {
+      return world.oracle.record(told.first).has_complained;
+    };
+    const bool is_unprovable = !lack.empty() && has_branch_under_retired_key(world, origin) &&
+                               std::ranges::any_of(statuses, has_complained);
     return world.trace.unjudged(is_unprovable, kRetiredProof) ? "" : lack;
   }
   std::string lack = lack_in_whole_stream(world, statuses, origin);

@@ -80,7 +80,11 @@ void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query, ledger
 
 void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
-  if (reply.instead && reply.instead->origin == origin) examine(*reply.instead);
+  if (reply.instead && reply.instead->origin == origin) {
+    examine(*reply.instead);
+    if (!context_.roster->find_present_or_former(origin)->retired_keys.empty())
+      hear_dissent(peer, *reply.instead);
+  }
   const bool is_disowned = peer == origin && fences_.in_doubt(origin) && !reply.agrees && !reply.instead;
   if (!is_disowned || !damaged_.contains(origin)) return;
   // The origin has settled without the damaged end, and has no block at that height yet that would stand
@@ -116,6 +120,25 @@ void ForkDetector::examine(const ledger::Seal& other) {
         return {.intact_until = before_damaged_end(archive, other.origin)};
       },
       std::bind_front(&ForkDetector::act_on, this, other.origin));
+}
+
+void ForkDetector::hear_dissent(MemberId peer, const ledger::Seal& other) {
+  context_.run(
+      Executor::kReads,
+      [&archive = context_.archive, roster = context_.roster, other]() -> std::optional<Fork> {
+        const ledger::Member& origin = *roster->find_present_or_former(other.origin);
+        const std::uint64_t height = std::min(other.height, archive.extent(other.origin).end.height);
+        const auto held = seal_at(archive, roster->network, other.origin, height);
+        if (!held || !Fork{*held, other}.is_contradiction()) return std::nullopt;
+        const auto has_signed = [&](const ledger::RetiredKey& it) {
+          return other.signed_by(roster->network, {&it.key, 1});
+        };
+        return std::ranges::any_of(origin.retired_keys, has_signed) ? std::optional{Fork{*held, other}}
+                                                                    : std::nullopt;
+      },
+      [this, peer](const std::optional<Fork>& fork, Instant now) {
+        if (fork && dissent_.proves(peer, *fork, now)) on_contradiction_(*fork, now);
+      });
 }
 
 void ForkDetector::on_stray_floor(const ledger::Checkpoint& floor) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "custody/checking/dissent.h"
 #include "custody/delivering/fences.h"
 #include "custody/trimming/floor_fetcher.h"
 
@@ -48,6 +49,7 @@ class ForkDetector {
   };
 
   Fork confess(Fork fork) const;
+  void hear_dissent(MemberId peer, const ledger::Seal& other);
   void act_on(MemberId origin, const Findings& findings, Instant now);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
 
@@ -60,6 +62,7 @@ class ForkDetector {
   const Floors& floors_;
   const FloorFetcher& fetcher_;
   const OnContradiction on_contradiction_;
+  Dissent dissent_{context_, outbox_};
   std::size_t turn_ = 0;        // among the origins
   std::set<MemberId> damaged_;  // streams, as of the last tick
   Instant audit_at_ = kLongAgo;

@@ -44,28 +44,33 @@ void Replicator::on_candidates(std::vector<streams::Extract> candidates) {
   }
 }
 
-// One that goes back to an older roster is plainly flawed, whatever the voters say.
-bool Replicator::is_barred(const ledger::HashedBlock& block, Instant now) const {
-  if (revocations_.bars(block, now) == nullptr) return false;
+// One that its origin has signed, and that goes back to an older roster, is plainly flawed whatever the
+// voters say.
+bool Replicator::is_barred(const SignedBlock& block, Instant now) const {
+  const std::optional<Revocations::Bar> bar = revocations_.bars(block, now);
+  if (!bar || bar->producer == nullptr) return bar.has_value();
   const ledger::StreamState* state = states_.state_at(block.header.origin, at(block.header.origin).taken);
   return state == nullptr || block.header.terms.roster_version >= state->roster_version;
 }
 
 // They are asked about all that has been checked, so that a long history does not take a round trip a block.
 bool Replicator::awaits_voters(MemberId origin, Instant now) {
-  std::vector<Landmark> chain;
-  ledger::Digest previous = at(origin).taken.hash;
+  const Stream& stream = at(origin);
+  const auto is_next_barred = [&] {
+    return std::ranges::any_of(checks_.of(origin).front().verified->blocks,
+                               [&](const SignedBlock& block) { return is_barred(block, now); });
+  };
+  if (!is_next_barred()) return false;
+  std::vector<const SignedBlock*> chain;
   for (const Checks::Check& check : checks_.of(origin)) {
     if (!check.verified || check.verified->blocks.empty() ||
-        check.verified->blocks.front().header.previous != previous)
+        check.verified->blocks.front().header.previous !=
+            (chain.empty() ? stream.taken.hash : chain.back()->hash))
       break;
-    for (const ledger::HashedBlock& block : check.verified->blocks) {
-      if (!chain.empty() || is_barred(block, now)) chain.push_back({block.header.height, block.hash});
-    }
-    if (chain.empty()) break;
-    previous = chain.back().hash;
+    for (const SignedBlock& block : check.verified->blocks) chain.push_back(&block);
   }
-  return !chain.empty() && revocations_.appeal(origin, std::move(chain), now);
+  revocations_.study(stream.taken, chain, now);
+  return !chain.empty() && is_next_barred() && revocations_.appeal(stream.taken, chain, now);
 }
 
 void Replicator::take_checked(MemberId origin, Instant now) {
@@ -100,12 +105,13 @@ Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check,
       if (tip.offset <= stream.end) stream.gated_at = stream.taken;
       return Verdict::kPause;
     }
-    if (count == sound && !flaw) {
-      await_roster(origin, blocks[count].header.terms.roster_version);
+    if ((count < sound || blocks[count].retirement) && is_barred(blocks[count], now)) {
+      if (revocations_.is_forged(blocks[count])) break;
+      set_flaw(origin, revocations_.objection(blocks[count], now));
       return Verdict::kPause;
     }
-    if (count < sound && is_barred(blocks[count], now)) {
-      set_flaw(origin, revocations_.objection(blocks[count], now));
+    if (count == sound && !flaw) {
+      await_roster(origin, blocks[count].header.terms.roster_version);
       return Verdict::kPause;
     }
     set_flaw(origin, count == sound ? flaw : states_.advance(blocks[count], tip));

@@ -106,7 +106,7 @@ class Replicator {
     return origin == context_.self ? Executor::kOriginLog : Executor::kReplicas;
   }
 
-  bool is_barred(const ledger::HashedBlock& block, Instant now) const;
+  bool is_barred(const SignedBlock& block, Instant now) const;
   bool awaits_voters(MemberId origin, Instant now);
   Verdict take(MemberId origin, Checks::Check& check, std::vector<ledger::HashedBlock>& taken, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);

@@ -12,29 +12,79 @@ void Revocations::follow_roster() {
                           agreement_.majority_at() + kLeasesOfGrace * context_.periods.lease());
 }
 
-const ledger::Producer* Revocations::bars(const ledger::HashedBlock& block, Instant now) const {
+bool Revocations::leads_to(const ledger::Tip& named, const SignedBlock& block) const {
+  const ledger::Digest* hash = lineages_.ancestor(named, block.header.height);
+  return hash != nullptr && *hash == block.hash;
+}
+
+bool Revocations::hangs_on_retired_key(const SignedBlock& block) const {
+  return block.retirement && !leads_to(*block.retirement, block) &&
+         !built_on_.of(block.header.origin).contains({block.header.height, block.hash});
+}
+
+std::optional<Revocations::Bar> Revocations::bars(const SignedBlock& block, Instant now) const {
   const auto appeal = appeals_.find(block.header.origin);
   if (appeal != appeals_.end() && appeal->second.cleared.contains({block.header.height, block.hash}))
-    return nullptr;
+    return std::nullopt;
+  if (hangs_on_retired_key(block)) return Bar{.named = *block.retirement};
   const ledger::Member& origin = *context_.roster->find_present_or_former(block.header.origin);
   for (const ledger::Batch& batch : block.batches) {
     const ledger::Producer* producer = origin.find(batch.producer);
-    if (producer == nullptr || !producer->revoked_in || block.header.height <= producer->valid_through)
-      continue;
+    if (producer == nullptr || !producer->revoked_in || leads_to(producer->ratified, block)) continue;
     const auto binding = binds_from_.lower_bound(*producer->revoked_in);
-    if (binding != binds_from_.end() && now >= binding->second) return producer;
+    if (binding != binds_from_.end() && now >= binding->second) return Bar{producer, producer->ratified};
   }
-  return nullptr;
+  return std::nullopt;
 }
 
-bool Revocations::appeal(MemberId origin, std::vector<Landmark> chain, Instant now) {
+bool Revocations::is_forged(const SignedBlock& block) const {
+  return hangs_on_retired_key(block) && lineages_.ancestor(*block.retirement, block.header.height) != nullptr;
+}
+
+void Revocations::study(const ledger::Tip& taken, Chain chain, Instant now) {
+  if (chain.empty()) return;
+  const MemberId origin = chain.front()->header.origin;
+  built_on_[origin].clear();
+  const auto is_signed = [](const SignedBlock* block) { return !block->retirement; };
+  for (auto block = std::find_if(chain.rbegin(), chain.rend(), is_signed); block != chain.rend(); ++block)
+    built_on_[origin].insert({(*block)->header.height, (*block)->hash});
+
+  std::vector<ledger::Tip> tips;
+  for (const SignedBlock* block : chain) tips.push_back(block->tip_after(tips.empty() ? taken : tips.back()));
+  std::set<ledger::Digest> tried;
+  for (const SignedBlock* block : chain) {
+    for (auto bar = bars(*block, now); bar && tried.insert(bar->named.hash).second; bar = bars(*block, now)) {
+      if (lineages_.learn(origin, bar->named, tips))
+        appeals_[origin] = {.cleared = std::move(appeals_[origin].cleared)};
+    }
+  }
+}
+
+bool Revocations::appeal(const ledger::Tip& taken, Chain chain, Instant now) {
+  const MemberId origin = chain.front()->header.origin;
   Appeal& appeal = appeals_[origin];
-  if (std::exchange(appeal.is_lost, false)) return false;
-  appeal.chain = std::move(chain);
+  appeal.chain.clear();
+  appeal.origin_vouches = true;
+  std::optional<Bar> first;
+  for (const SignedBlock* block : chain) {
+    const std::optional<Bar> bar = bars(*block, now);
+    if (!first) first = bar;
+    if (first) appeal.chain.push_back({block->header.height, block->hash});
+    appeal.origin_vouches &= !bar || bar->producer != nullptr;
+  }
+  if (std::exchange(appeal.is_lost, false)) {
+    lineages_.trace(origin, taken, first.value().named, now);
+    return false;
+  }
   if (appeal.ends_at != kNever) return true;
   appeal.ends_at = now + context_.periods.exchange();
   ask(origin, appeal);
   return true;
+}
+
+void Revocations::on_traced(MemberId origin, Instant now) {
+  appeals_[origin].first_lost_at.reset();
+  on_verdict_(origin, now);
 }
 
 // The last blocks may be a thief's, and a voter may have trimmed the first. So it asks about the last block,
@@ -43,11 +93,11 @@ void Revocations::ask(MemberId origin, Appeal& appeal) {
   const std::size_t size = appeal.chain.size();
   const Landmark& block = appeal.chain[(size >> (appeal.questions++ % std::bit_width(size))) - 1];
   for (const MemberId voter : context_.roster->voters()) {
-    if (voter != context_.self && voter != origin) outbox_.send(voter, ChainQuery{origin, block});
+    if (voter != context_.self && !(voter == origin && appeal.origin_vouches))
+      outbox_.send(voter, ChainQuery{origin, block});
   }
 }
 
-// The origin has vouched by signing.
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   const Landmark& block = reply.query.landmark;
@@ -59,7 +109,8 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
   Landmark& held = appeal.held[peer];
   if (held < block || !is_appealed(held)) held = block;
   const auto vouches = [&](MemberId voter) {
-    return voter == origin || (appeal.held[voter] >= block && is_appealed(appeal.held[voter]));
+    return (voter == origin && appeal.origin_vouches) ||
+           (appeal.held[voter] >= block && is_appealed(appeal.held[voter]));
   };
   if (std::cmp_less(std::ranges::count_if(context_.roster->voters(), vouches),
                     context_.roster->weak_quorum()))
@@ -87,15 +138,22 @@ void Revocations::tick(Instant now) {
   }
 }
 
-ledger::BlockFlaw Revocations::objection(const ledger::HashedBlock& block, Instant now) const {
+ledger::BlockFlaw Revocations::objection(const SignedBlock& block, Instant now) const {
   const auto appeal = appeals_.find(block.header.origin);
   if (appeal == appeals_.end() || now - appeal->second.first_lost_at.value_or(now) < context_.periods.lease())
     return std::nullopt;
+  const std::string name = context_.name_of(block.header.origin);
+  if (const ledger::Producer* producer = bars(block, now).value().producer) {
+    return fmt::format(
+        "block {0} has a batch of the revoked producer '{1}', and too few members had it in time; if it is "
+        "genuine, the governors can let it pass with `tallyrun roster ratify {2} {1}`, at a node that has it",
+        block.header.height, producer->name, name);
+  }
   return fmt::format(
-      "block {0} has a batch of the revoked producer '{1}', and too few members had it in time; if it is "
-      "genuine, the governors can let it pass with `tallyrun roster ratify {2} {1} HEIGHT`, where HEIGHT is "
-      "that of the tip in {2}'s own `tallyrun status --json`",
-      block.header.height, bars(block, now)->name, context_.name_of(block.header.origin));
+      "block {} is signed by a retired key, too few members have it, and it is not known to lead to the "
+      "block at which that key was retired; if it is genuine, the governors can let it pass with `tallyrun "
+      "roster retire-keys {}`, at a node that has it",
+      block.header.height, name);
 }
 
 }  // namespace tallyrun::custody

@@ -1,42 +1,61 @@
-// Makes a revocation bind a stolen node. A block names the roster under which its producers are judged, so a
-// thief could go on naming an old one for ever, and no block shows when it was signed. So a block with a
-// revoked producer's batch is taken only if there is reason to think it older than the revocation:
+// Makes the revocation of a producer, and the retirement of a member's key, bind whoever still has that key.
+// No block shows when it was signed, and a thief could go on naming an old roster or an old height for ever.
+// So a block with such a signature is taken only if there is reason to think it genuine:
 //
-//   - an honest origin could still be saving such blocks, since a majority has only just had that roster;
-//   - a weak quorum of voters has that very block or one built on it, so that an honest one took it in
-//     time; or
-//   - the governors say so.
+//   - it leads to the block that the governors have named by its hash, in ratifying or in retiring;
+//   - a weak quorum of voters has that very block or one built on it, so that an honest one took it in time;
+//   - for a producer: an honest origin could still be saving such blocks, since a majority has only just had
+//     that roster; or
+//   - for a member's key: a block under a present key is built on it.
 #pragma once
 
 #include <set>
 
+#include "custody/delivering/lineages.h"
+#include "custody/delivering/verify.h"
 #include "custody/talking/outbox.h"
 #include "custody/talking/roster_agreement.h"
-#include "ledger/validity.h"
 
 namespace tallyrun::custody {
 
 class Revocations {
  public:
   using OnVerdict = std::function<void(MemberId origin, Instant now)>;
+  using Chain = std::span<const SignedBlock* const>;
+  // Why a block may not be taken.
+  struct Bar {
+    const ledger::Producer* producer = nullptr;  // who is revoked; null for a retired key of the origin
+    ledger::Tip named;                           // what leads there is exempt
+  };
 
-  Revocations(const Context& context, Outbox& outbox, const RosterAgreement& agreement, OnVerdict on_verdict)
-      : context_{context}, outbox_{outbox}, agreement_{agreement}, on_verdict_{std::move(on_verdict)} {}
+  Revocations(const Context& context, Outbox& outbox, const RosterAgreement& agreement, Lineages& lineages,
+              OnVerdict on_verdict)
+      : context_{context},
+        outbox_{outbox},
+        agreement_{agreement},
+        lineages_{lineages},
+        on_verdict_{std::move(on_verdict)} {}
 
   void follow_roster();
-  // The revoked producer for whose sake the block may not be taken, or null.
-  const ledger::Producer* bars(const ledger::HashedBlock& block, Instant now) const;
-  // Asks the voters about a barred block and those after it. True until the verdict; false once, after one
+  std::optional<Bar> bars(const SignedBlock& block, Instant now) const;
+  // Whether a retired key has signed it, and another block is known to belong in its place.
+  bool is_forged(const SignedBlock& block) const;
+  // Lifts the bars that an unbroken chain of blocks after `taken` disposes of by itself.
+  void study(const ledger::Tip& taken, Chain chain, Instant now);
+  // Asks the voters about what is still barred of such a chain. True until the verdict; false once, after one
   // against.
-  [[nodiscard]] bool appeal(MemberId origin, std::vector<Landmark> chain, Instant now);
+  [[nodiscard]] bool appeal(const ledger::Tip& taken, Chain chain, Instant now);
   // Why the stream stops at a barred block, once the voters have had a lease to get it.
-  ledger::BlockFlaw objection(const ledger::HashedBlock& block, Instant now) const;
+  ledger::BlockFlaw objection(const SignedBlock& block, Instant now) const;
   void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
+  // A trace of that stream has got further, so there is no cause for alarm yet.
+  void on_traced(MemberId origin, Instant now);
   void tick(Instant now);
 
  private:
   struct Appeal {
     std::vector<Landmark> chain;
+    bool origin_vouches = false;        // by signing, with a key that is not retired
     std::map<MemberId, Landmark> held;  // by voter: the last of the chain that it is known to have
     unsigned questions = 0;
     Instant ends_at = kNever;  // unless it is open
@@ -45,14 +64,18 @@ class Revocations {
     std::set<Landmark> cleared;  // by those that were won, and not taken yet
   };
 
+  bool hangs_on_retired_key(const SignedBlock& block) const;
+  bool leads_to(const ledger::Tip& named, const SignedBlock& block) const;
   void ask(MemberId origin, Appeal& appeal);
 
   const Context& context_;
   Outbox& outbox_;
   const RosterAgreement& agreement_;
+  Lineages& lineages_;
   const OnVerdict on_verdict_;
   std::map<std::uint64_t, Instant> binds_from_;  // for the versions up to each that was in force in this run
-  std::map<MemberId, Appeal> appeals_;           // by origin
+  MemberMap<std::set<Landmark>> built_on_;  // by origin: under a retired key, and then under a present one
+  std::map<MemberId, Appeal> appeals_;      // by origin
 };
 
 }  // namespace tallyrun::custody

@@ -1,16 +1,29 @@
 #include "custody/delivering/verify.h"
 
 namespace tallyrun::custody {
+namespace {
 
-std::vector<ledger::HashedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
-                                            std::span<const Slice> candidates) {
-  std::vector<ledger::HashedBlock> blocks;
+bool find_signer(SignedBlock& block, const ledger::Member& origin) {
+  if (block.signed_by(origin.keys)) return true;
+  for (const auto& [key, last] : origin.retired_keys) {
+    if (block.header.height > last.height || !block.signed_by({&key, 1})) continue;
+    block.retirement = last;
+    return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::vector<SignedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
+                                    std::span<const Slice> candidates) {
+  std::vector<SignedBlock> blocks;
   for (const Slice& candidate : candidates) {
     absl::StatusOr<ledger::Block> block = ledger::parse_block(candidate);
     if (!block.ok() || block->header.origin != origin.id) break;
     if (!blocks.empty() && !block->header.follows(blocks.back().tip_after({}))) break;
-    ledger::HashedBlock hashed = ledger::hash_block(network, *std::move(block));
-    if (!hashed.signed_by(origin.keys_at(hashed.header.height))) break;
+    SignedBlock hashed{ledger::hash_block(network, *std::move(block))};
+    if (!find_signer(hashed, origin)) break;
     blocks.push_back(std::move(hashed));
   }
   return blocks;

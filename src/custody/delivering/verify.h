@@ -4,15 +4,20 @@
 
 namespace tallyrun::custody {
 
+struct SignedBlock : ledger::HashedBlock {
+  // Where the key that signed it was retired, if it was. The signature then proves nothing by itself.
+  std::optional<ledger::Tip> retirement;
+};
+
 // The longest beginning of `candidates` that is a chain of blocks, each signed by `origin`: whatever a ledger
 // reads, its node can prove against the origin. Whether the first follows what the node holds is left to the
 // caller.
-std::vector<ledger::HashedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
-                                            std::span<const Slice> candidates);
+std::vector<SignedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
+                                    std::span<const Slice> candidates);
 
 // Blocks that their origin has signed. It is all that can be found out without the stream's state.
 struct CheckedRun {
-  std::vector<ledger::HashedBlock> blocks;
+  std::vector<SignedBlock> blocks;
   // So many of them, from the first, have their producers' signatures.
   std::size_t sound = 0;
   // What is wrong with the next. Nothing if it names a later roster, and so cannot be judged yet.

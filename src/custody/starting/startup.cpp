@@ -73,10 +73,6 @@ void Startup::end_waiver(MemberId peer, const Note& note, Instant now) {
 void Startup::on_seal(MemberId peer, const ledger::Seal& shown, Instant now) {
   if (!listens_to(peer)) return;
   if (evidence_.add(shown)) on_evidence(peer, now);
-  // A retired key proves no fork. But if the governors say that the stream went on so far, an old disk
-  // yields.
-  if (shown.height == end().height && shown.height == seal().height && evidence_.stands_though_retired(shown))
-    std::ignore = yields({seal(), shown}, now);
 }
 
 std::optional<Fork> Startup::fork_shown_by(const ledger::Seal& shown) const {
@@ -103,7 +99,9 @@ void Startup::doubt(std::string_view why, Instant now) {
 // An old copy of the disk may end in blocks that were never forwarded, and that a later start did without.
 bool Startup::yields(const Fork& fork, Instant now) {
   if (fork.other.incarnation <= fork.one.incarnation) return false;
-  if (may_doubt() && evidence_.add(fork.other))
+  // A block under a retired key comes here only on the word of enough members.
+  const bool is_retired = !fork.other.signed_by(context_.network, context_.roster->keys_of(context_.self));
+  if (may_doubt() && (evidence_.add(fork.other) || is_retired))
     doubt("a later start has gone on without this disk's last blocks", now);
   if (phase_ != Phase::kSurveying || !recovering()) return false;
   if (!replicator_.idle(context_.self) || !memory_.stored().recovering) return true;

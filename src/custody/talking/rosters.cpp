@@ -34,6 +34,14 @@ Rosters::Shared newest_stored(const Rosters::Shared& configured, std::span<const
 
 }  // namespace
 
+absl::Status Rosters::check_format(const store::Archive& archive) {
+  for (const Bytes& record : records_in(archive)) {
+    if (const absl::Status status = ledger::check_roster_format(record); !status.ok())
+      return absl::FailedPreconditionError("in the data directory: " + std::string{status.message()});
+  }
+  return absl::OkStatus();
+}
+
 Rosters::Shared Rosters::in_force(const Shared& configured, std::span<const Bytes> records) {
   const Shared stored = newest_stored(configured, records);
   return !stored || ledger::standing_of(*configured, *stored) == Standing::kNewer ? configured : stored;

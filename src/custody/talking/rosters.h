@@ -17,6 +17,8 @@ class Rosters {
   // The record that holds the chain, in both stores.
   static constexpr std::string_view kRecord = "roster";
 
+  // A stored chain of another format would be passed over, and then overwritten.
+  static absl::Status check_format(const store::Archive& archive);
   // The roster that a node with this file and these stored records follows. The file says which network it
   // is; after that, a stored chain gives way only to one that continues or overrules it.
   static Shared in_force(const Shared& configured, std::span<const Bytes> records);

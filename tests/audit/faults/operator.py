@@ -113,7 +113,7 @@ class Operator:
         return self._stage.random.choice(self._stage.others(*self._revoked))
 
     def ratify(self, member, producer, height):
-        self._run("roster", "ratify", f"member{member}", producer, str(height))
+        self._insist(self._stage.hosts[member], "ratify", f"member{member}", producer)
         self.apply("ratify", member, height=height)
 
     def reread(self, member, origin):

@@ -1,0 +1,36 @@
+# S2: a fork under a retired key
+
+## How it showed
+
+A member had its old key retired, and then signed two histories with it, below the height at which it was retired. Two ledgers read different payments
+under one sequence, and no node reported it. Two relatives were confirmed. A thief of such a key made a recovering origin drop its log, with one seal.
+And a ratification let pass whatever the member signed up to its height.
+
+## The cause
+
+The roster named a height, and any number of histories have that height. A retired key had to prove no fork, or a thief could halt a stream; but it still
+proved blocks.
+
+## The fix
+
+The roster names a block by its hash, both in retiring and in ratifying. A signature by a retired key proves nothing by itself.
+
+- **Taking.** Such a block is barred like a revoked producer's, in `revocations`. It passes if it leads to the named block, if a block under a present
+  key is built on it, or if a weak quorum has it.
+- **Tracing.** A hash proves backwards, and streams are taken forwards. If the named block is further off than the blocks that can wait in memory, and
+  too few voters can vouch, `lineages` reads ahead to it without storing anything. So one copy is still enough to heal a stream.
+- **Comparing.** A fork may be older than the retirement. So a contradicting seal under a retired key is no longer ignored. In `dissent`, one peer's raises an
+  alarm, and has all voters asked. It halts the stream, or makes an old disk yield, once the roster, the origin or a weak quorum stands behind that block.
+
+Storing such blocks at once and only hiding them from readers was simpler, and was not built: a thief could have spoiled the copy of any node that lags.
+
+## The tests
+
+The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen` and `Revocation.IsLiftedForMoreBlocksThanCanWaitInMemory`.
+
+## The cost
+
+- The roster's format is 4. An older roster is refused by name, in a file or in a store. `roster ratify` asks a node, and takes no height.
+- A node that fetches blocks under a retired key asks the voters about each window of them. Where too few have them, it fetches them twice.
+- If the named block is lost, too few voters hold those before it, and none under the present key is near, the stream waits for the governors.
+- Moving the point of a retirement needs the member's signature, now also downwards.

@@ -1,0 +1,58 @@
+// Finds out which blocks lead to one that the governors have named by its hash.
+//
+// A stream is taken forwards, but a hash proves backwards. Often the blocks that wait to be taken reach as
+// far as the named one. If they do not, the stream is traced: read ahead of the node's copy without being
+// stored, leaving a mark every megabyte. Once the trace arrives, each mark is as good as the named block.
+#pragma once
+
+#include <map>
+
+#include "custody/state/context.h"
+
+namespace tallyrun::custody {
+
+class Lineages {
+ public:
+  using OnProgress = std::function<void(MemberId origin, Instant now)>;
+
+  Lineages(const Context& context, OnProgress on_progress)
+      : context_{context}, on_progress_{std::move(on_progress)} {}
+
+  // The hash of the block of that height which leads to `named`, or is it. Null if that is not known yet.
+  const ledger::Digest* ancestor(const ledger::Tip& named, std::uint64_t height) const;
+  // Takes the tips after the blocks of an unbroken chain. True if more of them are now known to be ancestors.
+  bool learn(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain);
+  // From there to the nearest known ancestor, unless a trace of that stream is under way.
+  void trace(MemberId origin, const ledger::Tip& from, const ledger::Tip& named, Instant now);
+  void on_refetched(const streams::Extract& extract);
+  // Forgets what the node's copies have passed.
+  void tick();
+
+ private:
+  struct Lineage {
+    MemberId origin{};
+    std::map<std::uint64_t, ledger::Tip> ancestors;  // by height
+  };
+  struct Trace {
+    ledger::Tip named, goal;
+    std::vector<ledger::Tip> marks;  // from where it began to where it is
+    Range wanted;
+    bool is_checking = false;
+  };
+  struct Step {
+    std::vector<ledger::Tip> tips;
+    bool strays = false;  // the origin has signed what was fetched, but on another chain
+  };
+
+  Lineage& lineage_of(MemberId origin, const ledger::Tip& named);
+  void fetch(MemberId origin, Trace& trace, std::uint64_t bytes, Instant now);
+  static Step walk(const ledger::Roster& roster, MemberId origin, ledger::Tip from, const Slice& bytes);
+  void on_step(MemberId origin, const Step& step, Instant now);
+
+  const Context& context_;
+  const OnProgress on_progress_;
+  std::map<ledger::Digest, Lineage> lineages_;  // by the hash of the named block
+  std::map<MemberId, Trace> traces_;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,172 @@
+// m4 gets a new key, and the governors retire its first.
+#include "custody/talking/rosters.h"
+#include "engine/test_hostile_origin.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using testing::HasSubstr;
+
+class Retirement : public HostileOrigin {
+ protected:
+  void retire_at(const ledger::Tip& last) {
+    ledger::Roster next = *network.roster;
+    next.members[4].keys = {kPresent.public_key()};
+    next.members[4].retired_keys = {{test_key(4).public_key(), last}};
+    network.node(4).keys = {kPresent};
+    if (network.node(4).engine) network[4].add_key(kPresent, network.now);
+    network.roster = network.enact(next);
+    ASSERT_TRUE(network[1].set_roster(network.roster, network.now).ok());
+    network.run(2s);
+  }
+  void insist(const Members& members, const History& history) {
+    for (const Instant end = network.now + 10s; network.now < end;) hand(members, history);
+  }
+  Payloads read(std::size_t member) { return network.read(member, 4).value_or(Payloads{}); }
+
+  const ledger::SigningKey kPresent = test_key(4, kNextKey);
+};
+
+TEST_F(Retirement, AtABlockThatNobodyHasSeenLetsOnlyThatHistoryPass) {
+  begin(24h);
+  const History named = extend({}, {"a", "pay m1"});
+  retire_at(named.tip);
+  for (const History& other : {extend({}, {"pay m0"}), extend({}, {"a", "pay m0"})}) {
+    insist({0}, other);
+    EXPECT_EQ(read(0), Payloads{});
+  }
+  insist(kHonest, named);
+  expect_kept(kHonest, {"a", "pay m1"});
+}
+
+TEST_F(Retirement, LetsNoOtherHistoryReachAMemberThatWasAway) {
+  begin(24h);
+  network.kill(0);
+  const History named = extend({}, {"pay m1", "b"});
+  hand({1, 2, 3}, named);
+  retire_at(named.tip);
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 0 || as_text(datagram).find("pay m1") == std::string_view::npos;
+  };
+  network.start(0);
+  insist({0}, extend({}, {"pay m0"}));
+  EXPECT_EQ(read(0), Payloads{});
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_read({0}, 4, {"pay m1", "b"}));
+}
+
+TEST_F(Retirement, DoesNotHideAForkThatWasMadeBefore) {
+  begin(24h);
+  const History named = extend({}, {"pay m1", "b"});
+  network.isolate({0});
+  hand({0}, extend({}, {"pay m0"}));
+  hand({1, 2, 3}, named);
+  retire_at(named.tip);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  network.heal();
+  EXPECT_TRUE(network.run_until([&] { return stream_at(0).forked; }));
+}
+
+TEST_F(Retirement, DoesNotHideAForkBetweenTwoMembersBeyondIt) {
+  begin(24h);
+  network.passes = [](auto...) { return false; };
+  hand({0}, extend({}, {"pay m0"}));
+  hand({1}, extend({}, {"pay m1"}));
+  retire_at({});
+  for (const std::size_t member : {0, 2, 3})
+    ASSERT_TRUE(network[member].set_roster(network.roster, network.now).ok());
+  network.passes = [](auto...) { return true; };
+  for (const std::size_t member : {0, 1})
+    EXPECT_TRUE(network.run_until(
+        [&] { return network.node(member).log.find("contradicts this node's copy") != std::string::npos; }));
+}
+
+TEST_F(Retirement, DoesNotHideAForkUnderThePresentKeyBelowIt) {
+  begin(24h);
+  const History named = extend({}, {"pay m1", "b", "c"});
+  network.isolate({0});
+  hand({1, 2, 3}, named);
+  retire_at(named.tip);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  hand({0}, extend({}, {"pay m0"}, kPresent));
+  ASSERT_EQ(read(0), Payloads{"pay m0"});
+  network.heal();
+  EXPECT_TRUE(network.run_until([&] { return stream_at(0).forked; }));
+}
+
+// The two seals convince nobody else, but the member knows that it took its own in good time.
+TEST_F(Retirement, LeavesAMembersOwnCopyAsProofAgainstThePresentKey) {
+  begin(24h);
+  const History named = extend({}, {"a"});
+  hand(kHonest, named);
+  retire_at(named.tip);
+  const ledger::Seal other = extend({}, {"b"}, kPresent).blocks[0].seal();
+  liar->send_message(member_at(0), encode(custody::ChainReply{.query = {kLiar}, .instead = other}));
+  EXPECT_TRUE(network.run_until([&] { return stream_at(0).forked; }));
+}
+
+TEST_F(Retirement, AtABlockThatIsThenLostLetsTheStreamGoOnUnderThePresentKey) {
+  begin(24h);
+  const History before = extend({}, {"a"});
+  retire_at(extend(before, {"lost", "lost too"}).tip);
+  insist(kHonest, extend(before, {"b"}, kPresent));
+  expect_kept(kHonest, {"a", "b"});
+}
+
+TEST_F(Retirement, LetsALongStreamHealFromItsLastCopy) {
+  network.settings.multicast.memory_bytes = 24 << 20;
+  network.start_all();
+  for (std::uint64_t number = 1; number <= 60; ++number) network.save(4, number, std::string(600'000, 'a'));
+  retire_at(stream_at(4).tip);
+  for (const std::size_t member : kHonest) network.wipe(member);
+  for (const std::size_t member : kHonest) network.start(member);
+  EXPECT_TRUE(network.run_until([&] { return stream_at(0).next_sequence == 61; }));
+}
+
+// m3 has stolen the retired key, and shows a block of a later incarnation in place of the log's last.
+TEST_F(Retirement, GivesAThiefNoWayToMakeARecoveringOriginDropItsLog) {
+  network.start_all();
+  network.save(4, 1, "a");
+  network.run(2s);
+  const auto backup = network.node(4).disk.snapshot();
+  network.save(4, 2, "b");
+  network.run(2s);
+  retire_at(stream_at(4).tip);
+  network.run(10s);
+
+  multicast::Multicast& thief = network.turn_liar(3);
+  const ledger::Seal forged =
+      seal_block({network.roster->network, kLiar, UINT64_MAX / 2}, {}, {}, test_key(4)).seal();
+  network.node(3).on_liar_polled = [&](const multicast::Actions&) {
+    thief.send_message(kLiar, encode(custody::ChainReply{.query = {kLiar}, .instead = forged}));
+  };
+  network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
+    const ledger::Signature second = network.batch(4, 2, "b").signature;
+    return to != 4 || std::ranges::search(datagram, second).empty();
+  };
+  network.rewind(4, *backup);
+  network.start(4);
+  network.run(5s);
+  ASSERT_EQ(network.state(4), custody::State::kRecovering);
+  EXPECT_EQ(network.status(4).counters.jumps, 0);
+  EXPECT_FALSE(stream_at(4).forked);
+}
+
+TEST(StoredRoster, OfAnotherFormatStopsTheStartAndIsLeftAlone) {
+  TestNetwork network{1};
+  const store::Settings settings{.owner = {network.roster->network, member_at(0)}};
+  TestNetwork::Node& node = network.node(0);
+  ASSERT_TRUE(store::Archive::open(node.disk, settings)
+                  .value()
+                  ->put(custody::Rosters::kRecord, as_bytes("TRR3 and so on"))
+                  .ok());
+  const auto engine =
+      Engine::open(network.settings, {node.disk, node, {test_key(0)}, network.roster, 1}, network.now);
+  EXPECT_THAT(std::string{engine.status().message()}, HasSubstr("is in format 3"));
+  EXPECT_EQ(
+      as_text(store::Archive::open(node.disk, settings).value()->get(custody::Rosters::kRecord).value()),
+      "TRR3 and so on");
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
