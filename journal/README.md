@@ -93,6 +93,11 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
 | [S2](bug-s2-retired-key-fork.md) | A member forked its stream unseen, with its retired key. |
 | [S3](bug-s3-members-exhaust-memory.md) | A member exhausted another's memory, in four ways. Where each frame, note and message is charged. |
+| [S4](bug-s4-clients-exhaust-memory.md) | A client exhausted a node's memory, in three ways. Where each call is charged. |
+| [S5](bug-s5-idle-connections.md) | An outsider's idle connections ended the API, and failed a store. |
+| [S10](bug-s10-one-request-freezes.md) | One request froze the API, the probes or the key exchanges. |
+| [S11, the reload](bug-s11-reload.md) | SIGHUP applied no change of roles or TLS files. |
+| [H7](bug-h7-slow-reader.md) | A slow reader never got past a large batch, and kept the node from stopping. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
 | [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |

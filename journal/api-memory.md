@@ -1,5 +1,7 @@
 # What a client can cost a node
 
+Since [S4](bug-s4-clients-exhaust-memory.md) we no longer use gRPC's server. What is said of its limits here is history.
+
 **The problem.** A node has one memory limit, its clients may be slow, stuck or wrong, and a large node sends 1.8 GB/s
 to its ledger. The load program is in commit `4781ba0`; the bounds are listed in [docs/api.md](../docs/api.md).
 

@@ -1,5 +1,7 @@
 # Which threads serve the API
 
+Since [S4](bug-s4-clients-exhaust-memory.md) we no longer use gRPC's server. The loops remain, each with its own connections.
+
 **The problem.** A node must answer at once when it is nearly idle (1,000 nodes with a batch every few seconds), cost
 little when sixty share a machine, and stream gigabytes a second when it is large. gRPC 1.51 offers three ways to write
 a server. The two programs behind the figures are in commit `4781ba0`. All were measured on a 32-core virtual machine

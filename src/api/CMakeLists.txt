@@ -1,10 +1,10 @@
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
-find_library(CIVETWEB civetweb REQUIRED)
+pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 
 tallyrun_library(api
-  USES engine net rpc standard_proto absl::synchronization
-       nlohmann_json::nlohmann_json prometheus-cpp::core ${CIVETWEB})
+  LAYERS serving
+  USES engine net rpc standard_proto nlohmann_json::nlohmann_json prometheus-cpp::core PkgConfig::nghttp2)
 
 # The status page's files become string constants.
 set(type.html text/html)

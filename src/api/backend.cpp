@@ -42,15 +42,13 @@ void Backend::time_confirmation(const ledger::Receipt& receipt, Instant saved) {
   });
 }
 
-void Backend::status(bool brief, absl::AnyInvocable<void(v1::NodeStatus)> on_status) {
-  ask([this, brief, on_status = std::move(on_status)](engine::Engine& engine, Instant now) mutable {
-    v1::NodeStatus message = to_message(engine.status(now, brief), *engine.roster(), options_.self, brief);
-    if (options_.transport_counters != nullptr) add_counters(message, *options_.transport_counters);
-    message.set_uptime_seconds(to_seconds(now - started_));
-    *message.mutable_save_seconds() = latencies_.save.to_message();
-    *message.mutable_confirm_seconds() = latencies_.confirm.to_message();
-    on_status(std::move(message));
-  });
+v1::NodeStatus Backend::status(bool brief, Instant now) const {
+  v1::NodeStatus message = to_message(engine_.status(now, brief), *engine_.roster(), options_.self, brief);
+  if (options_.transport_counters != nullptr) add_counters(message, *options_.transport_counters);
+  message.set_uptime_seconds(to_seconds(now - started_));
+  *message.mutable_save_seconds() = latencies_.save.to_message();
+  *message.mutable_confirm_seconds() = latencies_.confirm.to_message();
+  return message;
 }
 
 }  // namespace tallyrun::api

@@ -30,10 +30,11 @@ class Backend : public std::enable_shared_from_this<Backend> {
     });
   }
 
-  // The callbacks run on the engine's thread. `kept` is dropped when the engine has taken the batch.
+  // The callback runs on the engine's thread. `kept` is dropped when the engine has taken the batch.
   void submit(ledger::Batch batch, Duration patience, std::shared_ptr<const void> kept,
               custody::OnOutcome on_outcome);
-  void status(bool brief, absl::AnyInvocable<void(v1::NodeStatus)> on_status);
+  // On the engine's thread.
+  v1::NodeStatus status(bool brief, Instant now) const;
 
  private:
   void time_confirmation(const ledger::Receipt& receipt, Instant saved);

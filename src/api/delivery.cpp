@@ -8,39 +8,75 @@
 namespace tallyrun::api {
 namespace {
 
-void subscribe(Backend& backend, Budget& outbox, Call& call, const v1::SubscribeRequest& request) {
+constexpr std::size_t kCursorBytesMax = 256 << 10;
+
+// A subscription keeps tables by member. Those of the roster cost the same for everybody, but a cursor may
+// also name members that the node has not heard of yet.
+std::size_t bytes_for_strangers(const custody::Interest& interest, const ledger::Roster& roster) {
+  constexpr std::size_t kEntryBytes = 128, kIndexBytes = 16;
+  const auto& positions = interest.cursor.positions;
+  const auto first = positions.lower_bound(roster.next_member_id());
+  if (first == positions.end()) return 0;
+  const std::size_t span = index_of(positions.rbegin()->first) - index_of(roster.next_member_id());
+  return std::distance(first, positions.end()) * kEntryBytes + span * kIndexBytes;
+}
+
+// For its way to the engine. A request that is no larger than most costs nothing beyond its call's slot.
+absl::StatusOr<Budget::Charge> charge_unpacked(const Budget& cursors,
+                                               const google::protobuf::Message& request) {
+  constexpr std::size_t kUsualBytes = 4 << 10, kUnpackingFactor = 16;
+  const std::size_t bytes = request.ByteSizeLong();
+  if (bytes <= kUsualBytes) return nullptr;
+  if (cursors.spent()) return absl::UnavailableError("too many large cursors; try again");
+  return cursors.charge(bytes * kUnpackingFactor);
+}
+
+void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::SubscribeRequest& request) {
+  const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
+  if (!unpacked.ok()) return call.finish(unpacked.status());
   absl::StatusOr<Opening> opening = Opening::of(request);
   if (!opening.ok()) return call.finish(opening.status());
 
   const Duration linger = std::min<Duration>(std::chrono::milliseconds{request.linger_ms()}, 1s);
-  Opening::OnOpen on_open = [&backend, &outbox, linger,
-                             reply = Reply{call}](absl::StatusOr<custody::Interest> interest) {
-    reply.post([&backend, &outbox, linger, interest = std::move(interest)](Call& call) mutable {
-      if (!interest.ok() || !call.open()) return call.finish(interest.status());
-      const auto feed = std::make_shared<Feed>(call, outbox, linger, backend.readers());
-      call.keep(feed);
-      feed->start(backend.delivery(), *std::move(interest));
-    });
+  const auto begin = [&backend, cursors, linger](Call& call, custody::Interest interest,
+                                                 std::size_t extra_bytes) {
+    if (extra_bytes > 0 && cursors.spent())
+      return call.finish(absl::UnavailableError("too many cursors name unknown members; try again"));
+    const auto feed = std::make_shared<Feed>(call, linger, backend.readers());
+    call.keep(feed);
+    call.keep(cursors.charge(extra_bytes));
+    feed->start(backend.delivery(), std::move(interest));
   };
-  backend.ask([opening = *std::move(opening), on_open](engine::Engine& engine, Instant now) mutable {
+  backend.ask([opening = *std::move(opening), begin, unpacked, reply = Reply{call}](engine::Engine& engine,
+                                                                                    Instant now) mutable {
+    const Opening::OnOpen on_open = [&engine, begin, reply](absl::StatusOr<custody::Interest> interest) {
+      if (!interest.ok()) return reply(interest.status());
+      const std::size_t extra_bytes = bytes_for_strangers(*interest, *engine.roster());
+      reply.post([begin, interest = *std::move(interest), extra_bytes](Call& call) mutable {
+        if (call.open()) begin(call, std::move(interest), extra_bytes);
+      });
+    };
     opening.open(engine, on_open, now);
   });
 }
 
-void fetch(Backend& backend, Budget& outbox, Call& call, const v1::FetchRequest& request) {
+void fetch(Backend& backend, Call& call, const v1::FetchRequest& request) {
   const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
   if (!origin.ok()) return call.finish(origin.status());
-  if (outbox.spent()) return call.finish(absl::UnavailableError("too much is being sent; try again"));
+  if (call.route().outbox.spent())
+    return call.finish(absl::UnavailableError("too much is being sent; try again"));
   const absl::StatusOr<custody::Run> run = backend.delivery().fetch(*origin, request.sequence());
   if (!run.ok()) return call.finish(run.status());
-  call.reply(encode_run(*run), outbox.charge(run->block->bytes.size()));
+  call.reply(encode_run(*run));
 }
 
-void commit(Backend& backend, Call& call, const v1::CommitRequest& request) {
+void commit(Backend& backend, const Budget& cursors, Call& call, const v1::CommitRequest& request) {
+  const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
+  if (!unpacked.ok()) return call.finish(unpacked.status());
   if (absl::Status name = check_consumer_name(request.consumer()); !name.ok()) return call.finish(name);
   absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(request.cursor());
   if (!cursor.ok()) return call.finish(cursor.status());
-  backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), reply = Reply{call}](
+  backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), unpacked, reply = Reply{call}](
                   engine::Engine& engine, Instant now) { engine.commit(consumer, cursor, reply, now); });
 }
 
@@ -59,18 +95,24 @@ v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {
 
 void add_delivery(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Delivery";
-  // Two budgets, so that a stalled Fetch cannot hold up the subscribers.
-  const auto subscribers = std::make_shared<Budget>(backend.options().memory_bytes / 8 * 3);
-  const auto fetches = std::make_shared<Budget>(backend.options().memory_bytes / 8);
+  const Options& options = backend.options();
+  // One slow reader of the largest batch must not spend it alone.
+  const Budget subscribers{std::max(options.memory_bytes / 8 * 3, options.payload_bytes_max / 4 * 5)};
+  const Budget cursors{std::max<std::size_t>(options.memory_bytes / 4, 8 << 20)};
 
   router.add<v1::SubscribeRequest>(
-      {service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256},
-      [&, subscribers](Call& call, const auto& request) { subscribe(backend, *subscribers, call, request); });
-  router.add<v1::FetchRequest>(
-      {service, "Fetch", Role::kReader, ThreadGroup::kDelivery},
-      [&, fetches](Call& call, const auto& request) { fetch(backend, *fetches, call, request); });
-  router.add<v1::CommitRequest>({service, "Commit", Role::kReader},
-                                [&](Call& call, const auto& request) { commit(backend, call, request); });
+      {service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256, kCursorBytesMax, Budget{1 << 20},
+       subscribers},
+      [&, cursors](Call& call, const auto& request) { subscribe(backend, cursors, call, request); });
+  router.add<v1::FetchRequest>({.service = service,
+                                .method = "Fetch",
+                                .role = Role::kReader,
+                                .threads = ThreadGroup::kDelivery,
+                                .outbox = Budget{options.memory_bytes / 8}},
+                               [&](Call& call, const auto& request) { fetch(backend, call, request); });
+  router.add<v1::CommitRequest>(
+      {service, "Commit", Role::kReader, ThreadGroup::kCalls, 64, kCursorBytesMax},
+      [&, cursors](Call& call, const auto& request) { commit(backend, cursors, call, request); });
   router.add<v1::ListConsumersRequest>({service, "ListConsumers", Role::kReader}, [&](Call& call,
                                                                                       const auto&) {
     backend.ask([reply = Reply{call}](engine::Engine& engine, Instant) { reply(list_consumers(engine)); });

@@ -11,7 +11,6 @@ namespace {
 
 // Large enough to hide gRPC's cost for each message, and well under the 4 MiB that clients take by default.
 constexpr std::size_t kResponseBytes = 1 << 20;
-constexpr Duration kStall = 1s;
 constexpr Duration kReadFromCache = 100us;
 constexpr std::size_t kAheadMax = 4;
 
@@ -28,12 +27,14 @@ void Feed::wake() {
   if (std::exchange(idle_, false)) read();
 }
 
-Feed::Reading Feed::Reading::of(custody::Subscription& subscription) {
+Feed::Reading Feed::Reading::of(custody::Subscription& subscription, const Budget& outbox) {
   const Instant began = Instant::clock::now();
   Reading reading{subscription.read(kResponseBytes)};
   if (!reading.content.ok()) return reading;
-  for (const custody::Run& run : reading.content->runs) reading.bytes += run.block->bytes.size();
-  reading.laborious = reading.bytes >= kResponseBytes && Instant::clock::now() - began > kReadFromCache;
+  std::size_t bytes = 0;
+  for (const custody::Run& run : reading.content->runs) bytes += run.block->bytes.size();
+  reading.laborious = bytes >= kResponseBytes && Instant::clock::now() - began > kReadFromCache;
+  reading.charge = outbox.charge(bytes);
   return reading;
 }
 
@@ -46,8 +47,15 @@ void Feed::read() {
   }
   idle_ = reading_ahead_;
   if (idle_) return;
-  if (outbox_.spent()) return handle().after(2ms, &Feed::read);
-  const Reading reading = Reading::of(*subscription_);
+  if (!outbox_.spent()) return read_now();
+  // Nobody knows how large the next block is, so those who had to wait read one at a time.
+  outbox_.queue(outbox_.bytes(), weak_from_this(), [handle = handle()](const Budget::Charge& turn) {
+    handle.post([turn](Feed& feed) { feed.read_now(); });
+  });
+}
+
+void Feed::read_now() {
+  const Reading reading = Reading::of(*subscription_, outbox_);
   laborious_ = reading.laborious;
   send(reading);
 }
@@ -56,20 +64,21 @@ void Feed::read_ahead() {
   if (readers_ == nullptr || !laborious_ || reading_ahead_ || ahead_.size() >= kAheadMax || outbox_.spent())
     return;
   reading_ahead_ = true;
-  asio::post(*readers_, [subscription = subscription_, handle = handle()] {
-    handle.post([reading = Reading::of(*subscription)](Feed& feed) mutable {
-      feed.on_read_ahead(std::move(reading));
-    });
+  asio::post(*readers_, [subscription = subscription_, outbox = outbox_, handle = handle()] {
+    std::optional<Reading> reading;
+    if (!outbox.spent()) reading = Reading::of(*subscription, outbox);
+    handle.post(
+        [reading = std::move(reading)](Feed& feed) mutable { feed.on_read_ahead(std::move(reading)); });
   });
 }
 
-void Feed::on_read_ahead(Reading reading) {
+void Feed::on_read_ahead(std::optional<Reading> reading) {
   reading_ahead_ = false;
-  laborious_ = reading.laborious;
   if (!call_->open()) return;
-  reading.charge = outbox_.charge(reading.bytes);
+  if (!reading) return wake();
+  laborious_ = reading->laborious;
   // An empty one is dropped, since the engine's call may have come and gone meanwhile.
-  if (!reading.content.ok() || !reading.content->empty()) ahead_.push_back(std::move(reading));
+  if (!reading->content.ok() || !reading->content->empty()) ahead_.push_back(*std::move(reading));
   read_ahead();
   wake();
 }
@@ -82,30 +91,12 @@ void Feed::send(const Reading& reading) {
   write(encode_subscribe_response(*reading.content));
 }
 
-void Feed::write(const grpc::ByteBuffer& response) {
-  const bool full = response.Length() >= kResponseBytes / 2;
-  charge_ = outbox_.charge(response.Length());
-  writing_since_ = Instant::clock::now();
-  if (!std::exchange(watching_, true)) handle().after(kStall, &Feed::watch_for_stall);
-
-  call_->write(response, [this, full] {
-    const Duration rest = *writing_since_ + linger_ - Instant::clock::now();
-    charge_.reset();
-    writing_since_.reset();
+void Feed::write(const Encoded& response) {
+  const bool full = response.size() >= kResponseBytes / 2;
+  call_->write(response, [this, full, began = Instant::clock::now()] {
+    const Duration rest = began + linger_ - Instant::clock::now();
     full || rest <= 0s ? read() : handle().after(rest, &Feed::read);
   });
-}
-
-// A subscriber may stall for as long as it likes, unless others need the memory that it holds.
-void Feed::watch_for_stall() {
-  watching_ = writing_since_.has_value();
-  if (!watching_) return;
-  if (Instant::clock::now() - *writing_since_ < kStall || !outbox_.spent()) {
-    return handle().after(kStall / 4, &Feed::watch_for_stall);
-  }
-  charge_.reset();
-  ahead_.clear();
-  call_->cancel();
 }
 
 }  // namespace tallyrun::api

@@ -3,8 +3,7 @@
 #include <asio/thread_pool.hpp>
 #include <deque>
 
-#include "api/budget.h"
-#include "api/call.h"
+#include "api/serving/call.h"
 #include "custody/interface/delivery.h"
 
 namespace tallyrun::api {
@@ -15,8 +14,8 @@ class Feed : public std::enable_shared_from_this<Feed> {
  public:
   // `readers` may be null. Otherwise they read from the disk while this thread sends: one that did both would
   // be too slow for a subscriber that has fallen behind the cache ever to catch up.
-  Feed(Call& call, Budget& outbox, Duration linger, asio::thread_pool* readers)
-      : call_{call.shared_from_this()}, outbox_{outbox}, linger_{linger}, readers_{readers} {}
+  Feed(Call& call, Duration linger, asio::thread_pool* readers)
+      : call_{call.shared_from_this()}, outbox_{call.route().outbox}, linger_{linger}, readers_{readers} {}
 
   void start(custody::Delivery& delivery, custody::Interest interest);
 
@@ -24,24 +23,23 @@ class Feed : public std::enable_shared_from_this<Feed> {
   // What becomes one response.
   struct Reading {
     absl::StatusOr<custody::Reading> content;
-    std::size_t bytes = 0;
     bool laborious = false;  // full, and not from the cache
     Budget::Charge charge;   // while it waits
 
-    static Reading of(custody::Subscription& subscription);
+    static Reading of(custody::Subscription& subscription, const Budget& outbox);
   };
 
   Handle<Feed> handle() { return {call_->loop(), weak_from_this()}; }
   void wake();
   void read();
+  void read_now();
   void read_ahead();
-  void on_read_ahead(Reading reading);
+  void on_read_ahead(std::optional<Reading> reading);
   void send(const Reading& reading);
-  void write(const grpc::ByteBuffer& response);
-  void watch_for_stall();
+  void write(const Encoded& response);
 
   std::shared_ptr<Call> call_;
-  Budget& outbox_;
+  const Budget outbox_;
   Duration linger_;
   asio::thread_pool* readers_;
   std::shared_ptr<custody::Subscription> subscription_;
@@ -50,9 +48,6 @@ class Feed : public std::enable_shared_from_this<Feed> {
   bool reading_ahead_ = false;
   bool laborious_ = false;  // the latest reading was
   std::deque<Reading> ahead_;
-  bool watching_ = false;
-  std::optional<Instant> writing_since_;
-  Budget::Charge charge_;  // for the response being written
 };
 
 }  // namespace tallyrun::api

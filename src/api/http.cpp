@@ -1,8 +1,8 @@
 #include "api/http.h"
 
-#include <civetweb.h>
 #include <fmt/core.h>
 
+#include "absl/strings/str_split.h"
 #include "api/diagnosis.h"
 #include "api/metrics.h"
 #include "api/page.h"
@@ -10,57 +10,117 @@
 namespace tallyrun::api {
 namespace {
 
-struct Response {
-  int code = 200;
-  std::string body;
-  std::string_view type = "text/plain";
-};
+constexpr std::size_t kRequestBytesMax = 16 << 10;
+constexpr Duration kExchangeTimeMax = 10s;
 
-Response respond(const Observer& observer, std::string_view method, std::string_view path) {
-  if (method != "GET" && method != "HEAD") return {405, "this server is read-only\n"};
-  for (const PageFile& file : page_files()) {
-    if (file.path == path) return {200, std::string{file.text}, file.type};
+std::string_view phrase_of(int code) {
+  switch (code) {
+    case 200:
+      return "OK";
+    case 400:
+      return "Bad Request";
+    case 404:
+      return "Not Found";
+    case 405:
+      return "Method Not Allowed";
+    default:
+      return "Service Unavailable";
   }
-  const auto status = observer.latest();
-  if (!status) return {503, "the node's engine does not answer\n"};
-  if (path == "/livez") return {200, "alive\n"};
-  if (path == "/readyz")
-    return {is_healthy(*status) ? 200 : 503, status->state() + "\n" + status->detail() + "\n"};
-  if (path == "/metrics") return {200, to_metrics(*status), "text/plain; version=0.0.4"};
-  if (path == "/status.json") return {200, page_data(*status, observer.history()), "application/json"};
-  return {404, "try /, /metrics, /livez, /readyz or /status.json\n"};
-}
-
-int on_request(mg_connection* connection) {
-  const mg_request_info& request = *mg_get_request_info(connection);
-  const std::string_view method = request.request_method;
-  const Response response = respond(*static_cast<const Observer*>(request.user_data), method,
-                                    request.local_uri != nullptr ? request.local_uri : "");
-  const std::string head = fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Type: {}; charset=utf-8\r\nContent-Length: {}\r\nCache-Control: no-store\r\n"
-      "Content-Security-Policy: default-src 'self'\r\nX-Content-Type-Options: nosniff\r\n"
-      "Connection: close\r\n\r\n",
-      response.code, mg_get_response_code_text(connection, response.code), response.type,
-      response.body.size());
-  mg_write(connection, head.data(), head.size());
-  if (method != "HEAD") mg_write(connection, response.body.data(), response.body.size());
-  return response.code;
 }
 
 }  // namespace
 
-absl::StatusOr<HttpServer> serve_http(const std::string& address, Observer& observer) {
-  // With several threads and a short timeout, one stuck client cannot fail a probe.
-  std::array<const char*, 7> options{"listening_ports",    address.c_str(), "num_threads", "3",
-                                     "request_timeout_ms", "2000"};
-  mg_callbacks callbacks{};
-  callbacks.begin_request = on_request;
-  HttpServer server{mg_start(&callbacks, &observer, options.data()), mg_stop};
-  if (server) return server;
-  return absl::UnavailableError(
-      fmt::format("HTTP cannot listen on {}: the port is in use, or the address is not this machine's; "
-                  "change [http] in the configuration",
-                  address));
+class HttpServer::Exchange {
+ public:
+  explicit Exchange(HttpServer& server) : server_{server} {}
+
+  Socket::Greeting operator()(Socket& socket) { return unsent_.empty() ? listen(socket) : answer(socket); }
+
+ private:
+  using enum Socket::Greeting;
+
+  Socket::Greeting listen(Socket& socket) {
+    std::array<std::uint8_t, kRequestBytesMax> buffer;
+    const std::optional<std::size_t> count = socket.read({buffer.data(), buffer.size() - request_.size()});
+    if (!count) return kFailed;
+    request_ += as_text({buffer.data(), *count});
+    const bool whole = request_.find("\n\r\n") != request_.npos || request_.find("\n\n") != request_.npos;
+    if (!whole && request_.size() < buffer.size()) return kUnheard;
+
+    const std::vector<std::string> words =
+        absl::StrSplit(request_.substr(0, request_.find('\n')), absl::MaxSplits(' ', 2));
+    const Response response =
+        whole && words.size() == 3 && words[2].starts_with("HTTP/1.")
+            ? server_.respond(words[0], words[1].substr(0, words[1].find('?')))
+            : Response{400, "text/plain", Slice::copy_of(as_bytes("that is no short request of HTTP/1\n"))};
+    unsent_ = {head_of(response)};
+    if (words[0] != "HEAD") unsent_.push_back(response.body);
+    return answer(socket);
+  }
+
+  static Slice head_of(const Response& response) {
+    return Slice::adopt(
+        fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}; charset=utf-8\r\nContent-Length: "
+                    "{}\r\nCache-Control: no-store\r\n"
+                    "Content-Security-Policy: default-src 'self'\r\nX-Content-Type-Options: nosniff\r\n"
+                    "Connection: close\r\n\r\n",
+                    response.code, phrase_of(response.code), response.type, response.body.size()));
+  }
+
+  Socket::Greeting answer(Socket& socket) {
+    for (Slice& piece : unsent_) {
+      if (piece.empty()) continue;
+      const std::optional<std::size_t> count = socket.write(std::array{piece.view()});
+      if (!count) return kFailed;
+      piece = piece.after(*count);
+      if (!piece.empty()) return kWantsToWrite;
+    }
+    return kDone;
+  }
+
+  HttpServer& server_;
+  std::string request_;
+  std::vector<Slice> unsent_;
+};
+
+HttpServer::HttpServer(Loop& loop, std::vector<Socket> listeners, std::size_t connections_max,
+                       const Observer& observer, const Door& door)
+    : observer_{observer},
+      door_{door},
+      lobby_{loop,
+             std::move(listeners),
+             {.places = connections_max,
+              .visit_time_max = kExchangeTimeMax,
+              .visit = Exchange{*this},
+              .on_done = [](Socket) {},
+              .on_accept_failed = [](const absl::Status&) {}}} {}
+
+HttpServer::Response HttpServer::respond(std::string_view method, std::string_view path) {
+  const auto text = [](int code, std::string body) {
+    return Response{.code = code, .body = Slice::adopt(std::move(body))};
+  };
+  if (method != "GET" && method != "HEAD") return text(405, "this server is read-only\n");
+  for (const PageFile& file : page_files()) {
+    if (file.path == path) return {200, file.type, {nullptr, as_bytes(file.text)}};
+  }
+  const std::shared_ptr<const v1::NodeStatus> status = observer_.latest();
+  if (!status) return text(503, "the node's engine or its API does not answer\n");
+  if (std::exchange(shown_, status) != status) metrics_ = page_data_ = {};
+
+  if (path == "/livez") return text(200, "alive\n");
+  if (path == "/readyz") {
+    if (door_.is_shut()) return text(503, "the API has no room for another client\n");
+    return text(is_healthy(*status) ? 200 : 503, status->state() + "\n" + status->detail() + "\n");
+  }
+  if (path == "/metrics") {
+    if (metrics_.empty()) metrics_ = Slice::adopt(to_metrics(*status));
+    return {200, "text/plain; version=0.0.4", metrics_};
+  }
+  if (path == "/status.json") {
+    if (page_data_.empty()) page_data_ = Slice::adopt(page_data(*status, observer_.history()));
+    return {200, "application/json", page_data_};
+  }
+  return text(404, "try /, /metrics, /livez, /readyz or /status.json\n");
 }
 
 }  // namespace tallyrun::api

@@ -2,14 +2,33 @@
 #pragma once
 
 #include "api/observer.h"
-
-struct mg_context;
+#include "api/serving/door.h"
 
 namespace tallyrun::api {
 
-using HttpServer = std::unique_ptr<mg_context, void (*)(mg_context*)>;
+// Answers one request on each connection, and waits for no client. It must outlive its loop's thread, and the
+// observer and the door must outlive it.
+class HttpServer {
+ public:
+  HttpServer(Loop& loop, std::vector<Socket> listeners, std::size_t connections_max, const Observer& observer,
+             const Door& door);
 
-// The observer must outlive the server.
-absl::StatusOr<HttpServer> serve_http(const std::string& address, Observer& observer);
+ private:
+  struct Response {
+    int code = 200;
+    std::string_view type = "text/plain";
+    Slice body;
+  };
+  class Exchange;
+
+  Response respond(std::string_view method, std::string_view path);
+
+  const Observer& observer_;
+  const Door& door_;
+  // Each is made once for a status, and shared by all who ask.
+  std::shared_ptr<const v1::NodeStatus> shown_;
+  Slice metrics_, page_data_;
+  Lobby lobby_;
+};
 
 }  // namespace tallyrun::api

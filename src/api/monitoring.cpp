@@ -30,12 +30,56 @@ void watch_health(Backend& backend, Call& watcher, const std::string& service,
   });
 }
 
+// A status costs the engine time for every member, and needs no role. So all who wait share one, and the
+// engine rests after it.
+class StatusRounds : public std::enable_shared_from_this<StatusRounds> {
+ public:
+  StatusRounds(Backend& backend, std::shared_ptr<Loop> loop, bool brief)
+      : backend_{backend}, loop_{std::move(loop)}, brief_{brief} {}
+
+  // From any thread.
+  void join(const Reply& reply) {
+    handle().post([reply](StatusRounds& rounds) {
+      rounds.waiting_.push_back(reply);
+      if (!rounds.busy_) rounds.begin();
+    });
+  }
+
+ private:
+  static constexpr int kRestFactor = 9;
+  // Or a thread that was kept from its core would seem to have worked for long.
+  static constexpr Duration kRestMax = 100ms;
+
+  Handle<StatusRounds> handle() { return {loop_, weak_from_this()}; }
+
+  void begin() {
+    busy_ = !waiting_.empty();
+    if (!busy_) return;
+    backend_.ask([&backend = backend_, brief = brief_, handle = handle(),
+                  round = std::exchange(waiting_, {})](engine::Engine&, Instant now) {
+      const Instant began = Instant::clock::now();
+      const Encoded status = serialize(backend.status(brief, now));
+      const Duration rest = std::min((Instant::clock::now() - began) * kRestFactor, kRestMax);
+      for (const Reply& reply : round) reply(status);
+      handle.post([rest](StatusRounds& rounds) { rounds.handle().after(rest, &StatusRounds::begin); });
+    });
+  }
+
+  Backend& backend_;
+  const std::shared_ptr<Loop> loop_;
+  const bool brief_;
+  std::vector<Reply> waiting_;
+  bool busy_ = false;
+};
+
 }  // namespace
 
-void add_monitoring(Router& router, Backend& backend) {
+void add_monitoring(Router& router, Backend& backend, const std::shared_ptr<Loop>& loop) {
+  const auto brief = std::make_shared<StatusRounds>(backend, loop, true);
+  const auto full = std::make_shared<StatusRounds>(backend, loop, false);
   router.add<v1::GetStatusRequest>(
       {"tallyrun.v1.Monitoring", "GetStatus", Role::kAnyone},
-      [&](Call& call, const auto& request) { backend.status(request.brief(), Reply{call}); });
+      [=](Call& call, const auto& request) { (request.brief() ? brief : full)->join(Reply{call}); });
 
   const std::string health = "grpc.health.v1.Health";
   const auto known = [&router](const HealthCheckRequest& request) {

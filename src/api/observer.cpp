@@ -29,11 +29,11 @@ Sample sample_between(const v1::NodeStatus& before, const v1::NodeStatus& after)
 
 }  // namespace
 
-void Observer::start(const std::shared_ptr<rpc::Loop>& loop) { look({loop, weak_from_this()}); }
+void Observer::start(const std::shared_ptr<Loop>& loop) { look({loop, weak_from_this()}); }
 
 void Observer::look(const Handle<Observer>& handle) {
-  backend_.status(false, [handle](v1::NodeStatus status) {
-    handle.post([handle, status = std::move(status)](Observer& observer) mutable {
+  backend_.ask([&backend = backend_, handle](engine::Engine&, Instant now) {
+    handle.post([handle, status = backend.status(false, now)](Observer& observer) mutable {
       observer.record(std::move(status));
       handle.after(1s, [handle](Observer& later) { later.look(handle); });
     });

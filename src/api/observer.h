@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "api/backend.h"
-#include "api/call.h"
+#include "api/serving/loop.h"
 
 namespace tallyrun::api {
 
@@ -26,7 +26,7 @@ class Observer : public std::enable_shared_from_this<Observer> {
   explicit Observer(Backend& backend) : backend_{backend} {}
 
   // Goes on until the loop stops.
-  void start(const std::shared_ptr<rpc::Loop>& loop);
+  void start(const std::shared_ptr<Loop>& loop);
 
   // From any thread. Nothing if the engine has not answered for several seconds, or not yet.
   std::shared_ptr<const v1::NodeStatus> latest() const;

@@ -32,8 +32,19 @@ void offer_roster(Backend& backend, Call& call, std::string_view text,
   });
 }
 
+// Each value and table takes up to 300 bytes once it is parsed, however short its text.
+bool has_too_many_parts(std::string_view toml) {
+  constexpr std::ptrdiff_t kPartsMax = 200'000;
+  constexpr std::string_view kMarks = "=,.[";
+  return std::ranges::count_if(toml, [&](char letter) { return kMarks.find(letter) != kMarks.npos; }) >
+         kPartsMax;
+}
+
 // The text is read on the API's thread, but its history against the engine's.
 void apply_roster(Backend& backend, Call& call, v1::ApplyRosterRequest request) {
+  if (has_too_many_parts(request.roster_toml()))
+    return call.finish(
+        absl::InvalidArgumentError("the roster has too many parts; give the node its file instead"));
   backend.ask(
       [&backend, request = std::move(request), reply = Reply{call}](engine::Engine& engine, Instant) mutable {
         reply.post([&backend, request = std::move(request), present = engine.roster()](Call& call) {
@@ -69,7 +80,7 @@ void get_checkpoint(Backend& backend, Call& call, const v1::GetCheckpointRequest
 void add_operation(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Operation";
   router.add<v1::WaiveMembersRequest>(
-      {service, "WaiveMembers", Role::kOperator, ThreadGroup::kCalls, 4},
+      {service, "WaiveMembers", Role::kOperator, ThreadGroup::kCalls, 4, 16 << 10},
       [&](Call& call, const auto& request) { waive(backend, call, request); });
   router.add<v1::ApplyRosterRequest>(
       {service, "ApplyRoster", Role::kOperator, ThreadGroup::kCalls, 4, 4 << 20},

@@ -1,4 +1,5 @@
-// gRPC's own reflection service would bring a pool of polling threads to every node.
+#include <google/protobuf/descriptor.pb.h>
+
 #include "api/services.h"
 #include "grpc/reflection/v1alpha/reflection.pb.h"
 
@@ -8,6 +9,10 @@ namespace {
 using google::protobuf::FileDescriptor;
 using Request = grpc::reflection::v1alpha::ServerReflectionRequest;
 using Response = grpc::reflection::v1alpha::ServerReflectionResponse;
+
+// Room for a host's name and a symbol. Protobuf looks up every prefix of a symbol, in time that grows as the
+// square of its length.
+constexpr std::size_t kRequestBytesMax = 512;
 
 void add_with_imports(Response& response, const FileDescriptor& file) {
   google::protobuf::FileDescriptorProto description;
@@ -33,15 +38,17 @@ Response answer(const Router& router, const Request& request) {
   } else if (const FileDescriptor* file = file_asked_for(request)) {
     add_with_imports(response, *file);
   } else {
-    response.mutable_error_response()->set_error_code(grpc::StatusCode::NOT_FOUND);
+    response.mutable_error_response()->set_error_code(static_cast<int>(absl::StatusCode::kNotFound));
     response.mutable_error_response()->set_error_message("no such file, symbol or extension");
   }
   return response;
 }
 
 void converse(const Router& router, Call& call) {
-  call.read<Request>([&](const std::optional<Request>& request) {
-    if (!request) return call.finish(absl::OkStatus());
+  call.read([&](const std::optional<api::Request>& bytes) {
+    if (!bytes) return call.finish(absl::OkStatus());
+    const std::optional<Request> request = call.parse<Request>(*bytes);
+    if (!request) return;
     call.write(serialize(answer(router, *request)), [&] { converse(router, call); });
   });
 }
@@ -50,7 +57,7 @@ void converse(const Router& router, Call& call) {
 
 void add_reflection(Router& router) {
   router.add({"grpc.reflection.v1alpha.ServerReflection", "ServerReflectionInfo", Role::kAnyone,
-              ThreadGroup::kCalls, 8},
+              ThreadGroup::kCalls, 8, kRequestBytesMax},
              [&router](Call& call) { converse(router, call); });
 }
 

@@ -36,25 +36,30 @@ class Encoder {
   void share(int field, const Slice& bytes) {
     nested(field, bytes.size());
     cut();
-    slices_.emplace_back(
-        const_cast<std::uint8_t*>(bytes.data()), bytes.size(),
-        [](void* owner) { delete static_cast<Slice*>(owner); }, new Slice{bytes});
+    encoded_.pieces.push_back(bytes);
+    shares_ = true;
+  }
+  // What has been shared since the last call came from this block.
+  void count(const ledger::Block& block) {
+    if (std::exchange(shares_, false)) encoded_.bytes_kept += block.bytes.size();
   }
 
-  grpc::ByteBuffer finish() {
+  Encoded finish() {
     cut();
-    return {slices_.data(), slices_.size()};
+    return std::move(encoded_);
   }
 
  private:
   void cut() {
-    if (!copied_.empty()) slices_.emplace_back(copied_.data(), copied_.size());
+    if (!copied_.empty()) encoded_.pieces.push_back(Slice::copy_of(copied_));
+    encoded_.bytes_kept += copied_.size();
     copied_.clear();
   }
 
   Bytes copied_;
   Writer writer_{copied_};
-  std::vector<grpc::Slice> slices_;
+  Encoded encoded_;
+  bool shares_ = false;
 };
 
 std::size_t size_of(const ledger::Batch& batch) {
@@ -91,6 +96,7 @@ void write(Encoder& encoder, const custody::Run& run) {
     encoder.nested(v1::Run::kBatchesFieldNumber, size_of(batch));
     write(encoder, batch);
   }
+  encoder.count(*run.block);
 }
 
 v1::StreamFault::Kind to_message(custody::StreamFault::Kind kind) {
@@ -120,13 +126,13 @@ std::string serialize(const custody::StreamFault& fault) {
 
 }  // namespace
 
-grpc::ByteBuffer encode_run(const custody::Run& run) {
+Encoded encode_run(const custody::Run& run) {
   Encoder encoder;
   write(encoder, run);
   return encoder.finish();
 }
 
-grpc::ByteBuffer encode_subscribe_response(const custody::Reading& reading) {
+Encoded encode_subscribe_response(const custody::Reading& reading) {
   Encoder encoder;
   for (const custody::Run& run : reading.runs) {
     encoder.nested(v1::SubscribeResponse::kRunsFieldNumber, size_of(run));

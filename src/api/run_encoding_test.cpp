@@ -1,6 +1,5 @@
 #include "api/run_encoding.h"
 
-#include <grpcpp/impl/codegen/proto_utils.h>
 #include <gtest/gtest.h>
 
 #include "base/random.h"
@@ -37,9 +36,11 @@ v1::Run as_generated_code_has_it(const custody::Run& run) {
 }
 
 template <typename Message>
-Message parse(grpc::ByteBuffer bytes) {
+Message parse(const Encoded& encoded) {
+  std::string bytes;
+  for (const Slice& piece : encoded.pieces) bytes += as_text(piece.view());
   Message message;
-  EXPECT_TRUE(grpc::SerializationTraits<Message>::Deserialize(&bytes, &message).ok());
+  EXPECT_TRUE(message.ParseFromString(bytes));
   return message;
 }
 
@@ -64,12 +65,10 @@ TEST(RunEncoding, SharesALargePayloadAndKeepsItAlive) {
   std::optional<custody::Run> run = run_with({1 << 20}, random);
   const std::uint8_t* const payload = run->batches[0].payload.data();
   const std::string expected{as_text(run->batches[0].payload.view())};
-  const grpc::ByteBuffer encoded = encode_run(*run);
+  const Encoded encoded = encode_run(*run);
   run.reset();
 
-  std::vector<grpc::Slice> slices;
-  ASSERT_TRUE(encoded.Dump(&slices).ok());
-  EXPECT_EQ(slices.back().begin(), payload);
+  EXPECT_EQ(encoded.pieces.back().data(), payload);
   EXPECT_TRUE(parse<v1::Run>(encoded).batches(0).payload() == expected);
 }
 

@@ -1,83 +1,102 @@
 #include "api/server.h"
 
 #include <fmt/core.h>
-#include <grpc/support/log.h>
-#include <grpcpp/server.h>
 
-#include "absl/synchronization/mutex.h"
 #include "api/http.h"
-#include "api/listener.h"
 #include "api/services.h"
 #include "base/try.h"
 #include "net/address.h"
 
 namespace tallyrun::api {
+namespace {
+
+// More would take too much memory, however many descriptors there are.
+constexpr std::size_t kSeatsMax = 584, kLobbyPlacesMax = 128;
+constexpr std::size_t kLargeFramersMax = 8;
+// For the last receipts to leave.
+constexpr Duration kFarewell = 100ms;
+
+absl::StatusOr<std::vector<Socket>> listen_for(std::string_view table, const std::string& address) {
+  absl::StatusOr<std::vector<Socket>> sockets = listen_on(address);
+  if (sockets.ok()) return sockets;
+  return absl::UnavailableError(fmt::format("{} cannot listen on {}: {}; change [{}] in the configuration",
+                                            table == "api" ? "the API" : "HTTP", address,
+                                            std::string{sockets.status().message()}, table));
+}
+
+}  // namespace
+
+absl::StatusOr<Tls> tls_for(const std::string& listen, const Access& access) {
+  if (!access.tls.empty() || net::is_local(listen)) return Tls::load(access.tls);
+  return absl::InvalidArgumentError(fmt::format(
+      "the API may listen on {} only with tls_certificate, tls_key and tls_client_ca; or use 127.0.0.1",
+      listen));
+}
 
 struct Server::Parts {
   std::shared_ptr<Backend> backend;
   Router router;
-  std::vector<std::shared_ptr<rpc::Loop>> loops;
-  std::unique_ptr<grpc::Server> grpc;
+  Hall hall{router,
+            std::make_shared<Loop>("rpc"),
+            {},
+            Budget{backend->options().memory_bytes / 8},
+            Budget{kLargeFramersMax}};
+  Loop door_loop{"door"};
+  std::optional<Door> door;
   std::shared_ptr<Observer> observer;
   std::optional<HttpServer> http;
 };
 
 absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, engine::Engine& engine,
                                                       custody::Workers& workers) {
-  // gRPC would write a line for every bad handshake, past our log and its limits.
-  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
+  absl::StatusOr<Tls> tls = tls_for(options.listen, options.access);
+  TALLYRUN_TRY(tls);
+  absl::StatusOr<std::vector<Socket>> http_sockets = std::vector<Socket>{};
+  if (!options.http_listen.empty()) http_sockets = listen_for("http", options.http_listen);
+  TALLYRUN_TRY(http_sockets);
+  absl::StatusOr<std::vector<Socket>> sockets = listen_for("api", options.listen);
+  TALLYRUN_TRY(sockets);
 
-  // Debian builds Abseil with its deadlock detector, which puts one global lock inside each of gRPC's.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-
-  auto parts = std::make_unique<Parts>();
-  parts->router.enforce(options.roles);
-  parts->backend = std::make_shared<Backend>(options, engine, workers);
+  std::unique_ptr<Parts> parts{new Parts{std::make_shared<Backend>(options, engine, workers)}};
+  while (parts->hall.delivery_loops.size() < options.delivery_threads)
+    parts->hall.delivery_loops.push_back(std::make_shared<Loop>("rpc"));
+  parts->router.enforce(options.access.roles);
   add_submission(parts->router, *parts->backend);
   add_delivery(parts->router, *parts->backend);
   add_operation(parts->router, *parts->backend);
-  add_monitoring(parts->router, *parts->backend);
+  add_monitoring(parts->router, *parts->backend, parts->hall.calls_loop);
   add_reflection(parts->router);
 
-  if (!options.http_listen.empty()) {
+  const std::size_t eighth = std::max<std::size_t>(options.descriptors_max / 8, 2);
+  const std::size_t lobby_places = std::min(eighth, kLobbyPlacesMax);
+  parts->door.emplace(
+      parts->door_loop, *std::move(sockets), parts->hall,
+      Door::Settings{lobby_places, std::min(6 * eighth, kSeatsMax), *std::move(tls), options.complain});
+  if (!http_sockets->empty()) {
     parts->observer = std::make_shared<Observer>(*parts->backend);
-    absl::StatusOr<HttpServer> http = serve_http(options.http_listen, *parts->observer);
-    TALLYRUN_TRY(http);
-    parts->http = *std::move(http);
+    parts->observer->start(parts->hall.calls_loop);
+    parts->http.emplace(parts->door_loop, *std::move(http_sockets), lobby_places, *parts->observer,
+                        *parts->door);
   }
-
-  grpc::ServerBuilder builder;
-  int port = 0;
-  TALLYRUN_TRY(add_listener(builder, options, &port));
-  builder.RegisterService(&parts->router);
-  std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues(1 + options.delivery_threads);
-  for (auto& queue : queues) queue = builder.AddCompletionQueue();
-  parts->grpc = builder.BuildAndStart();
-  if (!parts->grpc) {
-    return absl::UnavailableError(
-        fmt::format("the API cannot listen on {}: the port is in use, the address is not this machine's, or "
-                    "a TLS file is unusable; change [api] in the configuration",
-                    options.listen));
-  }
-  if (net::is_local(options.listen)) stop_pacing_loopback(port);
-
-  for (auto& queue : queues) {
-    const auto& loop = parts->loops.emplace_back(std::make_shared<rpc::Loop>(std::move(queue)));
-    const bool first = parts->loops.size() == 1;
-    if (first) parts->router.serve(ThreadGroup::kCalls, loop);
-    if (!first || options.delivery_threads == 0) parts->router.serve(ThreadGroup::kDelivery, loop);
-  }
-  if (parts->observer) parts->observer->start(parts->loops.front());
   return std::unique_ptr<Server>{new Server{std::move(parts)}};
 }
 
 Server::Server(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
 
+// No client can make this last: the loops close their connections as they are.
 Server::~Server() {
-  // Time for the last receipts to leave. Then every call is cancelled.
-  parts_->grpc->Shutdown(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(100, GPR_TIMESPAN)));
-  for (const auto& loop : parts_->loops) loop->stop();
+  parts_->door_loop.stop();
+  if (parts_->router.has_calls()) std::this_thread::sleep_for(kFarewell);
+  parts_->hall.calls_loop->stop();
+  for (const std::shared_ptr<Loop>& loop : parts_->hall.delivery_loops) loop->stop();
   parts_->backend->stop_readers();
+}
+
+absl::Status Server::change_access(const Access& access) {
+  absl::StatusOr<Tls> tls = tls_for(parts_->backend->options().listen, access);
+  TALLYRUN_TRY(tls);
+  parts_->door->change_access(*std::move(tls), access.roles);
+  return absl::OkStatus();
 }
 
 }  // namespace tallyrun::api

@@ -1,30 +1,40 @@
 // The node's face to its own member: the gRPC services of proto/, and HTTP for metrics and the status page.
 #pragma once
 
-#include <filesystem>
-
-#include "api/roles.h"
+#include "api/serving/roles.h"
+#include "api/serving/tls.h"
 #include "engine/engine.h"
 #include "net/counters.h"
 
 namespace tallyrun::api {
 
+// Who may call.
+struct Access {
+  TlsFiles tls;  // all three or none. Without them, only loopback is allowed
+  Roles roles;   // only with TLS, since a client has no name without
+};
+
+// Fails if the files are unusable, or if the address needs them and there are none.
+absl::StatusOr<Tls> tls_for(const std::string& listen, const Access& access);
+
 struct Options {
   MemberId self{};
   std::string listen;  // "host:port" or "unix:PATH"
-  // All three or none. Without them, only loopback is allowed.
-  std::filesystem::path tls_certificate, tls_key, tls_client_ca;
-  Roles roles;              // only with TLS, since a client has no name without
+  Access access;
   std::string http_listen;  // empty: off
   // For requests on their way to the engine, and responses on their way to subscribers.
   std::size_t memory_bytes = 32 << 20;
+  // For the connections of gRPC and HTTP together.
+  std::size_t descriptors_max = 256;
   std::size_t payload_bytes_max = custody::Settings{}.payload_bytes_max;
-  // Threads that read and send for subscribers. One more serves all other calls, and with 0 those too: that
+  // Threads for the connections of subscribers. One more serves all other calls, and with 0 those too: that
   // takes a third less CPU at low rates, but a receipt may then wait for a subscriber's read from disk.
   std::size_t delivery_threads = 0;
 
   // For the status, which reads them on the engine's thread.
   const net::Counters* transport_counters = nullptr;
+  // For the log, from any thread.
+  std::function<void(std::string_view event, const std::string& text)> complain = [](auto&&...) {};
 };
 
 class Server {
@@ -34,6 +44,10 @@ class Server {
   static absl::StatusOr<std::unique_ptr<Server>> start(const Options& options, engine::Engine& engine,
                                                        custody::Workers& workers);
   ~Server();
+
+  // Holds for all calls from now on. Clients that may have lost a right lose their connections. On an error,
+  // nothing changes.
+  absl::Status change_access(const Access& access);
 
  private:
   struct Parts;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/backend.h"
-#include "api/router.h"
+#include "api/serving/router.h"
 
 namespace tallyrun::api {
 
@@ -10,7 +10,7 @@ void add_submission(Router& router, Backend& backend);
 void add_delivery(Router& router, Backend& backend);
 void add_operation(Router& router, Backend& backend);
 // Also gRPC's standard health service.
-void add_monitoring(Router& router, Backend& backend);
+void add_monitoring(Router& router, Backend& backend, const std::shared_ptr<Loop>& loop);
 // gRPC's standard reflection service.
 void add_reflection(Router& router);
 

@@ -1,4 +1,3 @@
-#include "api/read_queue.h"
 #include "api/services.h"
 #include "api/submit_stream.h"
 #include "base/try.h"
@@ -8,8 +7,7 @@ namespace tallyrun::api {
 namespace {
 
 constexpr Duration kAwaitMax = 10min;
-// The listener has a limit, and the engine a clear answer for what is just above its own.
-constexpr std::size_t kAnySize = SIZE_MAX;
+constexpr std::size_t kWideWindows = 4;
 
 absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Options& options,
                                       const v1::DescribeRequest& request) {
@@ -43,9 +41,23 @@ void answer(Call& call, custody::Outcome outcome) {
                       with_patience(*call.loop(), std::move(saved->hold)));
   }
   const v1::Refusal refusal = to_message(std::get<custody::Refusal>(outcome));
-  call.context().AddTrailingMetadata("reason", refusal.reason());
-  call.context().AddTrailingMetadata("retry-after-ms", std::to_string(refusal.retry_after_ms()));
-  call.finish({static_cast<absl::StatusCode>(refusal.code()), refusal.message()});
+  call.finish(
+      Ending{{static_cast<absl::StatusCode>(refusal.code()), refusal.message()},
+             {{"reason", refusal.reason()}, {"retry-after-ms", std::to_string(refusal.retry_after_ms())}}});
+}
+
+void submit_one(Backend& backend, const Budget& inbox, Call& call, Request request) {
+  absl::StatusOr<SubmitRequest> parsed = parse_submit_request(request.bytes);
+  if (!parsed.ok()) return call.finish(parsed.status());
+  // Only the engine can tell a retry from a new batch, so only it may refuse one. A request that has a charge
+  // has had its turn already.
+  if (!request.charge && inbox.spent())
+    return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
+  submit(
+      backend, inbox, *std::move(parsed), std::move(request.charge),
+      [reply = Reply{call}.without_slot()](custody::Outcome outcome) {
+        reply.post([outcome = std::move(outcome)](Call& call) mutable { answer(call, std::move(outcome)); });
+      });
 }
 
 void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
@@ -55,18 +67,23 @@ void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
   if (!receipt.ok()) return call.finish(receipt.status());
   if (!v1::Level_IsValid(request.level())) return call.finish(absl::InvalidArgumentError("unknown level"));
 
-  const Duration patience =
-      std::min<Duration>(call.context().deadline() - std::chrono::system_clock::now(), kAwaitMax);
-  backend.ask(
-      [receipt = *receipt, level = kLevels[request.level()], patience, reply = Reply{call}](
-          engine::Engine& engine, Instant now) { engine.await(receipt, level, now + patience, reply, now); });
+  const Instant deadline = std::min(call.deadline(), Instant::clock::now() + kAwaitMax);
+  backend.ask([receipt = *receipt, level = kLevels[request.level()], deadline, reply = Reply{call}](
+                  engine::Engine& engine, Instant now) {
+    engine.await(receipt, level, deadline, reply.without_slot(), now);
+  });
 }
 
 }  // namespace
 
 void add_submission(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Submission";
-  const auto inbox = std::make_shared<Budget>(backend.options().memory_bytes / 2);
+  const Options& options = backend.options();
+  const Budget inbox{options.memory_bytes / 2};
+  // With room to spare, so that a batch that is somewhat too large gets the engine's own clear answer.
+  const std::size_t request_bytes_max = options.payload_bytes_max + (1 << 20);
+  // One slow sender of the largest batch must not spend it alone.
+  const Budget arrivals{std::max(options.memory_bytes / 2, request_bytes_max + (1 << 20))};
 
   router.add<v1::DescribeRequest>(
       {service, "Describe", Role::kSubmitter}, [&](Call& call, const v1::DescribeRequest& request) {
@@ -76,27 +93,20 @@ void add_submission(Router& router, Backend& backend) {
         });
       });
 
-  const auto on_request = [&, inbox](Call& call, std::optional<v1::SubmitRequest> request) {
-    if (!request) return call.finish(absl::InvalidArgumentError("the call has no request"));
-    // Only the engine can tell a retry from a new batch, so only it may refuse one.
-    if (inbox->spent()) return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
-    submit(backend, *inbox, *std::move(request), [reply = Reply{call}](custody::Outcome outcome) {
-      reply.post([outcome = std::move(outcome)](Call& call) mutable { answer(call, std::move(outcome)); });
-    });
-  };
-  const auto queue = std::make_shared<ReadQueue>([on_request](Call& call, const ReadQueue::Turn& turn) {
-    call.read<v1::SubmitRequest>(
-        [on_request, &call, turn](auto request) { on_request(call, std::move(request)); });
-  });
-  router.add({service, "Submit", Role::kSubmitter, ThreadGroup::kCalls, 1024, kAnySize},
-             [queue](Call& call) { queue->add(call); });
-
-  router.add({service, "SubmitStream", Role::kSubmitter, ThreadGroup::kCalls, 64, kAnySize},
-             [&, inbox](Call& call) {
-               const auto stream = std::make_shared<SubmitStream>(call, backend, *inbox);
-               call.keep(stream);
-               stream->read();
+  router.add({service, "Submit", Role::kSubmitter, ThreadGroup::kCalls, 1024, request_bytes_max, arrivals},
+             [&backend, inbox](Call& call) {
+               call.read_single([&backend, inbox, &call](Request request) {
+                 submit_one(backend, inbox, call, std::move(request));
+               });
              });
+
+  router.add(
+      {service, "SubmitStream", Role::kSubmitter, ThreadGroup::kCalls, 64, request_bytes_max, arrivals},
+      [&backend, budgets = SubmitStream::Budgets{inbox, Budget{kWideWindows}}](Call& call) {
+        const auto stream = std::make_shared<SubmitStream>(call, backend, budgets);
+        call.keep(stream);
+        stream->read();
+      });
 
   router.add<v1::AwaitRequest>(
       {service, "Await", Role::kSubmitter, ThreadGroup::kCalls, 1024},

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <grpc/support/cpu.h>
 #include <unistd.h>
 
 #include "cli/arguments.h"
@@ -8,6 +9,11 @@
 
 // jemalloc's settings. What is freed stays resident for a while, so any of it must serve any thread and size.
 const char* malloc_conf = "narenas:1,oversize_threshold:0,lg_extent_max_active_fit:64,dirty_decay_ms:300";
+
+// gRPC's client keeps an idle thread for each core of the machine, and has no setting for it. These take the
+// place of its own functions.
+unsigned gpr_cpu_num_cores() { return 1; }
+unsigned gpr_cpu_current_cpu() { return 0; }
 
 namespace tallyrun::cli {
 namespace {

@@ -99,6 +99,16 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::filesystem
   return config;
 }
 
+std::vector<std::string> changes_for_a_restart(const Config& running, const Config& wanted) {
+  std::vector<std::string> keys;
+  for (const ConfigField& field : config_fields()) {
+    const bool is_reloaded = field.table == "member" || (field.table == "api" && field.key != "listen");
+    if (!is_reloaded && field.write(running) != field.write(wanted))
+      keys.push_back(fmt::format("{}.{}", field.table, field.key));
+  }
+  return keys;
+}
+
 std::string to_toml(const Config& config) {
   std::string text;
   std::string_view table;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/rate.h"
@@ -51,5 +52,7 @@ absl::StatusOr<Config> load_config(const std::filesystem::path& file);
 // `file` is for error messages and relative paths only.
 absl::StatusOr<Config> parse_config(std::string_view text, const std::filesystem::path& file);
 std::string to_toml(const Config& config);
+// The keys, as "table.key", that differ and that a running node cannot change.
+std::vector<std::string> changes_for_a_restart(const Config& running, const Config& wanted);
 
 }  // namespace tallyrun::node

@@ -1,7 +1,8 @@
 #include "node/daemon.h"
 #include "net/interfaces.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <random>
 
@@ -19,6 +20,18 @@ LogLevel level_of(custody::Notice::Severity severity) {
   return severity == Severity::kError     ? LogLevel::kError
          : severity == Severity::kWarning ? LogLevel::kWarning
                                           : LogLevel::kInfo;
+}
+
+api::Access access_in(const Config& config) {
+  return {{config.tls_certificate, config.tls_key, config.tls_client_ca},
+          {config.submitters, config.readers, config.operators}};
+}
+
+// The others are for the stores and the key exchanges.
+std::size_t descriptors_for_clients() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur / 4;
 }
 
 std::uint64_t draw_seed() {
@@ -110,20 +123,34 @@ absl::Status Daemon::open_transport() {
 }
 
 absl::Status Daemon::open_api() {
-  auto api = api::Server::start({.self = identity_.self,
-                                 .listen = config_.api_listen,
-                                 .tls_certificate = config_.tls_certificate,
-                                 .tls_key = config_.tls_key,
-                                 .tls_client_ca = config_.tls_client_ca,
-                                 .roles = {config_.submitters, config_.readers, config_.operators},
-                                 .http_listen = config_.http_listen,
-                                 .memory_bytes = budget_.api_bytes,
-                                 .delivery_threads = budget_.delivery_threads,
-                                 .transport_counters = &transport_->counters()},
-                                *engine_, executors_);
+  auto api = api::Server::start(
+      {.self = identity_.self,
+       .listen = config_.api_listen,
+       .access = access_in(config_),
+       .http_listen = config_.http_listen,
+       .memory_bytes = budget_.api_bytes,
+       .descriptors_max = descriptors_for_clients(),
+       .delivery_threads = budget_.delivery_threads,
+       .transport_counters = &transport_->counters(),
+       .complain = [this](std::string_view event,
+                          const std::string& text) { log_.write(LogLevel::kWarning, event, text); }},
+      *engine_, executors_);
   TALLYRUN_TRY(api);
   api_ = *std::move(api);
   return absl::OkStatus();
+}
+
+void Daemon::reconfigure(const Config& config) {
+  if (const std::vector<std::string> keys = changes_for_a_restart(config_, config); !keys.empty()) {
+    log_.record(LogLevel::kWarning, "restart_needed",
+                fmt::format("the change of {} is not applied until a restart", fmt::join(keys, ", ")));
+  }
+  if (const absl::Status changed = api_->change_access(access_in(config)); !changed.ok()) {
+    return log_.record(LogLevel::kError, "reload_failed",
+                       "the API's roles and TLS files stay as they were: " + std::string{changed.message()});
+  }
+  log_.record(LogLevel::kInfo, "access_reloaded",
+              "the API's roles and TLS files are those of the configuration");
 }
 
 void Daemon::reload(Identity identity) {

@@ -17,6 +17,8 @@ class Daemon {
   static absl::StatusOr<std::unique_ptr<Daemon>> start(const Config& config, Log& log);
   ~Daemon();
 
+  // Takes new roles and TLS files, and names the changes that need a restart. The log has the outcome.
+  void reconfigure(const Config& config);
   // Takes new keys and a newer roster. The log has the outcome.
   void reload(Identity identity);
   // Admits no more batches and hands relay duty over. Returns when that is done, or takes too long.

@@ -21,6 +21,7 @@ void allow_many_open_files() {
 absl::Status reload(Daemon& daemon, const std::filesystem::path& config_file) {
   const absl::StatusOr<Config> config = load_config(config_file);
   TALLYRUN_TRY(config);
+  daemon.reconfigure(*config);
   absl::StatusOr<Identity> identity = load_identity(*config);
   TALLYRUN_TRY(identity);
   daemon.reload(*std::move(identity));

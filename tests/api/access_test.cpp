@@ -1,9 +1,12 @@
 #include <fmt/core.h>
 #include <google/protobuf/descriptor.pb.h>
 
+#include <deque>
+
 #include "grpc/health/v1/health.grpc.pb.h"
 #include "grpc/reflection/v1alpha/reflection.grpc.pb.h"
 #include "tests/api/fixture.h"
+#include "tests/api/raw_connection.h"
 
 namespace tallyrun::tests {
 namespace {
@@ -33,6 +36,26 @@ class Access : public Nodes {
   client::Node client_named(const std::string& name) {
     return must(client::Node::at({member(0).config.api_listen, directory() / "authority.crt",
                                   directory() / (name + ".crt"), directory() / (name + ".key")}));
+  }
+  // One node, and the clients "ledger" and "guest".
+  void start_with_tls(const std::function<void(node::Config&)>& adjust) {
+    network_.emplace(1);
+    certify("authority");
+    for (const char* name : {"node", "ledger", "guest"}) certify(name, "authority");
+    network_->configure(0, [&](node::Config& config) {
+      config.tls_client_ca = directory() / "authority.crt";
+      config.tls_certificate = directory() / "node.crt";
+      config.tls_key = directory() / "node.key";
+      adjust(config);
+    });
+    start(0);
+    ASSERT_TRUE(
+        eventually([&] { return client_named("guest").status().value_or(v1::NodeStatus{}).ready(); }));
+  }
+  void reload(const std::function<void(node::Config&)>& change, const std::string& logged) {
+    network_->configure(0, change);
+    process(0).signal(SIGHUP);
+    EXPECT_TRUE(eventually([&] { return network_->log(0).find(logged) != std::string::npos; })) << logged;
   }
 };
 
@@ -89,6 +112,63 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
     }
   }
   EXPECT_TRUE(absl::IsPermissionDenied(client::Subscriber(client_named("guest"), {}).next().status()));
+}
+
+TEST_F(Access, StrangersWhoHoldEveryPlaceKeepNoCertifiedClientOut) {
+  start_with_tls([](node::Config&) {});
+  // Each has begun a handshake, and goes no further.
+  std::deque<RawSocket> strangers;
+  for (int count = 0; count < 700; ++count)
+    strangers.emplace_back(member(0).config.api_listen).send("\x16\x03\x01");
+  EXPECT_TRUE(eventually([&] { return client_named("ledger").status().ok(); }));
+  EXPECT_LT(descriptors_of(process(0)), 200U);
+}
+
+TEST_F(Access, AClientThatTakesAllItsSlotsLeavesSomeToOthers) {
+  start_with_tls([](node::Config&) {});
+  grpc::health::v1::Health::Stub greedy{client_named("guest").channel()},
+      other{client_named("ledger").channel()};
+  std::deque<grpc::ClientContext> contexts;
+  std::vector<std::unique_ptr<grpc::ClientReader<grpc::health::v1::HealthCheckResponse>>> watches;
+  grpc::health::v1::HealthCheckResponse response;
+  while (watches.emplace_back(greedy.Watch(&contexts.emplace_back(), {}))->Read(&response)) continue;
+  EXPECT_TRUE(watches.emplace_back(other.Watch(&contexts.emplace_back(), {}))->Read(&response));
+}
+
+TEST_F(Access, AReloadGivesAndTakesRolesAlsoOfOpenCalls) {
+  start_with_tls([](node::Config& config) { config.readers = {"ledger"}; });
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + 60s);
+  const auto subscription = v1::Delivery::Stub{client_named("ledger").channel()}.Subscribe(&context, {});
+  v1::SubscribeResponse response;
+  ASSERT_TRUE(subscription->Read(&response));
+
+  reload([](node::Config& config) { config.readers = {"guest"}; }, "access_reloaded");
+  EXPECT_TRUE(client_named("guest").consumers().ok());
+  EXPECT_TRUE(absl::IsPermissionDenied(client_named("ledger").consumers().status()));
+  EXPECT_FALSE(subscription->Read(&response));
+  EXPECT_EQ(subscription->Finish().error_code(), grpc::StatusCode::UNAVAILABLE);
+}
+
+TEST_F(Access, AReloadTakesAnotherAuthorityAndDropsTheClientsOfTheOld) {
+  start_with_tls([](node::Config&) {});
+  const client::Node connected = client_named("ledger");
+  ASSERT_TRUE(connected.status().ok());
+  certify("successor");
+  certify("heir", "successor");
+
+  reload([&](node::Config& config) { config.tls_client_ca = directory() / "successor.crt"; },
+         "access_reloaded");
+  EXPECT_TRUE(client_named("heir").status().ok());
+  EXPECT_TRUE(absl::IsUnavailable(connected.status().status()));
+}
+
+TEST_F(Access, AReloadSaysWhatItHasNotApplied) {
+  start_with_tls([](node::Config&) {});
+  reload([&](node::Config& config) { config.tls_key = directory() / "guest.key"; }, "stay as they were");
+  EXPECT_TRUE(client_named("ledger").status().ok());
+  reload([](node::Config& config) { config.relaying = false; },
+         "the change of network.relaying is not applied");
 }
 
 TEST_F(Access, HealthFollowsTheMajority) {

@@ -16,6 +16,10 @@ Ran shell(const std::string& command) {
   return ran;
 }
 
+std::size_t descriptors_of(const node::Process& process) {
+  return std::ranges::distance(std::filesystem::directory_iterator{fmt::format("/proc/{}/fd", process.id())});
+}
+
 void Nodes::start_network(std::size_t count, const std::function<void(node::Config&)>& adjust) {
   if (!network_.emplace(count, adjust).start_all()) throw std::runtime_error{"a node did not get ready"};
 }

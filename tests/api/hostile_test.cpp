@@ -1,14 +1,13 @@
 // Clients that stall, flood or lie cost the node bounded memory, and cost other clients nothing lasting.
-#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <grpcpp/create_channel.h>
-#include <unistd.h>
 
 #include <deque>
 #include <thread>
 
 #include "tallyrun/v1/operation.grpc.pb.h"
 #include "tests/api/fixture.h"
+#include "tests/api/raw_connection.h"
 
 namespace tallyrun::tests {
 namespace {
@@ -130,47 +129,6 @@ TEST_F(Hostile, ACrowdWithTheLargestBatchesIsServedInTheEnd) {
   crowd.clear();
   expect_bounded_and_serving(0);
 }
-
-// HTTP/2 by hand, since no library will send this.
-class RawConnection {
- public:
-  explicit RawConnection(const std::string& address) {
-    sockaddr_in to{
-        AF_INET, htons(std::stoi(address.substr(address.rfind(':') + 1))), {htonl(INADDR_LOOPBACK)}};
-    EXPECT_EQ(connect(socket_, reinterpret_cast<sockaddr*>(&to), sizeof to), 0);
-    send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
-    frame(kSettings, 0, 0, "");
-  }
-  ~RawConnection() { close(socket_); }
-
-  void call(std::string_view path) {
-    std::string headers;
-    const std::initializer_list<std::pair<std::string_view, std::string_view>> fields{
-        {":method", "POST"}, {":scheme", "http"}, {":path", path},
-        {":authority", "x"}, {"te", "trailers"},  {"content-type", "application/grpc"}};
-    for (const auto& [name, value] : fields) {
-      headers += fmt::format("{:c}{:c}{}{:c}{}", 0, name.size(), name, value.size(), value);
-    }
-    frame(kHeaders, kEndHeaders, 1, headers);
-  }
-  bool data(std::string_view bytes) { return frame(kData, 0, 1, bytes); }
-
- private:
-  static constexpr char kData = 0, kHeaders = 1, kSettings = 4, kEndHeaders = 4;
-
-  bool frame(char type, char flags, char stream, std::string_view body) {
-    const std::string head{
-        0, static_cast<char>(body.size() >> 8), static_cast<char>(body.size()), type, flags, 0, 0, 0, stream};
-    return send(head + std::string{body});
-  }
-  bool send(std::string_view bytes) const {
-    std::array<char, 4096> ignored{};
-    while (recv(socket_, ignored.data(), ignored.size(), MSG_DONTWAIT) > 0) continue;
-    return ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL) > 0;
-  }
-
-  int socket_ = socket(AF_INET, SOCK_STREAM, 0);
-};
 
 TEST_F(Hostile, AClientThatIgnoresFlowControlIsCutOff) {
   start_network(1);

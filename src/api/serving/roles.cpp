@@ -1,4 +1,4 @@
-#include "api/roles.h"
+#include "api/serving/roles.h"
 
 #include <fmt/core.h>
 
@@ -20,6 +20,13 @@ absl::Status Roles::check(std::string_view client, Role role) const {
       break;
   }
   return absl::OkStatus();
+}
+
+bool Roles::gives_less(std::string_view client, const Roles& than) const {
+  for (const Role role : {Role::kSubmitter, Role::kReader, Role::kOperator}) {
+    if (than.check(client, role).ok() && !check(client, role).ok()) return true;
+  }
+  return false;
 }
 
 }  // namespace tallyrun::api

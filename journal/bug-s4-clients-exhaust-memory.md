@@ -1,0 +1,48 @@
+# S4: a client exhausted a node's memory
+
+**How it showed.** In three ways, against a limit of 192 MB. Calls that were cancelled at once, which need no role, took the node to 1 GB in 4 s.
+A request with two payloads kept the room of the first, and was charged for the second. Readers that never read their sockets were cancelled and
+their charge was given back, but their connections kept the responses.
+
+**Cause.** The second was ours. The others lay inside gRPC 1.51's server, which queues calls, resets and written bytes without a bound that can be set, and shows
+nobody its connections. So we counted what we had handed over, and not what was held.
+
+**Options.** Accepting sockets ourselves and giving them to gRPC caps their number, but under TLS we would still see no frame. A proxy before gRPC sees them,
+at the price of two more copies, three descriptors for each client and a second HTTP/2 parser. We used gRPC's server only to move bytes, and the lab already
+spoke gRPC through nghttp2. **Chosen:** `api/serving` does the same for the node, over OpenSSL. It also mends [S5](bug-s5-idle-connections.md),
+[S10](bug-s10-one-request-freezes.md), [H7](bug-h7-slow-reader.md) and [S11's reload](bug-s11-reload.md). Clients still use gRPC's libraries.
+
+**The rule.** Whatever a client makes a node hold or do is charged to it, at its true cost, until it is freed or done. [The numbers](../docs/api.md#what-a-client-can-make-the-node-hold) are in the API's page.
+
+| for every call | where it is charged |
+| --- | --- |
+| its connection | a seat (`seats`), until the descriptor is closed |
+| the session's tables, and refusals and acknowledgements that are not read | counted in nghttp2's allocator; the excess, to a budget (`connection`) |
+| the thread's time for its frames | the connection's credit, by deficit round robin (`connection`) |
+| the call | a slot of its method and client (`router`). A `Reply` keeps the slot, so cancelling frees nothing while work is queued |
+| request bytes | the stream's window, which is a promise of memory; a larger request is charged whole before it may go on (`inflow`) |
+| response bytes, and the blocks that they keep alive | the method's outbox, until the socket has them or the connection is gone (`outflow`) |
+
+| call | what else it causes, and where that is charged |
+| --- | --- |
+| `Submit`, `SubmitStream` | The inbox until the engine has the batch, then the waiting room. The request is read by hand, and the payload is copied unless it is nearly all of it. Unwritten outcomes, to the outbox. |
+| `Await` | Its slot until the engine has it, then one of the engine's 16,384 waiters. |
+| `Subscribe` | Blocks that are read, to the outbox from the reading on. An unpacked cursor on its way, and tables for members that the roster lacks, to the cursors' budget. |
+| `Fetch` | One read in its connection's turn; the whole block, to the outbox. |
+| `Commit`, `RemoveConsumer` | Its slot until the change is confirmed; a large cursor, to the cursors' budget. |
+| `Describe`, `ListConsumers`, `WaiveMembers`, `GetRoster`, `GetCheckpoint`, health's `Check` | One job of the engine, under its slot. |
+| `ApplyRoster` | The same, and one parse at a time of at most 200,000 values. |
+| `GetStatus` | A share of one job, after which the engine rests. |
+| health's `Watch` | Four jobs a second, under its slot. |
+| reflection | One request of 512 bytes at a time. |
+
+**Siblings.** Going through the calls found four more: cursors that name tens of thousands of unknown members, a roster of nothing but tables, millions of unknown fields
+in a batch's request, and outcomes that pile up unread after their batches have timed out together.
+
+**Tests.** `Flood.OfCancelledCallsOfEveryKindTakesNoMemory`, `Flood.OfTinyBatchesInHugeRequestsKeepsOnlyTheBatches`, `Flood.OfReadersThatNeverReadTheirSocketsLeavesNoResponsesBehind`,
+`Flood.OfCursorsThatNameUnknownMembersIsRefusedInTheEnd` and `Flood.OfTablesInARosterIsNotParsed`. All judge by the resident size. The three reproductions now peak at 27, 41 and 89 MB.
+
+**Cost.** No format changed. We keep some 2,000 more lines, and link nghttp2 in place of CivetWeb. A single `Submit` of over 16 KiB takes one more round trip to its node, and a
+fifth `SubmitStream` has a window of 64 KiB. A client that submits and subscribes on one connection has both on one thread.
+
+**What is left.** Each bound holds alone, and the least of each is set by the largest batch. Clients of all roles who fill every one at once can take more than the API's part of a small node's memory.

@@ -1,0 +1,41 @@
+// Lets clients in: through the lobby, where they show their certificates, to a seat.
+#pragma once
+
+#include "api/serving/connection.h"
+#include "api/serving/lobby.h"
+
+namespace tallyrun::api {
+
+using Complain = std::function<void(std::string_view event, const std::string& text)>;
+
+// Any thread may use it. It must outlive its loop's thread, which should be one of its own: handshakes cost
+// much, and anybody can ask for them.
+class Door {
+ public:
+  struct Settings {
+    std::size_t lobby_places = 0, seats = 0;
+    Tls tls;
+    Complain complain;
+  };
+
+  Door(Loop& loop, std::vector<Socket> listeners, Hall& hall, Settings settings);
+
+  // Also hangs up on those who might not be let in again, or have lost a role. They may call again.
+  void change_access(Tls tls, const Roles& roles);
+  // Whether it has just had to turn away a client for want of room, and not for that client's own greed.
+  bool is_shut() const { return Instant::clock::now() - shut_at_.load() < 2s; }
+
+ private:
+  void admit(Socket socket);
+  void on_shut(std::string_view why);
+
+  Loop& loop_;
+  Hall& hall_;
+  const Complain complain_;
+  Tls tls_;
+  Seats seats_;
+  std::atomic<Instant> shut_at_ = kLongAgo;
+  Lobby lobby_;
+};
+
+}  // namespace tallyrun::api

@@ -1,0 +1,51 @@
+#include "api/serving/router.h"
+
+#include "base/try.h"
+
+namespace tallyrun::api {
+
+void Router::add(const Route& route, Handler handler) {
+  services_.insert(route.service);
+  entries_.emplace("/" + route.service + "/" + route.method, Entry{route, std::move(handler)});
+}
+
+Roles Router::enforce(Roles roles) {
+  const std::lock_guard lock{roles_mutex_};
+  return std::exchange(roles_, std::move(roles));
+}
+
+absl::StatusOr<Router::Admission> Router::admit(std::string_view path, const std::string& client) {
+  const auto found = entries_.find(path);
+  if (found == entries_.end()) return absl::UnimplementedError("no such method");
+  const Entry& entry = found->second;
+  {
+    const std::lock_guard lock{roles_mutex_};
+    TALLYRUN_TRY(roles_.check(client, entry.route.role));
+  }
+  Budget::Charge slot = take_slot(entry, client);
+  if (!slot) return absl::UnavailableError("too many calls of " + found->first);
+  return Admission{entry.route, entry.handler, std::move(slot)};
+}
+
+Budget::Charge Router::take_slot(const Entry& entry, const std::string& client) {
+  const std::lock_guard lock{slots_->mutex};
+  const std::size_t calls_max = entry.route.calls_max;
+  std::size_t& of_all = slots_->of_all[&entry];
+  if (of_all >= calls_max + calls_max / 4) return nullptr;
+  const auto own = slots_->of_each.try_emplace({&entry, client}).first;
+  if (own->second >= calls_max) return nullptr;
+  ++of_all;
+  ++own->second;
+  return {&entry, [slots = slots_, &of_all, own](const void*) {
+            const std::lock_guard lock{slots->mutex};
+            --of_all;
+            if (--own->second == 0) slots->of_each.erase(own);
+          }};
+}
+
+bool Router::has_calls() {
+  const std::lock_guard lock{slots_->mutex};
+  return !slots_->of_each.empty();
+}
+
+}  // namespace tallyrun::api

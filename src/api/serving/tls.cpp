@@ -1,0 +1,82 @@
+#include "api/serving/tls.h"
+
+#include <fmt/core.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "base/bytes.h"
+#include "base/try.h"
+#include "rpc/tls.h"
+
+namespace tallyrun::api {
+namespace {
+
+constexpr long kChainBytesMax = 32 << 10;
+
+int choose_http2(SSL*, const unsigned char** chosen, unsigned char* chosen_size, const unsigned char* offered,
+                 unsigned offered_size, void*) {
+  constexpr std::string_view kHttp2 = "\x02h2";
+  const int found = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
+                                          as_bytes(kHttp2).data(), kHttp2.size(), offered, offered_size);
+  return found == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+void set_rules(SSL_CTX* context) {
+  TALLYRUN_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) &&
+                 SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20") &&
+                 // The large finite fields would let a stranger buy much work with one message.
+                 SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384") &&
+                 SSL_CTX_set_num_tickets(context, 0));
+  // No session is resumed, so every connection is checked against the present authorities.
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE |
+                                SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  // Or one read would last for as long as a client sends key updates.
+  SSL_CTX_clear_mode(context, SSL_MODE_AUTO_RETRY);
+  SSL_CTX_set_max_cert_list(context, kChainBytesMax);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_alpn_select_cb(context, choose_http2, nullptr);
+  // Nobody is there to type a password.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
+}
+
+absl::Status unusable(const std::filesystem::path& file) {
+  const char* const reason = ERR_reason_error_string(ERR_peek_error());
+  ERR_clear_error();
+  return absl::InvalidArgumentError(fmt::format("the TLS file {} is unusable: {}", file.string(),
+                                                reason != nullptr ? reason : "it is not in PEM"));
+}
+
+}  // namespace
+
+absl::StatusOr<Tls> Tls::load(const TlsFiles& files) {
+  const auto texts = rpc::read_tls_files(files.client_ca, files.certificate, files.key);
+  TALLYRUN_TRY(texts);
+  if (!texts->has_value()) return Tls{};
+
+  Tls tls{{SSL_CTX_new(TLS_server_method()), SSL_CTX_free}, (*texts)->pem_root_certs};
+  SSL_CTX* const context = tls.context.get();
+  set_rules(context);
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1)
+    return unusable(files.certificate);
+  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1)
+    return unusable(files.key);
+  if (SSL_CTX_load_verify_file(context, files.client_ca.c_str()) != 1) return unusable(files.client_ca);
+  SSL_CTX_set_client_CA_list(context, SSL_load_client_CA_file(files.client_ca.c_str()));
+  return tls;
+}
+
+std::string common_name_of(const X509* certificate) {
+  const X509_NAME* const subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) return "";
+  unsigned char* text = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  std::string name = size > 0 ? std::string{text, text + size} : "";
+  OPENSSL_free(text);
+  return name;
+}
+
+}  // namespace tallyrun::api

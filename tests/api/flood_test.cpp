@@ -1,0 +1,271 @@
+// Whatever a client makes a node hold or do is charged to it. Memory is judged by the resident size.
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <deque>
+#include <thread>
+
+#include "grpc/reflection/v1alpha/reflection.grpc.pb.h"
+#include "tallyrun/v1/operation.grpc.pb.h"
+#include "tests/api/fixture.h"
+#include "tests/api/raw_connection.h"
+
+namespace tallyrun::tests {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kSubscribe = "/tallyrun.v1.Delivery/Subscribe";
+constexpr std::size_t kLargest = 16 << 20;
+
+class Flood : public Nodes {
+ protected:
+  const std::string& api() const { return member(0).config.api_listen; }
+
+  void expect_within_its_memory() {
+#ifndef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory
+    const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process(0).id()));
+    EXPECT_LT(std::stol(peak.output) * 1024, 192'000'000);
+#endif
+  }
+  void expect_serving() { EXPECT_EQ(producer(0)->save("still here").status(), absl::OkStatus()); }
+
+  std::string get(std::string_view path) const {
+    const RawSocket socket{member(0).config.http_listen};
+    socket.send(fmt::format("GET {} HTTP/1.1\r\n\r\n", path));
+    return socket.receive(1 << 20);
+  }
+  void limit_descriptors(rlim_t count) {
+    rlimit limit{};
+    ASSERT_EQ(prlimit(process(0).id(), RLIMIT_NOFILE, nullptr, &limit), 0);
+    limit.rlim_cur = std::min(count, limit.rlim_max);
+    ASSERT_EQ(prlimit(process(0).id(), RLIMIT_NOFILE, &limit, nullptr), 0);
+  }
+  // Its first response has come.
+  static void subscribe(const RawConnection& reader, std::string_view request = "") {
+    reader.send(Frame::call(kSubscribe).bytes() + Frame::only_request(request).bytes());
+    reader.next_frame_of(1);
+  }
+};
+
+TEST_F(Flood, OfIdleConnectionsLeavesTheStoresTheirDescriptorsAndLetsClientsIn) {
+  start_network(1);
+  std::deque<RawConnection> idle;
+  for (int count = 0; count < 800; ++count) idle.emplace_back(api());
+  expect_serving();
+  EXPECT_LT(descriptors_of(process(0)), 700U);
+  expect_within_its_memory();
+}
+
+TEST_F(Flood, OfBusyConnectionsMakesTheNodeUnreadyOnlyWhileItLasts) {
+  start_network(1);
+  EXPECT_TRUE(eventually([&] {
+    std::deque<RawConnection> busy;
+    for (int count = 0; count < 600; ++count) {
+      // Each has a call before the next one comes.
+      const RawConnection& connection = busy.emplace_back(api());
+      connection.send(Frame::call("/tallyrun.v1.Submission/Submit").bytes() + Frame::call("/", 3).bytes());
+      connection.next_frame_of(3);
+    }
+    return get("/readyz").find("no room for another client") != std::string::npos;
+  }));
+  expect_serving();
+  EXPECT_TRUE(eventually([&] { return get("/readyz").starts_with("HTTP/1.1 200"); }));
+}
+
+TEST_F(Flood, ThatFindsTheNodeWithoutDescriptorsDoesNotEndTheApi) {
+  start_network(1);
+  limit_descriptors(3);
+  const RawConnection waiting{api()};
+  EXPECT_TRUE(eventually([&] { return network_->log(0).find("client_turned_away") != std::string::npos; }));
+  limit_descriptors(RLIM_INFINITY);
+  expect_serving();
+}
+
+TEST_F(Flood, OfUnfinishedHttpRequestsKeepsNoProbeWaiting) {
+  start_network(1);
+  std::deque<RawSocket> slow;
+  for (int count = 0; count < 600; ++count) slow.emplace_back(member(0).config.http_listen).send("GET /");
+  EXPECT_TRUE(eventually([&] { return get("/livez").starts_with("HTTP/1.1 200"); }));
+  EXPECT_LT(descriptors_of(process(0)), 200U);
+}
+
+TEST_F(Flood, OfCancelledCallsOfEveryKindTakesNoMemory) {
+  start_network(1);
+  for (const std::string_view path :
+       {"/tallyrun.v1.Monitoring/GetStatus", "/grpc.health.v1.Health/Check", "/grpc.health.v1.Health/Watch",
+        "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo", "/tallyrun.v1.Submission/Describe",
+        "/tallyrun.v1.Submission/Submit", "/tallyrun.v1.Submission/SubmitStream",
+        "/tallyrun.v1.Submission/Await", "/tallyrun.v1.Delivery/Subscribe", "/tallyrun.v1.Delivery/Fetch",
+        "/tallyrun.v1.Delivery/Commit", "/tallyrun.v1.Delivery/ListConsumers",
+        "/tallyrun.v1.Delivery/RemoveConsumer", "/tallyrun.v1.Operation/WaiveMembers",
+        "/tallyrun.v1.Operation/ApplyRoster", "/tallyrun.v1.Operation/GetRoster",
+        "/tallyrun.v1.Operation/GetCheckpoint", "/no.Such/Method"}) {
+    const RawConnection connection{api()};
+    const std::uint32_t streams = path.ends_with("GetStatus") ? 400'000 : 20'000;
+    for (std::uint32_t stream = 1; stream < streams;) {
+      std::string calls, cancels;
+      for (int count = 0; count < 200; ++count, stream += 2) {
+        calls += Frame::call(path, stream).bytes() + Frame::only_request("", stream).bytes();
+        cancels += Frame::cancel(stream).bytes();
+      }
+      connection.discard_what_has_come();
+      if (!connection.send(calls + cancels)) break;
+    }
+    expect_serving();
+  }
+  expect_within_its_memory();
+}
+
+TEST_F(Flood, OfCallsWhoseRefusalsAreNeverReadIsCutOff) {
+  start_network(1);
+  const RawConnection connection{api()};
+  std::uint32_t stream = 1;
+  while (stream < 20'000'000 && connection.send(Frame::call("/no.Such/Method", stream).bytes())) stream += 2;
+  EXPECT_LT(stream, 20'000'000U);
+  expect_serving();
+  expect_within_its_memory();
+}
+
+TEST_F(Flood, OfHeadersWithoutEndIsCutOff) {
+  start_network(1);
+  const RawConnection connection{api()};
+  Frame first = Frame::call(kSubscribe);
+  first.flags = Frame::kNone;
+  // The value of the field "x" is said to be 256 MB long.
+  first.body += std::string{"\0\1x\x7f\xff\xff\xff\x7f", 8};
+  connection.send(first.bytes());
+  const std::string more = Frame{Frame::kMore, Frame::kNone, 1, std::string(16'000, 'x')}.bytes();
+  std::size_t sent = 0;
+  while (sent < 64'000'000 && connection.send(more)) sent += more.size();
+  EXPECT_LT(sent, 64'000'000U);
+  expect_serving();
+}
+
+TEST_F(Flood, OfTinyBatchesInHugeRequestsKeepsOnlyTheBatches) {
+  // Batches wait, since the peer has never answered.
+  network_.emplace(2);
+  start(0);
+  ASSERT_TRUE(eventually([&] { return client(0).status().ok(); }));
+  grpc::ClientContext context;
+  const auto stream = v1::Submission::Stub{client(0).channel()}.SubmitStream(&context);
+  for (std::uint64_t number = 1; number <= 30; ++number) {
+    v1::SubmitRequest request = signed_request(0, number, "");
+    v1::Batch& batch = *request.mutable_batch();
+    batch.mutable_payload()->resize(16'000'000);
+    // It follows the known fields, and replaces the payload.
+    batch.GetReflection()->MutableUnknownFields(&batch)->AddLengthDelimited(v1::Batch::kPayloadFieldNumber,
+                                                                            "x");
+    ASSERT_TRUE(stream->Write(request));
+  }
+  expect_within_its_memory();
+  context.TryCancel();
+}
+
+TEST_F(Flood, OfReadersThatNeverReadTheirSocketsLeavesNoResponsesBehind) {
+  start_network(1);
+  ASSERT_TRUE(producer(0)->save(std::string(kLargest, 'x')).ok());
+  ASSERT_TRUE(producer(0)->save(std::string(kLargest, 'y')).ok());
+  std::deque<RawConnection> readers;
+  for (int count = 0; count < 16; ++count) {
+    subscribe(readers.emplace_back(api()));
+    // Until the large response has begun.
+    for (std::optional<Frame> frame; (frame = readers.back().next_frame_of(1)) && frame->body.size() < 1000;)
+      continue;
+  }
+  client::Subscriber healthy{client(0), {}};
+  EXPECT_EQ(read_payloads(healthy, 2).size(), 2U);
+  expect_within_its_memory();
+}
+
+TEST_F(Flood, OfCursorsThatNameUnknownMembersIsRefusedInTheEnd) {
+  start_network(1);
+  v1::SubscribeRequest request;
+  for (std::uint32_t origin = 25'000; origin < 65'000; ++origin)
+    request.mutable_cursor()->add_positions()->set_origin(origin);
+  v1::Delivery::Stub stub{client(0).channel()};
+  std::deque<grpc::ClientContext> contexts;
+  std::vector<std::unique_ptr<grpc::ClientReader<v1::SubscribeResponse>>> subscriptions;
+  v1::SubscribeResponse response;
+  for (int count = 0; count < 100; ++count)
+    subscriptions.emplace_back(stub.Subscribe(&contexts.emplace_back(), request))->Read(&response);
+  expect_serving();
+  client::Subscriber healthy{client(0), {}};
+  EXPECT_EQ(read_payloads(healthy, 1).size(), 1U);
+  expect_within_its_memory();
+}
+
+TEST_F(Flood, OfTablesInARosterIsNotParsed) {
+  start_network(1);
+  v1::ApplyRosterRequest request;
+  std::string tables;
+  for (int depth = 0; depth < 100; ++depth) tables += ".a";
+  for (int line = 0; line < 19'000; ++line)
+    *request.mutable_roster_toml() += fmt::format("k{}{}=0\n", line, tables);
+  grpc::ClientContext context;
+  v1::ApplyRosterResponse response;
+  EXPECT_EQ(v1::Operation::Stub{client(0).channel()}.ApplyRoster(&context, request, &response).error_code(),
+            grpc::INVALID_ARGUMENT);
+  expect_within_its_memory();
+}
+
+TEST_F(Flood, OfDotsInASymbolIsNotLookedUp) {
+  namespace reflection = grpc::reflection::v1alpha;
+  start_network(1);
+  grpc::ClientContext context;
+  const auto stream = reflection::ServerReflection::Stub{client(0).channel()}.ServerReflectionInfo(&context);
+  reflection::ServerReflectionRequest request;
+  request.set_file_containing_symbol(std::string(20'000, '.'));
+  stream->WriteLast(request, {});
+  reflection::ServerReflectionResponse response;
+  EXPECT_FALSE(stream->Read(&response));
+  EXPECT_THAT(stream->Finish().error_message(), HasSubstr("too large"));
+}
+
+using SlowClient = Flood;
+
+TEST_F(SlowClient, GetsTheLargestBatchAndHoldsUpNoOtherReader) {
+  constexpr std::uint32_t kStep = 256 << 10;
+  start_network(1);
+  ASSERT_TRUE(producer(0)->save(std::string(kLargest, 'x')).ok());
+  const RawConnection slow{api(), kStep};
+  subscribe(slow);
+  for (std::size_t read = 0, allowed = kStep; read < kLargest;) {
+    const std::optional<Frame> frame = slow.next_frame_of(1);
+    ASSERT_TRUE(frame && frame->type == Frame::kData) << "after " << read << " bytes";
+    if ((read += frame->body.size()) < allowed) continue;
+    std::this_thread::sleep_for(50ms);
+    slow.send(Frame::allow(kStep, 1).bytes());
+    allowed += kStep;
+  }
+
+  // This one never gets to the end.
+  const RawConnection slower{api(), kStep};
+  subscribe(slower);
+  client::Subscriber other{client(0), {}};
+  EXPECT_EQ(read_payloads(other, 1).size(), 1U);
+}
+
+TEST_F(SlowClient, WithAFullSocketDoesNotKeepTheNodeFromStopping) {
+  start_network(1);
+  const auto sender = producer(0);
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(sender->save(std::string(1'000'000, 'x')).ok());
+  const RawConnection reader{api()};
+  subscribe(reader);
+  std::this_thread::sleep_for(1s);  // for the socket to fill
+  EXPECT_EQ(network_->stop(0, SIGTERM), 0);
+}
+
+TEST_F(SlowClient, ThatNeverEndsItsLargeRequestsGivesWayToOthers) {
+  start_network(1);
+  const RawConnection idle{api()};
+  for (const std::uint32_t stream : {1, 3, 5}) {
+    idle.send(Frame::call("/tallyrun.v1.Submission/Submit", stream).bytes() +
+              Frame{Frame::kData, Frame::kNone, stream, std::string{"\0\1\0\0\0", 5}}.bytes());
+  }
+  idle.next_frame_of(3);
+  EXPECT_TRUE(producer(0)->save(std::string(kLargest, 'x')).ok());
+}
+
+}  // namespace
+}  // namespace tallyrun::tests
