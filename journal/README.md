@@ -102,6 +102,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
 | [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
+| [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |
+| [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
 
 ## Finding out
 

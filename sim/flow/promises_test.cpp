@@ -66,6 +66,22 @@ TEST_F(Promises, HoldAgainSoonAfterOneOfThreeFullMembersHasStalled) {
   expect_kept();
 }
 
+// No origin gives work to a relay that slow, so nothing shows that it is fast again.
+TEST_F(Promises, HoldAsBeforeWhenUplinksThatFellFarAreBack) {
+  for (std::size_t index = 0; index < network.sites.size(); ++index) {
+    scenario::Site& site = network.sites[index];
+    site.uplink = site.declared_uplink = Rate::megabits(40);
+    site.downlink = site.declared_downlink = Rate::megabits(100);
+    site.offered = Rate::megabytes(index < 2 ? 4 : 0);
+  }
+  network.measure = 10s;
+  const double undisturbed = play_it()["share_of_optimum"];
+  network.events = {{.action = Action::kSetLink, .begin = 5s, .end = 20s, .sites = {4, 5, 6, 7}}};
+  network.events[0].uplink = Rate::megabits(0.4);
+  network.warmup = 90s;  // a rest of up to 15 s, and 46 s to drift up a hundredfold
+  EXPECT_GT(play_it()["share_of_optimum"], 0.95 * undisturbed);
+}
+
 TEST_F(Promises, HoldForOriginsOfUnequalWeight) {
   network.sites[2].weight = 3;
   expect_kept();

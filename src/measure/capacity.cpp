@@ -20,6 +20,10 @@ constexpr double kRipple = 1.08;  // up to this far above the last reading, a ra
 constexpr Duration kLimitMemory = 20s;
 constexpr double kStrictness = 4;
 constexpr double kFallSuspect = 0.7;  // unless the reading fell below this part, which may have been an error
+// A fallen link that is used less than this drifts back, by this much a second.
+constexpr double kUseOfShunned = 0.6, kDrift = 0.1;
+// If it is still narrow that makes some batches late, so it first rests for as long as it has kept falling.
+constexpr Duration kRestMin = 5s, kRestMax = 2min, kSpellGap = 10min;
 
 // Draining. The queue should go within some reactions, but no faster than kDrainMax of the link allows.
 constexpr double kRestart = 0.99;  // the part of the capacity that is sent once it has gone
@@ -109,7 +113,7 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
                    .since_peak = {0s, overload.stretch.queue},
                    .at_peak = overload.stretch.rate()};
   measured_ = read_off(overload, tuning, now);
-  if (measured_ < drain_->capacity_before * kFallSuspect) fell_at_ = now;
+  if (measured_ < drain_->capacity_before * kFallSuspect) note_fall(now);
   watch_for_collapse(overload, now);
   cross_traffic_.on_overload(overload, is_first);
   // A collapse overflows any buffer, so its loss says nothing of the buffer's depth.
@@ -207,13 +211,28 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
   const bool is_past_limit =
       rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
   const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? kStrictness : 1);
-  if (used < rate_ * (1 - unused_max)) return;
-
   const double seconds = std::min(to_seconds(sample.span), kStepSecondsMax);
+  if (used < rate_ * (1 - unused_max)) {
+    if (tuning.is_used_by_choice) drift_back(used, seconds, now);
+    return;
+  }
+
   const double reaction = to_seconds(tuning.reaction);
   climbed_ = std::min(kClimbedMax, climbed_ + seconds / (kSecondsPerUnit + reaction));
   const double growth = std::min(kCreep * std::exp(climbed_), kOvershootMax / (reaction + kDetectionSeconds));
   rate_ = std::min(rate_ * (1 + growth * seconds), kUnlimited);
+}
+
+void Capacity::note_fall(Instant now) {
+  if (now - std::exchange(fell_at_, now) > kSpellGap) first_fell_at_ = now;
+  if (!drain_->was_starting) fell_from_ = std::max(fell_from_, drain_->capacity_before);
+}
+
+// Only use can show that a link is back, and only a higher estimate brings use.
+void Capacity::drift_back(Rate used, double seconds, Instant now) {
+  const Duration rest = std::clamp(fell_at_ - first_fell_at_, kRestMin, kRestMax);
+  if (rate_ >= fell_from_ || used > rate_ * kUseOfShunned || now - congested_at_ < rest) return;
+  rate_ = std::min(rate_ * (1 + kDrift * seconds), fell_from_);
 }
 
 }  // namespace tallyrun::measure

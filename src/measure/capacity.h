@@ -2,7 +2,8 @@
 //
 // While a queue stands on a link, what comes out of it is exactly its capacity. So we creep up until a
 // short queue forms, read the capacity off, drain the queue, and start again just below. The longer no
-// queue forms, the faster we climb.
+// queue forms, the faster we climb. A link that has fallen so far that nobody uses it is in time given
+// another chance.
 //
 // An unknown link starts as in BBR: the rate is a multiple of what the link carries, until a queue forms.
 #pragma once
@@ -68,6 +69,8 @@ class Capacity {
   void take_back();
   void end_drain(const Tuning& tuning);
   void climb(const LinkSample& sample, const Tuning& tuning, Instant now);
+  void note_fall(Instant now);
+  void drift_back(Rate used, double seconds, Instant now);
 
   Jitter jitter_;
   OverloadDetector detector_;
@@ -82,7 +85,8 @@ class Capacity {
   Collapse collapse_;
   Instant congested_at_ = kLongAgo;
   Instant overflowed_at_ = kLongAgo;
-  Instant fell_at_ = kLongAgo;
+  Instant fell_at_ = kLongAgo, first_fell_at_ = kLongAgo;  // in this spell of falls
+  Rate fell_from_;
 };
 
 }  // namespace tallyrun::measure

@@ -14,17 +14,22 @@ constexpr Duration kPatience = 200ms;
 class Uplink : public testing::Test {
  protected:
   Uplink() {
-    gauge.on_probed(3, 1000, kStart);
-    for (int probe_peer = 0; probe_peer < 3; ++probe_peer) gauge.on_result({kStart, 0s});
-    gauge.on_probed(3, 10'000, kSecond);
+    gauge.on_probed(kPeers, 1000, kStart);
+    for (int probe_peer = 0; probe_peer < 3; ++probe_peer) answer({kStart, 0s});
+    gauge.on_probed(kPeers, 10'000, kSecond);
   }
 
+  // The peers take turns.
+  void answer(const EchoedProbe& result) { gauge.on_result(kPeers[answers++ % kPeers.size()], result); }
+
   static constexpr Instant kSecond = kStart + 30ms;
+  const std::vector<MemberId> kPeers{member_at(0), member_at(1), member_at(2)};
   UplinkGauge gauge;
+  std::size_t answers = 0;
 };
 
 TEST_F(Uplink, HasTheLeastOfItsProbePeersQueuesAndItsBytesLeaveOverALongerSpanForIt) {
-  for (const Duration queue : {40ms, 6ms, 9ms}) gauge.on_result({kSecond, queue});
+  for (const Duration queue : {40ms, 6ms, 9ms}) answer({kSecond, queue});
   const LinkSample sample = gauge.poll(kPatience, kSecond + 50ms).value();
   EXPECT_EQ(sample.queue, 6ms);
   EXPECT_EQ(sample.span, 36ms);
@@ -34,39 +39,52 @@ TEST_F(Uplink, HasTheLeastOfItsProbePeersQueuesAndItsBytesLeaveOverALongerSpanFo
 TEST_F(Uplink, HasNoQueueForTheTimeThatItsProbesWaitedInThisHost) {
   gauge.on_sent(kSecond + 202ms);
   gauge.on_sent(kSecond + 300ms);
-  for (int probe_peer = 0; probe_peer < 3; ++probe_peer) gauge.on_result({kSecond, 205ms});
+  for (int probe_peer = 0; probe_peer < 3; ++probe_peer) answer({kSecond, 205ms});
   EXPECT_EQ(gauge.poll(kPatience, kSecond + 400ms).value().queue, 5ms);
 }
 
 TEST_F(Uplink, HasNoSpreadFromItsOwnQueueOrFromOneSlowPath) {
-  for (const Duration queue : {30ms, 90ms, 30ms}) gauge.on_result({kSecond, queue});
+  for (const Duration queue : {30ms, 90ms, 30ms}) answer({kSecond, queue});
   ASSERT_TRUE(gauge.poll(kPatience, kSecond));
   EXPECT_EQ(gauge.spread(), 0s);
 }
 
 TEST_F(Uplink, WaitsForASilentProbePeerButNotForEver) {
-  gauge.on_result({kSecond, 1ms});
+  answer({kSecond, 1ms});
   EXPECT_FALSE(gauge.poll(kPatience, kSecond + kPatience - 1ms));
   EXPECT_TRUE(gauge.poll(kPatience, kSecond + kPatience));
 }
 
 TEST_F(Uplink, StopsWaitingWhenALaterRoundIsComplete) {
-  gauge.on_result({kSecond, 1ms});
-  gauge.on_probed(1, 20'000, kSecond + 30ms);
-  gauge.on_result({kSecond + 30ms, 0s});
+  answer({kSecond, 1ms});
+  gauge.on_probed({kPeers[1]}, 20'000, kSecond + 30ms);
+  answer({kSecond + 30ms, 0s});
   EXPECT_EQ(gauge.poll(kPatience, kSecond + 60ms).value().queue, 1ms);
 }
 
 TEST_F(Uplink, SaysNothingOfARoundThatNobodyAnswered) { EXPECT_FALSE(gauge.poll(kPatience, kSecond + 1s)); }
 
 TEST_F(Uplink, IsNotBlamedForWhatOneProbePeerLost) {
-  for (const double lost : {0, 50, 0}) gauge.on_result({kSecond, 0s, 100, lost});
+  for (const double lost : {0, 50, 0}) answer({kSecond, 0s, 100, lost});
   EXPECT_EQ(gauge.poll(kPatience, kSecond).value().datagrams_lost, 0);
 }
 
 TEST_F(Uplink, IsBlamedForWhatMostProbePeersLost) {
-  for (const double lost : {5, 7, 0}) gauge.on_result({kSecond, 0s, 100, lost});
+  for (const double lost : {5, 7, 0}) answer({kSecond, 0s, 100, lost});
   EXPECT_EQ(gauge.poll(kPatience, kSecond).value().datagrams_lost, 12);
+}
+
+TEST_F(Uplink, CountsPeersAndNotEchoes) {
+  for (const MemberId liar : {kPeers[0], kPeers[0], kPeers[0], member_at(7), member_at(8)})
+    gauge.on_result(liar, {kSecond, 0s, 1, 1000});
+  EXPECT_FALSE(gauge.poll(kPatience, kSecond));
+  for (const MemberId honest : {kPeers[1], kPeers[2]}) gauge.on_result(honest, {kSecond, 0s, 100, 0});
+  EXPECT_EQ(gauge.poll(kPatience, kSecond).value().datagrams_lost, 0);
+}
+
+TEST_F(Uplink, DoesNotLetOneProbePeerMakeAFloodOfAnothersSingleLoss) {
+  for (const double lost : {1000, 1, 0}) answer({kSecond, 0s, 100, lost});
+  EXPECT_LT(gauge.poll(kPatience, kSecond).value().datagrams_lost, 10);
 }
 
 constexpr MemberId kSender{1};

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
+#include "base/ids.h"
 #include "measure/link_sample.h"
 #include "measure/path.h"
 
@@ -12,10 +14,11 @@ namespace tallyrun::measure {
 class UplinkGauge {
  public:
   // `bytes_sent`: on the uplink in all, up to these probes.
-  void on_probed(std::size_t probe_peers, std::uint64_t bytes_sent, Instant now);
+  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now);
   // A probe bears the time at which it was written, but a thread that loses its core sends it later.
   void on_sent(Instant now);
-  void on_result(const EchoedProbe& result);
+  // Each peer that was asked counts once.
+  void on_result(MemberId from, const EchoedProbe& result);
   // The next round that every probe peer has answered, or that has waited for `patience`.
   std::optional<LinkSample> poll(Duration patience, Instant now);
   // Gives up on answers that an overflowing uplink has dropped, or they would hold up the news of it.
@@ -29,15 +32,16 @@ class UplinkGauge {
   struct Round {
     Instant sent;
     std::uint64_t bytes_sent = 0;
-    std::size_t awaited = 0;
+    std::vector<MemberId> awaited;
     std::size_t answered = 0;
     std::size_t lossy = 0;
     Duration queue = Duration::max(), queue_next = Duration::max();
-    double received = 0, lost = 0;
+    double received = 0, lost = 0, lost_most = 0;
     std::optional<Duration> held;  // in this host
 
     // Loss that only a minority of the probe peers sees is not the uplink's.
     bool has_shared_loss() const { return 2 * lossy > answered; }
+    double shared_loss() const;
   };
 
   std::deque<Round> open_;

@@ -36,6 +36,7 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
           .use_to_climb = kUplinkUseToClimb,
           .startup_gain = kUplinkStartupGain,
           .bytes_include_lost = true,
+          .is_used_by_choice = true,
           .may_be_shallow = figures_.sees_loss,
           .jitter_max =
               probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max()};
@@ -96,7 +97,7 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
 
   if (!news.outbound) return;
   const measure::EchoedProbe& result = *news.outbound;
-  uplink_gauge_.on_result(result);
+  uplink_gauge_.on_result(from, result);
   const bool edges_fine =
       now - uplink_.congested_at() > timing.round_trip_max && !context_.peer(from).report.downlink_congested;
   sender.core.on_result(result, edges_fine, loss_ambient_, timing.path_queue_tolerated() + uplink_.jitter());
@@ -124,7 +125,7 @@ void Links::send_probes(Instant now) {
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.chosen().size(), outbox_.counters.bytes_sent(), now);
+  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
