@@ -79,6 +79,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 
 | entry | what happened |
 | --- | --- |
+| [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
 | [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |
 | [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |

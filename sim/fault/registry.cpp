@@ -40,10 +40,16 @@ void Registry::admit(MemberId member) {
   issue(std::move(roster));
 }
 
-void Registry::dismiss(MemberId member) {
+void Registry::mark_leaving(MemberId member, bool leaving) {
+  amend(member, [&](ledger::Member& entry) { entry.leaving = leaving; });
+}
+
+void Registry::dismiss(MemberId member, std::optional<ledger::StreamEnd> end) {
   ledger::Roster roster = ledger::child_of(roster_);
   roster.former_members.push_back(*roster.find(member));
   std::erase(roster.members, roster.former_members.back());
+  roster.former_members.back().leaving = false;
+  roster.former_members.back().end = end;
   issue(std::move(roster));
 }
 

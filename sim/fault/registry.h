@@ -31,7 +31,9 @@ class Registry {
 
   // Each signs a new roster, which somebody must then give to a node.
   void admit(MemberId member);
-  void dismiss(MemberId member);
+  void mark_leaving(MemberId member, bool leaving);
+  // With an end, its stream is closed there.
+  void dismiss(MemberId member, std::optional<ledger::StreamEnd> end = {});
   void rotate_key(MemberId member);
   // The oldest, of a member that has several.
   void retire_key(MemberId member, const ledger::Tip& last);

@@ -1,6 +1,7 @@
 #include "sim/fault/storm.h"
 
 #include "sim/fault/adversary/conspiracy.h"
+#include "sim/fault/oracle/progress.h"
 
 namespace tallyrun::sim::fault {
 
@@ -12,29 +13,18 @@ Storm::Storm(World& world, Faults& faults)
     double share;  // of the plain seeds that have it
   };
   constexpr auto kKinds = std::to_array<Kind>({
-      {&Storm::kill, kProcessFaults, 0.4},
-      {&Storm::cut_power, kProcessFaults, 0.4},
-      {&Storm::pause, kProcessFaults, 0.3},
-      {&Storm::crash_in_a_write, kProcessFaults, 0.4},
-      {&Storm::black_out, kProcessFaults, 0.1},
-      {&Storm::kill_for_good, kProcessFaults, 0.15},
-      {&Storm::wipe, kDiskFaults, 0.3},
-      {&Storm::rewind, kDiskFaults, 0.3},
-      {&Storm::damage, kDiskFaults, 0.25},
-      {&Storm::rewind_out_of_sight, kDiskFaults, 0.1},
-      {&Storm::fill, kDiskFaults, 0.15},
-      {&Storm::fill_most_replicas, kDiskFaults, 0.02},
-      {&Storm::fail_syncs, kDiskFaults, 0.15},
-      {&Storm::fail_reads, kDiskFaults, 0.25},
-      {&Storm::cut, kNetworkFaults, 0.3},
-      {&Storm::partition, kNetworkFaults, 0.3},
-      {&Storm::flap, kNetworkFaults, 0.15},
-      {&Storm::change_roster, kRosterChanges, 0.15},
-      {&Storm::revoke, kRosterChanges, 0.05},
-      {&Storm::retire_key, kRosterChanges, 0.05},
-      {&Storm::waive_rashly, kProcessFaults, 0.05},
-      {&Storm::corrupt, kHostility, 0.25},
-      {&Storm::corrupt_several, kHostility, 0.3},
+      {&Storm::kill, kProcessFaults, 0.4},        {&Storm::cut_power, kProcessFaults, 0.4},
+      {&Storm::pause, kProcessFaults, 0.3},       {&Storm::crash_in_a_write, kProcessFaults, 0.4},
+      {&Storm::black_out, kProcessFaults, 0.1},   {&Storm::kill_for_good, kProcessFaults, 0.15},
+      {&Storm::wipe, kDiskFaults, 0.3},           {&Storm::rewind, kDiskFaults, 0.3},
+      {&Storm::damage, kDiskFaults, 0.25},        {&Storm::rewind_out_of_sight, kDiskFaults, 0.1},
+      {&Storm::fill, kDiskFaults, 0.15},          {&Storm::fill_most_replicas, kDiskFaults, 0.02},
+      {&Storm::fail_syncs, kDiskFaults, 0.15},    {&Storm::fail_reads, kDiskFaults, 0.25},
+      {&Storm::cut, kNetworkFaults, 0.3},         {&Storm::partition, kNetworkFaults, 0.3},
+      {&Storm::flap, kNetworkFaults, 0.15},       {&Storm::change_roster, kRosterChanges, 0.15},
+      {&Storm::leave, kRosterChanges, 0.1},       {&Storm::revoke, kRosterChanges, 0.05},
+      {&Storm::retire_key, kRosterChanges, 0.05}, {&Storm::waive_rashly, kProcessFaults, 0.05},
+      {&Storm::corrupt, kHostility, 0.25},        {&Storm::corrupt_several, kHostility, 0.3},
       {&Storm::ambush, kHostility, 0.1},
   });
   const Profile& profile = world.setup.profile;
@@ -192,6 +182,42 @@ void Storm::rotate_key(MemberId member) {
   // Not as an action, which might come after the roster.
   if (Machine& machine = world_.machine(member); machine.is_up())
     machine.engine().add_key(world_.registry.keys_of(member).front(), machine.now());
+}
+
+// A planned removal, often while another member is away, so that majorities depend on the leaver.
+void Storm::leave(MemberId member) {
+  if (world_.registry.roster()->find(member)->leaving || !can_bear(world_, {}, {member})) return;
+  if (const MemberId other = anybody(); other != member && dice_.chance(0.5))
+    faults_.partition({other}, dice_.spread(1s, 5s));
+  world_.trace.say(Detail::kFaults, "*** {} is to leave", member);
+  world_.oracle.record(member).was_leaving = true;
+  world_.registry.mark_leaving(member, true);
+  faults_.spread_roster();
+  release(member, world_.timeline.now() + 10s);
+}
+
+// As `roster release` does. If that cannot be done in time, the member stays.
+void Storm::release(MemberId member, Moment deadline) {
+  if (!world_.registry.is_member(member) || !world_.registry.roster()->find(member)->leaving) return;
+  const MemberId asked = anybody();
+  const custody::Status status =
+      world_.machine(asked).is_up() ? world_.machine(asked).status().custody : custody::Status{};
+  const custody::StreamStatus told = stream_in(status, member);
+  const bool is_handed_over = asked != member && status.state == custody::State::kServing &&
+                              told.handed_over && status.roster_version == world_.registry.roster()->version;
+  const bool is_trusted = !world_.oracle.record(member).hostile && !world_.oracle.record(asked).hostile;
+  if (is_handed_over && is_trusted && can_bear(world_, {}, {member})) {
+    world_.trace.say(Detail::kFaults, "*** {} is released", member);
+    world_.trace.count("roster: a member is released");
+    world_.oracle.on_released(member, told.tip);
+    world_.registry.dismiss(member, ledger::StreamEnd{told.tip});
+  } else if (world_.timeline.now() < deadline) {
+    return faults_.later(dice_.spread(50ms, 1s), [=, this] { release(member, deadline); });
+  } else {
+    world_.trace.say(Detail::kFaults, "*** {} stays after all", member);
+    world_.registry.mark_leaving(member, false);
+  }
+  faults_.spread_roster();
 }
 
 void Storm::revoke(MemberId member) {

@@ -38,6 +38,8 @@ class Storm {
   void flap(MemberId member);
   void change_roster(MemberId member);
   void rotate_key(MemberId member);
+  void leave(MemberId member);
+  void release(MemberId member, Moment deadline);
   void revoke(MemberId member);
   void retire_key(MemberId member);
   void waive_rashly(MemberId member);

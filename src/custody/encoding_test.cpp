@@ -72,6 +72,13 @@ TEST(Message, SurvivesEncoding) {
       << "the format has changed, and so must the wire's version";
 }
 
+TEST(Message, OfHoldingsFitsWithAllItsStreams) {
+  const Message holdings =
+      Holdings{member_at(UINT16_MAX), std::vector<Offset>(Holdings::kStreamsMax, UINT64_MAX)};
+  expect_round_trip_and_no_prefix(holdings, parse_message);
+  EXPECT_LE(encode(holdings).size(), streams::kMessageBytesMax);
+}
+
 TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
   Confirmations confirmations{.salt = UINT64_MAX};
   while (confirmations.proposals.size() < Confirmations::kStreamsMax)

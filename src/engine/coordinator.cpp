@@ -35,6 +35,7 @@ void Coordinator::follow_roster(Instant now) {
   service_.follow_roster();
   parts_.revocations.follow_roster();
   parts_.spread.follow_roster();
+  parts_.handover.follow_roster();
   parts_.floors.follow_roster(now);
   parts_.floor_fetcher.follow_roster();
   parts_.replicator.follow_roster(now);
@@ -89,6 +90,7 @@ void Coordinator::tick(Instant now) {
   parts_.lineages.tick();
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);
+  parts_.handover.tick();
   inbox_.tick();
 
   parts_.ages.tick(now);

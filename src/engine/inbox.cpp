@@ -16,8 +16,9 @@ using Purpose = PeerJobs::Purpose;
 constexpr std::size_t kBacklogMax = 16, kBacklogMaxForNotes = 2 * kBacklogMax;
 
 Purpose purpose_of(const Message& message) {
-  const bool asks =
-      std::holds_alternative<ChainQuery>(message) || std::holds_alternative<IncarnationQuery>(message);
+  const bool asks = std::holds_alternative<ChainQuery>(message) ||
+                    std::holds_alternative<IncarnationQuery>(message) ||
+                    std::holds_alternative<HoldingsQuery>(message);
   return asks ? Purpose::kQuestion : Purpose::kNews;
 }
 
@@ -82,6 +83,8 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const IncarnationQuery& query) {
         if (in_service) parts_.incarnation_ends.on_query(peer, query);
       },
+      [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
+      [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
       [&](const IncarnationEnd& reply) { parts_.incarnation_ends.on_reply(peer, reply, now); }};
   std::visit(handlers, message);
 }

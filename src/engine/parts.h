@@ -104,7 +104,7 @@ struct Parts {
                            fork_detector,
                            retries,
                            std::bind_front(&Parts::on_recovered, this)};
-  custody::Handover handover{context, last_notes, spread};
+  custody::Handover handover{context, outbox, keeper, last_notes, spread};
 
  private:
   void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);

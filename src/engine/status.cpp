@@ -76,8 +76,10 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
       return "this member's stream has forked; it can go on only as a new member";
     case State::kLeaving:
       return notes.says_final()
-                 ? "this member is leaving, and has handed over all that it saved; it can be removed"
-                 : "this member is leaving, and is still handing over what it saved";
+                 ? "this member is leaving, and has handed over all that it saved and held; it can be removed"
+                 : "this member is leaving; most of those who stay must hold what it saved and held, and "
+                   "these do not yet: " +
+                       parts.context.names_of(parts.handover.lacking(parts.saver.saved().next_sequence));
     case State::kRemoved:
       if (const auto lost = status.beyond_end) {
         return fmt::format(

@@ -51,7 +51,8 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
                     (batch.producer == Registry::kSecondProducer && world_.registry.revocation_of(origin));
       break;
     default:
-      true_answer = stream.may_fork() || !world_.registry.is_member(origin);
+      true_answer = stream.may_fork() || !world_.registry.is_member(origin) ||
+                    (reason == Reason::kLeft && record(origin).was_leaving);
   }
   // A liar's node may have fetched blocks that were forged in its name.
   true_answer |= record(origin).has_lied;
@@ -84,12 +85,41 @@ void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
   const auto holders =
       static_cast<std::size_t>(std::count_if(world_.machines.begin(), world_.machines.end(),
                                              [&](const Machine& machine) { return held(machine.id()); }));
+  world_.chronicle.find_block(entry->tip)->held_by_majority_at = world_.timeline.now();
   const bool all = level == custody::Level::kDeliveredToAll;
   world_.trace.count(all ? "answer: delivered to all" : "answer: held by a majority");
   world_.trace.expect(
       all ? std::all_of(audience.begin(), audience.end(), held) : 2 * holders > audience.size(),
       "a receipt is true", "{} says that {} synced batch {}, but {} of {} did", receipt.origin,
       all ? "all" : "most", receipt.sequence, holders, audience.size());
+}
+
+void Oracle::on_released(MemberId leaver, const ledger::Tip& end) {
+  for (const Entry* entry : world_.chronicle.stream(leaver).chain) {
+    world_.trace.expect(!entry->acknowledged || entry->tip.offset <= end.offset || was_harmed(*entry),
+                        "a planned removal loses nothing", "block {} of {} lies beyond its end",
+                        entry->height(), leaver);
+  }
+  for (const Machine& origin : world_.machines) {
+    const Stream& stream = world_.chronicle.stream(origin.id());
+    for (const Entry* entry : stream.chain) {
+      if (entry->held_by_majority_at && !entry->trimmed && !stream.may_fork())
+        check_survivors(*entry, leaver);
+    }
+  }
+}
+
+// Of a block that a majority held, perhaps with the leaver's copy, unless that has been lost since.
+void Oracle::check_survivors(const Entry& entry, MemberId leaver) {
+  if (!has_kept(leaver, entry) || entry.stored_at.at(leaver) > entry.held_by_majority_at) return;
+  std::size_t stayers = 0, holders = 0;
+  for (const ledger::Member& member : world_.registry.roster()->members) {
+    stayers += member.leaving ? 0 : 1;
+    holders += !member.leaving && has_held(member.id, entry) ? 1 : 0;
+  }
+  world_.trace.expect(2 * holders > stayers, "a planned removal loses nothing",
+                      "{} leaves, and only {} of {} have synced block {} of {}", leaver, holders, stayers,
+                      entry.height(), entry.origin());
 }
 
 void Oracle::on_high_water(MemberId origin, ledger::ProducerId producer, std::uint64_t high_water) {

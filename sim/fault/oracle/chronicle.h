@@ -38,9 +38,10 @@ struct Entry {
   std::set<MemberId> synced_by;                  // at any time, whatever became of their disks
   std::map<MemberId, Moment> stored_at;          // when each last wrote it, until it drops it
   bool acknowledged = false, forwarded = false;
-  bool trimmed = false;     // some member has a floor above it
-  bool is_decreed = false;  // the governors have signed a floor after it
-  bool is_signed = true;    // a forged one need not be
+  std::optional<Moment> held_by_majority_at;  // as its origin has told a client
+  bool trimmed = false;                       // some member has a floor above it
+  bool is_decreed = false;                    // the governors have signed a floor after it
+  bool is_signed = true;                      // a forged one need not be
 
   // Off the chain, a block may show up only by a limit of the design, or because its origin is hostile.
   bool may_be_shown = false;              // its seal, which proves a fork

@@ -55,6 +55,8 @@ class Oracle {
   void on_receipt(MemberId origin, Submission& submission, const ledger::Receipt& receipt);
   void on_refusal(MemberId origin, Submission& submission, custody::Reason reason);
   void on_spread(const ledger::Receipt& receipt, custody::Level level);
+  // The governors are about to remove a member that has handed over, and end its stream there.
+  void on_released(MemberId leaver, const ledger::Tip& end);
   void on_high_water(MemberId origin, ledger::ProducerId producer, std::uint64_t high_water);
   void on_delivery(MemberId member, const ledger::Position& before, const custody::Run& run);
 
@@ -103,6 +105,7 @@ class Oracle {
   // Those who had to hold the block, and are still members.
   std::vector<MemberId> audience_of(const Entry& entry);
   bool has_held(MemberId member, const Entry& entry);
+  void check_survivors(const Entry& entry, MemberId leaver);
 
   void on_settled(MemberId member, std::string_view text);
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);

@@ -32,12 +32,13 @@ struct Record {
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
   Moment cut_off_until = kNone;
   std::multimap<Moment, Moment> disturbances;  // from when, and until when
-  bool dead = false;                           // for good
-  bool hostile = false;                        // at any time
-  bool has_lied = false;                       // with a vice that makes it a liar
-  bool has_babbled = false;                    // which spoils its own notes too
-  bool has_borrowed_words = false;             // it has played back an accomplice's datagram as its own
-  bool was_named = false;                      // for misconduct, in an honest member's status
+  bool was_leaving = false;
+  bool dead = false;                // for good
+  bool hostile = false;             // at any time
+  bool has_lied = false;            // with a vice that makes it a liar
+  bool has_babbled = false;         // which spoils its own notes too
+  bool has_borrowed_words = false;  // it has played back an accomplice's datagram as its own
+  bool was_named = false;           // for misconduct, in an honest member's status
 
   Moment key_retired_at = kNone;
 

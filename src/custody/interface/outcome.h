@@ -72,7 +72,7 @@ using OnDone = absl::AnyInvocable<void(absl::Status)>;
 // How far a saved batch has spread.
 enum class Level {
   kSaved,
-  kHeldByMajority,  // synced by more than half of the members, the origin included
+  kHeldByMajority,  // synced by more than half of the members, the origin included; and of those that stay
   kDeliveredToAll,  // synced by every member, and offered to its subscribers
 };
 

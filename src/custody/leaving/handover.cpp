@@ -2,17 +2,65 @@
 
 namespace tallyrun::custody {
 
-// The majority must have the roster too. Should this node restart without it, its start then hears of it.
+// Anew for every roster, since one that this node has skipped may have let it stay.
+void Handover::follow_roster() {
+  estate_.clear();
+  inherited_ = {};
+  if (!context_.is_leaving(context_.self)) return;
+  estate_.resize(context_.id_limit);
+  for (const MemberId origin : context_.origins) {
+    const ledger::StreamEnd* end = context_.end_of(origin);
+    estate_[index_of(origin)] = std::min(context_.archive.extent(origin).durable.offset,
+                                         end != nullptr ? end->tip.offset : UINT64_MAX);
+  }
+}
+
+void Handover::tick() {
+  for (const MemberId peer : context_.stayers) ask(peer);
+}
+
+void Handover::ask(MemberId peer) {
+  if (inherited_.of(peer) < estate_.size()) outbox_.send(peer, HoldingsQuery{member_at(inherited_.of(peer))});
+}
+
+void Handover::on_query(MemberId peer, const HoldingsQuery& query) {
+  if (!context_.is_leaving(peer)) return;
+  Holdings holdings{query.first};
+  const std::size_t end = std::min(index_of(query.first) + Holdings::kStreamsMax, context_.id_limit);
+  for (std::size_t index = index_of(query.first); index < end; ++index)
+    holdings.synced.push_back(context_.archive.extent(member_at(index)).durable.offset);
+  outbox_.send(peer, holdings);
+}
+
+void Handover::on_holdings(MemberId peer, const Holdings& holdings) {
+  std::size_t& next = inherited_[peer];
+  if (index_of(holdings.first) != next || holdings.synced.empty()) return;
+  for (const Offset synced : holdings.synced) {
+    // Nobody takes any more of a stream that has forked.
+    if (next == estate_.size() || (synced < estate_[next] && !keeper_.has_forked(member_at(next)))) return;
+    ++next;
+  }
+  ask(peer);
+}
+
+// They must have the roster too. Should this node restart without it, its start then hears of it.
+std::vector<MemberId> Handover::lacking(ledger::Sequence next) const {
+  std::vector<MemberId> peers = context_.stayers;
+  std::erase_if(peers, [&](MemberId peer) {
+    return spread_.of(peer).held >= next && inherited_.of(peer) == estate_.size() &&
+           notes_.of(peer).roster_version >= context_.roster->version;
+  });
+  return peers;
+}
+
 bool Handover::is_done(ledger::Sequence next) const {
-  const auto holds_all = [&](MemberId peer) {
-    return spread_.of(peer).held >= next && notes_.of(peer).roster_version >= context_.roster->version;
-  };
-  return std::cmp_greater_equal(std::ranges::count_if(context_.peers, holds_all), context_.majority_peers());
+  return !context_.stayers.empty() &&
+         context_.stayers.size() - lacking(next).size() >= context_.majority_stayers();
 }
 
 bool Handover::holds_all_of(MemberId peer) const {
-  const ledger::Member* member = context_.roster->find(peer);
-  return member != nullptr && member->leaving && notes_.of(peer).final &&
+  return context_.is_leaving(peer) && notes_.of(peer).final &&
+         notes_.of(peer).roster_version == context_.roster->version &&
          notes_.of(peer).saved == context_.archive.extent(peer).durable.next_sequence;
 }
 

@@ -1,28 +1,45 @@
-// A planned removal. Once the roster marks a member as leaving, it saves no more. When a majority holds all
-// that it has saved, its notes say that its stream is final. The roster that then removes it can end the
-// stream exactly there, so no saved batch is lost.
+// A planned removal. Once the roster marks a member as leaving, it saves no more, and no origin counts on its
+// copies from then on. When a majority of those who stay holds all that it has saved, and all that it held of
+// the other streams at that moment, its notes say that its stream is final. The roster that then removes it
+// can end the stream exactly there, so no saved batch is lost, and none that a majority held loses that.
 #pragma once
 
+#include "custody/keeping/keeper.h"
 #include "custody/trimming/spread.h"
 
 namespace tallyrun::custody {
 
 class Handover {
  public:
-  Handover(const Context& context, const LastNotes& notes, const Spread& spread)
-      : context_{context}, notes_{notes}, spread_{spread} {}
+  Handover(const Context& context, Outbox& outbox, const Keeper& keeper, const LastNotes& notes,
+           const Spread& spread)
+      : context_{context}, outbox_{outbox}, keeper_{keeper}, notes_{notes}, spread_{spread} {}
+
+  // Before any note names that roster.
+  void follow_roster();
+  void tick();
+  void on_query(MemberId peer, const HoldingsQuery& query);
+  void on_holdings(MemberId peer, const Holdings& holdings);
 
   // Whether this node, which saves no more and has saved the batches before `next`, may call that final.
   bool is_done(ledger::Sequence next) const;
+  // Those who stay, and are not known to hold all that this node hands over.
+  std::vector<MemberId> lacking(ledger::Sequence next) const;
   // Whether that peer has called its stream final, and this node has synced all of it.
   bool holds_all_of(MemberId peer) const;
   // If this node has been removed, and its stream is closed: the batches that it saved beyond the end.
   std::optional<Sequences> beyond_end() const;
 
  private:
+  void ask(MemberId peer);
+
   const Context& context_;
+  Outbox& outbox_;
+  const Keeper& keeper_;
   const LastNotes& notes_;
   const Spread& spread_;
+  std::vector<Offset> estate_;        // by origin: what this node had synced when it got the roster
+  MemberMap<std::size_t> inherited_;  // by peer: how many streams of that it holds, from the first on
 };
 
 }  // namespace tallyrun::custody

@@ -9,7 +9,8 @@ void Context::use(std::shared_ptr<const ledger::Roster> next) {
   for (const ledger::Member& member : roster->members) {
     if (member.id != self) peers.push_back(member.id);
   }
-  origins = peers;
+  origins = stayers = peers;
+  std::erase_if(stayers, std::bind_front(&Context::is_leaving, this));
   for (const ledger::Member& member : roster->former_members) {
     if (member.id != self) origins.push_back(member.id);
   }
@@ -18,6 +19,16 @@ void Context::use(std::shared_ptr<const ledger::Roster> next) {
 const ledger::StreamEnd* Context::end_of(MemberId origin) const {
   const ledger::Member* member = roster->find_present_or_former(origin);
   return member != nullptr && member->end ? &*member->end : nullptr;
+}
+
+std::size_t Context::majority_stayers() const {
+  if (roster->find(self) != nullptr && !is_leaving(self)) return (stayers.size() + 1) / 2;
+  return std::min(stayers.size() / 2 + 1, stayers.size());
+}
+
+bool Context::is_leaving(MemberId member) const {
+  const ledger::Member* entry = roster->find(member);
+  return entry != nullptr && entry->leaving;
 }
 
 bool Context::is_voter(MemberId member) const {

@@ -25,6 +25,7 @@ struct Context {
   std::vector<ledger::SigningKey> keys;
   std::shared_ptr<const ledger::Roster> roster;
   std::vector<MemberId> peers;    // the roster's members, but for this one
+  std::vector<MemberId> stayers;  // the peers that are not leaving
   std::vector<MemberId> origins;  // whose streams it keeps copies of: the peers, and former members
   std::size_t id_limit = 0;       // members' ids are below this, so it is the size of a table by member
   Periods periods;
@@ -35,6 +36,9 @@ struct Context {
   const ledger::StreamEnd* end_of(MemberId origin) const;
   // How many peers make a majority together with this node.
   std::size_t majority_peers() const { return (peers.size() + 1) / 2; }
+  // How many stayers make a majority of the members that are not leaving, with this node if it is one.
+  std::size_t majority_stayers() const;
+  bool is_leaving(MemberId member) const;
   bool is_voter(MemberId member) const;
   // The newest of this member's keys that it has the secret of. Null once it has left the roster.
   const ledger::SigningKey* signing_key() const;

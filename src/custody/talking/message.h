@@ -101,8 +101,25 @@ struct IncarnationEnd {
   bool operator==(const IncarnationEnd&) const = default;
 };
 
-using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
-                             Endorsement, RosterDigest, IncarnationQuery, IncarnationEnd>;
+// From a member that is leaving: "How much have you synced of these streams?"
+struct HoldingsQuery {
+  MemberId first{};
+
+  bool operator==(const HoldingsQuery&) const = default;
+};
+
+struct Holdings {
+  static constexpr std::size_t kStreamsMax = 96;
+
+  MemberId first{};
+  std::vector<Offset> synced;  // of that origin, and of those with the next ids
+
+  bool operator==(const Holdings&) const = default;
+};
+
+using Message =
+    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, Endorsement,
+                 RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery, Holdings>;
 
 Bytes encode(const Message& message);
 std::optional<Message> parse_message(ByteView bytes);

@@ -34,6 +34,7 @@ void Spread::follow_roster() {
   const Bytes& floor = context_.roster->find_present_or_former(context_.self)->floor;
   given_up_until_ = ledger::parse_checkpoint(floor).value_or(ledger::Checkpoint{}).tip.next_sequence;
   uptake_.follow_roster();
+  changed_ = true;
 }
 
 void Spread::on_note(MemberId peer, const Note& note, bool settled, Instant now) {
@@ -101,9 +102,11 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline
 }
 
 void Spread::poll(Instant now) {
-  if (std::exchange(changed_, false) || now >= expiry_) {
-    release(for_majority_, context_.majority_peers());
-    release(for_all_, context_.peers.size());
+  if ((std::exchange(changed_, false) || now >= expiry_) && is_awaited()) {
+    // A member that is leaving may be gone at any moment, with its copy. Or it may stay after all.
+    release(for_majority_, std::min(held_by(context_.majority_peers(), context_.peers),
+                                    held_by(context_.majority_stayers(), context_.stayers)));
+    release(for_all_, held_by(context_.peers.size(), context_.peers));
   }
   if (now < expiry_) return;
   expiry_ = kNever;
@@ -113,7 +116,15 @@ void Spread::poll(Instant now) {
   expiry_ = std::max(expiry_, now + 10ms);
 }
 
-void Spread::release(Waiters& waiters, std::size_t peers_needed) {
+ledger::Sequence Spread::held_by(std::size_t count, std::span<const MemberId> among) const {
+  std::vector<ledger::Sequence> held{UINT64_MAX};
+  for (const MemberId peer : among) held.push_back(of(peer).held);
+  const auto last = held.begin() + static_cast<std::ptrdiff_t>(count);
+  std::ranges::nth_element(held, last, std::greater{});
+  return *last;
+}
+
+void Spread::release(Waiters& waiters, ledger::Sequence held) {
   if (waiters.empty()) return;
   const auto answer_before = [&](ledger::Sequence end, const absl::Status& status) {
     while (!waiters.empty() && waiters.begin()->first < end)
@@ -122,11 +133,7 @@ void Spread::release(Waiters& waiters, std::size_t peers_needed) {
   // Members go on from the governors' floor without ever having held what lies below it.
   if (waiters.begin()->first < given_up_until_)
     answer_before(given_up_until_, absl::OutOfRangeError("the batch is below the governors' floor"));
-  std::vector<ledger::Sequence> held{UINT64_MAX};
-  for (const MemberId peer : context_.peers) held.push_back(of(peer).held);
-  const auto needed = held.begin() + static_cast<std::ptrdiff_t>(peers_needed);
-  std::nth_element(held.begin(), needed, held.end(), std::greater{});
-  answer_before(*needed, absl::OkStatus());
+  answer_before(held, absl::OkStatus());
 }
 
 void Spread::expire(Waiters& waiters, Instant now) {

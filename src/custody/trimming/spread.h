@@ -48,7 +48,8 @@ class Spread {
   void look_up(MemberId peer, const Note& note);
   void credit(MemberId peer, const Note& note, bool is_on_log, Instant now);
   bool lacks_nothing(const Note& note, bool is_on_log) const;
-  void release(Waiters& waiters, std::size_t peers_needed);
+  ledger::Sequence held_by(std::size_t count, std::span<const MemberId> among) const;
+  void release(Waiters& waiters, ledger::Sequence held);
   void expire(Waiters& waiters, Instant now);
 
   const Context& context_;
