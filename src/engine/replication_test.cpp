@@ -78,6 +78,17 @@ TEST_F(Receipts, DoNotBeginAgainWithARestart) {
   EXPECT_EQ(network.state(0), State::kNotReplicated);
 }
 
+TEST_F(Receipts, DoNotBeginAgainWithEveryRestartOfAPeer) {
+  for (const std::size_t peer : {1, 2}) fill_disk(peer);
+  save_until_refused();
+  for (int restart = 0; restart < 10; ++restart) {
+    network.kill(1);
+    network.start(1);
+    network.run(2s);
+    EXPECT_EQ(network.state(0), State::kNotReplicated);
+  }
+}
+
 TEST_F(Receipts, GoOnWhileAMajorityStores) {
   fill_disk(2);
   save_until_refused();

@@ -63,8 +63,7 @@ void Spread::look_up(MemberId peer, const Note& note) {
 void Spread::credit(MemberId peer, const Note& note, bool is_on_log, Instant now) {
   Peer& known = peers_[peer];
   known.overtaken = true;
-  const bool gets_on = is_on_log && (note.underway || (known.on_log && note.held.next > known.on_log->next));
-  uptake_.on_word(peer, gets_on || lacks_nothing(note, is_on_log), now);
+  uptake_.on_word(peer, judge(known, note, is_on_log), now);
   if (!is_on_log) {
     known.progress = {};
     return;
@@ -75,10 +74,14 @@ void Spread::credit(MemberId peer, const Note& note, bool is_on_log, Instant now
   held_by_any_ = std::max(held_by_any_, note.held.next);
 }
 
-// A peer that has more than this start adopted may give that up, once it is shown the next block.
-bool Spread::lacks_nothing(const Note& note, bool is_on_log) const {
-  if (note.held.next >= saver_.published() && (is_on_log || !saver_.has_saved())) return true;
-  return context_.archive.extent(context_.self).begin.next_sequence >= saver_.published();
+Uptake::Word Spread::judge(const Peer& known, const Note& note, bool is_on_log) const {
+  using enum Uptake::Word;
+  // A peer that has more than this start adopted may give that up, once it is shown the next block.
+  if (note.held.next >= saver_.published() && (is_on_log || !saver_.has_saved())) return kStores;
+  if (is_on_log && known.on_log && note.held.next > known.on_log->next) return kStores;
+  // Nothing is retained that it could lack.
+  if (context_.archive.extent(context_.self).begin.next_sequence >= saver_.published()) return kStores;
+  return is_on_log && note.underway ? kUnderway : kStalled;
 }
 
 void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done) {

@@ -47,7 +47,7 @@ class Spread {
 
   void look_up(MemberId peer, const Note& note);
   void credit(MemberId peer, const Note& note, bool is_on_log, Instant now);
-  bool lacks_nothing(const Note& note, bool is_on_log) const;
+  Uptake::Word judge(const Peer& known, const Note& note, bool is_on_log) const;
   ledger::Sequence held_by(std::size_t count, std::span<const MemberId> among) const;
   void release(Waiters& waiters, ledger::Sequence held);
   void expire(Waiters& waiters, Instant now);

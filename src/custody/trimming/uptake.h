@@ -9,16 +9,21 @@ namespace tallyrun::custody {
 // lacks; how far behind it is does not matter. A receipt is of little worth while a majority does not.
 class Uptake {
  public:
+  enum class Word { kStalled, kUnderway, kStores };
+
   explicit Uptake(const Context& context) : context_{context} {}
 
   void follow_roster() { count(); }
-  void on_word(MemberId peer, bool stores, Instant now) {
+  void on_word(MemberId peer, Word word, Instant now) {
     Peer& known = peers_[peer];
-    if (!stores) {
+    known.underway_since = word == Word::kUnderway ? std::min(known.underway_since, now) : kNever;
+    // After every restart, a block is underway for a moment to a disk that will not take it.
+    if (word != Word::kStores && known.underway_since > now - context_.periods.heartbeat) {
       known.stalled_since = std::min(known.stalled_since, now);
       return;
     }
-    known = {.stored_at = now};
+    known.stored_at = now;
+    known.stalled_since = kNever;
     if (majority_at_ < now - context_.periods.background()) count();
   }
 
@@ -37,7 +42,7 @@ class Uptake {
 
  private:
   struct Peer {
-    Instant stored_at = kLongAgo, stalled_since = kNever;
+    Instant stored_at = kLongAgo, stalled_since = kNever, underway_since = kNever;
   };
 
   void count() {
