@@ -1,5 +1,6 @@
 // One huge batch is saved, and then its origin and its relays keep failing. Batch, links and memory are an
 // eighth of those with which a batch of 16 MiB once held up its stream for 146 s.
+#include "base/known_issue.h"
 #include "sim/fault/test_world.h"
 
 namespace tallyrun::sim::fault {
@@ -70,6 +71,33 @@ TEST_P(HugeBatch, SpreadsSoonAfterTheLastFault) {
   world.expect_soon("progress", [&] { return all_have_it(world) ? "" : "a member lacks the huge batch"; });
   const Duration at_its_fair_share = kLink.time_for(kMembers * kHugeBytes);
   EXPECT_LT(to_seconds(world.timeline.now() - healed_at), 2 * to_seconds(at_its_fair_share));
+}
+
+// The origin saves the batch while it is cut off, and restarts twice. The others then keep the network full.
+double seconds_to_spread_after_two_restarts(bool saves_between_them) {
+  TestWorld world{setup_with_memory(10'000'000)};
+  world.faults.partition({kOrigin}, 1s);
+  world.producers.front().produce_one(kHugeBytes);
+  world.run_for(900ms);
+  world.faults.kill(kOrigin, 200ms);
+  world.run_for(210ms);
+  if (saves_between_them) world.producers.front().produce_one(100);
+  world.run_for(900ms);
+  world.faults.kill(kOrigin, 200ms);
+  world.run_for(210ms);
+
+  for (std::size_t index = 1; index < kMembers; ++index) world.save(member_at(index), 1500, 200s);
+  const Moment healed_at = world.timeline.now();
+  world.expect_soon("progress", [&] { return all_have_it(world) ? "" : "a member lacks the huge batch"; });
+  return to_seconds(world.timeline.now() - healed_at);
+}
+
+// H3. With a block between the restarts, the members must ask the origin where the huge batch's incarnation
+// ends.
+TEST(KnownIssue, AHugeBatchIsGatheredAgainForTheAnswerToOneQuestion) {
+  const double without_question = seconds_to_spread_after_two_restarts(false);
+  const double with_question = seconds_to_spread_after_two_restarts(true);
+  EXPECTED_TO_FAIL(EXPECT_LT(with_question, 1.25 * without_question));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // m0 and m1 reach each other only through m2, which keeps all that it carries from m0 to m1.
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "multicast/wire/frames.h"
 
@@ -68,6 +69,48 @@ TEST_F(Hoarder, CannotKeepARestartedMemberOutByReplaying) {
   EXPECT_TRUE(m0_seems_alive());
   EXPECT_FALSE(network.status(1).streams[0].fenced);
   EXPECT_EQ(network.state(0), custody::State::kServing);
+}
+
+// H15. Among many members, one hub drops the heartbeats that are long enough to bear an attestation, and
+// carries the rest. The other hubs are honest.
+TEST(KnownIssue, AWithholdingHubInterruptsTheSavingOfAMemberThatHasOtherHubs) {
+  constexpr std::size_t kMembers = 24, kSignedBytesMin = 100;
+  TestNetwork network{kMembers};
+  network.settings.multicast.all_hubs_up_to = 8;
+  network.start_all();
+  network.run(30s);
+  const auto is_hub = [&](std::size_t index) {
+    return network[index].status(network.now).multicast.members[index].hub;
+  };
+  std::size_t victim = 0, hubs = 0;
+  for (std::size_t index = 0; index < kMembers; ++index) is_hub(index) ? ++hubs : victim = index;
+  ASSERT_LT(2 * hubs, kMembers);
+
+  std::vector<int> handed(kMembers);
+  std::optional<std::size_t> hostile;
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    Bytes kept;
+    Writer out{kept};
+    for (Reader in{datagram}; in.left() > 0;) {
+      const multicast::Frame frame = multicast::read_frame(in).value();
+      const auto* message = std::get_if<multicast::ControlMessage>(&frame);
+      const bool is_to_carry = message && message->route == multicast::ControlMessage::Route::kToForwarder;
+      handed[to] += is_to_carry && from == victim ? 1 : 0;
+      if (!is_to_carry || message->body.size() < kSignedBytesMin) write_frame(out, frame);
+    }
+    if (to != hostile) return true;
+    network[to].on_datagram({member_at(from), kept, network.now}, network.now);
+    return false;
+  };
+  network.run(5s);
+  hostile = std::ranges::max_element(handed) - handed.begin();
+
+  int seconds_out = 0;
+  for (int second = 0; second < 60; ++second) {
+    network.run(1s);
+    seconds_out += network.state(victim) == custody::State::kServing ? 0 : 1;
+  }
+  EXPECTED_TO_FAIL(EXPECT_EQ(seconds_out, 0));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "multicast/planning/host_controller.h"
 
+#include "base/known_issue.h"
 #include "multicast/test_context.h"
 
 namespace tallyrun::multicast {
@@ -112,6 +113,12 @@ TEST_F(AHost, ThatIsLateForGoodNeverShutsAndOpensSoonAfterwards) {
   EXPECT_GT(std::min(host.intake(), host.retry_rate()), Rate{});
   run(15s, 0s);
   EXPECT_EQ(std::min({host.output(), host.intake(), host.retry_rate()}), kUnlimited);
+}
+
+// H4. It is as late whatever it sends, so its limits buy nothing.
+TEST_F(AHost, KnownIssueKeepsThrottlingItselfForAnotherProgramsWork) {
+  run(120s, timing.lateness_harmful() * 2);
+  EXPECTED_TO_FAIL(EXPECT_GE(std::min(host.output(), host.intake()), load));
 }
 
 TEST_F(AHost, WithASlowDiskTakesInWhatThatCanStoreAndKeepsItsQueueShort) {
