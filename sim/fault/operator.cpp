@@ -126,7 +126,11 @@ void Operator::ratify_if_stranded(const custody::StreamStatus& told) {
           next.height())
     return;
   world_.trace.limit(true, "the governors ratified a revoked producer's blocks");
-  world_.registry.ratify(told.origin, chain.back()->tip);
+  // The chain may end in blocks that their origin has lost, and cannot replace while its stream stands still.
+  Machine& origin = world_.machine(told.origin);
+  const bool is_stopped = origin.is_up() && origin.status().custody.state == custody::State::kNotReplicated;
+  world_.registry.ratify(
+      told.origin, is_stopped ? stream_in(origin.status().custody, told.origin).tip : chain.back()->tip);
 }
 
 bool Operator::give_up_holes() {
