@@ -91,6 +91,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. |
 | [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
 | [L13](bug-l13-no-tip.md) | `roster close --amend` and `retire-keys --amend` used block 0. |
+| [L16](bug-l16-void-removal.md) | A removal that turned out void was not undone. |
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
 | [S2](bug-s2-retired-key-fork.md) | A member forked its stream unseen, with its retired key. |
 | [S3](bug-s3-members-exhaust-memory.md) | A member exhausted another's memory, in four ways. Where each frame, note and message is charged. |

@@ -40,22 +40,23 @@ void Coordinator::follow_roster(Instant now) {
   parts_.floor_fetcher.follow_roster();
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
-  for (const ledger::Member& former : context_.roster->former_members) follow_end(former, now);
+  // A roster that removed a member may have turned out void.
+  for (const ledger::Member* member : context_.roster->everybody()) follow_end(*member, now);
 }
 
 // What lies past the end stays on the disk, so that the governors can still move the end.
-void Coordinator::follow_end(const ledger::Member& former, Instant now) {
-  parts_.feed.set(former.id, &custody::Feed::Stream::end,
-                  former.end ? std::optional{ledger::Position::at(former.end->tip)} : std::nullopt);
-  if (!former.end) return;
-  if (former.id == context_.self) {
+void Coordinator::follow_end(const ledger::Member& member, Instant now) {
+  parts_.feed.set(member.id, &custody::Feed::Stream::end,
+                  member.end ? std::optional{ledger::Position::at(member.end->tip)} : std::nullopt);
+  if (!member.end) return;
+  if (member.id == context_.self) {
     if (parts_.handover.beyond_end()) outbox_.alarm("roster", status({}, now).detail);
     return;
   }
-  if (parts_.archive->extent(former.id).end.offset <= former.end->tip.offset) return;
+  if (parts_.archive->extent(member.id).end.offset <= member.end->tip.offset) return;
   outbox_.alarm("roster", fmt::format("the roster ends the stream of {} before batches that this node holds; "
                                       "the governors should close it again, at this node",
-                                      former.name));
+                                      member.name));
 }
 
 void Coordinator::advance(Instant now) {

@@ -23,7 +23,7 @@ class Coordinator {
 
  private:
   Parts::Events events();
-  void follow_end(const ledger::Member& former, Instant now);
+  void follow_end(const ledger::Member& member, Instant now);
   void tick(Instant now);
   void tell_of_absent(Instant now);
   void serve(multicast::Read read);

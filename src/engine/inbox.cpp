@@ -22,6 +22,13 @@ Purpose purpose_of(const Message& message) {
   return asks ? Purpose::kQuestion : Purpose::kNews;
 }
 
+bool is_about_rosters(const Message& message) {
+  if (const auto* request = std::get_if<FragmentRequest>(&message))
+    return request->subject.kind == Kind::kRoster;
+  if (const auto* fragment = std::get_if<Fragment>(&message)) return fragment->subject.kind == Kind::kRoster;
+  return std::holds_alternative<RosterDigest>(message);
+}
+
 }  // namespace
 
 // Each peer has its own ration, so that none can use up another's. Downloads keep theirs in bytes too.
@@ -46,10 +53,8 @@ void Inbox::hear_note(MemberId peer, absl::FunctionRef<void()> take) {
 }
 
 void Inbox::on_message(MemberId peer, const Message& message, Instant now) {
-  // A former member may have the rosters, and nothing else.
-  const auto* request = std::get_if<FragmentRequest>(&message);
-  const bool asks_for_roster = request != nullptr && request->subject.kind == Kind::kRoster;
-  if ((parts_.context.is_peer(peer) || asks_for_roster) && has_time_for(peer, message))
+  // A former member may have the rosters, or the one that voids its removal. Nothing else is its business.
+  if ((parts_.context.is_peer(peer) || is_about_rosters(message)) && has_time_for(peer, message))
     parts_.peer_jobs.on_behalf_of(peer, purpose_of(message), [&] { route(peer, message, now); });
 }
 

@@ -13,11 +13,15 @@ constexpr int kSilencesMax = 3;
 
 bool Downloads::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now,
                       std::uint64_t since) {
-  const auto running = transfers_.lower_bound({subject, MemberId{}});
-  const bool is_new = running == transfers_.end() || running->first.first != subject;
+  // A former member stands in no member's way, nor the other way round.
+  const auto is_rival = [&](const auto& it) {
+    return it.first.first == subject && context_.is_peer(it.first.second) == context_.is_peer(holder);
+  };
+  const bool is_new = std::none_of(transfers_.lower_bound({subject, MemberId{}}),
+                                   transfers_.upper_bound({subject, member_at(UINT16_MAX)}), is_rival);
   if (is_new) {
     begin({subject, holder}, {size_max, since}, now);
-  } else if (!transfers_.contains({subject, holder})) {
+  } else if (context_.is_peer(holder) && !transfers_.contains({subject, holder})) {
     bystanders_.try_emplace(subject, Bystanders{now}).first->second.offers[holder] = {size_max, since};
   }
   return is_new;
@@ -103,7 +107,8 @@ void Downloads::tick(Instant now) {
   const Duration patience = context_.periods.heartbeat + context_.periods.round_trip;
   std::erase_if(transfers_, [&](const auto& entry) {
     const Transfer& transfer = entry.second;
-    return !context_.is_peer(entry.first.second) ||
+    const auto& [subject, holder] = entry.first;
+    return (!context_.is_peer(holder) && subject.kind != Subject::Kind::kRoster) ||
            (now - transfer.asked_at > patience && transfer.silences >= kSilencesMax);
   });
   for (auto& [source, transfer] : transfers_) {

@@ -123,6 +123,9 @@ void Rosters::on_heard_of(std::uint64_t version, MemberId holder, Instant now) {
 void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) {
   if (held.version > context_.roster->version) return fetch(holder, now);
   if (held.digest == digest_) return;
+  // One that takes this node for removed reads none of its notes.
+  if (held.version < context_.roster->version && !context_.carrier.is_live(holder, now))
+    outbox_.send(holder, RosterDigest{context_.roster->version, digest_});
   if (context_.roster->descends_from(held.digest)) return;
   if (rival_ && (rival_->descends_from(held.digest) || rival_->digest() == held.digest)) return;
   holders_[holder].diverges = true;

@@ -1,0 +1,78 @@
+// A proposal to remove m1 was withdrawn by a replacement, but somebody completes it, and m2 gets it first.
+#include <gtest/gtest.h>
+
+#include "engine/test_network.h"
+#include "ledger/roster_chain.h"
+
+namespace tallyrun::engine {
+namespace {
+
+class VoidRemoval : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.save(1, 1, "a");
+    ASSERT_TRUE(network.run_until_read({0, 1, 2}, 1, {"a"}));
+  }
+
+  // `closes`: as `roster release` does, in the same roster.
+  void remove(bool closes) {
+    ledger::Roster next = *network.roster;
+    next.former_members.push_back(next.members[1]);
+    next.members.erase(next.members.begin() + 1);
+    if (closes) next.former_members[0].end = {network.status(2).streams.at(1).tip};
+    ASSERT_TRUE(network[2].set_roster(network.enact(next), network.now).ok());
+    ++replacement.version;
+    replacement.replaces = {next.digest()};
+    replacement.sign(test_key(0, kGovernorKey));
+  }
+  void replace_at(std::size_t member) {
+    ASSERT_TRUE(network[member].set_roster(std::make_shared<ledger::Roster>(replacement), network.now).ok());
+  }
+  bool all_follow_the_replacement() {
+    return network.run_until([&] {
+      return *network[0].roster() == replacement && *network[1].roster() == replacement &&
+             *network[2].roster() == replacement;
+    });
+  }
+  void expect_the_next_batch_at_m2() {
+    ASSERT_TRUE(all_follow_the_replacement());
+    ASSERT_TRUE(network.run_until_serving(1));
+    std::optional<absl::Status> spread;
+    network[1].await(
+        network.save(1, 2, "b"), custody::Level::kDeliveredToAll, network.now + 30s,
+        [&](absl::Status status) { spread = status; }, network.now);
+    ASSERT_TRUE(network.run_until([&] { return spread.has_value(); }));
+    ASSERT_TRUE(spread->ok()) << "delivered to all, it says";
+    network.run(30s);
+    EXPECT_EQ(network[2].delivery().fetch(member_at(1), 2).status(), absl::OkStatus());
+    EXPECT_EQ(network.read(2, 1).status(), absl::OkStatus());
+  }
+
+  TestNetwork network{3};
+  ledger::Roster replacement = ledger::child_of(network.roster);
+};
+
+TEST_F(VoidRemoval, ThatClosedTheStreamIsUndoneForReadersToo) {
+  remove(/*closes=*/true);
+  network.run(2s);
+  replace_at(0);
+  expect_the_next_batch_at_m2();
+}
+
+TEST_F(VoidRemoval, ThatLeftTheStreamOpenIsUndone) {
+  remove(/*closes=*/false);
+  network.run(2s);
+  replace_at(0);
+  expect_the_next_batch_at_m2();
+}
+
+TEST_F(VoidRemoval, IsUndoneByAReplacementThatTheRemovedMemberIsGiven) {
+  remove(/*closes=*/false);
+  network.run(2s);
+  replace_at(1);
+  expect_the_next_batch_at_m2();
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
