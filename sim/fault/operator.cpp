@@ -1,12 +1,14 @@
 #include "sim/fault/operator.h"
 
 #include "sim/fault/oracle/progress.h"
+#include "store/salvage.h"
 
 namespace tallyrun::sim::fault {
 namespace {
 
 bool asks_to_move_log_aside(const custody::Status& status) {
-  return status.detail.find("move the origin log aside") != std::string::npos;
+  return status.detail.find("move the origin log aside") != std::string::npos &&
+         status.detail.find("tallyrun resubmit") != std::string::npos;
 }
 
 }  // namespace
@@ -76,7 +78,34 @@ void Operator::move_stray_ruin_aside(MemberId origin, const custody::Status& sta
                        !world_.machine(origin).has_bytes_of(*end) && world_.oracle.holders_of(*end).empty();
   if (world_.trace.limit(is_ruin && asks_to_move_log_aside(status),
                          "a backup's damaged end had been replaced"))
-    faults_.wipe(origin, Disks::kOriginLog, 100ms);
+    replace_log(origin);
+}
+
+// As status says: the log is moved aside, and its intact batches are offered again.
+void Operator::replace_log(MemberId origin) {
+  Machine& machine = world_.machine(origin);
+  machine.hold();
+  std::set<const Entry*> salvaged;
+  store::salvage(machine.origin_log().files(), "origin", [&](const store::StoredBlock& block) {
+    const Entry* entry = world_.chronicle.find_block(block.bytes.view());
+    if (entry != nullptr && salvaged.insert(entry).second) offer_again(*entry);
+    return absl::OkStatus();
+  }).IgnoreError();  // judged below
+  for (const Entry* entry : world_.chronicle.stream(origin).chain) {
+    const bool is_at_stake = !entry->trimmed && machine.origin_log().holds(*entry);
+    world_.trace.expect(!is_at_stake || salvaged.contains(entry), "no advice loses a batch",
+                        "{} is told to give up its intact block {}", origin, entry->height());
+  }
+  faults_.wipe(origin, Disks::kOriginLog, 100ms);
+  machine.release();
+}
+
+void Operator::offer_again(const Entry& entry) {
+  for (Producer& producer : world_.producers) {
+    for (Submission* submission : entry.submissions) {
+      if (submission != nullptr && producer.origin() == entry.origin()) producer.repeat(*submission);
+    }
+  }
 }
 
 // A liar can keep a start waiting that needs its word, but status names it.
@@ -163,7 +192,7 @@ bool Operator::move_log_aside(const Entry& hole) {
   const bool is_asked_for =
       asks_to_move_log_aside(status) && hole.tip.offset <= stream_in(status, origin).retained.end;
   if (!world_.trace.limit(is_asked_for, "an origin's damaged log was moved aside")) return false;
-  faults_.wipe(origin, Disks::kOriginLog, 100ms);
+  replace_log(origin);
   return true;
 }
 

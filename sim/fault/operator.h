@@ -24,6 +24,8 @@ class Operator {
   void waive_liars(MemberId origin, const custody::Status& status);
   void ratify_if_stranded(const custody::StreamStatus& told);
   bool sign_floor_beyond(const Entry& hole);
+  void replace_log(MemberId origin);
+  void offer_again(const Entry& entry);
   bool move_log_aside(const Entry& hole);
   bool needs(MemberId starter, const custody::Status& status, const std::vector<MemberId>& members);
   bool is_behind_its_chain(MemberId origin);

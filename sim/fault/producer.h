@@ -21,6 +21,11 @@ class Producer {
   // Submits all its saved batches again.
   void repeat_all();
 
+  // Ignores another producer's.
+  void repeat(Submission& submission) {
+    if (submission.hashed.batch.producer == id_) offer(submission);
+  }
+
   MemberId origin() const;
   bool is_done() const { return unmade_ == 0 && waiting_.empty() && in_flight_.empty() && resting_ == 0; }
 

@@ -41,7 +41,7 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
   Answer answer{"Is everyone current?"};
   if (status.replicas_unwritable())
     add(answer, Concern::kAlarm,
-        "This node cannot store the others' streams: that disk is full or has failed.");
+        "This node cannot store the others' streams: that disk is full, stalled or has failed.");
   if (status.roster_conflict())
     add(answer, Concern::kAlarm, "Two signed rosters CONFLICT; the governors must overrule one.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");

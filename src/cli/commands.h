@@ -76,6 +76,7 @@ void add_tail(Commands& commands);
 void add_status(Commands& commands);
 void add_consumer(Commands& commands);
 void add_waive(Commands& commands);
+void add_resubmit(Commands& commands);
 
 // Planning.
 void add_plan(Commands& commands);

@@ -34,6 +34,7 @@ void add_all(Commands& commands) {
   add_status(commands);
   add_consumer(commands);
   add_waive(commands);
+  add_resubmit(commands);
 
   // Planning.
   add_plan(commands);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "custody/keeping/keeper.h"
 #include "ledger/roster_file.h"
 #include "node/identity.h"
 #include "store/audit.h"
@@ -31,20 +32,33 @@ absl::StatusOr<ledger::Roster> find_roster(const VerifyOptions& options) {
       fmt::format("no roster.toml in or above {}; name one with --roster", options.directory));
 }
 
+bool is_part_of_store(const fs::path& file) {
+  const bool is_copy = file.extension() == ".0" || file.extension() == ".1" || file.extension() == ".2";
+  return file.extension() == ".segment" ||
+         (is_copy && (file.stem() == "manifest" || file.stem().string().starts_with("record-")));
+}
+
 absl::StatusOr<std::set<std::string>> find_stores(const std::string& directory) {
   std::set<std::string> stores;
   std::error_code error;
   for (fs::recursive_directory_iterator entry{directory, error}, end; !error && entry != end;
        entry.increment(error)) {
     const fs::path& path = entry->path();
-    if (path.extension() == ".segment" || path.filename() == "manifest.0" ||
-        path.filename() == "manifest.1") {
-      stores.insert(path.parent_path());
-    }
+    if (is_part_of_store(path)) stores.insert(path.parent_path());
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot search " + directory);
   if (stores.empty()) return absl::NotFoundError("no origin log or replica store in " + directory);
   return stores;
+}
+
+// To the store, a record that is blank or gone was never written. But a node writes this one before any
+// block.
+void check_own_record(const fs::path& directory, store::Audit& audit) {
+  const std::string name{custody::Keeper::kRecord};
+  std::error_code ignored;
+  const bool was_written = audit.streams > 0 || fs::exists(directory / ("record-" + name + ".0"), ignored);
+  if (audit.store == store::Store::kOrigin && was_written && std::ranges::count(audit.records, name) == 0)
+    audit.problems.push_back(fmt::format("the record \"{}\" is blank or missing", name));
 }
 
 void print(const std::string& directory, const store::Audit& audit) {
@@ -74,8 +88,9 @@ absl::Status run_verify(const VerifyOptions& options) {
   for (const std::string& directory : *stores) {
     const auto roster = node::roster_in_force(in_file, {directory});
     const absl::StatusOr<store::Audit> outcome = store::audit(store::posix_file_system(), directory, *roster);
-    const store::Audit audit =
+    store::Audit audit =
         outcome.value_or(store::Audit{.problems = {std::string{outcome.status().message()}}});
+    if (outcome.ok()) check_own_record(directory, audit);
     failed += !audit.problems.empty();
     options.json ? reports.push_back(to_json(directory, audit)) : print(directory, audit);
   }

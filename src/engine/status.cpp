@@ -134,8 +134,10 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   for (const auto& [origin, members] : parts.voter.pinned_by())
     pinned_by.insert(members.begin(), members.end());
   status.pinned_by.assign(pinned_by.begin(), pinned_by.end());
-  status.replicas_unwritable = std::ranges::any_of(
-      parts.context.origins, [&](MemberId origin) { return parts.replicator.cannot_store(origin); });
+  status.replicas_unwritable = parts.disks.are_replicas_stalled(now) ||
+                               std::ranges::any_of(parts.context.origins, [&](MemberId origin) {
+                                 return parts.replicator.cannot_store(origin);
+                               });
   std::map<MemberId, std::uint64_t> damaged_bytes;
   for (const store::Damage& damage : parts.archive->unreadable())
     damaged_bytes[damage.origin] += damage.range.size();

@@ -17,6 +17,7 @@ Executors::Executors(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox} 
   pools_.emplace_back("compute", mailbox, Urgency::kUrgent);
   pools_.emplace_back("bulk", mailbox, Urgency::kUrgent);
   pools_.emplace_back("replica sync", mailbox, Urgency::kUrgent);
+  pools_.emplace_back("replica upkeep", mailbox, Urgency::kRoutine);
   set_threads(threads);
 }
 

@@ -50,6 +50,7 @@ absl::Status Appender::restore(Offset offset, std::span<const ledger::HashedBloc
 
 absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip* end) {
   TALLYRUN_TRY(directory_.latch.status());
+  TALLYRUN_TRY(check_free_bytes(blocks, /*is_copy=*/end == nullptr));
   TALLYRUN_TRY(make_room());
   const std::shared_ptr<const Segment> active = catalog_.active();
   std::uint64_t position = active->size;
@@ -67,6 +68,17 @@ absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip
   }
   catalog_.on_written(blocks, end);
   return absl::OkStatus();
+}
+
+// Blocks leave the last of a disk to the manifest and the records, without which nothing is trimmed: a record
+// may have to grow, and some file systems need room even to overwrite. Copies may take half of it, since
+// mending and compacting lead to more room.
+absl::Status Appender::check_free_bytes(std::span<const Outgoing> blocks, bool is_copy) const {
+  std::uint64_t needed = directory_.options.segment_bytes / (is_copy ? 32 : 16);
+  for (const Outgoing& outgoing : blocks) needed += kRecordHeaderBytes + outgoing.block->bytes.size();
+  const std::string& directory = directory_.options.directory;
+  if (directory_.files.free_bytes(directory).value_or(needed) >= needed) return absl::OkStatus();
+  return absl::ResourceExhaustedError("no space left for blocks in " + directory);
 }
 
 // About an eighth of the store keeps the files few, and what trimming leaves behind small. But a segment that

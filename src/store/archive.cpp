@@ -117,10 +117,7 @@ void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);
 }
 
-absl::Status Archive::plan_spares() {
-  TALLYRUN_TRY(parts_->origin.committer.plan_spares());
-  return parts_->replicas.committer.plan_spares();
-}
+absl::Status Archive::plan_spares(Store store) { return parts_->log(store).committer.plan_spares(); }
 
 absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {
   return store::read_bytes(parts_->log(origin), origin, range);
@@ -160,10 +157,7 @@ absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes) {
   return store::mend(parts_->log(origin), origin, offset, bytes);
 }
 
-void Archive::scrub(std::size_t bytes) {
-  parts_->origin.reader.scrub(bytes);
-  parts_->replicas.reader.scrub(bytes);
-}
+void Archive::scrub(Store store, std::size_t bytes) { parts_->log(store).reader.scrub(bytes); }
 
 absl::Status Archive::put(std::string_view name, ByteView value, Store store) {
   TALLYRUN_TRY(check_record(name, value));

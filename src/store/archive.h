@@ -75,7 +75,7 @@ class Archive {
   absl::Status compact(std::size_t bytes);
   // To be called about once a second. Until the next call, as many files of trimmed segments are kept for
   // reuse as the pace since the last call will soon fill, if the disk has room to spare.
-  absl::Status plan_spares();
+  absl::Status plan_spares(Store store);
   // In place of Settings::cache_bytes.
   void set_cache_bytes(std::size_t bytes);
 
@@ -105,9 +105,9 @@ class Archive {
   // proves, from the end backwards. INVALID_ARGUMENT if there are none: ask another holder.
   // OK also if that range needs no mending any more.
   absl::Status mend(MemberId origin, Offset offset, const Slice& bytes);
-  // Reads about this much of each store from the disk, in search of damage. Goes round and round.
+  // Reads about this much from the disk, in search of damage. Goes round and round.
   // To be called about once a second: each call also tries again what the disk has refused.
-  void scrub(std::size_t bytes);
+  void scrub(Store store, std::size_t bytes);
 
   // Named records. A name is any 1 to 80 bytes. Each is kept twice, so that damage to one file cannot bring
   // back an older value. Each store has its own, whose failures count as that store's.

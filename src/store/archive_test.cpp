@@ -116,6 +116,14 @@ TEST_F(Archives, LoseNothingToAFullDiskAndGoOnOnceTrimmed) {
   expect_whole(own);
 }
 
+TEST_F(Archives, LeaveTheLastOfADiskToRecords) {
+  settings.segment_bytes = 1 << 20;
+  reopen();
+  disk.set_capacity(disk.used_bytes() + 200'000);
+  while (archive->append(own.grow()).ok()) continue;
+  EXPECT_TRUE(archive->put("floors", Bytes(10'000, 1)).ok());
+}
+
 TEST_F(Archives, TakeNoWritesAfterAFailedSync) {
   save(own, 1);
   ASSERT_OK(archive->append(own.grow()));

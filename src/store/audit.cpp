@@ -130,6 +130,7 @@ absl::Status audit_records(FileSystem& files, const std::string& directory, Audi
   for (const std::string& name : records.names()) {
     if (!records.get(name).ok()) audit.problems.push_back(fmt::format("the record \"{}\" is lost", name));
   }
+  audit.records = records.names();
   return absl::OkStatus();
 }
 

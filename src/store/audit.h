@@ -14,6 +14,7 @@ struct Audit {
   std::uint64_t blocks = 0;
   std::uint64_t batches = 0;
   std::uint64_t bytes = 0;
+  std::vector<std::string> records;  // their names
   // Data that is lost or false.
   std::vector<std::string> problems;
   // What a node puts right by itself when it starts, and what could not be checked.

@@ -132,7 +132,7 @@ TEST_F(Damaged, ScrubbingFindsWhatNobodyReads) {
   save(peer, 30);
   disk.flip_bit(segments("origin")[0].path, 8 * 800);
   disk.lose_file(segments("replicas")[1].path);
-  for (int step = 0; step < 20; ++step) archive->scrub(1000);
+  for (int step = 0; step < 20; ++step) scrub_both(*archive, 1000);
   EXPECT_EQ(archive->damage().size(), 2);
   mend_all();
   expect_whole(own);

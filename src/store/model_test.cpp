@@ -27,7 +27,7 @@ class Trial {
       if (chore_ == Chore::kRefuse) refuse_some();
       act(streams_[random_.below(streams_.size())]);
       if (chore_ == Chore::kCompact) compact();
-      if (chore_ == Chore::kPlanSpares && step % 16 == 0) archive_->plan_spares().IgnoreError();
+      if (chore_ == Chore::kPlanSpares && step % 16 == 0) plan_all_spares(*archive_).IgnoreError();
       const bool failed =
           !archive_->failure(Store::kOrigin).ok() || !archive_->failure(Store::kReplicas).ok();
       if (failed || random_.chance(0.03)) restart();
@@ -111,7 +111,7 @@ class Trial {
 
   // Reads and opens fail for a while, also in a start. Nothing is spoiled, so no damage may ever be found.
   void refuse_some() {
-    if (random_.chance(0.1)) archive_->scrub(2000);
+    if (random_.chance(0.1)) scrub_both(*archive_, 2000);
     if (!random_.chance(0.1)) return;
     refused_share_ = random_.chance(0.5) ? 0 : 0.3 * random_.fraction();
     disk_.set_trouble([this](MemoryFileSystem::Attempt attempt, const std::string& path) {
@@ -187,7 +187,7 @@ class Trial {
   }
 
   void mend_and_compare(const Stream& stream) {
-    archive_->scrub(SIZE_MAX);
+    scrub_both(*archive_, SIZE_MAX);
     mend();
     const Range kept{archive_->extent(stream.origin).begin.offset, stream.bytes.size()};
     const absl::StatusOr<Slice> bytes = archive_->read_bytes(stream.origin, kept);

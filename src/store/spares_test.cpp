@@ -8,7 +8,7 @@ class Spare : public ArchiveFixture {
   // Leaves files that are full of intact records and tables.
   void make_spares() {
     save(own, 60);
-    ASSERT_OK(archive->plan_spares());
+    ASSERT_OK(plan_all_spares(*archive));
     archive->trim(kSelf, own.tips[own.tips.size() - 5]);
     ASSERT_OK(archive->sync(Store::kOrigin));
     ASSERT_GE(spares(), 3);
@@ -43,7 +43,7 @@ TEST_F(Spare, KeepsItsSizeThoughTheStoreHasShrunk) {
     return std::ranges::max(disk.files(), {}, [](const auto& file) { return file.size; }).size;
   };
   save(own, 600);
-  ASSERT_OK(archive->plan_spares());
+  ASSERT_OK(plan_all_spares(*archive));
   ASSERT_GE(largest(), 2 * settings.segment_bytes);
   for (int round = 0; round < 60; ++round) {
     archive->trim(kSelf, own.tips[own.tips.size() - 5]);
@@ -57,7 +57,7 @@ TEST_F(Spare, KeepsItsSizeThoughTheStoreHasShrunk) {
 TEST_F(Spare, IsWrittenOverInWholePages) {
   constexpr std::size_t kPage = 4096;
   save(own, 600);
-  ASSERT_OK(archive->plan_spares());
+  ASSERT_OK(plan_all_spares(*archive));
   archive->trim(kSelf, own.tips[own.tips.size() - 5]);
   ASSERT_OK(archive->sync(Store::kOrigin));
   std::size_t pages_filled = 0;
@@ -81,7 +81,7 @@ TEST_F(Spare, IsWrittenOverInWholePages) {
 
 TEST_F(Spare, IsRemovedOnceTheStoreIsIdle) {
   make_spares();
-  ASSERT_OK(archive->plan_spares());
+  ASSERT_OK(plan_all_spares(*archive));
   EXPECT_EQ(spares(), 0);
 }
 

@@ -59,6 +59,15 @@ struct TestStream {
 
 #define ASSERT_OK(result) ASSERT_EQ(::tallyrun::status_of(result), absl::OkStatus())
 
+inline void scrub_both(Archive& archive, std::size_t bytes) {
+  for (const Store store : {Store::kOrigin, Store::kReplicas}) archive.scrub(store, bytes);
+}
+
+inline absl::Status plan_all_spares(Archive& archive) {
+  TALLYRUN_TRY(archive.plan_spares(Store::kOrigin));
+  return archive.plan_spares(Store::kReplicas);
+}
+
 class ArchiveFixture : public testing::Test {
  protected:
   void SetUp() override { reopen(); }

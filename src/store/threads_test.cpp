@@ -42,7 +42,7 @@ TEST_F(OnARealDisk, AppendsSyncsReadsTrimsAndScrubsRunTogether) {
   std::vector<std::jthread> keepers;
   for (const Store store : {Store::kOrigin, Store::kReplicas}) {
     keepers.emplace_back([&, store] {
-      for (; !done; archive->scrub(5000)) ASSERT_OK(archive->sync(store));
+      for (; !done; scrub_both(*archive, 5000)) ASSERT_OK(archive->sync(store));
     });
   }
   std::vector<std::jthread> users;

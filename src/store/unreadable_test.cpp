@@ -37,7 +37,7 @@ class Unreadable : public ArchiveFixture {
 
   void mend_all() {
     for (int round = 0; round < 10; ++round) {
-      archive->scrub(SIZE_MAX);
+      scrub_both(*archive, SIZE_MAX);
       for (const auto& [origin, range] : archive->unreadable())
         archive->mend(origin, range.begin, (origin == kSelf ? own : peer).slice(range)).IgnoreError();
     }
@@ -75,7 +75,7 @@ TEST_F(Unreadable, ABlockIsReadAgainAndStaysInItsSegmentsTable) {
   EXPECT_THAT(archive->unreadable(), ElementsAre(Damage{kSelf, own.range(2, 2)}));
   save(own, 30);
   heal();
-  archive->scrub(0);
+  scrub_both(*archive, 0);
   EXPECT_THAT(archive->unreadable(), ElementsAre());
   reopen();
   expect_whole(own);
@@ -84,9 +84,9 @@ TEST_F(Unreadable, ABlockIsReadAgainAndStaysInItsSegmentsTable) {
 TEST_F(Unreadable, ABadSectorCountsAsDamageOnlyAfterManyRoundsAndIsNotForgottenEvenThen) {
   save(own, 1);
   fail(Attempt::kRead, ".segment");
-  for (int round = 0; round < kRoundsUntilDamage; ++round) archive->scrub(1000);
+  for (int round = 0; round < kRoundsUntilDamage; ++round) scrub_both(*archive, 1000);
   EXPECT_THAT(archive->damage(), ElementsAre());
-  archive->scrub(1000);
+  scrub_both(*archive, 1000);
   EXPECT_THAT(archive->damage(), ElementsAre(Damage{kSelf, own.range(1, 1)}));
   EXPECT_TRUE(absl::IsDataLoss(archive->read_block(kSelf, 1).status()));
   heal();
@@ -98,7 +98,7 @@ TEST_F(Unreadable, TheScrubGoesOnBehindABadSector) {
   save(own, 30);
   disk.spoil_sector(segments("origin")[0].path, 0);
   disk.flip_bit(segments("origin")[2].path, 8 * 800);
-  for (int round = 0; round < 30; ++round) archive->scrub(1000);
+  for (int round = 0; round < 30; ++round) scrub_both(*archive, 1000);
   EXPECT_EQ(archive->damage().size(), 1);
 }
 
@@ -116,7 +116,7 @@ TEST_F(Unreadable, NoRunOfFailuresInAStartCostsAnything) {
       if (opened.ok()) {
         archive = *std::move(opened);
         EXPECT_THAT(archive->damage(), ElementsAre());
-        archive->scrub(0);
+        scrub_both(*archive, 0);
         expect_all_there();
       }
       reopen();
@@ -221,7 +221,7 @@ TEST_F(Unreadable, NoMomentWithoutDescriptorsFailsAStore) {
         in_the_end([&] { return archive->append(peer.blocks.back()); });
         in_the_end([&] { return archive->sync(Store::kReplicas); });
       }
-      ASSERT_OK(archive->plan_spares());
+      ASSERT_OK(plan_all_spares(*archive));
       archive->trim(kPeer, peer.tips[peer.blocks.size() - 2]);
       in_the_end([&] { return archive->sync(Store::kReplicas); });
       peer.rewind(peer.blocks.size() - 1);

@@ -61,6 +61,18 @@ class Verify(unittest.TestCase):
         self.segment("replicas").unlink()
         self.assertEqual([report["intact"] for report in self.verify(expect=1).values()], [False, False])
 
+    def test_a_blank_record_is_reported(self):
+        self.member.stop(signal.SIGTERM)
+        for copy in self.data.glob("origin/record-custody.*"):
+            copy.write_bytes(bytes(copy.stat().st_size))
+        self.assertIn("custody", self.verify(expect=1)["origin"]["problems"][0])
+
+    def test_a_store_of_which_only_records_are_left_is_reported(self):
+        self.member.stop(signal.SIGTERM)
+        for file in (*self.data.glob("origin/*.segment"), *self.data.glob("origin/manifest.*")):
+            file.unlink()
+        self.assertFalse(self.verify(expect=1)["origin"]["intact"])
+
     def test_another_networks_roster_does_not_pass(self):
         self.member.stop(signal.SIGTERM)
         (stranger,) = lay_out(self, 1)

@@ -83,7 +83,7 @@ void Mender::on_refetched(streams::Extract extract) {
   if (repair == repairs_.end() || repair->second.writing || repair->second.wanted != range) return;
   repair->second.writing = true;
   context_.run(
-      Executor::kSync,
+      upkeep_of(context_.archive.store_of(origin)),
       [&archive = context_.archive, extract = std::move(extract)] {
         return archive.mend(extract.origin, extract.offset, extract.bytes);
       },

@@ -252,7 +252,7 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   ++at(origin).writes;
   ++outbox_.counters.jumps;
   context_.run(
-      jump.is_cut ? Executor::kSync : executor_of(origin),  // where damage is mended
+      jump.is_cut ? Executor::kReplicaUpkeep : executor_of(origin),  // where damage is mended
       [&archive = context_.archive, origin, own = origin == context_.self, jump] {
         if (own) return archive.reset(origin, jump.to);
         if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();

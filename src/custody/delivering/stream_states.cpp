@@ -152,7 +152,7 @@ void StreamStates::store_snapshots() {
   storing_ = true;
   unstored_bytes_ = 0;
   context_.run(
-      Executor::kSync,
+      Executor::kReplicaUpkeep,
       [&archive = context_.archive, record = std::move(record)] {
         return archive.put(kRecord, record, store::Store::kReplicas);
       },

@@ -7,38 +7,47 @@ using store::Store;
 // In each round.
 constexpr std::size_t kCompactBytes = 16 << 20;
 
-Instant Disks::next_deadline() const {
-  return working_ ? kNever : rounded_at_ + context_.periods.background();
+Instant Disks::due(const Gauge& gauge) const {
+  return gauge.working ? kNever : gauge.rounded_at + context_.periods.background();
 }
 
 void Disks::poll(Instant now) {
-  if (now < next_deadline()) return;
-  working_ = true;
-  const Duration span = now - std::exchange(rounded_at_, now);
+  for (const Store store : {Store::kOrigin, Store::kReplicas}) {
+    if (now >= due(gauge_of(store))) make_round(store, now);
+  }
+}
+
+void Disks::make_round(Store store, Instant now) {
+  Gauge& gauge = gauge_of(store);
+  gauge.working = true;
+  const Duration span = now - std::exchange(gauge.rounded_at, now);
   // Every byte is read about once a day.
   const auto scrub_bytes =
-      std::max<std::size_t>(256 << 10, replicas_.usage.used_bytes / (24h / context_.periods.background()));
+      std::max<std::size_t>(256 << 10, gauge.usage.used_bytes / (24h / context_.periods.background()));
 
   context_.run(
-      Executor::kSync,
-      [&archive = context_.archive, scrub_bytes] {
-        archive.sync(Store::kReplicas).IgnoreError();  // a failure shows in the gauge
-        archive.sync(Store::kOrigin).IgnoreError();
-        archive.plan_spares().IgnoreError();
-        archive.scrub(scrub_bytes);
-        archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
-        return std::pair{archive.usage(Store::kOrigin), archive.usage(Store::kReplicas)};
+      upkeep_of(store),
+      [&archive = context_.archive, store, scrub_bytes] {
+        archive.sync(store).IgnoreError();  // a failure shows in the gauge
+        archive.plan_spares(store).IgnoreError();
+        archive.scrub(store, scrub_bytes);
+        if (store == Store::kReplicas)
+          archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
+        return archive.usage(store);
       },
-      [this, span](const std::pair<store::Usage, store::Usage>& usage, Instant) {
-        working_ = false;
-        read_gauge(Store::kOrigin, usage.first, span);
-        read_gauge(Store::kReplicas, usage.second, span);
+      [this, store, span](const store::Usage& usage, Instant) {
+        gauge_of(store).working = false;
+        read_gauge(store, usage, span);
       });
+}
+
+bool Disks::are_replicas_stalled(Instant now) const {
+  return replicas_.working && now - replicas_.rounded_at > context_.periods.lease();
 }
 
 void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
   constexpr Duration kAveragedOver = 60s;
-  Gauge& gauge = store == Store::kOrigin ? origin_ : replicas_;
+  Gauge& gauge = gauge_of(store);
   if (span < kAveragedOver) {
     const double grown = static_cast<double>(usage.used_bytes) - static_cast<double>(gauge.usage.used_bytes);
     gauge.growth += (Rate::of(grown, span) - gauge.growth) * ratio(span, kAveragedOver);

@@ -12,11 +12,12 @@ class Disks {
   Disks(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
 
   void poll(Instant now);
-  Instant next_deadline() const;
+  Instant next_deadline() const { return std::min(due(origin_), due(replicas_)); }
 
   // The last of the origin log's disk is kept for records and mending, without which nothing is trimmed.
   bool is_nearly_full() const;
   bool origin_failed() const { return origin_.failed; }
+  bool are_replicas_stalled(Instant now) const;
   void report(Status& status) const;
 
  private:
@@ -24,15 +25,18 @@ class Disks {
     store::Usage usage;
     Rate growth;
     bool failed = false;
+    Instant rounded_at = kLongAgo;
+    bool working = false;
   };
 
+  Gauge& gauge_of(store::Store store) { return store == store::Store::kOrigin ? origin_ : replicas_; }
+  Instant due(const Gauge& gauge) const;
+  void make_round(store::Store store, Instant now);
   void read_gauge(store::Store store, const store::Usage& usage, Duration span);
 
   const Context& context_;
   Outbox& outbox_;
   Gauge origin_, replicas_;
-  Instant rounded_at_ = kLongAgo;
-  bool working_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -1,11 +1,6 @@
 #include "custody/keeping/keeper.h"
 
 namespace tallyrun::custody {
-namespace {
-
-constexpr std::string_view kRecord = "custody";
-
-}  // namespace
 
 Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_stored)
     : context_{context}, outbox_{outbox}, on_stored_{std::move(on_stored)} {

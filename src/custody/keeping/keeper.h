@@ -9,6 +9,8 @@ namespace tallyrun::custody {
 // Keeps the Memory on disk. The node acts on the latest, but tells others only what is stored.
 class Keeper {
  public:
+  static constexpr std::string_view kRecord = "custody";
+
   // Reads the record. If it is missing, or the log is shorter than it says, the node is recovering.
   Keeper(const Context& context, Outbox& outbox, std::function<void()> on_stored);
 

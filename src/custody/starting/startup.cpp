@@ -275,13 +275,17 @@ Hindrance Startup::hindrance(Instant now) const {
     return blame("waiting for its roster to reach", tally.with_older_roster);
   if (std::ranges::count(context_.archive.damage(), context_.self, &store::Damage::origin) > 0) {
     return {
-        "fetching damaged parts of its log; if no member has them, move the origin log aside and restart, "
-        "which gives up those batches and all after them"};
+        "fetching damaged parts of its log; if no member has them, move the origin log aside, restart, and "
+        "give the old log to `tallyrun resubmit`, which saves all but the damaged batches again"};
   }
+  if (std::ranges::count(context_.archive.unreadable(), context_.self, &store::Damage::origin) > 0)
+    return {
+        "its disk refuses to read parts of its log, which may be intact; it keeps trying, and asks its "
+        "peers"};
   if (floor().tip.height < context_.archive.extent(context_.self).begin.height) {
     return {
-        "its floor is lost, and no member has it; move the origin log aside and restart, which gives up "
-        "the batches that no other member holds"};
+        "its floor is lost, and no member has it; move the origin log aside, restart, and give the old "
+        "log to `tallyrun resubmit`, which saves again the batches that no other member holds"};
   }
   if (awaits_missing && !tally.ahead.empty()) return blame("fetching its own stream from", tally.missing());
   return {"reading its log"};

@@ -59,4 +59,8 @@ struct Context {
   }
 };
 
+inline Executor upkeep_of(store::Store store) {
+  return store == store::Store::kOrigin ? Executor::kSync : Executor::kReplicaUpkeep;
+}
+
 }  // namespace tallyrun::custody

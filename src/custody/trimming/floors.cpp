@@ -1,5 +1,5 @@
 // Each store has a record of its streams' floors, so that losing the other disk cannot leave them trimmed
-// without one.
+// without one. The node's own floor is copied to the replica store too: it may be the only one there is.
 #include "custody/trimming/floors.h"
 
 #include "base/struct_codec.h"
@@ -8,7 +8,6 @@ namespace tallyrun::custody {
 namespace {
 
 using store::Store;
-using Record = std::map<MemberId, ledger::Floor>;
 
 constexpr std::string_view kRecord = "floors";
 constexpr std::array kStores{Store::kOrigin, Store::kReplicas};
@@ -17,10 +16,9 @@ constexpr std::array kStores{Store::kOrigin, Store::kReplicas};
 // the store, to spare a large and idle network.
 void set_room_aside(store::Archive& archive, Store store, std::size_t record_bytes_max) {
   const std::size_t affordable = std::max<std::size_t>(32'000, archive.usage(store).used_bytes / 4);
-  if (record_bytes_max == 0) return;
   // A blank copy cannot stand in for a twin that the disk will not read.
   if (absl::IsNotFound(archive.get(kRecord, store).status()))
-    archive.put(kRecord, encode_struct(Record{}), store).IgnoreError();
+    archive.put(kRecord, encode_struct(Floors::Record{}), store).IgnoreError();
   archive.reserve(kRecord, std::min(record_bytes_max, affordable), store).IgnoreError();
 }
 
@@ -29,7 +27,12 @@ void set_room_aside(store::Archive& archive, Store store, std::size_t record_byt
 Floors::Floors(const Context& context) : context_{context} {
   for (const Store store : kStores) {
     const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
-    stored_.merge(parse_struct<Record>(record).value_or(Record{}));
+    for (auto& [origin, floor] : parse_struct<Record>(record).value_or(Record{})) {
+      const std::uint64_t height = floor.checkpoint.tip.height;
+      if (origin == context.self) own_heights_[store] = height;
+      if (!stored_.contains(origin) || height > stored(origin).checkpoint.tip.height)
+        stored_[origin] = std::move(floor);
+    }
   }
 }
 
@@ -92,30 +95,41 @@ void Floors::poll(Instant now) {
   for (const Store store : kStores) write(store);
 }
 
+// The stored floors that belong in this store's record.
+Floors::Record Floors::record_for(Store store) const {
+  Record record = stored_;
+  if (store == Store::kOrigin)
+    std::erase_if(record, [&](const auto& it) { return it.first != context_.self; });
+  return record;
+}
+
 void Floors::write(Store store) {
-  const auto is_elsewhere = [&](const auto& entry) {
-    return context_.archive.store_of(entry.first) != store;
-  };
+  if (!writing_.insert(store).second) {
+    postponed_.insert(store);
+    return;
+  }
   Record fresh = unstored_;
-  std::erase_if(fresh, is_elsewhere);
+  std::erase_if(fresh, [&](const auto& it) { return context_.archive.store_of(it.first) != store; });
+  const std::uint64_t own_height = stored(context_.self).checkpoint.tip.height;
   Record record = fresh;
-  if (!fresh.empty()) std::ranges::remove_copy_if(stored_, std::inserter(record, record.end()), is_elsewhere);
-  std::size_t record_bytes_max = 0;
+  if (!fresh.empty() || own_heights_[store] < own_height) record.merge(record_for(store));
+  std::size_t record_bytes_max = size_max(context_.self);
   if (store == Store::kReplicas) {
     for (const MemberId origin : context_.origins) record_bytes_max += size_max(origin);
   }
-  if (record.empty() && record_bytes_max == 0) return;
 
-  ++writes_;
   context_.run(
-      Executor::kSync,
+      upkeep_of(store),
       [&archive = context_.archive, store, record = std::move(record), record_bytes_max] {
         set_room_aside(archive, store, record_bytes_max);
         return !record.empty() && archive.put(kRecord, encode_struct(record), store).ok();
       },
-      [this, fresh = std::move(fresh)](bool is_written, Instant) {
-        --writes_;
+      [this, store, own_height, fresh = std::move(fresh)](bool is_written, Instant now) {
+        writing_.erase(store);
+        if (postponed_.erase(store) > 0) store_at_ = now;
         if (!is_written) return;
+        own_heights_[store] =
+            fresh.contains(context_.self) ? fresh.at(context_.self).checkpoint.tip.height : own_height;
         for (const auto& [origin, floor] : fresh) {
           stored_[origin] = floor;
           if (unstored_.at(origin) == floor) unstored_.erase(origin);

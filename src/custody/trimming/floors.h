@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "custody/state/context.h"
 #include "ledger/floor.h"
 
@@ -10,6 +12,8 @@ namespace tallyrun::custody {
 // stream outlives its origin and an origin outlives its disk.
 class Floors {
  public:
+  using Record = std::map<MemberId, ledger::Floor>;
+
   explicit Floors(const Context& context);
 
   // The stored one, or the stream's beginning. Nothing is done with one before it is stored.
@@ -26,15 +30,17 @@ class Floors {
   // Takes the governors' floors, and signs all again with this node's present key.
   void follow_roster(Instant now);
   void poll(Instant now);
-  Instant next_deadline() const { return writes_ > 0 ? kNever : store_at_; }
+  Instant next_deadline() const { return store_at_; }
 
  private:
   void countersign(ledger::Floor& floor) const;
+  Record record_for(store::Store store) const;
   void write(store::Store store);
 
   const Context& context_;
-  std::map<MemberId, ledger::Floor> stored_, unstored_;
-  int writes_ = 0;  // in progress
+  Record stored_, unstored_;
+  std::map<store::Store, std::uint64_t> own_heights_;  // of this node's floor in each record
+  std::set<store::Store> writing_, postponed_;
   Instant store_at_ = kLongAgo;
 };
 

@@ -96,7 +96,7 @@ bool Trimmer::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant 
 void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
   ++jobs_;
   context_.run(
-      Executor::kSync,
+      upkeep_of(context_.archive.store_of(floor.origin)),
       [&archive = context_.archive, origin = floor.origin, tip = floor.tip, until] {
         if (tip.offset > archive.extent(origin).end.offset) return false;
         const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, tip.offset);

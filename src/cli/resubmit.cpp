@@ -1,0 +1,110 @@
+// Offers a node the intact batches of an origin log that was moved aside. They are sent as their producers
+// signed them, so no key is needed, and none is saved twice.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "base/try.h"
+#include "cli/target.h"
+#include "rpc/convert.h"
+#include "store/salvage.h"
+
+namespace tallyrun::cli {
+namespace {
+
+struct Options {
+  Target target;
+  std::string directory;
+  ledger::Sequence from = ledger::kFirstSequence;
+  double timeout_seconds = 60;
+};
+
+class Resubmitter {
+ public:
+  Resubmitter(const Options& options, const client::Node& node)
+      : options_{options}, channel_{node.channel()}, stub_{v1::Submission::NewStub(channel_)} {}
+
+  absl::Status offer(const store::StoredBlock& block) {
+    ledger::Sequence sequence = block.header.first_sequence;
+    for (const ledger::Batch& batch : block.batches) {
+      if (sequence >= options_.from) TALLYRUN_TRY(offer(batch, sequence));
+      ++sequence;
+    }
+    return absl::OkStatus();
+  }
+
+  std::uint64_t saved() const { return saved_; }
+  std::uint64_t refused() const { return refused_; }
+
+ private:
+  static bool may_pass(const grpc::Status& status) {
+    return status.error_code() == grpc::UNAVAILABLE || status.error_code() == grpc::RESOURCE_EXHAUSTED ||
+           status.error_code() == grpc::DEADLINE_EXCEEDED;
+  }
+
+  grpc::Status submit(const ledger::Batch& batch, v1::Receipt& receipt) {
+    v1::SubmitRequest request;
+    *request.mutable_batch() = rpc::to_message(batch);
+    const auto deadline = std::chrono::system_clock::now() + from_seconds(options_.timeout_seconds);
+    for (;; std::this_thread::sleep_for(100ms)) {
+      grpc::ClientContext context;
+      context.set_deadline(deadline);
+      client::finish_reconnecting(*channel_);
+      grpc::Status status = stub_->Submit(&context, request, &receipt);
+      if (!may_pass(status) || std::chrono::system_clock::now() + 200ms >= deadline) return status;
+    }
+  }
+
+  absl::Status offer(const ledger::Batch& batch, ledger::Sequence old_sequence) {
+    v1::Receipt receipt;
+    const grpc::Status status = submit(batch, receipt);
+    if (may_pass(status)) {
+      return absl::UnavailableError(
+          fmt::format("batch {} has no answer yet ({}); keep the directory, and run this again", old_sequence,
+                      status.error_message()));
+    }
+    const bool is_saved = status.ok() || status.error_code() == grpc::ALREADY_EXISTS;
+    ++(is_saved ? saved_ : refused_);
+    if (!is_saved) fmt::print("batch {} is refused: {}\n", old_sequence, status.error_message());
+    if (status.ok() && receipt.sequence() != old_sequence)
+      fmt::print("batch {} is now batch {}\n", old_sequence, receipt.sequence());
+    return absl::OkStatus();
+  }
+
+  const Options& options_;
+  std::shared_ptr<grpc::Channel> channel_;
+  std::unique_ptr<v1::Submission::Stub> stub_;
+  std::uint64_t saved_ = 0, refused_ = 0;
+};
+
+absl::Status run_resubmit(const Options& options) {
+  const absl::StatusOr<client::Node> node = options.target.connect();
+  TALLYRUN_TRY(node);
+  Resubmitter resubmitter{options, *node};
+  const absl::StatusOr<store::Salvage> found =
+      store::salvage(store::posix_file_system(), options.directory,
+                     [&](const store::StoredBlock& block) { return resubmitter.offer(block); });
+  TALLYRUN_TRY(found);
+  fmt::print("{} intact batches are in the stream, and {} bytes are damaged\n", resubmitter.saved(),
+             found->damaged_bytes);
+  if (resubmitter.refused() == 0 && found->unread_bytes == 0) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("{} batches were refused, and {} bytes could not be read; keep {}",
+                                         resubmitter.refused(), found->unread_bytes, options.directory));
+}
+
+}  // namespace
+
+void add_resubmit(Commands& commands) {
+  auto [command, options] = commands.add(
+      "resubmit", "Offer a node the intact batches of its origin log that was moved aside", run_resubmit);
+  command.add_option("directory", options.directory, "That origin log")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--from", options.from, "Leave out the batches before this sequence");
+  command.add_option("--timeout", options.timeout_seconds, "Seconds to wait for each batch")
+      ->check(CLI::Range(1.0, 86400.0));
+  options.target.add_flags(command);
+  command.footer("Run it before the producers go on, or they may use those batches' numbers for others.");
+}
+
+}  // namespace tallyrun::cli

@@ -1,0 +1,49 @@
+// The trouble of one of a node's two disks.
+#include "custody/state/context.h"
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+TEST(DiskTrouble, AnOriginThatLosesTheOnlyFloorOnOneDiskHasItOnTheOther) {
+  TestNetwork network{3};
+  network.set_retention(2s);
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].floor.height > 0; }));
+  network.isolate({0});
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
+  network.save(0, 2, "b");
+  network.run(2s);
+  network.kill(0);
+  for (const char* path : {"origin/record-floors.0", "origin/record-floors.1"})
+    network.node(0).disk.lose_file(path);
+  network.heal();
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 3, "c").sequence, 3);
+}
+
+TEST(DiskTrouble, AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed) {
+  TestNetwork network{3};
+  network.set_retention(10s);
+  network.start_all();
+  network.save(0, 1, std::string(5000, 'a'));
+  network.run(5s);
+  store::MemoryFileSystem& disk = network.node(0).disk;
+  disk.set_capacity(disk.used_bytes());
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
+}
+
+TEST(DiskTrouble, AStalledReplicaStoreIsNamedAndStopsNoSaving) {
+  TestNetwork network{3};
+  network.start_all();
+  network.node(0).slow_executor = custody::upkeep_of(store::Store::kReplicas);
+  network.run(20s);
+  EXPECT_TRUE(network.status(0).replicas_unwritable);
+  EXPECT_EQ(network.state(0), custody::State::kServing);
+  network.save(0, 1, "a");
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
