@@ -326,8 +326,9 @@ TEST_F(Trimming, AnOriginThatLosesTheOnlyFloorSaysWhatToDo) {
   ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
   network.run(2s);
   network.kill(0);
-  for (const char* path : {"origin/record-floors.0", "origin/record-floors.1"})
-    network.node(0).disk.lose_file(path);
+  for (const auto& [path, size] : network.node(0).disk.files()) {
+    if (path.find("/record-floors.") != path.npos) network.node(0).disk.lose_file(path);
+  }
   network.heal();
   network.start(0);
   network.run(10s);
