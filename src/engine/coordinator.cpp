@@ -135,7 +135,7 @@ void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
   parts_.replicator.on_candidates(std::move(actions.candidates));
   for (multicast::Extract& extract : actions.refetched) {
     parts_.lineages.on_refetched(extract);
-    parts_.mender.on_refetched(std::move(extract));
+    parts_.mender.on_refetched(std::move(extract), now);
   }
   for (const multicast::Read& read : actions.reads)
     parts_.peer_jobs.on_behalf_of(read.client, PeerJobs::Purpose::kRepair, [&] { serve(read); });

@@ -35,6 +35,37 @@ TEST(DiskTrouble, AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed) 
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
 }
 
+// Full of look-alikes of the beginning of a block of this height, whose lengths all reach to its end.
+std::string decoys(char height) {
+  std::string payload(100, '\0');
+  while (payload.size() < 3000) {
+    Bytes decoy;
+    Writer{decoy}.fixed(static_cast<std::uint32_t>(80 + payload.size() + sizeof(ledger::Signature)));
+    decoy.resize(80);
+    decoy[6] = height;
+    payload.insert(0, as_text(decoy));
+  }
+  return payload;
+}
+
+TEST(DiskTrouble, NoPayloadKeepsAHoleOfAnySizeFromBeingMended) {
+  for (const char blocks : {1, 9}) {
+    TestNetwork network{3};
+    network.settings.custody.payload_bytes_max = 8000;
+    network.start_all();
+    Payloads payloads;
+    for (char height = 1; height <= blocks; ++height)
+      network.save(0, height, payloads.emplace_back(decoys(height)));
+    ASSERT_TRUE(network.run_until_read({1, 2}, 0, payloads));
+    network.kill(1);
+    for (const auto& [path, size] : network.node(1).disk.files()) {
+      if (path.ends_with(".segment")) network.node(1).disk.lose_file(path);
+    }
+    network.start(1);
+    EXPECT_TRUE(network.run_until_read({1}, 0, payloads)) << int{blocks};
+  }
+}
+
 TEST(DiskTrouble, AStalledReplicaStoreIsNamedAndStopsNoSaving) {
   TestNetwork network{3};
   network.start_all();

@@ -1,6 +1,7 @@
 #include "store/blocks.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/try.h"
 
@@ -23,7 +24,15 @@ absl::StatusOr<Wanted> wanted_before(Log& log, MemberId origin, Offset offset) {
   return Wanted{next->header.height - 1, next->header.previous};
 }
 
-// Looks backwards for a length prefix that reaches exactly to the end of `bytes`.
+std::optional<ledger::HashedBlock> as_wanted(const ledger::NetworkId& network, ByteView bytes,
+                                             const Wanted& wanted) {
+  absl::StatusOr<ledger::Block> parsed = ledger::parse_block(Slice::copy_of(bytes));
+  if (!parsed.ok()) return std::nullopt;
+  ledger::HashedBlock block = ledger::hash_block(network, *std::move(parsed));
+  return block.hash == wanted.hash ? std::optional{std::move(block)} : std::nullopt;
+}
+
+// Looks backwards for a length prefix that reaches exactly to the end of `bytes`. A payload can defeat this.
 std::optional<ledger::HashedBlock> find_last_block(const ledger::NetworkId& network, const Slice& bytes,
                                                    const Wanted& wanted) {
   // A liar could otherwise have us hash the same bytes once for each false beginning.
@@ -34,15 +43,22 @@ std::optional<ledger::HashedBlock> find_last_block(const ledger::NetworkId& netw
     const std::optional<ledger::BlockHeader> header = ledger::parse_block_header(tail);
     if (!header || header->height != wanted.height) continue;
     --tries_left;
-    absl::StatusOr<ledger::Block> parsed = ledger::parse_block(Slice::copy_of(tail));
-    if (!parsed.ok()) continue;
-    ledger::HashedBlock block = ledger::hash_block(network, *std::move(parsed));
-    if (block.hash == wanted.hash) return block;
+    if (auto block = as_wanted(network, tail, wanted)) return block;
   }
   return std::nullopt;
 }
 
 }  // namespace
+
+std::vector<std::size_t> sizes_of_blocks(ByteView bytes) {
+  std::vector<std::size_t> sizes;
+  for (; bytes.size() >= sizeof(ledger::Signature); bytes = bytes.subspan(sizes.back())) {
+    const std::size_t size = Reader{bytes}.fixed<std::uint32_t>();
+    if (size < sizeof(ledger::Signature) || size > bytes.size()) break;
+    sizes.push_back(size);
+  }
+  return sizes;
+}
 
 absl::StatusOr<Slice> read_bytes(Log& log, MemberId origin, Range range) {
   if (range.empty()) return Slice{};
@@ -122,7 +138,16 @@ absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes) 
   Slice rest = bytes.after(std::max(offset, hole->range.begin) - offset);
   Offset begin = end;
   std::vector<ledger::HashedBlock> blocks;
-  while (auto block = find_last_block(log.options().owner.network, rest, *wanted)) {
+  // If the bytes begin with a block, as the hole does, nothing need be searched for.
+  std::vector<std::size_t> sizes = sizes_of_blocks(rest.view());
+  if (std::reduce(sizes.begin(), sizes.end()) != rest.size()) sizes.clear();
+  const auto last_block = [&, &network = log.options().owner.network] {
+    if (sizes.empty()) return find_last_block(network, rest, *wanted);
+    const std::size_t size = sizes.back();
+    sizes.pop_back();
+    return as_wanted(network, rest.view().last(size), *wanted);
+  };
+  while (auto block = last_block()) {
     wanted = Wanted{block->header.height - 1, block->header.previous};
     rest = rest.part(0, rest.size() - block->bytes.size());
     begin -= block->bytes.size();

@@ -5,6 +5,9 @@
 
 namespace tallyrun::store {
 
+// Of the whole blocks at the beginning of `bytes`, by their length prefixes alone.
+std::vector<std::size_t> sizes_of_blocks(ByteView bytes);
+
 absl::StatusOr<Slice> read_bytes(Log& log, MemberId origin, Range range);
 absl::StatusOr<std::vector<StoredBlock>> read_blocks(Log& log, MemberId origin, Scale scale,
                                                      std::uint64_t from, std::size_t bytes_max);

@@ -206,6 +206,23 @@ TEST_F(Unreadable, NoBadSectorKeepsAStoreFromStartingOrFromBeingMended) {
   }
 }
 
+TEST_F(Unreadable, NoPayloadMakesAStartReadMoreOften) {
+  save(peer, 1);
+  const auto [path, size] = segments("replicas").back();
+  archive.reset();
+  std::string left_over;  // as in a segment that was a spare
+  while (left_over.size() < 100'000) left_over += "TREC";
+  ASSERT_OK(disk.open(path, Access::kWrite).value()->write(size, as_bytes(left_over)));
+  int reads = 0;
+  disk.set_trouble([&](Attempt attempt, const std::string&) {
+    reads += attempt == Attempt::kRead ? 1 : 0;
+    return absl::OkStatus();
+  });
+  reopen();
+  heal();
+  EXPECT_LT(reads, 100);
+}
+
 TEST_F(Unreadable, NoMomentWithoutDescriptorsFailsAStore) {
   for (const auto code : {absl::StatusCode::kResourceExhausted, absl::StatusCode::kUnavailable}) {
     for (int spared = 0; spared < 120 && !HasFailure(); ++spared) {

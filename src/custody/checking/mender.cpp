@@ -1,5 +1,9 @@
 #include "custody/checking/mender.h"
 
+#include <numeric>
+
+#include "store/blocks.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -15,6 +19,8 @@ void Mender::tick(Instant now) {
   std::vector<store::Damage> damage = context_.archive.unreadable();
   std::erase_if(damage,
                 [&](const store::Damage& it) { return !context_.roster->find_present_or_former(it.origin); });
+
+  if (damage.empty()) boundaries_.clear();
 
   // One that nobody can serve is given up after a while, so that the others get their turn.
   for (auto next = repairs_.begin(); next != repairs_.end();) {
@@ -69,25 +75,51 @@ bool Mender::deserves_time(MemberId origin, Repair& repair, Instant now) {
 
 void Mender::fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now) {
   bytes = std::min({bytes, repair.damage.size(), std::uint64_t{context_.settings.block_bytes_max()}});
-  repair.wanted = {repair.damage.end - bytes, repair.damage.end};
+  fetch(origin, repair, {repair.damage.end - bytes, repair.damage.end}, now);
+}
+
+// No search has found where the last block begins, and a payload can see to that. But the hole begins with a
+// block, so their lengths lead there.
+void Mender::approach(MemberId origin, Repair& repair, Instant now) {
+  std::set<Offset>& known = boundaries_[origin];
+  known.insert(repair.damage.begin);
+  const Offset begin = *std::prev(known.lower_bound(repair.damage.end));
+  fetch(origin, repair, repair.damage.within({begin, begin + context_.settings.block_bytes_max()}), now);
+  repair.is_approaching = true;
+}
+
+void Mender::on_approached(const streams::Extract& extract, Repair& repair, Instant now) {
+  const std::vector<std::size_t> sizes = store::sizes_of_blocks(extract.bytes.view());
+  if (sizes.empty()) {
+    boundaries_.erase(extract.origin);  // some holder has lied
+    return fetch(extract.origin, repair, kFirstStepBytes, now);
+  }
+  boundaries_[extract.origin].insert(std::reduce(sizes.begin(), sizes.end(), extract.offset));
+  approach(extract.origin, repair, now);
+}
+
+void Mender::fetch(MemberId origin, Repair& repair, Range wanted, Instant now) {
+  repair.wanted = wanted;
+  repair.is_approaching = false;
   repair.bytes_fetched = 0;
   repair.complain_at =
       now + context_.periods.lease() * static_cast<int>(1 + repair.wanted.size() / kStepBytes);
   context_.carrier.refetch(origin, repair.wanted, now);
 }
 
-void Mender::on_refetched(streams::Extract extract) {
+void Mender::on_refetched(streams::Extract extract, Instant now) {
   const MemberId origin = extract.origin;
   const auto repair = repairs_.find(origin);
   const Range range{extract.offset, extract.offset + extract.bytes.size()};
   if (repair == repairs_.end() || repair->second.writing || repair->second.wanted != range) return;
+  if (range.end < repair->second.damage.end) return on_approached(extract, repair->second, now);
   repair->second.writing = true;
   context_.run(
       upkeep_of(context_.archive.store_of(origin)),
       [&archive = context_.archive, extract = std::move(extract)] {
         return archive.mend(extract.origin, extract.offset, extract.bytes);
       },
-      [this, origin](const absl::Status& status, Instant now) { on_mended(origin, status, now); });
+      [this, origin](const absl::Status& status, Instant then) { on_mended(origin, status, then); });
 }
 
 void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now) {
@@ -100,6 +132,9 @@ void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now)
     feed_.set(origin, &Feed::Stream::unmended, false);
     tick(now);
   } else if (absl::IsInvalidArgument(status)) {
+    if (repair.is_approaching) boundaries_.erase(origin);
+    const bool has_searched_all = repair.wanted.size() == context_.settings.block_bytes_max();
+    if (has_searched_all && !repair.is_approaching) return approach(origin, repair, now);
     // Either the holder lied, or the last block is longer than what was asked for.
     fetch(origin, repair, 2 * repair.wanted.size(), now);
   }

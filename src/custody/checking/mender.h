@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "custody/delivering/feed.h"
 #include "custody/state/context.h"
@@ -16,18 +17,22 @@ class Mender {
       : context_{context}, outbox_{outbox}, random_{random}, feed_{feed} {}
 
   void tick(Instant now);
-  void on_refetched(streams::Extract extract);
+  void on_refetched(streams::Extract extract, Instant now);
 
  private:
   struct Repair {
     Range damage;
     Range wanted;
     bool writing = false;
+    bool is_approaching = false;  // `wanted` begins at a boundary
     Instant complain_at;
     std::uint64_t bytes_fetched = 0;  // when it was last given more time
   };
 
   void fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now);
+  void fetch(MemberId origin, Repair& repair, Range wanted, Instant now);
+  void approach(MemberId origin, Repair& repair, Instant now);
+  void on_approached(const streams::Extract& extract, Repair& repair, Instant now);
   bool is_damaged(MemberId origin, Range range) const;
   void complain(MemberId origin, const Repair& repair);
   bool deserves_time(MemberId origin, Repair& repair, Instant now);
@@ -38,7 +43,8 @@ class Mender {
   Random& random_;
   Feed& feed_;
   std::map<MemberId, Repair> repairs_;
-  std::map<MemberId, std::uint64_t> next_steps_;  // after one that succeeded
+  std::map<MemberId, std::uint64_t> next_steps_;     // after one that succeeded
+  std::map<MemberId, std::set<Offset>> boundaries_;  // of blocks in holes, on their holders' word
 };
 
 }  // namespace tallyrun::custody

@@ -139,8 +139,7 @@ class Feed::Subscriber final : public Subscription {
 
   void wait_at_hole(MemberId origin, const Stream& stream, Reading& reading) {
     feed_.retry_later(origin);
-    if (stream.unmended &&
-        std::ranges::count(feed_.archive_.damage(), origin, &store::Damage::origin) > 0) {
+    if (stream.unmended && std::ranges::count(feed_.archive_.damage(), origin, &store::Damage::origin) > 0) {
       const std::string what =
           fmt::format("the copy of the stream of member {} is damaged", index_of(origin));
       report({origin, Kind::kDamaged, what + ", and no member has supplied that part yet"}, reading);
