@@ -1,0 +1,18 @@
+# L19: status advised giving up intact batches
+
+**How it showed.** For one damaged block that no peer had, or for a lost record of floors, status said to move the whole origin log aside. The intact
+batches that only that log had went with it. `verify` passed a store whose record `custody` was zeroed.
+
+**The cause.** Blocks behind a hole cannot be handed to anybody, since the chain does not lead to them. And an origin's floor was in its own log alone.
+
+**The fix.**
+
+- The advice now ends in `tallyrun resubmit`, which offers the node each intact batch of the old log. A producer's signature does not cover the sequence, so no key
+  is needed, and none is saved twice. While a block is merely unreadable, there is no such advice.
+- The node's own floor is copied to the replica store.
+- `verify` reports a record `custody` that is blank or missing. It did report missing segments, but overlooked a store that had lost its manifest too.
+
+**The tests.** `tests/shipping/resubmit_test.py`, `DiskTrouble.AnOriginThatLosesTheOnlyFloorOnOneDiskHasItOnTheOther`, and two in `tests/shipping/verify_test.py`. The fault
+simulator's operator follows the new advice, and the oracle demands that every intact block is offered again.
+
+**The cost.** Those batches get new sequences, and the producers must wait for the command. One more write of a record for each of the node's floors.
