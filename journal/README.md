@@ -80,6 +80,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | entry | what happened |
 | --- | --- |
 | [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
+| [L2](bug-l2-read-errors.md) | One passing read error lost saved batches. |
 | [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |
 | [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |
@@ -92,6 +93,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
 | [L13](bug-l13-no-tip.md) | `roster close --amend` and `retire-keys --amend` used block 0. |
 | [L16](bug-l16-void-removal.md) | A removal that turned out void was not undone. |
+| [L19](bug-l19-advice.md) | Status advised giving up intact batches. |
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
 | [S2](bug-s2-retired-key-fork.md) | A member forked its stream unseen, with its retired key. |
 | [S3](bug-s3-members-exhaust-memory.md) | A member exhausted another's memory, in four ways. Where each frame, note and message is charged. |
@@ -100,6 +102,9 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [S10](bug-s10-one-request-freezes.md) | One request froze the API, the probes or the key exchanges. |
 | [S11, the reload](bug-s11-reload.md) | SIGHUP applied no change of roles or TLS files. |
 | [H7](bug-h7-slow-reader.md) | A slow reader never got past a large batch, and kept the node from stopping. |
+| [S9](bug-s9-bad-page.md) | One unreadable page made every start fail. |
+| [H8](bug-h8-payloads-against-the-store.md) | A payload could keep its block from being mended, or slow the others' starts. |
+| [H9](bug-h9-full-disks.md) | Full disks never emptied, and one disk stopped the other. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
 | [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
