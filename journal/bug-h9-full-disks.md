@@ -7,7 +7,8 @@
 **The fix.** Both stores reserve their record of floors. Blocks leave the last of a disk free: from 512 KiB to 16 MiB as the store grows, since btrfs reported 4 MB as free
 that it could not hand out. Each disk has its own executor, and status names a replica store whose upkeep has stood still for a lease.
 
-On btrfs, another program that takes the last of the disk, or a compaction that does, can still keep it from being trimmed until somebody makes room.
+On btrfs that is no guarantee. In a trial on 120 MB it refused a write before that mark, and was trimmed all the same, with 192 kB left. Another
+program or a compaction that takes the very last of it can still keep it from being trimmed until somebody makes room.
 
 **The tests.** `DiskTrouble.AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed`, `Archives.LeaveTheLastOfADiskToRecords` and `DiskTrouble.AStalledReplicaStoreIsNamedAndStopsNoSaving`.
 
