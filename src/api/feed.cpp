@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "api/run_encoding.h"
+#include "custody/interface/settings.h"
 #include "rpc/convert.h"
 #include "tallyrun/v1/delivery.pb.h"
 
@@ -13,6 +14,11 @@ namespace {
 constexpr std::size_t kResponseBytes = 1 << 20;
 constexpr Duration kReadFromCache = 100us;
 constexpr std::size_t kAheadMax = 4;
+
+// Reading ahead is a luxury, for which no other subscriber should have to wait.
+bool can_afford_more(const Budget& outbox) {
+  return outbox.outlasts(kResponseBytes + custody::Settings{}.block_bytes_max());
+}
 
 }  // namespace
 
@@ -61,12 +67,13 @@ void Feed::read_now() {
 }
 
 void Feed::read_ahead() {
-  if (readers_ == nullptr || !laborious_ || reading_ahead_ || ahead_.size() >= kAheadMax || outbox_.spent())
+  if (readers_ == nullptr || !laborious_ || reading_ahead_ || ahead_.size() >= kAheadMax ||
+      !can_afford_more(outbox_))
     return;
   reading_ahead_ = true;
   asio::post(*readers_, [subscription = subscription_, outbox = outbox_, handle = handle()] {
     std::optional<Reading> reading;
-    if (!outbox.spent()) reading = Reading::of(*subscription, outbox);
+    if (can_afford_more(outbox)) reading = Reading::of(*subscription, outbox);
     handle.post(
         [reading = std::move(reading)](Feed& feed) mutable { feed.on_read_ahead(std::move(reading)); });
   });

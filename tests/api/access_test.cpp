@@ -114,6 +114,31 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
   EXPECT_TRUE(absl::IsPermissionDenied(client::Subscriber(client_named("guest"), {}).next().status()));
 }
 
+TEST_F(Access, WithTlsCarriesBatchesOfEverySizeBothWays) {
+  start_with_tls([](node::Config&) {});
+  const auto sender = must(client::Producer::open(
+      client_named("ledger"), must(ledger::read_key_file(member(0).producer_key)), {.patience = 2min}));
+  std::vector<std::string> payloads;
+  for (std::size_t size = 1; size <= 16 << 20; size *= 2) {
+    std::string& payload = payloads.emplace_back(size, 0);
+    for (std::size_t index = 0; index < size; ++index) payload[index] = static_cast<char>(index % 251);
+    ASSERT_TRUE(sender->save(payload).ok());
+  }
+  client::Subscriber subscriber{client_named("ledger"), {}};
+  EXPECT_TRUE(read_payloads(subscriber, payloads.size()) == payloads);
+}
+
+TEST_F(Access, ThroughAUnixSocketAlsoAfterAKill) {
+  network_.emplace(1);
+  network_->configure(
+      0, [&](node::Config& config) { config.api_listen = "unix:" + (directory() / "api").string(); });
+  for (int run = 0; run < 2; ++run) {
+    start(0);
+    EXPECT_TRUE(network_->becomes_ready(0));
+    kill(0);
+  }
+}
+
 TEST_F(Access, StrangersWhoHoldEveryPlaceKeepNoCertifiedClientOut) {
   start_with_tls([](node::Config&) {});
   // Each has begun a handshake, and goes no further.

@@ -222,6 +222,23 @@ TEST_F(Flood, OfDotsInASymbolIsNotLookedUp) {
   EXPECT_THAT(stream->Finish().error_message(), HasSubstr("too large"));
 }
 
+TEST_F(Flood, OfLargeSubmitsOnOneConnectionIsServedInTurn) {
+  start_network(1);
+  v1::Submission::Stub stub{client(0).channel()};
+  std::vector<std::jthread> crowd;
+  for (std::uint64_t sequence = 1; sequence <= 100; ++sequence) {
+    crowd.emplace_back([&stub, request = signed_request(0, sequence, std::string(1 << 20, 'x'))] {
+      EXPECT_TRUE(eventually([&] {
+        grpc::ClientContext context;
+        v1::Receipt receipt;
+        return stub.Submit(&context, request, &receipt).ok();
+      }));
+    });
+  }
+  crowd.clear();
+  expect_within_its_memory();
+}
+
 using SlowClient = Flood;
 
 TEST_F(SlowClient, GetsTheLargestBatchAndHoldsUpNoOtherReader) {

@@ -151,6 +151,18 @@ TEST_F(Hostile, NonsenseDoesNoHarm) {
   }
 }
 
+TEST_F(Hostile, AStreamThatEndsInsideARequestIsToldSo) {
+  start_network(1);
+  const RawConnection connection{member(0).config.api_listen};
+  connection.call("/tallyrun.v1.Submission/SubmitStream");
+  connection.send(Frame{Frame::kData, Frame::kEndStream, 1, prefixed("whole").substr(0, 7)}.bytes());
+  std::optional<Frame> answer;
+  while ((answer = connection.next_frame_of(1)) && answer->type != Frame::kHeaders) continue;
+  ASSERT_TRUE(answer);
+  // HPACK has a status of one digit as it is, after its length.
+  EXPECT_THAT(answer->body, testing::HasSubstr(fmt::format("\1{}", int{grpc::INVALID_ARGUMENT})));
+}
+
 TEST_F(Hostile, OpenCallsDoNotKeepTheNodeFromStopping) {
   start_network(1);
   const Stalled stalled{client(0)};

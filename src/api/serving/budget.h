@@ -15,7 +15,9 @@ class Budget {
   explicit Budget(std::size_t bytes);
 
   std::size_t bytes() const;
-  bool spent() const;
+  bool spent() const { return !outlasts(0); }
+  // Whether something would be left after such a charge.
+  bool outlasts(std::size_t bytes) const;
   [[nodiscard]] Charge charge(std::size_t bytes) const;
   // Charges as soon as the budget is not spent, first come first served, unless `waiter` is gone by then.
   // `on_charged` may run on any thread.

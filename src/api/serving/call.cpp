@@ -71,7 +71,9 @@ void Call::gather_backlog() {
     backlog.erase(backlog.begin(), backlog.end() - std::ssize(left));
     backlog_ = std::move(backlog);
   }
-  if (data_ended_ && on_request_ && !queued_for_room_) std::exchange(on_request_, nullptr)(std::nullopt);
+  if (!data_ended_ || !on_request_ || queued_for_room_) return;
+  if (!inflow_.is_between_requests()) return finish(absl::InvalidArgumentError("the request is cut short"));
+  std::exchange(on_request_, nullptr)(std::nullopt);
 }
 
 // Returns what nobody wants yet.

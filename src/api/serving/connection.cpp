@@ -15,6 +15,8 @@ constexpr std::int32_t kConnectionWindowBytes = 1 << 30;
 constexpr std::size_t kSessionBytes = 64 << 10, kCallBytes = 1 << 10;
 // Connections take turns at the thread. One that overruns its turn sits out the next ones.
 constexpr Duration kTurn = 250us;
+// No turn takes longer, unless the thread was kept from its core.
+constexpr Duration kDebtMax = 25ms;
 
 }  // namespace
 
@@ -192,7 +194,7 @@ void Connection::on_ready() {
 
 bool Connection::read_for_a_turn() {
   std::array<std::uint8_t, kLargeFrameBytes> buffer;
-  credit_ = std::min(credit_ + kTurn, kTurn);
+  credit_ = std::clamp(credit_ + kTurn, -kDebtMax, kTurn);
   for (Instant now = Instant::clock::now(); credit_ > 0s && unhandled_.empty();) {
     // The data of a large frame is cheap. Whatever follows it may be thousands of tiny frames.
     const std::size_t wanted = std::min(data_due_ + Socket::kRecordBytes, buffer.size());

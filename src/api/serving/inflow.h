@@ -35,6 +35,7 @@ class Inflow {
   void set_charge(Budget::Charge charge) { charge_ = std::move(charge); }
   std::optional<Request> gather_request(ByteView& bytes);
 
+  bool is_between_requests() const { return prefix_filled_ == 0; }
   // Whether a request is being gathered under a charge.
   bool is_charged() const { return charge_ != nullptr; }
   std::size_t window() const { return window_; }

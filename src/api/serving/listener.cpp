@@ -47,6 +47,9 @@ void set_tcp_options(const Socket& socket, bool loopback) {
 absl::StatusOr<std::vector<Socket>> listen_on_tcp(const std::string& address) {
   absl::StatusOr<std::vector<net::Endpoint>> endpoints = net::resolve(address);
   TALLYRUN_TRY(endpoints);
+  for (net::Endpoint& endpoint : *endpoints) {
+    if (endpoint.address() == asio::ip::address_v6::any()) endpoint = net::any_address(endpoint.port());
+  }
   std::ranges::sort(*endpoints, std::less{});
   endpoints->erase(std::unique(endpoints->begin(), endpoints->end()), endpoints->end());
 
