@@ -36,7 +36,7 @@ spoke gRPC through nghttp2. **Chosen:** `api/serving` does the same for the node
 | health's `Watch` | Four jobs a second, under its slot. |
 | reflection | One request of 512 bytes at a time. |
 
-**Siblings.** Going through the calls found four more: cursors that name tens of thousands of unknown members, a roster of nothing but tables, millions of unknown fields
+**Siblings.** Going through the calls found four more: cursors that name tens of thousands of unknown members, a roster of nothing but tables (460 MB), millions of unknown fields
 in a batch's request, and outcomes that pile up unread after their batches have timed out together.
 
 **Tests.** `Flood.OfCancelledCallsOfEveryKindTakesNoMemory`, `Flood.OfTinyBatchesInHugeRequestsKeepsOnlyTheBatches`, `Flood.OfReadersThatNeverReadTheirSocketsLeavesNoResponsesBehind`,
@@ -44,5 +44,13 @@ in a batch's request, and outcomes that pile up unread after their batches have 
 
 **Cost.** No format changed. We keep some 2,000 more lines, and link nghttp2 in place of CivetWeb. A single `Submit` of over 16 KiB takes one more round trip to its node, and a
 fifth `SubmitStream` has a window of 64 KiB. A client that submits and subscribes on one connection has both on one thread.
+
+One node's CPU time, in seconds, in three runs of `tallyrun submit --lines` and `tallyrun tail --raw` on a busy machine:
+
+| | before | after |
+| --- | --- | --- |
+| saving 200 batches of 1 MB | 0.90, 0.90, 0.94 | 0.93, 0.87, 0.79 |
+| sending them five times | 0.76, 0.83, 0.94 | 0.79, 0.73, 0.74 |
+| saving 20,000 of 500 bytes | 0.99, 1.00, 0.99 | 0.87, 0.88, 1.02 |
 
 **What is left.** Each bound holds alone, and the least of each is set by the largest batch. Clients of all roles who fill every one at once can take more than the API's part of a small node's memory.

@@ -9,7 +9,7 @@
 
 A cap alone would let an outsider lock everybody out by filling it. So there are two. The *lobby* holds those who have shown no certificate yet, on a thread of its own. A newcomer always gets
 a place there, from the address that holds the most, and first from one that has sent no whole hello. Only a finished handshake leads to a *seat*. When those run out, the client with the most gives one up.
-`/readyz` says 503 while the node has no descriptors, or no seat for want of which it turns unnamed clients away.
+`/readyz` says 503 for two seconds after the node had no descriptor for a client, or no seat for one without a name. A named client that is turned away has its share already.
 
 **The stores.** A directory that could not be opened for its sync counted as a failed sync, and a voter took a failed read for another history. Now a file that will not open is like a full disk: nothing
 has changed, and the call is repeated. A cut opens all that it needs before it changes anything, and a voter asks again after a failed read. Meanwhile batches are refused as `disk_full`.

@@ -85,6 +85,10 @@ struct Connection::Callbacks {
     if ((flags & NGHTTP2_FLAG_END_STREAM) != 0) call->on_data_ended();
     return 0;
   }
+  // The session would wait to say goodbye, to a client that may never read.
+  static int on_invalid_frame(Session*, const nghttp2_frame*, int error, void*) {
+    return error == NGHTTP2_ERR_PROTO ? NGHTTP2_ERR_CALLBACK_FAILURE : 0;
+  }
   static int on_stream_closed(Session*, std::int32_t id, std::uint32_t, void* user) {
     of(user).close_call(id);
     return 0;
@@ -122,6 +126,7 @@ struct Connection::Callbacks {
     nghttp2_session_callbacks_set_on_header_callback(callbacks, on_header);
     nghttp2_session_callbacks_set_on_data_chunk_recv_callback(callbacks, on_data);
     nghttp2_session_callbacks_set_on_frame_recv_callback(callbacks, on_frame);
+    nghttp2_session_callbacks_set_on_invalid_frame_recv_callback(callbacks, on_invalid_frame);
     nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, on_stream_closed);
     nghttp2_session_callbacks_set_data_source_read_length_callback(callbacks, frame_size);
     nghttp2_session_callbacks_set_send_data_callback(callbacks, frame_data);
@@ -307,6 +312,8 @@ void Connection::on_tick() {
   outflow_.on_tick();
   // Part of a frame has been written, so the rest cannot be thrown away while the connection lasts.
   if (outflow_.is_in_the_way()) return leave_loop();
+  const auto is_open = [](const auto& entry) { return entry.second->open(); };
+  if (outflow_.abandoned() && std::ranges::none_of(calls_, is_open)) return leave_loop();
   const Instant now = Instant::clock::now();
   for (const auto& [id, call] : calls_) call->on_tick(now);
   tick_soon();

@@ -33,6 +33,7 @@ class Outflow {
   [[nodiscard]] bool write_to(Socket& socket, std::vector<Loop::Task>& written);
 
   void on_tick();
+  bool abandoned() const { return progress_.abandoned(); }
   // It has stalled, and holds memory that has run out.
   bool is_in_the_way() const;
 
