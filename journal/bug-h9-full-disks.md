@@ -8,7 +8,8 @@
 that it could not hand out. Each disk has its own executor, and status names a replica store whose upkeep has stood still for a lease.
 
 On btrfs that is no guarantee. In a trial on 120 MB it refused a write before that mark, and was trimmed all the same, with 192 kB left. Another
-program or a compaction that takes the very last of it can still keep it from being trimmed until somebody makes room.
+program or a compaction that takes the very last of it can still keep it from being trimmed until somebody makes room:
+`KnownIssue.ACopyOnWriteDiskThatSomethingElseHasFilledIsNotTrimmed`.
 
 **The tests.** `DiskTrouble.AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed`, `Archives.LeaveTheLastOfADiskToRecords` and `DiskTrouble.AStalledReplicaStoreIsNamedAndStopsNoSaving`.
 

@@ -124,6 +124,26 @@ TEST_F(Archives, LeaveTheLastOfADiskToRecords) {
   EXPECT_TRUE(archive->put("floors", Bytes(10'000, 1)).ok());
 }
 
+TEST_F(Archives, EmptyADiskThatTheyHaveFilledEvenIfOverwritingNeedsRoom) {
+  disk.copy_on_write();
+  disk.set_capacity(50'000);
+  while (archive->append(peer.grow(1, 1)).ok()) continue;
+  archive->trim(kPeer, archive->extent(kPeer).end);
+  ASSERT_OK(archive->sync(Store::kReplicas));
+  EXPECT_LT(disk.used_bytes(), 10'000);
+}
+
+// H9. The sync should succeed and remove the trimmed segments. But the manifest must be written first, and
+// the room that blocks leave free is not held against other programs.
+using KnownIssue = ArchiveFixture;
+TEST_F(KnownIssue, ACopyOnWriteDiskThatSomethingElseHasFilledIsNotTrimmed) {
+  save(peer, 30);
+  disk.copy_on_write();
+  disk.set_capacity(disk.used_bytes());
+  archive->trim(kPeer, peer.tips.back());
+  EXPECT_TRUE(absl::IsResourceExhausted(archive->sync(Store::kReplicas)));
+}
+
 TEST_F(Archives, TakeNoWritesAfterAFailedSync) {
   save(own, 1);
   ASSERT_OK(archive->append(own.grow()));

@@ -45,6 +45,7 @@ struct MemoryFileSystem::Disk {
   std::set<const MemoryFile*> locked;
   std::uint64_t capacity = std::uint64_t{1} << 40;
   bool syncs_fail = false;
+  bool copies_on_write = false;
   std::optional<std::uint64_t> changes_left;
   bool dead = false;
   Trouble trouble;
@@ -96,7 +97,7 @@ class MemoryFileSystem::OpenFile final : public File {
   absl::Status write(std::uint64_t position, std::span<const ByteView> parts) override {
     const std::lock_guard guard{disk_->mutex};
     TALLYRUN_TRY(disk_->allow_change());
-    const std::uint64_t size_max = file_->size() + disk_->free_bytes();
+    const std::uint64_t size_max = (disk_->copies_on_write ? position : file_->size()) + disk_->free_bytes();
     for (const ByteView part : parts) {
       if (file_->has_bad_sector(position, part.size())) return absl::InternalError("cannot write " + path_);
       const std::uint64_t room = size_max - std::min(size_max, position);
@@ -212,6 +213,11 @@ void MemoryFileSystem::set_capacity(std::uint64_t bytes) {
 std::uint64_t MemoryFileSystem::used_bytes() const {
   const std::lock_guard guard{disk_->mutex};
   return disk_->used_bytes();
+}
+
+void MemoryFileSystem::copy_on_write() {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->copies_on_write = true;
 }
 
 void MemoryFileSystem::fail_syncs(bool failing) {

@@ -39,6 +39,8 @@ class MemoryFileSystem final : public FileSystem {
   // Files cannot grow past this total.
   void set_capacity(std::uint64_t bytes);
   std::uint64_t used_bytes() const;
+  // From now on even overwriting needs room, as on btrfs.
+  void copy_on_write();
   // As on Linux, what a failed sync should have written stays readable, and no later sync writes it.
   void fail_syncs(bool failing);
   // Is asked before each read, and before each call that needs a descriptor. Its error is that call's.
