@@ -146,7 +146,7 @@ std::vector<Bytes> examples() {
        frame(multicast::Request{honest, {0, 1000}}), frame(multicast::Have{honest, 1000})},
       offer({.roster_version = 2}, encode(*past().roster)),
       offer({.floor = 2, .floor_held = 2}, encode(ledger::Floor{end, {{liar, {}}}})),
-      offer({.proposal = 1, .held = ledger::Position::at(end.tip)}, encode(own)),
+      offer({.proposal = 1, .held = ledger::Reach::at(end.tip)}, encode(own)),
       offer({.saved = 2, .claim = Claim{next, 1, true}, .hurry = true, .attestation = largest}, {}),
       {step(Action::kWipe),
        step(Action::kNote, encode(Note{.answer = Answer{1000, {5}, true}, .kept = largest}))}};

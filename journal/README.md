@@ -111,6 +111,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
 | [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |
 | [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
+| [S11, the cursor](bug-s11-short-mark.md) | A cursor compared only eight bytes of a hash. |
 
 ## Finding out
 

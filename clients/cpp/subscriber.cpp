@@ -94,7 +94,7 @@ absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
     ledger::Position& position = cursor_.positions[member_at(run.origin())];
     if (run.first_sequence() != position.next)
       return absl::InternalError("the node skipped or repeated a batch");
-    position = {position.next + run.batches_size(), run.mark()};
+    position = rpc::position_after(run, run.batches_size());
   }
   return absl::OkStatus();
 }

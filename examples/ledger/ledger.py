@@ -19,15 +19,14 @@ SCHEMA = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     CREATE TABLE IF NOT EXISTS balances (account TEXT PRIMARY KEY, amount INTEGER NOT NULL);
-    -- A mark has 64 bits and no sign, which SQLite's integers cannot hold.
-    CREATE TABLE IF NOT EXISTS cursor (origin INTEGER PRIMARY KEY, next_sequence INTEGER NOT NULL, mark TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS cursor (origin INTEGER PRIMARY KEY, next_sequence INTEGER NOT NULL, hash BLOB NOT NULL);
 """
 CREDIT = "INSERT INTO balances VALUES (?, ?) ON CONFLICT (account) DO UPDATE SET amount = amount + excluded.amount"
 
 
 def stored_cursor(database) -> tallyrun.Cursor:
-    rows = database.execute("SELECT origin, next_sequence, mark FROM cursor")
-    return {origin: tallyrun.Position(next_sequence, int(mark)) for origin, next_sequence, mark in rows}
+    rows = database.execute("SELECT origin, next_sequence, hash FROM cursor")
+    return {origin: tallyrun.Position(next_sequence, digest) for origin, next_sequence, digest in rows}
 
 
 def apply(database, batch: tallyrun.Batch):
@@ -37,8 +36,8 @@ def apply(database, batch: tallyrun.Batch):
         payer, payee, amount = (part.decode() for part in transfer.groups())
         database.execute(CREDIT, (f"{batch.origin}/{payer}", -int(amount)))
         database.execute(CREDIT, (payee, int(amount)))
-    next_sequence, mark = batch.position
-    database.execute("INSERT OR REPLACE INTO cursor VALUES (?, ?, ?)", (batch.origin, next_sequence, str(mark)))
+    next_sequence, digest = batch.position
+    database.execute("INSERT OR REPLACE INTO cursor VALUES (?, ?, ?)", (batch.origin, next_sequence, digest))
 
 
 def check_nothing_is_missed(node: tallyrun.Node, cursor: tallyrun.Cursor):

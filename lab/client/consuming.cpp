@@ -13,7 +13,8 @@ constexpr Duration kPunctual = 3ms;
 // What a ledger would keep with its own state: it outlives the node and its disk.
 struct Memory {
   struct Place {
-    std::uint64_t next_sequence = 0, mark = 0;
+    std::uint64_t next_sequence = 0;
+    std::string hash;
     bool moved = false;  // since the last commit
   };
   std::mutex mutex;
@@ -66,7 +67,7 @@ class Consuming final : public Channel {
       v1::Position& position = *cursor.add_positions();
       position.set_origin(origin);
       position.set_next_sequence(place.next_sequence);
-      position.set_mark(place.mark);
+      position.set_hash(place.hash);
     }
   }
 
@@ -95,11 +96,12 @@ class Consuming final : public Channel {
   }
 
   bool read_run(ByteView run, Sighting seen) {
-    std::uint64_t origin = 0, sequence = 0, mark = 0;
+    std::uint64_t origin = 0, sequence = 0;
+    std::string_view hash;
     const auto read_head = [&](const Field& field) {
       if (field.number == v1::Run::kOriginFieldNumber) origin = field.value;
       if (field.number == v1::Run::kFirstSequenceFieldNumber) sequence = field.value;
-      if (field.number == v1::Run::kMarkFieldNumber) mark = field.value;
+      if (field.number == v1::Run::kHashFieldNumber) hash = as_text(field.bytes);
       return true;
     };
     const auto read_batches = [&](const Field& field) {
@@ -111,7 +113,7 @@ class Consuming final : public Channel {
     };
     if (!for_each_field(run, read_head) || !for_each_field(run, read_batches)) return false;
     const std::lock_guard lock{memory_.mutex};
-    if (origin < memory_.places.size()) memory_.places[origin] = {sequence, mark, true};
+    if (origin < memory_.places.size()) memory_.places[origin] = {sequence, std::string{hash}, true};
     return true;
   }
 

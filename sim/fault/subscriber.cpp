@@ -147,7 +147,7 @@ void Subscriber::take(const custody::Run& run) {
     cursor_.positions[origin] = {std::min(run.first_sequence, oldest)};
   }
   world_.oracle.on_delivery(home(), cursor_.of(origin), run);
-  cursor_.positions[origin] = {run.first_sequence + run.batches.size(), run.mark};
+  cursor_.positions[origin] = {run.first_sequence + run.batches.size(), run.hash};
 }
 
 // A liar's node may have been given what was forged in a liar's name.

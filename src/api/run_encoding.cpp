@@ -14,15 +14,10 @@ class Encoder {
  public:
   static constexpr std::size_t number_size(std::uint64_t value) { return 1 + varint_size(value); }
   static constexpr std::size_t nested_size(std::size_t bytes) { return number_size(bytes) + bytes; }
-  static constexpr std::size_t kFixedSize = 9;
 
   void number(int field, std::uint64_t value) {
     writer_.varint(field << 3);
     writer_.varint(value);
-  }
-  void fixed(int field, std::uint64_t value) {
-    writer_.varint(field << 3 | 1);
-    writer_.fixed(value);
   }
   // The next `bytes` bytes belong to this field.
   void nested(int field, std::size_t bytes) {
@@ -82,7 +77,7 @@ void write(Encoder& encoder, const ledger::Batch& batch) {
 std::size_t size_of(const custody::Run& run) {
   std::size_t size = Encoder::number_size(index_of(run.block->header.origin)) +
                      Encoder::number_size(run.block->header.incarnation) +
-                     Encoder::number_size(run.first_sequence) + Encoder::kFixedSize;
+                     Encoder::number_size(run.first_sequence) + Encoder::nested_size(run.hash.size());
   for (const ledger::Batch& batch : run.batches) size += Encoder::nested_size(size_of(batch));
   return size;
 }
@@ -91,7 +86,7 @@ void write(Encoder& encoder, const custody::Run& run) {
   encoder.number(v1::Run::kOriginFieldNumber, index_of(run.block->header.origin));
   encoder.number(v1::Run::kIncarnationFieldNumber, run.block->header.incarnation);
   encoder.number(v1::Run::kFirstSequenceFieldNumber, run.first_sequence);
-  encoder.fixed(v1::Run::kMarkFieldNumber, run.mark);
+  encoder.copy(v1::Run::kHashFieldNumber, run.hash);
   for (const ledger::Batch& batch : run.batches) {
     encoder.nested(v1::Run::kBatchesFieldNumber, size_of(batch));
     write(encoder, batch);

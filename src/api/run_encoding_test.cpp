@@ -30,7 +30,7 @@ v1::Run as_generated_code_has_it(const custody::Run& run) {
   message.set_origin(index_of(run.block->header.origin));
   message.set_incarnation(run.block->header.incarnation);
   message.set_first_sequence(run.first_sequence);
-  message.set_mark(run.mark);
+  message.set_hash(run.hash.data(), run.hash.size());
   for (const ledger::Batch& batch : run.batches) *message.add_batches() = rpc::to_message(batch);
   return message;
 }

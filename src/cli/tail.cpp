@@ -12,6 +12,7 @@
 #include "cli/hand_over.h"
 #include "cli/target.h"
 #include "clients/cpp/subscriber.h"
+#include "rpc/convert.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -84,7 +85,7 @@ absl::Status print(const Options& options, const v1::NodeStatus& status,
       print(options, status, run, index);
       if (options.consumer.empty()) continue;
       TALLYRUN_TRY(hand_over(stdout));
-      printed.positions[member_at(run.origin())] = {run.first_sequence() + index + 1, run.mark()};
+      printed.positions[member_at(run.origin())] = rpc::position_after(run, index + 1);
     }
   }
   return std::fflush(stdout) == 0 ? absl::OkStatus()

@@ -94,11 +94,11 @@ TEST(Memory, SurvivesEncoding) {
   memory.ages = {11h, 1h, {{17s, {18, 19}}}};
   memory.waypoints = {{waypoint}, waypoint};
   memory.left_behind[kOrigin] = kFork.one;
-  memory.consumers.named["ledger"] = {{{{kOrigin, {8, 9}}}}, Scope::kNamedStreams, {kOrigin}};
+  memory.consumers.named["ledger"] = {{{{kOrigin, {8, {9}}}}}, Scope::kNamedStreams, {kOrigin}};
   memory.consumers.lost = {10};
   memory.consumers.released[kOrigin] = 20;
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 5979336213734142613U)
+  EXPECT_EQ(fingerprint(encode(memory)), 1460507768513844751U)
       << "the format has changed, and so must the disk's version";
 }
 

@@ -106,7 +106,7 @@ TEST_F(WaivedRuin, IsGivenUpAndDoesNotHoldUpTheOriginsNextStart) {
 TEST_F(WaivedRuin, IsNotCalledDamagedOnceItIsGivenUp) {
   go_on_without([](const std::string&) { return true; });
   network.isolate({2});
-  const ledger::Cursor cursor{{{member_at(0), {.next = 3, .mark = 1}}}};
+  const ledger::Cursor cursor{{{member_at(0), {.next = 3, .hash = {1}}}}};
   const auto is_told_of_damage = [&] {
     return std::ranges::count(network.read_all(2, cursor).faults, custody::StreamFault::Kind::kDamaged,
                               &custody::StreamFault::kind) > 0;

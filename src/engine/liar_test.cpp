@@ -328,8 +328,8 @@ TEST_P(LiarInAnAnswer, IsNamedIfARecoveryWaitsForIt) {
 TEST_F(Liar, CannotCountAsAHolderWithAnotherHistory) {
   network.isolate({0, 1, 4});
   const ledger::Receipt receipt = network.save(0, 1, "a");
-  const ledger::Position true_one = ledger::Position::at(network.status(0).streams[0].tip);
-  for (const ledger::Position held : {ledger::Position{true_one.next, true_one.mark + 1}, true_one}) {
+  const ledger::Reach true_one = ledger::Reach::at(network.status(0).streams[0].tip);
+  for (const ledger::Reach held : {ledger::Reach{true_one.next, true_one.mark + 1}, true_one}) {
     tell(0, {.promised = network.status(0).incarnation, .held = held});
     std::optional<absl::Status> result;
     network[0].await(

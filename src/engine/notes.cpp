@@ -48,7 +48,7 @@ custody::Note Notes::note_for(MemberId peer) const {
       .final = headline_.final,
       .hurry = headline_.hurry,
       .prompt = std::find(prompt_peers_.begin(), prompt_peers_.end(), peer) != prompt_peers_.end(),
-      .held = ledger::Position::at(parts_.syncer.synced(peer))};
+      .held = ledger::Reach::at(parts_.syncer.synced(peer))};
   // Until it has settled, this node cannot tell whether it has lost consumers.
   note.consumed = service_.has_begun() ? std::min(note.held.next, parts_.consumers.passed(peer)) : 0;
   const custody::Note& heard = parts_.last_notes.of(peer);

@@ -54,7 +54,7 @@ TEST_F(StreamFaults, AnotherHistoryAlsoAmongStreamsThatAreNamed) {
   network.start_all();
   network.save(0, 1, "a");
   network.save(0, 2, "b");
-  subscribe(2, {{member_at(0), member_at(1)}, {{{member_at(0), {.next = 2, .mark = 12345}}}}});
+  subscribe(2, {{member_at(0), member_at(1)}, {{{member_at(0), {.next = 2, .hash = {1}}}}}});
   expect_only(Kind::kOtherHistory);
   EXPECT_EQ(payloads, Payloads{"later"});
 }

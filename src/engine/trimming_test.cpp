@@ -140,7 +140,7 @@ TEST_F(Trimming, ARewoundMemberJumpsButCarriesNoReaderOverTheGap) {
   network.save(0, 1, "a");
   network.run(3s);
   const auto image = network.node(2).disk.snapshot();
-  const ledger::Position after_a{2, network[2].delivery().fetch(member_at(0), 1)->mark};
+  const ledger::Position after_a{2, network[2].delivery().fetch(member_at(0), 1)->hash};
   network.save(0, 2, "b");
   for (std::size_t node = 0; node < 3; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 3));
   network.rewind(2, *image);
@@ -338,13 +338,24 @@ TEST_F(Trimming, AnOriginThatLosesTheOnlyFloorSaysWhatToDo) {
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 
+// An origin can find two blocks whose hashes begin alike.
+TEST_F(Trimming, ACursorIsComparedByItsWholeHash) {
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  ledger::Position twin{2, network[1].delivery().fetch(member_at(0), 1)->hash};
+  twin.hash.back() ^= 1;
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 0, twin).status()));
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 0, twin).status()));
+}
+
 TEST_F(Trimming, ACursorFromAnotherHistoryFailsOnceTheNodeHasCaughtUp) {
-  const ledger::Position strange{.next = 2, .mark = 12345};
+  const ledger::Position strange{.next = 2, .hash = {1}};
   EXPECT_EQ(*network.read(1, 0, strange), Payloads{});
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
   EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 0, strange).status()));
-  EXPECT_TRUE(network.read(1, 0, {2, network[1].delivery().fetch(member_at(0), 1)->mark}).ok());
+  EXPECT_TRUE(network.read(1, 0, {2, network[1].delivery().fetch(member_at(0), 1)->hash}).ok());
   ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
   EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 0, strange).status()));
 }

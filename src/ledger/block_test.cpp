@@ -92,7 +92,7 @@ TEST(Checkpoint, IsRefusedBeyondWhatMembersCanTellEachOther) {
 }
 
 TEST(Cursor, IsRefusedWhenCutShortRatherThanReadAsAnEarlierOne) {
-  const Cursor cursor{{{MemberId{1}, {7, 99}}, {MemberId{900}, {1'000'000, 98}}}};
+  const Cursor cursor{{{MemberId{1}, {7, {99}}}, {MemberId{900}, {1'000'000, {98}}}}};
   const Bytes bytes = encode(cursor);
   EXPECT_EQ(parse_cursor(bytes).value(), cursor);
   for (std::size_t size = 1; size < bytes.size(); ++size)

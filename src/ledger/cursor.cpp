@@ -1,10 +1,10 @@
-// cursor = version:u8 count (origin next mark:u64)*, by rising origin. Fields without a size are varints.
+// cursor = version:u8 count (origin next hash:32)*, by rising origin. Fields without a size are varints.
 #include "ledger/cursor.h"
 
 namespace tallyrun::ledger {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ Bytes encode(const Cursor& cursor) {
   for (const auto& [origin, position] : cursor.positions) {
     writer.varint(index_of(origin));
     writer.varint(position.next);
-    writer.fixed(position.mark);
+    writer.bytes(position.hash);
   }
   return bytes;
 }
@@ -34,7 +34,7 @@ absl::StatusOr<Cursor> parse_cursor(ByteView bytes) {
   if (reader.fixed<std::uint8_t>() != kVersion) reader.fail();
   for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
     const MemberId origin = member_at(reader.varint(UINT16_MAX));
-    const Position position{reader.varint(), reader.fixed<Mark>()};
+    const Position position{reader.varint(), reader.array<sizeof(Digest)>()};
     if (position.next < kFirstSequence || !cursor.positions.emplace(origin, position).second) reader.fail();
   }
   if (!reader.done()) return absl::InvalidArgumentError("malformed cursor; pass one exactly as it was given");

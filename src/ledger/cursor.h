@@ -9,11 +9,14 @@ namespace tallyrun::ledger {
 // How far a ledger has read one stream. Position{} is the beginning.
 struct Position {
   Sequence next = kFirstSequence;
-  // Of the block that holds batch `next - 1`, wherever in that block it is: after a batch of a block that
-  // ends at `tip`, the position is {sequence + 1, tip.mark}. Zero is "do not check".
-  Mark mark = 0;
+  // Of the block that holds batch `next - 1`, wherever in that block it is. It is the whole hash, since an
+  // origin could find two blocks that agree in a part. All zeros are "do not check".
+  Digest hash{};
 
-  static Position at(const Tip& tip) { return {tip.next_sequence, tip.mark}; }
+  // No honest origin writes a block without batches. After one, this matches no reader's position.
+  static Position at(const Tip& tip) { return {tip.next_sequence, tip.hash}; }
+  bool has_hash() const { return hash != Digest{}; }
+  bool may_be_after(const Digest& block) const { return !has_hash() || hash == block; }
   bool operator==(const Position&) const = default;
 };
 
@@ -26,7 +29,7 @@ struct Cursor {
   bool operator==(const Cursor&) const = default;
 };
 
-// About a dozen bytes a stream. No bytes at all are the empty cursor.
+// About three dozen bytes a stream. No bytes at all are the empty cursor.
 Bytes encode(const Cursor& cursor);
 absl::StatusOr<Cursor> parse_cursor(ByteView bytes);
 

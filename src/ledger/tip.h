@@ -26,6 +26,16 @@ struct Tip {
   bool operator==(const Tip&) const = default;
 };
 
+// How far a member holds a stream, in the few bytes that tell an honest origin which of its histories that
+// is.
+struct Reach {
+  Sequence next = kFirstSequence;
+  Mark mark = 0;
+
+  static Reach at(const Tip& tip) { return {tip.next_sequence, tip.mark}; }
+  bool operator==(const Reach&) const = default;
+};
+
 void write_tip(Writer& writer, const Tip& tip);
 Tip read_tip(Reader& reader);
 

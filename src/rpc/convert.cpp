@@ -30,7 +30,7 @@ v1::Cursor to_message(const ledger::Cursor& cursor) {
     v1::Position& added = *message.add_positions();
     added.set_origin(index_of(origin));
     added.set_next_sequence(position.next);
-    added.set_mark(position.mark);
+    if (position.has_hash()) added.set_hash(position.hash.data(), position.hash.size());
   }
   return message;
 }
@@ -43,6 +43,12 @@ v1::Tip to_message(const ledger::Tip& tip) {
   message.set_next_sequence(tip.next_sequence);
   message.set_mark(tip.mark);
   return message;
+}
+
+ledger::Position position_after(const v1::Run& run, int batches) {
+  ledger::Position position{run.first_sequence() + batches};
+  std::copy_n(run.hash().begin(), std::min(run.hash().size(), position.hash.size()), position.hash.begin());
+  return position;
 }
 
 absl::StatusOr<MemberId> to_member(std::uint32_t number) {
@@ -65,7 +71,9 @@ absl::StatusOr<ledger::Cursor> from_message(const v1::Cursor& message) {
   for (const v1::Position& position : message.positions()) {
     const absl::StatusOr<MemberId> origin = to_member(position.origin());
     TALLYRUN_TRY(origin);
-    const ledger::Position value{std::max(position.next_sequence(), ledger::kFirstSequence), position.mark()};
+    ledger::Position value{std::max(position.next_sequence(), ledger::kFirstSequence)};
+    if (!position.hash().empty() && !copy_exactly(position.hash(), value.hash))
+      return absl::InvalidArgumentError("a position's hash has 32 bytes, or none");
     if (!cursor.positions.emplace(*origin, value).second) {
       return absl::InvalidArgumentError(fmt::format("the cursor names stream {} twice", position.origin()));
     }

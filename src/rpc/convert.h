@@ -5,7 +5,7 @@
 
 #include "absl/status/statusor.h"
 #include "ledger/cursor.h"
-#include "tallyrun/v1/types.pb.h"
+#include "tallyrun/v1/delivery.pb.h"
 
 namespace tallyrun::rpc {
 
@@ -34,5 +34,8 @@ template <std::size_t Size>
   std::memcpy(array.data(), text.data(), Size);
   return true;
 }
+
+// Of a reader that has taken so many of its batches.
+ledger::Position position_after(const v1::Run& run, int batches);
 
 }  // namespace tallyrun::rpc

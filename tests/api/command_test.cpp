@@ -66,7 +66,7 @@ TEST_F(Command, TailReportsAStreamsFaultGoesOnWithTheOthersAndFails) {
   start_network(2);
   ASSERT_EQ(command(0, "submit one --wait all").exit_code, 0);
   ASSERT_EQ(command(1, "submit other --wait all").exit_code, 0);
-  ASSERT_EQ(client(1).commit("astray", {{{member(0).id, {.next = 2, .mark = 12345}}}}), absl::OkStatus());
+  ASSERT_EQ(client(1).commit("astray", {{{member(0).id, {.next = 2, .hash = {1}}}}}), absl::OkStatus());
   const Ran ran = command(1, "tail --json --count 1 --consumer astray");
   EXPECT_THAT(ran.output, HasSubstr(R"("fault":"other_history")"));
   EXPECT_THAT(ran.output, HasSubstr("FAULT in the stream of node0"));

@@ -72,7 +72,7 @@ TEST_F(Delivery, TakesACursorFromOneNodeToAnother) {
 TEST_F(Delivery, ReportsOneStreamsFaultAndGoesOnWithTheOthers) {
   start_network(2);
   save(0, {"a1", "a2"});
-  const v1::SubscribeRequest astray = from({{{member(0).id, {.next = 2, .mark = 12345}}}});
+  const v1::SubscribeRequest astray = from({{{member(0).id, {.next = 2, .hash = {1}}}}});
   client::Subscriber careless{client(1), astray};
   EXPECT_TRUE(absl::IsFailedPrecondition(careless.next().status()));
   EXPECT_TRUE(absl::IsFailedPrecondition(careless.next().status())) << "it cannot be read past";
@@ -94,7 +94,7 @@ TEST_F(Delivery, ResumesANamedConsumerAfterAKill) {
   start_network(3);
   save(0, {"1", "2", "3"});
   const v1::Run second = must(client(1).fetch(member(0).id, 2));
-  ASSERT_EQ(client(1).commit("ledger", {{{member(0).id, {3, second.mark()}}}}), absl::OkStatus());
+  ASSERT_EQ(client(1).commit("ledger", {{{member(0).id, rpc::position_after(second, 1)}}}), absl::OkStatus());
   kill(1);
   start(1);
 

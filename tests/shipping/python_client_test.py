@@ -296,14 +296,14 @@ class Reading(ClientTest):
         (member,) = start(lay_out(self, 1))
         self.save(member, b"1", b"2")
         with self.assertRaisesRegex(CursorError, "other_history"):
-            next(self.subscriber(member, {0: Position(2, mark=12345)}))
+            next(self.subscriber(member, {0: Position(2, b"x" * 32)}))
 
     def test_one_streams_fault_is_told_once_and_the_others_go_on(self):
         astray, other = start(lay_out(self, 2))
         self.save(astray, b"1", b"2")
         other.node.wait_for(self.producer(other).submit(b"a").result(PATIENCE), "all")
         faults = []
-        subscriber = self.subscriber(astray, {0: Position(2, mark=12345)}, on_fault=faults.append)
+        subscriber = self.subscriber(astray, {0: Position(2, b"x" * 32)}, on_fault=faults.append)
         self.assertEqual(self.read(subscriber, 1)[0].payload, b"a")
         astray.stop()
         start([astray])

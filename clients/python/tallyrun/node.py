@@ -31,10 +31,10 @@ _LEVELS = {"majority": submission_pb2.LEVEL_HELD_BY_MAJORITY, "all": submission_
 
 
 class Position(NamedTuple):
-    """How far a reader has come in one stream. Both are unsigned 64-bit numbers."""
+    """How far a reader has come in one stream. The hash lets the node notice another history."""
 
     next_sequence: int
-    mark: int = 0
+    hash: bytes = b""
 
 
 # By origin.
@@ -44,14 +44,14 @@ Cursor = dict[int, Position]
 def cursor_to_message(cursor: Cursor) -> types_pb2.Cursor:
     return types_pb2.Cursor(
         positions=[
-            types_pb2.Position(origin=origin, next_sequence=next_sequence, mark=mark)
-            for origin, (next_sequence, mark) in cursor.items()
+            types_pb2.Position(origin=origin, next_sequence=next_sequence, hash=digest)
+            for origin, (next_sequence, digest) in cursor.items()
         ]
     )
 
 
 def cursor_from_message(cursor: types_pb2.Cursor) -> Cursor:
-    return {position.origin: Position(position.next_sequence, position.mark) for position in cursor.positions}
+    return {position.origin: Position(position.next_sequence, position.hash) for position in cursor.positions}
 
 
 class Node:

@@ -138,7 +138,7 @@ class Subscriber:
             if run.first_sequence != due:
                 raise CursorError("internal", f"the node sent {run.origin}:{run.first_sequence} in place of {due}")
             for sequence, batch in enumerate(run.batches, due):
-                position = cursor[run.origin] = Position(sequence + 1, run.mark)
+                position = cursor[run.origin] = Position(sequence + 1, run.hash)
                 batches.append(
                     Batch(run.origin, sequence, batch.producer, batch.producer_sequence, batch.payload, position)
                 )

@@ -166,7 +166,7 @@ void Oracle::on_delivery(MemberId member, const ledger::Position& before, const 
 
   const Entry* previous = entry;
   while (previous && previous->block.header.first_sequence >= before.next) previous = previous->parent;
-  trace.expect(before.mark == 0 || (previous && previous->tip.mark == before.mark), "one history",
+  trace.expect(!before.has_hash() || (previous && previous->tip.hash == before.hash), "one history",
                "{} delivers batch {} of {} after a batch of another history", member, before.next, origin);
 
   std::size_t index = run.first_sequence - entry->block.header.first_sequence;
@@ -174,7 +174,7 @@ void Oracle::on_delivery(MemberId member, const ledger::Position& before, const 
     const bool same = index < entry->block.batches.size() &&
                       batch.signature == entry->block.batches[index].signature &&
                       as_text(batch.payload.view()) == as_text(entry->block.batches[index].payload.view());
-    trace.expect(same && run.mark == entry->tip.mark, "no forgery", "{} delivers a wrong batch of {}", member,
+    trace.expect(same && run.hash == entry->tip.hash, "no forgery", "{} delivers a wrong batch of {}", member,
                  origin);
     ++index;
   }

@@ -12,7 +12,7 @@ bool is_astray(const ledger::Position& position, const Entry* end) {
   if (position.next == ledger::kFirstSequence) return false;
   if (end == nullptr || end->tip.next_sequence < position.next) return true;
   while (end->block.header.first_sequence >= position.next) end = end->parent;
-  return position.mark != 0 && end->tip.mark != position.mark;
+  return !position.may_be_after(end->tip.hash);
 }
 
 Entry* Stream::block_of(ledger::Sequence sequence) const {

@@ -110,7 +110,7 @@ class Feed::Subscriber final : public Subscription {
   }
 
   static bool is_at(ledger::Position position, ledger::Position end) {
-    return position.next == end.next && (position.mark == 0 || position.mark == end.mark);
+    return position.next == end.next && position.may_be_after(end.hash);
   }
 
   void reach_end(MemberId origin, ledger::Position position, ledger::Position end, Reading& reading) {

@@ -9,8 +9,7 @@ namespace {
 
 bool is_plainly_next(const store::StoredBlock& block, ledger::Position position) {
   const bool begins_block = position.next == block.header.first_sequence;
-  return position.mark == 0 ||
-         position.mark == ledger::mark_of(begins_block ? block.header.previous : block.hash);
+  return position.may_be_after(begins_block ? block.header.previous : block.hash);
 }
 
 }  // namespace
@@ -18,11 +17,11 @@ bool is_plainly_next(const store::StoredBlock& block, ledger::Position position)
 Run run_of(store::StoredBlock block, ledger::Sequence from, ledger::Sequence until) {
   const ledger::BlockHeader header = block.header;
   TALLYRUN_CHECK(header.first_sequence <= from && from < header.next_sequence());
-  const ledger::Mark mark = ledger::mark_of(block.hash);
+  const ledger::Digest hash = block.hash;
   auto shared = std::make_shared<const ledger::Block>(std::move(block));
   const auto batches = std::span{shared->batches}.subspan(from - header.first_sequence,
                                                           std::min(until, header.next_sequence()) - from);
-  return {std::move(shared), batches, from, mark};
+  return {std::move(shared), batches, from, hash};
 }
 
 absl::StatusOr<std::size_t> StreamReader::read(store::Archive& archive, ledger::Sequence until,
@@ -46,7 +45,7 @@ absl::StatusOr<std::size_t> StreamReader::read(store::Archive& archive, ledger::
     if (!is_plainly_next(block, position_)) TALLYRUN_TRY(check_position(archive));
     bytes_read += block.bytes.size();
     const Run& run = runs.emplace_back(run_of(std::move(block), position_.next, until));
-    position_ = {run.first_sequence + run.batches.size(), run.mark};
+    position_ = {run.first_sequence + run.batches.size(), run.hash};
     floating_ = false;
   }
   return bytes_read;
@@ -58,16 +57,16 @@ absl::Status StreamReader::check_position(store::Archive& archive) {
     return absl::OutOfRangeError(fmt::format("batch {} of member {} is trimmed; the oldest retained is {}",
                                              position_.next, index_of(origin_), begin.next_sequence));
   }
-  if (position_.mark == 0) return absl::OkStatus();
-  ledger::Mark mark = begin.mark;
+  if (!position_.has_hash()) return absl::OkStatus();
+  ledger::Digest hash = begin.hash;
   if (position_.next > begin.next_sequence) {
     const auto blocks = archive.read_batches(origin_, position_.next - 1, 1);
     if (absl::IsOutOfRange(blocks.status())) return check_position(archive);
     if (!blocks.ok()) return blocks.status();
     if (blocks->empty()) return absl::DataLossError("the stream is being fetched again");
-    mark = ledger::mark_of(blocks->front().hash);
+    hash = blocks->front().hash;
   }
-  if (mark == position_.mark) return absl::OkStatus();
+  if (hash == position_.hash) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the position before batch {} of member {} comes from another history", position_.next,
                   index_of(origin_)));

@@ -16,8 +16,8 @@ struct Run {
   std::shared_ptr<const ledger::Block> block;
   std::span<const ledger::Batch> batches;
   ledger::Sequence first_sequence = 0;
-  // After batches[i], the position is {first_sequence + i + 1, mark}.
-  ledger::Mark mark = 0;
+  // After batches[i], the position is {first_sequence + i + 1, hash}.
+  ledger::Digest hash{};
 };
 
 struct Reading {

@@ -15,13 +15,13 @@ void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const
   incarnation_ = incarnation;
   saved_ = tip;
   seal_ = seal;
-  ends_ = {ledger::Position::at(tip)};
+  ends_ = {ledger::Reach::at(tip)};
   published_ = tip.next_sequence;
   forget_drafts();
 }
 
 std::optional<ledger::Mark> Saver::mark_before(ledger::Sequence next) const {
-  const auto end = std::ranges::lower_bound(ends_, next, {}, &ledger::Position::next);
+  const auto end = std::ranges::lower_bound(ends_, next, {}, &ledger::Reach::next);
   return end != ends_.end() && end->next == next ? std::optional{end->mark} : std::nullopt;
 }
 
@@ -129,7 +129,7 @@ void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::siz
     }
     saved_ = block.tip_after(saved_);
     seal_ = block.seal();
-    ends_.push_back(ledger::Position::at(saved_));
+    ends_.push_back(ledger::Reach::at(saved_));
     if (ends_.size() > kEndsMax) ends_.pop_front();
     commit.blocks.push_back(block.bytes);
     outbox_.counters.blocks_saved += 1;

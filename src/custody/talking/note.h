@@ -55,7 +55,7 @@ struct Note {
   // Of the recipient and its stream. All that it names is synced.
   ledger::Incarnation promised = 0;
   std::uint64_t counter_synced = 0;  // as attested by that incarnation
-  ledger::Position held{.next = 0};
+  ledger::Reach held{.next = 0};
   ledger::Sequence consumed = 0;    // the first that is not, and at most `held`
   bool underway = false;            // the block after `held` is on its way to the disk, however slowly
   std::uint64_t floor_held = 0;     // its height, if that is more than the recipient has named

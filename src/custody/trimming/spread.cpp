@@ -21,8 +21,8 @@ absl::Status match_in_log(const Context& context, const ledger::Receipt& receipt
                          ledger::batch_digest(context.network, context.self, batch)});
 }
 
-bool is_on_log(const Context& context, ledger::Position position) {
-  if (position == ledger::Position::at(context.archive.extent(context.self).begin)) return true;
+bool is_on_log(const Context& context, ledger::Reach position) {
+  if (position == ledger::Reach::at(context.archive.extent(context.self).begin)) return true;
   const auto blocks = context.archive.read_batches(context.self, position.next - 1, 1);
   return blocks.ok() && !blocks->empty() && blocks->front().header.next_sequence() == position.next &&
          ledger::mark_of(blocks->front().hash) == position.mark;

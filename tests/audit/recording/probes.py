@@ -86,9 +86,9 @@ class Probes:
 
     async def foreign_cursor(self):
         true = self._ledger.positions[self._random.choice(self._node.origins)]
-        if not true.mark:
+        if not true.hash:
             return
-        false = types_pb2.Position(origin=true.origin, next_sequence=true.next_sequence, mark=true.mark ^ 1 << 17)
+        false = types_pb2.Position(origin=true.origin, next_sequence=true.next_sequence, hash=true.hash[::-1])
         cursor = types_pb2.Cursor(positions=[false])
         request = delivery_pb2.SubscribeRequest(origins=[false.origin], cursor=cursor)
         with self._node.call("foreign_cursor", runs=0) as call:
@@ -99,9 +99,9 @@ class Probes:
         """Subscribes to every stream, and reads on until another stream has come after the bad one's fault."""
         positions = dict(self._ledger.positions)
         true = positions[self._random.choice(self._node.origins)]
-        if not true.mark:
+        if not true.hash:
             return
-        foreign = types_pb2.Position(origin=true.origin, next_sequence=true.next_sequence, mark=true.mark ^ 1 << 17)
+        foreign = types_pb2.Position(origin=true.origin, next_sequence=true.next_sequence, hash=true.hash[::-1])
         flaw = self._random.choice(["foreign", "oldest"])
         positions[true.origin] = foreign if flaw == "foreign" else types_pb2.Position(origin=true.origin)
         request = delivery_pb2.SubscribeRequest(cursor=types_pb2.Cursor(positions=positions.values()), linger_ms=50)

@@ -67,7 +67,7 @@ class Reader:
 
     def _advance(self, run):
         after = run.first_sequence + len(run.batches)
-        position = types_pb2.Position(origin=run.origin, next_sequence=after, mark=run.mark)
+        position = types_pb2.Position(origin=run.origin, next_sequence=after, hash=run.hash)
         self.positions[run.origin] = position
         if run.batches[-1].payload == LAST_WORDS:
             self.closed.add(run.origin)
