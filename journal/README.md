@@ -112,6 +112,9 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |
 | [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
 | [S11, the cursor](bug-s11-short-mark.md) | A cursor compared only eight bytes of a hash. |
+| [H10](bug-h10-growth-after-a-trim.md) | Growth after a trim stopped a stream. |
+| [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
+| [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. |
 
 ## Finding out
 

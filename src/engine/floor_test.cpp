@@ -98,6 +98,38 @@ TEST_F(Floor, OutlivesItsOriginsRemovalAndThenEitherHoldersDisk) {
   }
 }
 
+// m1 and m2 come back with the first floor and new keys, so the second has only its origin's signature.
+TEST_F(Floor, ThatDoesNotCountIsLoggedThoughAPeerHasALowerOneThatDoes) {
+  begin(3);
+  network->run(2s);
+  const std::array images{network->node(1).disk.snapshot(), network->node(2).disk.snapshot()};
+  network->save(0, 2, "b");
+  ASSERT_TRUE(network->run_until_trimmed(0, 0, 3));
+  for (const std::size_t node : {1, 2}) network->rewind(node, *images[node - 1]);
+  enact(0, [&](ledger::Roster& roster) {
+    for (const std::size_t node : {1, 2}) {
+      network->node(node).keys = {test_key(node, kNextKey)};
+      roster.members[node].retired_keys = {{roster.members[node].key()}};
+      roster.members[node].keys = {test_key(node, kNextKey).public_key()};
+    }
+  });
+  for (const std::size_t node : {1, 2}) network->start(node);
+  network->run(120s);
+  for (const std::size_t node : {1, 2})
+    EXPECT_THAT(network->node(node).log, HasSubstr("tallyrun roster floor"));
+}
+
+TEST_F(Floor, OfAFounderThatWasAloneServesItsFirstPeer) {
+  begin(1);
+  enact(0, [](ledger::Roster& roster) { roster.members.push_back(test_member(1)); });
+  network->add_node();
+  network->start(1);
+  ASSERT_TRUE(network->run_until_serving(1));
+  ASSERT_TRUE(network->commit(0, "ledger", {{{member_at(0), {2}}}}).ok());
+  network->save(0, 2, "b");
+  EXPECT_TRUE(network->run_until_read({0, 1}, 0, {"b"}, {2}));
+}
+
 TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernors) {
   begin(2);
   enact(0, [](ledger::Roster& roster) {

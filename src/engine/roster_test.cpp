@@ -124,6 +124,34 @@ TEST_P(RosterConflict, IsLoudEverywhereAlsoAfterARestartUntilItIsOverruled) {
 
 INSTANTIATE_TEST_SUITE_P(LengthOfTheOtherBranch, RosterConflict, testing::Values(1, 3));
 
+// What should happen: the batch has a receipt, and was valid under a roster that the governors had signed. So
+// all should deliver it, and the stream should go on.
+TEST(KnownIssue, RivalRostersThatGiveOneIdToTwoProducersStopAStream) {
+  TestNetwork network{3};
+  network.start_all();
+  network.isolate({2});
+  for (const std::size_t member : {0, 2}) {
+    ledger::Roster child = ledger::child_of(network.roster);
+    child.members[2].producers.push_back({ledger::ProducerId{1}, "new", test_key(member, 9).public_key(), 2});
+    for (const auto& key : {test_key(0, kGovernorKey), test_key(2)}) child.sign(key);
+    ASSERT_EQ(network[member].set_roster(std::make_shared<ledger::Roster>(child), network.now),
+              absl::OkStatus());
+  }
+  const ledger::Batch batch{
+      .producer = ledger::ProducerId{1}, .producer_sequence = 1, .payload = Slice::adopt(std::string{"a"})};
+  ASSERT_EQ(
+      network.refusal(2, sign_batch(network.roster->network, member_at(2), batch, test_key(2, 9)).batch),
+      std::nullopt);
+
+  ledger::Roster settled = ledger::child_of(network[0].roster());
+  ++settled.version;
+  settled.sign(test_key(0, kGovernorKey));
+  ASSERT_EQ(network[0].set_roster(std::make_shared<ledger::Roster>(settled), network.now), absl::OkStatus());
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return *network[2].roster() == settled; }));
+  EXPECT_FALSE(network.run_until_read({0}, 2, {"a"}));
+}
+
 TEST(RosterConflictOfOne, IsSoonKnownToAllAndToAMemberThatRestarts) {
   constexpr std::size_t kSize = 20;
   TestNetwork network{kSize};

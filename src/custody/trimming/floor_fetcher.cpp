@@ -51,15 +51,28 @@ void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now)
     if (countersignature.of == digest && !floor.counts(*context_.roster))
       floor.signatures.emplace(voter, countersignature.signature);
   }
-  if (!floor.counts(*context_.roster)) {
+  if (!floor.counts(*context_.roster) && !is_of_lone_founder(floor)) {
+    unproven.is_shown = true;
     if (floor.checkpoint.tip.height > unproven.shown.height) unproven.shown = floor.checkpoint.tip;
     unproven.is_held |= holder == context_.self;
     return;
   }
-  unproven_.erase(origin);
+  // It says nothing about a higher one.
+  unproven.is_held = false;
+  if (unproven.shown.height <= floor.checkpoint.tip.height) unproven_.erase(origin);
   if (holder == context_.self) return;
   if (floor.checkpoint.tip.height > floors_.height(origin)) asked_.erase(origin);
   floors_.add(std::move(floor), now);
+}
+
+// A founder that was alone has trimmed on its own signature, and its first peer has nobody else to ask. That
+// word erases nothing, since the peer holds none of the stream yet.
+bool FloorFetcher::is_of_lone_founder(const ledger::Floor& floor) const {
+  const MemberId origin = floor.checkpoint.origin;
+  const ledger::Roster& first = *context_.roster->chain().front();
+  return context_.peers == std::vector{origin} && first.members.size() == 1 &&
+         first.find(origin) != nullptr && floor.signatures.contains(origin) &&
+         context_.archive.extent(origin).end.height == 0;
 }
 
 void FloorFetcher::follow_roster() {
@@ -76,9 +89,10 @@ void FloorFetcher::tick(Instant now) {
   ask_again_at_ = now + context_.periods.lease();
   std::erase_if(unproven_, [&](const auto& entry) {
     const auto& [origin, unproven] = entry;
-    return unproven.shown.height < floors_.height(origin) || !(unproven.is_held || asked_.contains(origin));
+    return unproven.shown.height < floors_.height(origin) || !(unproven.is_held || unproven.is_shown);
   });
   for (auto& [origin, unproven] : unproven_) {
+    unproven.is_shown = false;
     const ledger::Tip end = context_.archive.extent(origin).end;
     if (std::exchange(unproven.end_before, end) != end || unproven.shown.height <= end.height ||
         !awaits_proof(origin))

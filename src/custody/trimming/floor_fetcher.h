@@ -38,11 +38,13 @@ class FloorFetcher {
     std::map<MemberId, Countersignature> countersignatures;  // by holder
     ledger::Tip shown;                                       // the highest
     bool is_held = false;                                    // this node's own copy is among them
+    bool is_shown = false;                                   // again, within this lease
     std::optional<ledger::Tip> end_before;                   // of this node's copy, a lease ago
   };
 
   void check(MemberId holder, ledger::Floor floor);
   void on_checked(MemberId holder, ledger::Floor floor, Instant now);
+  bool is_of_lone_founder(const ledger::Floor& floor) const;
 
   const Context& context_;
   Outbox& outbox_;

@@ -66,7 +66,10 @@ void Floors::add(ledger::Floor floor, Instant now) {
   const ledger::Tip& tip = floor.checkpoint.tip;
   const ledger::StreamEnd* end = context_.end_of(origin);
   const bool is_renewal = floor.checkpoint == known(origin).checkpoint && !floor.signatures.empty();
-  if ((tip.height <= height(origin) && !is_renewal) || (end && tip.offset > end->tip.offset)) return;
+  const bool is_other_end = end != nullptr && end->trimmed && tip == end->tip &&
+                            tip.height == height(origin) && tip != known(origin).checkpoint.tip;
+  if ((tip.height <= height(origin) && !is_renewal && !is_other_end) || (end && tip.offset > end->tip.offset))
+    return;
   // The others wait for its own, a stream may wait to jump, or much of the disk is at stake.
   constexpr std::uint64_t kMuchBytes = 64 << 20;
   const store::Extent extent = context_.archive.extent(origin);

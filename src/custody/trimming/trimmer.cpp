@@ -52,7 +52,7 @@ void Trimmer::tick(Instant now) {
     if (floor.tip.may_follow(extent.end)) {
       if (has_waited || extent.begin == extent.end || ages_.has_short_memory()) jump(floor);
     } else if (floor.tip.height > extent.end.height) {
-      on_mismatch_(floor);
+      on_other_history(floor, now);
     } else if (may_trim(floor) || (has_waited && floor.tip.offset > extent.end.offset)) {
       trim(floor, floor.tip.offset);
     } else if (has_waited) {
@@ -76,6 +76,21 @@ bool Trimmer::may_trim(const ledger::Checkpoint& floor) const {
     return false;
   return floor.tip.height <= ages_.height_past_retention(floor.origin) || ages_.has_short_memory() ||
          is_closed_at(floor);
+}
+
+// The governors' order covers the whole stream, whichever history of it a node was given.
+void Trimmer::on_other_history(const ledger::Checkpoint& floor, Instant now) {
+  const MemberId origin = floor.origin;
+  if (!is_closed_at(floor)) return on_mismatch_(floor);
+  const ledger::Sequence readable =
+      std::min(floor.tip.next_sequence, context_.archive.extent(origin).end.next_sequence);
+  if (memory_.keeper().latest().own.recovering || consumers_.passed(origin) < readable ||
+      !replicator_.idle(origin))
+    return;
+  outbox_.warn("jump", fmt::format("erasing the stream of {}, as the roster orders; this node held another "
+                                   "history of it than the one that the roster ends",
+                                   context_.name_of(origin)));
+  replicator_.jump(origin, floor.tip, now);
 }
 
 // A trickle does not count, or a hostile holder could keep this node behind for ever.
@@ -106,9 +121,9 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
         if (!absl::IsUnavailable(begin.status())) archive.trim(origin, begin.value_or(tip));
         return true;
       },
-      [this, floor](bool may_fit, Instant) {
+      [this, floor](bool may_fit, Instant now) {
         --jobs_;
-        if (!may_fit) on_mismatch_(floor);
+        if (!may_fit) on_other_history(floor, now);
       });
 }
 

@@ -42,6 +42,7 @@ class Trimmer {
 
   bool is_closed_at(const ledger::Checkpoint& floor) const;
   bool may_trim(const ledger::Checkpoint& floor) const;
+  void on_other_history(const ledger::Checkpoint& floor, Instant now);
   bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
   void trim(const ledger::Checkpoint& floor, Offset until);
   void jump(const ledger::Checkpoint& floor);
