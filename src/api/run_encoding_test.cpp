@@ -22,7 +22,7 @@ custody::Run run_with(const std::vector<std::size_t>& payload_sizes, Random& ran
                               {filler},
                               Slice::adopt(Bytes(size, filler))});
   }
-  return {block, block->batches, any_number(random), random.next()};
+  return {block, block->batches, any_number(random), {static_cast<std::uint8_t>(random.next())}};
 }
 
 v1::Run as_generated_code_has_it(const custody::Run& run) {
