@@ -15,8 +15,7 @@ Bytes Custodian::note(Instant now) {
                      .promised = promised_,
                      .counter_synced = counter_,
                      .held = {},
-                     .consumed = ledger::kFirstSequence,
-                     .received = ledger::kFirstSequence};
+                     .consumed = ledger::kFirstSequence};
   if (!is_ready()) note.claim = {.incarnation = kIncarnation, .settled = true};
   if (heard_ && heard_->claim) note.saved = own_.end().next_sequence;
   if (!node_settled_) note.answer = {.intact = true};
