@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 
@@ -149,7 +150,7 @@ TEST(KnownIssue, RivalRostersThatGiveOneIdToTwoProducersStopAStream) {
   ASSERT_EQ(network[0].set_roster(std::make_shared<ledger::Roster>(settled), network.now), absl::OkStatus());
   network.heal();
   ASSERT_TRUE(network.run_until([&] { return *network[2].roster() == settled; }));
-  EXPECT_FALSE(network.run_until_read({0}, 2, {"a"}));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read({0}, 2, {"a"})));
 }
 
 TEST(RosterConflictOfOne, IsSoonKnownToAllAndToAMemberThatRestarts) {
