@@ -36,7 +36,7 @@ class Spread {
  private:
   struct Peer {
     Progress progress;
-    std::optional<ledger::Reach> on_log;      // the last that it named, if that was
+    std::optional<ledger::Reach> on_log;         // the last that it named, if that was
     bool looking_up = false, overtaken = false;  // by later news
   };
   struct Waiter {
