@@ -31,7 +31,7 @@ spoke gRPC through nghttp2. **Chosen:** `api/serving` does the same for the node
 | `Fetch` | One read in its connection's turn; the whole block, to the outbox. |
 | `Commit`, `RemoveConsumer` | Its slot until the change is confirmed; a large cursor, to the cursors' budget. |
 | `Describe`, `ListConsumers`, `WaiveMembers`, `GetRoster`, `GetCheckpoint`, health's `Check` | One job of the engine, under its slot. |
-| `ApplyRoster` | The same, and one parse at a time of at most 200,000 values. |
+| `ApplyRoster` | The same, and one parse at a time of at most 80,000 values. |
 | `GetStatus` | A share of one job, after which the engine rests. |
 | health's `Watch` | Four jobs a second, under its slot. |
 | reflection | One request of 512 bytes at a time. |
@@ -54,3 +54,4 @@ One node's CPU time, in seconds, in three runs of `tallyrun submit --lines` and 
 | saving 20,000 of 500 bytes | 0.99, 1.00, 0.99 | 0.87, 0.88, 1.02 |
 
 **What is left.** Each bound holds alone, and the least of each is set by the largest batch. Clients of all roles who fill every one at once can take more than the API's part of a small node's memory.
+With six senders of 16 MB, stalled subscribers and fetches, 1,000 half-sent requests, 450 idle connections and the worst roster, all together for 25 s, a lone node with a limit of 192 MB peaked at 186, 187 and 195 MB.

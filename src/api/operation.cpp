@@ -34,7 +34,7 @@ void offer_roster(Backend& backend, Call& call, std::string_view text,
 
 // Each value and table takes up to 300 bytes once it is parsed, however short its text.
 bool has_too_many_parts(std::string_view toml) {
-  constexpr std::ptrdiff_t kPartsMax = 200'000;
+  constexpr std::ptrdiff_t kPartsMax = 80'000;
   constexpr std::string_view kMarks = "=,.[";
   return std::ranges::count_if(toml, [&](char letter) { return kMarks.find(letter) != kMarks.npos; }) >
          kPartsMax;
