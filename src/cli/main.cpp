@@ -47,7 +47,7 @@ void add_all(Commands& commands) {
 // place. These stand-ins fail like the closed ones.
 void fill_closed_streams(int, char**, char**) {
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (::fcntl(stream, F_GETFD) < 0) ::open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+    if (::fcntl(stream, F_GETFD) < 0) ::open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY, 0);
   }
 }
 
