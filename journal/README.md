@@ -82,7 +82,6 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
 | [L2](bug-l2-read-errors.md) | One passing read error lost saved batches. |
 | [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |
-| [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |
 | [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L7](bug-l7-halted-origin.md) | A halted origin refused the retry of a saved batch. |
@@ -105,9 +104,10 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [S9](bug-s9-bad-page.md) | One unreadable page made every start fail. |
 | [H8](bug-h8-payloads-against-the-store.md) | A payload could keep its block from being mended, or slow the others' starts. |
 | [H9](bug-h9-full-disks.md) | Full disks never emptied, and one disk stopped the other. |
+| [S6](bug-s6-paused-voter.md) | One paused voter voided a revocation. |
+| [S8](bug-s8-silent-member.md) | One silent member kept a stolen key from being retired. |
+| [S11](bug-s11-fork-allowance.md) | A member could use up the allowance of the log for forks. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
-| [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
-| [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
 | [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |
 | [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |

@@ -223,6 +223,37 @@ TEST_F(RosterChange, AStreamIsNotClosedNorAKeyRetiredInTheProposalThatCallsForIt
   }
 }
 
+TEST_F(RosterChange, AStolenKeyIsRetiredAndItsStreamClosedWhileAMemberIsSilent) {
+  const auto change_despite_silence = [&](const std::string& command, const std::string& member,
+                                          const std::string& silent) {
+    Ran ran;
+    EXPECT_TRUE(eventually([&] {
+      std::filesystem::remove(network_.proposal());
+      ran = network_.roster({command, member, "--node", network_.member(0).config.api_listen});
+      return ran.exit_code == 0 &&
+             ran.output.find("WARNING: the node does not hear " + silent) != std::string::npos;
+    })) << ran.output;
+    return network_.enact_proposal().exit_code == 0 && network_.publish_roster(0);
+  };
+  for (const std::size_t member : {2, 3}) load_->stop_producing_at(member);
+  ASSERT_TRUE(load_->flows());
+  for (const std::size_t member : {2, 3}) load_->stop_subscribing_at(member);
+  ASSERT_EQ(tallyrun({"member", "rotate-key", "--config", network_.member(3).config_file, "--proposal",
+                      network_.proposal()})
+                .exit_code,
+            0);
+  ASSERT_EQ(network_.enact_proposal().exit_code, 0);
+  network_.stop(3, SIGKILL);
+  ASSERT_TRUE(network_.publish_roster(0));
+  ASSERT_TRUE(change_despite_silence("retire-keys", "node3", "node3"));
+
+  ASSERT_TRUE(change({"remove", "node3"}));
+  ASSERT_TRUE(load_->flows());
+  network_.stop(2, SIGKILL);
+  ASSERT_TRUE(change_despite_silence("close", "node3", "node2"));
+  EXPECT_TRUE(network_.api(0).status()->former_members(0).has_end_sequence());
+}
+
 TEST_F(RosterChange, OnlyARevokedProducerIsRatifiedAndByTheHashOfANodesCopy) {
   load_->stop_producing_at(0);
   ASSERT_TRUE(load_->flows());

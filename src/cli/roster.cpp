@@ -1,5 +1,5 @@
 // The commands that write or extend a proposal.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/try.h"
 #include "cli/governing.h"
@@ -92,14 +92,26 @@ absl::StatusOr<v1::NodeStatus> ask_current_node(const Roster& roster, const Opti
   return status;
 }
 
-// The member's stream, at a node that has all of it that any member has.
+// The member's stream, at a node that has all of it that a majority has. It cannot wait for everybody: the
+// machine whose key is to be retired may be gone, and any member could keep silent.
 absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Options& options) {
   const absl::StatusOr<v1::NodeStatus> status = ask_current_node(roster, options);
   TALLYRUN_TRY(status);
+  std::vector<std::string> silent;
   for (const v1::MemberStatus& other : status->members()) {
-    if (other.id() == status->member() ? !other.catching_up() : other.live()) continue;
+    if (other.id() == status->member() && other.catching_up())
+      return absl::FailedPreconditionError("the node is catching up, so it may not have the whole stream");
+    if (other.id() != status->member() && !other.live()) silent.push_back(other.name());
+  }
+  const std::string names = fmt::format("{}", fmt::join(silent, ", "));
+  if (2 * std::ssize(silent) >= status->members_size())
     return absl::FailedPreconditionError(
-        fmt::format("{} is silent or catching up, so the node may not have the whole stream", other.name()));
+        fmt::format("the node must hear a majority, but does not hear {}", names));
+  if (!silent.empty()) {
+    fmt::print(
+        "WARNING: the node does not hear {}. What only they hold of the stream is left out; if there is any, "
+        "propose this again, at a node that has it.\n",
+        names);
   }
   const absl::StatusOr<const v1::MemberStatus*> member = find_member(*status, options.member);
   TALLYRUN_TRY(member);

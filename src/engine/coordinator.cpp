@@ -64,6 +64,7 @@ void Coordinator::advance(Instant now) {
   parts_.startup.poll(now);
   service_.poll(now);
   if (service_.has_begun()) parts_.incarnation_ends.end_start(now);
+  parts_.vouching.on_renewed(service_.renewal().at);
   parts_.consumers.confirm(std::min(service_.renewal().counter, parts_.keeper.stored().own.counter), now);
   parts_.triage.set_door(service_.door(now));
   parts_.drafter.poll(now);
@@ -89,6 +90,7 @@ void Coordinator::tick(Instant now) {
   parts_.rosters.tick(now);
   parts_.agreement.tick(now);
   parts_.lineages.tick();
+  parts_.vouching.tick(now);
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);
   parts_.handover.tick();
@@ -201,7 +203,7 @@ void Coordinator::on_fork(const custody::Fork& fork, Instant now) {
 void Coordinator::halt(MemberId origin, Instant now) {
   const custody::Fork& fork = parts_.keeper.latest().forks.at(origin);
   outbox_.alarm(
-      "fork",
+      custody::kFork,
       fmt::format("{} has signed two histories, with block {} of incarnation {} and block {} of incarnation "
                   "{}: its stream is halted, and members may have delivered different batches of it",
                   context_.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.height,

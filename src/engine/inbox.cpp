@@ -65,8 +65,9 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const ChainQuery& query) {
         if (in_service && parts_.context.roster->find(query.origin)) parts_.voter.on_chain_query(query);
         if (in_service || query.origin != parts_.context.self)
-          parts_.fork_detector.on_chain_query(peer, query,
-                                              in_service ? parts_.voter.spared(query.origin) : 0);
+          parts_.fork_detector.on_chain_query(
+              peer, query, in_service ? parts_.voter.spared(query.origin) : 0,
+              parts_.vouching.reservation(query.origin, query.landmark.height));
       },
       [&](const ChainReply& reply) { on_chain_reply(peer, reply, now); },
       [&](const Fork& fork) {

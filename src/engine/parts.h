@@ -61,10 +61,11 @@ struct Parts {
   custody::IncarnationEnds incarnation_ends{context, outbox,
                                             std::bind_front(&custody::Replicator::wake, &replicator)};
   custody::Lineages lineages{context, std::bind_front(&custody::Revocations::on_traced, &revocations)};
-  custody::Revocations revocations{context, outbox, agreement, lineages,
+  custody::Vouching vouching{context, keeper};
+  custody::Revocations revocations{context, outbox, vouching, lineages,
                                    std::bind_front(&custody::Replicator::take_checked, &replicator)};
-  custody::Replicator replicator{context,     outbox, states,          incarnation_ends,
-                                 revocations, feed,   events.on_growth};
+  custody::Replicator replicator{context,     outbox,   states, incarnation_ends,
+                                 revocations, vouching, feed,   events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
   custody::Spread spread{context, retries, saver};

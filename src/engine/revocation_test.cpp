@@ -78,6 +78,69 @@ TEST_F(Revocation, BindsAtANodeFromWhichTheThiefHoldsOffTheRoster) {
   expect_thief_stopped({}, {});
 }
 
+// When it goes on, it finds the others' old heartbeats in its socket.
+TEST_F(Revocation, BindsAtANodeThatWasPausedMeanwhile) {
+  begin(24h);
+  std::unique_ptr<Engine> paused = std::move(network.node(1).engine);
+  std::vector<std::pair<MemberId, Bytes>> socket;
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    if (to == 1) socket.emplace_back(member_at(from), Bytes{datagram.begin(), datagram.end()});
+    return true;
+  };
+  network.run(1s);
+  network.passes = [](auto...) { return true; };
+  revoke();
+  network.run(2 * kBound);
+  network.node(1).engine = std::move(paused);
+  for (const auto& [from, datagram] : socket)
+    network[1].on_datagram({from, datagram, network.now}, network.now);
+  ASSERT_TRUE(
+      network.run_until([&] { return network[1].roster()->version == network[0].roster()->version; }));
+  expect_thief_stopped({}, {});
+}
+
+// It and the thief are a weak quorum.
+class CutOffVoter : public Revocation, public testing::WithParamInterface<bool> {};
+
+TEST_P(CutOffVoter, DoesNotVouchForWhatItTookMeanwhile) {
+  begin(24h);
+  network.isolate({1, 4});
+  revoke();
+  network.run(kBound + 5s);
+  const History theft = extend({}, {"pay the thief"});
+  hand({1}, theft);
+  ASSERT_TRUE(network.run_until_read({1}, 4, {"pay the thief"}));
+  if (const bool restarts = GetParam(); restarts) {
+    network.run(1s);
+    network.kill(1);
+    network.roster = network[0].roster();
+    network.start(1);
+  }
+  network.heal();
+  for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
+  for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+}
+INSTANTIATE_TEST_SUITE_P(AlsoAfterARestart, CutOffVoter, testing::Bool());
+
+TEST_F(Revocation, LetsAVoterVouchOnceItKnowsThatItMissedNone) {
+  begin(24h);
+  network.isolate({1, 4});
+  network.run(kBound + 5s);
+  const History history = extend({}, {"a genuine batch"});
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) {
+    return as_text(datagram).find("genuine") == std::string_view::npos;
+  };
+  hand({1}, history);
+  network.heal();
+  network.run(5s);
+  revoke();
+  network.run(kBound);
+  ASSERT_EQ(stream_at(0).next_sequence, 1);
+  network.passes = [](auto...) { return true; };
+  for (const Instant end = network.now + 10s; network.now < end;) hand({0}, history);
+  EXPECT_EQ(stream_at(0).next_sequence, 2);
+}
+
 TEST_F(Revocation, LetsPassWhatTheOriginSavedBeforeItKnew) {
   network.start_all();
   network.isolate({4});

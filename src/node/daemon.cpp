@@ -15,13 +15,6 @@ namespace {
 // Handing over takes a few round trips. If the peers do not answer, they have stopped relying on us anyway.
 constexpr Duration kRetireTimeMax = 5s;
 
-LogLevel level_of(custody::Notice::Severity severity) {
-  using Severity = custody::Notice::Severity;
-  return severity == Severity::kError     ? LogLevel::kError
-         : severity == Severity::kWarning ? LogLevel::kWarning
-                                          : LogLevel::kInfo;
-}
-
 api::Access access_in(const Config& config) {
   return {{config.tls_certificate, config.tls_key, config.tls_client_ca},
           {config.submitters, config.readers, config.operators}};
@@ -190,13 +183,7 @@ void Daemon::retire() {
 }
 
 void Daemon::after_poll(const engine::Output& output, Instant now) {
-  for (const custody::Notice& notice : output.notices) {
-    if (notice.topic == custody::kRosterChanged) {
-      log_.record(level_of(notice.severity), notice.topic, notice.text);
-    } else {
-      log_.write(level_of(notice.severity), notice.topic, notice.text, now);
-    }
-  }
+  for (const custody::Notice& notice : output.notices) log_.tell(notice, now);
   if (output.roster) follow_roster(now);
   follow_traffic(now);
   if (retiring_ && engine_->retired(now)) std::exchange(retiring_, std::nullopt)->set_value();

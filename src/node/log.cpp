@@ -25,6 +25,15 @@ void Log::record(LogLevel level, std::string_view event, std::string_view text) 
   print(level, event, text, 0);
 }
 
+void Log::tell(const custody::Notice& notice, Instant now) {
+  using Severity = custody::Notice::Severity;
+  const LogLevel level = notice.severity == Severity::kError     ? LogLevel::kError
+                         : notice.severity == Severity::kWarning ? LogLevel::kWarning
+                                                                 : LogLevel::kInfo;
+  const bool is_for_the_record = notice.topic == custody::kRosterChanged || notice.topic == custody::kFork;
+  is_for_the_record ? record(level, notice.topic, notice.text) : write(level, notice.topic, notice.text, now);
+}
+
 void Log::print(LogLevel level, std::string_view event, std::string_view text, std::uint64_t suppressed) {
   out_ << fmt::format("time={} level={} event={} text=\"{}\"{}\n",
                       absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone()),

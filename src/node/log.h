@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "custody/interface/status.h"
 #include "node/config.h"
 
 namespace tallyrun::node {
@@ -24,6 +25,9 @@ class Log {
 
   // For what must be on record, and cannot come in floods: neither the level nor an allowance applies.
   void record(LogLevel level, std::string_view event, std::string_view text);
+
+  // By whichever of the two its topic calls for.
+  void tell(const custody::Notice& notice, Instant now);
 
  private:
   struct Allowance {

@@ -23,6 +23,14 @@ TEST(Log, AFloodOfOneEventIsCountedAndHidesNoOther) {
   EXPECT_EQ(std::count(text.begin(), text.end(), '\n'), Log::kBurst + 2);
 }
 
+TEST(Log, ReportsAForkHoweverManyCameBefore) {
+  std::ostringstream out;
+  Log log{LogLevel::kInfo, out};
+  for (int i = 0; i < 2 * Log::kBurst; ++i)
+    log.tell({custody::Notice::Severity::kError, custody::kFork, "text"}, {});
+  EXPECT_EQ(std::ranges::count(out.str(), '\n'), 2 * Log::kBurst);
+}
+
 TEST(Log, KeepsEveryRecordWhateverItsLevel) {
   std::ostringstream out;
   Log log{LogLevel::kError, out};

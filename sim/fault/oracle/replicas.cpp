@@ -30,17 +30,30 @@ void Oracle::check_revocation(MemberId member, const Entry& entry) {
   if (!version ||
       std::ranges::count(entry.block.batches, Registry::kSecondProducer, &ledger::Batch::producer) == 0)
     return;
-  const auto has_long_known = [&](MemberId other) {
+  const auto knows_since = [&](MemberId other) {
     const Record& past = record(other);
     const auto since =
         std::ranges::find_if(past.rosters, [&](const auto& it) { return it.second->version >= version; });
-    return past.dead || past.has_lied ||
-           (since != past.rosters.end() && since->first + 3 * past.lease_max < entry.sealed_at);
+    return since == past.rosters.end() ? std::nullopt : std::optional{since->first};
   };
-  world_.trace.expect(
-      !std::ranges::all_of(world_.members(), has_long_known) || !world_.registry.is_member(member),
-      "a revocation binds", "{} stores block {} of {}, which a revoked producer signed", member,
-      entry.height(), entry.origin());
+  const auto has_long_known = [&](MemberId other) {
+    return knows_since(other) && *knows_since(other) + 3 * record(other).lease_max < entry.sealed_at;
+  };
+  const auto all_know = [&](MemberId other) {
+    return record(other).dead || record(other).has_lied || has_long_known(other);
+  };
+  // A liar, or a member that has lost its roster, may renew the lease of a node that lacks the revocation.
+  const auto bears_witness = [&](MemberId other) {
+    return !record(other).hostile && !record(other).has_lied && record(other).harmed_at < 0s &&
+           has_long_known(other);
+  };
+  const std::vector<MemberId> members = world_.members();
+  const bool binds = std::ranges::all_of(members, all_know) ||
+                     (world_.machine(member).roster()->version >= version &&
+                      2 * std::ranges::count_if(members, bears_witness) > std::ssize(members));
+  world_.trace.expect(!binds || !world_.registry.is_member(member), "a revocation binds",
+                      "{} stores block {} of {}, which a revoked producer signed", member, entry.height(),
+                      entry.origin());
 }
 
 // Whether it has synced another's block, on a disk that has come to no harm since.

@@ -38,7 +38,7 @@ void Dissent::raise(MemberId peer, const Fork& fork, bool is_first) {
       outbox_.send(voter, ChainQuery{origin, {fork.one.height, fork.one.hash(context_.network)}});
   }
   if (!is_first) return;
-  outbox_.alarm("fork",
+  outbox_.alarm(kFork,
                 fmt::format("{0} shows a block {1} of {2} that contradicts this node's copy, under a retired "
                             "key: either {0} has another history of that stream, or it has that key",
                             context_.name_of(peer), fork.other.height, context_.name_of(origin)));

@@ -44,14 +44,16 @@ void ForkDetector::inquire(MemberId origin, MemberId peer, std::optional<std::ui
                                                : Landmark::at(context_.archive.extent(origin).end)});
 }
 
-void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query, ledger::Sequence spared) {
+void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query, ledger::Sequence spared,
+                                  std::uint64_t reservation) {
   const MemberId origin = query.origin;
   if (!context_.roster->find_present_or_former(origin)) return;
   ChainReply reply{.query = query,
                    .synced = context_.archive.extent(origin).durable.offset,
                    .floor = floors_.height(origin),
                    .promised = memory_.keeper().stored().peer(origin).promised,
-                   .spared = spared};
+                   .spared = spared,
+                   .reservation = reservation};
   context_.run(
       Executor::kReads,
       [&context = context_, origin, reply,
@@ -160,7 +162,7 @@ void ForkDetector::on_stray_floor(const ledger::Checkpoint& floor) {
 void ForkDetector::act_on(MemberId origin, const Findings& findings, Instant now) {
   if (findings.fork) return on_contradiction_(*findings.fork, now);
   if (!findings.intact_until || origin == context_.self) return;
-  outbox_.alarm("fork",
+  outbox_.alarm("damage",
                 fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
                             "up from batch {}, unless it has just been mended",
                             context_.name_of(origin), findings.intact_until->next_sequence));

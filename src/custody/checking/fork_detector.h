@@ -31,7 +31,8 @@ class ForkDetector {
 
   // Asks about the end of the stream, or for the peer's seal at `height`.
   void inquire(MemberId origin, MemberId peer, std::optional<std::uint64_t> height = std::nullopt);
-  void on_chain_query(MemberId peer, const ChainQuery& query, ledger::Sequence spared);
+  void on_chain_query(MemberId peer, const ChainQuery& query, ledger::Sequence spared,
+                      std::uint64_t reservation);
   void on_chain_reply(MemberId peer, const ChainReply& reply);
   // Finds out whether a seal contradicts what this node has of that stream.
   void examine(const ledger::Seal& other);

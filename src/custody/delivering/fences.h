@@ -3,6 +3,7 @@
 #include "custody/delivering/replicator.h"
 #include "custody/keeping/keeper.h"
 #include "custody/talking/message.h"
+#include "custody/talking/roster_agreement.h"
 
 namespace tallyrun::custody {
 

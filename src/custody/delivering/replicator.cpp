@@ -119,6 +119,7 @@ Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check,
       ++outbox_.counters.blocks_rejected;
       return Verdict::kPause;
     }
+    vouching_.on_taken(origin, tip.height, now);
     stream.taken = tip;
     stream.incarnation = blocks[count].header.incarnation;
     stream.failures = 0;

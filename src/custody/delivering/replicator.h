@@ -23,12 +23,13 @@ class Replicator {
   using OnGrowth = std::function<void(MemberId origin, const ledger::Tip& end)>;
 
   Replicator(const Context& context, Outbox& outbox, StreamStates& states, IncarnationEnds& ends,
-             Revocations& revocations, Feed& feed, OnGrowth on_growth)
+             Revocations& revocations, Vouching& vouching, Feed& feed, OnGrowth on_growth)
       : context_{context},
         outbox_{outbox},
         states_{states},
         ends_{ends},
         revocations_{revocations},
+        vouching_{vouching},
         feed_{feed},
         on_growth_{std::move(on_growth)} {}
 
@@ -122,6 +123,7 @@ class Replicator {
   StreamStates& states_;
   IncarnationEnds& ends_;
   Revocations& revocations_;
+  Vouching& vouching_;
   Feed& feed_;
   OnGrowth on_growth_;
   std::vector<Stream> streams_;

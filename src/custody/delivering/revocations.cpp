@@ -4,12 +4,8 @@
 
 namespace tallyrun::custody {
 
-// An origin's lease is not renewed by members with a newer roster. That takes one lease, and the other two
-// are for its last blocks to spread.
 void Revocations::follow_roster() {
-  constexpr int kLeasesOfGrace = 3;
-  binds_from_.try_emplace(context_.roster->version,
-                          agreement_.majority_at() + kLeasesOfGrace * context_.periods.lease());
+  binds_from_.try_emplace(context_.roster->version, vouching_.grace_ends_at());
 }
 
 bool Revocations::leads_to(const ledger::Tip& named, const SignedBlock& block) const {
@@ -103,6 +99,7 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
   const Landmark& block = reply.query.landmark;
   const auto found = appeals_.find(origin);
   if (found == appeals_.end() || !reply.agrees) return;
+  if (reply.reservation != 0 && vouching_.is_outdated(origin, reply.reservation)) return;
   Appeal& appeal = found->second;
   const auto is_appealed = [&](const Landmark& it) { return std::ranges::binary_search(appeal.chain, it); };
   if (!is_appealed(block)) return;

@@ -3,7 +3,9 @@
 // So a block with such a signature is taken only if there is reason to think it genuine:
 //
 //   - it leads to the block that the governors have named by its hash, in ratifying or in retiring;
-//   - a weak quorum of voters has that very block or one built on it, so that an honest one took it in time;
+//   - a weak quorum of voters vouches for that very block or one built on it, so that an honest one took it
+//   in
+//     time;
 //   - for a producer: an honest origin could still be saving such blocks, since a majority has only just had
 //     that roster; or
 //   - for a member's key: a block under a present key is built on it.
@@ -13,8 +15,8 @@
 
 #include "custody/delivering/lineages.h"
 #include "custody/delivering/verify.h"
+#include "custody/delivering/vouching.h"
 #include "custody/talking/outbox.h"
-#include "custody/talking/roster_agreement.h"
 
 namespace tallyrun::custody {
 
@@ -28,11 +30,11 @@ class Revocations {
     ledger::Tip named;                           // what leads there is exempt
   };
 
-  Revocations(const Context& context, Outbox& outbox, const RosterAgreement& agreement, Lineages& lineages,
+  Revocations(const Context& context, Outbox& outbox, const Vouching& vouching, Lineages& lineages,
               OnVerdict on_verdict)
       : context_{context},
         outbox_{outbox},
-        agreement_{agreement},
+        vouching_{vouching},
         lineages_{lineages},
         on_verdict_{std::move(on_verdict)} {}
 
@@ -70,7 +72,7 @@ class Revocations {
 
   const Context& context_;
   Outbox& outbox_;
-  const RosterAgreement& agreement_;
+  const Vouching& vouching_;
   Lineages& lineages_;
   const OnVerdict on_verdict_;
   std::map<std::uint64_t, Instant> binds_from_;  // for the versions up to each that was in force in this run

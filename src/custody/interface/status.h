@@ -94,12 +94,15 @@ struct Status {
 
 // The topic of notices that say what a roster changed. The log keeps every one.
 inline constexpr std::string_view kRosterChanged = "roster_changed";
+// Of those that report a fork, by a signature of its origin. The log keeps every one too, so none may be
+// repeated at a peer's will.
+inline constexpr std::string_view kFork = "fork";
 
 // A line for the log.
 struct Notice {
   enum class Severity { kInfo, kWarning, kError };
   Severity severity{};
-  std::string_view topic;  // a constant, such as "fork"
+  std::string_view topic;  // a constant, such as kFork
   std::string text;
 };
 

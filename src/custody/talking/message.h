@@ -26,6 +26,8 @@ struct ChainReply {
   std::uint64_t floor = 0;  // its height
   ledger::Incarnation promised = 0;
   ledger::Sequence spared = 0;  // the first that it has not synced, or that its consumers have not passed
+  std::uint64_t reservation =
+      0;  // the roster under which it took that block, unless that was surely the latest
 
   bool operator==(const ChainReply&) const = default;
 };

@@ -27,8 +27,6 @@ class RosterAgreement {
     everybody_at_ = std::ranges::min(times);
   }
 
-  // When a majority last had no newer roster than this node then had.
-  Instant majority_at() const { return majority_at_; }
   bool is_current(Instant now) const { return now - majority_at_ < context_.periods.lease(); }
   // Stolen keys and this node may be a majority of an old roster. So unless all agree, those who have a newer
   // one get the time to hand it over, even past a liar that offers its own.

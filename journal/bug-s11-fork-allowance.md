@@ -1,0 +1,19 @@
+# S11: a member used up the log's allowance for forks
+
+## How it showed
+
+By reading. After a burst of twenty, the log takes one line of each event in ten seconds. A member that kept saying that it held more of a node's stream drew
+an `event=fork` every lease, which is more often. The one line about a true fork could then be suppressed.
+
+## The fix
+
+A member's unproven word is `event=dispute`. `event=fork` needs a signature of the origin, comes at most once in a run for each origin and witness, and is
+never suppressed.
+
+## The test
+
+`Log.ReportsAForkHoweverManyCameBefore`.
+
+## The cost
+
+Two messages have another event: that word, and the giving up of a damaged end, which is now `event=damage`.
