@@ -106,15 +106,19 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H9](bug-h9-full-disks.md) | Full disks never emptied, and one disk stopped the other. |
 | [S6](bug-s6-paused-voter.md) | One paused voter voided a revocation. |
 | [S8](bug-s8-silent-member.md) | One silent member kept a stolen key from being retired. |
+| [S10](bug-s10-one-request-freezes.md) | One request froze the API, the probes or the key exchanges. |
 | [S11](bug-s11-fork-allowance.md) | A member could use up the allowance of the log for forks. |
-| [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
-| [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
+| [H1](bug-h1-rotation-lock-out.md) | A key rotation locked its member out. |
 | [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |
+| [H7](bug-h7-slow-reader.md) | A slow reader never got past a large batch, and kept the node from stopping. |
+| [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
 | [S11, the cursor](bug-s11-short-mark.md) | A cursor compared only eight bytes of a hash. |
 | [H10](bug-h10-growth-after-a-trim.md) | Growth after a trim stopped a stream. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. |
+| [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
+| [S11, the reload](bug-s11-reload.md) | SIGHUP applied no change of roles or TLS files. |
 
 ## Finding out
 

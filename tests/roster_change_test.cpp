@@ -202,6 +202,31 @@ TEST_F(RosterChange, AMemberRotatesItsKeyAndItsOldBlocksStayVerifiable) {
   EXPECT_TRUE(sees_directly(2, 1));
 }
 
+// The node that is given the roster is the only one to have it when the others return.
+class Rotation : public RosterChange {
+ protected:
+  void rotate_while_away(const std::vector<std::size_t>& away, std::size_t given_to) {
+    ASSERT_EQ(tallyrun({"member", "rotate-key", "--config", network_.member(1).config_file, "--proposal",
+                        network_.proposal()})
+                  .exit_code,
+              0);
+    ASSERT_EQ(network_.enact_proposal().exit_code, 0);
+    for (const std::size_t member : away) network_.stop(member, SIGTERM);
+    ASSERT_TRUE(network_.publish_roster(given_to));
+    for (const std::size_t member : away) network_.start(member);
+    for (const std::size_t member : away) {
+      ASSERT_TRUE(eventually([&] {
+        const absl::StatusOr<v1::NodeStatus> status = network_.api(member).status();
+        return status.ok() && status->roster_version() == 2;
+      }));
+    }
+    EXPECT_TRUE(load_->flows());
+  }
+};
+
+TEST_F(Rotation, ReachesItsMemberThoughThatWasDown) { rotate_while_away({1}, 0); }
+TEST_F(Rotation, ReachesTheOthersThoughTheyWereDown) { rotate_while_away({0, 2, 3}, 1); }
+
 // The proposal that names the end of a stream must follow the one that stops it from growing.
 TEST_F(RosterChange, AStreamIsNotClosedNorAKeyRetiredInTheProposalThatCallsForIt) {
   const auto expect_refused = [&](const std::string& command, const std::string& member, std::size_t node) {

@@ -37,8 +37,13 @@ std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& 
 
 }  // namespace
 
-KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain)
-    : self_{self}, keyring_{keyring}, counters_{counters}, complain_{std::move(complain)} {}
+KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain,
+                         HeldKeys held_keys)
+    : self_{self},
+      keyring_{keyring},
+      counters_{counters},
+      complain_{std::move(complain)},
+      held_keys_{std::move(held_keys)} {}
 
 KeyExchange::~KeyExchange() { loop_.stop(); }
 
@@ -93,6 +98,8 @@ void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledg
   }
   std::erase_if(addresses_, [&](const auto& entry) { return roster->find(entry.first) == nullptr; });
   tls_ = std::make_shared<const TlsContext>(std::move(roster), key);
+  other_tls_ = nullptr;
+  refused_by_.clear();
 }
 
 void KeyExchange::start_dials() {
@@ -107,13 +114,16 @@ void KeyExchange::start_dials() {
     }
     ++dials_;
     const auto on_ended = [this, peer](const absl::Status& outcome) { on_dial_ended(peer, outcome); };
-    std::make_shared<Handshake>(Tcp::socket{loop_}, tls_, observer(on_ended))
+    std::make_shared<Handshake>(Tcp::socket{loop_}, refused_by_.contains(peer) ? other_tls_ : tls_,
+                                observer(on_ended))
         ->dial(peer, keyring_.unused_key_number(peer));
   }
 }
 
 void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
   --dials_;
+  if (refused_by_.erase(peer) == 0 && absl::IsPermissionDenied(outcome) && prepare_other_key())
+    refused_by_.insert(peer);
   keyring_.dial_ended(peer, outcome.ok(), now());
   asio::post(loop_, [this] { start_dials(); });
   const ledger::Member* const member = tls_->roster().find(peer);
@@ -121,6 +131,27 @@ void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
   ++counters_.dials_failed;
   complain_("dial_failed",
             fmt::format("{} at {}: {}", member->name, member->address, std::string{outcome.message()}));
+}
+
+// Nobody accepts a key that is not in force in its own roster. So a member tries both of its keys in turn,
+// and the newer roster can then travel, whichever side has it.
+bool KeyExchange::prepare_other_key() {
+  for (const ledger::SigningKey& key : held_keys_ ? held_keys_() : std::vector<ledger::SigningKey>{}) {
+    if (key.public_key() == tls_->key()) continue;
+    if (!other_tls_ || other_tls_->key() != key.public_key()) other_tls_ = tls_->with(key);
+    return true;
+  }
+  return false;
+}
+
+// A caller that refuses this member's key does so before it has said who it is. And this side may still have
+// an old session with it, and so no other reason to dial.
+void KeyExchange::call_back_the_silent() {
+  constexpr Duration kPause = 250ms;  // anybody can call, and the keys are read from files
+  if (now() - called_back_at_ < kPause) return;
+  called_back_at_ = now();
+  if (!prepare_other_key()) return;
+  for (const ledger::Member& member : tls_->roster().members) keyring_.doubt(member.id, now());
 }
 
 void KeyExchange::accept_next() {
@@ -148,6 +179,7 @@ void KeyExchange::answer(Tcp::socket socket) {
     callers_.erase(caller);
     if (outcome.ok()) return;
     ++counters_.handshakes_refused;
+    if (absl::IsPermissionDenied(outcome)) call_back_the_silent();
     complain_("caller_refused", fmt::format("{}: {}", source.to_string(), std::string{outcome.message()}));
   };
   const auto handshake = std::make_shared<Handshake>(std::move(socket), tls_, observer(on_ended));

@@ -6,6 +6,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "net/counters.h"
@@ -20,7 +21,10 @@ class KeyExchange {
   static constexpr std::size_t kDialsMax = 192;
   static constexpr std::size_t kCallersMax = 128;
 
-  KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain);
+  using HeldKeys = std::function<std::vector<ledger::SigningKey>()>;
+
+  KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain,
+              HeldKeys held_keys = {});
   ~KeyExchange();
 
   absl::Status start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
@@ -41,6 +45,8 @@ class KeyExchange {
   void adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
   void start_dials();
   void on_dial_ended(MemberId peer, const absl::Status& outcome);
+  bool prepare_other_key();
+  void call_back_the_silent();
   void accept_next();
   void answer(asio::ip::tcp::socket socket);
   bool make_room_for(const Caller& newcomer);
@@ -51,12 +57,17 @@ class KeyExchange {
   Keyring& keyring_;
   Counters& counters_;
   const Complain complain_;
+  const HeldKeys held_keys_;
 
   asio::io_context loop_{1};
   asio::ip::tcp::acceptor acceptor_{loop_};
   asio::steady_timer accept_pause_{loop_};
   bool reaches_ipv6_ = false;
   std::shared_ptr<const TlsContext> tls_;
+  // During a rotation, a peer with another roster knows this member by its other key.
+  std::shared_ptr<const TlsContext> other_tls_;
+  std::set<MemberId> refused_by_;  // at the last dial, with the key in force
+  Instant called_back_at_ = kLongAgo;
   std::deque<MemberId> waiting_;
   std::size_t dials_ = 0;
   std::atomic<double> dial_share_ = 1;

@@ -108,6 +108,7 @@ struct TlsConnection::Callbacks {
 
 TlsContext::TlsContext(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key)
     : roster_{std::move(roster)},
+      key_{key.public_key()},
       server_name_{server_name_of(roster_->network)},
       context_{SSL_CTX_new(TLS_method()), SSL_CTX_free} {
   SSL_CTX* const context = context_.get();

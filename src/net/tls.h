@@ -17,11 +17,17 @@ class TlsContext {
   TlsContext(const TlsContext&) = delete;
 
   const ledger::Roster& roster() const { return *roster_; }
+  const ledger::PublicKey& key() const { return key_; }
+  // The same roster, but another identity.
+  std::shared_ptr<const TlsContext> with(const ledger::SigningKey& key) const {
+    return std::make_shared<const TlsContext>(roster_, key);
+  }
 
  private:
   friend class TlsConnection;
 
   const std::shared_ptr<const ledger::Roster> roster_;
+  const ledger::PublicKey key_;
   // Stands for the network, in the first message. Whoever lacks it costs us no public-key operation.
   const std::string server_name_;
   const std::unique_ptr<ssl_ctx_st, void (*)(ssl_ctx_st*)> context_;

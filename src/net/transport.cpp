@@ -41,7 +41,7 @@ struct Transport::Parts {
       : complain{settings.complain},
         socket{std::move(bound)},
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
-        exchange{settings.self, keyring, counters, settings.complain},
+        exchange{settings.self, keyring, counters, settings.complain, settings.held_keys},
         sender{settings.self, *socket, counters, settings.complain},
         receiver{settings.wake, *socket, keyring, counters} {}
 

@@ -21,6 +21,9 @@ class Transport {
     Resources resources;
     std::function<void()> wake;  // opening threads call it when `receive` has something
     Complain complain;
+    // All of this member's keys, if given. The thread of the key exchanges calls it when a peer has refused
+    // one.
+    std::function<std::vector<ledger::SigningKey>()> held_keys;
   };
 
   struct Received {

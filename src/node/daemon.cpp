@@ -108,7 +108,10 @@ absl::Status Daemon::open_transport() {
        .resources = budget_.transport,
        .wake = [this] { mailbox_.wake(); },
        .complain = [this](std::string_view event,
-                          const std::string& text) { log_.write(LogLevel::kWarning, event, text); }},
+                          const std::string& text) { log_.write(LogLevel::kWarning, event, text); },
+       // From the files, since the next key may have been made since the start.
+       .held_keys = [config =
+                         config_] { return read_keys(config).value_or(std::vector<ledger::SigningKey>{}); }},
       roster, *key);
   TALLYRUN_TRY(transport);
   transport_ = *std::move(transport);

@@ -1,0 +1,24 @@
+# H1: a key rotation locked its member out
+
+## How it showed
+
+If the member was down for a second while the roster with its new key was applied, it stayed locked out. So it did if it was given that roster while
+the others were down.
+
+## The cause
+
+A node showed only the key in force in its own roster, and accepted only those. The roster that would have settled the matter needed a session to travel.
+
+## The fix
+
+A member holds both keys during a rotation. When a peer refuses one, the next dial to that peer shows the other. Accepting an older key was not needed,
+and would have let its thief in: every node still accepts only the key that is in force in its own roster.
+
+## The tests
+
+`Rotation.ReachesItsMemberThoughThatWasDown` and `Rotation.ReachesTheOthersThoughTheyWereDown`.
+
+## The cost
+
+One failed dial, and a read of the key files for each refusal. A member that destroys its old key before any other member has the roster is still locked out, until
+that roster is given to one of them.
