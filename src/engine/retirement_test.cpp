@@ -152,6 +152,26 @@ TEST_F(Retirement, GivesAThiefNoWayToMakeARecoveringOriginDropItsLog) {
   EXPECT_FALSE(stream_at(4).forked);
 }
 
+TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {
+  TestNetwork network{2};
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  network.isolate({0});
+  network.save(0, 2, "lost");
+  ledger::Roster next = *network.roster;
+  next.members[0].keys = {test_key(0, kNextKey).public_key()};
+  next.members[0].retired_keys = {{test_key(0).public_key(), network.status(0).streams[0].tip}};
+  network.roster = network.enact(next);
+  ASSERT_TRUE(network[1].set_roster(network.roster, network.now).ok());
+  network.wipe(0);
+  network.node(0).keys = {test_key(0, kNextKey)};
+  network.run(1s);
+  network.heal();
+  network.start(0);
+  EXPECT_TRUE(network.run_until_read({0}, 0, {"a"}));
+}
+
 TEST(StoredRoster, OfAnotherFormatStopsTheStartAndIsLeftAlone) {
   TestNetwork network{1};
   const store::Settings settings{.owner = {network.roster->network, member_at(0)}};

@@ -27,7 +27,8 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .fenced = !own && ((memory.promised != 0 && !memory.settled) || parts.replicator.is_at_gate(origin)),
       .forked = parts.keeper.has_forked(origin),
       .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
-      .invalid = parts.replicator.flaw(origin).has_value()};
+      .invalid = parts.replicator.flaw(origin).has_value(),
+      .reserved = parts.vouching.reservation(origin, extent.end.height) != 0};
   if (const auto found = parts.voter.pinned_by().find(origin); found != parts.voter.pinned_by().end()) {
     constexpr std::size_t kNamesMax = 4;
     std::copy_n(found->second.begin(), std::min(found->second.size(), kNamesMax),

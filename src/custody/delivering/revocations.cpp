@@ -109,8 +109,10 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
     return (voter == origin && appeal.origin_vouches) ||
            (appeal.held[voter] >= block && is_appealed(appeal.held[voter]));
   };
+  // Between two members, the other's word is all that there is.
+  const std::size_t possible = context_.peers.size() + (appeal.origin_vouches ? 1 : 0);
   if (std::cmp_less(std::ranges::count_if(context_.roster->voters(), vouches),
-                    context_.roster->weak_quorum()))
+                    std::min(context_.roster->weak_quorum(), possible)))
     return;
   std::set<Landmark> cleared{appeal.chain.begin(), std::ranges::upper_bound(appeal.chain, block)};
   cleared.insert(appeal.cleared.lower_bound({context_.archive.extent(origin).end.height + 1}),
