@@ -66,10 +66,10 @@ absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger:
 }
 
 absl::Status retire_keys(ledger::Roster& roster, std::string_view name, const ledger::Tip& last) {
-  const auto found = find_named(roster.members, "member", name);
-  TALLYRUN_TRY(found);
-  std::vector<ledger::PublicKey>& keys = (*found)->keys;
-  std::vector<ledger::RetiredKey>& retired = (*found)->retired_keys;
+  ledger::Member* const found = to_edit(roster.find_present_or_former(name));
+  if (!found) return absl::NotFoundError(fmt::format(R"(the roster has no member "{}")", name));
+  std::vector<ledger::PublicKey>& keys = found->keys;
+  std::vector<ledger::RetiredKey>& retired = found->retired_keys;
   for (; keys.size() > 1; keys.pop_back()) retired.push_back({keys.back(), last});
   if (retired.empty()) return absl::FailedPreconditionError(fmt::format("{} has had no other key", name));
   const ledger::Tip before = retired.back().last;
