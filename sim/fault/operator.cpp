@@ -29,7 +29,9 @@ void Operator::attend(bool is_overdue) {
     if (!is_overdue || status.roster_version < world_.registry.roster()->version) continue;
     waive_holders_of_ruins(member, status);
     waive_liars(member, status);
-    for (const custody::StreamStatus& told : status.streams) ratify_if_stranded(told);
+    for (const custody::StreamStatus& told : status.streams) {
+      if (!retire_again_if_stranded(told)) ratify_if_stranded(told);
+    }
     move_stray_ruin_aside(member, status);
   }
 }
@@ -140,6 +142,30 @@ bool Operator::is_behind_its_chain(MemberId origin) {
          });
 }
 
+// Too few have a block under a retired key, and the way to the block that the governors named is lost.
+bool Operator::retire_again_if_stranded(const custody::StreamStatus& told) {
+  const std::vector<Entry*>& chain = world_.chronicle.stream(told.origin).chain;
+  const ledger::Roster& roster = *world_.registry.roster();
+  if (!told.invalid || world_.oracle.record(told.origin).has_lied || told.tip.height >= chain.size() ||
+      chain[told.tip.height]->block.signed_by(roster.keys_of(told.origin)))
+    return false;
+  const auto count_holders = [&](const Entry* entry) {
+    return std::ranges::count_if(world_.running(), [&](MemberId member) {
+      return !world_.oracle.record(member).hostile && world_.machine(member).holds(*entry);
+    });
+  };
+  const auto next = chain.begin() + static_cast<std::ptrdiff_t>(told.tip.height);
+  const auto lost =
+      std::find_if(next, chain.end(), [&](const Entry* entry) { return count_holders(entry) == 0; });
+  const ledger::Tip& named = roster.find_present_or_former(told.origin)->retired_keys.back().last;
+  if (lost == next || std::any_of(next, lost, [&](const Entry* entry) { return entry->tip == named; }) ||
+      std::cmp_greater_equal(count_holders(*next), roster.weak_quorum()))
+    return false;
+  world_.trace.limit(true, "the governors retired a key again");
+  world_.registry.retire_again(told.origin, (*std::prev(lost))->tip);
+  return true;
+}
+
 // Too few have a revoked producer's block to show that it is older than the revocation.
 void Operator::ratify_if_stranded(const custody::StreamStatus& told) {
   const std::vector<Entry*>& chain = world_.chronicle.stream(told.origin).chain;
@@ -147,7 +173,8 @@ void Operator::ratify_if_stranded(const custody::StreamStatus& told) {
   const Entry& next = *chain[told.tip.height];
   const auto vouches = [&](MemberId voter) {
     return voter == told.origin || (world_.machine(voter).is_up() && !world_.oracle.record(voter).hostile &&
-                                    world_.machine(voter).holds(next));
+                                    world_.machine(voter).holds(next) &&
+                                    !stream_in(world_.machine(voter).status().custody, told.origin).reserved);
   };
   const ledger::Roster& roster = *world_.registry.roster();
   if (std::cmp_greater_equal(std::ranges::count_if(roster.voters(), vouches), roster.weak_quorum()) ||

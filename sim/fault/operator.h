@@ -22,6 +22,7 @@ class Operator {
   void waive_holders_of_ruins(MemberId origin, const custody::Status& status);
   void move_stray_ruin_aside(MemberId origin, const custody::Status& status);
   void waive_liars(MemberId origin, const custody::Status& status);
+  bool retire_again_if_stranded(const custody::StreamStatus& told);
   void ratify_if_stranded(const custody::StreamStatus& told);
   bool sign_floor_beyond(const Entry& hole);
   void replace_log(MemberId origin);

@@ -73,6 +73,15 @@ void Registry::retire_key(MemberId member, const ledger::Tip& last) {
   });
 }
 
+void Registry::retire_again(MemberId member, const ledger::Tip& last) {
+  ledger::Roster roster = ledger::child_of(roster_);
+  const auto entry = std::ranges::find(is_member(member) ? roster.members : roster.former_members, member,
+                                       &ledger::Member::id);
+  for (ledger::RetiredKey& retired : entry->retired_keys) retired.last = last;
+  roster.sign(keys_.at(member).front());
+  issue(std::move(roster));
+}
+
 void Registry::revoke(MemberId member) {
   amend(member, [&](ledger::Member& entry) { entry.producers.back().revoked_in = roster_->version + 1; });
 }

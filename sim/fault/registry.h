@@ -37,6 +37,7 @@ class Registry {
   void rotate_key(MemberId member);
   // The oldest, of a member that has several.
   void retire_key(MemberId member, const ledger::Tip& last);
+  void retire_again(MemberId member, const ledger::Tip& last);
   void revoke(MemberId member);
   void ratify(MemberId member, const ledger::Tip& last);
   void decree(const ledger::Checkpoint& floor);

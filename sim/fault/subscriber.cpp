@@ -173,7 +173,13 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kInvalid:
       break;
   }
+  const auto is_next_and_retired = [&](const Entry& entry) {
+    return entry.height() == told_of(fault.origin).tip.height + 1 &&
+           !entry.block.signed_by(world_.registry.roster()->keys_of(fault.origin));
+  };
   return world_.oracle.record(fault.origin).has_lied ||
+         world_.trace.unjudged(std::ranges::any_of(stream.entries, is_next_and_retired),
+                               "why a block under a retired key is held up") ||
          world_.trace.unjudged(world_.registry.revocation_of(fault.origin).has_value(),
                                "why a revoked producer's block is held up");
 }
