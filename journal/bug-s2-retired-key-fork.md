@@ -33,4 +33,5 @@ The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHa
 - The roster's format is 4. An older roster is refused by name, in a file or in a store. `roster ratify` asks a node, and takes no height.
 - A node that fetches blocks under a retired key asks the voters about each window of them. Where too few have them, it fetches them twice.
 - If the named block is lost, too few voters hold those before it, and none under the present key is near, the stream waits for the governors.
+- A ratification may now move to a lower block, since one that names a lost block lets nothing pass.
 - Moving the point of a retirement needs the member's signature, now also downwards.

@@ -35,10 +35,10 @@ absl::Status check_producers(const Member& before, const Member& after, const Ro
   for (const Member* listing : {&before, &after}) {
     for (const Producer& producer : listing->producers) {
       const Producer *was = before.find(producer.id), *is = after.find(producer.id);
-      if (was && is && is->ratified.height < was->ratified.height) {
+      // It may move either way, since the block that it names may turn out to be lost.
+      if (was && is && was->ratified != Tip{} && is->ratified == Tip{}) {
         return absl::InvalidArgumentError(
-            fmt::format(R"(producer "{}" of "{}" must stay ratified up to height {})", was->name, before.name,
-                        was->ratified.height));
+            fmt::format(R"(producer "{}" of "{}" must stay ratified)", was->name, before.name));
       }
       const bool keeps_key = !was || (is && is->key == was->key);
       if (keeps_key &&

@@ -90,7 +90,8 @@ TEST(Governance, RatifiesOnlyARevokedProducerAndNeverTakesThatBack) {
   EXPECT_FALSE(passes(founded(), ratify(7)));
   const Shared ratified = child(child(founded(), revoke), ratify(7));
   EXPECT_TRUE(passes(ratified, ratify(8)));
-  EXPECT_FALSE(passes(ratified, ratify(6)));
+  EXPECT_TRUE(passes(ratified, ratify(6))) << "block 7 may be lost";
+  EXPECT_FALSE(passes(ratified, [](Roster& it) { it.members[0].producers[0].ratified = {}; }));
 }
 
 TEST(Governance, NeedsOverHalfOfTheGovernors) {
