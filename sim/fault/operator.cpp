@@ -29,9 +29,7 @@ void Operator::attend(bool is_overdue) {
     if (!is_overdue || status.roster_version < world_.registry.roster()->version) continue;
     waive_holders_of_ruins(member, status);
     waive_liars(member, status);
-    for (const custody::StreamStatus& told : status.streams) {
-      if (!retire_again_if_stranded(told)) ratify_if_stranded(told);
-    }
+    for (const custody::StreamStatus& told : status.streams) name_block_if_stranded(told);
     move_stray_ruin_aside(member, status);
   }
 }
@@ -142,51 +140,49 @@ bool Operator::is_behind_its_chain(MemberId origin) {
          });
 }
 
-// Too few have a block under a retired key, and the way to the block that the governors named is lost.
-bool Operator::retire_again_if_stranded(const custody::StreamStatus& told) {
-  const std::vector<Entry*>& chain = world_.chronicle.stream(told.origin).chain;
-  const ledger::Roster& roster = *world_.registry.roster();
-  if (!told.invalid || world_.oracle.record(told.origin).has_lied || told.tip.height >= chain.size() ||
-      chain[told.tip.height]->block.signed_by(roster.keys_of(told.origin)))
-    return false;
-  const auto count_holders = [&](const Entry* entry) {
-    return std::ranges::count_if(world_.running(), [&](MemberId member) {
-      return !world_.oracle.record(member).hostile && world_.machine(member).holds(*entry);
-    });
-  };
-  const auto next = chain.begin() + static_cast<std::ptrdiff_t>(told.tip.height);
-  const auto lost =
-      std::find_if(next, chain.end(), [&](const Entry* entry) { return count_holders(entry) == 0; });
-  const ledger::Tip& named = roster.find_present_or_former(told.origin)->retired_keys.back().last;
-  if (lost == next || std::any_of(next, lost, [&](const Entry* entry) { return entry->tip == named; }) ||
-      std::cmp_greater_equal(count_holders(*next), roster.weak_quorum()))
-    return false;
-  world_.trace.limit(true, "the governors retired a key again");
-  world_.registry.retire_again(told.origin, (*std::prev(lost))->tip);
-  return true;
+// The last block to which the members can lead a stream that has stopped. Null if that is no help, because
+// there is none, or because the one that the governors have named is on the way.
+const Entry* Operator::block_to_name(const custody::StreamStatus& told, const ledger::Tip& named) {
+  const Entry* last = nullptr;
+  for (const Entry* entry : std::span{world_.chronicle.stream(told.origin).chain}.subspan(told.tip.height)) {
+    if (count_holders(*entry) == 0) break;
+    if (entry->tip == named) return nullptr;
+    last = entry;
+  }
+  return last;
 }
 
-// Too few have a revoked producer's block to show that it is older than the revocation.
-void Operator::ratify_if_stranded(const custody::StreamStatus& told) {
+std::size_t Operator::count_holders(const Entry& entry) {
+  return std::ranges::count_if(world_.running(), [&](MemberId member) {
+    return !world_.oracle.record(member).hostile && world_.machine(member).holds(entry);
+  });
+}
+
+// Too few can vouch for a block to show that it is older than a revocation, or than the retirement of its
+// key.
+void Operator::name_block_if_stranded(const custody::StreamStatus& told) {
   const std::vector<Entry*>& chain = world_.chronicle.stream(told.origin).chain;
   if (!told.invalid || world_.oracle.record(told.origin).has_lied || told.tip.height >= chain.size()) return;
   const Entry& next = *chain[told.tip.height];
+  const std::shared_ptr<const ledger::Roster> roster = world_.registry.roster();
+  const ledger::Member& origin = *roster->find_present_or_former(told.origin);
+  const bool is_retired = !next.block.signed_by(origin.keys);
   const auto vouches = [&](MemberId voter) {
-    return voter == told.origin || (world_.machine(voter).is_up() && !world_.oracle.record(voter).hostile &&
-                                    world_.machine(voter).holds(next) &&
-                                    !stream_in(world_.machine(voter).status().custody, told.origin).reserved);
+    Machine& machine = world_.machine(voter);
+    return (voter == told.origin && !is_retired) ||
+           (machine.is_up() && !world_.oracle.record(voter).hostile && machine.holds(next) &&
+            !stream_in(machine.status().custody, told.origin).reserved);
   };
-  const ledger::Roster& roster = *world_.registry.roster();
-  if (std::cmp_greater_equal(std::ranges::count_if(roster.voters(), vouches), roster.weak_quorum()) ||
-      roster.find_present_or_former(told.origin)->find(Registry::kSecondProducer)->ratified.height >=
-          next.height())
-    return;
-  world_.trace.limit(true, "the governors ratified a revoked producer's blocks");
-  // The chain may end in blocks that their origin has lost, and cannot replace while its stream stands still.
-  Machine& origin = world_.machine(told.origin);
-  const bool is_stopped = origin.is_up() && origin.status().custody.state == custody::State::kNotReplicated;
-  world_.registry.ratify(
-      told.origin, is_stopped ? stream_in(origin.status().custody, told.origin).tip : chain.back()->tip);
+  if (std::cmp_greater_equal(std::ranges::count_if(roster->voters(), vouches), roster->weak_quorum())) return;
+  if (const Entry* last = is_retired ? block_to_name(told, origin.retired_keys.back().last) : nullptr) {
+    world_.trace.limit(true, "the governors retired a key again");
+    world_.registry.retire_again(told.origin, last->tip);
+  }
+  const ledger::Producer& producer = *origin.find(Registry::kSecondProducer);
+  if (const Entry* last = producer.revoked_in ? block_to_name(told, producer.ratified) : nullptr) {
+    world_.trace.limit(true, "the governors ratified a revoked producer's blocks");
+    world_.registry.ratify(told.origin, last->tip);
+  }
 }
 
 bool Operator::give_up_holes() {

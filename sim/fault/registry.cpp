@@ -87,10 +87,7 @@ void Registry::revoke(MemberId member) {
 }
 
 void Registry::ratify(MemberId member, const ledger::Tip& last) {
-  amend(member, [&](ledger::Member& entry) {
-    ledger::Tip& ratified = entry.producers.back().ratified;
-    if (last.height >= ratified.height) ratified = last;
-  });
+  amend(member, [&](ledger::Member& entry) { entry.producers.back().ratified = last; });
 }
 
 void Registry::decree(const ledger::Checkpoint& floor) {
