@@ -109,6 +109,11 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [S10](bug-s10-one-request-freezes.md) | One request froze the API, the probes or the key exchanges. |
 | [S11](bug-s11-fork-allowance.md) | A member could use up the allowance of the log for forks. |
 | [H1](bug-h1-rotation-lock-out.md) | A key rotation locked its member out. |
+| [H2](bug-h2-slow-names.md) | Two slow DNS names stopped all key exchanges. |
+| [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
+| [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
+| [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
+| [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
 | [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |
 | [H7](bug-h7-slow-reader.md) | A slow reader never got past a large batch, and kept the node from stopping. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |

@@ -1,7 +1,8 @@
 #include "net/handshake.h"
 
-#include <fmt/core.h>
 #include <netinet/tcp.h>
+
+#include "net/names.h"
 
 namespace tallyrun::net {
 namespace {
@@ -62,17 +63,15 @@ void Handshake::locate(const ledger::Member& member, Then then) {
     endpoints_ = {*literal};
     return then();
   }
-  const auto resolver = std::make_shared<asio::ip::udp::resolver>(socket_.get_executor());
-  resolver->async_resolve(
-      address->host, std::to_string(address->port),
-      [self = shared_from_this(), resolver, then, host = address->host](asio::error_code error,
-                                                                        const auto& found) {
-        if (error)
-          self->end(absl::NotFoundError(fmt::format("cannot resolve {}: {}", host, error.message())));
-        if (self->ended_) return;
-        self->endpoints_.assign(found.begin(), found.end());
-        then();
-      });
+  // Its deadline keeps this alive meanwhile.
+  const auto on_found = [this, then](const Names::Found& found) {
+    if (!found.ok()) end(found.status());
+    if (ended_) return;
+    endpoints_ = *found;
+    then();
+  };
+  asio::use_service<Names>(asio::query(socket_.get_executor(), asio::execution::context))
+      .look_up(member.address, {socket_.get_executor(), weak_from_this(), on_found});
 }
 
 // Tries the addresses in turn, and leaves the one that answered in front.

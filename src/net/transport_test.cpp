@@ -6,6 +6,7 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/write.hpp>
 #include <csignal>
+#include <future>
 #include <list>
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "net/echo_ration.h"
 #include "net/free_ports.h"
 #include "net/key_exchange.h"
+#include "net/names.h"
 #include "net/probe.h"
 #include "net/udp_socket.h"
 
@@ -220,6 +222,39 @@ TEST_P(TransportTest, UsesNamesAndIpv6) {
   roster_.members[2].address = fmt::format("[::1]:{}", ports_[2]);
   start(0), start(2);
   EXPECT_TRUE(reaches(0, 2) && reaches(2, 0));
+}
+
+TEST_P(TransportTest, ExchangesKeysWhileAnotherMembersNameServerIsSilent) {
+  start(1);
+  roster_.members[1].address = "fast.test:1";
+  roster_.members[2].address = "silent.test:1";
+  std::promise<void> test_ends;
+  const auto silent_look_ups = std::make_shared<std::atomic<int>>(0);
+  asio::io_context loop;
+  asio::make_service<Names>(loop,
+                            [silent_look_ups, answer = endpoint(1), ended = test_ends.get_future().share()](
+                                std::string_view address) -> Names::Found {
+                              if (address.starts_with("fast")) return std::vector{answer};
+                              ++*silent_look_ups;
+                              ended.wait();
+                              return absl::NotFoundError("no answer");
+                            });
+  absl::Status outcome = absl::UnknownError("not ended");
+  const auto dial = [&](std::size_t member) {
+    const Handshake::Observer observer{[](const auto&) {}, [](const Session&) {},
+                                       [&, member](const absl::Status& ended) {
+                                         if (member != 1) return;
+                                         outcome = ended;
+                                         loop.stop();
+                                       }};
+    std::make_shared<Handshake>(asio::ip::tcp::socket{loop}, std::make_shared<TlsContext>(roster(), keys_[0]),
+                                observer)
+        ->dial(member_at(member), 0);
+  };
+  for (const std::size_t member : {2, 2, 2, 1}) dial(member);
+  loop.run();
+  EXPECT_TRUE(outcome.ok()) << outcome;
+  EXPECT_TRUE(eventually([&] { return *silent_look_ups == 1; }));
 }
 
 TEST_P(TransportTest, RefusesAKeyThatIsNotInTheRoster) {
