@@ -93,6 +93,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L13](bug-l13-no-tip.md) | `roster close --amend` and `retire-keys --amend` used block 0. |
 | [L16](bug-l16-void-removal.md) | A removal that turned out void was not undone. |
 | [L19](bug-l19-advice.md) | Status advised giving up intact batches. |
+| [L18](bug-l18-honest-relay-suspect.md) | An honest relay was called suspect, for bytes that its origin had lost or falsified. |
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
 | [S2](bug-s2-retired-key-fork.md) | A member forked its stream unseen, with its retired key. |
 | [S3](bug-s3-members-exhaust-memory.md) | A member exhausted another's memory, in four ways. Where each frame, note and message is charged. |

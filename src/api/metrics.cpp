@@ -137,11 +137,12 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
       member.own_bytes_unconsumed());
   add("damaged_bytes", "What is being fetched again of its stream.", member.damaged_bytes());
   add("next_sequence", "The first batch of its stream that is not here.", member.next_sequence());
-  for (const auto& [kind, count] : {std::pair{"altered_chunks", member.altered_chunks()},
-                                    std::pair{"withheld_chunks", member.withheld_chunks()},
-                                    std::pair{"malformed_datagrams", member.malformed_datagrams()},
-                                    std::pair{"excess_requests", member.excess_requests()},
-                                    std::pair{"bad_repairs", member.bad_repairs()}}) {
+  for (const auto& [kind, count] :
+       {std::pair{"altered_chunks", member.altered_chunks()},
+        std::pair{"withheld_chunks", member.withheld_chunks()},
+        std::pair{"malformed_datagrams", member.malformed_datagrams()},
+        std::pair{"excess_requests", member.excess_requests()},
+        std::pair{"false_chunks", member.false_chunks()}, std::pair{"bad_repairs", member.bad_repairs()}}) {
     metrics.add("member_misconduct_total", "What this node has seen. Only altered and malformed are proof.",
                 count, {{"member", member.name()}, {"kind", kind}});
   }

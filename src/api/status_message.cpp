@@ -119,6 +119,7 @@ void fill(v1::MemberStatus& message, const multicast::MemberStatus& member) {
   message.set_malformed_datagrams(member.malformed_datagrams);
   message.set_excess_requests(member.excess_requests);
   message.set_bad_repairs(member.bad_repairs);
+  message.set_false_chunks(member.false_chunks);
   message.set_policed(member.policed);
   message.set_overstates_capacity(member.overstates_capacity);
   message.set_strained(member.strained);

@@ -141,6 +141,7 @@ void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
   }
   for (const multicast::Read& read : actions.reads)
     parts_.peer_jobs.on_behalf_of(read.client, PeerJobs::Purpose::kRepair, [&] { serve(read); });
+  for (const auto& [origin, peer] : actions.disputes) parts_.fork_detector.inquire(origin, peer);
   for (const multicast::PeerMessage& heard : actions.notes) {
     const MemberId peer = heard.from;
     const std::optional<custody::Note> note = custody::parse_note(heard.text);

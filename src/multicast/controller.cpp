@@ -72,6 +72,7 @@ void Controller::replan(Instant now) {
                                retiring_since_.has_value(), now);
     renew_report(now);
     parts_.reassembler.forget_hopeless(now);
+    parts_.reassembler.judge_accused(now);
     parts_.respread.on_plan(parts_.own_end(), now);
     parts_.gossip.ask();
     parts_.lazy_push.on_plan(now);

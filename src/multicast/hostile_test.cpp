@@ -120,7 +120,7 @@ TEST(HostilePeer, ThatWasCaughtCannotPassItsChunksOffAsRepairs) {
   ann.hear(kCarol, {Chunk{Leg::kFanOut, kCarol, 0, block}});
   ann.run(1ms);
   ann.node.accept(kCarol, 100, ann.now);
-  ASSERT_GT(ann.status_of(kBob).altered_chunks, 0);
+  ASSERT_GT(ann.status_of(kBob).false_chunks, 0);
 
   ann.candidates.clear();
   for (const Leg leg : {Leg::kFanOut, Leg::kRepair, Leg::kUnverifiedRepair})

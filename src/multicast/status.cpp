@@ -48,6 +48,7 @@ Status status_of(const Parts& parts, Instant now) {
         .malformed_datagrams = peer.misconduct.malformed_datagrams,
         .excess_requests = peer.misconduct.excess_requests,
         .bad_repairs = peer.misconduct.bad_repairs,
+        .false_chunks = peer.misconduct.false_chunks,
         .policed = parts.relay.policer().is_policed(member.id, now),
         .overstates_capacity = peer.misconduct.overstates_capacity(now),
         .strained = peer.misconduct.is_strained(now),

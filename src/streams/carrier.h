@@ -50,7 +50,7 @@ class Carrier {
   // slow disk or CPU turns into a smaller downlink.
   virtual void accept(MemberId origin, Offset end, Instant now) = 0;
   // The first unaccepted candidate is not what the origin signed. Voids it and all later ones, fetches
-  // it again from members who vouch for it, and then names whoever altered it.
+  // it again from members who vouch for it, and then avoids whoever sent the false bytes.
   virtual void reject(MemberId origin, Instant now) = 0;
   // Whether a block of the stream is incomplete, and since then has grown or has waited for one that has.
   virtual bool has_gathered(MemberId origin, Instant since) const = 0;

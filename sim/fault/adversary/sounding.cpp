@@ -39,9 +39,8 @@ std::vector<Producer*> sound_producers(World& world) {
 // A member that has caught another altering, if only while two histories were about, ignores it for a while.
 bool is_believed(World& world, MemberId sender, MemberId receiver) {
   if (world.saboteur.is_hostile(sender) || !world.machine(receiver).is_up()) return false;
-  return std::ranges::none_of(
-      world.machine(receiver).status().multicast.members,
-      [&](const MemberStatus& it) { return it.id == sender && it.altered_chunks > 0; });
+  return std::ranges::none_of(world.machine(receiver).status().multicast.members,
+                              [&](const MemberStatus& it) { return it.id == sender && it.false_chunks > 0; });
 }
 
 std::set<MemberId> members_that_fetch_twice(World& world, Producer& producer) {

@@ -50,7 +50,7 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
       return false;
     }
     keep(gap.range.begin, chunk.bytes.part(gap.range.begin - chunk.offset, gap.range.size()), from,
-         chunk.leg != Leg::kUnverifiedRepair);
+         assurance_of(chunk.leg));
     taken.bytes += gap.range.size();
     return true;
   };
@@ -68,13 +68,13 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
 
 // A tiny piece is appended to the one before it, or the overhead of many could keep a block from ever
 // fitting.
-void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool vouched) {
+void Inflow::keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance) {
   memory_ += bytes.size();
   if (const auto next = bytes.size() < kTinyBytes ? pieces_.lower_bound(offset) : pieces_.begin();
       next != pieces_.begin()) {
     auto& [begin, held] = *std::prev(next);
     if (begin + held.bytes.size() == offset && held.bytes.size() < kJoinedBytesMax && held.from == from &&
-        held.vouched == vouched) {
+        held.assurance == assurance) {
       if (buffer_) buffer_->settle();
       held.bytes = joined(held.bytes.view(), bytes);
       return;
@@ -82,7 +82,7 @@ void Inflow::keep(Offset offset, Scattered bytes, MemberId from, bool vouched) {
   }
   const bool fits = buffer_ && buffer_->fits({offset, offset + bytes.size()});
   Slice kept = fits ? buffer_->write(offset, std::move(bytes)) : joined({}, bytes);
-  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, vouched});
+  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, assurance});
   memory_ += kPieceBytes;
 }
 
@@ -197,11 +197,11 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
       buffer.make_sure_of(used.begin, held.bytes.part(0, used.size()));
     }
     std::vector<Source>& sources = candidate.sources;
-    if (!sources.empty() && sources.back().from == held.from && sources.back().vouched == held.vouched &&
+    if (!sources.empty() && sources.back().from == held.from && sources.back().assurance == held.assurance &&
         sources.back().range.end == used.begin) {
       sources.back().range.end = used.end;
     } else {
-      sources.push_back({used, held.from, held.vouched});
+      sources.push_back({used, held.from, held.assurance});
     }
     if (used.size() == held.bytes.size()) {
       memory_ -= kPieceBytes;

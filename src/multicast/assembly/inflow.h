@@ -87,7 +87,7 @@ class Inflow {
   struct Held {
     Slice bytes;
     MemberId from{};
-    bool vouched = false;
+    Assurance assurance{};
   };
   struct Candidate : Extract {
     std::vector<Source> sources;
@@ -97,7 +97,7 @@ class Inflow {
     std::size_t overhead() const { return std::max(kPieceBytes, sources.size() * sizeof(Source)); }
   };
 
-  void keep(Offset offset, Scattered bytes, MemberId from, bool vouched);
+  void keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance);
   void copy_out(MutableByteView to) const;
   void release_buffer();
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);

@@ -33,7 +33,8 @@ class Reassembly : public testing::Test {
     Inflow::Verdict verdict;
     EXPECT_TRUE(inflow.accept(end, verdict, kStart));
     std::vector<MemberId> liars;
-    for (const Source& source : verdict.wrong) (source.vouched ? liars : passers).push_back(source.from);
+    for (const Source& source : verdict.wrong)
+      (source.assurance != Assurance::kNone ? liars : passers).push_back(source.from);
     return liars;
   }
   Bytes truth_with_length(std::uint32_t length) const {

@@ -3,18 +3,29 @@
 
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/ids.h"
+#include "multicast/wire/frames.h"
 
 namespace tallyrun::multicast {
 
 // A block begins with its length.
 inline constexpr std::size_t kLengthBytes = 4;
 
+// What a sender says of its bytes, by the way in which it sends them.
+enum class Assurance : std::uint8_t {
+  kNone,      // it has them from somebody
+  kRelayed,   // it had them straight from the origin, which may have lied, or lost that history since
+  kVerified,  // they are of a block that the origin signed
+};
+
+constexpr Assurance assurance_of(Leg leg) {
+  if (!is_answer(leg)) return Assurance::kRelayed;
+  return leg == Leg::kRepair ? Assurance::kVerified : Assurance::kNone;
+}
+
 struct Source {
   Range range;
   MemberId from{};
-  bool vouched = true;  // the sender had it straight from the origin, or has verified it
+  Assurance assurance = Assurance::kRelayed;
 };
 
 class Provenance {
@@ -28,7 +39,7 @@ class Provenance {
                                source.range.within({offset + kLengthBytes, source.range.end})}) {
         if (part.empty() || statements_.size() >= statements_max_) continue;
         statements_.push_back(
-            {{part, source.from, source.vouched}, digest(wrong.subspan(part.begin - offset, part.size()))});
+            {{part, source.from, source.assurance}, digest(wrong.subspan(part.begin - offset, part.size()))});
       }
     }
   }

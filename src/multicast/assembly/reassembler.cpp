@@ -103,7 +103,7 @@ void Reassembler::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
   outbox_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   if (taken.bytes > 0)
     stream.suppliers.on_useful(from, is_answer(chunk.leg), stream.inflow.gaps().first_missing(), now);
-  if (taken.unasked) conduct_.of(from).on_false_bytes(/*vouched=*/false);
+  if (taken.unasked) conduct_.of(from).on_bad_repair();
   if (is_favoured) on_favoured(taken, now);
   if (const Offset reached = stream.inflow.gaps().first_missing(); reached > stream.reached) {
     stream.reached = reached;
@@ -221,6 +221,7 @@ void Reassembler::on_claim(MemberId from, MemberId origin, Offset end, Instant n
 void Reassembler::seek(MemberId origin, Offset offset, bool gathering, Instant now) {
   memory_ -= stream(origin).inflow.memory();
   at(origin) = {new_inflow(origin, offset, now), gathering, now};
+  std::erase_if(accusations_, [&](const auto& entry) { return entry.first.first == origin; });
   std::erase_if(outbox_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
 }
@@ -243,13 +244,32 @@ Inflow::Verdict Reassembler::accept(MemberId origin, Offset end, Instant now) {
 
 void Reassembler::blame(MemberId origin, const Source& source, Instant now) {
   Misconduct& misconduct = conduct_.of(source.from);
-  misconduct.on_false_bytes(source.vouched);
-  at(origin).suppliers.on_false_bytes(source.from, source.vouched, now);
+  const bool is_assured = source.assurance != Assurance::kNone;
+  is_assured ? misconduct.on_false_chunk(now) : misconduct.on_bad_repair();
+  at(origin).suppliers.on_false_bytes(source.from, is_assured, now);
+  if (source.assurance == Assurance::kVerified) {
+    const Accusation fresh{now + context_.timing.settling()};
+    ++accusations_.try_emplace({origin, source.from}, fresh).first->second.chunks;
+  }
   // Not all of so many origins can have framed it.
   const auto spoiled = std::ranges::count_if(
       streams_, [&](const Stream& it) { return it.suppliers.has_altered(source.from, now); });
   if (std::cmp_greater(spoiled, context_.group.hostile_max()))
     misconduct.distrust_until(now + Offenders::kTermFirst);
+}
+
+// Even verified bytes are innocent if the origin has signed two histories. So the caller is first given time
+// to compare histories with the accused. A fork or a fence makes it seek, which drops the accusation.
+void Reassembler::judge_accused(Instant now) {
+  std::erase_if(accusations_, [&](const auto& entry) {
+    const auto& [origin, sender] = entry.first;
+    if (now < entry.second.stands_at) {
+      outbox_.actions.disputes.push_back({origin, sender});
+      return false;
+    }
+    conduct_.of(sender).on_altered(entry.second.chunks);
+    return true;
+  });
 }
 
 void Reassembler::reject(MemberId origin, Instant now) {

@@ -46,6 +46,7 @@ class Reassembler {
   Inflow::Verdict accept(MemberId origin, Offset end, Instant now);
   void reject(MemberId origin, Instant now);
   void forget_hopeless(Instant now);
+  void judge_accused(Instant now);
 
   // For the requester, which notes in them what it has asked of whom.
   Gaps& gaps(MemberId origin) { return at(origin).inflow.gaps(); }
@@ -65,6 +66,12 @@ class Reassembler {
   bool is_outgrown_by(std::uint64_t backlog_bytes, Instant now) const;
 
  private:
+  // Of false bytes that their sender called verified.
+  struct Accusation {
+    Instant stands_at;
+    std::uint64_t chunks = 0;
+  };
+
   Stream& at(MemberId origin) { return streams_[index_of(origin)]; }
   Inflow new_inflow(MemberId origin, Offset from, Instant now) const;
   template <typename Change>
@@ -87,6 +94,7 @@ class Reassembler {
   Conduct& conduct_;
   std::vector<Stream> streams_;
   std::set<MemberId> unfinished_;
+  std::map<std::pair<MemberId, MemberId>, Accusation> accusations_;  // by origin and sender
   Duration patience_ = Timing{}.round_trip_max;
   Instant gap_due_ = kNever;
   std::size_t memory_ = 0;

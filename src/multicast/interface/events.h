@@ -27,6 +27,12 @@ struct Read {
   MemberId client{};  // for whom; this node, if it sends a tail again
 };
 
+// The peer has sent verified bytes of this stream that are not those which were accepted. Unless the stream
+// is soon sought, as it is when it turns out to have two histories, the peer counts as having altered them.
+struct Dispute {
+  MemberId origin{}, peer{};
+};
+
 // Writes the note for a heartbeat that is about to leave. Keep it to a few dozen bytes: all pairs exchange
 // one.
 using NoteWriter = std::function<Bytes(MemberId peer)>;
@@ -56,6 +62,7 @@ struct Actions {
   // Answers to Multicast::refetch.
   std::vector<Extract> refetched;
   std::vector<Read> reads;
+  std::vector<Dispute> disputes;
   std::vector<PeerMessage> notes;
   std::vector<PeerMessage> messages;
   // They are still running. Only one-off messages pass between them and this node.

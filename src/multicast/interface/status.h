@@ -27,7 +27,7 @@ struct MemberStatus {
   std::uint64_t bytes_behind = 0;  // how much of its stream is known to exist but is not here yet
   // What this node has seen itself; misconduct.h says what it proves.
   std::uint64_t altered_chunks = 0, withheld_chunks = 0, malformed_datagrams = 0, excess_requests = 0;
-  std::uint64_t bad_repairs = 0;
+  std::uint64_t bad_repairs = 0, false_chunks = 0;
   bool policed = false;  // it hands this relay more than its share
   bool overstates_capacity = false, strained = false;
 };

@@ -1,0 +1,53 @@
+// When false bytes are proof against their sender.
+#include "multicast/test_node.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+class FalseBytes : public testing::Test {
+ protected:
+  // Bob sends a block of Carol's that proves false, and she sends the true one.
+  void pass_through_bob(Leg leg) {
+    const Bytes block = block_of(100);
+    Bytes other = block;
+    other.back() ^= 1;
+    ann.run(2s);
+    ann.hear(kBob, {Sent{kCarol, {0, 100}}});
+    for (int step = 0; step < 5000 && ann.sent_to<Request>(kBob).empty(); ++step) ann.run(1ms);
+    ann.hear(kBob, {Chunk{leg, kCarol, 0, other}});
+    ann.run(1ms);
+    ann.node.reject(kCarol, ann.now);
+    ann.hear(kCarol, {Chunk{Leg::kFanOut, kCarol, 0, block}});
+    ann.run(1ms);
+    ann.node.accept(kCarol, 100, ann.now);
+    ASSERT_EQ(ann.status_of(kBob).false_chunks, 1);
+  }
+
+  TestNode ann{3};
+};
+
+// Carol may have handed them to him, or have lost them with her disk since.
+TEST_F(FalseBytes, ThatWereOnlyRelayedProveNothing) {
+  pass_through_bob(Leg::kFanOut);
+  ann.run(20s);
+  EXPECT_EQ(ann.status_of(kBob).altered_chunks, 0);
+  EXPECT_TRUE(ann.status_of(kBob).strained);
+}
+
+TEST_F(FalseBytes, ThatWereSentAsVerifiedAreProof) {
+  pass_through_bob(Leg::kRepair);
+  ann.run(20s);
+  EXPECT_EQ(ann.status_of(kBob).altered_chunks, 1);
+}
+
+TEST_F(FalseBytes, ProveNothingIfTheirStreamTurnsOutToHaveTwoHistories) {
+  pass_through_bob(Leg::kRepair);
+  ann.run(1s);
+  EXPECT_EQ(ann.disputed, std::set{kBob});
+  ann.node.suspend(kCarol);
+  ann.run(20s);
+  EXPECT_EQ(ann.status_of(kBob).altered_chunks, 0);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast
