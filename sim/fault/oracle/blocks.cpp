@@ -181,7 +181,6 @@ void Oracle::on_sent(const Datagram& datagram) {
                              datagram.from, frame ? "" : frames_as_text(datagram.bytes.view())))
       return;
     const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
-    if (chunk != nullptr) on_relayed(datagram, *chunk);
     if (!chunk || chunk->leg == multicast::Leg::kUnverifiedRepair) continue;
     const bool own = chunk->origin == datagram.from;
     if (!own && chunk->leg != multicast::Leg::kRepair) continue;
@@ -201,12 +200,6 @@ void Oracle::on_sent(const Datagram& datagram) {
                           "{} forwards block {}", datagram.from, entry->height());
     }
   }
-}
-
-void Oracle::on_relayed(const Datagram& datagram, const multicast::Chunk& chunk) {
-  const bool is_false = !world_.saboteur.members().empty() &&
-                        !world_.chronicle.stream(chunk.origin).had_synced(chunk.offset, chunk.bytes);
-  record(datagram.to).supplies[datagram.from].chunks.push_back({chunk.origin, chunk.range(), is_false});
 }
 
 // A trimmed block may still lie in a file.

@@ -76,7 +76,6 @@ class Oracle {
   void check_contents(const Entry& entry);
   void check_uptake(const Entry& entry);
   bool was_harmed(const Entry& entry);
-  void on_relayed(const Datagram& datagram, const multicast::Chunk& chunk);
   bool has_copy(MemberId member, const Entry& entry);
   bool stands_on(MemberId member, const Entry& entry);
   bool still_counts(const Entry& floor, const std::vector<MemberId>& honest);
@@ -109,7 +108,6 @@ class Oracle {
 
   void on_settled(MemberId member, std::string_view text);
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
-  std::uint64_t charges_earned(MemberId accuser, MemberId relay);
 
   World& world_;
   std::map<MemberId, Record> records_;

@@ -42,19 +42,6 @@ struct Record {
 
   Moment key_retired_at = kNone;
 
-  // What it has been sent in this run, by sender.
-  struct Supply {
-    struct Chunk {
-      MemberId origin;
-      Range range;
-      bool is_false = false;  // as a hostile member had given it to the sender
-    };
-    std::vector<Chunk> chunks;
-    std::uint64_t altered_chunks = 0;  // as its status last said
-    std::uint64_t charges = 0;         // how often that has risen
-  };
-  std::map<MemberId, Supply> supplies;
-
   // Its starts.
   bool is_recovering = false;
   Moment recovered_in = kNone;  // the beginning of the run in which it last ended a recovery
@@ -86,7 +73,6 @@ struct Record {
   void begin_run() {
     is_recovering = false;
     waivers.clear();
-    supplies.clear();
   }
   Moment forgot_at() const { return lapses.empty() ? kNone : lapses.back().at; }
   bool was_disturbed(Moment from, Moment until) const {

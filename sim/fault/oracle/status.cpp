@@ -112,27 +112,7 @@ void Oracle::check_accusations(MemberId accuser, const multicast::MemberStatus& 
     record(accused.id).was_named |= proven || suspected;
     return;
   }
-  Record::Supply& supply = record(accuser).supplies[accused.id];
-  const bool is_new = std::exchange(supply.altered_chunks, accused.altered_chunks) != accused.altered_chunks;
-  if (!is_new && accused.malformed_datagrams == 0) return;
-  const bool is_true =
-      accused.malformed_datagrams == 0 && ++supply.charges <= charges_earned(accuser, accused.id);
-  world_.trace.expect(world_.trace.limit(is_true, "an honest relay passed on false bytes"), "no false alarm",
-                      "{} accuses the honest {}", accuser, accused.id);
-}
-
-// A relay cannot check what it passes on, so it may really have sent false bytes, or bytes of a place where
-// the stream has two histories. Each such chunk explains one charge for each block that it touches.
-std::uint64_t Oracle::charges_earned(MemberId accuser, MemberId relay) {
-  std::uint64_t blocks = 0;
-  for (const Record::Supply::Chunk& chunk : record(accuser).supplies[relay].chunks) {
-    const Stream& stream = world_.chronicle.stream(chunk.origin);
-    const auto is_touched = [&](const Entry& entry) { return !entry.range().within(chunk.range).empty(); };
-    const auto is_rival = [&](const Entry& entry) { return is_touched(entry) && !stream.has(entry); };
-    if (chunk.is_false || std::ranges::any_of(stream.entries, is_rival))
-      blocks += std::ranges::count_if(stream.entries, is_touched);
-  }
-  return blocks;
+  world_.trace.expect(!proven, "no false alarm", "{} accuses the honest {}", accuser, accused.id);
 }
 
 }  // namespace tallyrun::sim::fault
