@@ -91,10 +91,11 @@ TEST_F(SmallReassembler, CountsTheListOfABlocksSendersAsMemory) {
   EXPECT_EQ(reassembler.memory(), 0U);
 }
 
-TEST_F(SmallReassembler, PushesOutTheFarBytesOfTheFullestStreamForOneThatHasNone) {
-  const ByteView chunk = ByteView{block}.subspan(kChunkBytes, kChunkBytes);
-  for (Offset at = kChunkBytes; at < kBlockBytes; at += kChunkBytes)
-    reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, at, chunk}, now);
+TEST_F(SmallReassembler, PushesOutEvenANewBlockInProgressIfItComesInCrumbs) {
+  const Bytes crumbled = block_of(100'000);
+  reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, 0, ByteView{crumbled}.first(kLengthBytes)}, now);
+  for (Offset at = kChunkBytes; at < crumbled.size(); at += 2)
+    reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, at, ByteView{crumbled}.subspan(at, 1)}, now);
   ASSERT_LT(reassembler.room_for_live(), 2 * kChunkBytes);
   const Bytes small = block_of(20 * kChunkBytes);
   reassembler.on_chunk(kDave, {Leg::kFanOut, kDave, 0, ByteView{small}}, now);
