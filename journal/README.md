@@ -50,7 +50,7 @@ before any code. To begin, read the first three.
 | [Who may change the roster](governing-the-roster.md) | What stops one key from impersonating a bank, or two rosters from coexisting? |
 | [Check a roster, then parse it](check-then-parse.md) | How does a node read a chain of rosters from a rival without being killed by it? |
 | [Withdrawing a proposal](withdrawing-a-proposal.md) | A signature cannot be taken back. What keeps a replaced proposal from coming into force? |
-| [The short rewind cannot be closed](short-rewinds.md) | Can a node always tell that its disk is old? |
+| [The short rewind cannot be closed for free](short-rewinds.md) | Can a node always tell that its disk is old? |
 | [A block that was replaced is still signed](replaced-blocks.md) | How does a member tell it from the true one? |
 | [What a model found in the rules for votes](modelling-votes.md) | Do certificates survive lost disks and new voters? |
 
@@ -82,6 +82,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
 | [L2](bug-l2-read-errors.md) | One passing read error lost saved batches. |
 | [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |
+| [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
+| [L1](bug-l1-old-disk.md) | An old disk passed for the current one. |
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |
 | [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L7](bug-l7-halted-origin.md) | A halted origin refused the retry of a saved batch. |

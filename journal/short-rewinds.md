@@ -1,4 +1,6 @@
-# The short rewind cannot be closed
+# The short rewind cannot be closed for free
+
+This is the earlier design. It took the wrong way out: [a start now waits](bug-l1-old-disk.md), unless it can prove that its disk is the last.
 
 ## The problem
 

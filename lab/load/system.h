@@ -21,8 +21,9 @@ struct Installation {
   std::vector<std::string> command;
   // What `power_loss`, `wipe` and `rollback` act on. The first holds the site's own saved batches.
   std::vector<std::filesystem::path> data;
-  std::string client_address;  // IP:port, as seen from inside the site
-  std::size_t tcp_window = 0;  // bytes that a connection may have in flight; zero for the default
+  std::filesystem::path in_memory;  // a file that a `power_loss` takes with it
+  std::string client_address;       // IP:port, as seen from inside the site
+  std::size_t tcp_window = 0;       // bytes that a connection may have in flight; zero for the default
 };
 
 // What a node says of itself.

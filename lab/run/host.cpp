@@ -80,6 +80,8 @@ absl::Status Host::damage_disk(const scenario::Event& event, Instant struck) {
     const std::lock_guard lock{mutex_};
     process_.reset();
   }
+  if (std::error_code ignored; event.action == scenario::Action::kPowerLoss)
+    std::filesystem::remove(installation().in_memory, ignored);
   if (!disk_) return absl::OkStatus();
   disk_->follow();
   if (event.action == scenario::Action::kPowerLoss) return disk_->lose_power();

@@ -4,6 +4,7 @@
 
 #include "lab/client/conversations.h"
 #include "lab/run/workspace.h"
+#include "node/slate_file.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -48,6 +49,7 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
     if (auto status = adopt(scenario, index_of(member.id), member.producer_key); !status.ok()) return status;
     installations.push_back({.command = {program_, "node", "--config", member.config_file},
                              .data = {member.config.origin_log, member.config.replicas},
+                             .in_memory = node::slate_file(layout->network, member.id),
                              .client_address = member.config.api_listen});
   }
   return installations;

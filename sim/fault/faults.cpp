@@ -16,9 +16,30 @@ void Faults::kill(MemberId member, Duration length) {
   hold(member, length);
 }
 
+void Faults::stop(MemberId member, Duration length, std::function<void()> meanwhile) {
+  note(member, "is stopped", length);
+  world_.oracle.record(member).on_stop();
+  ++pending_;
+  world_.machine(member).retire([=, this, meanwhile = std::move(meanwhile), since = world_.timeline.now()] {
+    --pending_;
+    world_.oracle.record(member).disturbances.emplace(since, world_.timeline.now());
+    hold(member, length);
+    meanwhile();
+  });
+}
+
+void Faults::move(MemberId member, Duration length) {
+  note(member, "moves to another machine", length);
+  hold(member, length);
+  world_.oracle.record(member).has_spare_proof = true;
+  world_.oracle.record(member).next_start = Record::Start::kMayNeedAll;
+  world_.machine(member).move();
+}
+
 void Faults::cut_power(MemberId member, Duration length) {
   note(member, "loses power", length);
   hold(member, length);
+  world_.oracle.record(member).on_boot();
   world_.machine(member).lose_power();
 }
 
@@ -55,6 +76,8 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
   std::vector<std::pair<Disk*, Disk::Backup>> backups;
   for (Disk* disk : disks_of(member, disks)) backups.emplace_back(disk, disk->backup());
   world_.trace.say(Detail::kFaults, "{} is backed up", member);
+  // It may be as it was formatted.
+  world_.oracle.record(member).has_spare_proof |= world_.oracle.record(member).settled_at < 0s;
   later(age, [=, this, taken_at = world_.timeline.now(), replacements = replacements_[member]] {
     if (replacements != replacements_[member]) return;
     note(member, fmt::format("has {} rewound", name_of(disks)), length);
@@ -195,9 +218,12 @@ void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
     if (!machine.engine().waive(absent, now).ok()) return;
     note(member, "may go on without the absent", 0s);
     // The dead cannot contradict it, so they are no excuse for a fork.
-    for (const MemberId other : absent) {
-      if (!world_.oracle.record(other).dead)
-        world_.oracle.record(member).waivers[other] = world_.timeline.now();
+    Record& record = world_.oracle.record(member);
+    for (const multicast::MemberStatus& other : machine.status().multicast.members) {
+      if (std::ranges::count(absent, other.id) == 0 || world_.oracle.record(other.id).dead) continue;
+      record.waivers[other.id] = record.away_at[other.id] = world_.timeline.now();
+      record.back_in_time.erase(other.id);
+      if (other.live) record.away_at.erase(other.id);
     }
   });
 }
@@ -236,7 +262,10 @@ void Faults::hold(MemberId member, Duration length) {
 
 void Faults::harm(MemberId member, Disks disks) {
   Record& record = world_.oracle.record(member);
-  if (disks != Disks::kReplicas) record.harmed_at = world_.timeline.now();
+  if (disks != Disks::kReplicas) {
+    record.harmed_at = world_.timeline.now();
+    record.next_start = Record::Start::kMayNeedAll;
+  }
   if (disks != Disks::kOriginLog) record.replicas_harmed_at = world_.timeline.now();
   std::erase_if(record.extents, [&](const auto& extent) {
     return disks != (extent.first == member ? Disks::kReplicas : Disks::kOriginLog);

@@ -14,6 +14,11 @@ class Faults {
   bool are_over() const { return pending_ == 0; }
 
   void kill(MemberId member, Duration length);
+  // A planned stop. `meanwhile` runs when the process has ended.
+  void stop(
+      MemberId member, Duration length, std::function<void()> meanwhile = [] {});
+  // Kills it, and starts it on its spare machine.
+  void move(MemberId member, Duration length);
   void cut_power(MemberId member, Duration length);
   // Between two of the steps that its stores take next.
   void crash_in_a_write(MemberId member, bool loses_power, Duration length);

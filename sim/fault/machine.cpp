@@ -61,8 +61,26 @@ void Machine::release() {
   start();
 }
 
+void Machine::retire(std::function<void()> then) {
+  enter(0s, [this](Instant now) { engine().retire(now); });
+  await_retirement(world_.timeline.now() + 5s, std::move(then));
+}
+
+void Machine::await_retirement(Moment deadline, std::function<void()> then) {
+  world_.timeline.after(10ms, [this, deadline, then = std::move(then), run = run_] {
+    const bool is_busy = process_ && run == run_ && !engine().retired(now());
+    is_busy&& world_.timeline.now() < deadline ? await_retirement(deadline, then) : then();
+  });
+}
+
+void Machine::move() {
+  TALLYRUN_CHECK(!process_);
+  std::swap(slate_, spare_slate_);
+}
+
 void Machine::lose_power() {
   stop();
+  slate_.clear();
   origin_log_.lose_power();
   replicas_.lose_power();
   clock_ = draw_clock(dice_);
@@ -101,13 +119,15 @@ void Machine::start() {
   if (!roster_ || dice_.chance(0.5)) roster_ = world_.registry.roster();
   origin_log_.on_start();
   replicas_.on_start();
-  auto opened = engine::Engine::open(settings(),
-                                     {.files = mounts_,
-                                      .workers = process_->crew,
-                                      .keys = world_.registry.keys_of(id_),
-                                      .roster = roster_,
-                                      .seed = dice_.next()},
-                                     clock_.read(started_at_));
+  auto opened = engine::Engine::open(
+      settings(),
+      {.files = mounts_,
+       .workers = process_->crew,
+       .keys = world_.registry.keys_of(id_),
+       .roster = roster_,
+       .seed = dice_.next(),
+       .slate = {slate_, [this](ByteView bytes) { slate_.assign(bytes.begin(), bytes.end()); }}},
+      clock_.read(started_at_));
   world_.trace.say(Detail::kFaults, "{} starts: {}", id_, opened.status().ToString());
   if (opened.ok()) {
     process_->engine = *std::move(opened);

@@ -29,7 +29,11 @@ class Machine {
   // Kills the process, and keeps it from starting.
   void hold();
   void release();
+  // As before a planned stop. `then` runs once the node is done, or has had five seconds.
+  void retire(std::function<void()> then);
   void lose_power();
+  // Of a machine that is down: exchanges it for a spare one, and back. The disks move with the node.
+  void move();
   void pause(Duration length);
   // The process will die at one of its next changes to a disk, and `then` runs.
   void die_in_a_write(std::function<void()> then);
@@ -63,6 +67,7 @@ class Machine {
   void start();
   void stop();
   bool died();
+  void await_retirement(Moment deadline, std::function<void()> then);
   void perform(std::uint64_t run, const Action& action);
   void poll_at(Moment moment);
   void poll(Instant now);
@@ -74,6 +79,7 @@ class Machine {
   Disk origin_log_, replicas_;
   Mounts mounts_{origin_log_, replicas_};
   Clock clock_;
+  Bytes slate_, spare_slate_;
   int holds_ = 1;
   std::uint64_t run_ = 0;
   Moment started_at_{};

@@ -116,16 +116,23 @@ void Operator::waive_liars(MemberId origin, const custody::Status& status) {
     faults_.waive(origin, liars);
 }
 
-// An ordinary start needs only half of its peers. But one that has lost its memory may be no witness, no
-// answer can be compared where either side is damaged, and a starter's own garbage may have spoiled what its
-// peers keep. One that begins again, since a waived member is back, needs everyone.
+// A start after a mere crash needs only half of its peers, of whom one knew its last run. But one that is new
+// or has lost its memory may be no witness, no answer can be compared where either side is damaged, and a
+// starter's own garbage may have spoiled what its peers keep. One that begins again, since a waived member is
+// back, needs everyone.
 bool Operator::needs(MemberId starter, const custody::Status& status, const std::vector<MemberId>& members) {
-  const auto witnesses = std::ranges::count_if(world_.running(), [&](MemberId member) {
+  const Record& own = world_.oracle.record(starter);
+  const auto is_witness = [&](MemberId member) {
     Record& record = world_.oracle.record(member);
     return member != starter && std::ranges::count(members, member) == 0 && record.harmed_at < 0s &&
+           (record.joined_at <= own.joined_at || own.heard.contains(member)) &&
            !record.extents[starter].is_damaged && world_.oracle.record(starter).is_truthful();
-  });
-  return status.state == custody::State::kRecovering || !world_.oracle.record(starter).waivers.empty() ||
+  };
+  const auto witnesses = std::ranges::count_if(world_.running(), is_witness);
+  const bool has_voucher = std::ranges::any_of(
+      world_.running(), [&](MemberId member) { return is_witness(member) && own.heard.contains(member); });
+  return own.next_start != Record::Start::kNeedsMajority || !has_voucher ||
+         status.state == custody::State::kRecovering || !own.waivers.empty() ||
          world_.setup.settings[0].custody.restart_needs_everyone ||
          2 * witnesses < std::ssize(world_.members()) - 1 || stream_in(status, starter).damaged_bytes > 0;
 }

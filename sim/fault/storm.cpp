@@ -13,11 +13,12 @@ Storm::Storm(World& world, Faults& faults)
     double share;  // of the plain seeds that have it
   };
   constexpr auto kKinds = std::to_array<Kind>({
-      {&Storm::kill, kProcessFaults, 0.4},        {&Storm::cut_power, kProcessFaults, 0.4},
+      {&Storm::kill, kProcessFaults, 0.4},        {&Storm::stop, kProcessFaults, 0.3},
+      {&Storm::move, kProcessFaults, 0.15},       {&Storm::cut_power, kProcessFaults, 0.4},
       {&Storm::pause, kProcessFaults, 0.3},       {&Storm::crash_in_a_write, kProcessFaults, 0.4},
       {&Storm::black_out, kProcessFaults, 0.1},   {&Storm::kill_for_good, kProcessFaults, 0.15},
       {&Storm::wipe, kDiskFaults, 0.3},           {&Storm::rewind, kDiskFaults, 0.3},
-      {&Storm::damage, kDiskFaults, 0.25},        {&Storm::rewind_out_of_sight, kDiskFaults, 0.1},
+      {&Storm::damage, kDiskFaults, 0.25},        {&Storm::rewind_out_of_sight, kDiskFaults, 0.2},
       {&Storm::fill, kDiskFaults, 0.15},          {&Storm::fill_most_replicas, kDiskFaults, 0.02},
       {&Storm::fail_syncs, kDiskFaults, 0.15},    {&Storm::fail_reads, kDiskFaults, 0.25},
       {&Storm::cut, kNetworkFaults, 0.3},         {&Storm::partition, kNetworkFaults, 0.3},
@@ -78,11 +79,17 @@ void Storm::rewind(MemberId member) {
   faults_.rewind(member, which, age, length());
 }
 
-// Aims at the design's weak spot: only one member gets the tail, and it is away when the origin comes back.
+// The hardest case: only one member gets the tail, and it is away when the origin comes back. The copy is a
+// snapshot of the running node, or a backup of the stopped one.
 void Storm::rewind_out_of_sight(MemberId member) {
-  const MemberId witness = anybody();
-  if (witness == member) return;
-  const Duration age = dice_.spread(200ms, 12s);
+  const MemberId holder = anybody();
+  if (holder == member) return;
+  if (dice_.chance(0.6)) return hide_tail(member, holder);
+  faults_.stop(member, 50ms, [=, this] { hide_tail(member, holder); });
+}
+
+void Storm::hide_tail(MemberId member, MemberId witness) {
+  const Duration age = dice_.spread(50ms, 12s);
   const Duration hidden = std::min(age, dice_.spread(200ms, 3s));
   faults_.rewind(member, Disks::kBoth, age, 100ms);
   faults_.later(age - hidden, [=, this] {

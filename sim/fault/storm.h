@@ -20,6 +20,8 @@ class Storm {
   bool admit();
 
   void kill(MemberId member) { faults_.kill(member, length()); }
+  void stop(MemberId member) { faults_.stop(member, length()); }
+  void move(MemberId member) { faults_.move(member, length()); }
   void cut_power(MemberId member) { faults_.cut_power(member, length()); }
   void pause(MemberId member) { faults_.pause(member, length()); }
   void crash_in_a_write(MemberId member);
@@ -28,6 +30,7 @@ class Storm {
   void wipe(MemberId member);
   void rewind(MemberId member);
   void rewind_out_of_sight(MemberId member);
+  void hide_tail(MemberId member, MemberId witness);
   void damage(MemberId member);
   void fill(MemberId member);
   void fill_most_replicas(MemberId member);

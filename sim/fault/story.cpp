@@ -120,6 +120,7 @@ class Story {
     for (const MemberId starter : members) {
       const custody::Status status = world_.machine(starter).status().custody;
       const bool needs_everyone = status.state == custody::State::kRecovering ||
+                                  world_.oracle.record(starter).next_start != Record::Start::kNeedsMajority ||
                                   world_.machine(starter).settings().custody.restart_needs_everyone;
       const auto is_beyond = [&](MemberId peer) {
         return std::ranges::none_of(hubs,
@@ -171,10 +172,29 @@ class Story {
     }
     const std::vector<MemberId> members = world_.running();
     const MemberId starter = dice_.pick(members);
-    faults_.cut_power(starter, 100ms);
-    world_.run_for(200ms);
+    const std::uint64_t run = world_.machine(starter).run();
+    const bool loses_power = dice_.chance(0.3);
+    if (loses_power) {
+      faults_.cut_power(starter, 100ms);
+    } else {
+      dice_.chance(0.5) ? faults_.stop(starter, 100ms) : faults_.kill(starter, 100ms);
+    }
+    while (world_.machine(starter).run() == run) world_.run_for(200ms);
+    if (loses_power && !absent.empty()) await_waiver(starter, absent);
     settle("progress with a minority absent");
     for (const MemberId member : absent) world_.machine(member).release();
+  }
+
+  // It names the absent, and all other streams go on meanwhile.
+  void await_waiver(MemberId starter, const std::vector<MemberId>& absent) {
+    for (Producer& producer : world_.producers) producer.produce(1, 300ms);
+    world_.expect_soon("progress while a start waits", [&] {
+      const std::vector<MemberId> named = world_.machine(starter).status().custody.waiting_for;
+      const auto is_named = [&](MemberId member) { return std::ranges::count(named, member) > 0; };
+      return std::ranges::all_of(absent, is_named) ? lack_of_progress(world_, starter)
+                                                   : fmt::format("{} does not name the absent", starter);
+    });
+    faults_.waive(starter, world_.machine(starter).status().custody.waiting_for);
   }
 
   void endure_hostility() {

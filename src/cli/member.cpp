@@ -156,7 +156,7 @@ void add_member(Commands& commands) {
     command.add_option("--roster", options.roster,
                        "The signed roster, to be saved where the configuration says");
     command.footer(
-        "Only for a member that has never run: its first start then needs a majority, not everyone.\n"
+        "Only for a member that has never run: its first start then needs over half of the others.\n"
         "NEVER use it after losing a disk. Start on the empty directory, "
         "and the node recovers from its peers.");
   }

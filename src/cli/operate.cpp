@@ -58,7 +58,7 @@ absl::Status run_remove(const Options& options) {
 
 void add_waive(Commands& commands) {
   auto [command, options] =
-      commands.add("waive", "Let a recovering node go on without absent members", run_waive);
+      commands.add("waive", "Let a starting node go on without absent members", run_waive);
   command
       .add_option("members", options.members, "If one of them holds more of the node's stream, it will fork")
       ->required();

@@ -27,7 +27,7 @@ TEST(Note, SurvivesEncoding) {
             3,
             4,
             true,
-            Claim{5, 6, true},
+            Claim{5, 6, true, 3, 4},
             7,
             true,
             true,
@@ -38,7 +38,7 @@ TEST(Note, SurvivesEncoding) {
             10,
             true,
             14,
-            Answer{15, {16, {17}}, true},
+            Answer{15, {16, {17}}, true, true},
             kAttestation};
   expect_round_trip_and_no_prefix(note, parse_note);
   note.attestation = kAttestation;
@@ -89,7 +89,8 @@ TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
 TEST(Memory, SurvivesEncoding) {
   const ledger::Checkpoint waypoint{kOrigin, {12, 13, 14}, {15}};
   Memory memory{.own = {1, 2, true}, .log_end = 3};
-  memory.peers = {{4, 5, true, true, kAttestation}, {.claimed = kAttestation}};
+  memory.continuity = {1, {member_at(2)}, true};
+  memory.peers = {{4, 5, true, true, true, kAttestation}, {.claimed = kAttestation}};
   memory.forks[kOrigin] = kFork;
   memory.ages = {11h, 1h, {{17s, {18, 19}}}};
   memory.waypoints = {{waypoint}, waypoint};

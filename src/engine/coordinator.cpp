@@ -63,6 +63,8 @@ void Coordinator::advance(Instant now) {
   if (now >= tick_at_) tick(now);
   parts_.startup.poll(now);
   service_.poll(now);
+  parts_.continuity.update_mark();
+  if (parts_.startup.has_ever_settled()) parts_.incarnation_ends.on_known_to_elders(now);
   if (service_.has_begun()) parts_.incarnation_ends.end_start(now);
   parts_.vouching.on_renewed(service_.renewal().at);
   parts_.consumers.confirm(std::min(service_.renewal().counter, parts_.keeper.stored().own.counter), now);

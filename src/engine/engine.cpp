@@ -176,7 +176,7 @@ void Engine::retire(Instant now) {
 }
 
 bool Engine::retired(Instant now) const {
-  return coordinator_->service().is_retiring() && parts_.saver.idle() && parts_.multicast.retired(now);
+  return parts_.startup.is_stopped() && parts_.continuity.is_stored() && parts_.multicast.retired(now);
 }
 
 bool Engine::is_catching_up(Instant now) const { return !catching_up_on(parts_, now).empty(); }

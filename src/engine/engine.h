@@ -7,6 +7,7 @@
 
 #include "custody/interface/delivery.h"
 #include "custody/interface/settings.h"
+#include "custody/interface/slate.h"
 #include "custody/interface/status.h"
 #include "custody/interface/workers.h"
 #include "engine/memory_limit.h"
@@ -31,6 +32,7 @@ struct Host {
   // Checked already. One that the node has stored takes its place, unless this one is newer.
   std::shared_ptr<const ledger::Roster> roster;
   std::uint64_t seed = 0;  // must differ between runs
+  custody::Slate slate;
 };
 
 struct Output {
@@ -45,8 +47,8 @@ struct Status {
   multicast::Status multicast;
 };
 
-// Marks empty stores as those of a member who has never run. Its first start then needs only a
-// majority; on unmarked ones it must hear from every member. Never use it to replace a lost disk.
+// Marks empty stores as those of a member who has never run. Its first start then needs only over
+// half of the members before it; on unmarked ones it must hear them all. Never use it to replace a lost disk.
 absl::Status format(store::FileSystem& files, const store::Settings& settings);
 
 class Coordinator;
@@ -100,7 +102,7 @@ class Engine {
 
   // Operating.
 
-  // Lets this recovery go on without these members. If one holds more of this node's stream than all the
+  // Lets this start go on without these members. If one holds more of this node's stream than all the
   // others, and is not back before the next batch is saved, the stream forks.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
   // For the governors to make a floor of: the one that this node has stored or, if there is none or `at_end`,
@@ -116,7 +118,8 @@ class Engine {
   void add_key(const ledger::SigningKey& key, Instant now);
   // No part may be smaller than it was.
   void set_memory(const Memory& memory);
-  // Before a planned stop: admits no more, and hands over relay duty. True once nothing is left to do.
+  // Before a planned stop: admits no more, names its witnesses, and hands over relay duty. True once nothing
+  // is left to do.
   void retire(Instant now);
   bool retired(Instant now) const;
 

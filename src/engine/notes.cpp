@@ -66,7 +66,7 @@ custody::Note Notes::note_for(MemberId peer) const {
   const ledger::Tip& floor = parts_.floors.known(peer).checkpoint.tip;
   if (floor.height > heard.floor) note.floor_held = floor.height;
   if (note.answer && floor.may_follow(parts_.replicator.taken(peer)))
-    note.answer = {floor.offset, custody::Landmark::at(floor), note.answer->intact};
+    note.answer = {floor.offset, custody::Landmark::at(floor), note.answer->intact, note.answer->vouches};
   return note;
 }
 

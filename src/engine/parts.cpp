@@ -39,8 +39,10 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
               .carrier = multicast,
               .workers = peer_jobs,
               .keys = std::move(host.keys),
+              .roster = host.roster,
               .periods = {multicast.heartbeat_period(), multicast.round_trip_max()}},
-      random{~host.seed} {
+      random{~host.seed},
+      continuity{context, keeper, std::move(host.slate)} {
   context.use(std::move(host.roster));
 }
 

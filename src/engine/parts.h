@@ -42,6 +42,7 @@ struct Parts {
   Random random;
   custody::Outbox outbox{multicast};
   custody::Keeper keeper{context, outbox, events.on_synced};
+  custody::Continuity continuity;
   const bool is_first_start = keeper.latest().own.counter == 0 && !keeper.latest().own.recovering;
   custody::Disks disks{context, outbox};
   custody::LastNotes last_notes;
@@ -94,17 +95,9 @@ struct Parts {
   custody::ForkDetector fork_detector{
       context, outbox, random, keeper, replicator, fences, floors, floor_fetcher, events.on_contradiction};
   custody::Recollection recollection{context, keeper.latest().own};
-  custody::Startup startup{context,
-                           outbox,
-                           random,
-                           keeper,
-                           saver,
-                           replicator,
-                           fences,
-                           floors,
-                           fork_detector,
-                           retries,
-                           std::bind_front(&Parts::on_recovered, this)};
+  custody::Startup startup{
+      context,    outbox, random, keeper,        continuity, saver,
+      replicator, fences, floors, fork_detector, retries,    std::bind_front(&Parts::on_recovered, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread};
 
  private:

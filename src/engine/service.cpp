@@ -14,7 +14,8 @@ void Service::poll(Instant now) {
   // Where the stream has forked, a start may never settle. What it has saved must not wait for that.
   const bool rests = !term_ && parts_.keeper.has_forked(context_.self) && parts_.startup.has_read_log();
   if (!std::exchange(rests_, rests) && rests) take_up_log();
-  if (!parts_.startup.settled()) return;
+  if (retiring_ && parts_.saver.idle() && !parts_.startup.is_stopped()) stop(now);
+  if (!parts_.startup.settled() || parts_.startup.is_stopped()) return;
   if (!term_) {
     term_ = Term{.began_at = now, .raise_at = now + context_.periods.background()};
     take_up_log();
@@ -29,6 +30,12 @@ void Service::poll(Instant now) {
     lease_.on_raised(parts_.startup.raise_counter(now), now);
   }
   term_->was_leased |= renewal().at != kLongAgo;
+}
+
+// The last rise of the counter confirms the commits that wait.
+void Service::stop(Instant now) {
+  parts_.startup.stop(parts_.last_notes, now);
+  if (term_) lease_.on_raised(parts_.keeper.latest().own.counter, now);
 }
 
 void Service::take_up_log() {

@@ -15,14 +15,13 @@ class Service {
     for (const ledger::Member& former : context_.roster->former_members) lease_.forget(former.id);
   }
   void poll(Instant now);
-  Instant next_deadline() const { return term_ ? term_->raise_at : kNever; }
+  Instant next_deadline() const { return term_ && !parts_.startup.is_stopped() ? term_->raise_at : kNever; }
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void retire() { retiring_ = true; }
 
   bool has_begun() const { return term_ && parts_.startup.settled(); }
   // It can say what it has saved: in service, or halted for good with its log read.
   bool knows_log() const { return has_begun() || rests_; }
-  bool is_retiring() const { return retiring_; }
   bool was_leased() const { return term_ && term_->was_leased; }
   custody::Lease::Rise renewal() const { return lease_.renewal(context_.majority_peers()); }
   // When a client last waited for the peers' syncs.
@@ -40,6 +39,7 @@ class Service {
   };
 
   void take_up_log();
+  void stop(Instant now);
   // In this term.
   bool has_saved() const;
   bool awaits_proof(MemberId peer, Instant now);

@@ -58,6 +58,7 @@ class TestNetwork {
     void post(custody::Completion completion) override { completions.push_back(std::move(completion)); }
 
     store::MemoryFileSystem disk;
+    Bytes slate;  // which a boot empties
     std::deque<custody::Completion> completions;
     int polls = 0, jobs = 0, bulk_jobs = 0;
     bool has_news = false;
@@ -135,6 +136,8 @@ class TestNetwork {
     settings.multicast.self = member_at(index);
     Host host{node(index).disk, node(index), node(index).keys, roster, ++seed_};
     host.keys.push_back(test_key(index));
+    host.slate = {node(index).slate,
+                  [&slate = node(index).slate](ByteView bytes) { slate.assign(bytes.begin(), bytes.end()); }};
     auto engine = Engine::open(settings, std::move(host), now);
     ASSERT_TRUE(engine.ok()) << engine.status();
     node(index).engine = *std::move(engine);
@@ -147,6 +150,14 @@ class TestNetwork {
     node(index).completions.clear();
     node(index).engine.reset();
     node(index).liar.reset();
+  }
+  // As on SIGTERM.
+  void stop(std::size_t index) {
+    (*this)[index].retire(now);
+    node(index).has_news = true;
+    const Instant deadline = now + 5s;
+    while (now < deadline && !(*this)[index].retired(now)) step();
+    kill(index);
   }
   multicast::Multicast& turn_liar(std::size_t index) {
     kill(index);

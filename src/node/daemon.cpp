@@ -8,6 +8,7 @@
 
 #include "base/try.h"
 #include "node/allocator.h"
+#include "node/slate_file.h"
 
 namespace tallyrun::node {
 namespace {
@@ -86,8 +87,15 @@ absl::Status Daemon::open_engine() {
       .store = {.origin_directory = config_.origin_log,
                 .replica_directory = config_.replicas,
                 .cache_bytes = budget_.engine.cache_bytes}};
-  const engine::Host host{store::posix_file_system(), executors_, identity_.keys, identity_.roster_in_file,
-                          draw_seed()};
+  const absl::StatusOr<custody::Slate> slate =
+      open_slate(slate_file(identity_.roster->network, identity_.self));
+  if (!slate.ok()) {
+    log_.write(LogLevel::kWarning, "no_mark",
+               fmt::format("{}; so after a crash this node will wait for every member",
+                           std::string{slate.status().message()}));
+  }
+  const engine::Host host{store::posix_file_system(), executors_,  identity_.keys,
+                          identity_.roster_in_file,   draw_seed(), slate.value_or(custody::Slate{})};
   auto engine = engine::Engine::open(settings, host, std::chrono::steady_clock::now());
   TALLYRUN_TRY(engine);
   engine_ = *std::move(engine);

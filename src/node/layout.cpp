@@ -104,6 +104,7 @@ absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<
   in_parallel(members.size(), [&](std::size_t i) { outcomes[i] = lay_out(i); });
   for (const absl::Status& outcome : outcomes) TALLYRUN_TRY(outcome);
 
+  layout.network = roster.network;
   roster.fit_voters();
   TALLYRUN_TRY(found(roster, layout.governor_keys));
   TALLYRUN_TRY(write_text_file(layout.roster, ledger::to_toml(roster)));
@@ -115,6 +116,7 @@ absl::StatusOr<Layout> read_layout(const Path& directory) {
   Layout layout = layout_in(root);
   const absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(layout.roster);
   TALLYRUN_TRY(roster);
+  layout.network = roster->network;
   for (const ledger::Member& listed : roster->members) {
     const absl::StatusOr<LaidOutMember> member = read_member(root / listed.name, listed.id);
     TALLYRUN_TRY(member);

@@ -30,6 +30,7 @@ struct Layout {
   std::filesystem::path roster;
   std::vector<std::filesystem::path> governor_keys;  // any two are a quorum
   std::vector<LaidOutMember> members;
+  ledger::NetworkId network{};
 };
 
 // Refuses a directory that holds a network already. The data directories are formatted as a new member's,

@@ -112,7 +112,10 @@ class Packages(unittest.TestCase):
         (command,) = self.unit_values("ExecStart")
         command = [f"{self.root}{word}" if word.startswith("/") else word for word in command.split()]
         trace = scratch(self) / "trace"
-        node = Process(self, trace.with_name("log"), "strace", "--daemonize", "-f", "-qq", "-o", trace, *command)
+        self.assertEqual(self.unit_values("RuntimeDirectoryPreserve"), ["yes"])  # or a crash would cost the mark
+        runtime = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        tracer = "env", f"RUNTIME_DIRECTORY={runtime}", "strace", "--daemonize", "-f", "-qq", "-o", trace
+        node = Process(self, trace.with_name("log"), *tracer, *command)
         node.start()
         peer.start()
         run(self.program, "status", "--config", config, "--wait", PATIENCE)
@@ -120,9 +123,10 @@ class Packages(unittest.TestCase):
         run(self.program, "submit", "--config", config, "--key", key, "--wait", "all", "installed")
         self.assertEqual(run(self.program, "tail", "--config", config, "--raw", "-n", 1), "installed\n")
         self.assertEqual(node.stop(signal.SIGTERM), 0)
-        self.assert_allowed(trace.read_text(), writable=data)
+        self.assert_allowed(trace.read_text(), writable=(data, runtime))
+        self.assertEqual(len(list(runtime.glob("*.mark"))), 1)
 
-    def assert_allowed(self, trace: str, writable: Path):
+    def assert_allowed(self, trace: str, writable: tuple[Path, ...]):
         """No systemd runs here to enforce the unit, so we compare what the node did with what the unit allows."""
         allowed = set()
         for value in self.unit_values("SystemCallFilter"):
@@ -135,7 +139,7 @@ class Packages(unittest.TestCase):
         self.assertEqual(families - set(self.unit_values("RestrictAddressFamilies")[0].split()), set())
         self.assertNotIn("PROT_WRITE|PROT_EXEC", trace)
         written = re.findall(r'"(/[^"]*)", O_(?:WRONLY|RDWR)', trace)
-        self.assertEqual({Path(file).is_relative_to(writable) for file in written}, {True})
+        self.assertEqual({any(map(Path(file).is_relative_to, writable)) for file in written}, {True})
 
     def test_both_clients_work_as_installed(self):
         (member,) = start(lay_out(self, 1))

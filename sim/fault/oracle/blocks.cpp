@@ -65,6 +65,7 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
                    header.first_sequence, header.next_sequence());
   const Machine& machine = world_.machine(origin);
   entry->sealed_at = world_.timeline.now();
+  record(origin).away_at.clear();
   entry->sealed_in_run = entry->written_in_run = machine.run();
   entry->roster = machine.roster();
   if (!record(origin).hostile) check_uptake(*entry);

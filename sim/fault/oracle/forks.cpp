@@ -12,7 +12,8 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
   if (lost.brought_back_at > world_.machine(origin).started_at()) return true;
   const auto has_lied = [&](MemberId member) { return record(member).has_lied; };
   const auto was_waived = [&](MemberId member) {
-    return own.waived_at.contains(member) && own.waived_at.at(member) >= lost.sealed_at;
+    return own.waived_at.contains(member) && !own.back_in_time.contains(member) &&
+           own.waived_at.at(member) >= lost.sealed_at;
   };
   const auto did_not_count = [&](MemberId member) { return has_lied(member) || was_waived(member); };
   // One that was not heard may hand the block on: to a member that is new, has lost its promise, or has not
@@ -56,17 +57,18 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
            (own.cut_off_until > own.rewound_at || world_.setup.weather.loss > 0 ||
             record(holder).disturbed_until > own.rewound_at);
   };
-  return may_have_missed_rewind(origin, lost.sealed_at) && std::ranges::all_of(missed, was_out_of_earshot);
+  return may_have_false_voucher(origin) && std::ranges::all_of(missed, was_out_of_earshot);
 }
 
-// A node saves only under a lease, so its last block tells how long it went on after the copy was made. A
-// batch that was admitted at the lease's end is sealed a little later.
-bool Oracle::may_have_missed_rewind(MemberId member, Moment deed) {
-  const Record& own = record(member);
-  if (own.rewound_at < deed || world_.machine(member).settings().custody.restart_needs_everyone) return false;
-  const Moment noticeable_at = own.rewound_to + std::min<Duration>(own.lease_max + 1s, 10s);
-  return world_.chronicle.stream(member).end()->sealed_at < noticeable_at ||
-         may_have_forgotten(member, own.rewound_to, noticeable_at);
+// A start that does not hear everybody relies on vouchers. One that lies, or has been rewound too, may be
+// wrong.
+bool Oracle::may_have_false_voucher(MemberId member) {
+  const auto may_be_wrong = [&](const Machine& other) {
+    const Record& its = record(other.id());
+    return other.id() != member && (!its.is_truthful() || its.rewound_at >= 0s);
+  };
+  return !world_.machine(member).settings().custody.restart_needs_everyone &&
+         record(member).has_spare_proof && std::ranges::any_of(world_.machines, may_be_wrong);
 }
 
 void Oracle::on_restored(MemberId member, Entry& entry) {

@@ -81,7 +81,7 @@ class Oracle {
   bool still_counts(const Entry& floor, const std::vector<MemberId>& honest);
 
   bool may_replace(const Entry& lost, const std::vector<MemberId>& holders);
-  bool may_have_missed_rewind(MemberId member, Moment deed);
+  bool may_have_false_voucher(MemberId member);
   void check_history(MemberId member, Entry& entry);
   bool have_all_forgotten(const Entry& entry);
   bool passes_for_new(const Entry& entry);
@@ -107,6 +107,7 @@ class Oracle {
   void check_survivors(const Entry& entry, MemberId leaver);
 
   void on_settled(MemberId member, std::string_view text);
+  void end_waivers(Machine& machine, const multicast::Status& status);
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
 
   World& world_;

@@ -43,6 +43,10 @@ struct Record {
   Moment key_retired_at = kNone;
 
   // Its starts.
+  enum class Start { kNeedsMajority, kMayNeedAll, kNeedsAll };
+  Start next_start = Start::kMayNeedAll;  // by how its last run ended
+  bool has_spare_proof = false;  // a copy of its disk, or another machine, may once have passed for its last
+  bool is_stopping = false;      // in this run
   bool is_recovering = false;
   Moment recovered_in = kNone;  // the beginning of the run in which it last ended a recovery
   Moment settled_at = kNone;
@@ -50,8 +54,11 @@ struct Record {
   std::set<MemberId> heard;               // by its own word, when it last settled
   std::map<MemberId, Moment> unheard_at;  // the last time that it settled without each
   // Living members that its operator has waived, and when.
-  std::map<MemberId, Moment> waivers;     // in this run, which is as long as they last
-  std::map<MemberId, Moment> waived_at;   // for a start that then settled
+  std::map<MemberId, Moment> waivers;    // in this run, which is as long as they last
+  std::map<MemberId, Moment> waived_at;  // for a start that then settled
+  // Of those that were absent when they were waived: when each was last not heard, until the next save.
+  std::map<MemberId, Moment> away_at;
+  std::set<MemberId> back_in_time;
   std::map<MemberId, Moment> counted_at;  // the last time that it settled on the answer of each
 
   // Its status and its log.
@@ -71,8 +78,16 @@ struct Record {
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
 
   void begin_run() {
-    is_recovering = false;
+    is_recovering = is_stopping = false;
     waivers.clear();
+    away_at.clear();
+  }
+  void on_stop() {
+    is_stopping = has_spare_proof = true;
+    next_start = Start::kMayNeedAll;
+  }
+  void on_boot() {
+    if (next_start == Start::kNeedsMajority) next_start = Start::kNeedsAll;
   }
   Moment forgot_at() const { return lapses.empty() ? kNone : lapses.back().at; }
   bool was_disturbed(Moment from, Moment until) const {

@@ -46,12 +46,25 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
   const ledger::Roster& roster = *world_.machine(member).roster();
   const std::size_t members = roster.members.size() + (roster.find(member) ? 0 : 1);
   own.heard.insert(member);
-  const bool needs_all =
-      own.is_recovering || world_.machine(member).settings().custody.restart_needs_everyone;
+  const bool needs_all = own.is_recovering || own.next_start == Record::Start::kNeedsAll ||
+                         world_.machine(member).settings().custody.restart_needs_everyone;
   const bool has_heard_enough =
       needs_all ? own.heard.size() == members : 2 * own.heard.size() > members || text.ends_with(" more");
   world_.trace.expect(has_heard_enough, "a start hears enough", "{} says: {}", member, text);
+  own.next_start = Record::Start::kMayNeedAll;  // until it has stored this
   if (std::exchange(own.is_recovering, false)) own.recovered_in = world_.machine(member).started_at();
+}
+
+// A waiver is no excuse if its member has been back for a second, with time to speak, before the next save.
+void Oracle::end_waivers(Machine& machine, const multicast::Status& status) {
+  Record& own = record(machine.id());
+  const Moment now = world_.timeline.now();
+  for (const multicast::MemberStatus& other : status.members) {
+    const auto away = own.away_at.find(other.id);
+    if (away == own.away_at.end()) continue;
+    if (!other.live || record(other.id).disturbed_until > away->second) away->second = now;
+    if (now - away->second > 1s) own.back_in_time.insert(other.id);
+  }
 }
 
 void Oracle::inspect(Machine& machine) {
@@ -63,6 +76,10 @@ void Oracle::inspect(Machine& machine) {
     trace.say(Detail::kFaults, "{} is {}: {}", member, name_of(status.custody.state), status.custody.detail);
     trace.count(fmt::format("state: {}", name_of(status.custody.state)));
   }
+  if (Record& own = record(member);
+      own.state == custody::State::kServing && !own.is_stopping && own.harmed_at < machine.started_at())
+    own.next_start = Record::Start::kNeedsMajority;
+  end_waivers(machine, status.multicast);
   if (status.custody.counters.jumps > 0) trace.count("repair: a jump to a checkpoint");
   if (status.custody.counters.blocks_mended > 0) trace.count("repair: a block mended");
   if (status.custody.counters.blocks_rejected > 0) trace.count("repair: a block rejected");

@@ -43,7 +43,8 @@ bool Oracle::is_blind(MemberId witness, MemberId member, Moment from, Moment unt
   // The member's own garbage may have replaced what a witness kept.
   return witness == member || record(member).has_babbled || past.dead || past.has_lied ||
          !world_.registry.is_member(witness) || has_lapsed(past, from, until) ||
-         was_left_out(record(member).unheard_at) || was_left_out(record(member).waived_at);
+         (was_left_out(record(member).unheard_at) && may_have_false_voucher(member)) ||
+         was_left_out(record(member).waived_at);
 }
 
 // Its roster had the member, and nothing came between the two for a whole lease.

@@ -5,8 +5,11 @@ namespace tallyrun::custody {
 void Fences::follow_roster(Instant now) {
   peers_.resize(std::max(peers_.size(), context_.id_limit), {now, now});
   std::vector<PeerMemory>& memories = memory_.change(kNever);
-  memories.resize(std::max(memories.size(), peers_.size()),
-                  {.intact = !memory_.keeper().latest().own.recovering});
+  // A newcomer knows nothing of what the older members did before it came.
+  while (memories.size() < peers_.size()) {
+    const bool is_older = !context_.is_founder() && member_at(memories.size()) < context_.self;
+    memories.push_back({.intact = !memory_.keeper().latest().own.recovering && !is_older});
+  }
   for (const MemberId peer : context_.origins) {
     const PeerMemory& memory = memories[index_of(peer)];
     replicator_.set_gate(peer, {memory.promised, memory.limit}, now);
@@ -47,6 +50,7 @@ void Fences::keep(MemberId peer, const Attestation& attestation, bool in_service
 }
 
 bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, Instant now) {
+  const bool vouches = memory.promised == claim.run || (memory.vouches && memory.promised == claim.attempt);
   // The peer believes only its own signature, so it could not outbid a promise that lacks it.
   const std::optional<Attestation>& proof = memory.proof_of_promise();
   if (claim.incarnation < memory.promised &&
@@ -61,6 +65,7 @@ bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, I
     if (proof) replicator_.restart(peer, now);
     memory.promised = claim.incarnation;
     memory.settled = false;
+    memory.vouches = vouches;
   }
   // A note from before the origin settled may come after one from its previous run, and so pass for new.
   if (claim.settled || !memory.settled) memory.limit = claim.adopted;
@@ -112,7 +117,7 @@ void Fences::describe(MemberId peer, Note& note) const {
   const bool is_intact = stored.intact && memory_.latest()[index_of(peer)].intact;
   if (stored.settled && !at(peer).wants_claim && is_intact) return;
   const ledger::Tip& tip = replicator_.taken(peer);
-  note.answer = Answer{tip.offset, Landmark::at(tip), is_intact};
+  note.answer = Answer{tip.offset, Landmark::at(tip), is_intact, stored.vouches};
   note.kept = stored.served;
 }
 

@@ -30,6 +30,11 @@ void IncarnationEnds::end_start(Instant now) {
   }
 }
 
+void IncarnationEnds::on_known_to_elders(Instant now) {
+  if (std::exchange(is_known_, true)) return;
+  for (const MemberId origin : context_.origins) release(origin, now);
+}
+
 void IncarnationEnds::on_note(MemberId origin, const Note& note, bool is_fresh, Instant now) {
   Stream& stream = streams_[origin];
   if (note.claim) stream.previous.reset();
@@ -63,7 +68,7 @@ std::optional<Offset> IncarnationEnds::limit(MemberId origin, ledger::Incarnatio
                                              ledger::Incarnation present, Instant now) {
   Stream& stream = streams_[origin];
   const Duration patience = context_.periods.lease();
-  if (!stream.heard && now - starting_since_ < patience) {
+  if ((!is_known_ && origin != context_.self) || (!stream.heard && now - starting_since_ < patience)) {
     stream.waits = true;
     return std::nullopt;
   }

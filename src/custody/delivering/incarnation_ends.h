@@ -22,6 +22,8 @@ class IncarnationEnds {
   // origin is heard, or until the start has settled without it.
   void begin_start(Instant now) { starting_since_ = now; }
   void end_start(Instant now);
+  // Until then every other stream waits: a start on an old disk would not ask a member that too few know of.
+  void on_known_to_elders(Instant now);
   // After the fence has followed the note. `is_fresh`: it was written since this node's start, and the
   // node's roster is current.
   void on_note(MemberId origin, const Note& note, bool is_fresh, Instant now);
@@ -52,6 +54,7 @@ class IncarnationEnds {
   const std::function<void(MemberId, Instant)> restart_;
   MemberMap<Stream> streams_;
   Instant starting_since_ = kLongAgo;
+  bool is_known_ = context_.is_founder();
 };
 
 }  // namespace tallyrun::custody

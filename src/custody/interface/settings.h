@@ -13,8 +13,8 @@ struct Settings {
   std::size_t payload_bytes_max = 16 << 20;
   // A start reads at least this much of the log, if it is retained, to answer retries with their receipts.
   std::uint64_t replay_bytes = 256 << 20;
-  // Every start waits for every member. No rewind can then go unnoticed, but one absent member keeps
-  // a restarted node from saving.
+  // Every start waits for every member, also after a clean stop or a mere crash. It then relies on no
+  // voucher, but one absent member keeps a restarted node from saving.
   bool restart_needs_everyone = false;
 
   std::size_t block_bytes_max() const { return payload_bytes_max + 1024; }

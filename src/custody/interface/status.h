@@ -10,7 +10,7 @@
 namespace tallyrun::custody {
 
 enum class State {
-  kStarting,    // asking a majority whether its disk is current
+  kStarting,    // asking its peers whether its disk is current
   kRecovering,  // its disk is empty, old or damaged: hearing every member, and fetching its own stream
   kServing,
   kNoMajority,     // out of touch with a majority: delivers, but does not save

@@ -13,7 +13,7 @@ Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_
 absl::Status Keeper::format(store::Archive& archive) {
   if (!archive.opening().origin.empty)
     return absl::FailedPreconditionError("the directory has been used before");
-  return archive.put(kRecord, encode(Memory{}));
+  return archive.put(kRecord, encode(Memory{.continuity = {.stopped = true}}));
 }
 
 void Keeper::hurry(Instant now) {

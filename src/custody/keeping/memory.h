@@ -21,6 +21,15 @@ struct OwnMemory {
   bool operator==(const OwnMemory&) const = default;
 };
 
+// How the node's last run ended.
+struct ContinuityMemory {
+  ledger::Incarnation run = 0;      // the last that has settled
+  std::vector<MemberId> witnesses;  // of its clean stop, by rising id
+  bool stopped = false;             // the last process has written all that it ever will
+
+  bool operator==(const ContinuityMemory&) const = default;
+};
+
 struct PeerMemory {
   // The fence: of the peer's incarnations before `promised`, blocks are taken only as far as `limit`.
   ledger::Incarnation promised = 0;
@@ -28,6 +37,7 @@ struct PeerMemory {
   bool settled = false;  // the limit is final, and nothing past it was taken
   bool intact =
       false;  // unless this disk was lost or rewound, and the peer has not been seen in service since
+  bool vouches = false;  // before `promised`, it had promised only what that start's claim names
   // The peer's latest word in service, and that of a start which has not got so far.
   std::optional<Attestation> served, claimed;
 
@@ -91,6 +101,7 @@ struct Reservation {
 // needs one write a period however many members there are. Each section has one writer.
 struct Memory {
   OwnMemory own;                                 // Startup
+  ContinuityMemory continuity;                   // Continuity
   std::vector<PeerMemory> peers;                 // Fences; by member
   ConsumerMemory consumers;                      // Consumers
   std::map<MemberId, Fork> forks;                // ForkDetector

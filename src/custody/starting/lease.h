@@ -7,8 +7,8 @@
 
 namespace tallyrun::custody {
 
-// An origin saves only while a majority has synced a recent value of its counter. So a copy of its disk
-// that is older than one lease is known to be old by any majority.
+// An origin saves only while a majority has synced a recent value of its counter. So one that is
+// cut off soon stops, and the peers can tell a copy of its disk that is older than a lease by its counter.
 class Lease {
  public:
   struct Rise {

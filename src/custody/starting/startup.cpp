@@ -24,6 +24,8 @@ void Startup::begin(Instant now) {
 
 void Startup::bid_above(ledger::Incarnation known, Instant now) {
   const std::uint64_t starts = (std::max(known, incarnation()) >> kRandomBits) + (recovering() ? kLeap : 1);
+  run_ = continuity_.run();
+  attempt_ = incarnation();
   memory_.change(now).incarnation = starts << kRandomBits | random_.below(1 << kRandomBits);
   survey_.forget();
   adopted_ = 0;
@@ -32,7 +34,7 @@ void Startup::bid_above(ledger::Incarnation known, Instant now) {
 
 std::optional<Claim> Startup::claim() const {
   if (memory_.stored().incarnation != incarnation()) return std::nullopt;
-  return Claim{incarnation(), adopted_, settled()};
+  return Claim{incarnation(), adopted_, settled(), run_, attempt_};
 }
 
 // Once it has saved, the stream has gone on, and what contradicts that is a fork.
@@ -66,7 +68,7 @@ void Startup::end_waiver(MemberId peer, const Note& note, Instant now) {
   if (note.held.next <= end().next_sequence && note.floor_held <= end().height) return;
   outbox_.warn("recovery",
                context_.name_of(peer) + " was waived, but is back with more of this node's stream");
-  awaits_everyone_ = true;
+  continuity_.distrust();
   begin(now);
 }
 
@@ -123,13 +125,32 @@ void Startup::waive(MemberId peer, Instant now) {
   survey_at_ = now;
 }
 
+void Startup::stop(const LastNotes& notes, Instant now) {
+  stopped_ = true;
+  if (phase_ == Phase::kSurveying) return continuity_.on_stop({}, now);
+  raise_counter(now);
+  continuity_.on_stop(witnesses_among(notes, now), now);
+}
+
+// Those who know this run and are alive. If they are few, the network is being shut down, and any may come
+// back.
+std::vector<MemberId> Startup::witnesses_among(const LastNotes& notes, Instant now) const {
+  std::vector<MemberId> all, live;
+  for (const MemberId peer : context_.peers) {
+    if (notes.of(peer).promised != incarnation()) continue;
+    all.push_back(peer);
+    if (context_.carrier.is_live(peer, now)) live.push_back(peer);
+  }
+  return live.size() >= context_.majority_peers() ? live : all;
+}
+
 void Startup::poll(Instant now) {
   const std::uint64_t floor_height = floor().tip.height;
   if (std::exchange(floor_seen_, floor_height) != floor_height && floor_height > end().height && may_doubt())
     doubt("the floor of this node's stream lies beyond its log", now);
   if (phase_ == Phase::kStoring && memory_.stored().counter == memory_.latest().counter)
     phase_ = Phase::kSettled;
-  if (phase_ != Phase::kSurveying || now < survey_at_) return;
+  if (now < next_deadline()) return;
   survey_at_ = now + context_.periods.hurried();
   survey(now);
 }
@@ -137,9 +158,8 @@ void Startup::poll(Instant now) {
 void Startup::survey(Instant now) {
   const Survey::Tally tally = survey_.tally(now);
   if (memory_.stored().recovering) fetch_own_stream(std::max(tally.end_named, floor().tip.offset), now);
-  const bool everybody = recovering() || awaits_everyone_;
   const bool may_settle =
-      survey_.is_enough(tally, everybody, now) && has_roster_spread(tally, now) && claim();
+      survey_.is_enough(tally, needs_everybody(tally), now) && has_roster_spread(tally, now) && claim();
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
   if (overdue) adopted_ = std::max(adopted_, held_by_peers(tally));
@@ -148,9 +168,11 @@ void Startup::survey(Instant now) {
   inquire(tally, now);
   confirm(tally);
   if (!stands_on_floor()) return;
-  // Damage may keep the log from being read for ever. What lies before it must not depend on this disk alone.
+  // An absent member or damage may hold the start up for ever, and the log must not depend on this disk
+  // alone. Only a start that heard everybody could have gone on without its last blocks, so one voucher rules
+  // that out.
   const bool is_vouched_for =
-      !recovering() && tally.ahead.empty() && (tally.intact > 0 || tally.silent.empty());
+      !recovering() && tally.ahead.empty() && (!tally.vouchers.empty() || tally.silent.empty());
   if (overdue && (may_settle || is_vouched_for)) adopted_ = std::max(adopted_, end().offset);
 
   if (!replay_.advance(replay_from(), end().offset, now)) return;
@@ -160,6 +182,10 @@ void Startup::survey(Instant now) {
   // Peers may have taken, since they answered, what it has adopted on the word of a holder that is gone.
   if (may_settle && adopted_ > end().offset) return bid_above(incarnation(), now);
   if (may_settle) settle(tally, now);
+}
+
+bool Startup::needs_everybody(const Survey::Tally& tally) const {
+  return recovering() || context_.settings.restart_needs_everyone || !continuity_.is_last(tally.vouchers);
 }
 
 // An answer that ends in damage cannot be compared with the log, and counts as far as the damage goes.
@@ -251,12 +277,25 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
     on_recovered_(now);
     evidence_.on_recovered(memory);
   }
+  continuity_.on_settled(incarnation(), now);
   adopted_ = end().offset;
   phase_ = Phase::kStoring;
   const std::vector<MemberId> missing = tally.missing();
   outbox_.inform(
       "start", fmt::format("incarnation {} goes on from sequence {}{}{}", incarnation(), end().next_sequence,
                            missing.empty() ? "" : ", without an answer from ", context_.names_of(missing)));
+}
+
+std::string_view Startup::advice_on_waivers() const {
+  if (recovering()) return "; an operator may waive members that are gone for good";
+  if (continuity_.run() == 0)
+    return "; it is safe to waive them if this member has never saved a batch, on this disk or on another";
+  return continuity_.has_ended_here()
+             ? "; it is safe to waive them if this node last ran on this very disk, and it is not a restored "
+               "copy"
+             : "; after a loss of power, or on a restored copy, any member may hold what the disk lacks. It "
+               "is safe "
+               "to waive them if this node last ran on this very disk, and it is not a restored copy";
 }
 
 Hindrance Startup::hindrance(Instant now) const {
@@ -267,8 +306,7 @@ Hindrance Startup::hindrance(Instant now) const {
   };
   const bool awaits_missing = survey_.awaits_missing(now);
   if (awaits_missing && !tally.silent.empty())
-    return blame("waiting for an answer from", tally.silent,
-                 recovering() ? "; an operator may waive members that are gone for good" : "");
+    return blame("waiting for an answer from", tally.silent, advice_on_waivers());
   if (awaits_missing && !tally.with_newer_roster.empty())
     return blame("fetching a newer roster from", tally.with_newer_roster);
   if (now < spreading_until_.value_or(now))

@@ -2,6 +2,7 @@
 
 #include "custody/checking/fork_detector.h"
 #include "custody/saving/saver.h"
+#include "custody/starting/continuity.h"
 #include "custody/starting/evidence.h"
 #include "custody/starting/replay.h"
 #include "custody/starting/survey.h"
@@ -16,22 +17,23 @@ struct Hindrance {
 
 // Finds out where this node's stream ends, which its own disk cannot say.
 //
-// It claims a new incarnation, and peers answer with what they know. If an intact majority shows nothing
-// newer than the disk, the start is ordinary. Otherwise the node is recovering: it hears every member and
-// fetches the longest tail. Then it rebuilds the retry state, and settles. Evidence that comes later, but
-// before the first save, makes it begin again.
+// It claims a new incarnation, and peers answer with what they know. If the continuity shows that the disk is
+// the last, an intact majority is enough; otherwise it hears every member. If one shows something newer than
+// the disk, the node is recovering, and fetches the longest tail. Then it rebuilds the retry state, and
+// settles. Evidence that comes later, but before the first save, makes it begin again.
 class Startup {
  public:
   // The disk was old or empty.
   using OnRecovered = std::function<void(Instant now)>;
 
   Startup(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::own> memory,
-          const Saver& saver, Replicator& replicator, Fences& fences, const Floors& floors,
-          ForkDetector& fork_detector, RetryState& retries, OnRecovered on_recovered)
+          Continuity& continuity, const Saver& saver, Replicator& replicator, Fences& fences,
+          const Floors& floors, ForkDetector& fork_detector, RetryState& retries, OnRecovered on_recovered)
       : context_{context},
         outbox_{outbox},
         random_{random},
         memory_{memory},
+        continuity_{continuity},
         saver_{saver},
         replicator_{replicator},
         fences_{fences},
@@ -53,13 +55,19 @@ class Startup {
   void waive(MemberId peer, Instant now);
   // Once it has settled.
   std::uint64_t raise_counter(Instant now) { return ++memory_.change(now).counter; }
+  // A clean stop, once nothing is being saved. The start goes no further, and the counter rises for the last
+  // time.
+  void stop(const LastNotes& notes, Instant now);
+  bool is_stopped() const { return stopped_; }
   void poll(Instant now);
-  Instant next_deadline() const { return phase_ == Phase::kSurveying ? survey_at_ : kNever; }
+  Instant next_deadline() const { return phase_ == Phase::kSurveying && !stopped_ ? survey_at_ : kNever; }
 
   // Nothing until the incarnation is stored.
   std::optional<Claim> claim() const;
   ledger::Incarnation incarnation() const { return memory_.latest().incarnation; }
   bool settled() const { return phase_ == Phase::kSettled; }
+  // In this start or an earlier one. Over half of its elders then knew of it.
+  bool has_ever_settled() const { return memory_.latest().counter > 0 || evidence_.counter() > 0; }
   // The retry state covers the whole log. This needs no peer.
   bool has_read_log() const { return replay_.has_reached(end().offset); }
   // An old disk may end in blocks that were replaced since, so no more than this is handed to others.
@@ -73,6 +81,9 @@ class Startup {
   enum class Phase { kSurveying, kStoring, kSettled };
 
   bool recovering() const { return memory_.latest().recovering; }
+  bool needs_everybody(const Survey::Tally& tally) const;
+  std::string_view advice_on_waivers() const;
+  std::vector<MemberId> witnesses_among(const LastNotes& notes, Instant now) const;
   bool may_doubt() const;
   bool listens_to(MemberId peer) const;
   void end_waiver(MemberId peer, const Note& note, Instant now);
@@ -95,6 +106,7 @@ class Startup {
   Outbox& outbox_;
   Random& random_;
   Kept<&Memory::own> memory_;
+  Continuity& continuity_;
   const Saver& saver_;
   Replicator& replicator_;
   Fences& fences_;
@@ -107,12 +119,13 @@ class Startup {
   std::set<MemberId> overruled_;
   std::set<MemberId> late_witnesses_;  // each may make the node begin again only once
   Phase phase_ = Phase::kSurveying;
+  ledger::Incarnation run_ = 0, attempt_ = 0;  // before the present one
   Offset adopted_ = 0, vouched_ = 0;
   std::uint64_t floor_seen_ = 0;
   Instant began_at_, survey_at_, inquire_at_;
   std::optional<Instant> spreading_until_;
   std::optional<Landmark> confirmed_floor_;
-  bool awaits_everyone_ = context_.settings.restart_needs_everyone;
+  bool stopped_ = false;
   bool confirming_ = false;
   std::optional<ledger::Incarnation> yielded_;  // which had written the blocks that it gave up
 };

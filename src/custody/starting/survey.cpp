@@ -45,6 +45,7 @@ Survey::Tally Survey::tally(Instant now) const {
       continue;
     }
     tally.intact += answer.intact ? 1 : 0;
+    if (answer.intact && answer.vouches) tally.vouchers.push_back(peer);
     tally.end_counted = std::max(tally.end_counted, answer.end);
   }
   return tally;
@@ -58,11 +59,11 @@ bool Survey::is_enough(const Tally& tally, bool everybody, Instant now) {
   if (everybody || 2 * tally.intact < peers) return false;
   majority_since_ = majority_since_.value_or(now);
 
-  // Stragglers get longer if they are alive. So they do in a network of odd size, where exactly half of the
-  // peers make a majority with the origin, and so does the other half, which may have renewed its lease.
+  // Stragglers get longer if they are alive. They would know better if a voucher has lied, or was rewound
+  // too.
   const Periods& periods = context_.periods;
   const auto is_live = [&](MemberId peer) { return context_.carrier.is_live(peer, now); };
-  const bool is_patient = 2 * tally.intact == peers || std::ranges::any_of(missing, is_live);
+  const bool is_patient = std::ranges::any_of(missing, is_live);
   return now - *majority_since_ >= (is_patient ? periods.lease() : periods.exchange()) &&
          now - tally.contested_at >= periods.exchange();
 }

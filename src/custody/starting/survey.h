@@ -20,7 +20,8 @@ class Survey {
     std::map<MemberId, Landmark> ahead;  // their ends are not known to lie on this node's log
     Instant contested_at = kLongAgo;     // when the last of those who name more first answered
 
-    std::size_t intact = 0;  // of the answers that count
+    std::size_t intact = 0;          // of the answers that count
+    std::vector<MemberId> vouchers;  // of those that are intact
     Offset end_counted = 0, end_named = 0;
     std::vector<MemberId> with_older_roster;
 

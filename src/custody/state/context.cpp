@@ -31,6 +31,18 @@ bool Context::is_leaving(MemberId member) const {
   return entry != nullptr && entry->leaving;
 }
 
+bool Context::is_founder() const { return roster->chain().front()->find(self) != nullptr; }
+
+std::vector<MemberId> Context::elders() const {
+  const ledger::Roster* before = roster.get();
+  while (before->parent.roster && before->find_present_or_former(self)) before = before->parent.roster.get();
+  std::vector<MemberId> members;
+  for (const ledger::Member& member : before->members) {
+    if (member.id != self) members.push_back(member.id);
+  }
+  return members;
+}
+
 bool Context::is_voter(MemberId member) const {
   const ledger::Member* entry = roster->find(member);
   return entry != nullptr && entry->voter;

@@ -39,6 +39,9 @@ struct Context {
   // How many stayers make a majority of the members that are not leaving, with this node if it is one.
   std::size_t majority_stayers() const;
   bool is_leaving(MemberId member) const;
+  bool is_founder() const;
+  // The other founders or, of a member that joined later, those who were there before it. Some may have left.
+  std::vector<MemberId> elders() const;
   bool is_voter(MemberId member) const;
   // The newest of this member's keys that it has the secret of. Null once it has left the roster.
   const ledger::SigningKey* signing_key() const;

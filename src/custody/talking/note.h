@@ -23,6 +23,8 @@ struct Claim {
   // How much of the earlier incarnations' blocks is adopted: so far or, once settled, for good.
   Offset adopted = 0;
   bool settled = false;
+  // By its disk: the last incarnation that had settled before this one, and the last that had been claimed.
+  ledger::Incarnation run = 0, attempt = 0;
 
   bool operator==(const Claim&) const = default;
 };
@@ -30,8 +32,9 @@ struct Claim {
 // How much of the claimant's stream a peer has, once it has synced a fence. A floor counts as had.
 struct Answer {
   Offset end = 0;
-  Landmark landmark;    // at `end`
-  bool intact = false;  // it has not lost its memory of the claimant
+  Landmark landmark;     // at `end`
+  bool intact = false;   // it has not lost its memory of the claimant
+  bool vouches = false;  // it knew the claim's run, and has known no start since but that disk's
 
   bool operator==(const Answer&) const = default;
 };

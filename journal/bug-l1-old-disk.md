@@ -1,0 +1,32 @@
+# L1: an old disk passed for the current one
+
+**How it showed.** Among three, a backup of any age and one peer down were enough: a batch that a majority had held was replaced, and two ledgers differed.
+At any size a fresh snapshot did it, while the holder of the tail was away. Newcomers counted as witnesses of a member that they had never heard.
+
+**Cause.** A start went on when a majority showed nothing newer. [That cannot be safe](short-rewinds.md): a copy looks like the disk after a crash.
+
+**The fix.** A start hears every member, unless it [proves that its disk is the last](../docs/custody.md#is-this-disk-the-last): by the witnesses of a clean stop, or by a mark
+that dies with the boot. `src/custody/starting/continuity.h` has the rule, and `model/old_disk.pml` checks it. Four things came out of the design.
+
+- *A start that dies before it settles must not use up its witnesses,* or a crash loop ends in a wait for everyone. So a peer vouches through a chain of such starts, and the mark
+  carries the proof that the first of them had. A mark that counted for itself would launder an old copy by one crash.
+- *The mark breaks a tie.* Otherwise a planned restart among three would wait where a `kill -9` does not.
+- *An image of a formatted disk is an old copy too.* Formatting counts as a clean stop, whose witnesses follow from the roster.
+- *A newcomer waits for its own first start,* and not for each origin's word: it must also get a dead member's stream. Over half of its elders then know of it. From four elders on,
+  two of those are not the origin. With fewer it may be one, and a second fault, the loss of that member's disk, can hide the newcomer. Asking for two would have stopped three members, of which one is dead, from taking a fourth.
+
+`Evidence::is_news` still ignores a later start with a lower counter. That no longer matters: a peer that knows such a start does not vouch.
+
+**Tests.** `OldCopy.…`, `Newcomers.…` and `MinorityAbsent.…` in `src/engine/old_disk_test.cpp`. The fault simulator draws planned stops, moves to another machine, and copies of both
+running and stopped nodes, and no longer excuses a rewind that no witness could notice.
+
+**Cost.** While a member is absent, these now wait for it or for a waiver:
+
+| start | waits |
+| --- | --- |
+| after a loss of power, a crash of the kernel, or a crash of a container that takes `/dev/shm` with it | always. Until then it does not resume named consumers either |
+| after a planned stop and a reboot | if half of the peers that were live at the stop are gone |
+| the first | if half of its elders are absent: one, when three members are founded or two take a third |
+
+A restart in a network of odd size no longer waits a lease for the absent half. Each sync of the origin log costs a write of 64 bytes to memory. A claim has two more numbers, an answer one more
+byte, and the `custody` record one more section.

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+
+#include "base/bytes.h"
+
+namespace tallyrun::custody {
+
+// A few bytes that outlive the process, but not the machine's boot, and that no copy of the disks contains.
+// A host that has no such place leaves it as it is here.
+struct Slate {
+  Bytes found;
+  // Replaces them, before it returns. If it cannot, the next process must find nothing.
+  std::function<void(ByteView)> write = [](ByteView) {};
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,57 @@
+#include "custody/starting/continuity.h"
+
+namespace tallyrun::custody {
+
+Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate)
+    : context_{context}, memory_{memory}, slate_{std::move(slate)} {
+  ContinuityMemory& disk = memory_.change(kNever);
+  if (std::exchange(disk.stopped, false)) {
+    proof_ = Proof::kStop;
+    // Formatting counts as a clean stop. Every copy of that disk must name the same witnesses.
+    if (disk.run == 0) disk.witnesses = context_.elders();
+  }
+  const std::optional<Mark> mark = parse_struct<Mark>(slate_.found);
+  if (mark && fits(*mark)) proof_ = std::max(proof_, mark->proof);
+}
+
+bool Continuity::fits(const Mark& mark) const {
+  const OwnMemory& disk = memory_.keeper().stored().own;
+  return (disk.incarnation == mark.incarnation || disk.incarnation == mark.next_incarnation) &&
+         disk.counter >= mark.counter && context_.archive.extent(context_.self).end.offset >= mark.log_end;
+}
+
+bool Continuity::is_last(std::span<const MemberId> vouchers) const {
+  const std::vector<MemberId>& witnesses = memory_.latest().witnesses;
+  // After a crash there is one mark, and a start without it has told everybody.
+  if (witnesses.empty()) return proof_ == Proof::kMark && !vouchers.empty();
+  // A disk that has stopped may have many copies. Only one can have over half, or half and the mark.
+  const std::size_t count = std::ranges::count_if(
+      vouchers, [&](MemberId peer) { return std::ranges::binary_search(witnesses, peer); });
+  return has_ended_here() && 2 * count + (proof_ == Proof::kMark ? 1 : 0) > witnesses.size();
+}
+
+void Continuity::on_settled(ledger::Incarnation incarnation, Instant now) {
+  memory_.change(now) = {.run = incarnation};
+  is_settling_ = true;
+}
+
+void Continuity::on_stop(std::vector<MemberId> witnesses, Instant now) {
+  ContinuityMemory& disk = memory_.change(now);
+  if (!witnesses.empty()) disk.witnesses = std::move(witnesses);
+  disk.stopped = (has_ended_here() || is_settling_) && !disk.witnesses.empty();
+}
+
+void Continuity::update_mark() {
+  if (is_settling_ && memory_.stored().run == run()) {
+    is_settling_ = false;
+    proof_ = Proof::kMark;
+  }
+  const OwnMemory &stored = memory_.keeper().stored().own, &latest = memory_.keeper().latest().own;
+  // Once a stop may be on the disk, and so on its way to another machine, an earlier state must not pass.
+  const Mark mark{stored.incarnation, latest.incarnation,
+                  (memory_.latest().stopped ? latest : stored).counter,
+                  context_.archive.extent(context_.self).durable.offset, proof_};
+  if (std::exchange(written_, mark) != mark) slate_.write(encode_struct(mark));
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,61 @@
+// Whether this disk is the last that the node has run on. If that cannot be shown, any one member may hold
+// what the disk lacks, and a start must hear them all. model/old_disk.pml has the rules, and checks them.
+//
+// It takes two proofs. First, that the last run ended on this very state of the disk: a clean stop says so on
+// the disk, and a running node keeps a mark of its disk on the slate. Second, that no run has begun from
+// another copy since: peers vouch that they know of none.
+#pragma once
+
+#include "custody/interface/slate.h"
+#include "custody/keeping/keeper.h"
+
+namespace tallyrun::custody {
+
+class Continuity {
+ public:
+  Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate);
+
+  // The last incarnation that has settled, or zero.
+  ledger::Incarnation run() const { return memory_.latest().run; }
+  // Whether the word of some peers could show that the disk is the last.
+  bool has_ended_here() const { return proof_ != Proof::kNone; }
+  // Whether that of these does.
+  bool is_last(std::span<const MemberId> vouchers) const;
+
+  // From now on, only everybody's word will do.
+  void distrust() {
+    proof_ = Proof::kNone;
+    is_settling_ = false;
+  }
+  void on_settled(ledger::Incarnation incarnation, Instant now);
+  // The node will save and confirm no more. `witnesses` know the present run, and are none if it has not
+  // settled.
+  void on_stop(std::vector<MemberId> witnesses, Instant now);
+  bool is_stored() const { return memory_.stored() == memory_.latest(); }
+  // Before anything leaves the node that depends on what its disk has synced.
+  void update_mark();
+
+ private:
+  // The weakest of those that the starts since the last run have had.
+  enum class Proof : std::uint8_t { kNone, kStop, kMark };
+  // The least that the disk holds.
+  struct Mark {
+    ledger::Incarnation incarnation = 0, next_incarnation = 0;  // either
+    std::uint64_t counter = 0;
+    Offset log_end = 0;
+    Proof proof = Proof::kNone;
+
+    bool operator==(const Mark&) const = default;
+  };
+
+  bool fits(const Mark& mark) const;
+
+  const Context& context_;
+  Kept<&Memory::continuity> memory_;
+  Slate slate_;
+  Proof proof_ = Proof::kNone;
+  bool is_settling_ = false;
+  std::optional<Mark> written_;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,234 @@
+// When a start may go on without a member, and when that member may hold what the disk lacks.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::State;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Image = std::shared_ptr<const store::MemoryFileSystem::Image>;
+
+void lose_power(TestNetwork& network, std::size_t index) {
+  network.kill(index);
+  network.node(index).slate.clear();
+  network.node(index).disk.lose_power();
+}
+
+void add_member(TestNetwork& network, std::size_t newcomer, std::size_t at) {
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(newcomer));
+  next.fit_voters();
+  ASSERT_TRUE(network[at].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.add_node();
+  network.start(newcomer);
+}
+
+// m0 must not save while m1 is away, and must go on after m1's batch once m1 is back.
+void expect_wait_for_the_holder(TestNetwork& network) {
+  const Reply reply = network.offer(0, network.batch(0, 2, "b"), 100s);
+  network.run(30s);
+  EXPECT_FALSE(reply->has_value());
+  EXPECT_THAT(network.status(0).waiting_for, testing::Contains(member_at(1)));
+  network.start(1);
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a", "b"}));
+}
+
+// Among three. m2 is down from when the copy of m0's disk is made, and a batch is held by m0 and m1. Then m1
+// goes down, and m2 comes back.
+class OldCopy : public testing::Test {
+ protected:
+  Image copy() {
+    network.kill(2);
+    return network.node(0).disk.snapshot();
+  }
+  void save_and_swap_peers() {
+    network.run(20s);
+    network.save(0, 1, "a");
+    ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+    for (const std::size_t index : {0, 1}) network.kill(index);
+    network.start(2);
+  }
+  void restore(const Image& image) {
+    network.rewind(0, *image);
+    network.start(0);
+  }
+
+  TestNetwork network{3};
+};
+
+TEST_F(OldCopy, OfARunningNodeWaitsForTheHolder) {
+  network.start_all();
+  const Image image = copy();
+  save_and_swap_peers();
+  restore(image);
+  expect_wait_for_the_holder(network);
+}
+
+TEST_F(OldCopy, OfAStoppedNodeWaitsForTheHolder) {
+  network.start_all();
+  network.stop(0);
+  const Image image = copy();
+  network.start(0);
+  save_and_swap_peers();
+  restore(image);
+  expect_wait_for_the_holder(network);
+}
+
+TEST_F(OldCopy, OfAStoppedNodeGainsNothingByCrashingOrStoppingAgain) {
+  network.start_all();
+  network.stop(0);
+  const Image image = copy();
+  network.start(0);
+  save_and_swap_peers();
+  restore(image);
+  for (const auto end : {&TestNetwork::kill, &TestNetwork::stop, &TestNetwork::kill}) {
+    network.run(10s);
+    (network.*end)(0);
+    network.start(0);
+  }
+  expect_wait_for_the_holder(network);
+}
+
+TEST_F(OldCopy, OfAFormattedDiskWaitsForTheHolder) {
+  const Image image = copy();
+  for (const std::size_t index : {0, 1}) network.start(index);
+  for (const std::size_t index : {0, 1}) ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
+  save_and_swap_peers();
+  restore(image);
+  expect_wait_for_the_holder(network);
+}
+
+// The first machine keeps its disk and its mark. m2 hears the start on the second, and nothing more.
+TEST_F(OldCopy, WithItsMarkWaitsIfTheNodeHasRunOnAnotherMachine) {
+  network.start_all();
+  network.kill(0);
+  const Image image = network.node(0).disk.snapshot();
+  const Bytes mark = std::exchange(network.node(0).slate, {});
+  network.start(0);
+  ASSERT_TRUE(network.run_until([&] { return network[0].high_water({}).ok(); }));
+  network.kill(2);
+  save_and_swap_peers();
+  network.node(0).slate = mark;
+  restore(image);
+  expect_wait_for_the_holder(network);
+}
+
+// None of them has heard m0, whose only peer was m1.
+TEST(Newcomers, AreNoWitnessesOfAnOldDisk) {
+  TestNetwork network{2};
+  network.start_all();
+  const Image image = network.node(0).disk.snapshot();
+  network.run(20s);
+  network.kill(0);
+  for (const std::size_t newcomer : {2, 3}) add_member(network, newcomer, 1);
+  network.run(10s);
+  network.kill(1);
+  network.rewind(0, *image);
+  network.start(0);
+  network.run(30s);
+  EXPECT_EQ(network.state(0), State::kStarting);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(1)));
+}
+
+// Only m0 knows of m3. On an old disk it would hear everyone that it knows of, and replace the block.
+TEST(Newcomers, TakeNothingWhileOnlyTheOriginKnowsOfThem) {
+  TestNetwork network{3};
+  network.start_all();
+  network.isolate({0, 3});
+  network.save(0, 1, "a");
+  add_member(network, 3, 0);
+  network.run(30s);
+  EXPECT_EQ(network.status(3).streams[0].tip.height, 0);
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({3}, 0, {"a"}));
+}
+
+// The parameter is the size of the network. As many members are away as leave a majority.
+class MinorityAbsent : public testing::TestWithParam<std::size_t> {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.save(0, 1, "a");
+    network.run(2s);
+  }
+  void take_minority_down() {
+    for (std::size_t index = GetParam() / 2 + 1; index < GetParam(); ++index) {
+      network.kill(index);
+      absent.push_back(member_at(index));
+    }
+  }
+  void expect_to_go_on() {
+    ASSERT_TRUE(network.run_until_serving(0));
+    EXPECT_EQ(network.save(0, 9, "z").sequence, 2);
+  }
+
+  TestNetwork network{GetParam()};
+  std::vector<MemberId> absent;
+};
+
+INSTANTIATE_TEST_SUITE_P(Members, MinorityAbsent, testing::Values(3, 4, 5));
+
+TEST_P(MinorityAbsent, APlannedRebootGoesOn) {
+  take_minority_down();
+  network.run(10s);
+  network.stop(0);
+  lose_power(network, 0);
+  network.start(0);
+  expect_to_go_on();
+}
+
+TEST_P(MinorityAbsent, APlannedRestartGoesOnThoughTheyLeftMeanwhile) {
+  network.stop(0);
+  take_minority_down();
+  network.start(0);
+  expect_to_go_on();
+}
+
+TEST_P(MinorityAbsent, AProcessThatCrashesAgainAndAgainGoesOn) {
+  take_minority_down();
+  for (const Duration life : {0ms, 2ms, 30ms, 200ms, 500ms, 3000ms, 100ms}) {
+    network.run(life);
+    network.kill(0);
+    network.start(0);
+  }
+  expect_to_go_on();
+}
+
+TEST_P(MinorityAbsent, AStartThatIsStoppedKeepsItsWitnesses) {
+  take_minority_down();
+  network.run(10s);
+  for (int boots = 0; boots < 3; ++boots) {
+    network.stop(0);
+    lose_power(network, 0);
+    network.start(0);
+    network.run(300ms);
+    ASSERT_EQ(network.state(0), State::kStarting);
+  }
+  expect_to_go_on();
+}
+
+TEST_P(MinorityAbsent, AfterALossOfPowerOnlySavingWaits) {
+  take_minority_down();
+  network.isolate({0});
+  network.save(0, 2, "b");
+  lose_power(network, 0);
+  network.run(1s);
+  network.heal();
+  network.start(0);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"a", "b"}));
+  network.save(1, 1, "c");
+  EXPECT_TRUE(network.run_until_read({0}, 1, {"c"}));
+
+  network.run(30s);
+  EXPECT_EQ(network.state(0), State::kStarting);
+  EXPECT_EQ(network.status(0).waiting_for, absent);
+  EXPECT_THAT(network.status(0).detail, HasSubstr("safe to waive them if"));
+  ASSERT_TRUE(network[0].waive(absent, network.now).ok());
+  EXPECT_EQ(network.save(0, 3, "d").sequence, 3);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

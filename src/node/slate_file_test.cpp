@@ -1,0 +1,39 @@
+#include "node/slate_file.h"
+
+#include <gtest/gtest.h>
+
+#include "ledger/keys.h"
+
+namespace tallyrun::node {
+namespace {
+
+class SlateFile : public testing::Test {
+ protected:
+  ~SlateFile() override { std::filesystem::remove(file); }
+
+  const std::filesystem::path file = slate_file(ledger::new_network_id(), member_at(0));
+};
+
+TEST_F(SlateFile, HandsItsLastBytesToTheNextProcess) {
+  {
+    const custody::Slate first = open_slate(file).value();
+    EXPECT_EQ(first.found, Bytes{});
+    first.write(Bytes{1, 2, 3});
+    first.write(Bytes{4});
+  }
+  EXPECT_EQ(open_slate(file).value().found, Bytes{4});
+}
+
+TEST_F(SlateFile, ServesOneProcessAtATime) {
+  const custody::Slate first = open_slate(file).value();
+  EXPECT_FALSE(open_slate(file).ok());
+}
+
+TEST_F(SlateFile, IsNotBelievedIfOthersCouldHaveWrittenIt) {
+  ASSERT_TRUE(open_slate(file).ok());
+  permissions(file, std::filesystem::perms::others_write, std::filesystem::perm_options::add);
+  EXPECT_FALSE(open_slate(file).ok());
+}
+
+}  // namespace
+}  // namespace tallyrun::node
