@@ -44,7 +44,7 @@ TEST(Recovery, AMemberThatHasJustRecoveredIsAWitnessAtOnce) {
     world.expect_soon("recovery",
                       [&] { return world.status(kPeer).state == custody::State::kServing ? "" : "not yet"; });
     world.machine(MemberId{2}).hold();
-    world.faults.cut_power(kOrigin, 100ms);
+    world.faults.kill(kOrigin, 100ms);
     world.run_for(200ms);
     world.settle();
   }

@@ -1,4 +1,4 @@
-// The one hole in the design: an origin's disk goes back in time while the only holder of its tail is away.
+// An origin's disk goes back in time while the only holder of its tail is away.
 #include <gmock/gmock.h>
 
 #include "sim/fault/test_world.h"
@@ -41,16 +41,18 @@ void expect_alarm_everywhere(TestWorld& world) {
   }
 }
 
-TEST(ShortRewind, ForksTheStreamAndEveryMemberSaysSo) {
+TEST(ShortRewind, ForksTheStreamIfTheHolderIsWaivedAndEveryMemberSaysSo) {
   TestWorld world{plain_setup(5)};
   rewind_out_of_sight(world, 310ms);
-  ASSERT_TRUE(world.has_met("limit: a held block replaced"));
+  world.faults.waive(kOrigin, {kPeer});
   expect_alarm_everywhere(world);
+  EXPECT_TRUE(world.has_met("limit: a held block replaced"));
 }
 
 TEST(ShortRewind, IsStillReportedAfterEveryMemberHasLostPower) {
   TestWorld world{plain_setup(5)};
   rewind_out_of_sight(world, 310ms);
+  world.faults.waive(kOrigin, {kPeer});
   expect_alarm_everywhere(world);
   for (const MemberId member : world.members()) {
     world.faults.cut_power(member, 1s);
@@ -59,10 +61,8 @@ TEST(ShortRewind, IsStillReportedAfterEveryMemberHasLostPower) {
   expect_alarm_everywhere(world);
 }
 
-TEST(ShortRewind, IsNoticedWhenARestartNeedsEveryone) {
-  fault::Setup setup = plain_setup(5);
-  for (engine::Settings& settings : setup.settings) settings.custody.restart_needs_everyone = true;
-  TestWorld world{setup};
+TEST(ShortRewind, WaitsForTheHolder) {
+  TestWorld world{plain_setup(5)};
   rewind_out_of_sight(world, 310ms);
   expect_wait_for_the_holder(world);
 }

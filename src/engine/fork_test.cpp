@@ -182,8 +182,8 @@ TEST(DamagedOrigin, ComparesTheLastBlockThatItCanRead) {
   EXPECT_TRUE(network.run_until([&] { return network.status(0).streams[0].forked; }));
 }
 
-// With nobody waived: m0 is cut off together with m4, saves what only m4 gets, and is
-// rewound to just before. To the majority that is an ordinary restart.
+// m0 is cut off together with m4, saves what only m4 gets, and is rewound to just before. To the majority
+// that looks like a loss of power.
 class ShortRewind : public testing::Test {
  protected:
   void SetUp() override {
@@ -195,12 +195,16 @@ class ShortRewind : public testing::Test {
     network.rewind(0, *image);
     network.isolate({4});
   }
+  void start_and_waive_the_holder() {
+    network.start(0);
+    ASSERT_TRUE(network[0].waive({member_at(4)}, network.now).ok());
+  }
 
   TestNetwork network{5};
 };
 
 TEST_F(ShortRewind, DoesNoHarmIfTheHolderIsBackBeforeTheNextBatch) {
-  network.start(0);
+  start_and_waive_the_holder();
   ASSERT_TRUE(network.run_until_serving(0));
   network.heal();
   EXPECT_TRUE(network.run_until_read({0, 1, 2, 3}, 0, {"a"}));
@@ -208,7 +212,7 @@ TEST_F(ShortRewind, DoesNoHarmIfTheHolderIsBackBeforeTheNextBatch) {
 }
 
 TEST_F(ShortRewind, LosesNothingIfTheOriginDiesBeforeTheNextBatch) {
-  network.start(0);
+  start_and_waive_the_holder();
   ASSERT_TRUE(network.run_until_serving(0));
   network.kill(0);
   network.heal();
@@ -216,7 +220,7 @@ TEST_F(ShortRewind, LosesNothingIfTheOriginDiesBeforeTheNextBatch) {
 }
 
 TEST_F(ShortRewind, DoesNoHarmIfTheTailSpreadsWhileTheOriginIsCutOff) {
-  network.start(0);
+  start_and_waive_the_holder();
   ASSERT_TRUE(network.run_until_serving(0));
   network.isolate({0});
   ASSERT_TRUE(network.run_until_read({1, 2, 3}, 0, {"a"}));
@@ -227,8 +231,7 @@ TEST_F(ShortRewind, DoesNoHarmIfTheTailSpreadsWhileTheOriginIsCutOff) {
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 
-TEST_F(ShortRewind, DoesNoHarmIfARestartNeedsEveryone) {
-  network.settings.custody.restart_needs_everyone = true;
+TEST_F(ShortRewind, WaitsForTheHolderUnlessThatIsWaived) {
   network.start(0);
   network.run(20s);
   EXPECT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kRecovering);
@@ -238,7 +241,7 @@ TEST_F(ShortRewind, DoesNoHarmIfARestartNeedsEveryone) {
 }
 
 TEST_F(ShortRewind, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
-  network.start(0);
+  start_and_waive_the_holder();
   ASSERT_TRUE(network.run_until_serving(0));
   EXPECT_EQ(network.save(0, 2, "something longer").sequence, 1);
   network.save(0, 3, "c");
@@ -259,7 +262,7 @@ TEST_F(ShortRewind, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
 // "Conflict" names no history, so it would be false on the other side of the fork.
 TEST_F(ShortRewind, AHaltedOriginVouchesOnlyForBatchesThatItsLogHas) {
   network.settings.custody.memory_bytes = 512;  // one receipt
-  network.start(0);
+  start_and_waive_the_holder();
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 2, "b");
   const ledger::Receipt last = network.save(0, 3, "c");

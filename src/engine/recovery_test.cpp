@@ -104,10 +104,14 @@ TEST_F(NewKey, DoesNotLetAnOldDiskPassBecauseOnlyTheRetiredOneSpeaksAgainstIt) {
 TEST_F(NewKey, DoesNotCostTheWordOfAMemberThatGotALateClaimBeforeTheRoster) {
   network.isolate({1});
   rotate(/*retires=*/false);
+  const ledger::Incarnation before = network.status(0).incarnation;
   for (const std::size_t index : {0, 2}) network.kill(index);
+  network.start(0);
+  network.run(1s);
+  custody::Attestation attestation{network.status(0).incarnation, 100};
+  network.kill(0);
+  network.run(1s);
   network.heal();
-  const ledger::Incarnation before = network.status(1).incarnation >> 24 << 24;
-  custody::Attestation attestation{before + (1 << 24), 100};
   attestation.signature =
       test_key(0, kNextKey).sign(attestation.digest(network.roster->network, member_at(0)));
   network.turn_liar(0);  // to play its own notes out of order
@@ -136,6 +140,7 @@ TEST(Restart, IsOrdinaryThoughAMemberRemembersStartsThatTheDiskHasSinceOvertaken
   network.heal();
   network.rewind(0, *image);
   network.start(0);
+  ASSERT_TRUE(network[0].waive({member_at(1)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 1, "a");
 
