@@ -55,7 +55,7 @@ struct Parts {
   custody::Triage triage{context, outbox, random, retries, saver};
   custody::Drafter drafter{context, triage, saver};
 
-  custody::Feed feed{*archive, is_first_start};
+  custody::Feed feed{*archive};
   custody::Syncer syncer{context, feed, events.on_offered};
   custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin).checkpoint; },
                                std::bind_front(&custody::Replicator::wake, &replicator)};

@@ -188,7 +188,7 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
       return absl::NotFoundError(batch + " lies past the end of its stream");
     if (sequence >= ledger::kFirstSequence && sequence < archive_.extent(origin).end.next_sequence)
       return absl::UnavailableError(batch + " is here, but not offered yet");
-    if (!recovered_ || (!is_first_start_ && known.next > 0 && known.is_behind()))
+    if (!recovered_ || (known.next > 0 && known.is_behind()))
       return absl::UnavailableError(batch + ": cannot say yet, the node has not caught up since it started");
     return absl::NotFoundError(batch + " is not here yet");
   }

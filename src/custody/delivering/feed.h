@@ -28,8 +28,7 @@ class Feed final : public Delivery {
     bool is_behind() const { return !announced || std::max(next, ledger::kFirstSequence) < *announced; }
   };
 
-  // A node that has never run has delivered nothing.
-  Feed(store::Archive& archive, bool is_first_start) : archive_{archive}, is_first_start_{is_first_start} {}
+  explicit Feed(store::Archive& archive) : archive_{archive} {}
 
   std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) override;
   absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) override;
@@ -58,7 +57,6 @@ class Feed final : public Delivery {
   void tell_subscribers(MemberId origin);  // needs the lock
 
   store::Archive& archive_;
-  const bool is_first_start_;
   std::atomic<bool> recovered_ = false;
   mutable std::mutex mutex_;
   MemberMap<Stream> streams_;
