@@ -116,6 +116,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
 | [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
+| [L14](bug-l14-no-past.md) | Members that had all lost their disks began again at sequence 1, unasked. |
 | [L17](bug-l17-not-found.md) | A node said "not found" of a batch that it had delivered. |
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
 | [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |

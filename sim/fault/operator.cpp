@@ -26,6 +26,10 @@ void Operator::attend(bool is_overdue) {
     std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
     if (!dead.empty() && needs(member, status, dead)) faults_.waive(member, dead);
     dismiss_stand_in(member, status);
+    if (world_.trace.limit(
+            status.detail.starts_with("its disk is empty, and no member") && !is_remembered(member),
+            "no member remembered an origin"))
+      faults_.waive(member, {member});
     if (!is_overdue || status.roster_version < world_.registry.roster()->version) continue;
     waive_holders_of_ruins(member, status);
     waive_liars(member, status);
@@ -135,6 +139,15 @@ bool Operator::needs(MemberId starter, const custody::Status& status, const std:
          status.state == custody::State::kRecovering || !own.waivers.empty() ||
          world_.setup.settings[0].custody.restart_needs_everyone ||
          2 * witnesses < std::ssize(world_.members()) - 1 || stream_in(status, starter).damaged_bytes > 0;
+}
+
+// By a founder that has kept its memory, and whose answer must count.
+bool Operator::is_remembered(MemberId origin) {
+  return std::ranges::any_of(world_.running(), [&](MemberId member) {
+    const Record& record = world_.oracle.record(member);
+    return member != origin && record.harmed_at < 0s && record.joined_at < 0s &&
+           world_.oracle.record(origin).is_truthful() && world_.oracle.record(origin).key_retired_at < 0s;
+  });
 }
 
 bool Operator::is_behind_its_chain(MemberId origin) {

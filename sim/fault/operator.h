@@ -30,6 +30,7 @@ class Operator {
   void offer_again(const Entry& entry);
   bool move_log_aside(const Entry& hole);
   bool needs(MemberId starter, const custody::Status& status, const std::vector<MemberId>& members);
+  bool is_remembered(MemberId origin);
   bool is_behind_its_chain(MemberId origin);
   std::optional<ledger::Checkpoint> first_checkpoint_beyond(const Entry& hole);
 

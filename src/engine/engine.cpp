@@ -123,7 +123,7 @@ absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
   if (coordinator_->service().has_begun())
     return absl::FailedPreconditionError("the node is not waiting for any member");
   for (const MemberId member : members) {
-    if (!context.is_peer(member)) {
+    if (!context.is_peer(member) && !(member == context.self && state(now) == custody::State::kRecovering)) {
       return absl::InvalidArgumentError(fmt::format("{} is not another member", context.name_of(member)));
     }
   }

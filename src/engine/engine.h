@@ -103,7 +103,8 @@ class Engine {
   // Operating.
 
   // Lets this start go on without these members. If one holds more of this node's stream than all the
-  // others, and is not back before the next batch is saved, the stream forks.
+  // others, and is not back before the next batch is saved, the stream forks. The node itself stands for a
+  // past that no member remembers.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
   // For the governors to make a floor of: the one that this node has stored or, if there is none or `at_end`,
   // the end of what it holds. It may read the disk.

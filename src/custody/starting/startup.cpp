@@ -55,6 +55,7 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   if (phase_ != Phase::kSurveying) return;
   if (note.promised != incarnation() || !note.answer) return;
   if (awaits(peer)) survey_at_ = std::min(survey_at_, now + context_.periods.round_trip / 4);
+  is_remembered_ |= note.answer->intact;
   // News that it could not believe, as under a retired key, may still be true. That peer is no witness.
   Answer answer = *note.answer;
   answer.intact &= !shows_past || !evidence_.is_news(*note.kept, recovering());
@@ -121,7 +122,7 @@ bool Startup::yields(const Fork& fork, Instant now) {
 
 void Startup::waive(MemberId peer, Instant now) {
   survey_.waive(peer);
-  if (context_.carrier.is_live(peer, now)) overruled_.insert(peer);
+  if (peer != context_.self && context_.carrier.is_live(peer, now)) overruled_.insert(peer);
   survey_at_ = now;
 }
 
@@ -158,8 +159,8 @@ void Startup::poll(Instant now) {
 void Startup::survey(Instant now) {
   const Survey::Tally tally = survey_.tally(now);
   if (memory_.stored().recovering) fetch_own_stream(std::max(tally.end_named, floor().tip.offset), now);
-  const bool may_settle =
-      survey_.is_enough(tally, needs_everybody(tally), now) && has_roster_spread(tally, now) && claim();
+  const bool may_settle = survey_.is_enough(tally, needs_everybody(tally), now) && !has_no_past() &&
+                          has_roster_spread(tally, now) && claim();
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
   if (overdue) adopted_ = std::max(adopted_, held_by_peers(tally));
@@ -186,6 +187,13 @@ void Startup::survey(Instant now) {
 
 bool Startup::needs_everybody(const Survey::Tally& tally) const {
   return recovering() || context_.settings.restart_needs_everyone || !continuity_.is_last(tally.vouchers);
+}
+
+// Nobody remembers this node, and nobody would if it had a past. Its roster may even be too old to name those
+// who do.
+bool Startup::has_no_past() const {
+  return recovering() && evidence_.counter() == 0 && end().height == 0 && !is_remembered_ &&
+         !survey_.has_waivers();
 }
 
 // An answer that ends in damage cannot be compared with the log, and counts as far as the damage goes.
@@ -326,6 +334,14 @@ Hindrance Startup::hindrance(Instant now) const {
         "log to `tallyrun resubmit`, which saves again the batches that no other member holds"};
   }
   if (awaits_missing && !tally.ahead.empty()) return blame("fetching its own stream from", tally.missing());
+  if (has_no_past()) {
+    return {
+        fmt::format("its disk is empty, and no member of roster {} can say whether it has saved before. If "
+                    "the roster has changed "
+                    "since, give the node the newest. If it has never saved, or all is lost, `tallyrun waive "
+                    "{}` begins its stream at sequence 1",
+                    context_.roster->version, context_.name_of(context_.self))};
+  }
   return {"reading its log"};
 }
 

@@ -52,6 +52,7 @@ class Startup {
   // True if the node has given up its own block, `fork.one`, for the other.
   [[nodiscard]] bool yields(const Fork& fork, Instant now);
   // A member that is absent counts again if it turns up. One that is present is disbelieved for good.
+  // The node itself stands for a past that nobody remembers.
   void waive(MemberId peer, Instant now);
   // Once it has settled.
   std::uint64_t raise_counter(Instant now) { return ++memory_.change(now).counter; }
@@ -82,6 +83,7 @@ class Startup {
 
   bool recovering() const { return memory_.latest().recovering; }
   bool needs_everybody(const Survey::Tally& tally) const;
+  bool has_no_past() const;
   std::string_view advice_on_waivers() const;
   std::vector<MemberId> witnesses_among(const LastNotes& notes, Instant now) const;
   bool may_doubt() const;
@@ -125,6 +127,7 @@ class Startup {
   Instant began_at_, survey_at_, inquire_at_;
   std::optional<Instant> spreading_until_;
   std::optional<Landmark> confirmed_floor_;
+  bool is_remembered_ = false;  // some member has said that its memory of this node is intact
   bool stopped_ = false;
   bool confirming_ = false;
   std::optional<ledger::Incarnation> yielded_;  // which had written the blocks that it gave up

@@ -36,6 +36,7 @@ class Survey {
   void waive(MemberId peer) { waived_.insert(peer); }
   // False unless it was waived.
   bool unwaive(MemberId peer) { return waived_.erase(peer) > 0; }
+  bool has_waivers() const { return !waived_.empty(); }
   // For another incarnation, or another log. Waivers last.
   void forget();
 

@@ -1,0 +1,70 @@
+// An empty disk that was never formatted, and nobody who could say what was on it.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::State;
+using testing::HasSubstr;
+
+void expect_to_wait(TestNetwork& network) {
+  network.run(30s);
+  EXPECT_EQ(network.state(0), State::kRecovering);
+  EXPECT_THAT(network.status(0).detail, HasSubstr("`tallyrun waive m0`"));
+}
+
+std::shared_ptr<const ledger::Roster> with_newcomer(TestNetwork& network) {
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(next.members.size()));
+  next.fit_voters();
+  network.add_node();
+  return network.enact(next);
+}
+
+TEST(NoPast, MembersThatHaveAllLostTheirDisksBeginAgainOnlyWhenEachIsTold) {
+  TestNetwork network{2};
+  network.start_all();
+  network.save(0, 1, "a");
+  for (const std::size_t index : {0, 1}) network.wipe(index);
+  for (const std::size_t index : {0, 1}) network.start(index);
+  ASSERT_TRUE(network[1].waive({member_at(1)}, network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(1));
+  expect_to_wait(network);
+  ASSERT_TRUE(network[0].waive({member_at(0)}, network.now).ok());
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 1);
+}
+
+TEST(NoPast, ANewcomerCannotSayThatAnOlderMemberHasNone) {
+  TestNetwork network{1};
+  network.start_all();
+  network.save(0, 1, "a");
+  network.wipe(0);
+  network.roster = with_newcomer(network);
+  for (const std::size_t index : {0, 1}) network.start(index);
+  expect_to_wait(network);
+}
+
+TEST(NoPast, AFounderWhoseRosterListsOnlyItselfWaitsForTheNewest) {
+  TestNetwork network{1};
+  network.start_all();
+  const auto first = std::exchange(network.roster, with_newcomer(network));
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  network.start(1);
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  network.kill(1);
+
+  const auto newest = std::exchange(network.roster, first);
+  network.wipe(0);
+  network.start(0);
+  expect_to_wait(network);
+  network.start(1);
+  ASSERT_TRUE(network[0].set_roster(newest, network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
