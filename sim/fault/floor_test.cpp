@@ -37,7 +37,9 @@ TEST(Floor, OfALiarMovesNobodyAfterEveryDiskIsLost) {
   for (const MemberId member : world.members()) world.faults.wipe(member, Disks::kBoth, 100ms);
   for (const Vice vice : {Vice::kForgesFloors, Vice::kNeverSettles}) world.saboteur.corrupt(kPeer, vice, 1);
   world.save(kPeer, 10, 10s);
-  world.run_for(3s);
+  world.run_for(200ms);
+  for (const MemberId member : world.members()) world.faults.waive(member, {member});
+  world.run_for(2800ms);
   world.saboteur.corrupt(kPeer, Vice::kKeepsBlocksBack, 1);
   world.faults.kill(kOrigin, 20s);
   world.run_for(25s);

@@ -327,6 +327,8 @@ TEST(RemovedHolder, DoesNotHaltAStreamThroughAMemberWhoseRosterIsLate) {
   network.passes = [](std::size_t, std::size_t, ByteView datagram) { return datagram.size() < 800; };
   network.roster = network.enact(next);
   network.start(0);
+  for (const std::size_t index : {0, 1})
+    ASSERT_TRUE(network[index].waive({member_at(index)}, network.now).ok());
 
   const Reply early = network.offer(0, network.batch(0, 2, "b"), 60s);
   network.run(3s);

@@ -29,7 +29,12 @@ TEST(FirstStart, NeedsEveryoneOnEmptyDisks) {
   for (std::size_t index = 0; index < 3; ++index) network.start(index);
   network.run(20s);
   EXPECT_EQ(network.state(0), State::kRecovering);
+  for (std::size_t index = 0; index < 3; ++index)
+    ASSERT_TRUE(network[index].waive({member_at(index)}, network.now).ok());
+  network.run(20s);
+  EXPECT_EQ(network.state(0), State::kRecovering);
   network.start(3);
+  ASSERT_TRUE(network[3].waive({member_at(3)}, network.now).ok());
   for (std::size_t index = 0; index < 4; ++index) EXPECT_TRUE(network.run_until_serving(index));
 }
 
@@ -219,7 +224,9 @@ TEST(Recovery, IncarnationsRiseEvenIfOnlyTheBlocksRememberThem) {
   for (const auto& [path, size] : network.node(1).disk.files()) {
     if (path.starts_with("origin")) network.node(1).disk.lose_file(path);
   }
-  network.start_all();
+  for (const std::size_t index : {0, 1}) network.start(index);
+  ASSERT_TRUE(network[1].waive({member_at(1)}, network.now).ok());  // nobody remembers m1
+  for (const std::size_t index : {0, 1}) ASSERT_TRUE(network.run_until_serving(index));
   const ledger::Receipt after = network.save(0, 2, "b");
   EXPECT_EQ(after.sequence, 2);
   EXPECT_GT(after.incarnation, before.incarnation);
