@@ -15,9 +15,12 @@ that dies with the boot. `src/custody/starting/continuity.h` has the rule, and `
 - *A newcomer waits for its own first start,* and not for each origin's word: it must also get a dead member's stream. Over half of its elders then know of it. From four elders on,
   two of those are not the origin. With fewer it may be one, and a second fault, the loss of that member's disk, can hide the newcomer. Asking for two would have stopped three members, of which one is dead, from taking a fourth.
 
+A machine that is put back with its memory never starts. It keeps what is left of its lease, and no rule can prevent that while a receipt needs no second member. But it
+used to get a new lease too, once its counter had caught up. Now a peer hands back the later attestation, and the node recovers.
+
 `Evidence::is_news` still ignores a later start with a lower counter. That no longer matters: a peer that knows such a start does not vouch.
 
-**Tests.** `OldCopy.…`, `Newcomers.…` and `MinorityAbsent.…` in `src/engine/old_disk_test.cpp`. The fault simulator draws planned stops, moves to another machine, and copies of both
+**Tests.** `OldCopy.…`, `Newcomers.…`, `Reverted.…` and `MinorityAbsent.…` in `src/engine/old_disk_test.cpp`. The fault simulator draws planned stops, moves to another machine, and copies of both
 running and stopped nodes, and no longer excuses a rewind that no witness could notice.
 
 **Cost.** While a member is absent, these now wait for it or for a waiver:

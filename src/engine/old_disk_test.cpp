@@ -146,6 +146,51 @@ TEST(Newcomers, TakeNothingWhileOnlyTheOriginKnowsOfThem) {
   EXPECT_TRUE(network.run_until_read({3}, 0, {"a"}));
 }
 
+// m0's machine is put back with its memory. A second network, which runs exactly as the first, stays at that
+// moment.
+class Reverted : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (TestNetwork* each : {&network, &snapshot}) {
+      each->start_all();
+      each->save(0, 1, "a");
+      each->run(2s);
+    }
+  }
+  // The old process, which has been paused since, meets the present peers.
+  void revert() {
+    network.kill(0);
+    network.run(1s);
+    for (const std::size_t index : {1, 2}) {
+      network.kill(index);
+      snapshot.rewind(index, *network.node(index).disk.snapshot());
+      snapshot.node(index).slate = network.node(index).slate;
+      snapshot.start(index);
+    }
+    snapshot.run(40s);
+  }
+
+  TestNetwork network{3}, snapshot{3};
+};
+
+TEST_F(Reverted, RecoversWhatItsRunWentOnToSave) {
+  network.save(0, 2, "b");
+  network.run(10s);
+  revert();
+  EXPECT_EQ(snapshot.save(0, 3, "c").sequence, 3);
+  EXPECT_TRUE(snapshot.run_until_read({0, 1, 2}, 0, {"a", "b", "c"}));
+}
+
+TEST_F(Reverted, RecoversWhatALaterRunHasSaved) {
+  network.kill(0);
+  network.start(0);
+  network.save(0, 2, "b");
+  network.run(2s);
+  revert();
+  EXPECT_EQ(snapshot.save(0, 3, "c").sequence, 3);
+  EXPECT_TRUE(snapshot.run_until_read({0, 1, 2}, 0, {"a", "b", "c"}));
+}
+
 // The parameter is the size of the network. As many members are away as leave a majority.
 class MinorityAbsent : public testing::TestWithParam<std::size_t> {
  protected:

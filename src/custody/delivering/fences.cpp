@@ -26,7 +26,10 @@ void Fences::on_note(MemberId peer, const Note& note, Instant now) {
   at(peer).outbid = note.claim && !hear_claim(peer, *note.claim, memory, now);
   if (at(peer).outbid) return;
   at(peer).promise_heard_at = now;
-  if (note.attestation) keep(peer, *note.attestation, !note.claim || note.claim->settled, memory);
+  if (note.attestation) {
+    keep(peer, *note.attestation, !note.claim || note.claim->settled, memory);
+    at(peer).has_gone_back = memory.served && memory.served->counter > note.attestation->counter;
+  }
   replicator_.set_gate(peer, {memory.promised, memory.limit}, now);
   if (memory == memory_.latest()[index_of(peer)]) return;
   const Periods& periods = context_.periods;
@@ -113,6 +116,7 @@ void Fences::describe(MemberId peer, Note& note) const {
     note.kept = stored.proof_of_promise();
     return;
   }
+  if (at(peer).has_gone_back) note.kept = stored.served;
   // An answer draws the peer's claim, and with it the attestation that makes this node a witness again.
   const bool is_intact = stored.intact && memory_.latest()[index_of(peer)].intact;
   if (stored.settled && !at(peer).wants_claim && is_intact) return;

@@ -33,6 +33,7 @@ class Fences {
     Instant promise_heard_at;  // when the promised incarnation last spoke
     bool in_doubt = false;
     bool outbid = false;                // its last claim was below the promise
+    bool has_gone_back = false;         // its last attestation was below the one that is kept
     bool wants_claim = false;           // once more, which an origin says to whoever answers it
     ledger::Incarnation confirmed = 0;  // the incarnation that has agreed with what this node holds
   };

@@ -49,6 +49,11 @@ bool Startup::listens_to(MemberId peer) const {
 
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   if (!overruled_.contains(peer)) end_waiver(peer, note, now);
+  if (note.kept && is_reverted(*note.kept)) {
+    replay_.forget();
+    std::ignore = evidence_.add(*note.kept, /*recovering=*/true);
+    return on_evidence(peer, now);
+  }
   if (!listens_to(peer)) return;
   const bool shows_past = note.kept && note.kept->incarnation != incarnation();
   if (shows_past && evidence_.add(*note.kept, recovering())) on_evidence(peer, now);
@@ -60,6 +65,16 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   Answer answer = *note.answer;
   answer.intact &= !shows_past || !evidence_.is_news(*note.kept, recovering());
   survey_.add(peer, answer, note.roster_version, now);
+}
+
+// A machine that is put back with its memory goes on in a run that has gone further, or has ended. Its
+// counter would catch up in time, and its peers renew its lease.
+bool Startup::is_reverted(const Attestation& kept) const {
+  const bool is_later = kept.incarnation == incarnation()
+                            ? kept.counter > memory_.latest().counter
+                            : kept.incarnation > incarnation() && kept.counter >= first_counter_;
+  return settled() && !stopped_ && saver_.idle() && is_later &&
+         kept.is_signed_by(context_.self, *context_.roster);
 }
 
 // Its first note tells how much it holds. The proof of that takes a round trip, in which a batch could be
@@ -285,6 +300,7 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
     on_recovered_(now);
     evidence_.on_recovered(memory);
   }
+  first_counter_ = memory.counter;
   continuity_.on_settled(incarnation(), now);
   adopted_ = end().offset;
   phase_ = Phase::kStoring;

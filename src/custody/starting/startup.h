@@ -88,6 +88,7 @@ class Startup {
   std::vector<MemberId> witnesses_among(const LastNotes& notes, Instant now) const;
   bool may_doubt() const;
   bool listens_to(MemberId peer) const;
+  bool is_reverted(const Attestation& kept) const;
   void end_waiver(MemberId peer, const Note& note, Instant now);
   void on_evidence(MemberId peer, Instant now);
   void doubt(std::string_view why, Instant now);
@@ -123,6 +124,7 @@ class Startup {
   Phase phase_ = Phase::kSurveying;
   ledger::Incarnation run_ = 0, attempt_ = 0;  // before the present one
   Offset adopted_ = 0, vouched_ = 0;
+  std::uint64_t first_counter_ = 0;  // of this run
   std::uint64_t floor_seen_ = 0;
   Instant began_at_, survey_at_, inquire_at_;
   std::optional<Instant> spreading_until_;

@@ -63,7 +63,7 @@ struct Note {
   bool underway = false;            // the block after `held` is on its way to the disk, however slowly
   std::uint64_t floor_held = 0;     // its height, if that is more than the recipient has named
   std::optional<Answer> answer;     // until the fence is settled
-  std::optional<Attestation> kept;  // while the recipient starts
+  std::optional<Attestation> kept;  // while the recipient starts, or has gone back
 
   bool tells_previous() const { return saved || (claim && claim->settled); }
   bool operator==(const Note&) const = default;
