@@ -192,6 +192,42 @@ TEST(Recovery, ARewoundDiskIsNoticedByItsCounterAloneAndACrashDoesNotHideThat) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+// m1 has promised starts that never served, and answers no lower one. So it must show the last.
+TEST(Recovery, OutbidsStartsThatOnlyAPromiseRemembers) {
+  TestNetwork network{3};
+  network.start_all();
+  network.isolate({2});
+  network.wipe(0);
+  for (int starts = 0; starts < 4; ++starts) {
+    network.start(0);
+    network.run(2s);
+    network.kill(0);
+  }
+  network.wipe(0);
+  network.heal();
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+// All that speaks against the disk is under that key, and the roster says how far it has signed.
+TEST(Recovery, AnOldDiskGetsBackBlocksOfAKeyThatWasRetiredMeanwhile) {
+  TestNetwork network{3};
+  network.start_all();
+  const auto image = network.node(0).disk.snapshot();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
+  network.rewind(0, *image);
+  ledger::Roster next = *network.roster;
+  next.members[0].retired_keys = {{next.members[0].key(), network.status(1).streams[0].tip}};
+  next.members[0].keys = {test_key(0, kNextKey).public_key()};
+  ASSERT_TRUE(network[1].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.node(0).keys = {test_key(0, kNextKey)};
+  network.run(2s);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
 TEST(Recovery, TwoNodesWipedTogetherRecoverAfterTrimming) {
   TestNetwork network{3};
   network.set_retention(1s);
