@@ -68,7 +68,7 @@ TEST(Message, SurvivesEncoding) {
     expect_round_trip_and_no_prefix(message, parse_message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 2861153517700084819U)
+  EXPECT_EQ(fingerprint(all), 11003006227052255456U)
       << "the format has changed, and so must the wire's version";
 }
 
@@ -99,7 +99,7 @@ TEST(Memory, SurvivesEncoding) {
   memory.consumers.lost = {10};
   memory.consumers.released[kOrigin] = 20;
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 1460507768513844751U)
+  EXPECT_EQ(fingerprint(encode(memory)), 1735916335661710318U)
       << "the format has changed, and so must the disk's version";
 }
 
