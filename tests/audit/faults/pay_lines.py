@@ -7,7 +7,8 @@ from tallyrun import Node, Producer, read_key
 address, key, certificate, certificates_key = sys.argv[1:]
 with Node(address, tls_ca=certificate, tls_certificate=certificate, tls_key=certificates_key, timeout=120) as node:
     with Producer(node, read_key(key), patience=120) as producer:
+        receipts = []
         for line in sys.stdin.buffer:
-            receipt = producer.submit(line.rstrip(b"\n")).result()
-            print(receipt.sequence, flush=True)
-    node.wait_for(receipt, "majority")
+            receipts.append(producer.submit(line.rstrip(b"\n")).result())
+            print(receipts[-1].sequence, flush=True)
+    node.wait_for(receipts, "majority")
