@@ -26,6 +26,9 @@ def wipe_all_but_one(stage):
             for member in lost:
                 stage.hosts[member].wipe()
     stage.expect_progress()
+    for member in lost if len(lost) > 1 else ():  # Too few are left who could say which consumers it had.
+        stage.operator.list_consumers(member, one_is_lost=True)
+        stage.operator.abandon(member, "(lost)")
     wipe(stage, survivor)
     expect_trimming(stage)
 
