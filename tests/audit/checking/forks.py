@@ -4,6 +4,7 @@ import collections
 import math
 
 from .promise import promise
+from .record import LOSES_DATA
 from .reports import expect_signals
 
 
@@ -22,7 +23,9 @@ def forks_are_loud(record, expect):
     waived = min((waiver["ended"] for waiver in record.all("waiver")), default=math.inf) - record.skew_s
     for fault in record.all("doomed stream_fault"):
         if fault["reader"] == "ledger":
-            expect(fault["kind"] == "KIND_FORKED" and fault["ended"] > waived, "no cause", fault)
+            # A node that loses its side of the fork may fetch the other, where its ledger's cursor does not fit.
+            changed_sides = fault["kind"] == "KIND_OTHER_HISTORY" and record.faults(LOSES_DATA, fault["member"], waived, fault["ended"])
+            expect((fault["kind"] == "KIND_FORKED" or changed_sides) and fault["ended"] > waived, "no cause", fault)
     starts = {}
     for run in record.all("doomed run"):
         starts[run["incarnation"]] = min(run["first"], starts.get(run["incarnation"], math.inf))

@@ -205,6 +205,7 @@ PLANTED = {
     "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
     "a fork is not in the status": (24, *FORKED, signal("3 is forked"), status(65, 0)),
     "a ledger is not told of it": (24, *FORKED, {**departure(None), "event": "fork"}),
+    "a ledger's side is gone": (24, *FORKED, {**invalid(65, origin=3), "kind": "KIND_OTHER_HISTORY"}),
     "a ledger crosses over": (24, *FORKED, run(48, 0, 3, 3, [batch(3, 4)], incarnation=2)),
     "another stream forks with it": (2, *FORKED, status(65, 0, forked=[1, 3])),
     "a roster does not spread": (27, {**roster("key", 50), "present": [1]}, status(50.5, 1, roster=8)),
