@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import os
 import pathlib
 import shutil
 import sys
@@ -40,6 +41,7 @@ def run(options):
 
 
 def client(options):
+    os.environ.setdefault("GRPC_VERBOSITY", "NONE")  # It would log each time that the stranger is turned away.
     sys.path.append(str(options.build / "audit"))  # The generated stubs.
     from recording import errands, recorder
 
