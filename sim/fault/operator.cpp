@@ -160,12 +160,12 @@ bool Operator::is_behind_its_chain(MemberId origin) {
          });
 }
 
-// The last block to which the members can lead a stream that has stopped. Null if that is no help, because
-// there is none, or because the one that the governors have named is on the way.
+// The last block to which the members can lead a stream that has stopped. Null if the one that the governors
+// have named is on the way.
 const Entry* Operator::block_to_name(const custody::StreamStatus& told, const ledger::Tip& named) {
   const Entry* last = nullptr;
   for (const Entry* entry : std::span{world_.chronicle.stream(told.origin).chain}.subspan(told.tip.height)) {
-    if (count_holders(*entry) == 0) break;
+    if (last != nullptr && count_holders(*entry) == 0) break;  // the first has been offered
     if (entry->tip == named) return nullptr;
     last = entry;
   }
@@ -189,9 +189,10 @@ void Operator::name_block_if_stranded(const custody::StreamStatus& told) {
   const bool is_retired = !next.block.signed_by(origin.keys);
   const auto vouches = [&](MemberId voter) {
     Machine& machine = world_.machine(voter);
-    return (voter == told.origin && !is_retired) ||
-           (machine.is_up() && !world_.oracle.record(voter).hostile && machine.holds(next) &&
-            !stream_in(machine.status().custody, told.origin).reserved);
+    if (voter == told.origin && !is_retired) return true;
+    if (!machine.is_up() || world_.oracle.record(voter).hostile || !machine.holds(next)) return false;
+    const custody::StreamStatus copy = stream_in(machine.status().custody, told.origin);
+    return copy.tip.height >= next.height() && !copy.reserved;
   };
   if (std::cmp_greater_equal(std::ranges::count_if(roster->voters(), vouches), roster->weak_quorum())) return;
   if (const Entry* last = is_retired ? block_to_name(told, origin.retired_keys.back().last) : nullptr) {
