@@ -11,5 +11,5 @@ nobody else to ask. The warning was lost because each copy of a lower floor that
 **Cost.** In a network that has grown from one to two, the founder can make a new or wiped peer skip the founder's own batches. Its readers get an error.
 
 **Still open.** A network that grows until a floor's holders are under a weak quorum waits for `tallyrun roster floor`, as
-`Floor.WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernors` shows. Counting the floor under the older roster would let under a third of the present
+`KnownIssue.GrowthPastAFloorsQuorumStopsItsStreamAtTheNewcomers` shows. Counting the floor under the older roster would let under a third of the present
 voters make newcomers skip, and sign for it. The roster that adds the members would have to carry the floors.

@@ -17,3 +17,6 @@ only where a witness may be false.
 **Cost.** An attestation names its roster: one more byte, and another digest. After such a recovery an operator must act before anybody trims,
 also if the node had no consumers. Among three members, one peer that cannot speak is enough for that. Whoever holds a member's retired key can
 make it doubt its cursors at a start, which costs errors and no data.
+
+**Still open.** A hostile witness can withhold the note. That hides a consumer only if every honest member that kept it is lost too (But 14):
+`KnownIssueWithALiar.AConsumerIsForgottenIfOneKeeperIsWipedAndTheOtherLies`.

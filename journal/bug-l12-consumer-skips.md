@@ -15,3 +15,6 @@ Two items of H18 were mended with it. The client libraries took "at most 64 cons
 
 **Cost.** A member confirms a floor up to one background sync later, which is a second among sixty. The `custody` record has a sequence for each
 stream. Creating a consumer without a cursor, and resuming one after a restart or a fresh commit, need a majority. Into a pipe, `tail --consumer` waits for its reader after each batch.
+
+**Still open.** A hostile origin can keep a signed floor back until a member has lost its disk, and with it what it had released (But 12):
+`KnownIssueWithALiar.AFloorThatWasSignedBeforeAWipeAndShownAfterItPassesANewConsumer`.
