@@ -108,6 +108,23 @@ TEST_F(Consumer, OfSomeStreamsHoldsThoseThatAnOldDiskDoesNotShow) {
   EXPECT_EQ(oldest_after_a_while(1, 1), 1);
 }
 
+// As two readers that share a name, of which one is back sooner.
+TEST_F(Consumer, ThatIsBackForOneStreamStillHoldsTheOthersUntilAnOperatorSaysSo) {
+  begin(3);
+  commit(2, {});
+  network->save(1, 1, "a");
+  wipe(2);
+  ASSERT_TRUE(network->resume(2, "ledger", {{member_at(0)}, at({{0, 1}})}).ok());
+  EXPECT_EQ(oldest_after_a_while(1, 1), 1);
+  EXPECT_EQ((*network)[2].consumers().at(0).name, custody::kLostConsumers);
+
+  remove_consumer(2, custody::kLostConsumers);
+  network->save(0, 1, "b");
+  EXPECT_EQ(oldest_after_a_while(1, 1), 2);
+  EXPECT_EQ(oldest_after_a_while(0, 0), 1);
+  EXPECT_EQ((*network)[2].consumers().size(), 1);
+}
+
 TEST_F(Consumer, IsNotForgottenBecauseItsNodesKeyWasRetired) {
   begin(3);
   commit(2, {});

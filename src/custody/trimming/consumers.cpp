@@ -14,16 +14,29 @@ ConsumerTag tag_of(std::string_view name) {
   return std::max(Reader{hash}.fixed<ConsumerTag>() >> kBitsDropped, kAnyConsumer + 1);
 }
 
-// One of some streams may have had more of them than an old disk shows, until it is back to say so.
 bool is_in_scope(const NamedCursor& consumer, MemberId origin) {
-  if (consumer.scope == Scope::kAllStreams || consumer.cursor.positions.contains(origin)) return true;
-  const auto is_in_doubt = [&](const auto& entry) { return consumer.in_doubt.contains(entry.first); };
-  return consumer.in_doubt.contains(origin) && std::ranges::all_of(consumer.cursor.positions, is_in_doubt);
+  return consumer.scope == Scope::kAllStreams || consumer.cursor.positions.contains(origin);
 }
 
 std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
+  if (consumer.in_doubt.contains(origin)) return ledger::kFirstSequence;
   if (!is_in_scope(consumer, origin)) return std::nullopt;
-  return consumer.in_doubt.contains(origin) ? ledger::kFirstSequence : consumer.cursor.of(origin).next;
+  return consumer.cursor.of(origin).next;
+}
+
+// A consumer of some streams may have had more of them than it has shown since. The stand-in holds those.
+bool needs_stand_in(const ConsumerMemory& memory) {
+  const auto may_have_had_more = [](const auto& entry) {
+    const NamedCursor& consumer = entry.second;
+    return !std::ranges::all_of(consumer.in_doubt, std::bind_front(is_in_scope, std::cref(consumer)));
+  };
+  return !memory.lost.empty() || std::ranges::any_of(memory.named, may_have_had_more);
+}
+
+void dismiss_stand_in(ConsumerMemory& memory) {
+  memory.lost.clear();
+  for (auto& entry : memory.named)
+    std::erase_if(entry.second.in_doubt, [&](MemberId origin) { return !is_in_scope(entry.second, origin); });
 }
 
 ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) {
@@ -128,8 +141,8 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
 
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
   const ConsumerMemory& memory = memory_.latest();
-  if (name == kLostConsumers && !memory.lost.empty()) {
-    memory_.change(now).lost.clear();
+  if (name == kLostConsumers && needs_stand_in(memory)) {
+    dismiss_stand_in(memory_.change(now));
   } else if (memory.named.contains(name)) {
     memory_.change(now).named.erase(name);
     recent_.erase(name);
@@ -198,7 +211,7 @@ void Consumers::confirm(std::uint64_t counter, Instant now) {
 
 std::vector<Consumer> Consumers::list() const {
   std::vector<Consumer> consumers;
-  if (!memory_.stored().lost.empty()) consumers.push_back({std::string{kLostConsumers}, {}, true});
+  if (needs_stand_in(memory_.stored())) consumers.push_back({std::string{kLostConsumers}, {}, true});
   for (const auto& [name, consumer] : memory_.stored().named) {
     const bool rewound =
         std::ranges::any_of(consumer.in_doubt, std::bind_front(is_in_scope, std::cref(consumer)));
