@@ -6,9 +6,10 @@ that had been asked for the end erased it. The others kept all of it, and logged
 **Cause.** The end did not lie on their chains. That was passed on as a possible fork, which an end cannot prove, since it has no seal.
 
 **Fix.** A node that holds another history drops all of it and begins at the roster's tip, once its named consumers have passed what they can read. It logs that.
+So does a node that lacks the end: it used to jump there, and erase what its consumers had yet to read.
 A later end of the same height replaces an earlier one.
 
-**Test.** `ClosedJunk.IsErasedWhicheverLastBlockANodeHoldsOnceItsConsumersHavePassed`.
+**Tests.** `ClosedJunk.IsErasedWhicheverLastBlockANodeHoldsOnceItsConsumersHavePassed`, `ClosedJunk.WaitsForTheConsumersAlsoOfANodeThatLacksItsEnd`.
 
 **Cost.** None. The record of the fork stays.
 

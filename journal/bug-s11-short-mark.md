@@ -4,9 +4,10 @@
 one could then go on after the other, at another node, with no fault.
 
 **Fix.** A position carries the block's whole hash. The eight-byte mark stays in tips and notes, where it tells an honest origin which of its own histories a peer holds.
-A tip knows only its last block's hash, so after a last block without batches, which no honest origin writes, a reader at that tip is told of another history.
+A tip knows only its last block's hash, so where a closed stream ends in blocks without batches, which no honest origin writes, the node's copy links a
+reader's position to that end. Only a node without that copy cannot tell, and says "another history".
 
-**Test.** `Trimming.ACursorIsComparedByItsWholeHash`.
+**Tests.** `Trimming.ACursorIsComparedByItsWholeHash`, `ClosedJunk.ThatEndsInABlockWithoutBatchesIsNotCalledAnotherHistory`.
 
 **Cost.** In the API, `Position.mark` and `Run.mark` became `hash`: 25 more bytes for each. Stored cursors of the old form do not carry over. The
 `custody` record grows by 24 bytes for each stream of each consumer.

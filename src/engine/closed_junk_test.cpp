@@ -4,7 +4,17 @@
 namespace tallyrun::engine {
 namespace {
 
-using ClosedJunk = HostileOrigin;
+class ClosedJunk : public HostileOrigin {
+ protected:
+  void close_at(const History& history, bool trimmed) {
+    network.kill(4);
+    ledger::Roster next = *network.roster;
+    next.former_members.push_back(next.members.back());
+    next.members.pop_back();
+    next.former_members[0].end = {history.tip, trimmed};
+    ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  }
+};
 
 TEST_F(ClosedJunk, IsErasedWhicheverLastBlockANodeHoldsOnceItsConsumersHavePassed) {
   begin(1h);
@@ -16,17 +26,38 @@ TEST_F(ClosedJunk, IsErasedWhicheverLastBlockANodeHoldsOnceItsConsumersHavePasse
   hand({3}, extend(common, {"-"}));
   expect_fork_reported();
 
-  network.kill(4);
-  ledger::Roster next = *network.roster;
-  next.former_members.push_back(next.members.back());
-  next.members.pop_back();
-  next.former_members[0].end = {named.tip, /*trimmed=*/true};
-  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  close_at(named, /*trimmed=*/true);
   for (const std::size_t member : {0, 1, 2}) EXPECT_TRUE(network.run_until_trimmed(member, 4, 3)) << member;
   network.run(30s);
   EXPECT_EQ(stream_at(3).first_sequence, 1);
   commit(3, 3);
   EXPECT_TRUE(network.run_until_trimmed(3, 4, 3));
+}
+
+TEST_F(ClosedJunk, WaitsForTheConsumersAlsoOfANodeThatLacksItsEnd) {
+  begin(1h);
+  commit(3, 1);
+  const History held = extend({}, {"junk"});
+  hand(kHonest, held);
+  close_at(extend(held, {"to nobody"}), /*trimmed=*/true);
+  network.run(30s);
+  EXPECT_EQ(network.read(3, 4).value_or(Payloads{}), Payloads{"junk"});
+  ASSERT_TRUE(absl::IsOutOfRange(network.commit(3, "ledger", {{{kLiar, {2}}}})))
+      << "stored, but below the end";
+  EXPECT_TRUE(network.run_until_trimmed(3, 4, 3));
+}
+
+TEST_F(ClosedJunk, ThatEndsInABlockWithoutBatchesIsNotCalledAnotherHistory) {
+  begin(1h);
+  const History read = extend({}, {"junk"}), whole = extend(read, {""});
+  hand(kHonest, whole);
+  close_at(whole, /*trimmed=*/false);
+  network.run(5s);
+  ledger::Position end = ledger::Position::at(read.tip);
+  EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
+  EXPECT_TRUE(absl::IsNotFound(network.read(1, 4, end).status()));
+  end.hash.back() ^= 1;
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 4, end).status()));
 }
 
 }  // namespace

@@ -81,7 +81,7 @@ class Feed::Subscriber final : public Subscription {
   std::size_t read_stream(MemberId origin, const Stream& stream, std::size_t bytes, Reading& reading) {
     StreamReader& reader = reader_of(origin);
     // Whoever has read a closed stream to the roster's end has nothing to fear from another history.
-    const bool forked = stream.forked && !(stream.end && is_at(reader.position(), *stream.end));
+    const bool forked = stream.forked && !(stream.end && is_at(origin, reader.position(), *stream.end));
     const auto fork_text = [&] {
       return fmt::format("member {} has signed two histories", index_of(origin));
     };
@@ -109,14 +109,19 @@ class Feed::Subscriber final : public Subscription {
     return *bytes_read;
   }
 
-  static bool is_at(ledger::Position position, ledger::Position end) {
-    return position.next == end.next && position.may_be_after(end.hash);
+  bool is_at(MemberId origin, ledger::Position position, ledger::Position end) const {
+    if (position.next != end.next) return false;
+    if (position.may_be_after(end.hash)) return true;
+    // A hostile origin may have ended with blocks that have no batches. Only a copy of them links the two.
+    if (feed_.archive_.extent(origin).end.hash != end.hash) return false;
+    const auto last = feed_.archive_.read_batches(origin, end.next - 1, 1);
+    return last.ok() && !last->empty() && position.may_be_after(last->front().hash);
   }
 
   void reach_end(MemberId origin, ledger::Position position, ledger::Position end, Reading& reading) {
     const std::string fact =
         fmt::format("the stream of member {} ended before batch {}", index_of(origin), end.next);
-    if (!is_at(position, end)) {
+    if (!is_at(origin, position, end)) {
       const std::string text = fact + "; the position comes from another history";
       report({origin, Kind::kOtherHistory, text}, reading);
       return stop(origin, absl::FailedPreconditionError(text));

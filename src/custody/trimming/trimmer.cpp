@@ -50,6 +50,10 @@ void Trimmer::tick(Instant now) {
     }
     const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage), now);
     if (floor.tip.may_follow(extent.end)) {
+      // Nothing follows a closed stream's floor, so nobody loses by waiting for those who can still read.
+      const bool is_readable = extent.begin != extent.end && end_of_damage(floor, damage) == 0;
+      if (is_closed_at(floor) && is_readable && !have_consumers_passed(origin, extent.end.next_sequence))
+        continue;
       if (has_waited || extent.begin == extent.end || ages_.has_short_memory()) jump(floor);
     } else if (floor.tip.height > extent.end.height) {
       on_other_history(floor, now);
@@ -71,9 +75,12 @@ bool Trimmer::is_closed_at(const ledger::Checkpoint& floor) const {
 }
 
 // While it recovers, a node cannot tell whether it has lost consumers.
+bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) const {
+  return !memory_.keeper().latest().own.recovering && consumers_.passed(origin) >= next;
+}
+
 bool Trimmer::may_trim(const ledger::Checkpoint& floor) const {
-  if (memory_.keeper().latest().own.recovering || consumers_.passed(floor.origin) < floor.tip.next_sequence)
-    return false;
+  if (!have_consumers_passed(floor.origin, floor.tip.next_sequence)) return false;
   return floor.tip.height <= ages_.height_past_retention(floor.origin) || ages_.has_short_memory() ||
          is_closed_at(floor);
 }
@@ -84,9 +91,7 @@ void Trimmer::on_other_history(const ledger::Checkpoint& floor, Instant now) {
   if (!is_closed_at(floor)) return on_mismatch_(floor);
   const ledger::Sequence readable =
       std::min(floor.tip.next_sequence, context_.archive.extent(origin).end.next_sequence);
-  if (memory_.keeper().latest().own.recovering || consumers_.passed(origin) < readable ||
-      !replicator_.idle(origin))
-    return;
+  if (!have_consumers_passed(origin, readable) || !replicator_.idle(origin)) return;
   outbox_.warn("jump", fmt::format("erasing the stream of {}, as the roster orders; this node held another "
                                    "history of it than the one that the roster ends",
                                    context_.name_of(origin)));

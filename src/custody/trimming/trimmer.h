@@ -41,6 +41,7 @@ class Trimmer {
   };
 
   bool is_closed_at(const ledger::Checkpoint& floor) const;
+  bool have_consumers_passed(MemberId origin, ledger::Sequence next) const;
   bool may_trim(const ledger::Checkpoint& floor) const;
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
   bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
