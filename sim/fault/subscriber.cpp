@@ -38,8 +38,7 @@ bool Subscriber::is_known() const {
 // A commit is confirmed once a majority would notice its loss. Only a false witness can hide it.
 bool Subscriber::is_forgotten(const Confirmation& commit) const {
   const auto may_mislead = [&](const Machine& witness) {
-    const Record& past = world_.oracle.record(witness.id());
-    return !past.is_truthful() || past.rewound_at >= commit.began;
+    return !world_.oracle.record(witness.id()).is_truthful();
   };
   return world_.oracle.record(home()).has_lied ||
          world_.trace.unjudged(std::ranges::any_of(world_.machines, may_mislead) &&
