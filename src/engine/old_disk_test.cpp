@@ -173,6 +173,22 @@ class Reverted : public testing::Test {
   TestNetwork network{3}, snapshot{3};
 };
 
+TEST_F(Reverted, ResumesNoConsumerAtACommitThatItsRunWentPast) {
+  const auto at = [](ledger::Sequence next) { return ledger::Cursor{{{member_at(0), {next}}}}; };
+  std::optional<absl::Status> waiting;
+  for (TestNetwork* each : {&network, &snapshot}) {
+    ASSERT_TRUE(each->commit(0, "ledger", at(1)).ok());
+    ASSERT_TRUE((*each)[0].enrol("ledger", at(1), custody::Scope::kAllStreams, each->now).ok());
+  }
+  snapshot[0].resume(
+      "ledger", {}, [&](const auto& cursor) { waiting = cursor.status(); }, snapshot.now);
+  ASSERT_TRUE(network.commit(0, "ledger", at(2)).ok());
+  network.run(10s);
+  revert();
+  EXPECT_TRUE(absl::IsUnavailable(waiting.value())) << *waiting;
+  EXPECT_TRUE(absl::IsFailedPrecondition(snapshot.resume(0, "ledger", {{member_at(0)}}).status()));
+}
+
 TEST_F(Reverted, RecoversWhatItsRunWentOnToSave) {
   network.save(0, 2, "b");
   network.run(10s);

@@ -10,6 +10,7 @@ void Service::poll(Instant now) {
     term_.reset();
     lease_ = {};
     parts_.feed.set_recovered(false);
+    parts_.consumers.on_start_repeated();
   }
   // Where the stream has forked, a start may never settle. What it has saved must not wait for that.
   const bool rests = !term_ && parts_.keeper.has_forked(context_.self) && parts_.startup.has_read_log();

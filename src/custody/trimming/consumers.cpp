@@ -220,6 +220,12 @@ std::vector<Consumer> Consumers::list() const {
   return consumers;
 }
 
+void Consumers::on_start_repeated() {
+  recent_.clear();
+  for (Change& change : std::exchange(unconfirmed_, {}))
+    change.on_done(absl::UnavailableError("the node no longer knows whether its disk is current"));
+}
+
 void Consumers::on_recovered(const std::set<ConsumerTag>& remembered, Instant now) {
   ConsumerMemory& memory = memory_.change(now);
   const bool is_whole = !remembered.contains(kAnyConsumer);

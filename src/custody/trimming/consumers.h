@@ -32,6 +32,8 @@ class Consumers {
   void confirm(std::uint64_t counter, Instant now);
   // Whether, since the last call, something has come up that a client is likely to wait for.
   [[nodiscard]] bool take_hurry() { return std::exchange(hurry_, false); }
+  // The node has left service to start again. Even what it has done in this run may be out of date.
+  void on_start_repeated();
   // The disk was old or empty, and peers remember these consumers.
   void on_recovered(const std::set<ConsumerTag>& remembered, Instant now);
 
