@@ -13,4 +13,6 @@ program or a compaction that takes the very last of it can still keep it from be
 
 **The tests.** `DiskTrouble.AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed`, `Archives.LeaveTheLastOfADiskToRecords` and `DiskTrouble.AStalledReplicaStoreIsNamedAndStopsNoSaving`.
 
+**Found afterwards.** A file system that tells no size, as ramfs and some of FUSE's, counted as full, and took no block at all: `PosixFileSystem.DoesNotCallAFileSystemFullThatTellsNoSize`.
+
 **The cost.** That room, one thread, and one `statvfs` for each append. No format changes.

@@ -19,5 +19,9 @@ And bytes past the last sync, which were never confirmed, count as torn if a sta
 **The tests.** The suites `Unreadable` of the store and of the engine, among them `Unreadable.NoRunOfFailuresInAStartCostsAnything`, which fails each call of a start in turn;
 `Damaged.TheLastSavedBlockIsNotTakenForATornTailIfACopyOfTheManifestIsSpoiledToo`; `ArchiveModel.AgreesWhileReadsAndOpensFail`. The fault simulator now draws failing reads and opens.
 
+**Found afterwards.** With two copies of the manifest spoiled, one failed read in a start voided the last confirmed block; that start now refuses
+(`Unreadable.TwoSpoiledCopiesOfTheManifestDoNotMakeATornTailOfAnUnreadBlock`). And a disk that was away for ten minutes turned all that was asked of it into damage,
+with advice to give it up. Those minutes now count only while the disk works otherwise (`Unreadable.ADiskThatIsOutOfOrderMakesNoDamageHoweverLongItLasts`).
+
 **The cost.** A save takes three syncs, not two. That was lost in the noise of a machine at a load of 63, and has not been timed on a quiet one: `tallyrun-store-bench --batch-bytes 512 --block-batches 200`, alternating, had
 medians of 6.0, 4.9 and 2.6 ms before, and 7.9, 4.7 and 2.3 ms after. A start may refuse until the disk works. The manifest has a third list, so the disk format changes.

@@ -157,7 +157,11 @@ absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes) {
   return store::mend(parts_->log(origin), origin, offset, bytes);
 }
 
-void Archive::scrub(Store store, std::size_t bytes) { parts_->log(store).reader.scrub(bytes); }
+void Archive::scrub(Store store, std::size_t bytes) {
+  Log& log = parts_->log(store);
+  if (log.catalog.has_refusals() && log.committer.is_disk_in_order()) log.catalog.count_round();
+  log.reader.scrub(bytes);
+}
 
 absl::Status Archive::put(std::string_view name, ByteView value, Store store) {
   TALLYRUN_TRY(check_record(name, value));

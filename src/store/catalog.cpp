@@ -334,18 +334,28 @@ void Catalog::on_read(const Lookup& lookup, Range range) {
   if (is_current(lookup, range.begin)) streams_[lookup.origin].refusals.remove(range);
 }
 
+bool Catalog::has_refusals() const {
+  const std::lock_guard guard{mutex_};
+  const auto is_unread = [](const auto& entry) { return !entry.second->unread.all().empty(); };
+  return may_have_refusals_ || std::ranges::any_of(segments_, is_unread);
+}
+
+void Catalog::count_round() {
+  const std::lock_guard guard{mutex_};
+  for (auto& [origin, stream] : streams_) stream.refusals.count_round();
+  for (const auto& [number, segment] : segments_) segment->unread.count_round();
+}
+
 Catalog::Retries Catalog::begin_round() {
   const std::lock_guard guard{mutex_};
   Retries retries;
-  for (auto& [origin, stream] : streams_) {
-    stream.refusals.count_round();
+  for (const auto& [origin, stream] : streams_) {
     for (const Refusals::Refusal& it : stream.refusals.all()) retries.blocks.emplace_back(origin, it.range);
   }
   may_have_refusals_ = !retries.blocks.empty();
   const bool lacks_nothing = find_gaps().empty();
   for (const auto& [number, segment] : segments_) {
     if (lacks_nothing) segment->unread = {};
-    segment->unread.count_round();
     for (const Refusals::Refusal& it : segment->unread.all())
       retries.positions.emplace_back(segment, it.range);
   }

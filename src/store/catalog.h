@@ -93,6 +93,9 @@ class Catalog {
   void on_damage(const Lookup& lookup, const Place& begin, const Place& end);
   Refusals::Refusal on_refused(const Lookup& lookup, Range range);
   void on_read(const Lookup& lookup, Range range);
+  bool has_refusals() const;
+  // Brings each refusal a step nearer to counting as damage.
+  void count_round();
   Retries begin_round();
   // These positions, which opening could not read, have been scanned again.
   void on_scanned(const std::shared_ptr<Segment>& segment, Range positions, const Scan& scan);

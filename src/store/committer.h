@@ -13,6 +13,8 @@ class Committer {
 
   absl::StatusOr<Mirror::Found> read_manifest() { return manifest_file_.read(); }
   absl::Status renew_manifest(ByteView value) { return manifest_file_.write_all(value); }
+  // If not, a refused read is no sign of a bad sector.
+  bool is_disk_in_order() const { return directory_.latch.status().ok() && manifest_file_.can_be_read(); }
   absl::Status sync();
   absl::Status cut(MemberId origin, const ledger::Tip& tip, Keep keep);
   // Keeps as many spare files as the last period's writing suggests.

@@ -115,6 +115,13 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
   return found;
 }
 
+bool Mirror::can_be_read() const {
+  for (unsigned copy = 0; copy < copies_; ++copy) {
+    if (read_file(files_, path(copy)).ok()) return true;
+  }
+  return false;
+}
+
 absl::Status Mirror::reserve(std::size_t value_bytes) {
   if (file_bytes_for(value_bytes) <= reserved_bytes_) return absl::OkStatus();
   TALLYRUN_TRY(prepare(value_bytes));

@@ -23,6 +23,8 @@ class Mirror {
   // Comes before any write. NOT_FOUND if no write ever finished, DATA_LOSS if every copy is spoiled,
   // UNAVAILABLE if none is whole but some are unread, and FAILED_PRECONDITION for another format.
   absl::StatusOr<Found> read();
+  // Whether the disk hands out any copy. This alone may be called from any thread.
+  bool can_be_read() const;
 
   // Afterwards, a value of this size needs no more of the disk.
   absl::Status reserve(std::size_t value_bytes);

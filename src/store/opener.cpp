@@ -209,13 +209,13 @@ class Opener {
 
   // Each sync writes two copies of the manifest. If those may both be missing here, so may its promises.
   absl::Status check_tail() const {
-    const std::vector<std::string>& unread = copies_.unread;
-    const bool may_be_old = !unread.empty() && unread.size() + copies_.spoiled.size() > 1;
-    if (!may_be_old || (findings_.torn_bytes == 0 && !is_tail_unread_)) return absl::OkStatus();
+    const bool may_be_old = copies_.unread.size() + copies_.spoiled.size() > 1;
+    const bool may_learn_more = is_tail_unread_ || (findings_.torn_bytes > 0 && !copies_.unread.empty());
+    if (!may_be_old || !may_learn_more) return absl::OkStatus();
     return absl::UnavailableError(
-        fmt::format("cannot read {}, which may tell whether the last bytes in {} were confirmed; nothing was "
+        fmt::format("cannot read enough of {} to tell whether its last bytes were confirmed; nothing was "
                     "changed, so start again once the disk works",
-                    fmt::join(unread, " and "), options_.directory));
+                    options_.directory));
   }
 
   absl::Status put_right() {

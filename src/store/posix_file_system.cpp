@@ -155,6 +155,9 @@ class PosixFileSystem final : public FileSystem {
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override {
     struct statvfs facts {};
     if (::statvfs(directory.c_str(), &facts) != 0) return refusal("measure", directory);
+    // Some tell no size, as ramfs. Only a write can find those full.
+    constexpr std::uint64_t kPlenty = std::uint64_t{1} << 50;
+    if (facts.f_blocks == 0) return kPlenty;
     return std::uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 

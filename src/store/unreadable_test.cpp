@@ -67,6 +67,10 @@ TEST(PosixFileSystem, TellsAFailedReadFromMissingData) {
   EXPECT_TRUE(absl::IsNotFound(posix_file_system().open("/proc/self/nothing", Access::kRead).status()));
 }
 
+TEST(PosixFileSystem, DoesNotCallAFileSystemFullThatTellsNoSize) {
+  EXPECT_GT(posix_file_system().free_bytes("/proc").value_or(0), 1 << 30);
+}
+
 TEST_F(Unreadable, ABlockIsReadAgainAndStaysInItsSegmentsTable) {
   save(own, 2);
   fail(Attempt::kRead, ".segment");
@@ -92,6 +96,23 @@ TEST_F(Unreadable, ABadSectorCountsAsDamageOnlyAfterManyRoundsAndIsNotForgottenE
   heal();
   expect_whole(own);
   EXPECT_THAT(archive->damage(), ElementsAre());
+}
+
+TEST_F(Unreadable, ADiskThatIsOutOfOrderMakesNoDamageHoweverLongItLasts) {
+  save(own, 1);
+  const auto expect_no_damage = [&] {
+    for (int round = 0; round <= 2 * kRoundsUntilDamage; ++round) scrub_both(*archive, 1000);
+    EXPECT_THAT(archive->damage(), ElementsAre());
+    EXPECT_TRUE(absl::IsUnavailable(archive->read_block(kSelf, 1).status()));
+  };
+  fail(Attempt::kRead, "");
+  expect_no_damage();
+
+  // The kernel still has the small files, and only a write shows that the disk is away.
+  fail(Attempt::kRead, ".segment");
+  disk.fail_syncs(true);
+  EXPECT_FALSE(archive->put("state", as_bytes("new")).ok());
+  expect_no_damage();
 }
 
 TEST_F(Unreadable, TheScrubGoesOnBehindABadSector) {
@@ -168,6 +189,25 @@ TEST_F(Unreadable, TwoUnreadCopiesOfTheManifestDoNotMakeATornTailOfADamagedBlock
     heal();
     reopen();
     EXPECT_THAT(archive->damage(), ElementsAre(Damage{kSelf, own.range(3, 3)})) << spared;
+  }
+}
+
+TEST_F(Unreadable, TwoSpoiledCopiesOfTheManifestDoNotMakeATornTailOfAnUnreadBlock) {
+  save(own, 3);
+  archive.reset();
+  const auto image = disk.snapshot();
+  for (const int spared : {0, 1, 2}) {
+    SCOPED_TRACE(spared);
+    archive.reset();
+    disk.restore(*image);
+    for (const int copy : {0, 1, 2}) {
+      if (copy != spared) disk.flip_bit("origin/manifest." + std::to_string(copy), 0);
+    }
+    fail(Attempt::kRead, ".segment");
+    Archive::open(disk, settings).IgnoreError();
+    heal();
+    reopen();
+    expect_whole(own);
   }
 }
 
