@@ -15,4 +15,7 @@ batches that only that log had went with it. `verify` passed a store whose recor
 **The tests.** `tests/shipping/resubmit_test.py`, `DiskTrouble.AnOriginThatLosesTheOnlyFloorOnOneDiskHasItOnTheOther`, and two in `tests/shipping/verify_test.py`. The fault
 simulator's operator follows the new advice, and the oracle demands that every intact block is offered again.
 
+**Found afterwards.** `resubmit` took `ALREADY_EXISTS` for "saved", which the node says of a number and not of a content. After producers had gone on, it exited with 0, and so let the
+operator delete the only copy of a batch. It now looks such batches up (`cli/doubts`), and fails if it cannot: `test_a_batch_does_not_pass_for_saved_because_its_number_is`.
+
 **The cost.** Those batches get new sequences, and the producers must wait for the command. One more write of a record for each of the node's floors.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/try.h"
+#include "cli/doubts.h"
 #include "cli/target.h"
 #include "rpc/convert.h"
 #include "store/salvage.h"
@@ -22,7 +23,7 @@ struct Options {
 class Resubmitter {
  public:
   Resubmitter(const Options& options, const client::Node& node)
-      : options_{options}, channel_{node.channel()}, stub_{v1::Submission::NewStub(channel_)} {}
+      : options_{options}, node_{node}, stub_{v1::Submission::NewStub(node.channel())}, doubts_{node} {}
 
   absl::Status offer(const store::StoredBlock& block) {
     ledger::Sequence sequence = block.header.first_sequence;
@@ -30,13 +31,32 @@ class Resubmitter {
       if (sequence >= options_.from) TALLYRUN_TRY(offer(batch, sequence));
       ++sequence;
     }
+    saved_ += doubts_.clear_if_in_stream(block);
     return absl::OkStatus();
+  }
+
+  void settle_doubts() {
+    for (const auto& [old_sequence, finding] : doubts_.look_up()) {
+      if (finding == Doubts::Finding::kSaved) ++saved_;
+      if (finding == Doubts::Finding::kOther) refuse(old_sequence, "another batch is saved under its number");
+      if (finding == Doubts::Finding::kUnknown) {
+        ++unknown_;
+        fmt::print("batch {} may be missing: its number is old, and was not found in the stream\n",
+                   old_sequence);
+      }
+    }
   }
 
   std::uint64_t saved() const { return saved_; }
   std::uint64_t refused() const { return refused_; }
+  std::uint64_t unknown() const { return unknown_; }
 
  private:
+  void refuse(ledger::Sequence old_sequence, const std::string& why) {
+    ++refused_;
+    fmt::print("batch {} is refused: {}\n", old_sequence, why);
+  }
+
   static bool may_pass(const grpc::Status& status) {
     return status.error_code() == grpc::UNAVAILABLE || status.error_code() == grpc::RESOURCE_EXHAUSTED ||
            status.error_code() == grpc::DEADLINE_EXCEEDED;
@@ -49,7 +69,7 @@ class Resubmitter {
     for (;; std::this_thread::sleep_for(100ms)) {
       grpc::ClientContext context;
       context.set_deadline(deadline);
-      client::finish_reconnecting(*channel_);
+      client::finish_reconnecting(*node_.channel());
       grpc::Status status = stub_->Submit(&context, request, &receipt);
       if (!may_pass(status) || std::chrono::system_clock::now() + 200ms >= deadline) return status;
     }
@@ -63,33 +83,40 @@ class Resubmitter {
           fmt::format("batch {} has no answer yet ({}); keep the directory, and run this again", old_sequence,
                       status.error_message()));
     }
-    const bool is_saved = status.ok() || status.error_code() == grpc::ALREADY_EXISTS;
-    ++(is_saved ? saved_ : refused_);
-    if (!is_saved) fmt::print("batch {} is refused: {}\n", old_sequence, status.error_message());
-    if (status.ok() && receipt.sequence() != old_sequence)
-      fmt::print("batch {} is now batch {}\n", old_sequence, receipt.sequence());
+    if (status.ok()) {
+      ++saved_;
+      if (receipt.sequence() != old_sequence)
+        fmt::print("batch {} is now batch {}\n", old_sequence, receipt.sequence());
+    } else if (status.error_code() == grpc::ALREADY_EXISTS || status.error_code() == grpc::OUT_OF_RANGE) {
+      doubts_.add(batch, old_sequence);
+    } else {
+      refuse(old_sequence, status.error_message());
+    }
     return absl::OkStatus();
   }
 
   const Options& options_;
-  std::shared_ptr<grpc::Channel> channel_;
+  const client::Node& node_;
   std::unique_ptr<v1::Submission::Stub> stub_;
-  std::uint64_t saved_ = 0, refused_ = 0;
+  Doubts doubts_;
+  std::uint64_t saved_ = 0, refused_ = 0, unknown_ = 0;
 };
 
 absl::Status run_resubmit(const Options& options) {
-  const absl::StatusOr<client::Node> node = options.target.connect();
+  const absl::StatusOr<client::Node> node = options.target.connect(from_seconds(options.timeout_seconds));
   TALLYRUN_TRY(node);
   Resubmitter resubmitter{options, *node};
   const absl::StatusOr<store::Salvage> found =
       store::salvage(store::posix_file_system(), options.directory,
                      [&](const store::StoredBlock& block) { return resubmitter.offer(block); });
   TALLYRUN_TRY(found);
+  resubmitter.settle_doubts();
   fmt::print("{} intact batches are in the stream, and {} bytes are damaged\n", resubmitter.saved(),
              found->damaged_bytes);
-  if (resubmitter.refused() == 0 && found->unread_bytes == 0) return absl::OkStatus();
-  return absl::DataLossError(fmt::format("{} batches were refused, and {} bytes could not be read; keep {}",
-                                         resubmitter.refused(), found->unread_bytes, options.directory));
+  if (resubmitter.refused() + resubmitter.unknown() + found->unread_bytes == 0) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("{} batches were refused, {} may be missing, and {} bytes could not be read; keep {}",
+                  resubmitter.refused(), resubmitter.unknown(), found->unread_bytes, options.directory));
 }
 
 }  // namespace
@@ -101,7 +128,9 @@ void add_resubmit(Commands& commands) {
       ->required()
       ->check(CLI::ExistingDirectory);
   command.add_option("--from", options.from, "Leave out the batches before this sequence");
-  command.add_option("--timeout", options.timeout_seconds, "Seconds to wait for each batch")
+  command
+      .add_option("--timeout", options.timeout_seconds,
+                  "Seconds to wait for each batch, and to search the stream")
       ->check(CLI::Range(1.0, 86400.0));
   options.target.add_flags(command);
   command.footer("Run it before the producers go on, or they may use those batches' numbers for others.");

@@ -1,9 +1,10 @@
 """An operator follows the advice for a damaged block that no peer has."""
 
+import shutil
 import signal
 import unittest
 
-from network import PROGRAM, eventually, lay_out, run, start
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
 from tallyrun import Producer
 
 
@@ -35,6 +36,43 @@ class Resubmit(unittest.TestCase):
         run(PROGRAM, "submit", "new", "--config", origin.config)
         read = run(PROGRAM, "tail", "--config", peers[0].config, "--raw", "--count", 4)
         self.assertEqual(read.split(), ["before", "behind", "last", "new"])
+
+    def outlast_the_receipts(self, member):
+        run(PROGRAM, "submit", "--lines", "--timeout", PATIENCE, "--config", member.config, input="x\n" * 30_000)
+
+    def test_a_batch_does_not_pass_for_saved_because_its_number_is(self):
+        origin, peer = members = lay_out(self, 2)
+        origin.config.write_text(origin.config.read_text() + '[resources]\nmemory = "64 MB"\n')
+        start(members)
+        with Producer(origin.node, origin.key) as producer:
+            for payload in (b"its number is taken", b"saved again"):
+                producer.submit(payload).result()
+        for member in members:
+            member.stop(signal.SIGTERM)
+        shutil.rmtree(peer.home / "data/replicas")
+        aside = (origin.home / "data/origin").rename(origin.home / "aside")
+        start(members)
+        with Producer(origin.node, origin.key) as producer:
+            producer.submit(b"too early").result()
+        resubmit = [PROGRAM, "resubmit", aside, "--config", origin.config]
+        self.assertIn("batch 1 is refused", run(*resubmit, expect=1))
+
+        self.outlast_the_receipts(origin)
+        said = run(*resubmit, expect=1)
+        self.assertIn("batch 1 is refused", said)
+        self.assertIn("1 intact batches", said)
+        run(*resubmit, "--from", 2)
+
+    def test_what_has_been_trimmed_since_counts_as_saved(self):
+        origin, _ = start(lay_out(self, 2, "--retention", "1s"))
+        run(PROGRAM, "submit", "--wait", "all", "--config", origin.config, "first")
+        origin.stop(signal.SIGTERM)
+        aside = shutil.copytree(origin.home / "data/origin", origin.home / "aside")
+        start([origin])
+        eventually(lambda: origin.node.status().members[0].first_sequence == 2, "the trim")
+        origin.stop(signal.SIGTERM)
+        start([origin])
+        run(PROGRAM, "resubmit", aside, "--config", origin.config)
 
 
 if __name__ == "__main__":
