@@ -14,6 +14,8 @@ report an error as the end of the input.
 - `cli/input` reads and checks all texts or files before the first is signed. Lines are saved up to the first that is at fault, and the error says which that is.
 - A closed standard stream gets a stand-in that fails. A library's descriptor used to take its number, and was then read as input.
 
+**Found afterwards.** The text `-hold` was read as `-h`: help was printed, nothing was saved, and the exit status was 0. It is an error now.
+
 **Tests.** `Input` in `tests/shipping/submit_test.py`, and `Read.TakesNoErrorForTheEnd`.
 
 **Cost.** Texts, `--file` and `--lines` exclude each other now: mixed, they were reordered or ignored. All files of one run are in memory at once.

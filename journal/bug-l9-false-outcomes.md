@@ -16,6 +16,9 @@ Saved, refused and unknown are three answers. The clients had two, and guessed.
 A refusal answers only its own attempt, since a node cannot know of one that is still on its way. So Python does not call a batch refused
 for want of room if the caller chose its number: an earlier process may have sent it.
 
+**Found afterwards.** If one batch was refused and the others' receipts could not be printed, the exit status was 1, which called them unsaved; it is 2.
+And the lock waited for ever on a key that came from a named pipe.
+
 **Tests.** `Outcome` in `tests/shipping/submit_test.py`; `Client.DoesNotTakeAnothersReceiptForTheSamePayload`, `Client.CallsABatchInDoubtUnknownWhateverEndsIt`,
 `Client.ShowsItsBatchesToNoOtherNodeAtTheAddress`; and in `python_client_test.py` those on the same payload, on "already saved", on waiting, and on what an earlier process may have sent.
 

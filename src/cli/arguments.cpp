@@ -15,6 +15,9 @@ std::string shield(std::string word) {
   return word;
 }
 
+// The parser takes "-hold" for that too, and help is a success.
+bool asks_for_help(std::string_view word) { return word == "-h" || word == "--help"; }
+
 // These return what is wrong with a word, as CLI11's validators do.
 
 std::string unshield(std::string& word) {
@@ -53,7 +56,12 @@ void parse_verbatim(CLI::App& program, std::span<char*> arguments) {
   guard(program);
   std::vector<std::string> last_first;
   std::transform(arguments.rbegin(), arguments.rend(), std::back_inserter(last_first), shield);
-  program.parse(last_first);
+  try {
+    program.parse(last_first);
+  } catch (const CLI::CallForHelp&) {
+    if (std::ranges::any_of(arguments, asks_for_help)) throw;
+    throw CLI::ExtrasError{"a text that begins with a dash needs -- before it", CLI::ExitCodes::ExtrasError};
+  }
 }
 
 }  // namespace tallyrun::cli

@@ -1,5 +1,6 @@
 #include "cli/key_lock.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
 
@@ -10,10 +11,12 @@ namespace tallyrun::cli {
 absl::StatusOr<KeyLock> lock_key(const std::filesystem::path& key_file, Instant deadline) {
   const std::string failure = "cannot lock " + key_file.string();
   const std::string busy = "another `tallyrun submit` is using " + key_file.string();
-  KeyLock lock{std::fopen(key_file.c_str(), "re"), std::fclose};
+  // A named pipe would wait for another writer.
+  const int descriptor = ::open(key_file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  KeyLock lock{descriptor < 0 ? nullptr : ::fdopen(descriptor, "r"), std::fclose};
   if (!lock) return absl::ErrnoToStatus(errno, failure);
   // Most users are done in moments, and are not worth a word.
-  for (Instant tell_at = Instant::clock::now() + 2s; ::flock(fileno(lock.get()), LOCK_EX | LOCK_NB) != 0;) {
+  for (Instant tell_at = Instant::clock::now() + 2s; ::flock(descriptor, LOCK_EX | LOCK_NB) != 0;) {
     if (errno != EWOULDBLOCK) return absl::ErrnoToStatus(errno, failure);
     const Instant now = Instant::clock::now();
     if (now >= deadline) return absl::UnavailableError(busy + "; give each a producer's key of its own");

@@ -40,11 +40,14 @@ class Answers {
     }
   }
 
+  // A batch that is saved must not pass for unsaved because its receipt could not be printed.
+  int exit_status_of_failure() const { return unknown_ > 0 || std::ferror(stdout) != 0 ? kExitUnknown : 1; }
+
   absl::Status verdict() const {
     if (unknown_ + refused_ == 0) return absl::OkStatus();
     const absl::Status failure = absl::AbortedError(
         fmt::format("{} saved, {} not saved, {} unknown", told_ - refused_ - unknown_, refused_, unknown_));
-    return unknown_ > 0 ? with_exit_status(kExitUnknown, failure) : failure;
+    return with_exit_status(exit_status_of_failure(), failure);
   }
 
  private:
@@ -98,7 +101,7 @@ absl::Status save_all(const Input& input, client::Producer& producer, Answers an
   const absl::Status unread =
       absl::InvalidArgumentError(fmt::format("{}; nothing is saved{}", std::string{read.message()},
                                              count == 0 ? "" : fmt::format(" from input {} on", count + 1)));
-  return with_exit_status(std::max(exit_status_of(answers.verdict()), 1), unread);
+  return with_exit_status(answers.exit_status_of_failure(), unread);
 }
 
 absl::Status await_spread(client::Producer& producer, v1::Level level) {

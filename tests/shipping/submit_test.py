@@ -58,6 +58,17 @@ class Input(SubmitTest):
             run(*tail, *words, expect=NONSENSE)
         run(*self.command(self.member, "text", timeout="nan"), expect=NONSENSE)
 
+    def test_a_text_that_begins_like_a_call_for_help_is_no_success(self):
+        for words in (["-hold"], ["good", "-h is for hours"]):
+            self.assertIn("needs --", run(*self.command(self.member, *words), expect=109))
+        self.assertIn("Exit status", run(PROGRAM, "submit", "-h"))
+        self.assertEqual(self.stream_of(self.member), [])
+
+    def test_the_key_may_come_from_a_named_pipe(self):
+        os.mkfifo(pipe := scratch(self) / "key")
+        self.begin(["cp", self.member.key_file, pipe])
+        self.assertEqual(self.begin(self.command(self.member, "--key", pipe, "pay")).wait(PATIENCE), 0)
+
     def test_a_pipe_that_does_not_block_is_read_to_its_end(self):
         source, sink = os.pipe()
         self.addCleanup(os.close, source)
@@ -140,6 +151,12 @@ class Outcome(SubmitTest):
         (member,) = start(lay_out(self, 1))
         with open("/dev/full", "w") as full:
             self.assertEqual(self.end(self.begin(self.command(member, "pay"), stdout=full)), SAVED_ONLY)
+        self.assertEqual(self.stream_of(member), ["pay"])
+
+    def test_a_batch_whose_receipt_could_not_be_written_is_not_called_unsaved(self):
+        (member,) = start(lay_out(self, 1))
+        lines = "pay\n" + "x" * (17 << 20)
+        run("sh", "-c", '"$@" >/dev/full', "-", *self.command(member, "--lines"), input=lines, expect=UNKNOWN)
         self.assertEqual(self.stream_of(member), ["pay"])
 
 
