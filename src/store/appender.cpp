@@ -74,11 +74,8 @@ absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip
 // may have to grow, and some file systems need room even to overwrite. Copies may take most of it, since
 // mending and compacting lead to more room.
 absl::Status Appender::check_free_bytes(std::span<const Outgoing> blocks, bool is_copy) const {
-  // Btrfs reports megabytes as free that it cannot hand out, so all but the smallest stores leave more.
-  const std::uint64_t segment_bytes = directory_.options.segment_bytes;
-  const std::uint64_t grown = std::max(catalog_.usage().used_bytes, segment_bytes) - segment_bytes;
-  std::uint64_t needed = std::clamp(grown / 4, segment_bytes / 16, 2 * segment_bytes);
-  if (is_copy) needed = segment_bytes / 32;
+  std::uint64_t needed = is_copy ? directory_.options.segment_bytes / 32
+                                 : directory_.bytes_set_aside(catalog_.usage().used_bytes);
   for (const Outgoing& outgoing : blocks) needed += kRecordHeaderBytes + outgoing.block->bytes.size();
   const std::string& directory = directory_.options.directory;
   if (directory_.files.free_bytes(directory).value_or(needed) >= needed) return absl::OkStatus();

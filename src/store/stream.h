@@ -41,6 +41,7 @@ struct Usage {
   std::uint64_t used_bytes = 0;
   std::uint64_t free_bytes = 0;  // of its disk
   std::size_t segments = 0;
+  bool is_full = false;  // too little is left for blocks of an ordinary size
 };
 
 // What opening one store found. Lost blocks are told by Archive::damage.

@@ -61,7 +61,8 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
 }
 
 bool Disks::is_nearly_full() const {
-  return origin_.usage.free_bytes < std::min<std::uint64_t>(origin_.usage.used_bytes / 16, 64 << 20);
+  const store::Usage& usage = origin_.usage;
+  return usage.is_full || usage.free_bytes < std::min<std::uint64_t>(usage.used_bytes / 16, 64 << 20);
 }
 
 void Disks::report(Status& status) const {
