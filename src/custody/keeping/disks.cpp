@@ -7,8 +7,12 @@ using store::Store;
 // In each round.
 constexpr std::size_t kCompactBytes = 16 << 20;
 
+Duration Disks::period_of(const Gauge& gauge) const {
+  return (gauge.is_at_rest ? 2 : 1) * context_.periods.background();
+}
+
 Instant Disks::due(const Gauge& gauge) const {
-  return gauge.working ? kNever : gauge.rounded_at + context_.periods.background();
+  return gauge.working ? kNever : gauge.rounded_at + period_of(gauge);
 }
 
 void Disks::poll(Instant now) {
@@ -23,7 +27,7 @@ void Disks::make_round(Store store, Instant now) {
   const Duration span = now - std::exchange(gauge.rounded_at, now);
   // Every byte is read about once a day.
   const auto scrub_bytes =
-      std::max<std::size_t>(256 << 10, gauge.usage.used_bytes / (24h / context_.periods.background()));
+      std::max<std::size_t>(256 << 10, gauge.usage.used_bytes / (24h / period_of(gauge)));
 
   context_.run(
       upkeep_of(store),
@@ -52,6 +56,7 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
     const double grown = static_cast<double>(usage.used_bytes) - static_cast<double>(gauge.usage.used_bytes);
     gauge.growth += (Rate::of(grown, span) - gauge.growth) * ratio(span, kAveragedOver);
   }
+  gauge.is_at_rest = usage.used_bytes == gauge.usage.used_bytes && !usage.is_full;
   gauge.usage = usage;
   const absl::Status failure = context_.archive.failure(store);
   if (failure.ok() || std::exchange(gauge.failed, true)) return;

@@ -27,9 +27,11 @@ class Disks {
     bool failed = false;
     Instant rounded_at = kLongAgo;
     bool working = false;
+    bool is_at_rest = false;  // it has room, and its last round found it unchanged
   };
 
   Gauge& gauge_of(store::Store store) { return store == store::Store::kOrigin ? origin_ : replicas_; }
+  Duration period_of(const Gauge& gauge) const;
   Instant due(const Gauge& gauge) const;
   void make_round(store::Store store, Instant now);
   void read_gauge(store::Store store, const store::Usage& usage, Duration span);
