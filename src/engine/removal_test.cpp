@@ -1,6 +1,7 @@
 // m3 is removed while it is alive and saving.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
 
@@ -98,6 +99,22 @@ TEST_F(Removal, TheExpelledMemberListsItsBatchesBeyondTheEndAlsoAfterARestart) {
   network.start(3);
   EXPECT_EQ(network.state(3), State::kRemoved);
   EXPECT_EQ(network.status(3).beyond_end, (custody::Sequences{2, 3}));
+}
+
+// The expelled member is alive and in reach, and the governors name its last block. The others should fetch
+// as far as that hash, from it too.
+TEST_F(Removal, AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd) {
+  network.isolate({3});
+  network.save(3, 2, "b");
+  remove();
+  apply_at(0);
+  network.run(2s);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
+  ASSERT_EQ(network.status(3).streams.at(3).tip.next_sequence, 3);
+  close_at(3);
+  apply_at(0);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read({0}, 3, {"a", "b"})));
 }
 
 TEST_F(Removal, APlannedOneLosesNoSavedBatch) {

@@ -1,6 +1,7 @@
 // A proposal to remove m1 was withdrawn by a replacement, but somebody completes it, and m2 gets it first.
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 
@@ -16,11 +17,11 @@ class VoidRemoval : public testing::Test {
   }
 
   // `closes`: as `roster release` does, in the same roster.
-  void remove(bool closes) {
+  void remove(bool closes, bool trims = false) {
     ledger::Roster next = *network.roster;
     next.former_members.push_back(next.members[1]);
     next.members.erase(next.members.begin() + 1);
-    if (closes) next.former_members[0].end = {network.status(2).streams.at(1).tip};
+    if (closes) next.former_members[0].end = {network.status(2).streams.at(1).tip, trims};
     ASSERT_TRUE(network[2].set_roster(network.enact(next), network.now).ok());
     ++replacement.version;
     replacement.replaces = {next.digest()};
@@ -72,6 +73,62 @@ TEST_F(VoidRemoval, IsUndoneByAReplacementThatTheRemovedMemberIsGiven) {
   network.run(2s);
   replace_at(1);
   expect_the_next_batch_at_m2();
+}
+
+TEST_F(VoidRemoval, IsUndoneForASubscriptionToAllStreams) {
+  const auto subscription = network[2].delivery().subscribe({}, [] {});
+  remove(/*closes=*/true);
+  network.run(2s);
+  ASSERT_EQ(subscription->read(SIZE_MAX).value().runs.size(), 1);
+  replace_at(0);
+  expect_the_next_batch_at_m2();
+  EXPECT_EQ(subscription->read(SIZE_MAX).value().runs.size(), 1);
+}
+
+// The retention is not over, and no roster that counts has ordered a trim. m2 should drop that floor, and
+// fetch what it has erased from m1, which still has it.
+TEST_F(VoidRemoval, ThatTrimmedTheStreamIsUndone) {
+  remove(/*closes=*/true, /*trims=*/true);
+  ASSERT_TRUE(network.run_until_trimmed(2, 1, 2));
+  replace_at(0);
+  ASSERT_TRUE(all_follow_the_replacement());
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read({2}, 1, {"a"})));
+}
+
+// m3 was expelled before, and offers a chain of rosters that never ends. m1 should get its turn all the same.
+TEST(VoidRemovalBesideAHostileFormerMember, IsUndoneByAReplacementThatTheRemovedMemberIsGiven) {
+  TestNetwork network{4};
+  network.start_all();
+  multicast::Multicast& hostile = network.turn_liar(3);
+  ledger::Roster next = *network.roster;
+  const auto remove = [&](std::size_t index) {
+    next.former_members.insert(next.former_members.begin(), next.members[index]);
+    next.members.erase(next.members.begin() + static_cast<std::ptrdiff_t>(index));
+    const auto roster = network.enact(next);
+    EXPECT_TRUE(network[2].set_roster(roster, network.now).ok());
+    network.run(2s);
+    return roster;
+  };
+  ledger::Roster replacement = ledger::child_of(remove(3));
+  replacement.replaces = {remove(1)->digest()};
+  ++replacement.version;
+  replacement.sign(test_key(0, kGovernorKey));
+
+  custody::Fragment fragment{.version = 99, .size = 4 << 20, .bytes = Bytes(streams::kMessageBytesMax - 40)};
+  const auto trickle = [&](Duration span) {
+    for (const Instant end = network.now + span; network.now < end; fragment.from += fragment.bytes.size()) {
+      for (const std::size_t member : {0, 2}) {
+        hostile.send_message(member_at(member), encode(custody::RosterDigest{99}));
+        hostile.send_message(member_at(member), encode(fragment));
+      }
+      network.run(200ms);
+    }
+  };
+  trickle(1s);
+  ASSERT_TRUE(network[1].set_roster(std::make_shared<ledger::Roster>(replacement), network.now).ok());
+  trickle(30s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(*network[0].roster() == replacement));
+  ASSERT_TRUE(network.run_until([&] { return *network[0].roster() == replacement; })) << "once m3 is silent";
 }
 
 }  // namespace
