@@ -68,6 +68,25 @@ TEST_F(ALeaver, HandsOverWhatItHoldsOfTheOthersStreams) {
   EXPECT_TRUE(network.run_until_read({0, 1}, 0, {"pay 10"}));
 }
 
+// Nor could m1 tell a damaged copy from one of another history.
+TEST_F(ALeaver, DoesNotTakeADamagedCopyForOne) {
+  ASSERT_TRUE(is_held_by_a_majority(network.save(0, 1, "pay 10")));
+  network.run(5s);
+  network.kill(1);
+  for (const auto& [path, size] : network.node(1).disk.files()) {
+    if (path.starts_with("replicas") && path.ends_with(".segment")) network.node(1).disk.lose_file(path);
+  }
+  keep_from_m1("pay 10");
+  network.start(1);
+  mark(true);
+  network.run(20s);
+  ASSERT_GT(network.status(1).streams.at(0).damaged_bytes, 0);
+  EXPECT_FALSE(has_handed_over());
+
+  keep_from_m1("nothing");
+  EXPECT_TRUE(network.run_until([&] { return has_handed_over(); }));
+}
+
 TEST_F(ALeaver, HandsOverAnewIfItHasStayedMeanwhile) {
   mark(true);
   ASSERT_TRUE(network.run_until([&] { return has_handed_over(); }));

@@ -29,6 +29,12 @@ void Handover::on_query(MemberId peer, const HoldingsQuery& query) {
   const std::size_t end = std::min(index_of(query.first) + Holdings::kStreamsMax, context_.id_limit);
   for (std::size_t index = index_of(query.first); index < end; ++index)
     holdings.synced.push_back(context_.archive.extent(member_at(index)).durable.offset);
+  // Damage is no copy, and may even be the ruin of another history.
+  for (const auto& [origin, range] : context_.archive.damage()) {
+    if (origin < query.first || index_of(origin) >= end) continue;
+    Offset& synced = holdings.synced[index_of(origin) - index_of(query.first)];
+    synced = std::min(synced, range.begin);
+  }
   outbox_.send(peer, holdings);
 }
 

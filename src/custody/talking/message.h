@@ -114,7 +114,7 @@ struct Holdings {
   static constexpr std::size_t kStreamsMax = 96;
 
   MemberId first{};
-  std::vector<Offset> synced;  // of that origin, and of those with the next ids
+  std::vector<Offset> synced;  // up to any damage: of that origin, and of those with the next ids
 
   bool operator==(const Holdings&) const = default;
 };
