@@ -11,7 +11,11 @@ that the next block is underway: its unbroken part has grown lately, it waits fo
 Two simpler rules fail. *The peer says when its disk is full* misses a disk that hangs, and a path that carries only heartbeats. *The peer's synced end must move* refuses
 whenever one block takes a lease to arrive.
 
+**A deadlock that the fix brought.** If the block at which a key was retired is lost, peers take the earlier ones only once a block under the present key is built on them,
+and the origin refused to save that block. While its log ends in such a block, its peers count as storing: `Receipts.DoNotWaitForPeersThatWaitForTheNextBlock`.
+
 **What is left.** Peers that get on, but more slowly than the origin saves, count as storing. [The receiver floor](the-receiver-floor.md) governs those.
+On overloaded links that drop without queueing, a stream can stand still for a lease, and the refusal is then this one and not `network_busy`.
 
 **Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most
 replica disks at once, and has the rule "receipts need a majority that stores".

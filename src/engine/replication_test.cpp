@@ -96,6 +96,33 @@ TEST_F(Receipts, GoOnWhileAMajorityStores) {
   EXPECT_TRUE(network.status(0).streams[2].not_storing);
 }
 
+// m0's key is retired at a block that is then lost. So the peers take the block before it only once one under
+// the present key is built on it.
+TEST_F(Receipts, DoNotWaitForPeersThatWaitForTheNextBlock) {
+  network.isolate({0});
+  network.save(0, 1, "a");
+  const auto backup = network.node(0).disk.snapshot();
+  network.save(0, 2, "lost");
+  ledger::Roster next = *network.roster;
+  next.members[0].keys = {test_key(0, kNextKey).public_key()};
+  next.members[0].retired_keys = {{test_key(0).public_key(), network.status(0).streams[0].tip}};
+  network.rewind(0, *backup);
+  network.roster = network.enact(next);
+  ASSERT_TRUE(network[1].set_roster(network.roster, network.now).ok());
+  network.node(0).keys = {test_key(0, kNextKey)};
+  network.run(2s);
+  network.heal();
+  network.start(0);
+  network.run(30s);
+  ASSERT_EQ(network.read(1, 0).value_or(Payloads{}), Payloads{});
+
+  ASSERT_EQ(network.refusal(0, network.batch(0, 3, "b")), std::nullopt);
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a", "b"}));
+  saved = 3;
+  for (const std::size_t peer : {1, 2}) fill_disk(peer);
+  expect_to_stop_within_a_lease();
+}
+
 TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
   TestNetwork network{3};
   network.settings.multicast.uplink_hint = network.settings.multicast.downlink_hint = Rate::megabits(1);

@@ -46,6 +46,7 @@ class Saver {
   ledger::Checkpoint checkpoint() const {
     return {context_.self, saved_, retries_.numbers().encode(), seal_};
   }
+  const ledger::Seal& seal() const { return seal_; }
   ledger::Sequence published() const { return published_; }
   // Since it began.
   bool has_saved() const { return ends_.size() > 1; }

@@ -34,6 +34,7 @@ void Spread::follow_roster() {
   const Bytes& floor = context_.roster->find_present_or_former(context_.self)->floor;
   given_up_until_ = ledger::parse_checkpoint(floor).value_or(ledger::Checkpoint{}).tip.next_sequence;
   uptake_.follow_roster();
+  examined_.reset();
   changed_ = true;
 }
 
@@ -74,14 +75,29 @@ void Spread::credit(MemberId peer, const Note& note, bool is_on_log, Instant now
   held_by_any_ = std::max(held_by_any_, note.held.next);
 }
 
-Uptake::Word Spread::judge(const Peer& known, const Note& note, bool is_on_log) const {
+Uptake::Word Spread::judge(const Peer& known, const Note& note, bool is_on_log) {
   using enum Uptake::Word;
   // A peer that has more than this start adopted may give that up, once it is shown the next block.
   if (note.held.next >= saver_.published() && (is_on_log || !saver_.has_saved())) return kStores;
   if (is_on_log && known.on_log && note.held.next > known.on_log->next) return kStores;
   // Nothing is retained that it could lack.
   if (context_.archive.extent(context_.self).begin.next_sequence >= saver_.published()) return kStores;
+  if (is_on_log && needs_next_block()) return kStores;
   return is_on_log && note.underway ? kUnderway : kStalled;
+}
+
+// The block at which a key was retired may be lost. Peers then take the earlier ones under that key only once
+// one under a present key is built on them.
+bool Spread::needs_next_block() {
+  const ledger::Tip& end = saver_.saved();
+  const auto is_stranded_by = [&](const ledger::RetiredKey& it) {
+    return end.height <= it.last.height && end != it.last &&
+           saver_.seal().signed_by(context_.network, {&it.key, 1});
+  };
+  if (context_.signing_key() == nullptr) return false;
+  if (std::exchange(examined_, end) != end)
+    is_stranded_ = std::ranges::any_of(context_.roster->find(context_.self)->retired_keys, is_stranded_by);
+  return is_stranded_;
 }
 
 void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done) {

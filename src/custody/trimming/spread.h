@@ -47,7 +47,8 @@ class Spread {
 
   void look_up(MemberId peer, const Note& note);
   void credit(MemberId peer, const Note& note, bool is_on_log, Instant now);
-  Uptake::Word judge(const Peer& known, const Note& note, bool is_on_log) const;
+  Uptake::Word judge(const Peer& known, const Note& note, bool is_on_log);
+  bool needs_next_block();
   ledger::Sequence held_by(std::size_t count, std::span<const MemberId> among) const;
   void release(Waiters& waiters, ledger::Sequence held);
   void expire(Waiters& waiters, Instant now);
@@ -58,6 +59,8 @@ class Spread {
   MemberMap<Peer> peers_;
   Uptake uptake_{context_};
   ledger::Sequence held_by_any_ = 0, given_up_until_ = 0;
+  std::optional<ledger::Tip> examined_;  // the end of the log, when `is_stranded_` was found
+  bool is_stranded_ = false;
   Waiters for_majority_, for_all_;
   std::size_t lookups_ = 0;
   bool changed_ = false;
