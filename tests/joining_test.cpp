@@ -51,6 +51,7 @@ TEST(Joining, MembersFoundANetworkWithoutSharingSecrets) {
   std::deque<node::Process> nodes;
   for (const std::string& name : names) {
     std::filesystem::copy_file(root / "roster.toml", root / name / "roster.toml");
+    ASSERT_EQ(tallyrun({"member", "format", "--config", root / name / "node.toml"}).exit_code, 0);
     nodes.emplace_back(
         std::vector<std::string>{TALLYRUN_PROGRAM, "node", "--config", root / name / "node.toml"},
         root / "log");
