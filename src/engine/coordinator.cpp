@@ -82,6 +82,18 @@ void Coordinator::advance(Instant now) {
     parts_.feed.offer(context_.self, std::min(parts_.saver.published(), parts_.spread.held_by_any()));
 }
 
+// A start may wait for long, and its own ledger need not: what a peer has synced of the log stands.
+void Coordinator::offer_own_stream_while_waiting() {
+  ledger::Sequence held = 0;
+  for (const MemberId peer : parts_.startup.holders()) {
+    const custody::Note& note = parts_.last_notes.of(peer);
+    if (note.answer && note.answer->end <= parts_.startup.vouches_until())
+      held = std::max(held, note.held.next);
+  }
+  const ledger::Sequence end = parts_.archive->extent(context_.self).durable.next_sequence;
+  if (held > 0) parts_.feed.offer(context_.self, std::min(held, end));
+}
+
 void Coordinator::tick(Instant now) {
   parts_.context.periods = {parts_.multicast.heartbeat_period(), parts_.multicast.round_trip_max()};
   tick_at_ = now + context_.periods.heartbeat;
@@ -106,6 +118,7 @@ void Coordinator::tick(Instant now) {
     parts_.voter.set_proposal(context_.self, parts_.proposer.proposal());
     parts_.voter.tick(now);
   }
+  if (!service_.knows_log()) offer_own_stream_while_waiting();
   tell_of_absent(now);
 }
 

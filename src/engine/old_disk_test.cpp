@@ -279,7 +279,7 @@ TEST_P(MinorityAbsent, AfterALossOfPowerOnlySavingWaits) {
   network.run(1s);
   network.heal();
   network.start(0);
-  EXPECT_TRUE(network.run_until_read({1}, 0, {"a", "b"}));
+  EXPECT_TRUE(network.run_until_read({1, 0}, 0, {"a", "b"}));
   network.save(1, 1, "c");
   EXPECT_TRUE(network.run_until_read({0}, 1, {"c"}));
 

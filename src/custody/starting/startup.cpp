@@ -28,6 +28,7 @@ void Startup::bid_above(ledger::Incarnation known, Instant now) {
   attempt_ = incarnation();
   memory_.change(now).incarnation = starts << kRandomBits | random_.below(1 << kRandomBits);
   survey_.forget();
+  holders_.clear();
   adopted_ = 0;
   spreading_until_.reset();
 }
@@ -178,6 +179,7 @@ void Startup::survey(Instant now) {
                           has_roster_spread(tally, now) && claim();
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
+  holders_ = overdue && !recovering() ? tally.vouchers : std::vector<MemberId>{};
   if (overdue) adopted_ = std::max(adopted_, held_by_peers(tally));
   vouched_ = recovering() && !may_settle ? tally.end_counted : adopted_;
   if (!replicator_.idle(context_.self)) return;
