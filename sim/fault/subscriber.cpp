@@ -38,7 +38,11 @@ bool Subscriber::is_known() const {
 // A commit is confirmed once a majority would notice its loss. Only a false witness can hide it.
 bool Subscriber::is_forgotten(const Confirmation& commit) const {
   const auto may_mislead = [&](const Machine& witness) {
-    return !world_.oracle.record(witness.id()).is_truthful();
+    const Record& its = world_.oracle.record(witness.id());
+    // If the node and its witnesses all go back to before a commit, no disk knows of it.
+    const bool went_back = its.rewound_at > commit.began && its.rewound_to < commit.ended;
+    return !its.is_truthful() ||
+           (witness.id() != home() && went_back && world_.oracle.record(home()).rewound_at > commit.began);
   };
   return world_.oracle.record(home()).has_lied ||
          world_.trace.unjudged(std::ranges::any_of(world_.machines, may_mislead) &&
