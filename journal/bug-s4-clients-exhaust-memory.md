@@ -26,7 +26,7 @@ spoke gRPC through nghttp2. **Chosen:** `api/serving` does the same for the node
 | call | what else it causes, and where that is charged |
 | --- | --- |
 | `Submit`, `SubmitStream` | The inbox until the engine has the batch, then the waiting room. The request is read by hand, and the payload is copied unless it is nearly all of it. Unwritten outcomes, to the outbox. |
-| `Await` | Its slot until the engine has it, then one of the engine's 16,384 waiters. |
+| `Await` | Its slot for as long as the engine keeps it, which is a quarter of a second after it is cancelled. |
 | `Subscribe` | Blocks that are read, to the outbox from the reading on. An unpacked cursor on its way, and tables for members that the roster lacks, to the cursors' budget. |
 | `Fetch` | One read in its connection's turn; the whole block, to the outbox. |
 | `Commit`, `RemoveConsumer` | Its slot until the change is confirmed; a large cursor, to the cursors' budget. |
@@ -53,5 +53,17 @@ One node's CPU time, in seconds, in three runs of `tallyrun submit --lines` and 
 | sending them five times | 0.76, 0.83, 0.94 | 0.79, 0.73, 0.74 |
 | saving 20,000 of 500 bytes | 0.99, 1.00, 0.99 | 0.87, 0.88, 1.02 |
 
+**A second reading** of the new server found six more, and each is mended.
+
+| what | fix | test |
+| --- | --- | --- |
+| A client with a full socket could send 256 KiB past each stream's window, since nghttp2 only queues a reset. | Such a frame ends the connection. | `Flood.OfFramesBeyondTheirWindowsIsCutOff` |
+| Cancelled `Await`s filled the engine's 16,384 waiters for ten minutes, so everybody's were refused. | The engine drops a waiter whose caller has left, and reads no log for it. | `Flood.OfCancelledAwaitsLeavesTheEngineRoomForOthers` |
+| The oldest stream of a connection always went first, so a subscription kept receipts and other answers waiting. | Streams take turns. | `SlowClient.GetsAnAnswerBetweenTheFramesOfItsOwnSubscription` |
+| A transfer counted as stalled while it waited for others on its own, busy connection. | It has 30 s while they move. | `SlowClient.MaySendItsLargeRequestsOneAfterTheOther`, `SlowClient.MayReadItsLargeResponsesOneAfterTheOther` |
+| Any request of HTTP/2 was taken for a call, also one that a page in a browser can send. | It must have gRPC's content type. | `Flood.OfRequestsThatAreNoGrpcIsRefused` |
+| A connection that closed just after moving to another thread could end its calls on the first, while the second ran them. | They end where it closes. | None: it was read, and never seen. |
+
 **What is left.** Each bound holds alone, and the least of each is set by the largest batch. Clients of all roles who fill every one at once can take more than the API's part of a small node's memory.
 With six senders of 16 MB, stalled subscribers and fetches, 1,000 half-sent requests, 450 idle connections and the worst roster, all together for 25 s, a lone node with a limit of 192 MB peaked at 186, 187 and 195 MB.
+Under the least limit, 64 MB, two senders and two readers of the largest batch are enough: `KnownIssue.ClientsWhoFillEveryBoundAtOnceStayWithinTheMemoryLimit`.

@@ -68,9 +68,9 @@ void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
   if (!v1::Level_IsValid(request.level())) return call.finish(absl::InvalidArgumentError("unknown level"));
 
   const Instant deadline = std::min(call.deadline(), Instant::clock::now() + kAwaitMax);
-  backend.ask([receipt = *receipt, level = kLevels[request.level()], deadline, reply = Reply{call}](
-                  engine::Engine& engine, Instant now) {
-    engine.await(receipt, level, deadline, reply.without_slot(), now);
+  backend.ask([receipt = *receipt, level = kLevels[request.level()], deadline, reply = Reply{call},
+               caller = call.weak_from_this()](engine::Engine& engine, Instant now) {
+    engine.await(receipt, level, deadline, reply, now, [caller] { return caller.expired(); });
   });
 }
 

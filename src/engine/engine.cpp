@@ -75,14 +75,14 @@ void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on
 }
 
 void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant deadline,
-                   custody::OnDone on_done, Instant) {
+                   custody::OnDone on_done, Instant now, std::function<bool()> has_left) {
   if (!coordinator_->service().has_begun())
     return on_done(absl::UnavailableError("the node has not recovered yet"));
   if (receipt.origin != parts_.context.self || receipt.sequence < ledger::kFirstSequence ||
       receipt.sequence >= parts_.saver.saved().next_sequence) {
     return on_done(absl::NotFoundError("this node has saved no such batch"));
   }
-  parts_.spread.await(receipt, level, deadline, std::move(on_done));
+  parts_.spread.await(receipt, level, {deadline, std::move(on_done), std::move(has_left)}, now);
 }
 
 absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) const {

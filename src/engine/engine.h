@@ -72,8 +72,9 @@ class Engine {
   // Neither hashes nor copies the payload. A batch that is not admitted by `deadline` is refused.
   void submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now);
   // NOT_FOUND: this node has saved no such batch. DEADLINE_EXCEEDED. RESOURCE_EXHAUSTED: too many wait.
+  // CANCELLED: soon after `has_left`, which any thread may ask, has said that the caller waits no more.
   void await(const ledger::Receipt& receipt, custody::Level level, Instant deadline, custody::OnDone on_done,
-             Instant now);
+             Instant now, std::function<bool()> has_left = nullptr);
   // The producer's highest saved sequence, or 0. UNAVAILABLE until the node has recovered.
   // FAILED_PRECONDITION: its stream has forked.
   absl::StatusOr<std::uint64_t> high_water(ledger::ProducerId producer) const;

@@ -5,7 +5,9 @@
 #include <deque>
 #include <thread>
 
+#include "base/known_issue.h"
 #include "grpc/reflection/v1alpha/reflection.grpc.pb.h"
+#include "rpc/convert.h"
 #include "tallyrun/v1/operation.grpc.pb.h"
 #include "tests/api/fixture.h"
 #include "tests/api/raw_connection.h"
@@ -16,16 +18,23 @@ namespace {
 using testing::HasSubstr;
 
 constexpr std::string_view kSubscribe = "/tallyrun.v1.Delivery/Subscribe";
-constexpr std::size_t kLargest = 16 << 20;
+constexpr std::string_view kSubmit = "/tallyrun.v1.Submission/Submit";
+constexpr std::string_view kCheck = "/grpc.health.v1.Health/Check";
+constexpr std::size_t kLargest = 16 << 20, kFrameBytesMax = 256 << 10;
+// Announces a request of 16 MiB.
+const std::string kLargestPrefix{"\0\1\0\0\0", 5};
 
 class Flood : public Nodes {
  protected:
   const std::string& api() const { return member(0).config.api_listen; }
 
+  long peak_memory() {
+    const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process(0).id()));
+    return std::stol(peak.output) * 1024;
+  }
   void expect_within_its_memory() {
 #ifndef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory
-    const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process(0).id()));
-    EXPECT_LT(std::stol(peak.output) * 1024, 192'000'000);
+    EXPECT_LT(peak_memory(), 192'000'000);
 #endif
   }
   void expect_serving() { EXPECT_EQ(producer(0)->save("still here").status(), absl::OkStatus()); }
@@ -45,6 +54,21 @@ class Flood : public Nodes {
   static void subscribe(const RawConnection& reader, std::string_view request = "") {
     reader.send(Frame::call(kSubscribe).bytes() + Frame::only_request(request).bytes());
     reader.next_frame_of(1);
+  }
+  static void read_until_a_large_response_begins(const RawConnection& reader) {
+    for (std::optional<Frame> frame; (frame = reader.next_frame_of(1)) && frame->body.size() < 1000;)
+      continue;
+  }
+  // Whether the node lets it send all of a request of 16 MiB.
+  static bool begin_largest_submit(const RawConnection& sender, std::uint32_t stream) {
+    sender.send(Frame::call(kSubmit, stream).bytes() +
+                Frame{Frame::kData, Frame::kNone, stream, kLargestPrefix}.bytes());
+    const std::optional<Frame> answer = sender.next_frame_of(stream);
+    return answer && answer->type == Frame::kWindow;
+  }
+  static void send_filler(const RawConnection& sender, std::uint32_t stream, std::size_t bytes) {
+    const Frame frame{Frame::kData, Frame::kNone, stream, std::string(kFrameBytesMax, 'x')};
+    for (std::size_t sent = 0; sent < bytes; sent += kFrameBytesMax) sender.send(frame.bytes());
   }
 };
 
@@ -142,6 +166,48 @@ TEST_F(Flood, OfHeadersWithoutEndIsCutOff) {
   expect_serving();
 }
 
+TEST_F(Flood, OfFramesBeyondTheirWindowsIsCutOff) {
+  start_network(1);
+  ASSERT_TRUE(producer(0)->save(std::string(kLargest, 'x')).ok());
+  // Its socket is full, so that no reset of a stream can be sent to it.
+  const RawConnection connection{api()};
+  subscribe(connection);
+  read_until_a_large_response_begins(connection);
+  expect_serving();
+
+  std::string body = kLargestPrefix;
+  body.resize(kFrameBytesMax);
+  for (std::uint32_t stream = 3; stream < 2'000; stream += 2)
+    connection.send(Frame::call(kSubmit, stream).bytes() + Frame{Frame::kData, 0, stream, body}.bytes());
+  expect_serving();
+  expect_within_its_memory();
+}
+
+TEST_F(Flood, OfCancelledAwaitsLeavesTheEngineRoomForOthers) {
+  // With HTTP, the node's own timing of a confirmation would take a place, and give it back.
+  start_network(3, [](node::Config& config) { config.http_listen.clear(); });
+  kill(2);
+  const ledger::Receipt receipt = must(producer(0)->save("never delivered to all"));
+  v1::AwaitRequest request;
+  *request.mutable_receipt() = rpc::to_message(receipt);
+  request.set_level(v1::LEVEL_DELIVERED_TO_ALL);
+
+  const RawConnection connection{api()};
+  for (std::uint32_t stream = 1; stream < 50'000; stream += 2) {
+    std::string calls, cancels;
+    for (int count = 0; count < 500; ++count, stream += 2) {
+      calls += Frame::call("/tallyrun.v1.Submission/Await", stream).bytes() +
+               Frame::only_request(request.SerializeAsString(), stream).bytes();
+      cancels += Frame::cancel(stream).bytes();
+    }
+    // The engine answers this one after it has taken the others.
+    connection.send(calls + Frame::call(kCheck, stream).bytes() + Frame::only_request("", stream).bytes());
+    ASSERT_TRUE(connection.next_frame_of(stream));
+    connection.send(cancels);
+  }
+  EXPECT_TRUE(eventually([&] { return client(0).await(receipt, v1::LEVEL_HELD_BY_MAJORITY).ok(); }));
+}
+
 TEST_F(Flood, OfTinyBatchesInHugeRequestsKeepsOnlyTheBatches) {
   // Batches wait, since the peer has never answered.
   network_.emplace(2);
@@ -169,9 +235,7 @@ TEST_F(Flood, OfReadersThatNeverReadTheirSocketsLeavesNoResponsesBehind) {
   std::deque<RawConnection> readers;
   for (int count = 0; count < 16; ++count) {
     subscribe(readers.emplace_back(api()));
-    // Until the large response has begun.
-    for (std::optional<Frame> frame; (frame = readers.back().next_frame_of(1)) && frame->body.size() < 1000;)
-      continue;
+    read_until_a_large_response_begins(readers.back());
   }
   client::Subscriber healthy{client(0), {}};
   EXPECT_EQ(read_payloads(healthy, 2).size(), 2U);
@@ -207,6 +271,16 @@ TEST_F(Flood, OfTablesInARosterIsNotParsed) {
   EXPECT_EQ(v1::Operation::Stub{client(0).channel()}.ApplyRoster(&context, request, &response).error_code(),
             grpc::INVALID_ARGUMENT);
   expect_within_its_memory();
+}
+
+// A page in a browser can post plain text anywhere, under the certificate of whoever looks at it.
+TEST_F(Flood, OfRequestsThatAreNoGrpcIsRefused) {
+  start_network(1);
+  const RawConnection connection{api()};
+  Frame call = Frame::call(kCheck);
+  call.body.replace(call.body.find("application/grpc"), 16, "text/plain; a=bc");
+  connection.send(call.bytes() + Frame::only_request("").bytes());
+  EXPECT_NE(connection.next_frame_of(1).value_or(Frame{}).flags & Frame::kEndStream, 0);
 }
 
 TEST_F(Flood, OfDotsInASymbolIsNotLookedUp) {
@@ -277,11 +351,87 @@ TEST_F(SlowClient, ThatNeverEndsItsLargeRequestsGivesWayToOthers) {
   start_network(1);
   const RawConnection idle{api()};
   for (const std::uint32_t stream : {1, 3, 5}) {
-    idle.send(Frame::call("/tallyrun.v1.Submission/Submit", stream).bytes() +
-              Frame{Frame::kData, Frame::kNone, stream, std::string{"\0\1\0\0\0", 5}}.bytes());
+    idle.send(Frame::call(kSubmit, stream).bytes() +
+              Frame{Frame::kData, Frame::kNone, stream, kLargestPrefix}.bytes());
   }
   idle.next_frame_of(3);
   EXPECT_TRUE(producer(0)->save(std::string(kLargest, 'x')).ok());
+}
+
+TEST_F(SlowClient, GetsAnAnswerBetweenTheFramesOfItsOwnSubscription) {
+  start_network(1);
+  ASSERT_TRUE(producer(0)->save(std::string(kLargest, 'x')).ok());
+  const RawConnection connection{api()};
+  subscribe(connection);
+  read_until_a_large_response_begins(connection);
+  connection.send(Frame::call(kCheck, 3).bytes() + Frame::only_request("", 3).bytes());
+  expect_serving();  // by now the answer is ready
+
+  std::size_t before = 0;
+  std::optional<Frame> frame;
+  while ((frame = connection.next_frame()) && (frame->stream != 3 || frame->type != Frame::kData))
+    before += frame->body.size();
+  ASSERT_TRUE(frame);
+  EXPECT_LT(before, kLargest - (1 << 20));
+}
+
+TEST_F(SlowClient, MaySendItsLargeRequestsOneAfterTheOther) {
+  start_network(1);
+  // It tries again in case this process was kept from its core, and so truly stalled.
+  EXPECT_TRUE(eventually([&] {
+    const RawConnection sender{api()};
+    if (!begin_largest_submit(sender, 1) || !begin_largest_submit(sender, 3)) return false;
+    for (int step = 0; step < 15; ++step) {
+      send_filler(sender, 1, 1 << 20);
+      std::this_thread::sleep_for(250ms);
+    }
+    // Nothing has ended the second if the answer to a later call is the next thing that comes.
+    sender.send(Frame::call("/", 5).bytes());
+    return sender.next_frame().value_or(Frame{}).stream == 5;
+  }));
+}
+
+TEST_F(SlowClient, MayReadItsLargeResponsesOneAfterTheOther) {
+  constexpr std::uint32_t kStep = 1 << 20;
+  start_network(1);
+  ASSERT_TRUE(producer(0)->save(std::string(kLargest, 'x')).ok());
+  EXPECT_TRUE(eventually([&] {
+    const RawConnection reader{api(), 16 << 10};
+    for (const std::uint32_t stream : {1, 3})
+      reader.send(Frame::call(kSubscribe, stream).bytes() + Frame::only_request("", stream).bytes());
+    for (std::size_t read = 0, allowed = 0; allowed < 15 * kStep;) {
+      if (read >= allowed) {
+        std::this_thread::sleep_for(250ms);
+        reader.send(Frame::allow(kStep, 1).bytes());
+        allowed += kStep;
+      }
+      const std::optional<Frame> frame = reader.next_frame();
+      if (!frame || frame->type == Frame::kReset) return false;
+      if (frame->stream == 1 && frame->type == Frame::kData) read += frame->body.size();
+    }
+    return true;
+  }));
+}
+
+using KnownIssue = Flood;
+
+// Each bound has room for two of the largest batches, and together they outgrow a small limit.
+TEST_F(KnownIssue, ClientsWhoFillEveryBoundAtOnceStayWithinTheMemoryLimit) {
+  constexpr long kLimit = 64'000'000;
+  start_network(1, [=](node::Config& config) { config.memory_bytes = kLimit; });
+  for (const char letter : {'x', 'y'}) ASSERT_TRUE(producer(0)->save(std::string(kLargest, letter)).ok());
+
+  // Those that stall are dropped after a while, so all come again until they have been there together.
+  EXPECTED_TO_FAIL(EXPECT_FALSE(eventually([&] {
+    std::deque<RawConnection> clients;
+    for (int count = 0; count < 2; ++count) {
+      subscribe(clients.emplace_back(api()));
+      read_until_a_large_response_begins(clients.back());
+      if (begin_largest_submit(clients.emplace_back(api()), 1))
+        send_filler(clients.back(), 1, kLargest - kFrameBytesMax);
+    }
+    return peak_memory() > kLimit;
+  })));
 }
 
 }  // namespace

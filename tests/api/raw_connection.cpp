@@ -94,13 +94,17 @@ bool RawConnection::data(std::string_view bytes) const {
   return send(Frame{Frame::kData, Frame::kNone, 1, std::string{bytes}}.bytes());
 }
 
+std::optional<Frame> RawConnection::next_frame() const {
+  const std::string head = receive(9);
+  if (head.size() < 9) return std::nullopt;
+  return Frame{static_cast<Frame::Type>(head[3]), static_cast<std::uint8_t>(head[4]),
+               number_in(head.substr(5)), receive(number_in(head.substr(0, 3)))};
+}
+
 std::optional<Frame> RawConnection::next_frame_of(std::uint32_t stream) const {
-  for (std::string head; (head = receive(9)).size() == 9;) {
-    const Frame frame{static_cast<Frame::Type>(head[3]), static_cast<std::uint8_t>(head[4]),
-                      number_in(head.substr(5)), receive(number_in(head.substr(0, 3)))};
-    if (frame.stream == stream) return frame;
-  }
-  return std::nullopt;
+  std::optional<Frame> frame;
+  while ((frame = next_frame()) && frame->stream != stream) continue;
+  return frame;
 }
 
 }  // namespace tallyrun::tests

@@ -60,7 +60,9 @@ class RawConnection : public RawSocket {
 
   void call(std::string_view path) const { send(Frame::call(path).bytes()); }
   bool data(std::string_view bytes) const;
-  // Skips the others. Nothing if the node has hung up.
+  // Nothing if the node has hung up.
+  std::optional<Frame> next_frame() const;
+  // Skips the others.
   std::optional<Frame> next_frame_of(std::uint32_t stream) const;
 };
 

@@ -173,16 +173,18 @@ void Call::frame(std::size_t bytes, Outflow& outflow) {
 
 // A client may be as slow as it likes, but not sit on memory that has run out, nor on a call that cannot go
 // on.
-void Call::on_tick(Instant now) {
+void Call::on_tick(Instant now, const Traffic& traffic) {
   if (on_request_ && !queued_for_room_ && (single_ || inflow_.is_charged())) {
     arriving_.on_tick();
-    if (arriving_.abandoned() || (arriving_.stalled() && inflow_.is_charged() && route_.arrivals.spent()))
+    const bool is_wanted = inflow_.is_charged() && route_.arrivals.spent();
+    if (arriving_.abandoned() || (is_wanted && arriving_.stalled(traffic.arriving)))
       finish(absl::UnavailableError("the request came too slowly"));
   }
   if (now >= deadline_) finish(absl::DeadlineExceededError("the call's deadline has passed"));
   if (!response_ && !ending_) return;
   leaving_.on_tick();
-  if ((leaving_.abandoned() && !open_) || (leaving_.stalled() && route_.outbox.spent())) cancel();
+  if ((leaving_.abandoned() && !open_) || (leaving_.stalled(traffic.leaving) && route_.outbox.spent()))
+    cancel();
 }
 
 void Call::on_over() {

@@ -56,7 +56,7 @@ class Call : public std::enable_shared_from_this<Call> {
 
   void on_data(ByteView bytes);
   void on_data_ended();
-  void on_tick(Instant now);
+  void on_tick(Instant now, const Traffic& traffic);
   void cancel();
   void on_over();
   // Moves the bytes that were offered to the connection.

@@ -44,7 +44,13 @@ struct Connection::Callbacks {
             }};
   }
 
-  static int on_frame_begun(Session*, const nghttp2_frame_hd* frame, void* user) {
+  // The session would hand us all of such a frame, and reset its stream only once the client reads.
+  static bool overruns_its_window(Session* session, const nghttp2_frame_hd& frame) {
+    const std::int32_t window = nghttp2_session_get_stream_local_window_size(session, frame.stream_id);
+    return frame.type == NGHTTP2_DATA && window >= 0 && std::cmp_greater(frame.length, window);
+  }
+  static int on_frame_begun(Session* session, const nghttp2_frame_hd* frame, void* user) {
+    if (overruns_its_window(session, *frame)) return NGHTTP2_ERR_CALLBACK_FAILURE;
     Connection& self = of(user);
     self.data_due_ = frame->type == NGHTTP2_DATA ? frame->length : 0;
     if (frame->type == NGHTTP2_HEADERS) self.heading_ = {};
@@ -59,6 +65,7 @@ struct Connection::Callbacks {
     if ((heading.bytes += name_size + value_size) > 2 * kHeaderBytesMax) return NGHTTP2_ERR_CALLBACK_FAILURE;
     const std::string_view key = as_text({name, name_size}), text = as_text({value, value_size});
     if (key == ":path") heading.path = text.substr(0, 256);
+    if (key == "content-type") heading.is_grpc = text.starts_with("application/grpc");
     if (key != "grpc-timeout") return 0;
     if (const auto timeout = parse_timeout(text)) heading.deadline = Instant::clock::now() + *timeout;
     return 0;
@@ -71,7 +78,10 @@ struct Connection::Callbacks {
     if (self.data_before_settings_ && (*self.data_before_settings_ += size) > NGHTTP2_INITIAL_WINDOW_SIZE)
       return NGHTTP2_ERR_CALLBACK_FAILURE;
     nghttp2_session_consume_connection(session, size);
-    if (Call* const call = self.find(id)) call->on_data({data, size});
+    Call* const call = self.find(id);
+    if (call == nullptr) return 0;
+    if (call->inflow_.is_charged()) self.traffic_.arriving.on_moved(size);
+    call->on_data({data, size});
     return 0;
   }
   static int on_frame(Session*, const nghttp2_frame* frame, void* user) {
@@ -108,6 +118,7 @@ struct Connection::Callbacks {
     Connection& self = of(user);
     self.outflow_.add_copy({header, kFrameHeaderBytes});
     self.find(frame->hd.stream_id)->frame(size, self.outflow_);
+    self.traffic_.leaving.on_moved(size);
     return self.outflow_.full() ? NGHTTP2_ERR_PAUSE : 0;
   }
   // A call is over with its answer, whatever the client has yet to say.
@@ -162,7 +173,7 @@ Connection::Connection(Hall& hall, std::shared_ptr<Seat> seat)
 }
 
 Connection::~Connection() {
-  for (const auto& [id, call] : calls_) call->on_over();
+  end_calls();
   nghttp2_session_del(session_);
 }
 
@@ -171,11 +182,20 @@ void Connection::move_to(std::shared_ptr<Loop> loop) {
   loop->post([self = shared_from_this()] { self->settle(); });
 }
 
-// Whoever calls this holds the last reference, unless it goes on to another loop.
 void Connection::leave_loop() {
   stay_ = nullptr;
   flush_posted_ = ticking_ = waits_to_write_ = false;
   loop_->forget(seat_->socket.descriptor());
+}
+
+// The calls end here, on their own thread: the loop that it came from may be the last to let go of it.
+void Connection::close() {
+  leave_loop();
+  end_calls();
+}
+
+void Connection::end_calls() {
+  for (const auto& [id, call] : std::exchange(calls_, {})) call->on_over();
 }
 
 void Connection::settle() {
@@ -187,7 +207,7 @@ void Connection::settle() {
 
 void Connection::on_ready() {
   const bool was_posted = std::exchange(flush_posted_, true);  // it flushes below
-  if (!read_for_a_turn()) return leave_loop();
+  if (!read_for_a_turn()) return close();
   if (std::shared_ptr<Loop> loop = better_loop()) {
     leave_loop();
     return move_to(std::move(loop));
@@ -214,8 +234,10 @@ bool Connection::read_for_a_turn() {
 
 void Connection::open_call(std::int32_t id) {
   Stream stream{session_, id, [this] { flush_soon(); }};
+  if (!heading_.is_grpc) return stream.end_without_response({absl::InvalidArgumentError("that is no gRPC")});
   absl::StatusOr<Router::Admission> admitted = hall_.router.admit(heading_.path, seat_->client);
   if (!admitted.ok()) return stream.end_without_response({admitted.status()});
+  stream.take_turns();
   const auto call = std::make_shared<Call>(std::move(stream), admitted->route, std::move(admitted->slot),
                                            heading_.deadline);
   calls_.emplace(id, call);
@@ -269,11 +291,11 @@ void Connection::flush() {
   const std::shared_ptr<Connection> self = shared_from_this();
   std::vector<Loop::Task> written;
   const bool was_posted = std::exchange(flush_posted_, true);
-  if (!write(written) || holds_too_much()) return leave_loop();
+  if (!write(written) || holds_too_much()) return close();
   flush_posted_ = was_posted;
 
   const bool has_more = !outflow_.empty() || nghttp2_session_want_write(session_) != 0;
-  if (!has_more && nghttp2_session_want_read(session_) == 0) return leave_loop();
+  if (!has_more && nghttp2_session_want_read(session_) == 0) return close();
   if (std::exchange(waits_to_write_, has_more) != has_more)
     loop_->watch_for(seat_->socket.descriptor(), true, has_more);
   tick_soon();
@@ -311,11 +333,13 @@ void Connection::on_tick() {
   ticking_ = false;
   outflow_.on_tick();
   // Part of a frame has been written, so the rest cannot be thrown away while the connection lasts.
-  if (outflow_.is_in_the_way()) return leave_loop();
+  if (outflow_.is_in_the_way()) return close();
   const auto is_open = [](const auto& entry) { return entry.second->open(); };
-  if (outflow_.abandoned() && std::ranges::none_of(calls_, is_open)) return leave_loop();
+  if (outflow_.abandoned() && std::ranges::none_of(calls_, is_open)) return close();
   const Instant now = Instant::clock::now();
-  for (const auto& [id, call] : calls_) call->on_tick(now);
+  traffic_.arriving.on_tick();
+  traffic_.leaving.on_tick();
+  for (const auto& [id, call] : calls_) call->on_tick(now, traffic_);
   tick_soon();
 }
 

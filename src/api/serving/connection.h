@@ -37,6 +37,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Of the call whose headers are coming in.
   struct Heading {
     std::string path;
+    bool is_grpc = false;
     Instant deadline = kNever;
     std::size_t bytes = 0;
   };
@@ -48,6 +49,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Handle<Connection> handle() const { return {loop_, stay_}; }
   void move_to(std::shared_ptr<Loop> loop);
   void leave_loop();
+  void close();
+  void end_calls();
   void settle();
 
   void on_ready();
@@ -83,6 +86,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unordered_map<std::int32_t, std::shared_ptr<Call>> calls_;
   std::vector<Unhandled> unhandled_;
   Outflow outflow_;
+  Traffic traffic_;
 };
 
 }  // namespace tallyrun::api

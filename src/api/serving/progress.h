@@ -17,6 +17,8 @@ class Progress {
 
   // It must give way if the memory that it holds has run out.
   bool stalled() const { return waited_ > 2s; }
+  // For one of the transfers of a connection, which may only be waiting for its turn there.
+  bool stalled(const Progress& of_all) const { return abandoned() || (stalled() && of_all.stalled()); }
   // It must go in any case.
   bool abandoned() const { return waited_ > 30s; }
 
@@ -26,6 +28,12 @@ class Progress {
 
   std::size_t bytes_ = 0;
   Duration waited_{};
+};
+
+// Of all the calls of a connection together.
+struct Traffic {
+  Progress arriving;  // requests that are charged
+  Progress leaving;
 };
 
 }  // namespace tallyrun::api

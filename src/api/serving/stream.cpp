@@ -59,6 +59,11 @@ ssize_t offer_data(nghttp2_session*, std::int32_t, std::uint8_t*, std::size_t ro
 
 }  // namespace
 
+void Stream::take_turns() const {
+  constexpr nghttp2_extpri kInTurn{.urgency = NGHTTP2_EXTPRI_DEFAULT_URGENCY, .inc = 1};
+  nghttp2_session_change_extpri_stream_priority(session, id, &kInTurn, /*ignore_client_signal=*/1);
+}
+
 void Stream::begin_response(Source& source) const {
   const Fields fields = opening_fields();
   const nghttp2_data_provider provider{{.ptr = &source}, offer_data};

@@ -31,6 +31,8 @@ struct Stream {
   std::int32_t id = 0;
   std::function<void()> on_queued;
 
+  // With the other streams of its connection, frame by frame. Otherwise the oldest would always go first.
+  void take_turns() const;
   // The session then asks `source`, until that has nothing for now. It must last as long as the stream.
   void begin_response(Source& source) const;
   void resume_response() const;

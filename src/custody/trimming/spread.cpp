@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kWaitersMax = 16384;
 
+absl::Status given_up() { return absl::CancelledError("the caller waits no more"); }
+
 // A sequence alone will not do: a batch that was lost with a disk has left its sequence to another.
 absl::Status match(const ledger::Receipt& given, const ledger::Receipt& saved) {
   return given == saved ? absl::OkStatus()
@@ -100,24 +102,25 @@ bool Spread::needs_next_block() {
   return is_stranded_;
 }
 
-void Spread::await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done) {
+void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now) {
   if (for_majority_.size() + for_all_.size() + lookups_ >= kWaitersMax) {
-    return on_done(absl::ResourceExhaustedError("too many calls are waiting"));
+    return waiter.on_done(absl::ResourceExhaustedError("too many calls are waiting"));
   }
   ++lookups_;
-  auto on_match = [this, sequence = receipt.sequence, level, waiter = Waiter{deadline, std::move(on_done)}](
-                      const absl::Status& status, Instant) mutable {
+  const auto read_log = [&context = context_, receipt, has_left = waiter.has_left] {
+    return has_left && has_left() ? given_up() : match_in_log(context, receipt);
+  };
+  auto on_match = [this, sequence = receipt.sequence, level, waiter = std::move(waiter)](
+                      const absl::Status& status, Instant now) mutable {
     --lookups_;
     if (!status.ok() || level == Level::kSaved) return waiter.on_done(status);
-    expiry_ = std::min(expiry_, waiter.deadline);
+    expiry_ = std::min(expiry_, waiter.next_look(now));
     changed_ = true;
     (level == Level::kHeldByMajority ? for_majority_ : for_all_).emplace(sequence, std::move(waiter));
   };
   if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))
-    return on_match(match(receipt, *saved), {});
-  context_.run(
-      Executor::kReads, [&context = context_, receipt] { return match_in_log(context, receipt); },
-      std::move(on_match));
+    return on_match(match(receipt, *saved), now);
+  context_.run(Executor::kReads, read_log, std::move(on_match));
 }
 
 void Spread::poll(Instant now) {
@@ -157,8 +160,10 @@ void Spread::release(Waiters& waiters, ledger::Sequence held) {
 
 void Spread::expire(Waiters& waiters, Instant now) {
   for (auto waiter = waiters.begin(); waiter != waiters.end();) {
-    if (waiter->second.deadline > now) {
-      expiry_ = std::min(expiry_, waiter++->second.deadline);
+    if (waiter->second.has_left && waiter->second.has_left()) {
+      waiters.extract(waiter++).mapped().on_done(given_up());
+    } else if (waiter->second.deadline > now) {
+      expiry_ = std::min(expiry_, waiter++->second.next_look(now));
     } else {
       waiters.extract(waiter++).mapped().on_done(
           absl::DeadlineExceededError("the batch has not spread so far yet"));

@@ -16,6 +16,14 @@ class Spread {
     ledger::Sequence consumed = 0, held = 0;
   };
 
+  struct Waiter {
+    Instant deadline;
+    OnDone on_done;
+    std::function<bool()> has_left;  // for any thread; null if it never leaves
+
+    Instant next_look(Instant now) const { return has_left ? std::min(deadline, now + 250ms) : deadline; }
+  };
+
   Spread(const Context& context, const RetryState& retries, const Saver& saver)
       : context_{context}, retries_{retries}, saver_{saver} {}
 
@@ -23,7 +31,7 @@ class Spread {
   // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
   void on_note(MemberId peer, const Note& note, bool settled, Instant now);
   // For a batch that the log has reached.
-  void await(const ledger::Receipt& receipt, Level level, Instant deadline, OnDone on_done);
+  void await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now);
   void poll(Instant now);
   Instant next_deadline() const { return expiry_; }
 
@@ -38,10 +46,6 @@ class Spread {
     Progress progress;
     std::optional<ledger::Reach> on_log;         // the last that it named, if that was
     bool looking_up = false, overtaken = false;  // by later news
-  };
-  struct Waiter {
-    Instant deadline;
-    OnDone on_done;
   };
   using Waiters = std::multimap<ledger::Sequence, Waiter>;
 
