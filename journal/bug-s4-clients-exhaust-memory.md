@@ -53,7 +53,7 @@ One node's CPU time, in seconds, in three runs of `tallyrun submit --lines` and 
 | sending them five times | 0.76, 0.83, 0.94 | 0.79, 0.73, 0.74 |
 | saving 20,000 of 500 bytes | 0.99, 1.00, 0.99 | 0.87, 0.88, 1.02 |
 
-**A second reading** of the new server found six more, and each is mended.
+**A second reading** of the new server found seven more, and each is mended.
 
 | what | fix | test |
 | --- | --- | --- |
@@ -62,6 +62,7 @@ One node's CPU time, in seconds, in three runs of `tallyrun submit --lines` and 
 | The oldest stream of a connection always went first, so a subscription kept receipts and other answers waiting. | Streams take turns. | `SlowClient.GetsAnAnswerBetweenTheFramesOfItsOwnSubscription` |
 | A transfer counted as stalled while it waited for others on its own, busy connection. | It has 30 s while they move. | `SlowClient.MaySendItsLargeRequestsOneAfterTheOther`, `SlowClient.MayReadItsLargeResponsesOneAfterTheOther` |
 | Any request of HTTP/2 was taken for a call, also one that a page in a browser can send. | It must have gRPC's content type. | `Flood.OfRequestsThatAreNoGrpcIsRefused` |
+| Protobuf wrote a line for each request with a malformed text, past the log's limits. | It is silent while it parses. | `Flood.OfMalformedTextsWritesNothingPastTheLogsLimits` |
 | A connection that closed just after moving to another thread could end its calls on the first, while the second ran them. | They end where it closes. | None: it was read, and never seen. |
 
 **What is left.** Each bound holds alone, and the least of each is set by the largest batch. Clients of all roles who fill every one at once can take more than the API's part of a small node's memory.

@@ -283,6 +283,14 @@ TEST_F(Flood, OfRequestsThatAreNoGrpcIsRefused) {
   EXPECT_NE(connection.next_frame_of(1).value_or(Frame{}).flags & Frame::kEndStream, 0);
 }
 
+TEST_F(Flood, OfMalformedTextsWritesNothingPastTheLogsLimits) {
+  start_network(1);
+  const RawConnection connection{api()};
+  connection.send(Frame::call(kCheck).bytes() + Frame::only_request("\x0a\x01\xff").bytes());
+  ASSERT_TRUE(connection.next_frame_of(1));
+  EXPECT_THAT(network_->log(0), testing::Not(HasSubstr("UTF-8")));
+}
+
 TEST_F(Flood, OfDotsInASymbolIsNotLookedUp) {
   namespace reflection = grpc::reflection::v1alpha;
   start_network(1);

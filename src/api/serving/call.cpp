@@ -1,6 +1,7 @@
 #include "api/serving/call.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/stubs/logging.h>
 
 namespace tallyrun::api {
 namespace {
@@ -46,6 +47,8 @@ void Call::widen_window(std::size_t bytes) {
 }
 
 bool Call::parse(const Request& request, google::protobuf::Message& message) {
+  // It would write a line for each malformed text, past our log and its limits.
+  const google::protobuf::LogSilencer silencer;
   if (!message.ParseFromArray(request.bytes.data(), static_cast<int>(request.bytes.size())))
     finish(absl::InvalidArgumentError("the request is no " + message.GetTypeName()));
   // They can take eight times their size, and the message may wait for the engine.
