@@ -27,12 +27,12 @@ An append of over 4 GB, which aborted, now goes in steps (`Appending.MoreThanASe
 | a receipt, a lack | nothing new | they change only what this node sent or asked for |
 | a request | a read, an answer, refusals | the repair server's share, half of it at most for one member; eight reads a member with the workers; a quota for each request and hole |
 | a probe, a message to carry | an echo, a datagram | `Conduct::allows_control`; one datagram is held for each addressee |
-| a heartbeat and its note | the last of each | 1,200 bytes; 64 consumers in an attestation; no note is heard while 32 of its sender's jobs wait |
+| a heartbeat and its note | the last of each | 1,200 bytes; 64 consumers in an attestation; 44 notes a heartbeat, or one in 15 ms if that is more; none is heard while 32 of its sender's jobs wait |
 | a question about a chain or an incarnation | reads and a hash | a ration for each heartbeat; one job with the workers, and 16 in all |
 | a reply with a seal | reads, a hash, a signature | the same, in a queue of its own |
 | a fork, confirmations, an endorsement, a digest | signatures | 36 for each heartbeat |
 | a request for a fragment | an encoding, 8 fragments | 1,024 for each heartbeat, and 246 kB of fragments |
-| fragments | an unfinished document | each document's largest size; 8 MiB for all, beyond which whoever holds most loses one |
+| fragments | an unfinished document | each document's largest size; 8 MiB for all, beyond which whoever holds most loses one; that is checked with every heartbeat too, since a sender that never filled a window got past it |
 | a floor | its signatures are checked | once for each holder, stream and lease, in the holder's queue |
 | a proposal | the last one, and a read | one read for each origin at a time |
 | anything, after its removal | four messages a turn | only a request for rosters is heard, and answered at 64 kB/s |

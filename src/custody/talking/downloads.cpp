@@ -116,6 +116,7 @@ void Downloads::tick(Instant now) {
     ++transfer.silences;
     ask(source, transfer, now);
   }
+  keep_to_memory();
   call_on_bystanders(now);
 }
 
