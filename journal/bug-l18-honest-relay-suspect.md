@@ -9,14 +9,13 @@ origin's next block, and the others showed them as *suspect* for good. A hostile
 
 - Other false bytes count as `false_chunks`, and show the member as *strained* for a minute. The defence is as it was: of that stream, only its
   verified bytes are taken for a while. A member that goes on altering thus alters verified bytes, and is named.
-- Verified bytes can differ in innocence too, if the origin has signed two histories. So for about four seconds the accuser first compares
-  histories with the accused. A fork, or a new start of the origin, drops the accusation.
+- Verified bytes can differ in innocence too, if the origin has signed two histories. So they are proof only once the accused says that it holds the accuser's
+  history, from before those bytes (`engine/disputes`), and has not restarted since it sent them, as it does if it loses its disk. Otherwise the accusation lapses after about four seconds. At first it stood unless a
+  fork turned up in that time. But an origin could hide the fork for long enough, by giving the accuser the longer history.
 
 The fault simulator's oracle no longer excuses any charge against an honest member.
 
-**The tests.** `FalseBytes.…`, and `HostileMember.IsNamedForAltering` for the other side.
+**The tests.** `FalseBytes.…`, `Framing.…`, and `HostileMember.IsNamedForAltering` for the other side.
 
-**The cost.** A member that alters is named a few seconds later. One that alters only what it relays, and serves true repairs, is only
+**The cost.** A member that alters is named a few seconds later. One that alters only what it relays, and serves true repairs, or that will not say which history it holds, is only
 *strained*. The status has a new field, `false_chunks`.
-
-**What is left.** If an origin has signed two histories, and no reply of the accused gets through in those seconds, the charge stands.

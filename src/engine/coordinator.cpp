@@ -108,6 +108,7 @@ void Coordinator::tick(Instant now) {
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);
   parts_.handover.tick();
+  disputes_.tick(now);
   inbox_.tick();
 
   parts_.ages.tick(now);
@@ -156,7 +157,7 @@ void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
   }
   for (const multicast::Read& read : actions.reads)
     parts_.peer_jobs.on_behalf_of(read.client, PeerJobs::Purpose::kRepair, [&] { serve(read); });
-  for (const auto& [origin, peer] : actions.disputes) parts_.fork_detector.inquire(origin, peer);
+  for (const multicast::Dispute& dispute : actions.disputes) disputes_.on_dispute(dispute);
   for (const multicast::PeerMessage& heard : actions.notes) {
     const MemberId peer = heard.from;
     const std::optional<custody::Note> note = custody::parse_note(heard.text);

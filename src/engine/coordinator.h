@@ -39,7 +39,8 @@ class Coordinator {
   custody::Outbox& outbox_ = parts_.outbox;
   Service service_{parts_};
   Notes notes_;
-  Inbox inbox_{parts_, service_, std::bind_front(&Coordinator::on_fork, this)};
+  Disputes disputes_{parts_};
+  Inbox inbox_{parts_, service_, disputes_, std::bind_front(&Coordinator::on_fork, this)};
   Instant tick_at_;
   std::vector<MemberId> absent_;  // as last told
 };

@@ -127,6 +127,54 @@ TEST_F(GreedyMember, CannotPileUpLookUpsWithNotesThatNameOldBlocks) {
   EXPECT_LT(network.node(0).jobs - before, 50);
 }
 
+// Each may cost a signature check, on the engine's own thread.
+TEST_F(GreedyMember, HasOnlySoManyOfItsNotesHeardInAHeartbeat) {
+  network.isolate({0});
+  network.run(100ms);
+  for (std::uint64_t serial = 1; serial <= 2000; ++serial) {
+    const Bytes note = encode(custody::Note{.claim = custody::Claim{incarnation + serial}});
+    const multicast::Heartbeat heartbeat{.serial = 1'000'000 + serial, .note = note};
+    say(multicast::ControlMessage{.body = encode(heartbeat)});
+  }
+  ledger::Incarnation promised = 0;
+  network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.notes) promised = custody::parse_note(text).value().promised;
+  };
+  network.isolate({0, 4});
+  network.run(3s);
+  EXPECT_GT(promised, incarnation);
+  EXPECT_LT(promised, incarnation + 100);
+}
+
+TEST_F(GreedyMember, AndItsFriendsCannotKeepManyLongRostersOpenByNeverFillingAWindow) {
+  constexpr std::size_t kRosterBytes = 4 << 20, kFragmentBytes = 960;
+  store::MemoryFileSystem disk;
+  const auto archive = store::Archive::open(disk, {}).value();
+  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
+  context.use(network.roster);
+  context.periods = {10ms, 10ms};
+  custody::Outbox outbox{*liar};
+  Random random{1};
+  custody::Downloads downloads{context, outbox, random};
+  Instant now = network.now;
+  std::map<std::size_t, std::size_t> sent;
+  std::size_t kept = 0;
+  for (std::size_t turn = 1; turn <= 1000; ++turn) {
+    if (turn <= 4) downloads.fetch({}, member_at(turn), kRosterBytes, now);
+    downloads.tick(now += context.periods.exchange());
+    for (std::size_t holder = 1; holder <= std::min<std::size_t>(turn, 4); ++holder) {
+      for (int fragment = 0; fragment < 7 && sent[holder] < kRosterBytes; ++fragment) {
+        const Bytes bytes(std::min(kFragmentBytes, kRosterBytes - sent[holder]));
+        kept +=
+            downloads.on_fragment(member_at(holder), {{}, 2, kRosterBytes, sent[holder], bytes}, now) ? 1 : 0;
+        sent[holder] += bytes.size();
+      }
+    }
+  }
+  EXPECT_GT(kept, 0);
+  EXPECT_LE(kept * kRosterBytes, custody::Downloads::kHeldBytesMax);
+}
+
 TEST_F(GreedyMember, AndItsFriendsCannotKeepManyLongRostersOpenNorPushOutAShortOne) {
   constexpr std::size_t kRosterBytes = 4 << 20, kFragmentBytes = 960;
   store::MemoryFileSystem disk;
@@ -168,6 +216,32 @@ TEST(ANote, MayNameNoMoreConsumersThanANodeCanHave) {
                                         std::vector<custody::ConsumerTag>(custody::kConsumersMax + 1)};
   EXPECT_FALSE(custody::parse_note(encode(custody::Note{.attestation = padded})));
   EXPECT_FALSE(custody::parse_note(encode(custody::Note{.kept = padded})));
+}
+
+// Much of a note repeats what its recipient has chosen, and one that fitted no datagram would end its writer.
+TEST(ANote, OfTheLargestSizeFitsTheDatagramThatEveryPathCarries) {
+  constexpr std::uint64_t kAny = UINT64_MAX;
+  const custody::Attestation full{kAny, kAny, std::vector(custody::kConsumersMax, UINT32_MAX), kAny};
+  custody::Attestation own = full;
+  std::ranges::fill(own.consumers, (1 << 28) - 1);
+  const Bytes note = encode(custody::Note{.roster_version = kAny,
+                                          .floor = kAny,
+                                          .proposal = kAny,
+                                          .saved = kAny,
+                                          .claim = custody::Claim{kAny, kAny, true, kAny, kAny},
+                                          .previous = kAny,
+                                          .attestation = own,
+                                          .promised = kAny,
+                                          .counter_synced = kAny,
+                                          .held = {kAny},
+                                          .floor_held = kAny,
+                                          .answer = custody::Answer{kAny, {kAny}},
+                                          .kept = full});
+  multicast::Heartbeat heartbeat{.serial = kAny, .note = note};
+  heartbeat.serial_awaited = heartbeat.held_end = heartbeat.report.stream_end = kAny;
+  heartbeat.report.terms.emplace();
+  constexpr std::size_t kForwardingBytes = 18, kOverheadOfIpv6 = 71;
+  EXPECT_LE(encode(heartbeat).size() + kForwardingBytes + kOverheadOfIpv6, multicast::kControlBytesMax);
 }
 
 }  // namespace

@@ -47,8 +47,14 @@ bool Inbox::has_time_for(MemberId peer, const Message& message) {
                            std::max(kReadsPerTickMin, kReadsPerTickOfAll / parts_.context.peers.size());
 }
 
+// A note may cost signature checks. The ration is about four times what a member in a hurry sends.
 void Inbox::hear_note(MemberId peer, absl::FunctionRef<void()> take) {
-  if (parts_.peer_jobs.backlog(peer, Purpose::kNews) < kBacklogMaxForNotes)
+  constexpr std::size_t kNotesPerTickMin = 44;
+  constexpr Duration kSpacing = 15ms;
+  const std::size_t ration =
+      std::max<std::size_t>(kNotesPerTickMin, parts_.context.periods.heartbeat / kSpacing);
+  if (++handled_[peer].notes <= ration &&
+      parts_.peer_jobs.backlog(peer, Purpose::kNews) < kBacklogMaxForNotes)
     parts_.peer_jobs.on_behalf_of(peer, Purpose::kNews, take);
 }
 
@@ -106,6 +112,7 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.voter.on_chain_reply(peer, reply);
   parts_.revocations.on_chain_reply(peer, reply, now);
   parts_.fork_detector.on_chain_reply(peer, reply);
+  disputes_.on_chain_reply(peer, reply, now);
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "absl/functional/function_ref.h"
+#include "engine/disputes.h"
 #include "engine/service.h"
 
 namespace tallyrun::engine {
@@ -10,11 +11,11 @@ class Inbox {
  public:
   using OnFork = std::function<void(const custody::Fork& fork, Instant now)>;
 
-  Inbox(Parts& parts, const Service& service, OnFork on_fork)
-      : parts_{parts}, service_{service}, on_fork_{std::move(on_fork)} {}
+  Inbox(Parts& parts, const Service& service, Disputes& disputes, OnFork on_fork)
+      : parts_{parts}, service_{service}, disputes_{disputes}, on_fork_{std::move(on_fork)} {}
 
   void on_message(MemberId peer, const custody::Message& message, Instant now);
-  // Has `take` called, unless the peer's earlier notes have left too much to do. It repeats them anyway.
+  // Has `take` called, unless the peer's notes are too many, or have left too much to do. It repeats them.
   void hear_note(MemberId peer, absl::FunctionRef<void()> take);
   void tick() { handled_.clear(); }
 
@@ -22,6 +23,7 @@ class Inbox {
   struct Handled {
     // Messages that may cost a read of the disk, a signature check, or the encoding of a document.
     std::size_t reads = 0, checks = 0, documents = 0;
+    std::size_t notes = 0;
   };
 
   [[nodiscard]] bool has_time_for(MemberId peer, const custody::Message& message);
@@ -32,6 +34,7 @@ class Inbox {
 
   Parts& parts_;
   const Service& service_;
+  Disputes& disputes_;
   const OnFork on_fork_;
   std::map<MemberId, Handled> handled_;  // since the last tick
 };

@@ -125,7 +125,7 @@ void Demultiplexer::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bo
     if (!parts_.context.is_live(peer, now)) parts_.replay_guard.on_doubted(author, heartbeat);
     return;
   }
-  if (news == Heartbeats::News::kRestarted) Links::on_restart(peer, peer.report);
+  if (news == Heartbeats::News::kRestarted) Links::on_restart(peer, peer.report, now);
   parts_.replay_guard.on_counted(author, heartbeat);
   controller_.on_report(peer, heartbeat.report, now);
   peer.on_heartbeat(heartbeat, echoes_us, now);

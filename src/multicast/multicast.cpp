@@ -99,6 +99,8 @@ void Multicast::on_read(std::uint64_t id, Slice bytes, Instant) {
   parts_->repair_server.on_read(id, std::move(bytes));
 }
 
+void Multicast::uphold(const Dispute& dispute, Instant now) { parts_->reassembler.uphold(dispute, now); }
+
 void Multicast::on_offered(std::size_t bytes, Instant now) { parts_->gate.on_offered(bytes, now); }
 
 Admission Multicast::admission(std::size_t waiting_bytes, Instant now) {

@@ -54,6 +54,8 @@ class Multicast final : public streams::Carrier {
 
   // The range that a Read asked for, a prefix of it, or nothing if it is trimmed or damaged.
   void on_read(std::uint64_t id, Slice bytes, Instant now);
+  // The peer holds the history that this node accepted. Unless it has restarted, it has altered those bytes.
+  void uphold(const Dispute& dispute, Instant now);
 
   // Before a planned stop: asks origins to use other relays. True once nothing is left to hand on.
   void retire(Instant now);

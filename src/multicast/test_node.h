@@ -90,7 +90,7 @@ class TestNode {
       for (Train& train : actions.trains) receive(std::move(train));
       for (Extract& candidate : actions.candidates) candidates.push_back(std::move(candidate));
       for (const Read& read : actions.reads) reads.push_back(read);
-      for (const Dispute& dispute : actions.disputes) disputed.insert(dispute.peer);
+      for (const Dispute& dispute : actions.disputes) disputes.push_back(dispute);
     }
   }
 
@@ -115,7 +115,7 @@ class TestNode {
   std::vector<Train> trains;
   std::vector<Extract> candidates;
   std::vector<Read> reads;
-  std::set<MemberId> disputed;
+  std::vector<Dispute> disputes;
 
  private:
   static constexpr Duration kStep = 1ms;

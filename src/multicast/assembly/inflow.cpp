@@ -50,7 +50,7 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
       return false;
     }
     keep(gap.range.begin, chunk.bytes.part(gap.range.begin - chunk.offset, gap.range.size()), from,
-         assurance_of(chunk.leg));
+         assurance_of(chunk.leg), now);
     taken.bytes += gap.range.size();
     return true;
   };
@@ -68,7 +68,7 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
 
 // A tiny piece is appended to the one before it, or the overhead of many could keep a block from ever
 // fitting.
-void Inflow::keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance) {
+void Inflow::keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance, Instant now) {
   memory_ += bytes.size();
   if (const auto next = bytes.size() < kTinyBytes ? pieces_.lower_bound(offset) : pieces_.begin();
       next != pieces_.begin()) {
@@ -82,7 +82,7 @@ void Inflow::keep(Offset offset, Scattered bytes, MemberId from, Assurance assur
   }
   const bool fits = buffer_ && buffer_->fits({offset, offset + bytes.size()});
   Slice kept = fits ? buffer_->write(offset, std::move(bytes)) : joined({}, bytes);
-  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, assurance});
+  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, assurance, now});
   memory_ += kPieceBytes;
 }
 
@@ -200,8 +200,9 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
     if (!sources.empty() && sources.back().from == held.from && sources.back().assurance == held.assurance &&
         sources.back().range.end == used.begin) {
       sources.back().range.end = used.end;
+      sources.back().since = std::min(sources.back().since, held.since);
     } else {
-      sources.push_back({used, held.from, held.assurance});
+      sources.push_back({used, held.from, held.assurance, held.since});
     }
     if (used.size() == held.bytes.size()) {
       memory_ -= kPieceBytes;

@@ -88,6 +88,7 @@ class Inflow {
     Slice bytes;
     MemberId from{};
     Assurance assurance{};
+    Instant since;
   };
   struct Candidate : Extract {
     std::vector<Source> sources;
@@ -97,7 +98,7 @@ class Inflow {
     std::size_t overhead() const { return std::max(kPieceBytes, sources.size() * sizeof(Source)); }
   };
 
-  void keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance);
+  void keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance, Instant now);
   void copy_out(MutableByteView to) const;
   void release_buffer();
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);

@@ -26,6 +26,7 @@ struct Source {
   Range range;
   MemberId from{};
   Assurance assurance = Assurance::kRelayed;
+  Instant since;  // when the first of them came
 };
 
 class Provenance {
@@ -38,8 +39,8 @@ class Provenance {
       for (const Range part : {source.range.within({offset, offset + kLengthBytes}),
                                source.range.within({offset + kLengthBytes, source.range.end})}) {
         if (part.empty() || statements_.size() >= statements_max_) continue;
-        statements_.push_back(
-            {{part, source.from, source.assurance}, digest(wrong.subspan(part.begin - offset, part.size()))});
+        statements_.push_back({{part, source.from, source.assurance, source.since},
+                               digest(wrong.subspan(part.begin - offset, part.size()))});
       }
     }
   }

@@ -248,7 +248,8 @@ void Reassembler::blame(MemberId origin, const Source& source, Instant now) {
   is_assured ? misconduct.on_false_chunk(now) : misconduct.on_bad_repair();
   at(origin).suppliers.on_false_bytes(source.from, is_assured, now);
   if (source.assurance == Assurance::kVerified) {
-    const Accusation fresh{now + context_.timing.settling()};
+    const Accusation fresh{{origin, source.from, source.range.begin, now + context_.timing.settling()},
+                           source.since};
     ++accusations_.try_emplace({origin, source.from}, fresh).first->second.chunks;
   }
   // Not all of so many origins can have framed it.
@@ -258,18 +259,26 @@ void Reassembler::blame(MemberId origin, const Source& source, Instant now) {
     misconduct.distrust_until(now + Offenders::kTermFirst);
 }
 
-// Even verified bytes are innocent if the origin has signed two histories. So the caller is first given time
-// to compare histories with the accused. A fork or a fence makes it seek, which drops the accusation.
+// A member that has lost its disk may have sent from one history, and hold another now. So one run of it must
+// have done both, which only a heartbeat after its reply can show. Datagrams outlive their run a little.
 void Reassembler::judge_accused(Instant now) {
   std::erase_if(accusations_, [&](const auto& entry) {
-    const auto& [origin, sender] = entry.first;
-    if (now < entry.second.stands_at) {
-      outbox_.actions.disputes.push_back({origin, sender});
-      return false;
+    const auto& [dispute, sent_at, upheld_at, chunks] = entry.second;
+    const Peer& accused = context_.peer(dispute.peer);
+    if (accused.restarted + context_.timing.liveness() > sent_at) return true;
+    if (accused.reported > upheld_at) {
+      conduct_.of(dispute.peer).on_altered(chunks);
+      return true;
     }
-    conduct_.of(sender).on_altered(entry.second.chunks);
-    return true;
+    if (now >= dispute.lapses_at) return true;
+    if (upheld_at == kNever) outbox_.actions.disputes.push_back(dispute);
+    return false;
   });
+}
+
+void Reassembler::uphold(const Dispute& dispute, Instant now) {
+  const auto found = accusations_.find({dispute.origin, dispute.peer});
+  if (found != accusations_.end() && found->second.dispute == dispute) found->second.upheld_at = now;
 }
 
 void Reassembler::reject(MemberId origin, Instant now) {

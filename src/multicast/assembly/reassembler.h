@@ -47,6 +47,7 @@ class Reassembler {
   void reject(MemberId origin, Instant now);
   void forget_hopeless(Instant now);
   void judge_accused(Instant now);
+  void uphold(const Dispute& dispute, Instant now);
 
   // For the requester, which notes in them what it has asked of whom.
   Gaps& gaps(MemberId origin) { return at(origin).inflow.gaps(); }
@@ -68,7 +69,9 @@ class Reassembler {
  private:
   // Of false bytes that their sender called verified.
   struct Accusation {
-    Instant stands_at;
+    Dispute dispute;
+    Instant sent_at;
+    Instant upheld_at = kNever;
     std::uint64_t chunks = 0;
   };
 

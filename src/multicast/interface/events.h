@@ -27,10 +27,14 @@ struct Read {
   MemberId client{};  // for whom; this node, if it sends a tail again
 };
 
-// The peer has sent verified bytes of this stream that are not those which were accepted. Unless the stream
-// is soon sought, as it is when it turns out to have two histories, the peer counts as having altered them.
+// The peer has sent verified bytes of this stream that are not those which were accepted. This is repeated
+// until it is upheld or lapses, or the stream is sought.
 struct Dispute {
   MemberId origin{}, peer{};
+  Offset offset = 0;  // of the first such bytes
+  Instant lapses_at;
+
+  bool operator==(const Dispute&) const = default;
 };
 
 // Writes the note for a heartbeat that is about to leave. Keep it to a few dozen bytes: all pairs exchange

@@ -24,8 +24,8 @@ class Links {
 
   void on_datagram(Measured& sender, const Arrival& arrival);
   // Its clock and its counts start afresh.
-  static void on_restart(Measured& peer, const Report& last) {
-    peer = {peer.heard, peer.missed, last.uplink};
+  static void on_restart(Measured& peer, const Report& last, Instant now) {
+    peer = {peer.heard, peer.missed, now, last.uplink};
   }
   // Until a queue has shown an undeclared link's size, the others know more about it than we do.
   void learn_from_peers(Instant now);

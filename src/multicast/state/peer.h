@@ -43,9 +43,10 @@ struct Reported {
 
 // What Links has measured of the way to it.
 struct Measured {
-  Instant heard = kLongAgo;   // any datagram straight from it
-  Instant missed = kLongAgo;  // when one was last found to be missing
-  Rate uplink_before;         // its last report of it before it restarted
+  Instant heard = kLongAgo;      // any datagram straight from it
+  Instant missed = kLongAgo;     // when one was last found to be missing
+  Instant restarted = kLongAgo;  // when its present run replaced another
+  Rate uplink_before;            // its last report of it before it restarted
   measure::Path path;
   measure::CoreCongestion core;
 };
