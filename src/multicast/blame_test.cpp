@@ -34,8 +34,10 @@ TEST_F(FalseBytes, ThatWereOnlyRelayedProveNothing) {
   EXPECT_TRUE(ann.status_of(kBob).strained);
 }
 
-TEST_F(FalseBytes, ThatWereSentAsVerifiedAreProof) {
+TEST_F(FalseBytes, ThatWereSentAsVerifiedAreProofIfTheSenderHoldsTheSameHistory) {
   pass_through_bob(Leg::kRepair);
+  ann.run(1s);
+  ann.node.uphold(ann.disputes.at(0), ann.now);
   ann.run(20s);
   EXPECT_EQ(ann.status_of(kBob).altered_chunks, 1);
 }
@@ -43,8 +45,9 @@ TEST_F(FalseBytes, ThatWereSentAsVerifiedAreProof) {
 TEST_F(FalseBytes, ProveNothingIfTheirStreamTurnsOutToHaveTwoHistories) {
   pass_through_bob(Leg::kRepair);
   ann.run(1s);
-  EXPECT_EQ(ann.disputed, std::set{kBob});
+  EXPECT_EQ(ann.disputes.at(0).peer, kBob);
   ann.node.suspend(kCarol);
+  ann.node.uphold(ann.disputes.at(0), ann.now);
   ann.run(20s);
   EXPECT_EQ(ann.status_of(kBob).altered_chunks, 0);
 }
