@@ -8,14 +8,36 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/check.h"
 #include "ledger/hex.h"
 
 namespace tallyrun::node {
 namespace {
 
-// A length, and that many bytes. It is written by one call, which the end of the process cannot tear.
-using Page = std::array<std::uint8_t, 64>;
+// Which file this is, in which boot. A copy has another.
+struct Birth {
+  std::array<char, 36> boot{};
+  std::uint32_t inode = 0;
+
+  bool operator==(const Birth&) const = default;
+};
+
+// It is written by one call, which the end of the process cannot tear.
+struct Page {
+  Birth birth;
+  std::uint8_t size = 0;
+  std::array<std::uint8_t, 63> bytes{};
+};
+
+Birth birth_of(int descriptor) {
+  Birth birth;
+  std::ifstream{"/proc/sys/kernel/random/boot_id"}.read(birth.boot.data(), std::ssize(birth.boot));
+  struct stat file {};
+  if (fstat(descriptor, &file) == 0) birth.inode = static_cast<std::uint32_t>(file.st_ino);
+  return birth;
+}
 
 class SlateFile {
  public:
@@ -34,25 +56,29 @@ class SlateFile {
     return flock(descriptor_, LOCK_EX | LOCK_NB) == 0 ? "" : "another process uses it";
   }
 
+  // Nothing of a file that has been restored: as another file, or in place and with its old time.
   Bytes read() const {
-    Page page{};
-    if (pread(descriptor_, page.data(), page.size(), 0) != std::ssize(page) || page[0] >= page.size())
+    Page page;
+    struct stat file {};
+    if (pread(descriptor_, &page, sizeof page, 0) != sizeof page || page.size > page.bytes.size() ||
+        page.birth != birth_ || fstat(descriptor_, &file) != 0 || file.st_mtim.tv_sec != file.st_ctim.tv_sec)
       return {};
-    return {page.begin() + 1, page.begin() + 1 + page[0]};
+    return {page.bytes.begin(), page.bytes.begin() + page.size};
   }
 
   // False if it has been emptied instead.
   bool write(ByteView bytes) const {
-    Page page{static_cast<std::uint8_t>(bytes.size())};
-    TALLYRUN_CHECK(bytes.size() < page.size());
-    std::ranges::copy(bytes, page.begin() + 1);
-    if (pwrite(descriptor_, page.data(), page.size(), 0) == std::ssize(page)) return true;
+    Page page{birth_, static_cast<std::uint8_t>(bytes.size())};
+    TALLYRUN_CHECK(bytes.size() <= page.bytes.size());
+    std::ranges::copy(bytes, page.bytes.begin());
+    if (pwrite(descriptor_, &page, sizeof page, 0) == sizeof page) return true;
     TALLYRUN_CHECK(ftruncate(descriptor_, 0) == 0);  // or an old disk might fit what is left
     return false;
   }
 
  private:
   const int descriptor_;
+  const Birth birth_ = birth_of(descriptor_);
 };
 
 }  // namespace

@@ -24,6 +24,22 @@ TEST_F(SlateFile, HandsItsLastBytesToTheNextProcess) {
   EXPECT_EQ(open_slate(file).value().found, Bytes{4});
 }
 
+// As by a backup of the whole machine, which puts the mark back together with the disk.
+TEST_F(SlateFile, IsEmptyIfItIsACopy) {
+  open_slate(file).value().write(Bytes{1});
+  const std::filesystem::path backup = file.string() + ".backup";
+  copy_file(file, backup);
+  open_slate(file).value().write(Bytes{2});
+  rename(backup, file);
+  EXPECT_EQ(open_slate(file).value().found, Bytes{});
+}
+
+TEST_F(SlateFile, IsEmptyIfItWasRestoredInPlace) {
+  open_slate(file).value().write(Bytes{1});
+  last_write_time(file, last_write_time(file) - std::chrono::hours{1});
+  EXPECT_EQ(open_slate(file).value().found, Bytes{});
+}
+
 TEST_F(SlateFile, ServesOneProcessAtATime) {
   const custody::Slate first = open_slate(file).value();
   EXPECT_FALSE(open_slate(file).ok());
