@@ -20,6 +20,13 @@ used to get a new lease too, once its counter had caught up. Now a peer hands ba
 
 `Evidence::is_news` still ignores a later start with a lower counter. That no longer matters: a peer that knows such a start does not vouch.
 
+**Found afterwards.**
+
+- *A backup of the whole machine has the mark too,* and put it back with the disk. The mark now names its boot and its inode, and its two times must agree (`SlateFile.IsEmptyIf…`).
+  A copy that is written over it in the same boot, with a new time, still counts.
+- *A waived witness cannot know of the start that waived it,* and vouches for a copy from before. Within one boot the mark of that start now gives the copy away
+  (`OldCopy.OfAStoppedNodeIsGivenAway…`). After a boot the node sees exactly what a planned reboot sees with the holder away, so that stays open (`KnownIssue.AWaivedWitness…`).
+
 **Tests.** `OldCopy.…`, `Newcomers.…`, `Reverted.…` and `MinorityAbsent.…` in `src/engine/old_disk_test.cpp`. The fault simulator draws planned stops, moves to another machine, and copies of both
 running and stopped nodes, and no longer excuses a rewind that no witness could notice.
 
@@ -31,5 +38,5 @@ running and stopped nodes, and no longer excuses a rewind that no witness could 
 | after a planned stop and a reboot | if half of the peers that were live at the stop are gone |
 | the first | if half of its elders are absent: one, when three members are founded or two take a third |
 
-A restart in a network of odd size no longer waits a lease for the absent half. Each sync of the origin log costs a write of 64 bytes to memory. A claim has two more numbers, an answer one more
+A restart in a network of odd size no longer waits a lease for the absent half. Each sync of the origin log costs a write of 104 bytes to memory. A claim has two more numbers, an answer one more
 byte, and the `custody` record one more section.

@@ -55,6 +55,11 @@ class OldCopy : public testing::Test {
     network.rewind(0, *image);
     network.start(0);
   }
+  // So that only the witnesses can tell.
+  void boot_and_restore(const Image& image) {
+    network.node(0).slate.clear();
+    restore(image);
+  }
 
   TestNetwork network{3};
 };
@@ -73,7 +78,7 @@ TEST_F(OldCopy, OfAStoppedNodeWaitsForTheHolder) {
   const Image image = copy();
   network.start(0);
   save_and_swap_peers();
-  restore(image);
+  boot_and_restore(image);
   expect_wait_for_the_holder(network);
 }
 
@@ -83,7 +88,7 @@ TEST_F(OldCopy, OfAStoppedNodeGainsNothingByCrashingOrStoppingAgain) {
   const Image image = copy();
   network.start(0);
   save_and_swap_peers();
-  restore(image);
+  boot_and_restore(image);
   for (const auto end : {&TestNetwork::kill, &TestNetwork::stop, &TestNetwork::kill}) {
     network.run(10s);
     (network.*end)(0);
@@ -97,7 +102,7 @@ TEST_F(OldCopy, OfAFormattedDiskWaitsForTheHolder) {
   for (const std::size_t index : {0, 1}) network.start(index);
   for (const std::size_t index : {0, 1}) ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
   save_and_swap_peers();
-  restore(image);
+  boot_and_restore(image);
   expect_wait_for_the_holder(network);
 }
 
@@ -112,6 +117,20 @@ TEST_F(OldCopy, WithItsMarkWaitsIfTheNodeHasRunOnAnotherMachine) {
   network.kill(2);
   save_and_swap_peers();
   network.node(0).slate = mark;
+  restore(image);
+  expect_wait_for_the_holder(network);
+}
+
+// The only witness of the stop was waived by the next start, and vouches for the copy. The mark knows better.
+TEST_F(OldCopy, OfAStoppedNodeIsGivenAwayByTheMarkOfALaterStart) {
+  network.start_all();
+  network.kill(1);
+  network.run(10s);
+  network.stop(0);
+  const Image image = copy();
+  for (const std::size_t index : {0, 1}) network.start(index);
+  ASSERT_TRUE(network[0].waive({member_at(2)}, network.now).ok());
+  save_and_swap_peers();
   restore(image);
   expect_wait_for_the_holder(network);
 }

@@ -11,7 +11,10 @@ Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory,
     if (disk.run == 0) disk.witnesses = context_.elders();
   }
   const std::optional<Mark> mark = parse_struct<Mark>(slate_.found);
-  if (mark && fits(*mark)) proof_ = std::max(proof_, mark->proof);
+  if (!mark) return;
+  // A later start on this machine shows that the disk is old, though its witnesses may not know.
+  if (mark->incarnation > memory_.keeper().stored().own.incarnation) proof_ = Proof::kNone;
+  if (fits(*mark)) proof_ = mark->proof;
 }
 
 bool Continuity::fits(const Mark& mark) const {
