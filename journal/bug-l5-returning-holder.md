@@ -16,7 +16,9 @@ the node used sequence 1 a second time all the same. Some such forks were then k
 - Until the first save, a member that names more gives no lease. That lasts for one lease, since it may be lying.
 - An origin that has saved, and is shown a block of its own beyond its log, knows that it has forked. If the two seals would convince nobody else, it signs
   both for one height, and every member halts on that. Taking its bare word was tried first: a hostile origin then halted its stream at one member alone, in 17 seeds of 2,000.
+- Found afterwards: a waiver that arrived a moment after the holder's return was taken for one of a liar, which is final. The node now refuses the first waiver of a member that
+  it has not heard steadily for a lease, and says why.
 
 **Tests.** `ReturningHolder.…`, `ReturningFarHolder.…` and `LateHolder.…` in `src/engine/waiver_test.cpp`.
 
-**Cost.** A waived member that comes back naming batches which it cannot supply must be waived once more, which is then final. No format changed.
+**Cost.** A waived member that comes back naming batches which it cannot supply must be waived once more, which is then final. One that has just come back takes two commands. No format changed.

@@ -215,7 +215,8 @@ void Faults::revoke(MemberId member) {
 void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
   Machine& machine = world_.machine(member);
   machine.enter(0s, [=, this, &machine](Instant now) {
-    if (!machine.engine().waive(absent, now).ok()) return;
+    // This operator insists, if the node objects that a member has just been heard.
+    if (!machine.engine().waive(absent, now).ok() && !machine.engine().waive(absent, now).ok()) return;
     note(member, "may go on without the absent", 0s);
     // The dead cannot contradict it, so they are no excuse for a fork.
     Record& record = world_.oracle.record(member);

@@ -127,6 +127,16 @@ absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
       return absl::InvalidArgumentError(fmt::format("{} is not another member", context.name_of(member)));
     }
   }
+  std::vector<MemberId> back;
+  for (const MemberId member : members) {
+    if (parts_.startup.objects_to_waiver(member, now)) back.push_back(member);
+  }
+  if (!back.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "nobody was waived, since {} has just been heard, and may hold batches that this node lacks. "
+        "Look at the status again; a second waiver is final",
+        context.names_of(back)));
+  }
   for (const MemberId member : members) parts_.startup.waive(member, now);
   parts_.outbox.warn("recovery", fmt::format("the operator has waived {}", context.names_of(members)));
   return absl::OkStatus();

@@ -49,6 +49,8 @@ bool Startup::listens_to(MemberId peer) const {
 }
 
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
+  Presence& presence = presences_[peer];
+  if (std::exchange(presence.heard_at, now) < now - context_.periods.exchange()) presence.since = now;
   if (!overruled_.contains(peer)) end_waiver(peer, note, now);
   if (note.kept && is_reverted(*note.kept)) {
     replay_.forget();
@@ -138,8 +140,17 @@ bool Startup::yields(const Fork& fork, Instant now) {
 
 void Startup::waive(MemberId peer, Instant now) {
   survey_.waive(peer);
+  presences_[peer].was_asked_about = true;
   if (peer != context_.self && context_.carrier.is_live(peer, now)) overruled_.insert(peer);
   survey_at_ = now;
+}
+
+bool Startup::objects_to_waiver(MemberId peer, Instant now) {
+  if (peer == context_.self || !context_.carrier.is_live(peer, now)) return false;
+  Presence& presence = presences_[peer];
+  const bool is_steady = presence.since < now - context_.periods.lease() &&
+                         presence.heard_at >= now - context_.periods.exchange();
+  return !is_steady && !std::exchange(presence.was_asked_about, true);
 }
 
 void Startup::stop(const LastNotes& notes, Instant now) {

@@ -54,6 +54,9 @@ class Startup {
   // A member that is absent counts again if it turns up. One that is present is disbelieved for good.
   // The node itself stands for a past that nobody remembers.
   void waive(MemberId peer, Instant now);
+  // The operator may have meant a member that was absent, and does not know that it is back. True only once
+  // for each member, so that none escapes a waiver by coming and going.
+  [[nodiscard]] bool objects_to_waiver(MemberId peer, Instant now);
   // Once it has settled.
   std::uint64_t raise_counter(Instant now) { return ++memory_.change(now).counter; }
   // A clean stop, once nothing is being saved. The start goes no further, and the counter rises for the last
@@ -82,6 +85,10 @@ class Startup {
 
  private:
   enum class Phase { kSurveying, kStoring, kSettled };
+  struct Presence {
+    Instant since = kLongAgo, heard_at = kLongAgo;
+    bool was_asked_about = false;  // the operator has waived it, or tried to
+  };
 
   bool recovering() const { return memory_.latest().recovering; }
   bool needs_everybody(const Survey::Tally& tally) const;
@@ -122,6 +129,7 @@ class Startup {
   Survey survey_{context_};
   Evidence evidence_{context_, memory_.latest()};
   std::vector<MemberId> holders_;
+  std::map<MemberId, Presence> presences_;
   std::set<MemberId> overruled_;
   std::set<MemberId> late_witnesses_;  // each may make the node begin again only once
   Phase phase_ = Phase::kSurveying;
