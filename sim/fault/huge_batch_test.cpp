@@ -82,6 +82,9 @@ double seconds_to_spread_after_two_restarts(bool saves_between_them) {
   world.faults.kill(kOrigin, 200ms);
   world.run_for(210ms);
   if (saves_between_them) world.producers.front().produce_one(100);
+  world.expect_soon("progress", [&] {
+    return world.status(kOrigin).state == custody::State::kServing ? "" : "the origin does not serve";
+  });
   world.run_for(900ms);
   world.faults.kill(kOrigin, 200ms);
   world.run_for(210ms);
