@@ -1,4 +1,5 @@
 // m4 gets a new key, and the governors retire its first.
+#include "base/known_issue.h"
 #include "custody/talking/rosters.h"
 #include "engine/test_hostile_origin.h"
 
@@ -23,6 +24,14 @@ class Retirement : public HostileOrigin {
     for (const Instant end = network.now + 10s; network.now < end;) hand(members, history);
   }
   Payloads read(std::size_t member) { return network.read(member, 4).value_or(Payloads{}); }
+  // Members compare streams at random, so that may take minutes.
+  [[nodiscard]] bool run_until_found(const std::function<bool()>& is_found) {
+    for (int round = 0; round < 10 && !network.run_until(is_found);) ++round;
+    return is_found();
+  }
+  [[nodiscard]] bool run_until_logged(std::size_t member, std::string_view text) {
+    return run_until_found([&] { return network.node(member).log.find(text) != std::string::npos; });
+  }
 
   const ledger::SigningKey kPresent = test_key(4, kNextKey);
 };
@@ -67,6 +76,33 @@ TEST_F(Retirement, DoesNotHideAForkThatWasMadeBefore) {
   EXPECT_TRUE(network.run_until([&] { return stream_at(0).forked; }));
 }
 
+// Nobody has a block as high as its last, so its own questions bring it no seal.
+TEST_F(Retirement, DoesNotHideAForkFromTheMemberThatHasItsLongerSide) {
+  begin(24h);
+  const History named = extend({}, {"pay m1"});
+  network.isolate({0});
+  hand({0}, extend({}, {"pay m0", "b"}));
+  hand({1, 2, 3}, named);
+  retire_at(named.tip);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  network.heal();
+  EXPECT_TRUE(run_until_found([&] { return stream_at(0).forked; }));
+}
+
+// No other member will ever take that block, and no other need ever be signed in its place.
+TEST_F(Retirement, DoesNotHideThatAMemberHasReadBeyondIt) {
+  begin(24h);
+  const History named = extend({}, {"a"});
+  hand(kHonest, named);
+  network.isolate({0});
+  hand({0}, extend(extend(named, {"pay m0"}), {"b"}, kPresent));
+  retire_at(named.tip);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  network.heal();
+  for (const std::size_t member : {0, 1})
+    EXPECT_TRUE(run_until_logged(member, "beyond the block at which that key was retired")) << member;
+}
+
 TEST_F(Retirement, DoesNotHideAForkBetweenTwoMembersBeyondIt) {
   begin(24h);
   network.passes = [](auto...) { return false; };
@@ -76,9 +112,7 @@ TEST_F(Retirement, DoesNotHideAForkBetweenTwoMembersBeyondIt) {
   for (const std::size_t member : {0, 2, 3})
     ASSERT_TRUE(network[member].set_roster(network.roster, network.now).ok());
   network.passes = [](auto...) { return true; };
-  for (const std::size_t member : {0, 1})
-    EXPECT_TRUE(network.run_until(
-        [&] { return network.node(member).log.find("contradicts this node's copy") != std::string::npos; }));
+  for (const std::size_t member : {0, 1}) EXPECT_TRUE(run_until_logged(member, "contradicts this node's copy"));
 }
 
 TEST_F(Retirement, DoesNotHideAForkUnderThePresentKeyBelowIt) {
@@ -150,6 +184,21 @@ TEST_F(Retirement, GivesAThiefNoWayToMakeARecoveringOriginDropItsLog) {
   ASSERT_EQ(network.state(4), custody::State::kRecovering);
   EXPECT_EQ(network.status(4).counters.jumps, 0);
   EXPECT_FALSE(stream_at(4).forked);
+}
+
+// Both should halt the stream, and tell their readers. They only log it, since either could be a thief.
+TEST_F(Retirement, LetsTheReadersOfAForkBetweenTwoMembersGoOnWithoutAFault) {
+  begin(24h);
+  network.passes = [](auto...) { return false; };
+  hand({0}, extend({}, {"pay m0"}));
+  hand({1}, extend({}, {"pay m1"}));
+  retire_at({});
+  for (const std::size_t member : {0, 2, 3})
+    ASSERT_TRUE(network[member].set_roster(network.roster, network.now).ok());
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(run_until_logged(0, "contradicts this node's copy"));
+  network.run(30s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(stream_at(0).forked && stream_at(1).forked));
 }
 
 TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {

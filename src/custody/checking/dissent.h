@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "custody/state/context.h"
 #include "custody/talking/outbox.h"
@@ -16,11 +17,14 @@ class Dissent {
   // That peer says that it holds `fork.other`. True if that is surely another history of the stream: the
   // governors have named the block, its origin stands by it, or so many voters hold it that one is honest.
   [[nodiscard]] bool proves(MemberId peer, const Fork& fork, Instant now);
+  // That member, which may be this one, holds a block that a retired key has signed beyond its last.
+  void report_excess(MemberId holder, const ledger::Seal& seal);
 
  private:
   struct Case {
     std::map<MemberId, ledger::Seal> shown;  // the last by each peer
     std::map<MemberId, Instant> raised_at;   // by each peer, so that none can drown another's
+    std::set<MemberId> in_excess;            // as reported
   };
 
   bool is_named(const ledger::Seal& seal) const;

@@ -14,7 +14,7 @@ void ForkDetector::tick(Instant now) {
   for (std::size_t seen = 0; seen < origins.size() && inquiries < kInquiriesPerTick; ++seen) {
     const MemberId origin = origins[turn_++ % origins.size()];
     if (const std::optional<MemberId> peer = whom_to_ask(origin, now)) {
-      inquire(origin, *peer);
+      compare_ends(origin, *peer);
       ++inquiries;
     }
   }
@@ -23,7 +23,7 @@ void ForkDetector::tick(Instant now) {
   audit_at_ = now + context_.periods.background();
   const std::optional<MemberId> peer = context_.random_live_peer(random_, now);
   if (!peer) return;
-  inquire(context_.origins[random_.below(context_.origins.size())], *peer);
+  compare_ends(context_.origins[random_.below(context_.origins.size())], *peer);
   for (const auto& [origin, fork] : memory_.latest()) outbox_.send(*peer, fork);
 }
 
@@ -36,6 +36,17 @@ std::optional<MemberId> ForkDetector::whom_to_ask(MemberId origin, Instant now) 
   if (!is_gone && fences_.in_doubt(origin)) return origin;
   if (!is_gone && !replicator_.stuck(origin) && !damaged_.contains(origin)) return std::nullopt;
   return context_.random_live_peer(random_, now);
+}
+
+bool ForkDetector::has_retired_keys(MemberId origin) const {
+  const ledger::Member* member = context_.roster->find_present_or_former(origin);
+  return member != nullptr && !member->retired_keys.empty();
+}
+
+// A peer may agree, and yet have gone on with a block that this node can never take.
+void ForkDetector::compare_ends(MemberId origin, MemberId peer) {
+  inquire(origin, peer);
+  if (has_retired_keys(origin)) inquire(origin, peer, context_.archive.extent(origin).end.height + 1);
 }
 
 // Any block differs from a hash of zeros, so the peer answers with its seal.
@@ -76,7 +87,30 @@ void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query, ledger
         return reply;
       },
       [this, peer](const std::optional<ChainReply>& found, Instant) {
-        if (found) outbox_.send(peer, *found);
+        if (found) answer(peer, *found);
+      });
+}
+
+// Seals under a retired key travel as no proof, so each side of a difference must find it out for itself.
+void ForkDetector::answer(MemberId peer, const ChainReply& reply) {
+  outbox_.send(peer, reply);
+  const auto& [origin, landmark] = reply.query;
+  if (!reply.instead || !has_retired_keys(origin)) return;
+  if (landmark.hash != ledger::Digest{}) inquire(origin, peer, landmark.height);
+  look_for_excess(context_.self, *reply.instead);
+}
+
+void ForkDetector::look_for_excess(MemberId holder, const ledger::Seal& seal) {
+  context_.run(
+      Executor::kReads,
+      [roster = context_.roster, seal] {
+        return std::ranges::any_of(
+            roster->find_present_or_former(seal.origin)->retired_keys, [&](const ledger::RetiredKey& it) {
+              return seal.height > it.last.height && seal.signed_by(roster->network, {&it.key, 1});
+            });
+      },
+      [this, holder, seal](bool is_excess, Instant) {
+        if (is_excess) dissent_.report_excess(holder, seal);
       });
 }
 
@@ -84,10 +118,13 @@ void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
   if (reply.instead && reply.instead->origin == origin) {
     examine(*reply.instead);
-    if (!context_.roster->find_present_or_former(origin)->retired_keys.empty())
+    if (has_retired_keys(origin)) {
       hear_dissent(peer, *reply.instead);
+      look_for_excess(peer, *reply.instead);
+    }
   }
-  const bool is_disowned = peer == origin && fences_.in_doubt(origin) && !reply.agrees && !reply.instead;
+  const bool is_disowned = peer == origin && fences_.in_doubt(origin) && !reply.agrees && !reply.instead &&
+                           reply.query.landmark.height <= context_.archive.extent(origin).end.height;
   if (!is_disowned || !damaged_.contains(origin)) return;
   // The origin has settled without the damaged end, and has no block at that height yet that would stand
   // against it. Nobody can mend it, and the origin's next start would wait for it.

@@ -50,6 +50,10 @@ class ForkDetector {
   };
 
   Fork confess(Fork fork) const;
+  bool has_retired_keys(MemberId origin) const;
+  void compare_ends(MemberId origin, MemberId peer);
+  void answer(MemberId peer, const ChainReply& reply);
+  void look_for_excess(MemberId holder, const ledger::Seal& seal);
   void hear_dissent(MemberId peer, const ledger::Seal& other);
   void act_on(MemberId origin, const Findings& findings, Instant now);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
