@@ -1,5 +1,6 @@
 #include "sim/fault/subscriber.h"
 
+#include "sim/fault/oracle/progress.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -176,15 +177,34 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kInvalid:
       break;
   }
-  const auto is_next_and_retired = [&](const Entry& entry) {
-    return entry.height() == told_of(fault.origin).tip.height + 1 &&
-           !entry.block.signed_by(world_.registry.roster()->keys_of(fault.origin));
+  const auto is_next_and_unproven = [&](const Entry& entry) {
+    return entry.height() == told_of(fault.origin).tip.height + 1 && may_lack_proof(entry);
   };
   return world_.oracle.record(fault.origin).has_lied ||
-         world_.trace.unjudged(std::ranges::any_of(stream.entries, is_next_and_retired),
-                               "why a block under a retired key is held up") ||
+         world_.trace.limit(std::ranges::any_of(stream.entries, is_next_and_unproven),
+                            "too few could vouch for a block under a retired key") ||
          world_.trace.unjudged(world_.registry.revocation_of(fault.origin).has_value(),
                                "why a revoked producer's block is held up");
+}
+
+// A retired key has signed it, and at some time of late too few voters were there to vouch for it.
+bool Subscriber::may_lack_proof(const Entry& entry) const {
+  const ledger::Roster& roster = *machine_.roster();
+  if (entry.block.signed_by(roster.keys_of(entry.origin()))) return false;
+  // After a verdict, a node waits for up to a lease before it appeals again, which takes another.
+  const Moment now = world_.timeline.now(), since = now - 3 * world_.oracle.record(home()).lease_max;
+  const auto is_there = [&](MemberId member) {
+    const Record& record = world_.oracle.record(member);
+    return world_.machine(member).is_up() && !record.hostile && !record.was_disturbed(since, now);
+  };
+  const auto vouches = [&](MemberId voter) {
+    const auto stored = entry.stored_at.find(voter);
+    return voter != home() && is_there(voter) && stored != entry.stored_at.end() && stored->second < since &&
+           world_.machine(voter).holds(entry) &&
+           !stream_in(world_.machine(voter).status().custody, entry.origin()).reserved;
+  };
+  return !is_there(home()) ||
+         std::cmp_less(std::ranges::count_if(roster.voters(), vouches), roster.weak_quorum());
 }
 
 custody::StreamStatus Subscriber::told_of(MemberId origin) const {
