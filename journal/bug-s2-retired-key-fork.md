@@ -24,12 +24,20 @@ The roster names a block by its hash, both in retiring and in ratifying. A signa
 
 Storing such blocks at once and only hiding them from readers was simpler, and was not built: a thief could have spoiled the copy of any node that lags.
 
+A review found two ways round that. The member with the longer side of a fork was never shown a seal, and went on serving it while the others logged an
+alarm: now whoever is asked about a block that it does not share asks back. And a member that had taken blocks beyond the point of the retirement contradicted
+nobody, so nothing was said at all: now members also ask for the block after their last, and both sides log it.
+
+Still open: where under a weak quorum holds either side, and the roster names neither, the members that differ log it, but their readers get no fault.
+Halting on one member's word would let any thief of a retired key halt the stream. `Retirement.LetsTheReadersOfAFork…` is expected to fail.
+
 ## The tests
 
 The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen` and `Revocation.IsLiftedForMoreBlocksThanCanWaitInMemory`.
 
 ## The cost
 
+- Comparing a stream that has a retired key takes two questions. Streams are drawn by lot, so among n members a silent difference is found in about n seconds.
 - The roster's format is 4. An older roster is refused by name, in a file or in a store. `roster ratify` asks a node, and takes no height.
 - A node that fetches blocks under a retired key asks the voters about each window of them. Where too few have them, it fetches them twice.
 - If the named block is lost, too few voters hold those before it, and none under the present key is near, the stream waits for the governors.

@@ -18,13 +18,16 @@ What a node takes after the grace, it takes with a **reservation**: the version 
 those blocks. An asker does not count a reply whose roster predates a revocation or a retirement at that origin. The next renewal lifts the reservation,
 unless such a roster has come. See `custody/delivering/vouching.h`.
 
+At first the reservation was in the `custody` record, on the other disk. A review showed that a crash, or the loss of that disk, left the block without it,
+and all took the thief's payment. It is now a record of the replicas' store, written before the block.
+
 ## The tests
 
-`Revocation.BindsAtANodeThatWasPausedMeanwhile` and `CutOffVoter.DoesNotVouchForWhatItTookMeanwhile`. The fault simulator now demands that a revocation binds
+Two `Revocation.BindsThoughACutOffVoter…` stories, `Revocation.BindsAtANodeThatWasPausedMeanwhile` and `CutOffVoter.DoesNotVouchForWhatItTookMeanwhile`. The fault simulator now demands that a revocation binds
 once a majority has had it for three leases, and no longer only once all have.
 
 ## The cost
 
-- A reply about a chain has one more field, and the `custody` record one more section. That is written once when a node without a lease first takes a block of a stream.
+- A reply about a chain has one more field, and the replicas' store one more record. When a node without a lease first takes a block of a stream, that block waits for the record's two syncs.
 - The grace is shorter by the age of the last renewal, and a node that has no lease grants none. It then asks the voters.
 - A voter that missed a revocation does not count for that stream's later blocks, until those that it took meanwhile are trimmed.

@@ -99,7 +99,7 @@ TEST(Memory, SurvivesEncoding) {
   memory.consumers.lost = {10};
   memory.consumers.released[kOrigin] = 20;
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 1735916335661710318U)
+  EXPECT_EQ(fingerprint(encode(memory)), 6640663222111160565U)
       << "the format has changed, and so must the disk's version";
 }
 

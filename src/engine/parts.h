@@ -62,7 +62,7 @@ struct Parts {
   custody::IncarnationEnds incarnation_ends{context, outbox,
                                             std::bind_front(&custody::Replicator::wake, &replicator)};
   custody::Lineages lineages{context, std::bind_front(&custody::Revocations::on_traced, &revocations)};
-  custody::Vouching vouching{context, keeper};
+  custody::Vouching vouching{context};
   custody::Revocations revocations{context, outbox, vouching, lineages,
                                    std::bind_front(&custody::Replicator::take_checked, &replicator)};
   custody::Replicator replicator{context,     outbox,   states, incarnation_ends,

@@ -112,7 +112,8 @@ TEST_F(Retirement, DoesNotHideAForkBetweenTwoMembersBeyondIt) {
   for (const std::size_t member : {0, 2, 3})
     ASSERT_TRUE(network[member].set_roster(network.roster, network.now).ok());
   network.passes = [](auto...) { return true; };
-  for (const std::size_t member : {0, 1}) EXPECT_TRUE(run_until_logged(member, "contradicts this node's copy"));
+  for (const std::size_t member : {0, 1})
+    EXPECT_TRUE(run_until_logged(member, "contradicts this node's copy"));
 }
 
 TEST_F(Retirement, DoesNotHideAForkUnderThePresentKeyBelowIt) {

@@ -122,6 +122,46 @@ TEST_P(CutOffVoter, DoesNotVouchForWhatItTookMeanwhile) {
 }
 INSTANTIATE_TEST_SUITE_P(AlsoAfterARestart, CutOffVoter, testing::Bool());
 
+// Nothing that it had meant to write to its other disk gets there.
+TEST_F(Revocation, BindsThoughACutOffVoterCrashesAsItTakesABlock) {
+  begin(24h);
+  network.isolate({1, 4});
+  revoke();
+  network.run(kBound + 5s);
+  network.node(1).disk.set_trouble([](auto, const std::string& path) {
+    return path.starts_with("origin/") ? absl::UnavailableError("not now") : absl::OkStatus();
+  });
+  const History theft = extend({}, {"pay the thief"});
+  hand({1}, theft);
+  network.run(1s);
+  network.kill(1);
+  network.node(1).disk.set_trouble({});
+  network.roster = network[0].roster();
+  network.start(1);
+  network.heal();
+  for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
+  for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+}
+
+TEST_F(Revocation, BindsThoughACutOffVoterLosesItsOriginLog) {
+  begin(24h);
+  network.isolate({1, 4});
+  revoke();
+  network.run(kBound + 5s);
+  const History theft = extend({}, {"pay the thief"});
+  hand({1}, theft);
+  ASSERT_TRUE(network.run_until_read({1}, 4, {"pay the thief"}));
+  network.kill(1);
+  for (const auto& [path, size] : network.node(1).disk.files()) {
+    if (path.starts_with("origin/")) network.node(1).disk.lose_file(path);
+  }
+  network.roster = network[0].roster();
+  network.start(1);
+  network.heal();
+  for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
+  for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+}
+
 TEST_F(Revocation, LetsAVoterVouchOnceItKnowsThatItMissedNone) {
   begin(24h);
   network.isolate({1, 4});

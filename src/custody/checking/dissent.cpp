@@ -18,11 +18,11 @@ bool Dissent::proves(MemberId peer, const Fork& fork, Instant now) {
 void Dissent::report_excess(MemberId holder, const ledger::Seal& seal) {
   if (!cases_[seal.origin].in_excess.insert(holder).second) return;
   outbox_.alarm(
-      kFork,
-      fmt::format("{0} shows a block {1} of {2} under a retired key, beyond the block at which that key was "
-                  "retired: its ledger may have read batches that others never will; if they are genuine, the "
-                  "governors can let them pass with `tallyrun roster retire-keys {2}`, at the node of {0}",
-                  context_.name_of(holder), seal.height, context_.name_of(seal.origin)));
+      kFork, fmt::format(
+                 "{0} shows a block {1} of {2} under a retired key, beyond the block at which that key was "
+                 "retired: its ledger may have read batches that others never will; if they are genuine, the "
+                 "governors can let them pass with `tallyrun roster retire-keys {2}`, at the node of {0}",
+                 context_.name_of(holder), seal.height, context_.name_of(seal.origin)));
 }
 
 bool Dissent::is_named(const ledger::Seal& seal) const {

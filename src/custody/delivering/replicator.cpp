@@ -154,9 +154,12 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
   const std::uint64_t batches = end.next_sequence - blocks.front().header.first_sequence;
   std::uint64_t bytes = 0;
   for (const ledger::HashedBlock& block : blocks) bytes += block.bytes.size();
+  const bool own = origin == context_.self;
+  const bool is_reserved = !own && vouching_.reservation(origin, end.height) != 0;
   context_.run(
       executor_of(origin),
-      [&archive = context_.archive, own = origin == context_.self, blocks = std::move(blocks)] {
+      [&archive = context_.archive, &vouching = vouching_, own, is_reserved, blocks = std::move(blocks)] {
+        if (is_reserved) TALLYRUN_TRY(vouching.store());
         TALLYRUN_TRY(archive.append(blocks));
         return own ? archive.sync(store::Store::kOrigin) : absl::OkStatus();
       },

@@ -1,7 +1,12 @@
+// The record is (origin roster_version first last)*, where `last` is zero while it may still grow.
 #include "custody/delivering/vouching.h"
+
+#include "base/try.h"
 
 namespace tallyrun::custody {
 namespace {
+
+constexpr std::string_view kRecord = "reservations";
 
 std::size_t count_withdrawn(const ledger::Roster* roster, MemberId origin) {
   const ledger::Member* member = roster != nullptr ? roster->find_present_or_former(origin) : nullptr;
@@ -14,6 +19,17 @@ std::size_t count_withdrawn(const ledger::Roster* roster, MemberId origin) {
 
 }  // namespace
 
+Vouching::Vouching(const Context& context) : context_{context} {
+  const Bytes record = context.archive.get(kRecord, store::Store::kReplicas).value_or(Bytes{});
+  for (Reader reader{record}; reader.left() > 0;) {
+    const MemberId origin = member_at(reader.varint(UINT16_MAX));
+    Reservation reservation{reader.varint(), reader.varint(), reader.varint()};
+    if (!reader.ok()) break;
+    if (reservation.last == 0) reservation.last = context.archive.extent(origin).end.height;
+    reservations_[origin] = reservation;
+  }
+}
+
 // An origin's lease is not renewed by members with a newer roster. That takes one lease, and the other two
 // are for its last blocks to spread.
 Instant Vouching::grace_ends_at() const {
@@ -23,20 +39,45 @@ Instant Vouching::grace_ends_at() const {
 
 void Vouching::on_taken(MemberId origin, std::uint64_t height, Instant now) {
   if (now < grace_ends_at()) return;
-  const auto known = memory_.latest().find(origin);
-  const bool is_new = known == memory_.latest().end();
-  if (!is_new && known->second.first <= height && is_outdated(origin, known->second.roster_version)) return;
-  Reservation& reservation = memory_.change(is_new ? now : kNever)
-                                 .try_emplace(origin, Reservation{context_.roster->version, height, height})
-                                 .first->second;
+  const auto [known, is_new] =
+      reservations_.try_emplace(origin, Reservation{context_.roster->version, height, height});
+  Reservation& reservation = known->second;
+  if (!is_new && reservation.first <= height && is_outdated(origin, reservation.roster_version)) return;
+  const bool is_wider = is_new || height < reservation.first;
   reservation.first = std::min(reservation.first, height);
   reservation.last = std::max(reservation.last, height);
+  if (is_wider) on_changed();
+}
+
+void Vouching::on_changed() {
+  Bytes record;
+  Writer writer{record};
+  for (const auto& [origin, reservation] : reservations_) {
+    writer.varint(index_of(origin));
+    writer.varint(reservation.roster_version);
+    writer.varint(reservation.first);
+    writer.varint(is_outdated(origin, reservation.roster_version) ? reservation.last : 0);
+  }
+  const std::lock_guard lock{mutex_};
+  unstored_ = std::move(record);
+}
+
+// It writes the latest, so that one write serves all the appends that wait.
+absl::Status Vouching::store() {
+  std::unique_lock lock{mutex_};
+  const std::optional<Bytes> record = unstored_;
+  if (!record) return absl::OkStatus();
+  lock.unlock();
+  TALLYRUN_TRY(context_.archive.put(kRecord, *record, store::Store::kReplicas));
+  lock.lock();
+  if (unstored_ == record) unstored_.reset();
+  return absl::OkStatus();
 }
 
 // A block stands for all before it, so the reservation has no end.
 std::uint64_t Vouching::reservation(MemberId origin, std::uint64_t height) const {
-  const auto found = memory_.latest().find(origin);
-  return found != memory_.latest().end() && height >= found->second.first ? found->second.roster_version : 0;
+  const auto found = reservations_.find(origin);
+  return found != reservations_.end() && height >= found->second.first ? found->second.roster_version : 0;
 }
 
 bool Vouching::is_outdated(MemberId origin, std::uint64_t roster_version) const {
@@ -53,7 +94,13 @@ void Vouching::tick(Instant now) {
                ? context_.archive.extent(origin).begin.height >= reservation.last
                : now < grace_ends_at();
   };
-  if (std::ranges::any_of(memory_.latest(), is_lifted)) std::erase_if(memory_.change(kNever), is_lifted);
+  const bool has_new_roster =
+      std::exchange(roster_version_, context_.roster->version) != context_.roster->version;
+  if (std::erase_if(reservations_, is_lifted) > 0 || (has_new_roster && !reservations_.empty())) on_changed();
+  if (const std::lock_guard lock{mutex_}; !unstored_ || std::exchange(is_storing_, true)) return;
+  context_.run(
+      Executor::kReplicas, [this] { return store(); },
+      [this](const absl::Status&, Instant) { is_storing_ = false; });
 }
 
 }  // namespace tallyrun::custody

@@ -89,14 +89,6 @@ struct WaypointMemory {
   bool operator==(const WaypointMemory&) const = default;
 };
 
-// Blocks of a stream that this node took while it could not tell whether that roster was still the latest.
-struct Reservation {
-  std::uint64_t roster_version = 0;
-  std::uint64_t first = 0, last = 0;  // their heights
-
-  bool operator==(const Reservation&) const = default;
-};
-
 // All that custody keeps on disk besides blocks, floors and the roster. It is one record, so that a node
 // needs one write a period however many members there are. Each section has one writer.
 struct Memory {
@@ -108,7 +100,6 @@ struct Memory {
   AgeMemory ages;                                // Ages
   WaypointMemory waypoints;                      // Proposer
   std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
-  std::map<MemberId, Reservation> reservations;  // Vouching
   Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail
 
   const PeerMemory& peer(MemberId member) const {
