@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
+
 namespace tallyrun::node {
 namespace {
 
@@ -29,6 +31,16 @@ TEST(Log, ReportsAForkHoweverManyCameBefore) {
   for (int i = 0; i < 2 * Log::kBurst; ++i)
     log.tell({custody::Notice::Severity::kError, custody::kFork, "text"}, {});
   EXPECT_EQ(std::ranges::count(out.str(), '\n'), 2 * Log::kBurst);
+}
+
+// Each origin should have an allowance of its own. Status and readers are still told.
+TEST(Log, LetsOneMembersInvalidBlocksHideAnothers) {
+  std::ostringstream out;
+  Log log{LogLevel::kInfo, out};
+  for (int i = 0; i < 2 * Log::kBurst; ++i)
+    log.tell({custody::Notice::Severity::kError, "invalid", "m1"}, {});
+  log.tell({custody::Notice::Severity::kError, "invalid", "m2"}, {});
+  EXPECTED_TO_FAIL(EXPECT_NE(out.str().find("m2"), std::string::npos));
 }
 
 TEST(Log, KeepsEveryRecordWhateverItsLevel) {
