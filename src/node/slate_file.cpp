@@ -61,7 +61,8 @@ class SlateFile {
     Page page;
     struct stat file {};
     if (pread(descriptor_, &page, sizeof page, 0) != sizeof page || page.size > page.bytes.size() ||
-        page.birth != birth_ || fstat(descriptor_, &file) != 0 || file.st_mtim.tv_sec != file.st_ctim.tv_sec)
+        page.birth != birth_ || fstat(descriptor_, &file) != 0 ||
+        file.st_mtim.tv_sec != file.st_ctim.tv_sec || file.st_mtim.tv_nsec != file.st_ctim.tv_nsec)
       return {};
     return {page.bytes.begin(), page.bytes.begin() + page.size};
   }

@@ -36,7 +36,7 @@ TEST_F(SlateFile, IsEmptyIfItIsACopy) {
 
 TEST_F(SlateFile, IsEmptyIfItWasRestoredInPlace) {
   open_slate(file).value().write(Bytes{1});
-  last_write_time(file, last_write_time(file) - std::chrono::hours{1});
+  last_write_time(file, last_write_time(file) - std::chrono::nanoseconds{1});
   EXPECT_EQ(open_slate(file).value().found, Bytes{});
 }
 
