@@ -58,7 +58,7 @@ TEST(Block, IsNotValidInAnotherNetwork) { EXPECT_FALSE(hash_block({9}, block_aft
 TEST(Block, WithoutBatchesKeepsTheSequenceAndTheMark) {
   const Tip before = block_after({}).tip_after({});
   const Tip after = seal_block(kAuthor, before, {}, kKey).tip_after(before);
-  EXPECT_EQ(Position::at(after), Position::at(before));
+  EXPECT_EQ(Reach::at(after), Reach::at(before));
   EXPECT_EQ(after.height, 2);
 }
 
