@@ -21,7 +21,7 @@ Slice prefix_of(std::size_t size) {
 absl::Status too_large(std::size_t size, std::size_t size_max) {
   constexpr std::size_t kMessageBytesMax = 17 << 20;
   return {size > kMessageBytesMax ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kInvalidArgument,
-          fmt::format("the request is larger than maximum size: {} bytes, of at most {}", size, size_max)};
+          fmt::format("the request is too large: {} bytes is larger than max ({})", size, size_max)};
 }
 
 }  // namespace
