@@ -75,15 +75,15 @@ before any code. To begin, read the first three.
 ## Bugs
 
 One entry for each bug that was mended after 88358b7: how it showed, its cause, the fix, its test, and what the fix cost.
-An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang.
+An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang. The open ones are in [the README](../README.md#known-issues).
+Together the fixes raised the wire's version to 6, and those of the disk and the roster to 4.
 
 | entry | what happened |
 | --- | --- |
-| [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
-| [L2](bug-l2-read-errors.md) | One passing read error lost saved batches. |
-| [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |
-| [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L1](bug-l1-old-disk.md) | An old disk passed for the current one. |
+| [L2](bug-l2-read-errors.md) | One passing read error lost saved batches. |
+| [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
+| [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |
 | [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L7](bug-l7-halted-origin.md) | A halted origin refused the retry of a saved batch. |
@@ -93,42 +93,34 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. |
 | [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
 | [L13](bug-l13-no-tip.md) | `roster close --amend` and `retire-keys --amend` used block 0. |
+| [L14](bug-l14-no-past.md) | Members that had all lost their disks began again at sequence 1, unasked. |
 | [L16](bug-l16-void-removal.md) | A removal that turned out void was not undone. |
-| [L19](bug-l19-advice.md) | Status advised giving up intact batches. |
+| [L17](bug-l17-not-found.md) | A node said "not found" of a batch that it had delivered. |
 | [L18](bug-l18-honest-relay-suspect.md) | An honest relay was called suspect, for bytes that its origin had lost or falsified. |
+| [L19](bug-l19-advice.md) | Status advised giving up intact batches. |
 | [S1](bug-s1-one-datagram.md) | One datagram ended any node that was reached over IPv6. |
 | [S2](bug-s2-retired-key-fork.md) | A member forked its stream unseen, with its retired key. |
 | [S3](bug-s3-members-exhaust-memory.md) | A member exhausted another's memory, in four ways. Where each frame, note and message is charged. |
 | [S4](bug-s4-clients-exhaust-memory.md) | A client exhausted a node's memory, in three ways. Where each call is charged. |
 | [S5](bug-s5-idle-connections.md) | An outsider's idle connections ended the API, and failed a store. |
-| [S10](bug-s10-one-request-freezes.md) | One request froze the API, the probes or the key exchanges. |
-| [S11, the reload](bug-s11-reload.md) | SIGHUP applied no change of roles or TLS files. |
-| [H7](bug-h7-slow-reader.md) | A slow reader never got past a large batch, and kept the node from stopping. |
-| [S9](bug-s9-bad-page.md) | One unreadable page made every start fail. |
-| [H8](bug-h8-payloads-against-the-store.md) | A payload could keep its block from being mended, or slow the others' starts. |
-| [H9](bug-h9-full-disks.md) | Full disks never emptied, and one disk stopped the other. |
 | [S6](bug-s6-paused-voter.md) | One paused voter voided a revocation. |
 | [S8](bug-s8-silent-member.md) | One silent member kept a stolen key from being retired. |
+| [S9](bug-s9-bad-page.md) | One unreadable page made every start fail. |
 | [S10](bug-s10-one-request-freezes.md) | One request froze the API, the probes or the key exchanges. |
-| [S11](bug-s11-fork-allowance.md) | A member could use up the allowance of the log for forks. |
+| [S11, the log](bug-s11-fork-allowance.md) | A member could use up the allowance of the log for forks. |
+| [S11, the reload](bug-s11-reload.md) | SIGHUP applied no change of roles or TLS files. |
+| [S11, the cursor](bug-s11-short-mark.md) | A cursor compared only eight bytes of a hash. |
 | [H1](bug-h1-rotation-lock-out.md) | A key rotation locked its member out. |
 | [H2](bug-h2-slow-names.md) | Two slow DNS names stopped all key exchanges. |
-| [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
-| [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
-| [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
-| [L14](bug-l14-no-past.md) | Members that had all lost their disks began again at sequence 1, unasked. |
-| [L17](bug-l17-not-found.md) | A node said "not found" of a batch that it had delivered. |
-| [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
 | [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |
 | [H7](bug-h7-slow-reader.md) | A slow reader never got past a large batch, and kept the node from stopping. |
-| [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
-| [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
-| [S11, the cursor](bug-s11-short-mark.md) | A cursor compared only eight bytes of a hash. |
+| [H8](bug-h8-payloads-against-the-store.md) | A payload could keep its block from being mended, or slow the others' starts. |
+| [H9](bug-h9-full-disks.md) | Full disks never emptied, and one disk stopped the other. |
 | [H10](bug-h10-growth-after-a-trim.md) | Growth after a trim stopped a stream. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
+| [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. |
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
-| [S11, the reload](bug-s11-reload.md) | SIGHUP applied no change of roles or TLS files. |
 
 ## Finding out
 

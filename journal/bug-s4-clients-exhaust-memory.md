@@ -53,7 +53,7 @@ One node's CPU time, in seconds, in three runs of `tallyrun submit --lines` and 
 | sending them five times | 0.76, 0.83, 0.94 | 0.79, 0.73, 0.74 |
 | saving 20,000 of 500 bytes | 0.99, 1.00, 0.99 | 0.87, 0.88, 1.02 |
 
-**A second reading** of the new server found seven more, and each is mended.
+**Seven more faults** turned up in the new server, and each is mended.
 
 | what | fix | test |
 | --- | --- | --- |

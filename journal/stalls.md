@@ -42,10 +42,10 @@ repairs a second, where its test allows 500; leaving slow hosts out gave 320. A 
 | 60778974 | A liar's blocks of a revoked producer wait for the voters, 1.7 s at a time. Blocks that have been cut cannot be pushed out, and these took 38 of 47 kB, which is more than live chunks may use. So honest chunks were dropped, and fetched again within 30 ms. A cap on what a stream may have cut would cure it, but appeals and adoption both look at later blocks, so it needs care. |
 | 10885448, at ba33a44 | The network grew from four to seven while only two members had stored a floor, which then needed three. The others do not sign it again before all have confirmed it, and the newcomers cannot, as they lack the blocks below it. Those were left only at members to which lasting cuts had closed their paths. Repairs are not forwarded. |
 | 70471613, at 2f45742 | Two of three hubs forward nothing. A member sent 56 of 59 heartbeats to its nearest hub, one of these, though it heard the others through the honest one. It changes hubs only when the addressee stops echoing it, and an echo counts for two to four spans of liveness. So the odd detour keeps it at that hub, and is too rare for a lease: saving comes and goes. Asking for a fresher echo was not tried. |
-| 70300452, at 2f45742 | An origin lost both disks, its only peer was waived, and it went on from batch 54 of 59 and sealed nothing more. The five batches are fenced off, as a waiver allows. The oracle still expects them at a member that joined afterwards. |
 | 40369020 | Slow, not stuck. With 12% of loss and a member that sends garbage, a downlink of 62 kB/s got about 11 kB/s. |
 
 A liar that is the sole supplier can still hold a block up, for as long as it takes to send that block at 1,000 bytes in each span of liveness.
+That is H11 of [the known issues](../README.md#known-issues), and 70471613 is H15. Seed 70300452, once listed here, was [mended in the simulated operator](fault-simulator.md) (5b75d97).
 
 ## What custody lost
 
