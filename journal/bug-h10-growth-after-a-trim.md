@@ -9,6 +9,7 @@ nobody else to ask. The warning was lost because each copy of a lower floor that
 **Tests.** `Floor.OfAFounderThatWasAloneServesItsFirstPeer`, `Floor.ThatDoesNotCountIsLoggedThoughAPeerHasALowerOneThatDoes`.
 
 **Cost.** In a network that has grown from one to two, the founder can make a new or wiped peer skip the founder's own batches. Its readers get an error.
+`KnownIssue.AWipedNodeTakesALoneFoundersFloorOnThatOneSignature` shows that, and is expected to fail.
 
 **Still open.** A network that grows until a floor's holders are under a weak quorum waits for `tallyrun roster floor`, as
 `KnownIssue.GrowthPastAFloorsQuorumStopsItsStreamAtTheNewcomers` shows. Counting the floor under the older roster would let under a third of the present

@@ -10,7 +10,7 @@ is fetched from a former member too. It is checked like any other. Such transfer
 
 **What is left.** What was done under the void roster stays done: a subscription that it ended must be opened again, and what it ordered to be trimmed is gone.
 Among several former members, one that sends without end can keep another from handing over a replacement; giving that to any present member works.
-`VoidRemoval.ThatTrimmedTheStreamIsUndone` and `VoidRemovalBesideAHostileFormerMember.*` show the last two, and are expected to fail.
+`VoidRemoval.IsUndoneForASubscriptionToOnlyThatStream`, `VoidRemoval.ThatTrimmedTheStreamIsUndone` and `VoidRemovalBesideAHostileFormerMember.*` show these, and are expected to fail.
 The fault simulator draws no void roster.
 
 **Tests.** `VoidRemoval.ThatClosedTheStreamIsUndoneForReadersToo` and `VoidRemoval.IsUndoneByAReplacementThatTheRemovedMemberIsGiven`.

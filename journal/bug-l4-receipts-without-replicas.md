@@ -16,6 +16,7 @@ and the origin refused to save that block. While its log ends in such a block, i
 
 **What is left.** Peers that get on, but more slowly than the origin saves, count as storing. [The receiver floor](the-receiver-floor.md) governs those.
 On overloaded links that drop without queueing, a stream can stand still for a lease, and the refusal is then this one and not `network_busy`.
+`KnownIssue.OverloadedLinksThatDropWithoutQueueingMakeAnOriginRefuseAsNotReplicated` shows that, and is expected to fail.
 
 **Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most
 replica disks at once, and has the rule "receipts need a majority that stores".

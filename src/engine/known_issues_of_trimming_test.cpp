@@ -26,6 +26,44 @@ TEST(KnownIssue, GrowthPastAFloorsQuorumStopsItsStreamAtTheNewcomers) {
   EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_trimmed(6, 0, 2)));
 }
 
+// m0 founded the network alone, but saved its batch once m1 had joined. That floor needs both signatures, and
+// m1 should refuse it after a wipe as it did before.
+TEST(KnownIssue, AWipedNodeTakesALoneFoundersFloorOnThatOneSignature) {
+  TestNetwork network{1};
+  network.start_all();
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(1));
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.add_node();
+  network.start(1);
+  for (const std::size_t node : {0, 1}) ASSERT_TRUE(network.run_until_serving(node));
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+
+  ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
+  ASSERT_EQ(floor.checkpoint.tip.next_sequence, 2);
+  floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
+  const Bytes document = encode(floor);
+  multicast::Multicast& founder = network.turn_liar(0);
+  network.node(0).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      const auto* request = std::get_if<custody::FragmentRequest>(&message);
+      if (request == nullptr || request->subject.kind != custody::Subject::Kind::kFloor) continue;
+      founder.send_message(peer,
+                           encode(custody::Fragment{request->subject, 1, document.size(), 0, document}));
+    }
+  };
+  network.tell(0, 1, {.floor = floor.checkpoint.tip.height});
+  network.run(30s);
+  ASSERT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
+
+  network.wipe(1);
+  network.start(1);
+  network.run(30s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1));
+}
+
 // The commit should get OUT_OF_RANGE, or else hold the batch at every member.
 TEST_F(KnownIssueWithALiar, AFloorThatWasSignedBeforeAWipeAndShownAfterItPassesANewConsumer) {
   begin(1s);

@@ -1,6 +1,7 @@
 // Receipts stop when a majority has ceased to store the stream, and only then.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
 
@@ -123,17 +124,21 @@ TEST_F(Receipts, DoNotWaitForPeersThatWaitForTheNextBlock) {
   expect_to_stop_within_a_lease();
 }
 
-TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
-  TestNetwork network{3};
-  network.settings.multicast.uplink_hint = network.settings.multicast.downlink_hint = Rate::megabits(1);
-  // A narrow link, whatever the nodes try.
-  std::map<std::size_t, Instant> busy_until;
-  network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
+// Whatever the nodes try. What is too much for a link is dropped, and the rest is not delayed.
+void narrow_links(TestNetwork& network, Rate rate) {
+  network.settings.multicast.uplink_hint = network.settings.multicast.downlink_hint = rate;
+  network.passes = [&network, rate, busy_until = std::map<std::size_t, Instant>{}](
+                       std::size_t, std::size_t to, ByteView datagram) mutable {
     Instant& until = busy_until[to];
     if (until > network.now + 100ms) return false;
-    until = std::max(until, network.now) + Rate::megabits(1).time_for(static_cast<double>(datagram.size()));
+    until = std::max(until, network.now) + rate.time_for(static_cast<double>(datagram.size()));
     return true;
   };
+}
+
+TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
+  TestNetwork network{3};
+  narrow_links(network, Rate::megabits(1));
   network.start_all();
   network.save(0, 1, std::string(3'000'000, 'a'));
   const Instant began = network.now;
@@ -142,6 +147,29 @@ TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
   }));
   EXPECT_EQ(network.state(0), State::kServing);
   EXPECT_GT(network.now - began, 20s);
+}
+
+// Every member is in touch, and has room. The streams should get on, if slowly, and no origin should say that
+// its peers have ceased to store.
+TEST(KnownIssue, OverloadedLinksThatDropWithoutQueueingMakeAnOriginRefuseAsNotReplicated) {
+  const Members members{0, 1, 2, 3, 4};
+  TestNetwork network{members.size()};
+  network.polls_only_when_due = true;
+  narrow_links(network, Rate::megabits(1));
+  network.start_all();
+  std::vector<Reply> replies;
+  for (const std::size_t origin : members)
+    replies.push_back(network.offer(origin, network.batch(origin, 1, std::string(1'000'000, 'a')), 30s));
+  for (const Reply& reply : replies) {
+    ASSERT_TRUE(network.run_until([&] { return reply->has_value(); }));
+    ASSERT_TRUE(std::holds_alternative<custody::Saved>(reply->value()));
+  }
+
+  const auto is_not_replicated = [&](std::size_t origin) {
+    return network.state(origin) == State::kNotReplicated;
+  };
+  EXPECTED_TO_FAIL(
+      EXPECT_FALSE(network.run_until([&] { return std::ranges::any_of(members, is_not_replicated); })));
 }
 
 }  // namespace

@@ -85,6 +85,17 @@ TEST_F(VoidRemoval, IsUndoneForASubscriptionToAllStreams) {
   EXPECT_EQ(subscription->read(SIZE_MAX).value().runs.size(), 1);
 }
 
+// m1's stream goes on, and so should a subscription to that stream alone.
+TEST_F(VoidRemoval, IsUndoneForASubscriptionToOnlyThatStream) {
+  const auto subscription = network[2].delivery().subscribe({{member_at(1)}}, [] {});
+  remove(/*closes=*/true);
+  network.run(2s);
+  ASSERT_EQ(subscription->read(SIZE_MAX).value().runs.size(), 1);
+  replace_at(0);
+  ASSERT_NO_FATAL_FAILURE(expect_the_next_batch_at_m2());
+  EXPECTED_TO_FAIL(EXPECT_EQ(subscription->read(SIZE_MAX).status(), absl::OkStatus()));
+}
+
 // The retention is not over, and no roster that counts has ordered a trim. m2 should drop that floor, and
 // fetch what it has erased from m1, which still has it.
 TEST_F(VoidRemoval, ThatTrimmedTheStreamIsUndone) {
