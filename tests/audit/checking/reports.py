@@ -17,7 +17,8 @@ def words_of(status):
     forked = (f"{member} is forked" for member in status.get("forked_on_purpose", ()))
     pins = [f"{member} pins" for member in status["pinned_by"]]
     alone = (f"{member} alone pins" for member in status["pinned_by"] if len(pins) == 1)
-    return {status["state"], *absent, *forked, *pins, *alone, *["conflict"] * status["conflict"]}
+    awaited = (f"{member} is awaited" for member in status["waiting_for"])
+    return {status["state"], *absent, *awaited, *forked, *pins, *alone, *["conflict"] * status["conflict"]}
 
 
 def is_signalled(events, demand):
@@ -75,6 +76,14 @@ def old_disks_deny_nothing(record, expect):
 @promise(47, "A receiver below the floor is absent at every node, until it has caught up")
 def a_slow_receiver_is_absent(record, expect):
     expect_signals(record, expect, "is absent")
+
+
+@promise(62, "After a power loss a node saves nothing until all have answered, and names them")
+def an_unclean_start_waits(record, expect):
+    expect_signals(record, expect, "is awaited")
+    for wait in record.all("wait"):
+        for attempt in within(wait, record.all("submit", wait["member"])):
+            expect(not (attempt.get("new") and attempt["code"] == "OK"), "a member was away", attempt)
 
 
 @promise(48, "A slow disk is called a slow disk")

@@ -83,7 +83,7 @@ def first_new_sequence(events, origin, demand):
 
 def progress(events, demand):
     """For each stream: is its origin present, did it do as demanded, and the figures."""
-    ledgers = [ledger_ends(events, member, demand["ended"]) for member in demand["present"]]
+    ledgers = [ledger_ends(events, member, demand["ended"]) for member in (*demand["present"], *demand.get("waiting", ()))]
     for origin in events.members:
         ends = [ledger[origin] for ledger in ledgers]
         if origin in demand["present"]:
