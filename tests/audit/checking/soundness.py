@@ -36,9 +36,9 @@ def recovery_waits_for_everyone(record, expect):
         for attempt in meanwhile(record.all("submit", member)):
             expect(attempt["code"] != "OK", f"{fault['members']} was away", attempt)
         for status in meanwhile(record.ok("status", member)):
-            named = set(fault["members"]) <= set(status["waiting_for"])
-            waived = any(restarted < waiver["began"] < status["ended"] for waiver in record.all("waive", member))
-            expect(named or waived or status["state"] == "starting", f"{fault['members']} was away", status)
+            waived = {w["absent"] for w in record.all("waive", member) if restarted < w["began"] < status["ended"]}
+            named = set(fault["members"]) - waived <= set(status["waiting_for"])
+            expect(named or status["state"] == "starting", f"{fault['members']} was away", status)
 
 
 @promise(19, "Damage is mended: all that is retained can be read, and verifies")
@@ -67,11 +67,16 @@ def bad_input_is_refused(record, expect):
         expect(call["code"] != "OK", "a client without a certificate was served", call)
 
 
+def refused_to_start(record, process):
+    """Its whole run fell into a time in which its reads failed."""
+    faults = record.faults({"unreadable"}, process["member"])
+    return process["code"] == 1 and any(record.surely_during(fault, process["began"], process["ended"]) for fault in faults)
+
+
 @promise(21, "A node does not crash, and its memory stays bounded")
 def processes_stay_sound(record, expect):
     for process in record.all("exit"):
-        refused_to_start = process["code"] == 1 and record.faults({"unreadable"}, process["member"], process["ended"], process["ended"])
-        expect(process["clean"] or refused_to_start, "it ended by itself", process)
+        expect(process["clean"] or refused_to_start(record, process), "it ended by itself", process)
         expect(process["peak_mb"] <= PEAK_MB_MAX, "too much memory", process)
 
 

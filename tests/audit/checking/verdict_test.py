@@ -202,6 +202,14 @@ PLANTED = {
     "a foreign cursor is served": (20, event("foreign_cursor", 50, 0, runs=1)),
     "a stranger is served": (20, event("stranger", 50, 0)),
     "a crash": (21, event("exit", 50, 0, code=1, clean=False, peak_mb=0)),
+    "a failed read ends a running node": (
+        *(21, fault("unreadable", 0, 45, 55)),
+        event("exit", 50, 0, began=1, code=1, clean=False, peak_mb=0),
+    ),
+    "a waiver of one hides another": (
+        *(18, fault("pause", 1, 44, 55), fault("wipe", 0, 45, 46), event("waive", 48, 0, absent=2)),
+        status(50, 0, state="recovering"),
+    ),
     "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
     "a fork is not in the status": (24, *FORKED, signal("3 is forked"), status(65, 0)),
     "a ledger is not told of it": (24, *FORKED, {**departure(None), "event": "fork"}),

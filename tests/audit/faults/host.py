@@ -9,6 +9,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import time
 
 from founding import API_PORT
 
@@ -33,7 +34,7 @@ class Host:
             "RUNTIME_DIRECTORY": self._until_reboot,
         }
         self.credentials = folder / "api.crt", folder / "api.key"
-        self._process = self._open_files = None
+        self._process = self._started_at = self._open_files = None
         self._disk.mkdir()
         self._until_reboot.mkdir()
         shell(f"mount -t tmpfs -o size={DISK_BYTES} disk '{self._disk}'")
@@ -47,6 +48,7 @@ class Host:
     def start(self):
         if self._process:
             return
+        self._started_at = time.time()
         with open(self.home / "node.log", "a") as log:
             self._process = subprocess.Popen(
                 [*Wires.inside(self.member), self.program, "node", "--config", "node.toml"],
@@ -86,7 +88,7 @@ class Host:
         self._process = None
         clean = not crashed and code in (0, -number)
         peak_mb = int(peak[1]) // 1000 if peak else 0
-        self._journal.note("exit", member=self.member, code=code, clean=clean, peak_mb=peak_mb)
+        self._journal.note("exit", member=self.member, began=self._started_at, code=code, clean=clean, peak_mb=peak_mb)
 
     def has_crashed(self):
         return self._process and self._process.poll() is not None

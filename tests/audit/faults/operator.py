@@ -91,7 +91,7 @@ class Operator:
         self.apply("release", guest)
 
     def waive(self, member, absent):
-        self._stage.note("waive", member=member, began=time.time())
+        self._stage.note("waive", member=member, absent=absent, began=time.time())
         self._insist(self._stage.hosts[member], f"member{absent}", command="waive")
 
     def set_retention(self, seconds):
