@@ -113,7 +113,8 @@ TEST_F(Retirement, DoesNotHideAForkBetweenTwoMembersBeyondIt) {
     ASSERT_TRUE(network[member].set_roster(network.roster, network.now).ok());
   network.passes = [](auto...) { return true; };
   for (const std::size_t member : {0, 1})
-    EXPECT_TRUE(run_until_logged(member, "contradicts this node's copy"));
+    EXPECT_TRUE(network.run_until(
+        [&] { return network.node(member).log.find("contradicts this node's copy") != std::string::npos; }));
 }
 
 TEST_F(Retirement, DoesNotHideAForkUnderThePresentKeyBelowIt) {
