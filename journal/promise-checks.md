@@ -36,6 +36,7 @@ Each was played alone, and all but the removal's among five members. The load wa
 | `pay_with_the_command` | L8, L9 | 27020 | 13, 65 |
 | `pay_with_the_library` | L9 | 27034 | 65 |
 | `rotate_a_key_while_down` | H1 | 27031 | 10, 14, 19 |
+| `lose_power_beside_the_dead` | L1 | 27042 | 62. That run also played `restart_gently_beside_the_dead`, which 88358b7 passes, as it should |
 
 Earlier drafts of the episodes missed their bugs at seeds 27012, 27014, 27016, 27021, 27029 and 27030, which kept every promise, and were then sharpened. At 27019 the audit's own disk ran out of descriptors and ended a node;
 10, 21 and 64 broke. 27022 and 27025 ended in errors of the audit, and 27024 and 27026 were stopped by hand, since they had been started on an unfinished draft.
@@ -64,8 +65,58 @@ The audit played a few episodes a run. Promises that are not named were kept, or
 | `b675e62` | 27043 | 102 | five | **spoilt**: a library was copied over while the nodes had it loaded |
 | | 27044 | 69 to 44 | that of S5, all but one wiped, two wiped, a join | kept |
 | | 27045 | 69 | those of L2 and L3, damage, a planned removal | **8 broken** by L3, whose fix came later |
+| `20d3765` | 27046 | 42 to 97 | those of L2, L3 and H1, damage, a planned removal | kept |
+| | 27047 | 42 to 94 | revocations, a retired key, wipes, a full disk | kept |
+| `1e4afdb` | 27048 | 89 to 79 | those of L1, L5 and L6, and restarts beside dead members | **11 broken**, see below |
 
+- **11**: a node that waited after a power loss did not deliver the end of its own stream, which its peers had. Fixed in `21de98a`.
 - **57**: after five of six disks were wiped, nobody trimmed. That is the price of L11: too few were left to say which consumers there had been. The episode now demands the stand-ins, removes them, and then demands trimming.
 - **24** was the check's fault. A node that held one side of a fork was wiped later, and fetched the other. It then told its ledger, truly, both of the fork and of another history.
 
 The reproductions at `b675e62`, at a load of 96 to 69: 52 showed nothing, 24 still showed their bugs, and three could not run.
+
+## After the first fixes
+
+### The second checker
+
+| commit | seed | members, round trip | load | receipts, faults | longest stall | P4: share of the optimum, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `1e4afdb` | 27049 | 6, 160 ms | 89 to 66 | 60,534, 220 | **126 s** | **broken**: just under 0.90, 1.5 round trips |
+| `21de98a` | 27050 | 7, 2 ms | 65 to 27 | 62,053, 217 | **128 s** | not checked |
+| | 27051 | 5, 80 ms | 65 to 34 | 56,007, 206 | **127 s** | kept: 0.93, 1.7 |
+| | 27052 | 6, 300 ms | 65 to 64 | 59,385, 198 | **126 s** | kept: 0.94, 1.0 |
+
+These four runs agree on all other promises.
+
+| | promises |
+| --- | --- |
+| broken | P2 and P18, by the stalls; 120 s are allowed |
+| broken, as no design can avoid | P1 (But 3). P2 and P5c (But 1): the receipts that went with one disk were all given within 4.9 s |
+| kept | P3, P5a, P5b, P6 to P17, P19 to P26, P28, P29, P31 to P35, P41, P50, P55, P56, P60 |
+| not checked | P27, P30, P36 to P40, P42 to P49, P51 to P54, P57 to P59, P61 to P67. P36 needs a fork, and there was none |
+
+**The stalls are open.** Each came while all nodes shared one core with twenty busy loops: a member joined under a flood, or a 16 MiB batch met a storm of restarts. All went on once the loops had ended.
+In the two that were looked into, seeds 27039 and 27049, the nodes allowed themselves about 0.2 of 5 MB/s with their links idle. That is how H4 shows. 88358b7 stalls too.
+
+### The audit
+
+| commit | seed | load | episodes |
+| --- | --- | --- | --- |
+| `21de98a` | 27053 | 65 to 113 | the thirteen of L1 to L10, S5 and H1 above, and a planned restart beside dead members |
+| | 27054 | 34 to 31 | fourteen of kills, cuts, power losses, wipes and rewinds |
+| | 27055 | 64 to 49 | removals, a fork, and forged, void and rival rosters |
+| | 27056 | 113 to 81 | the wait after a power loss, a lost consumer, a retired key |
+| `f4a3e6a` | 27057 | 23 to 31 | those of L1 and L5, and a power loss everywhere |
+| | 27059 | 43 to 52 | failing reads at a start, and the returning holder, under checks that a second reader had narrowed |
+| | 27060 | 54 to 40 | guests, late batches, a longer retention |
+| | 27061 | 54 to 46 | all but one wiped, damage, a huge batch, and full or slow disks and links |
+
+They delivered 485,630 batches, and broke nothing. Between them they tried every promise of the audit but 60, which seed 27047 had kept. No run played all episodes.
+Of what the second checker leaves out, they show P36 (24), P38 and P39 (43, 49), P40 (27), P42 and P43 (32, 33, 44, 45), P44 (50), P48 (20, 31), P52 (47), P54 (18, 46), P61 (48), P62 (40) and P64 (34) as kept.
+They check parts of P27 (49), P30 (57), P58 (65) and P65 (61), with honest members. Neither checker tries P37, P45 to P47, P49, P51, P53, P57, P59, P63, P66 or P67.
+
+### The reproductions
+
+At `21de98a`, at a load of 27 to 44, 66 of 80 scripts showed nothing. Twelve showed bugs that are open: S7, H3 (two), H4, H5 (two), H9 on btrfs, H11 (three) and H13 (two).
+One showed that a member's notes could occupy a node, and no longer does at `f4a3e6a`. One, of an attack that was mended earlier, could not run, since a first start now waits for its elders.
+With a waiver added it shows nothing at `f4a3e6a`, and its control still works.
