@@ -85,8 +85,9 @@ The reproductions at `b675e62`, at a load of 96 to 69: 52 showed nothing, 24 sti
 | `21de98a` | 27050 | 7, 2 ms | 65 to 27 | 62,053, 217 | **128 s** | not checked |
 | | 27051 | 5, 80 ms | 65 to 34 | 56,007, 206 | **127 s** | kept: 0.93, 1.7 |
 | | 27052 | 6, 300 ms | 65 to 64 | 59,385, 198 | **126 s** | kept: 0.94, 1.0 |
+| `f4a3e6a` | 27058 | 6, 2 ms | 43 to 44 | 64,006, 214 | **125 s** | not checked |
 
-These four runs agree on all other promises.
+These five runs agree on all other promises.
 
 | | promises |
 | --- | --- |
