@@ -76,7 +76,7 @@ before any code. To begin, read the first three.
 
 One entry for each bug that was mended after 88358b7: how it showed, its cause, the fix, its test, and what the fix cost.
 An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang. The open ones are in [the README](../README.md#known-issues).
-Together the fixes raised the wire's version to 6, and those of the disk and the roster to 4.
+[What the fixes cost](what-the-fixes-cost.md) sums them up, in speed, availability and formats.
 
 | entry | what happened |
 | --- | --- |

@@ -1,0 +1,52 @@
+# What the fixes cost
+
+[Each bug's entry](README.md#bugs) has its own price. This is their sum so far, against `88358b7`.
+
+## Availability
+
+- After a loss of power, or on a copied disk, a node saves only once every member has answered or is waived ([L1](bug-l1-old-disk.md)).
+- An origin refuses once a majority has ceased to store its stream ([L4](bug-l4-receipts-without-replicas.md)).
+- After a lost disk, trimming may wait for an operator to remove `(lost)` ([L10](bug-l10-partial-commit.md), [L11](bug-l11-forgotten-consumers.md)).
+- A node takes at most 511 clients' connections ([S5](bug-s5-idle-connections.md)), and runs of `submit` with one key take turns ([L9](bug-l9-false-outcomes.md)).
+
+## Formats
+
+The wire is at version 6, and the disk and the roster at 4. Older ones are refused, and nothing converts them. In the API a cursor's `mark` has become its `hash`.
+
+## Speed
+
+A save takes three syncs in place of two ([L2](bug-l2-read-errors.md)), and delivery waits for the replica's sync ([L6](bug-l6-delivered-unsynced.md)).
+Each disk has its own upkeep, which goes round a disk at rest every two seconds in place of one, so an idle node hands over no more jobs than before.
+
+All runs are `tallyrun-lab run scenarios/NAME.toml` with seed 1. None had a violation, and the lab was valid in all. Dots part the runs.
+
+In turn on a fresh machine of 32 cores, with `--warmup 12 --measure 15`:
+
+| scenario | commit | share | worst origin | p99, ms | nodes' cores |
+| --- | --- | --- | --- | --- | --- |
+| `five-continents` | `88358b7` | 0.937 · 0.937 · 0.938 | 0.920 · 0.920 · 0.922 | 314 · 305 · 305 | 16.9 · 14.9 · 15.6 |
+| | `da98cb2` | 0.937 · 0.937 · 0.935 | 0.920 · 0.926 · 0.920 | 314 · 309 · 360 | 17.0 · 16.0 · 17.5 |
+| `true-rates` | `88358b7` | 0.68 · 0.72 · 0.73 | 0.63 · 0.68 · 0.68 | 391 · 368 · 368 | 15.5 · 15.9 · 16.7 |
+| | `da98cb2` | 0.77 · 0.75 · 0.63 | 0.71 · 0.70 · 0.59 | 405 · **824** · 587 | 16.1 · 15.9 · 15.4 |
+
+At full length on another idle machine of 32 cores. It made 337,000 to 362,000 signature checks a second, where that of [the published figures](../docs/benchmarks.md#the-latest-figures) made over 500,000.
+
+| scenario | commit | share | worst origin | p99, ms | nodes' cores |
+| --- | --- | --- | --- | --- | --- |
+| `five-continents` | `2229f9b` | 0.936 | 0.928 | 336 | 16.7 |
+| `true-rates` | `88358b7` | 0.868 | 0.836 | 633 | 16.0 |
+| | `2229f9b` | 0.897 · 0.854 | 0.871 · 0.801 | 531 · **835** | 15.1 · 15.2 |
+| `thousand`, none refused | `88358b7` | 0.995 | 0.42 | 1,793 | 22.1 |
+| | `2229f9b` | 0.989 | **0.00** | **2,541** | 25.0 |
+
+`five-continents` keeps the fourth promise. `true-rates` misses it on both machines, before the fixes and after; its share has not changed beyond the noise, but its p99 was worse in four runs of five.
+`thousand` does not collapse. In its one run it took three cores more, which left two idle, and was later; one origin had nothing counted. We have not looked for the causes.
+
+## The fault simulator
+
+Under the stricter oracle, `2229f9b` passed 9,998 of the seeds 27010001 to 27020000. Neither failure is traced to its end, and the oracle may be at fault in both.
+
+| seed | rule | what the trace shows |
+| --- | --- | --- |
+| 27010120 | a cursor is kept | A consumer is unknown, after both of two members were rewound. |
+| 27010659 | only synced batches delivered | A member that forges blocks delivers a batch that only it has synced. |
