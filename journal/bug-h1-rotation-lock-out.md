@@ -14,11 +14,13 @@ A node showed only the key in force in its own roster, and accepted only those. 
 A member holds both keys during a rotation. When a peer refuses one, the next dial to that peer shows the other. Accepting an older key was not needed,
 and would have let its thief in: every node still accepts only the key that is in force in its own roster.
 
+That left `finish-rotation`, which destroyed the old key as soon as the member's own node had the roster. It now dials every peer with the new key, and refuses
+unless a majority accepts that. A peer accepts it only under the new roster, and passes that roster on.
+
 ## The tests
 
-`Rotation.ReachesItsMemberThoughThatWasDown` and `Rotation.ReachesTheOthersThoughTheyWereDown`.
+`Rotation.ReachesItsMemberThoughThatWasDown`, `Rotation.ReachesTheOthersThoughTheyWereDown` and `OldKey.IsNotDestroyedUntilAMajorityAcceptsTheNext`.
 
 ## The cost
 
-One failed dial, and a read of the key files for each refusal. A member that destroys its old key before any other member has the roster is still locked out, until
-that roster is given to one of them.
+One failed dial, and a read of the key files for each refusal. `finish-rotation` needs a majority in reach, and takes as long as `doctor`.

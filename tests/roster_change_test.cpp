@@ -3,7 +3,6 @@
 
 #include <csignal>
 
-#include "base/known_issue.h"
 #include "ledger/roster_file.h"
 #include "net/free_ports.h"
 #include "rpc/convert.h"
@@ -229,7 +228,7 @@ TEST_F(Rotation, ReachesItsMemberThoughThatWasDown) { rotate_while_away({1}, 0);
 TEST_F(Rotation, ReachesTheOthersThoughTheyWereDown) { rotate_while_away({0, 2, 3}, 1); }
 
 // It should refuse: without the old key, the member reaches nobody until another is given that roster.
-TEST(KnownIssue, ARotationIsFinishedThoughNoOtherMemberHasTheRoster) {
+TEST(OldKey, IsNotDestroyedUntilAMajorityAcceptsTheNext) {
   Network network{4};
   ASSERT_TRUE(network.start_all());
   const std::string config = network.member(1).config_file;
@@ -239,7 +238,12 @@ TEST(KnownIssue, ARotationIsFinishedThoughNoOtherMemberHasTheRoster) {
   for (const std::size_t member : {0, 2, 3}) network.stop(member, SIGTERM);
   ASSERT_TRUE(network.publish_roster(1));
   const Ran finished = tallyrun({"member", "finish-rotation", "--config", config});
-  EXPECTED_TO_FAIL(EXPECT_NE(finished.exit_code, 0));
+  EXPECT_NE(finished.exit_code, 0);
+
+  for (const std::size_t member : {0, 2}) network.start(member);
+  EXPECT_TRUE(eventually([&] {
+    return tallyrun({"member", "finish-rotation", "--config", config}).exit_code == 0;
+  }));
 }
 
 // The proposal that names the end of a stream must follow the one that stops it from growing.

@@ -1,13 +1,18 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <csignal>
 
 #include "base/try.h"
 #include "cli/governing.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
 #include "net/address.h"
+#include "net/interfaces.h"
+#include "net/probe.h"
 #include "node/identity.h"
+#include "node/in_parallel.h"
 #include "node/layout.h"
 #include "node/roster_edits.h"
 #include "node/text_file.h"
@@ -108,6 +113,26 @@ absl::Status rotate_key(const Options& options) {
   return propose(options.proposal, std::move(draft));
 }
 
+// A peer that lacks the roster accepts only the old key. Were all like that, nobody could be given the roster
+// without it. One peer's word would not do: it may lie, or lose its disk.
+absl::Status check_next_key_is_accepted(const node::Config& config, const node::Identity& identity) {
+  std::signal(SIGPIPE, SIG_IGN);
+  const std::vector<ledger::Member>& members = identity.roster->members;
+  std::vector<std::string> lacking(members.size());
+  node::in_parallel(members.size(), [&](std::size_t i) {
+    if (members[i].id == identity.self) return;
+    const std::size_t mtu = config.mtu.value_or(net::interface_mtu());
+    if (!net::probe(identity.roster, identity.keys.back(), members[i].id, mtu).handshake.ok())
+      lacking[i] = members[i].name;
+  });
+  std::erase(lacking, "");
+  if (2 * lacking.size() < members.size()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("a majority must accept the next key before the old one is destroyed, but these are out of "
+                  "reach or lack roster {}: {}; keep the node running, and try again",
+                  identity.roster->version, fmt::join(lacking, ", ")));
+}
+
 absl::Status finish_rotation(const Options& options) {
   const absl::StatusOr<node::Config> config = node::load_config(options.config);
   TALLYRUN_TRY(config);
@@ -120,6 +145,7 @@ absl::Status finish_rotation(const Options& options) {
         fmt::format("roster {} does not name the next key; the proposal must be applied first",
                     identity->roster->version));
   }
+  TALLYRUN_TRY(check_next_key_is_accepted(*config, *identity));
   // The roster first: after a lost disk, the file is all by which the node knows its own key.
   TALLYRUN_TRY(node::update_roster_file(config->roster, *identity->roster));
   store::FileSystem& files = store::posix_file_system();
@@ -167,8 +193,8 @@ void add_member(Commands& commands) {
     command.add_option("--proposal", options.proposal, "The proposal file")->capture_default_str();
   }
   {
-    auto [command, options] = commands.add(group, "finish-rotation",
-                                           "Destroy its old key, once the next is in force", finish_rotation);
+    auto [command, options] = commands.add(
+        group, "finish-rotation", "Destroy its old key, once a majority accepts the next", finish_rotation);
     command.add_option("--config", options.config, "Its configuration file")->required();
   }
 }
