@@ -6,13 +6,15 @@ A replacement that was given to the removed member never reached the others.
 **Cause.** The end of a stream was set only for former members, and so never cleared. Of a former member, only requests for the rosters were heard.
 
 **Fix.** Every roster sets or clears the end of every stream. A node that is shown an older roster by a member that sends it no heartbeats replies with its own, and a roster
-is fetched from a former member too. It is checked like any other. Such transfers run one at a time and apart from the members', so that an expelled member cannot hold up a roster.
+is fetched from a former member too. It is checked like any other. Each former member has a transfer of its own, so that none can hold up a roster, and they are the first to lose it when memory is short.
+A subscription counts a stream as ended only until that stream next changes.
 
-**What is left.** What was done under the void roster stays done: a subscription that it ended must be opened again, and what it ordered to be trimmed is gone.
-Among several former members, one that sends without end can keep another from handing over a replacement; giving that to any present member works.
-`VoidRemoval.IsUndoneForASubscriptionToOnlyThatStream`, `VoidRemoval.ThatTrimmedTheStreamIsUndone` and `VoidRemovalBesideAHostileFormerMember.*` show these, and are expected to fail.
-The fault simulator draws no void roster.
+**What is left.** What a void roster ordered to be trimmed is gone: `VoidRemoval.ThatTrimmedTheStreamIsUndone` is expected to fail.
 
-**Tests.** `VoidRemoval.ThatClosedTheStreamIsUndoneForReadersToo` and `VoidRemoval.IsUndoneByAReplacementThatTheRemovedMemberIsGiven`.
+A call that has already ended with `NOT_FOUND` stays ended, and no fix exists. Take two runs in which a node gets the same completed roster that closes a stream. In one
+the governors have signed a replacement, which has not reached the node; in the other they never do. The node sees the same in both, and in the second P43 and P22 demand that
+the call ends. The client's cursor is good for a new call.
+
+**Tests.** The `VoidRemoval` stories, and `VoidRemovalBesideAHostileFormerMember.IsUndoneByAReplacementThatTheRemovedMemberIsGiven`.
 
 **Cost.** A former member can make a node fetch and check one chain of rosters in a lease. No format has changed.

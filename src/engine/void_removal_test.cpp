@@ -93,7 +93,25 @@ TEST_F(VoidRemoval, IsUndoneForASubscriptionToOnlyThatStream) {
   ASSERT_EQ(subscription->read(SIZE_MAX).value().runs.size(), 1);
   replace_at(0);
   ASSERT_NO_FATAL_FAILURE(expect_the_next_batch_at_m2());
-  EXPECTED_TO_FAIL(EXPECT_EQ(subscription->read(SIZE_MAX).status(), absl::OkStatus()));
+  EXPECT_EQ(subscription->read(SIZE_MAX).value_or(custody::Reading{}).runs.size(), 1);
+}
+
+TEST_F(VoidRemoval, DoesNotLetASubscriptionEndWithTheOtherStreamThatItNames) {
+  const auto subscription = network[2].delivery().subscribe({{member_at(0), member_at(1)}}, [] {});
+  remove(/*closes=*/true);
+  network.run(2s);
+  ASSERT_EQ(subscription->read(SIZE_MAX).value().runs.size(), 1);
+  replace_at(0);
+  ASSERT_TRUE(all_follow_the_replacement());
+  ASSERT_TRUE(subscription->read(SIZE_MAX).ok());
+
+  ledger::Roster next = ledger::child_of(network[2].roster());
+  next.former_members.push_back(next.members[0]);
+  next.former_members[0].end = {ledger::Tip{}};
+  next.members.erase(next.members.begin());
+  next.sign(test_key(0, kGovernorKey));
+  ASSERT_TRUE(network[2].set_roster(std::make_shared<ledger::Roster>(next), network.now).ok());
+  EXPECT_EQ(subscription->read(SIZE_MAX).status(), absl::OkStatus());
 }
 
 // The retention is not over, and no roster that counts has ordered a trim. m2 should drop that floor, and
@@ -138,8 +156,7 @@ TEST(VoidRemovalBesideAHostileFormerMember, IsUndoneByAReplacementThatTheRemoved
   trickle(1s);
   ASSERT_TRUE(network[1].set_roster(std::make_shared<ledger::Roster>(replacement), network.now).ok());
   trickle(30s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(*network[0].roster() == replacement));
-  ASSERT_TRUE(network.run_until([&] { return *network[0].roster() == replacement; })) << "once m3 is silent";
+  EXPECT_TRUE(*network[0].roster() == replacement);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "base/try.h"
 #include "custody/delivering/stream_reader.h"
 
 namespace tallyrun::custody {
@@ -40,7 +41,9 @@ class Feed::Subscriber final : public Subscription {
       if (stopped_.contains(changed->first)) continue;
       total += read_stream(changed->first, changed->second, bytes - std::min(bytes, total), reading);
     }
-    if (reading.empty() && !failure_.ok()) return failure_;
+    if (!reading.empty()) return reading;
+    TALLYRUN_TRY(failure_);
+    if (!follows_all_ && unended_.empty()) return first_fault_.ok() ? last_end_ : first_fault_;
     return reading;
   }
 
@@ -80,6 +83,7 @@ class Feed::Subscriber final : public Subscription {
 
   std::size_t read_stream(MemberId origin, const Stream& stream, std::size_t bytes, Reading& reading) {
     StreamReader& reader = reader_of(origin);
+    if (!follows_all_) unended_.insert(origin);
     // Whoever has read a closed stream to the roster's end has nothing to fear from another history.
     const bool forked = stream.forked && !(stream.end && is_at(origin, reader.position(), *stream.end));
     const auto fork_text = [&] {
@@ -126,8 +130,9 @@ class Feed::Subscriber final : public Subscription {
       report({origin, Kind::kOtherHistory, text}, reading);
       return stop(origin, absl::FailedPreconditionError(text));
     }
-    // The roster may yet move the end, so the stream stays open for as long as the subscription does.
-    count_out(origin, absl::NotFoundError(fact));
+    // A later roster may move the end or take it away, so it counts only until the stream next changes.
+    last_end_ = absl::NotFoundError(fact);
+    unended_.erase(origin);
   }
 
   void on_error(MemberId origin, const Stream& stream, const absl::Status& error, Reading& reading) {
@@ -158,11 +163,7 @@ class Feed::Subscriber final : public Subscription {
   void stop(MemberId origin, const absl::Status& cause) {
     stopped_.insert(origin);
     first_fault_.Update(cause);
-    count_out(origin, cause);
-  }
-
-  void count_out(MemberId origin, const absl::Status& cause) {
-    if (unended_.erase(origin) > 0 && unended_.empty()) failure_ = first_fault_.ok() ? cause : first_fault_;
+    unended_.erase(origin);
   }
 
   Feed& feed_;
@@ -173,7 +174,7 @@ class Feed::Subscriber final : public Subscription {
   std::set<std::pair<MemberId, Kind>> reported_;
   std::set<MemberId> stopped_;  // by a fault that lasts
   std::set<MemberId> unended_;  // of those that were asked for by name
-  absl::Status first_fault_;
+  absl::Status first_fault_, last_end_;
   absl::Status failure_;
   // Under the feed's lock.
   MemberMap<Flags> flags_;

@@ -13,9 +13,10 @@ constexpr int kSilencesMax = 3;
 
 bool Downloads::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now,
                       std::uint64_t since) {
-  // A former member stands in no member's way, nor the other way round.
+  // A former member stands in nobody's way, nor anybody in its.
   const auto is_rival = [&](const auto& it) {
-    return it.first.first == subject && context_.is_peer(it.first.second) == context_.is_peer(holder);
+    const MemberId other = it.first.second;
+    return other == holder || (context_.is_peer(other) && context_.is_peer(holder));
   };
   const bool is_new = std::none_of(transfers_.lower_bound({subject, MemberId{}}),
                                    transfers_.upper_bound({subject, member_at(UINT16_MAX)}), is_rival);
@@ -83,7 +84,8 @@ std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragm
   return std::nullopt;
 }
 
-// Liars could each keep documents open that never end. Whoever holds most loses its shortest.
+// Liars could each keep documents open that never end. Whoever holds most loses its shortest, but
+// former members go first.
 void Downloads::keep_to_memory() {
   std::map<MemberId, std::size_t> held;
   std::size_t total = 0;
@@ -92,7 +94,9 @@ void Downloads::keep_to_memory() {
     total += transfer.bytes.size();
   }
   while (total > kHeldBytesMax) {
-    auto& [greediest, bytes] = *std::ranges::max_element(held, {}, [](const auto& it) { return it.second; });
+    auto& [greediest, bytes] = *std::ranges::max_element(held, {}, [&](const auto& it) {
+      return std::pair{it.second > 0 && !context_.is_peer(it.first), it.second};
+    });
     const auto shortest = std::ranges::min_element(transfers_, {}, [holder = greediest](const auto& it) {
       return it.first.second == holder && !it.second.bytes.empty() ? it.second.bytes.size() : SIZE_MAX;
     });
