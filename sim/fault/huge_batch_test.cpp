@@ -1,6 +1,5 @@
 // One huge batch is saved, and then its origin and its relays keep failing. Batch, links and memory are an
 // eighth of those with which a batch of 16 MiB once held up its stream for 146 s.
-#include "base/known_issue.h"
 #include "sim/fault/test_world.h"
 
 namespace tallyrun::sim::fault {
@@ -95,12 +94,12 @@ double seconds_to_spread_after_two_restarts(bool saves_between_them) {
   return to_seconds(world.timeline.now() - healed_at);
 }
 
-// H3. With a block between the restarts, the members must ask the origin where the huge batch's incarnation
+// With a block between the restarts, the members must ask the origin where the huge batch's incarnation
 // ends.
-TEST(KnownIssue, AHugeBatchIsGatheredAgainForTheAnswerToOneQuestion) {
+TEST(AHugeBatch, IsNotGatheredAgainForTheAnswerToOneQuestion) {
   const double without_question = seconds_to_spread_after_two_restarts(false);
   const double with_question = seconds_to_spread_after_two_restarts(true);
-  EXPECTED_TO_FAIL(EXPECT_LT(with_question, 1.25 * without_question));
+  EXPECT_LT(with_question, 1.25 * without_question);
 }
 
 }  // namespace

@@ -70,6 +70,10 @@ void Multicast::suspend(MemberId origin) {
     reassembler.seek(origin, reassembler.stream(origin).inflow.accepted(), false, kLongAgo);
 }
 
+void Multicast::suspend_after(MemberId origin, Offset end, Instant now) {
+  if (parts_->reassembler.has_stream(origin)) parts_->reassembler.suspend_after(origin, end, now);
+}
+
 void Multicast::accept(MemberId origin, Offset end, Instant now) {
   if (!parts_->reassembler.has_stream(origin)) return;
   const Inflow::Verdict verdict = parts_->reassembler.accept(origin, end, now);

@@ -37,6 +37,7 @@ class Multicast final : public streams::Carrier {
   // What custody calls; carrier.h says what each does.
   void seek(MemberId origin, Offset offset, Instant now) override;
   void suspend(MemberId origin) override;
+  void suspend_after(MemberId origin, Offset end, Instant now) override;
   void accept(MemberId origin, Offset end, Instant now) override;
   void reject(MemberId origin, Instant now) override;
   bool has_gathered(MemberId origin, Instant since) const override;

@@ -3,8 +3,6 @@
 namespace tallyrun::custody {
 namespace {
 
-// Only separate runs are checked in parallel.
-constexpr std::size_t kRunBytesMax = 1 << 20;
 // The signatures of more take several milliseconds.
 constexpr std::uint64_t kBatchesUsualMax = 128;
 constexpr std::size_t kBytesPerBatch = sizeof(ledger::Batch) + sizeof(ledger::Digest);
@@ -39,6 +37,7 @@ void Checks::add(MemberId origin, Run candidates) {
       checks.push_back({.id = ++last_id_, .run = std::make_shared<Run>()});
     ++checks.back().candidates;
     checks.back().bytes += candidate.bytes.size();
+    checks.back().end = candidate.offset + candidate.bytes.size();
     checks.back().run->push_back(std::move(candidate));
   }
   begin_checks(origin);
@@ -51,16 +50,29 @@ Checks::Check Checks::take(MemberId origin) {
   return first;
 }
 
+void Checks::put_back(MemberId origin, Check check, std::size_t blocks_taken) {
+  std::vector<SignedBlock>& blocks = check.verified->blocks;
+  blocks.erase(blocks.begin(), blocks.begin() + static_cast<std::ptrdiff_t>(blocks_taken));
+  check.verified->sound -= blocks_taken;
+  check.candidates -= blocks_taken;
+  streams_[origin].checks.push_front(std::move(check));
+}
+
 void Checks::release(MemberId origin, std::size_t charge) {
   account(origin, -static_cast<std::ptrdiff_t>(charge));
   begin_checks(origin);
 }
 
 // A job gives back its own charge when it ends.
-void Checks::clear(MemberId origin) {
-  for (const Check& check : std::exchange(streams_[origin].checks, {})) {
-    if (check.verified) account(origin, -static_cast<std::ptrdiff_t>(check.charge));
+std::size_t Checks::keep_first(MemberId origin, std::size_t bytes) {
+  std::list<Check>& checks = streams_[origin].checks;
+  std::size_t kept = 0;
+  for (const Check& check : checks) kept += check.bytes;
+  for (; kept > bytes; checks.pop_back()) {
+    kept -= checks.back().bytes;
+    if (checks.back().verified) account(origin, -static_cast<std::ptrdiff_t>(checks.back().charge));
   }
+  return kept;
 }
 
 // Each stream has an equal share, and beyond that all draw on a pool. A run of any size goes when nothing
@@ -88,6 +100,7 @@ void Checks::begin_checks(MemberId origin) {
 // Only the worker may read a run, so it is the worker that finds one too long for its executor.
 void Checks::begin(MemberId origin, Check& check) {
   check.is_begun = true;
+  check.roster = context_.roster;
   ++streams_[origin].jobs;
   account(origin, static_cast<std::ptrdiff_t>(check.charge));
   context_.run(

@@ -20,14 +20,18 @@ class Checks {
   struct Check {
     std::uint64_t id = 0;
     std::size_t candidates = 0, bytes = 0;
+    Offset end = 0;
     std::shared_ptr<Run> run;  // until it is verified
     Executor executor = Executor::kCompute;
     bool is_begun = false;
     std::size_t charge = 0;
+    std::shared_ptr<const ledger::Roster> roster;  // under which it was begun
     std::optional<CheckedRun> verified;
   };
   using OnVerified = std::function<void(MemberId origin, Instant now)>;
 
+  // Only separate runs are checked in parallel. The last block of a run may overshoot.
+  static constexpr std::size_t kRunBytesMax = 1 << 20;
   // Of one stream, voided ones included. Enough for the threads of the fastest node.
   static constexpr std::size_t kJobsMax = 64;
 
@@ -40,8 +44,12 @@ class Checks {
   const std::list<Check>& of(MemberId origin) const { return streams_.of(origin).checks; }
   // The first, which must be verified. Its charge stays until it is released.
   Check take(MemberId origin);
+  // Undoes that, for all but so many of its blocks.
+  void put_back(MemberId origin, Check check, std::size_t blocks_taken);
   void release(MemberId origin, std::size_t charge);
-  void clear(MemberId origin);
+  // Keeps the first ones, as far as they fit into `bytes`. Returns their size.
+  std::size_t keep_first(MemberId origin, std::size_t bytes);
+  void clear(MemberId origin) { keep_first(origin, 0); }
 
  private:
   struct Stream {

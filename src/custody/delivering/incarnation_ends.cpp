@@ -64,11 +64,17 @@ void IncarnationEnds::on_query(MemberId peer, const IncarnationQuery& query) {
       });
 }
 
+bool IncarnationEnds::admits(MemberId origin) {
+  if (is_known_ || origin == context_.self) return true;
+  streams_[origin].waits = true;
+  return false;
+}
+
 std::optional<Offset> IncarnationEnds::limit(MemberId origin, ledger::Incarnation incarnation,
                                              ledger::Incarnation present, Instant now) {
   Stream& stream = streams_[origin];
   const Duration patience = context_.periods.lease();
-  if ((!is_known_ && origin != context_.self) || (!stream.heard && now - starting_since_ < patience)) {
+  if (!stream.heard && now - starting_since_ < patience) {
     stream.waits = true;
     return std::nullopt;
   }

@@ -31,6 +31,8 @@ class IncarnationEnds {
   // At the origin, once it is in service.
   void on_query(MemberId peer, const IncarnationQuery& query);
 
+  // Whether any block of the stream could be taken. If not, it waits, and is not gathered.
+  bool admits(MemberId origin);
   // How far blocks of this incarnation may be taken, besides the fence. Nothing if the stream must wait.
   std::optional<Offset> limit(MemberId origin, ledger::Incarnation incarnation, ledger::Incarnation present,
                               Instant now);

@@ -19,11 +19,12 @@ void Replicator::follow_roster(Instant now) {
     const ledger::StreamEnd* closed = context_.end_of(origin);
     const Offset end = closed != nullptr ? closed->tip.offset : UINT64_MAX;
     const bool has_roster = stream.awaited_roster != 0 && stream.awaited_roster <= context_.roster->version;
-    if (stream.known && stream.end == end && !has_roster) continue;
+    // What is held was verified under the last roster.
+    if (stream.known && stream.end == end && !has_roster && !stream.hold) continue;
     stream.awaited_roster = 0;
     stream.open |= !std::exchange(stream.known, true);
     stream.end = end;
-    restart(origin, now);
+    interrupt(origin, Verdict::kSeek, now);
   }
 }
 
@@ -33,7 +34,8 @@ void Replicator::on_candidates(std::vector<streams::Extract> candidates) {
   for (auto next = candidates.begin(); next != candidates.end();) {
     const MemberId origin = next->origin;
     Stream& stream = at(origin);
-    const bool wanted = stream.open && stream.can_judge && !stream.paused && stream.verdict == Verdict::kNone;
+    const bool wanted =
+        stream.open && stream.can_judge && !stream.paused && !stream.hold && stream.verdict == Verdict::kNone;
     Checks::Run run;
     for (; next != candidates.end() && next->origin == origin; ++next) {
       if (!wanted || next->offset != stream.expected) continue;
@@ -76,21 +78,46 @@ bool Replicator::awaits_voters(MemberId origin, Instant now) {
 void Replicator::take_checked(MemberId origin, Instant now) {
   Stream& stream = at(origin);
   std::vector<ledger::HashedBlock> blocks;
-  Verdict verdict = Verdict::kNone;
+  std::optional<Verdict> verdict = Verdict::kNone;
   std::size_t charge = 0;
   while (verdict == Verdict::kNone && !checks_.of(origin).empty() && checks_.of(origin).front().verified &&
          !awaits_voters(origin, now)) {
     Checks::Check check = checks_.take(origin);
-    charge += check.charge;
+    const std::size_t taken_before = blocks.size();
     verdict = take(origin, check, blocks, now);
+    if (verdict) {
+      charge += check.charge;
+    } else {
+      checks_.put_back(origin, std::move(check), blocks.size() - taken_before);
+    }
   }
   blocks.empty() ? checks_.release(origin, charge) : append(origin, std::move(blocks), charge);
-  if (verdict == Verdict::kNone) return;
-  interrupt(origin, ++stream.failures % kRejectsInARow == 0 ? Verdict::kPause : verdict, now);
+  if (!verdict && hold(origin, now)) return;
+  if (verdict != Verdict::kNone) {
+    const bool is_in_vain = ++stream.failures % kRejectsInARow == 0;
+    return interrupt(origin, verdict && !is_in_vain ? *verdict : Verdict::kPause, now);
+  }
+  if (stream.hold && checks_.of(origin).empty()) interrupt(origin, Verdict::kSeek, now);
 }
 
-Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check,
-                                     std::vector<ledger::HashedBlock>& taken, Instant now) {
+// The multicast cannot push candidates out, and an origin can put its word off. So a hold lasts for a lease,
+// and all streams together hold no more than the largest run.
+bool Replicator::hold(MemberId origin, Instant now) {
+  Stream& stream = at(origin);
+  if (stream.hold) return now - stream.hold->since <= context_.periods.lease();
+  const auto is_stale = [&](const Checks::Check& it) { return it.is_begun && it.roster != context_.roster; };
+  if (std::ranges::any_of(checks_.of(origin), is_stale)) return false;
+  std::size_t room = context_.settings.block_bytes_max() + Checks::kRunBytesMax;
+  for (const Stream& other : streams_) room -= other.hold ? other.hold->bytes : 0;
+  const std::size_t bytes = checks_.keep_first(origin, room);
+  if (bytes == 0) return false;
+  stream.hold = Hold{now, bytes};
+  context_.carrier.suspend_after(origin, checks_.of(origin).back().end, now);
+  return true;
+}
+
+std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Check& check,
+                                                    std::vector<ledger::HashedBlock>& taken, Instant now) {
   Stream& stream = at(origin);
   auto& [blocks, sound, flaw] = *check.verified;
   // An incarnation adopts all that it builds on.
@@ -100,9 +127,12 @@ Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check,
     const ledger::Tip tip = blocks[count].tip_after(stream.taken);
     const ledger::Incarnation author = (adopted ? blocks.back() : blocks[count]).header.incarnation;
     const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end;
-    if (is_fenced || tip.offset > ends_.limit(origin, author, stream.gate.incarnation, now).value_or(0)) {
-      ++outbox_.counters.blocks_fenced;
+    const std::optional<Offset> limit =
+        is_fenced ? Offset{0} : ends_.limit(origin, author, stream.gate.incarnation, now);
+    if (tip.offset > limit.value_or(0)) {
       if (tip.offset <= stream.end) stream.gated_at = stream.taken;
+      if (!limit) return std::nullopt;
+      ++outbox_.counters.blocks_fenced;
       return Verdict::kPause;
     }
     if ((count < sound || blocks[count].retirement) && is_barred(blocks[count], now)) {
@@ -192,6 +222,7 @@ void Replicator::on_written(MemberId origin, const absl::Status& status, Instant
 void Replicator::tick(Instant now) {
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     const MemberId origin = member_at(index);
+    if (at(origin).hold) take_checked(origin, now);
     if (!at(origin).paused || !at(origin).open || now < at(origin).resume_at) continue;
     if (context_.archive.failure(context_.archive.store_of(origin)).ok()) restart(origin, now);
   }
@@ -209,24 +240,28 @@ void Replicator::set_gate(MemberId origin, Gate gate, Instant now) {
 }
 
 void Replicator::set_open(MemberId origin, bool open, Instant now) {
-  if (std::exchange(at(origin).open, open) != open) restart(origin, now);
+  if (std::exchange(at(origin).open, open) != open) interrupt(origin, Verdict::kSeek, now);
 }
 
-void Replicator::restart(MemberId origin, Instant now) { interrupt(origin, Verdict::kSeek, now); }
+void Replicator::restart(MemberId origin, Instant now) {
+  at(origin).hold ? take_checked(origin, now) : interrupt(origin, Verdict::kSeek, now);
+}
 
 void Replicator::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
   at(origin).jump = Jump{.to = tip};
-  restart(origin, now);
+  interrupt(origin, Verdict::kSeek, now);
 }
 
 void Replicator::cut(MemberId origin, const ledger::Tip& tip, Instant now) {
   at(origin).jump = Jump{.to = tip, .is_cut = true};
-  restart(origin, now);
+  interrupt(origin, Verdict::kSeek, now);
 }
 
 void Replicator::interrupt(MemberId origin, Verdict verdict, Instant now) {
   Stream& stream = at(origin);
   checks_.clear(origin);
+  // A rejection would not make the multicast gather again.
+  if (std::exchange(stream.hold, std::nullopt)) verdict = std::max(verdict, Verdict::kSeek);
   stream.verdict = std::max(stream.verdict, verdict);
   conclude(origin, now);
 }
@@ -241,7 +276,8 @@ void Replicator::conclude(MemberId origin, Instant now) {
   stream.taken = context_.archive.extent(origin).end;
   stream.expected = stream.taken.offset;
   // Blocks that waited for the state would take the memory that mending its damage may need.
-  stream.can_judge = stream.open && !is_complete(origin) && states_.prepare(origin, stream.taken);
+  stream.can_judge =
+      stream.open && !is_complete(origin) && ends_.admits(origin) && states_.prepare(origin, stream.taken);
   if (verdict == Verdict::kReject && stream.can_judge) return context_.carrier.reject(origin, now);
   stream.paused = verdict == Verdict::kPause;
   // Each try costs the network all that is gathered before the verdict.

@@ -10,6 +10,7 @@ namespace tallyrun::custody {
 
 // Turns the multicast's candidates into stored blocks: verified in parallel, appended in order.
 // A block that is not valid is never stored: its stream stops there until a valid one comes in its place.
+// One that waits for its origin's word is held meanwhile, since it may have taken minutes to gather.
 // A node that recovers receives its own stream like any other.
 class Replicator {
  public:
@@ -42,7 +43,7 @@ class Replicator {
 
   void set_gate(MemberId origin, Gate gate, Instant now);
   void set_open(MemberId origin, bool open, Instant now);
-  // Forgets the bytes that were gathered but not taken.
+  // Forgets the bytes that were gathered but not taken. Blocks that are held are judged again instead.
   void restart(MemberId origin, Instant now);
   // What the stream waited for has come. A closed one stays as it is: the node's own may be in service by
   // now, and a restart would move its end past blocks that are saved but not yet published.
@@ -77,6 +78,11 @@ class Replicator {
  private:
   // What the multicast is told once the writes in progress have ended. A later one overrides an earlier.
   enum class Verdict { kNone, kReject, kSeek, kPause };
+  // While it lasts, nothing more of the stream is gathered.
+  struct Hold {
+    Instant since;
+    std::size_t bytes = 0;
+  };
   struct Jump {
     ledger::Tip to;
     bool is_cut = false;
@@ -98,6 +104,7 @@ class Replicator {
     ledger::BlockFlaw flaw;
     std::uint64_t awaited_roster = 0;  // which its next block names
     Verdict verdict = Verdict::kNone;
+    std::optional<Hold> hold;
     std::optional<Jump> jump;
   };
 
@@ -109,7 +116,10 @@ class Replicator {
 
   bool is_barred(const SignedBlock& block, Instant now) const;
   bool awaits_voters(MemberId origin, Instant now);
-  Verdict take(MemberId origin, Checks::Check& check, std::vector<ledger::HashedBlock>& taken, Instant now);
+  // No verdict, if the rest of the check must wait for its origin's word.
+  std::optional<Verdict> take(MemberId origin, Checks::Check& check, std::vector<ledger::HashedBlock>& taken,
+                              Instant now);
+  [[nodiscard]] bool hold(MemberId origin, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
   void set_flaw(MemberId origin, ledger::BlockFlaw flaw);
   void append(MemberId origin, std::vector<ledger::HashedBlock> blocks, std::size_t charge);

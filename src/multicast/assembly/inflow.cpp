@@ -134,6 +134,16 @@ void Inflow::forget_pieces(Instant now) {
   progressed_ = now;
 }
 
+void Inflow::forget_from(Offset offset) {
+  for (; !candidates_.empty() && candidates_.back().offset >= offset; candidates_.pop_back()) {
+    memory_ -= candidates_.back().bytes.size() + candidates_.back().overhead();
+    cut_ = candidates_.back().offset;
+  }
+  drop_pieces_from(cut_);
+  head_bytes_.reset();
+  head_is_false_ = false;
+}
+
 void Inflow::copy_out(MutableByteView to) const {
   for (auto piece = pieces_.begin(); !to.empty(); ++piece) {
     const std::size_t size = std::min(to.size(), piece->second.bytes.size());

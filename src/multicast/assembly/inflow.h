@@ -63,6 +63,9 @@ class Inflow {
   // Gives up on bytes that nobody can complete. They are gathered anew if anyone still claims them.
   void forget_pieces(Instant now);
 
+  // Forgets all pieces, and the candidates that begin at or after `offset`.
+  void forget_from(Offset offset);
+
   // Drops pieces that begin at or after `kept_end`, the farthest first, until `bytes` of memory are free.
   // They will be fetched again.
   void shed(std::size_t bytes, Offset kept_end, Instant now);

@@ -226,6 +226,13 @@ void Reassembler::seek(MemberId origin, Offset offset, bool gathering, Instant n
                 [&](const Extract& candidate) { return candidate.origin == origin; });
 }
 
+void Reassembler::suspend_after(MemberId origin, Offset end, Instant now) {
+  at(origin).gathering = false;
+  change(origin, now, [&](Inflow& inflow) { inflow.forget_from(end); });
+  std::erase_if(outbox_.actions.candidates,
+                [&](const Extract& candidate) { return candidate.origin == origin; });
+}
+
 Inflow::Verdict Reassembler::accept(MemberId origin, Offset end, Instant now) {
   Inflow::Verdict verdict;
   bool known = true;

@@ -61,7 +61,10 @@ std::optional<Read> Respread::poll() {
 
 void Respread::on_read(Slice bytes) {
   if (std::exchange(reading_, std::nullopt) != left_.begin || !running()) return;
-  if (bytes.empty() || bytes.size() > left_.size()) return cancel();
+  if (bytes.empty() || bytes.size() > left_.size()) {
+    left_ = round_ = {};
+    return;
+  }
   const Offset offset = std::exchange(left_.begin, left_.begin + bytes.size());
   dispatcher_.send_again({offset, std::move(bytes)});
 }

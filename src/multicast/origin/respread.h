@@ -20,8 +20,8 @@ class Respread {
   void on_read(Slice bytes);
   // The next part to read from our log, if the dispatcher is ready for it.
   [[nodiscard]] std::optional<Read> poll();
-  // Our stream has been cut back or moved on.
-  void cancel() { left_ = round_ = {}; }
+  // Our stream has been cut back or moved on. A round that is cancelled has not gone round.
+  void cancel() { left_ = round_ = gone_round_ = {}; }
 
   bool running() const { return !left_.empty(); }
   // Until the last byte has left the dispatcher too.

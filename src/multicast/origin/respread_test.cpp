@@ -52,14 +52,25 @@ TEST_F(Respreading, LeavesToRepairWhatAnHonestMemberHolds) {
 TEST_F(Respreading, AlsoSendsWhatLiesBeforeARoundThatBeganFartherOn) {
   constexpr Range kLate{kOwnEnd, 2 * kOwnEnd};
   const auto bytes_sent_for = [&](Range range) {
-    respread.cancel();
     for (const MemberId from : {kBob, kCarol}) respread.on_request(from, range, kLate.end, kStart);
-    return respread.bytes_left();
+    const std::uint64_t bytes = respread.bytes_left();
+    if (respread.poll()) respread.on_read({});
+    return bytes;
   };
   EXPECT_EQ(bytes_sent_for(kLate), kLate.size());
   EXPECT_EQ(bytes_sent_for(kHead), kLate.begin);
   EXPECT_EQ(bytes_sent_for(kHead), 0U);
   EXPECT_EQ(bytes_sent_for(kLate), 0U);
+}
+
+TEST_F(Respreading, BeginsAgainIfTheStreamWasSoughtMeanwhile) {
+  ask(kBob);
+  ASSERT_TRUE(ask(kCarol));
+  respread.cancel();
+
+  ask(kBob);
+  EXPECT_TRUE(ask(kCarol));
+  EXPECT_EQ(respread.bytes_left(), kOwnEnd);
 }
 
 TEST_F(Respreading, EndsOnAFailedReadAndIsNotRepeated) {
