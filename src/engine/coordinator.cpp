@@ -84,12 +84,7 @@ void Coordinator::advance(Instant now) {
 
 // A start may wait for long, and its own ledger need not: what a peer has synced of the log stands.
 void Coordinator::offer_own_stream_while_waiting() {
-  ledger::Sequence held = 0;
-  for (const MemberId peer : parts_.startup.holders()) {
-    const custody::Note& note = parts_.last_notes.of(peer);
-    if (note.answer && note.answer->end <= parts_.startup.vouches_until())
-      held = std::max(held, note.held.next);
-  }
+  const ledger::Sequence held = parts_.startup.held_by_vouchers();
   const ledger::Sequence end = parts_.archive->extent(context_.self).durable.next_sequence;
   if (held > 0) parts_.feed.offer(context_.self, std::min(held, end));
 }

@@ -340,6 +340,30 @@ TEST_F(Liar, CannotCountAsAHolderWithAnotherHistory) {
   }
 }
 
+// It is as long as the log, and comes between two answers that count.
+TEST_F(Liar, CannotMakeAWaitingStartDeliverItsOwnBatchWithAnotherHistory) {
+  for (const std::size_t member : {1, 2, 3}) network.kill(member);
+  network.save(0, 1, "a");
+  const ledger::Tip end = network.status(0).streams[0].tip;
+  ledger::Tip twin = end;
+  twin.hash.fill(7);
+  const auto answer = [&](const ledger::Tip& tip, Duration span) {
+    tell(0, {.promised = network.status(0).incarnation,
+             .held = ledger::Reach::at(tip),
+             .answer = custody::Answer{tip.offset, custody::Landmark::at(tip), true, true}});
+    network.run(span);
+  };
+  restart(0);
+  for (Duration span = 300ms; span < 500ms; span += 2ms) {
+    answer({}, span);
+    answer(twin, 100ms);
+    ASSERT_THAT(network.read(0, 0).value(), ElementsAre());
+  }
+  answer(end, 0s);
+  EXPECT_TRUE(network.run_until_read({0}, 0, {"a"}));
+  EXPECT_EQ(network.state(0), custody::State::kStarting);
+}
+
 TEST_F(Liar, CannotUseUpTheAnswersThatOthersNeed) {
   multicast::Multicast& asker = network.turn_liar(3);
   network.node(4).on_liar_polled = [this](const multicast::Actions&) {

@@ -28,7 +28,7 @@ void Startup::bid_above(ledger::Incarnation known, Instant now) {
   attempt_ = incarnation();
   memory_.change(now).incarnation = starts << kRandomBits | random_.below(1 << kRandomBits);
   survey_.forget();
-  holders_.clear();
+  held_ = 0;
   adopted_ = 0;
   spreading_until_.reset();
 }
@@ -67,7 +67,7 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   // News that it could not believe, as under a retired key, may still be true. That peer is no witness.
   Answer answer = *note.answer;
   answer.intact &= !shows_past || !evidence_.is_news(*note.kept, recovering());
-  survey_.add(peer, answer, note.roster_version, now);
+  survey_.add(peer, answer, note, now);
 }
 
 // A machine that is put back with its memory goes on in a run that has gone further, or has ended. Its
@@ -190,7 +190,7 @@ void Startup::survey(Instant now) {
                           has_roster_spread(tally, now) && claim();
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
-  holders_ = overdue && !recovering() ? tally.vouchers : std::vector<MemberId>{};
+  held_ = overdue && !recovering() ? tally.held : 0;
   if (overdue) adopted_ = std::max(adopted_, held_by_peers(tally));
   vouched_ = recovering() && !may_settle ? tally.end_counted : adopted_;
   if (!replicator_.idle(context_.self)) return;

@@ -76,8 +76,9 @@ class Startup {
   bool has_read_log() const { return replay_.has_reached(end().offset); }
   // An old disk may end in blocks that were replaced since, so no more than this is handed to others.
   Offset vouches_until() const { return settled() ? UINT64_MAX : vouched_; }
-  // While it waits: the members that vouch for the disk, and whose copies of its stream lie on its log.
-  const std::vector<MemberId>& holders() const { return holders_; }
+  // While it waits: the first sequence that no member has synced who vouches for the disk, and whose copy
+  // lies on the log. Zero if there is none.
+  ledger::Sequence held_by_vouchers() const { return held_; }
   // Of the last block that it has adopted.
   const ledger::Seal& seal() const { return replay_.seal(); }
   bool awaits(MemberId peer) const { return phase_ == Phase::kSurveying && !survey_.has_heard(peer); }
@@ -128,7 +129,7 @@ class Startup {
   Replay replay_;
   Survey survey_{context_};
   Evidence evidence_{context_, memory_.latest()};
-  std::vector<MemberId> holders_;
+  ledger::Sequence held_ = 0;
   std::map<MemberId, Presence> presences_;
   std::set<MemberId> overruled_;
   std::set<MemberId> late_witnesses_;  // each may make the node begin again only once

@@ -9,9 +9,9 @@ std::vector<MemberId> Survey::Tally::missing() const {
   return {members.begin(), members.end()};
 }
 
-void Survey::add(MemberId peer, const Answer& answer, std::uint64_t roster_version, Instant now) {
+void Survey::add(MemberId peer, const Answer& answer, const Note& note, Instant now) {
   Reply& reply = replies_.try_emplace(peer, Reply{.first_at = now}).first->second;
-  reply = {answer, roster_version, reply.first_at, now};
+  reply = {answer, note.roster_version, note.held.next, reply.first_at, now};
 }
 
 void Survey::forget() {
@@ -31,7 +31,7 @@ Survey::Tally Survey::tally(Instant now) const {
       tally.silent.push_back(peer);
       continue;
     }
-    const auto& [answer, roster_version, first_at, at] = found->second;
+    const auto& [answer, roster_version, held, first_at, at] = found->second;
     // Otherwise more bytes are another history's, or a lie.
     const bool is_longer = answer.landmark.height > own.height;
     tally.end_named = std::max(tally.end_named, is_longer ? answer.end : std::min(answer.end, own.offset));
@@ -45,8 +45,10 @@ Survey::Tally Survey::tally(Instant now) const {
       continue;
     }
     tally.intact += answer.intact ? 1 : 0;
-    if (answer.intact && answer.vouches) tally.vouchers.push_back(peer);
     tally.end_counted = std::max(tally.end_counted, answer.end);
+    if (!answer.intact || !answer.vouches) continue;
+    tally.vouchers.push_back(peer);
+    tally.held = std::max(tally.held, held);
   }
   return tally;
 }

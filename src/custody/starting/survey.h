@@ -22,6 +22,7 @@ class Survey {
 
     std::size_t intact = 0;          // of the answers that count
     std::vector<MemberId> vouchers;  // of those that are intact
+    ledger::Sequence held = 0;       // the first that no voucher has synced
     Offset end_counted = 0, end_named = 0;
     std::vector<MemberId> with_older_roster;
 
@@ -30,7 +31,8 @@ class Survey {
 
   explicit Survey(const Context& context) : context_{context} {}
 
-  void add(MemberId peer, const Answer& answer, std::uint64_t roster_version, Instant now);
+  // `answer` is the note's, as far as that is believed.
+  void add(MemberId peer, const Answer& answer, const Note& note, Instant now);
   bool has_heard(MemberId peer) const { return replies_.contains(peer); }
   void confirm(Landmark landmark) { confirmed_.insert(landmark); }
   void waive(MemberId peer) { waived_.insert(peer); }
@@ -50,6 +52,7 @@ class Survey {
   struct Reply {
     Answer answer;
     std::uint64_t roster_version = 0;
+    ledger::Sequence held = 0;
     Instant first_at, at;
   };
 
