@@ -84,9 +84,7 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
     hold(member, length);
     replace(member, disks, taken_at);
     for (const auto& [disk, backup] : backups) restore(member, *disk, backup);
-    if (disks == Disks::kReplicas) return;
-    world_.oracle.record(member).rewound_at = world_.timeline.now();
-    world_.oracle.record(member).rewound_to = taken_at;
+    if (disks != Disks::kReplicas) world_.oracle.record(member).rewound_at = world_.timeline.now();
   });
 }
 

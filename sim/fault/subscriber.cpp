@@ -38,17 +38,11 @@ bool Subscriber::is_known() const {
 
 // A commit is confirmed once a majority would notice its loss. Only a false witness can hide it.
 bool Subscriber::is_forgotten(const Confirmation& commit) const {
-  const auto may_mislead = [&](const Machine& witness) {
-    const Record& its = world_.oracle.record(witness.id());
-    // If the node and its witnesses all go back to before a commit, no disk knows of it.
-    const bool went_back = its.rewound_at > commit.began && its.rewound_to < commit.ended;
-    return !its.is_truthful() ||
-           (witness.id() != home() && went_back && world_.oracle.record(home()).rewound_at > commit.began);
-  };
-  return world_.oracle.record(home()).has_lied ||
-         world_.trace.unjudged(std::ranges::any_of(world_.machines, may_mislead) &&
-                                   world_.oracle.may_have_forgotten(home(), commit.began, commit.ended),
-                               "a named consumer whose witnesses are false");
+  using enum Oracle::Testimony;
+  if (world_.oracle.record(home()).has_lied) return true;
+  const Oracle::Testimony testimony = world_.oracle.testimony_of({home(), commit.began, commit.ended});
+  return world_.trace.limit(testimony == kFalse, "all who knew of a commit lied, or were rewound") ||
+         world_.trace.unjudged(testimony == kFalseOrLost, "a commit whose witnesses are false or lost");
 }
 
 ledger::Position Subscriber::position(MemberId origin) const {

@@ -181,6 +181,7 @@ void Oracle::on_sent(const Datagram& datagram) {
     if (!world_.trace.expect(frame.has_value(), "well-formed datagrams", "{} sends nonsense:{}",
                              datagram.from, frame ? "" : frames_as_text(datagram.bytes.view())))
       return;
+    if (const auto* envelope = std::get_if<multicast::ControlMessage>(&*frame)) overhear(datagram, *envelope);
     const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
     if (!chunk || chunk->leg == multicast::Leg::kUnverifiedRepair) continue;
     const bool own = chunk->origin == datagram.from;

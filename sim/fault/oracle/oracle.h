@@ -40,8 +40,17 @@ class Oracle {
 
   // witnesses.cpp: what a member may forget without anybody noticing.
 
-  // Of a deed that the member began to tell at `from`, and that a majority had synced by `until`.
-  bool may_have_forgotten(MemberId member, Moment from, Moment until);
+  // The member took it on when it `began`, and a majority had synced it when it `ended`.
+  struct Deed {
+    MemberId member;
+    Moment began, ended;
+  };
+  enum class Testimony {
+    kTrue,         // the member knows of it, can be told, or can tell that nobody is left to say
+    kFalse,        // all who knew have lied, or were rewound
+    kFalseOrLost,  // some have, and the others cannot speak
+  };
+  Testimony testimony_of(const Deed& deed);
 
   // replicas.cpp: what members keep and drop, whoever the origin is.
 
@@ -89,8 +98,9 @@ class Oracle {
   bool passes_its_fence(MemberId member, const Entry& entry);
   void bring_back(Entry& entry);
 
-  bool is_blind(MemberId witness, MemberId member, Moment from, Moment until);
-  bool has_surely_seen(MemberId witness, MemberId member, Moment from);
+  void overhear(const Datagram& datagram, const multicast::ControlMessage& envelope);
+  std::uint64_t counter_of(const Deed& deed);
+  bool can_speak(MemberId witness, const Deed& deed, Moment knew_at);
 
   void check_validity(MemberId member, const Entry& entry);
   void check_revocation(MemberId member, const Entry& entry);

@@ -19,13 +19,17 @@ struct Record {
   // Its disks.
   Moment harmed_at = kNone;  // its origin log was wiped, rewound or damaged
   Moment replicas_harmed_at = kNone;
-  std::uint64_t damaged_in_run = 0;               // which may go on writing to a file that has been deleted
-  std::uint64_t replicas_damaged_in_run = 0;      // likewise
-  std::uint64_t replicas_touched_in_run = 0;      // if only by a flipped bit
-  Moment rewound_at = kNone, rewound_to = kNone;  // the last rewind of its origin log
+  std::uint64_t damaged_in_run = 0;           // which may go on writing to a file that has been deleted
+  std::uint64_t replicas_damaged_in_run = 0;  // likewise
+  std::uint64_t replicas_touched_in_run = 0;  // if only by a flipped bit
+  Moment rewound_at = kNone;                  // the last rewind of its origin log
   std::vector<Lapse> lapses;
 
   std::map<MemberId, Moment> synced_at;  // by origin: the last time that it synced a block
+
+  // By peer: from when it has said that it had synced each of this member's counters.
+  using Counters = std::map<Moment, std::uint64_t>;
+  std::map<MemberId, Counters> counters_synced;
 
   // Its place in the network.
   Moment joined_at = kNone;        // unless it is a founder

@@ -1,61 +1,91 @@
-// A node that has lost its memory learns of its past only from witnesses. A majority has seen each deed that
-// counts, but nobody knows which. So a deed may be forgotten if those who cannot speak make a majority.
+// A node that has lost its memory learns of its past only from witnesses: the members that have said that
+// they had synced its counter. It may miss a deed only if none of them can speak of that, and one seems able
+// to.
+#include "sim/fault/adversary/contents.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
 namespace {
 
-bool has_lapsed(const Record& record, Moment from, Moment until) {
-  return std::ranges::any_of(
+// The first that has taken it back to before `until`.
+const Record::Lapse* find_lapse(const Record& record, Moment from, Moment until) {
+  const auto found = std::ranges::find_if(
       record.lapses, [&](const Record::Lapse& lapse) { return lapse.at >= from && lapse.back_to <= until; });
+  return found == record.lapses.end() ? nullptr : &*found;
+}
+
+bool was_rewound(const Record& record, Moment from, Moment until) {
+  return std::ranges::any_of(record.lapses, [&](const Record::Lapse& lapse) {
+    return lapse.at >= from && lapse.back_to <= until && lapse.back_to != Record::kNone;
+  });
 }
 
 }  // namespace
 
-bool Oracle::may_have_forgotten(MemberId member, Moment from, Moment until) {
-  const Record& own = record(member);
-  if (!has_lapsed(own, from, until)) return false;
-  // What they keep counts for nothing if its key has been retired, until they have heard the member again.
-  const auto has_heard_again = [&](MemberId witness) {
-    return !is_blind(witness, member, from, Moment::max()) &&
-           has_surely_seen(witness, member, own.key_retired_at);
-  };
-  if (own.key_retired_at > from && std::ranges::none_of(world_.members(), has_heard_again)) return true;
-  const auto is_outvoted = [&](const auto& entry) {
-    const std::vector<ledger::Member>& members = entry.second->members;
-    const auto blind = std::ranges::count_if(
-        members, [&](const ledger::Member& it) { return is_blind(it.id, member, from, until); });
-    return 2 * blind > std::ssize(members) && std::ranges::none_of(members, [&](const ledger::Member& it) {
-             return !is_blind(it.id, member, from, until) && has_surely_seen(it.id, member, from);
-           });
-  };
-  // The majority was one of a roster that the member had at the time.
-  auto first = own.rosters.upper_bound(from);
-  if (first != own.rosters.begin()) --first;
-  return std::any_of(first, own.rosters.upper_bound(until), is_outvoted);
+void Oracle::overhear(const Datagram& datagram, const multicast::ControlMessage& envelope) {
+  using Route = multicast::ControlMessage::Route;
+  if (envelope.route == Route::kFromForwarder) return;
+  Record& addressee = record(envelope.route == Route::kDirect ? datagram.to : envelope.far_end);
+  const std::optional<custody::Note> note = contents_of(envelope).note;
+  if (!note || note->promised != addressee.incarnation) return;
+  Record::Counters& said = addressee.counters_synced[datagram.from];
+  if (said.empty() || said.rbegin()->second != note->counter_synced)
+    said[world_.timeline.now()] = note->counter_synced;
 }
 
-bool Oracle::is_blind(MemberId witness, MemberId member, Moment from, Moment until) {
-  const Record& past = record(witness);
+// No lower than the counter that confirmed the deed, since a note is sent before it is heard.
+std::uint64_t Oracle::counter_of(const Deed& deed) {
+  Record& own = record(deed.member);
+  const ledger::Roster& roster = *std::prev(own.rosters.upper_bound(deed.ended))->second;
+  std::vector<std::uint64_t> counters;
+  for (const ledger::Member& witness : roster.members) {
+    const bool says_anything = witness.id == deed.member || !record(witness.id).is_truthful();
+    std::uint64_t& highest = counters.emplace_back(says_anything ? UINT64_MAX : 0);
+    for (const auto& [at, counter] : own.counters_synced[witness.id]) {
+      if (at >= deed.began && at <= deed.ended) highest = std::max(highest, counter);
+    }
+  }
+  std::ranges::sort(counters, std::greater{});
+  return counters[counters.size() / 2];
+}
+
+Oracle::Testimony Oracle::testimony_of(const Deed& deed) {
+  Record& own = record(deed.member);
+  const Record::Lapse* lapse = find_lapse(own, deed.began, deed.ended);
+  if (lapse == nullptr) return Testimony::kTrue;
+  // Its own garbage may have replaced what they kept.
+  if (own.has_babbled) return Testimony::kFalse;
+  const std::uint64_t counter = counter_of(deed);
+  bool is_false = false, is_lost = false;
+  for (const Machine& machine : world_.machines) {
+    const MemberId witness = machine.id();
+    const Record::Counters& said = own.counters_synced[witness];
+    const auto knew = std::ranges::find_if(said, [&](const auto& it) {
+      return it.first >= deed.began && it.first <= lapse->at && it.second >= counter;
+    });
+    if (witness == deed.member || (knew == said.end() && record(witness).is_truthful())) continue;
+    if (!record(witness).is_truthful() || was_rewound(record(witness), deed.began, knew->first)) {
+      is_false = true;
+    } else if (can_speak(witness, deed, knew->first)) {
+      return Testimony::kTrue;
+    } else {
+      is_lost = true;
+    }
+  }
+  if (!is_false) return Testimony::kTrue;
+  return is_lost ? Testimony::kFalseOrLost : Testimony::kFalse;
+}
+
+bool Oracle::can_speak(MemberId witness, const Deed& deed, Moment knew_at) {
+  const Record &own = record(deed.member), &past = record(witness);
   const auto was_left_out = [&](const std::map<MemberId, Moment>& when) {
-    return when.contains(witness) && when.at(witness) >= from;
+    return when.contains(witness) && when.at(witness) >= deed.began;
   };
-  // The member's own garbage may have replaced what a witness kept.
-  return witness == member || record(member).has_babbled || past.dead || past.has_lied ||
-         !world_.registry.is_member(witness) || has_lapsed(past, from, until) ||
-         (was_left_out(record(member).unheard_at) && may_have_false_voucher(member)) ||
-         was_left_out(record(member).waived_at);
-}
-
-// Its roster had the member, and nothing came between the two for a whole lease.
-bool Oracle::has_surely_seen(MemberId witness, MemberId member, Moment from) {
-  const Record& own = record(member);
-  const Moment until = from + own.lease_max;
-  const Record& past = record(witness);
-  const auto later = past.rosters.upper_bound(from);
-  const bool knew_it = later != past.rosters.begin() && std::prev(later)->second->find(member) != nullptr;
-  return knew_it && until < world_.timeline.now() && past.joined_at < from && past.forgot_at() < from &&
-         !past.was_disturbed(from, until) && !own.was_disturbed(from, until);
+  // What it keeps counts for nothing if the key has been retired, until it has heard the member again.
+  const bool is_outdated = own.counters_synced.at(witness).rbegin()->first < own.key_retired_at;
+  return !past.dead && world_.registry.is_member(witness) && !find_lapse(past, deed.began, knew_at) &&
+         !is_outdated && !was_left_out(own.waived_at) &&
+         !(was_left_out(own.unheard_at) && may_have_false_voucher(deed.member));
 }
 
 }  // namespace tallyrun::sim::fault
