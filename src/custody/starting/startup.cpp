@@ -98,9 +98,8 @@ void Startup::on_seal(MemberId peer, const ledger::Seal& shown, Instant now) {
 
 std::optional<Fork> Startup::fork_shown_by(const ledger::Seal& shown) const {
   const bool was_given_up = shown.height > end().height && shown.incarnation != incarnation();
-  if (!settled() || end().offset == adopted_ || !was_given_up || !evidence_.is_own(shown))
-    return std::nullopt;
-  return Fork{saver_.checkpoint().seal, shown};
+  if (!settled() || !saver_.has_saved() || !was_given_up || !evidence_.is_own(shown)) return std::nullopt;
+  return Fork{saver_.seal(), shown};
 }
 
 void Startup::on_evidence(MemberId peer, Instant now) {
