@@ -48,7 +48,7 @@ void Operator::dismiss_stand_in(MemberId member, const custody::Status& status) 
   if (status.state != custody::State::kServing || std::ranges::any_of(world_.subscribers, is_missing) ||
       std::ranges::count(machine.engine().consumers(), name, &custody::Consumer::name) == 0)
     return;
-  world_.trace.expect(world_.trace.limit(world_.oracle.record(member).harmed_at >= 0s,
+  world_.trace.expect(world_.trace.limit(world_.oracle.record(member).may_doubt_cursors(),
                                          "nobody could name a node's lost consumers"),
                       "an error is true", "{} has lost no disk, but says that it has lost consumers", member);
   machine.enter(0s, [&machine, name](Instant now) {

@@ -92,7 +92,7 @@ void Subscriber::resume(Instant now) {
 void Subscriber::on_resumed(const absl::StatusOr<ledger::Cursor>& kept) {
   if (!kept.ok()) {
     const bool is_told =
-        absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).harmed_at >= 0s;
+        absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).may_doubt_cursors();
     world_.trace.expect(
         world_.trace.limit(is_told, "a named cursor lost, and said so") || is_forgotten(*last_commit_),
         "a cursor is kept", "{} says {}", home(), kept.status().ToString());

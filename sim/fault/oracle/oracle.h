@@ -99,6 +99,7 @@ class Oracle {
   void bring_back(Entry& entry);
 
   void overhear(const Datagram& datagram, const multicast::ControlMessage& envelope);
+  bool lacks_witnesses(MemberId member);
   std::uint64_t counter_of(const Deed& deed);
   bool can_speak(MemberId witness, const Deed& deed, Moment knew_at);
 

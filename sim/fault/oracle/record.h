@@ -52,7 +52,9 @@ struct Record {
   bool has_spare_proof = false;  // a copy of its disk, or another machine, may once have passed for its last
   bool is_stopping = false;      // in this run
   bool is_recovering = false;
-  Moment recovered_in = kNone;  // the beginning of the run in which it last ended a recovery
+  bool has_lacked_witnesses = false;  // at a start, so that it could not tell whether its disk was old
+  Moment vouched_for_at = kNone;      // by its operator, with a waiver in a start that was no recovery
+  Moment recovered_in = kNone;        // the beginning of the run in which it last ended a recovery
   Moment settled_at = kNone;
   ledger::Incarnation incarnation = 0;    // in which it last settled
   std::set<MemberId> heard;               // by its own word, when it last settled
@@ -99,6 +101,7 @@ struct Record {
                        [&](const auto& span) { return span.second >= from; });
   }
   bool is_truthful() const { return !has_lied && !has_babbled && !has_borrowed_words; }
+  bool may_doubt_cursors() const { return harmed_at >= 0s || has_lacked_witnesses; }
   bool was_ever_harmed() const { return std::max(harmed_at, replicas_harmed_at) >= 0s; }
 };
 

@@ -51,6 +51,7 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
   const bool has_heard_enough =
       needs_all ? own.heard.size() == members : 2 * own.heard.size() > members || text.ends_with(" more");
   world_.trace.expect(has_heard_enough, "a start hears enough", "{} says: {}", member, text);
+  own.has_lacked_witnesses |= lacks_witnesses(member);
   own.next_start = Record::Start::kMayNeedAll;  // until it has stored this
   if (std::exchange(own.is_recovering, false)) own.recovered_in = world_.machine(member).started_at();
 }

@@ -33,6 +33,22 @@ void Oracle::overhear(const Datagram& datagram, const multicast::ControlMessage&
     said[world_.timeline.now()] = note->counter_synced;
 }
 
+// Under some roster, a majority may have had nobody who can still speak of the member.
+bool Oracle::lacks_witnesses(MemberId member) {
+  Record& own = record(member);
+  const auto is_witness = [&](const ledger::Member& other) {
+    const Record& its = record(other.id);
+    return other.id != member && own.heard.contains(other.id) && its.harmed_at < 0s && its.is_truthful() &&
+           (its.joined_at < 0s || other.id < member ||
+            std::ranges::any_of(own.counters_synced[other.id], [](const auto& it) { return it.second > 0; }));
+  };
+  return !own.is_truthful() || own.key_retired_at >= 0s ||
+         std::ranges::any_of(world_.machine(member).roster()->chain(), [&](const ledger::Roster* roster) {
+           return roster->find(member) != nullptr &&
+                  2 * std::ranges::count_if(roster->members, is_witness) < std::ssize(roster->members);
+         });
+}
+
 // No lower than the counter that confirmed the deed, since a note is sent before it is heard.
 std::uint64_t Oracle::counter_of(const Deed& deed) {
   Record& own = record(deed.member);
@@ -56,7 +72,7 @@ Oracle::Testimony Oracle::testimony_of(const Deed& deed) {
   // Its own garbage may have replaced what they kept.
   if (own.has_babbled) return Testimony::kFalse;
   const std::uint64_t counter = counter_of(deed);
-  bool is_false = false, is_lost = false;
+  bool is_false = own.vouched_for_at > lapse->at, is_lost = false;
   for (const Machine& machine : world_.machines) {
     const MemberId witness = machine.id();
     const Record::Counters& said = own.counters_synced[witness];
