@@ -180,6 +180,20 @@ TEST_F(Consumer, IsNotForgottenBecauseItsKeeperWasRemoved) {
   EXPECT_TRUE(IsFailedPrecondition(resume(2)));
 }
 
+// Nobody is left who could show that the disk is old.
+TEST_F(Consumer, DoesNotGoBackWithAnOldDiskBecauseItsKeeperWasWiped) {
+  begin(3);
+  commit(0, at({{1, 1}}));
+  network->kill(2);
+  const auto copy = network->node(0).disk.snapshot();
+  commit(0, at({{1, 2}}));
+  network->rewind(0, *copy);
+  network->node(0).slate.clear();
+  network->wipe(1);
+  network->start_all();
+  EXPECT_TRUE(IsFailedPrecondition(resume(0))) << resume(0);
+}
+
 TEST_F(Consumer, NoneIsSuspectedWhileEveryMajorityHasAWitness) {
   begin(5);
   network->run(2s);

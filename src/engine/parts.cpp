@@ -53,7 +53,11 @@ void Parts::endorse(MemberId origin, const custody::Endorsement& endorsement, In
                          : outbox.send(origin, endorsement);
 }
 
-void Parts::on_recovered(Instant now) {
+void Parts::on_settling(custody::Startup::Verdict verdict, Instant now) {
+  using enum custody::Startup::Verdict;
+  if (verdict == kUnproven && !recollection.would_know_of_old_disk())
+    consumers.on_recovered({custody::kAnyConsumer}, now);
+  if (verdict != kOld) return;
   consumers.on_recovered(recollection.consumers(), now);
   ages.on_recovered(now);
   proposer.on_recovered(now);

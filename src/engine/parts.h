@@ -95,14 +95,14 @@ struct Parts {
   custody::ForkDetector fork_detector{
       context, outbox, random, keeper, replicator, fences, floors, floor_fetcher, events.on_contradiction};
   custody::Recollection recollection{context, keeper.latest().own};
-  custody::Startup startup{
-      context,    outbox, random, keeper,        continuity, saver,
-      replicator, fences, floors, fork_detector, retries,    std::bind_front(&Parts::on_recovered, this)};
+  custody::Startup startup{context,    outbox,        random,     keeper,
+                           continuity, saver,         replicator, fences,
+                           floors,     fork_detector, retries,    std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread};
 
  private:
   void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);
-  void on_recovered(Instant now);
+  void on_settling(custody::Startup::Verdict verdict, Instant now);
 };
 
 }  // namespace tallyrun::engine

@@ -28,21 +28,41 @@ bool Recollection::is_signed_by_retired_key(const Attestation& attestation) cons
 }
 
 std::set<ConsumerTag> Recollection::consumers() const {
-  // Whatever was confirmed after the last attestation, was so under its roster or a later one.
-  for (const ledger::Roster* roster = context_.roster.get(); roster; roster = roster->parent.roster.get()) {
-    if (roster->find(context_.self) && !has_witness_in_every_majority(*roster)) return {kAnyConsumer};
-    if (roster->version <= of_last_start_.roster_version) break;
+  for (const ledger::Roster* roster : rosters_since_attestation()) {
+    if (!has_witness_in_every_majority(*roster)) return {kAnyConsumer};
   }
   std::set<ConsumerTag> tags{of_last_start_.consumers.begin(), of_last_start_.consumers.end()};
   tags.insert(of_highest_counter_.consumers.begin(), of_highest_counter_.consumers.end());
   return tags;
 }
 
-// This node is part of each, and is no witness itself.
-bool Recollection::has_witness_in_every_majority(const ledger::Roster& roster) const {
-  const std::size_t witnesses = std::ranges::count_if(testimonies_, [&](const auto& entry) {
+// Each witness is taken at its word, or a hostile one could cast doubt on a disk that is current. A node that
+// was alone has only its disk to go by.
+bool Recollection::would_know_of_old_disk() const {
+  return std::ranges::all_of(rosters_since_attestation(), [&](const ledger::Roster* roster) {
+    return roster->members.size() == 1 || 2 * count_witnesses(*roster) >= roster->members.size();
+  });
+}
+
+// Whatever was confirmed after the last attestation, was so under its roster or a later one.
+std::vector<const ledger::Roster*> Recollection::rosters_since_attestation() const {
+  std::vector<const ledger::Roster*> rosters;
+  for (const ledger::Roster* roster = context_.roster.get(); roster; roster = roster->parent.roster.get()) {
+    if (roster->find(context_.self)) rosters.push_back(roster);
+    if (roster->version <= of_last_start_.roster_version) break;
+  }
+  return rosters;
+}
+
+std::size_t Recollection::count_witnesses(const ledger::Roster& roster) const {
+  return std::ranges::count_if(testimonies_, [&](const auto& entry) {
     return entry.second.intact && entry.second.is_believed && roster.find(entry.first) != nullptr;
   });
+}
+
+// This node is part of each, and is no witness itself.
+bool Recollection::has_witness_in_every_majority(const ledger::Roster& roster) const {
+  const std::size_t witnesses = count_witnesses(roster);
   return 2 * (roster.members.size() - witnesses) <= roster.members.size();
 }
 

@@ -18,6 +18,8 @@ class Recollection {
   void on_note(MemberId peer, const Note& note);
   // With kAnyConsumer, if there may have been others.
   std::set<ConsumerTag> consumers() const;
+  // False if all who knew of a later commit than the disk's may have lost their memory, or have left.
+  bool would_know_of_old_disk() const;
   // True once, if a retired key says that the disk is old. That proves nothing, but it may be so.
   [[nodiscard]] bool take_rumour() { return std::exchange(has_rumour_, false); }
 
@@ -29,6 +31,8 @@ class Recollection {
 
   bool believe(const Attestation& attestation);
   bool is_signed_by_retired_key(const Attestation& attestation) const;
+  std::vector<const ledger::Roster*> rosters_since_attestation() const;
+  std::size_t count_witnesses(const ledger::Roster& roster) const;
   bool has_witness_in_every_majority(const ledger::Roster& roster) const;
 
   const Context& context_;

@@ -309,8 +309,11 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
   OwnMemory& memory = memory_.change(now);
   memory.counter = std::max(memory.counter, evidence_.counter()) + (memory.recovering ? kLeap : 1);
   if (std::exchange(memory.recovering, false)) {
-    on_recovered_(now);
+    on_settling_(Verdict::kOld, now);
     evidence_.on_recovered(memory);
+  } else {
+    const bool is_last = continuity_.is_last(tally.vouchers) || survey_.has_waivers();
+    on_settling_(is_last ? Verdict::kLast : Verdict::kUnproven, now);
   }
   first_counter_ = memory.counter;
   continuity_.on_settled(incarnation(), now);

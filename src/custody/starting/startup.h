@@ -23,12 +23,18 @@ struct Hindrance {
 // settles. Evidence that comes later, but before the first save, makes it begin again.
 class Startup {
  public:
-  // The disk was old or empty.
-  using OnRecovered = std::function<void(Instant now)>;
+  // What a start has found out about its disk.
+  enum class Verdict {
+    kLast,      // by the continuity, or by the operator's word
+    kUnproven,  // nobody has shown anything newer
+    kOld,       // or empty
+  };
+  // What it changes in the memory is stored together with the end of the start.
+  using OnSettling = std::function<void(Verdict verdict, Instant now)>;
 
   Startup(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::own> memory,
           Continuity& continuity, const Saver& saver, Replicator& replicator, Fences& fences,
-          const Floors& floors, ForkDetector& fork_detector, RetryState& retries, OnRecovered on_recovered)
+          const Floors& floors, ForkDetector& fork_detector, RetryState& retries, OnSettling on_settling)
       : context_{context},
         outbox_{outbox},
         random_{random},
@@ -39,7 +45,7 @@ class Startup {
         fences_{fences},
         floors_{floors},
         fork_detector_{fork_detector},
-        on_recovered_{std::move(on_recovered)},
+        on_settling_{std::move(on_settling)},
         replay_{context, retries} {}
 
   void begin(Instant now);
@@ -125,7 +131,7 @@ class Startup {
   Fences& fences_;
   const Floors& floors_;
   ForkDetector& fork_detector_;
-  const OnRecovered on_recovered_;
+  const OnSettling on_settling_;
   Replay replay_;
   Survey survey_{context_};
   Evidence evidence_{context_, memory_.latest()};
