@@ -118,6 +118,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H8](bug-h8-payloads-against-the-store.md) | A payload could keep its block from being mended, or slow the others' starts. |
 | [H9](bug-h9-full-disks.md) | Full disks never emptied, and one disk stopped the other. |
 | [H10](bug-h10-growth-after-a-trim.md) | Growth after a trim stopped a stream. |
+| [H11](bug-h11-withheld-streams.md) | A member withheld an honest stream: by a false length, as its sole supplier, or by a flapping queue. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. |

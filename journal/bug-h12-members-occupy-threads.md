@@ -7,13 +7,14 @@
 | Millions of gaps, at two bytes each, took the protocol's thread. | Every gap was visited every 2 ms. | The streams share 32,768 visits a scan, each from its front, and the pause after a scan grows with them. | 0.21 cores |
 | 60,000 chunks of one byte stopped that thread for seconds. | They were spliced into one, whose parts each of 30,000 gaps walked. | At most 128 are spliced. | 0.1 s for a batch |
 | Notes that claimed an old incarnation cost that thread a signature check each. | Notes had no ration. | A member has about four times as many heard as one in a hurry sends. | |
+| Crumbs that one member left at a holder made another, who asked for that range, seem to flood it. | Each hole was charged to the asker as a request. | Nothing is charged for holes. Beyond the first, each takes 320 bytes before it, or the answer ends there. | |
 
 A job's cost is not known beforehand, so the rule is turns and not rates. A hostile member can still use a thread that would be idle. An honest
 member's job waits for at most two of its questions and replies, and eight of its reads.
 
 **The tests.** `GreedyMember.HasOnlySoManyOfItsNotesHeardInAHeartbeat`,
 `GreedyMember.HasOneQuestionAtATimeWithTheWorkersAndOnlyAFewBehindIt`, `GreedyMember.HasOnlyAFewRepairsWithTheWorkersAndGetsAllInTheEnd`,
-`Requester.PausesLongerAfterItHasVisitedAMembersCrumbs` and `Splicer.JoinsOnlySoManyCrumbsThatStayInTheirDatagrams`.
+`Answers.OfAnothersCrumbsAreNotHeldAgainstWhoAsks`, `Requester.PausesLongerAfterItHasVisitedAMembersCrumbs` and `Splicer.JoinsOnlySoManyCrumbsThatStayInTheirDatagrams`.
 
 **The cost.** With over 2,000 gaps open, a node asks for repairs less often than every 2 ms: every 33 ms at the most gaps, which one member's
 crumbs can bring about. No format changes.

@@ -44,8 +44,8 @@ repairs a second, where its test allows 500; leaving slow hosts out gave 320. A 
 | 70471613, at 2f45742 | Two of three hubs forward nothing. A member sent 56 of 59 heartbeats to its nearest hub, one of these, though it heard the others through the honest one. It changes hubs only when the addressee stops echoing it, and an echo counts for two to four spans of liveness. So the odd detour keeps it at that hub, and is too rare for a lease: saving comes and goes. Asking for a fresher echo was not tried. |
 | 40369020 | Slow, not stuck. With 12% of loss and a member that sends garbage, a downlink of 62 kB/s got about 11 kB/s. |
 
-A liar that is the sole supplier can still hold a block up, for as long as it takes to send that block at 1,000 bytes in each span of liveness.
-That is H11 of [the known issues](../README.md#known-issues), and 70471613 is H15. Seed 70300452, once listed here, was [mended in the simulated operator](fault-simulator.md) (5b75d97).
+A liar that was the sole supplier could hold a block up, for as long as it took to send that block at 1,000 bytes in each span of liveness.
+That was [H11](bug-h11-withheld-streams.md), and 70471613 is H15. Seed 70300452, once listed here, was [mended in the simulated operator](fault-simulator.md) (5b75d97).
 
 ## What custody lost
 

@@ -58,8 +58,13 @@ bool Gaps::name_holder(MemberId holder, Offset end, Instant due, Instant due_if_
   return any;
 }
 
-void Gaps::advance_unasked(Duration sooner) {
-  for (auto& [end, gap] : gaps_) gap.due -= gap.attempts == 0 ? sooner : 0s;
+void Gaps::advance_unasked(Duration sooner, Duration postponed_max) {
+  for (auto& [end, gap] : gaps_) {
+    if (gap.attempts > 0) continue;
+    const Duration later = std::min(-sooner, postponed_max - gap.postponed);
+    gap.due += later;
+    gap.postponed += later;
+  }
 }
 
 const Gap* Gaps::after(Offset offset) const {

@@ -17,6 +17,8 @@ struct Gap {
   Instant asked_at{};
   std::optional<MemberId> asked_before;  // whose answer is overdue, and still welcome
   std::optional<MemberId> holder;        // who has said, since the last request, that it has these bytes
+  int excuses = 0;                       // attempts that did not count, because the holder was busy
+  Duration postponed{};                  // before the first attempt
 
   bool was_asked_of(MemberId member) const { return asked == member || asked_before == member; }
 };
@@ -60,7 +62,8 @@ class Gaps {
   // The holder has all below `end`. It is to be asked at `due`, or at `due_if_asked` where an answer from
   // another member is awaited. True if that is news for any gap.
   bool name_holder(MemberId holder, Offset end, Instant due, Instant due_if_asked);
-  void advance_unasked(Duration sooner);
+  // Later, if `sooner` is negative, but in all by no more than `postponed_max`.
+  void advance_unasked(Duration sooner, Duration postponed_max);
   // Calls `change(Gap&)` for exactly the missing parts of the range. When the gaps are crowded none is split,
   // and it is called for the whole of each gap that the range touches.
   template <typename Change>

@@ -22,7 +22,7 @@ Slice joined(ByteView first, const Scattered& rest) {
 
 Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instant gap_due, Instant now) {
   Range range = chunk.range();
-  if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_end_, range.end});
+  if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_.end, range.end});
   Taken taken;
   if (is_answer(chunk.leg) && range.end > gaps_.known_end()) {
     taken.unasked = true;
@@ -42,7 +42,7 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
       taken.unasked = true;
       return false;
     }
-    if (gap.range.begin < wary_end_ && from != origin_ && gap.asked != from) return false;
+    if (gap.range.begin < wary_.end && from != origin_ && gap.asked != from) return false;
     const std::size_t bytes_max = std::max(gap.attempts > 0 ? room.for_asked : room.for_unasked,
                                            gap.range.begin < head_end() ? room.for_head : 0);
     if (memory_ - memory_before + gap.range.size() + kPieceBytes > bytes_max) {
@@ -94,7 +94,7 @@ void Inflow::extend(Offset end, Instant gap_due, Instant now) {
 }
 
 void Inflow::on_origin_claim(Offset end, Duration moment, Instant now) {
-  if (head_bytes_ && cut_ < end && end < head_end()) head_is_false_ = true;
+  if (is_inside_head(end)) head_is_false_ = true;
   if (now - grown_ < moment || end >= gaps_.known_end()) return;
   // Whatever lies beyond the block in progress was made up, or belongs to a history that was cut off.
   const Offset credible = std::max({end, head_end(), gaps_.first_missing()});
@@ -127,7 +127,7 @@ void Inflow::shed(std::size_t bytes, Offset kept_end, Instant now) {
 }
 
 void Inflow::forget_pieces(Instant now) {
-  if (!pieces_.empty()) wary_end_ = std::max(wary_end_, cut_ + kLengthBytes);
+  if (!pieces_.empty()) beware_of({cut_, cut_ + kLengthBytes});
   drop_pieces_from(cut_);
   head_bytes_.reset();
   head_is_false_ = false;
@@ -143,6 +143,19 @@ void Inflow::forget_from(Offset offset) {
   head_bytes_.reset();
   head_is_false_ = false;
 }
+
+void Inflow::doubt_length(Instant now) {
+  const Range length{cut_, cut_ + kLengthBytes};
+  for (const auto& [offset, held] : pieces_) {
+    const Range sent = length.within({offset, offset + held.bytes.size()});
+    if (sent.empty()) break;
+    if (buffer_) buffer_->settle();
+    provenance_.record(offset, held.bytes.view(), {{sent, held.from, held.assurance, held.since}});
+  }
+  forget_pieces(now);
+}
+
+void Inflow::beware_of(Range block) { wary_ = {block.begin, std::max(wary_.end, block.end)}; }
 
 void Inflow::copy_out(MutableByteView to) const {
   for (auto piece = pieces_.begin(); !to.empty(); ++piece) {
@@ -240,6 +253,8 @@ bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
     memory_ -= candidate.bytes.size() + candidate.overhead();
     candidates_.pop_front();
   }
+  // A false block may be far longer than the true one, and says nothing of those that follow.
+  if (accepted_ > wary_.begin) wary_ = {};
   return accepted_ >= end;
 }
 
@@ -247,7 +262,7 @@ void Inflow::reject(Instant now) {
   if (candidates_.empty()) return;
   const Candidate& wrong = candidates_.front();
   provenance_.record(wrong.offset, wrong.settled().view(), wrong.sources);
-  wary_end_ = std::max(wary_end_, wrong.offset + wrong.bytes.size());
+  beware_of({wrong.offset, wrong.offset + wrong.bytes.size()});
   for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + candidate.overhead();
   candidates_.clear();
   release_buffer();

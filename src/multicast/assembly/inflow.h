@@ -62,6 +62,10 @@ class Inflow {
   void reject(Instant now);
   // Gives up on bytes that nobody can complete. They are gathered anew if anyone still claims them.
   void forget_pieces(Instant now);
+  // Whether the block in progress would have to be shorter, for a block to end there.
+  bool is_inside_head(Offset end) const { return head_bytes_ && cut_ < end && end < head_end(); }
+  // Takes the length of the block in progress for false, and gathers that block anew.
+  void doubt_length(Instant now);
 
   // Forgets all pieces, and the candidates that begin at or after `offset`.
   void forget_from(Offset offset);
@@ -83,7 +87,7 @@ class Inflow {
   bool is_whole() const { return gaps_.empty() && pieces_.empty(); }
   Instant progressed() const { return progressed_; }
   // Below this, only bytes that their sender vouches for will do.
-  Offset wary_end() const { return wary_end_; }
+  Offset wary_end() const { return wary_.end; }
   std::size_t memory() const { return memory_; }
 
  private:
@@ -106,6 +110,7 @@ class Inflow {
   void release_buffer();
   void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
   void drop_pieces_from(Offset offset);
+  void beware_of(Range block);
 
   MemberId origin_;
   Offset accepted_;
@@ -121,7 +126,7 @@ class Inflow {
   std::size_t memory_ = 0;
   Instant progressed_;
   Instant grown_ = kLongAgo;
-  Offset wary_end_ = 0;
+  Range wary_;  // from the start of a block that was given up, until a block is accepted there
   Provenance provenance_;
 };
 

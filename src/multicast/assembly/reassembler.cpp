@@ -201,7 +201,8 @@ void Reassembler::set_patience(Duration patience, Instant now) {
 
 void Reassembler::revise_patience(Duration patience, Instant now) {
   const Duration sooner = std::exchange(patience_, patience) - patience;
-  for (const MemberId origin : unfinished_) at(origin).inflow.gaps().advance_unasked(sooner);
+  for (const MemberId origin : unfinished_)
+    gaps(origin).advance_unasked(sooner, context_.timing.relay_queue_max());
   gap_due_ = now;
 }
 
@@ -211,6 +212,9 @@ void Reassembler::on_claim(MemberId from, MemberId origin, Offset end, Instant n
   const bool from_origin = from == origin && !context_.peer(from).report.gathering;
   const bool can_be_asked = context_.is_direct(context_.peer(from), now);
   if (can_be_asked && end > stream(origin).inflow.gaps().first_missing()) at(origin).suppliers.on_claim(from);
+  // While there is nothing to supply, a liar must not earn a long term for the next block.
+  if (from_origin && end <= stream(origin).inflow.accepted()) suppliers(origin).sole() = {};
+  if (stream(origin).inflow.is_inside_head(end)) contest_length(origin, now);
   change(origin, now, [&](Inflow& inflow) {
     // The origin's word comes straight, while its chunks make a detour and wait in a queue.
     inflow.extend(end, now + patience_ + (from == origin ? timing.detour() : 0s), now);
@@ -218,9 +222,25 @@ void Reassembler::on_claim(MemberId from, MemberId origin, Offset end, Instant n
   });
 }
 
+// A member has verified a block that ends inside the one in progress. Its word may be as false as that
+// length, so the block has a term in which to end, whatever comes of it meanwhile.
+void Reassembler::contest_length(MemberId origin, Instant now) {
+  const Inflow& inflow = stream(origin).inflow;
+  const Peer& author = context_.peer(origin);
+  const bool will_end = context_.is_live(author, now) && author.report.stream_end >= inflow.head_end();
+  SoleSupplier& sole = suppliers(origin).sole();
+  if (will_end || now - inflow.head_began() < sole.term(context_.timing)) return;
+  sole.give_up(now);
+  change(origin, now, [&](Inflow& contested) { contested.doubt_length(now); });
+}
+
 void Reassembler::seek(MemberId origin, Offset offset, bool gathering, Instant now) {
   memory_ -= stream(origin).inflow.memory();
+  // False blocks end in a pause, after which their sender must not start afresh.
+  const bool stays = offset == stream(origin).inflow.accepted();
+  const SoleSupplier sole = stays ? suppliers(origin).sole() : SoleSupplier{};
   at(origin) = {new_inflow(origin, offset, now), gathering, now};
+  suppliers(origin).sole() = sole;
   std::erase_if(accusations_, [&](const auto& entry) { return entry.first.first == origin; });
   std::erase_if(outbox_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
@@ -237,6 +257,7 @@ Inflow::Verdict Reassembler::accept(MemberId origin, Offset end, Instant now) {
   Inflow::Verdict verdict;
   bool known = true;
   change(origin, now, [&](Inflow& inflow) { known = inflow.accept(end, verdict, now); });
+  suppliers(origin).sole() = {};
   // Just after a fence, honest members may still have been passing on the history that it cut off.
   if (now - stream(origin).sought > context_.timing.liveness()) {
     for (const Source& source : verdict.wrong) blame(origin, source, now);
@@ -289,7 +310,7 @@ void Reassembler::uphold(const Dispute& dispute, Instant now) {
 }
 
 void Reassembler::reject(MemberId origin, Instant now) {
-  at(origin).suppliers.set_sole(std::nullopt, now);
+  suppliers(origin).sole().on_false_block(now);
   std::erase_if(outbox_.actions.candidates,
                 [&](const Extract& candidate) { return candidate.origin == origin; });
   change(origin, now, [&](Inflow& inflow) { inflow.reject(now); });

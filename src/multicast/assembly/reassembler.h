@@ -89,6 +89,7 @@ class Reassembler {
   void drop(MemberId origin, std::size_t bytes, Offset kept_end, Instant now);
   void ask_for_favour(MemberId origin, Instant now);
   void on_favoured(const Inflow::Taken& taken, Instant now);
+  void contest_length(MemberId origin, Instant now);
   void blame(MemberId origin, const Source& source, Instant now);
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
   bool is_credible(MemberId from, const Spliced& chunk, Instant now) const;

@@ -141,13 +141,15 @@ TEST(SoleSupplier, IsGivenUpIfItSendsCrumbsOrLeavesTheFirstGapOpen) {
     reassembler.on_group(kStart);
     reassembler.on_claim(kBob, kBob, 1'000'000, kStart);
     reassembler.gaps(kBob).change({0, 1'000'000}, [](Gap& gap) { gap.asked = kCarol; });
-    reassembler.suppliers(kBob).set_sole(kCarol, kStart);
+    reassembler.suppliers(kBob).sole().appoint(kCarol, kStart);
     const Bytes bytes(leaves_gap ? 1000 : 1, 1);
     for (int step = 0; step < 30; ++step) {
       const Offset offset = (step + (leaves_gap ? 1 : 0)) * bytes.size();
       reassembler.on_chunk(kCarol, Chunk{Leg::kRepair, kBob, offset, bytes}, kStart + step * 100ms);
     }
-    EXPECT_FALSE(reassembler.suppliers(kBob).sole(kStart + 2s)) << leaves_gap;
+    EXPECT_FALSE(
+        reassembler.suppliers(kBob).sole().member(context.timing, kStart + 2s + context.timing.liveness()))
+        << leaves_gap;
   }
 }
 

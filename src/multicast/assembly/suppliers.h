@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "multicast/assembly/sole_supplier.h"
 
 namespace tallyrun::multicast {
 
@@ -36,28 +37,18 @@ class Offenders {
 class Suppliers {
  public:
   void on_claim(MemberId from) { claimant_ = from; }
-  // `whole_end`: up to where nothing is missing now. Crumbs, or bytes behind a gap, would let a liar stay the
-  // sole supplier for ever.
+  // `whole_end`: up to where nothing is missing now.
   void on_useful(MemberId from, bool is_repair, Offset whole_end, Instant now) {
-    constexpr Offset kProgressMin = 1000;  // most of a datagram
-    if (from == sole_ && whole_end >= sole_reached_ + kProgressMin) {
-      sole_reached_ = whole_end;
-      sole_useful_at_ = now;
-    }
+    sole_.on_bytes(from, whole_end, now);
     if (is_repair) latest_ = from;
   }
-  void on_lack(MemberId from, bool is_large, Instant now) {
-    if (from == sole_) sole_.reset();
+  void on_lack(MemberId from, bool is_first, bool is_large, Instant now) {
+    if (is_first) sole_.on_lack(from, now);
     if (is_large) lacked_at_ = now;
     if (is_large && from == latest_) latest_.reset();
   }
   void on_false_bytes(MemberId from, bool vouched, Instant now) {
     (vouched ? altered_ : passed_on_).add(from, now);
-  }
-  void set_sole(std::optional<MemberId> member, Instant now) {
-    sole_ = member;
-    sole_reached_ = 0;
-    sole_useful_at_ = now;
   }
 
   // Who last said that it has more than we do.
@@ -66,9 +57,7 @@ class Suppliers {
   std::optional<MemberId> scarce_source(Instant since) const {
     return lacked_at_ > since ? latest_ : std::nullopt;
   }
-  // After a false block, all verified bytes come from one member, while it is of use. Mixed with a liar's,
-  // none of them would be.
-  std::optional<MemberId> sole(Instant since) const { return sole_useful_at_ > since ? sole_ : std::nullopt; }
+  SoleSupplier& sole() { return sole_; }
   // An origin can hand false bytes to an honest relay, so these hold for its own stream only.
   bool has_altered(MemberId member, Instant now) const { return altered_.contains(member, now); }
   bool must_verify(MemberId member, Instant now) const {
@@ -76,9 +65,9 @@ class Suppliers {
   }
 
  private:
-  std::optional<MemberId> claimant_, latest_, sole_;
-  Instant lacked_at_ = kLongAgo, sole_useful_at_ = kLongAgo;
-  Offset sole_reached_ = 0;
+  std::optional<MemberId> claimant_, latest_;
+  Instant lacked_at_ = kLongAgo;
+  SoleSupplier sole_;
   Offenders altered_, passed_on_;  // sent false bytes as true, and as unverified
 };
 

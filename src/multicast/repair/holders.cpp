@@ -11,17 +11,33 @@ Turn turn_of(int attempts) { return kTurns[static_cast<std::size_t>(attempts) % 
 // Chance has a part in each choice, or a member that lies or is always busy could be asked for ever.
 constexpr double kOriginAsSole = 0.6, kScarceSourceFirst = 0.85, kBusyExcused = 0.75;
 constexpr int kDrawsForTrusted = 4;
+constexpr int kExcusesMax =
+    16;  // for one gap. An honest holder that is busy so often is no better than a liar
 constexpr double kUseWithRoom = 0.7;  // of our downlink
 
 }  // namespace
 
 std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instant now) {
+  if (need.verified_only) return sole_supplier(need, now);
   std::optional<MemberId> holder = propose(need, gap, now);
-  for (int draws = 0; holder && draws < kDrawsForTrusted && is_distrusted(*holder, need, now); ++draws) {
+  for (int draws = 0; holder && draws < kDrawsForTrusted && is_distrusted(*holder, need, now); ++draws)
     holder = anyone();
-    if (need.verified_only) need.suppliers->set_sole(holder, now);
-  }
   return holder;
+}
+
+std::optional<MemberId> Holders::sole_supplier(const Need& need, Instant now) {
+  const Timing& timing = context_.timing;
+  SoleSupplier& sole = need.suppliers->sole();
+  if (const std::optional<MemberId> present = if_direct(sole.member(timing, now), now)) return present;
+  sole.end_turn(timing, now);
+  std::optional<MemberId> next = surest(need, now);
+  if (!next || !random_.chance(kOriginAsSole)) next = anyone();
+  const auto is_unfit = [&](MemberId it) {
+    return is_distrusted(it, need, now) || sole.is_resting(it, timing, now);
+  };
+  for (int draws = 0; next && draws < kDrawsForTrusted && is_unfit(*next); ++draws) next = anyone();
+  sole.appoint(next, now);
+  return next;
 }
 
 // Not where our own downlink may be dropping them, and second copies would make that worse.
@@ -35,37 +51,37 @@ std::optional<MemberId> Holders::second_to(MemberId first, const Need& need, Ins
   return second == first ? std::nullopt : second;
 }
 
-// A busy neighbour's turn is always repeated. `attempts` includes the one that was refused.
-bool Holders::counts_busy(int attempts) {
-  return turn_of(attempts) > Turn::kOrigin && !random_.chance(kBusyExcused);
+// A busy neighbour's turn is repeated, but not for ever. The attempts include the one that was refused.
+bool Holders::counts_busy(const Gap& gap) {
+  if (gap.excuses >= kExcusesMax) return true;
+  return turn_of(gap.attempts) > Turn::kOrigin && !random_.chance(kBusyExcused);
 }
 
 bool Holders::is_distrusted(MemberId holder, const Need& need, Instant now) const {
   return now < context_.peer(holder).misconduct.distrusted_until || need.suppliers->has_altered(holder, now);
 }
 
+std::optional<MemberId> Holders::if_direct(std::optional<MemberId> member, Instant now) const {
+  return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
+}
+
+std::optional<MemberId> Holders::surest(const Need& need, Instant now) const {
+  return if_direct(need.origin, now) ? need.origin : if_direct(need.suppliers->claimant(), now);
+}
+
 std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Instant now) {
-  const auto if_direct = [&](std::optional<MemberId> member) {
-    return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
-  };
   const Instant lately = now - context_.timing.liveness();
-  const std::optional<MemberId> claimant = if_direct(need.suppliers->claimant());
-  const std::optional<MemberId> surest = if_direct(need.origin) ? need.origin : claimant;
-  if (need.verified_only) {
-    if (!if_direct(need.suppliers->sole(lately)))
-      need.suppliers->set_sole(surest && random_.chance(kOriginAsSole) ? surest : anyone(), now);
-    return need.suppliers->sole(lately);
-  }
-  if (if_direct(gap.holder) && backlog(*gap.holder, now) < context_.timing.round_trip_max) return gap.holder;
+  if (if_direct(gap.holder, now) && backlog(*gap.holder, now) < context_.timing.round_trip_max)
+    return gap.holder;
   // Asking the neighbours first for every part of a stream that few have would get hardly any.
-  const std::optional<MemberId> source = if_direct(need.suppliers->scarce_source(lately));
+  const std::optional<MemberId> source = if_direct(need.suppliers->scarce_source(lately), now);
   if (source && source != gap.asked &&
       (gap.attempts == 1 || (gap.attempts == 0 && random_.chance(kScarceSourceFirst))))
     return source;
   const Turn turn = turn_of(gap.attempts);
   if (turn == Turn::kNearest) return nearest(need, gap, now);
-  const std::optional<MemberId> named = turn == Turn::kOrigin     ? surest
-                                        : turn == Turn::kClaimant ? claimant
+  const std::optional<MemberId> named = turn == Turn::kOrigin     ? surest(need, now)
+                                        : turn == Turn::kClaimant ? if_direct(need.suppliers->claimant(), now)
                                                                   : std::nullopt;
   return named ? named : anyone();
 }

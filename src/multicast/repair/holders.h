@@ -34,7 +34,7 @@ class Holders {
   // Whom to ask for a lost datagram as well, if all are so far that there would be no time to ask again.
   std::optional<MemberId> second_to(MemberId first, const Need& need, Instant now) const;
   // Whether a holder's being busy should use up that attempt. It says nothing of who has the bytes.
-  bool counts_busy(int attempts);
+  bool counts_busy(const Gap& gap);
   // What we may count on a holder to send us.
   Rate rate_of(MemberId holder) const;
   Duration backlog(MemberId holder, Instant now) const {
@@ -50,6 +50,10 @@ class Holders {
   bool has_passed_over(const Gap& gap) const;
 
  private:
+  std::optional<MemberId> sole_supplier(const Need& need, Instant now);
+  std::optional<MemberId> if_direct(std::optional<MemberId> member, Instant now) const;
+  // The origin, or else who says that it has the bytes.
+  std::optional<MemberId> surest(const Need& need, Instant now) const;
   std::optional<MemberId> propose(const Need& need, const Gap& gap, Instant now);
   std::optional<MemberId> nearest(const Need& need, const Gap& gap, Instant now) const;
   std::optional<MemberId> anyone();

@@ -41,6 +41,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
       return true;
     });
     if (!job.gaps.empty()) return false;
+    next_tries_[job.origin] = job.suppliers.sole().for_next_try();
     outbox_.actions.refetched.push_back({job.origin, job.range.begin, Slice::adopt(std::move(job.bytes))});
     return true;
   });
@@ -62,6 +63,7 @@ bool Refetcher::poll(Instant now) {
     job.gaps.extend(job.range.end, now);
     job.bytes.resize(job.range.size());
     job.progressed = now;
+    job.suppliers.sole() = next_tries_[job.origin];
     started = true;
   }
   return started;

@@ -38,6 +38,8 @@ class Refetcher {
   const Context& context_;
   Outbox& outbox_;
   std::list<Job> running_, waiting_;
+  // Of each stream's last job. If its bytes prove false, others are asked for, about as many.
+  std::map<MemberId, SoleSupplier> next_tries_;
 };
 
 }  // namespace tallyrun::multicast

@@ -11,6 +11,7 @@ constexpr int kRefusalsTolerated = 50;
 // part of the uplink: once shared out equally, and once more as a pool.
 constexpr double kRefusalBytes = 16, kRefusalShare = 0.05;
 constexpr Rate kRefusalsMin{1000};
+constexpr auto kBytesPerHole = static_cast<std::size_t>(kRefusalBytes / kRefusalShare);
 
 }  // namespace
 
@@ -31,14 +32,10 @@ std::size_t RepairServer::room_for(MemberId client) {
   return std::clamp(bytes_ == waiting ? limit : (limit - bytes_) / 2, little, context_.answer_bytes_max());
 }
 
-bool RepairServer::affords_refusal(MemberId client, Instant now) {
+bool RepairServer::admits_request(MemberId from, Instant now) {
   const Rate pool = std::max(context_.report.uplink * kRefusalShare, kRefusalsMin);
   const Rate own = pool / static_cast<double>(context_.group.members.size());
-  return requests_.spend(client, kRefusalBytes, own, pool, context_.timing.liveness(), now);
-}
-
-bool RepairServer::admits_request(MemberId from, Instant now) {
-  if (affords_refusal(from, now)) return true;
+  if (requests_.spend(from, kRefusalBytes, own, pool, context_.timing.liveness(), now)) return true;
   clients_[from].flooded_at = now;
   conduct_.of(from).on_excess_request(now);
   return false;
@@ -55,7 +52,7 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   const std::size_t bytes_max = floods ? kSmallDatagrams * context_.datagram_bytes : kRequestBytesMax;
   if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= bytes_max) {
     refusals = std::max(0, refusals - 2);
-    return serve(from, request, room, now);
+    return serve(from, request, room);
   }
   if (++refusals > kRefusalsTolerated) conduct_.of(from).on_excess_request(now);
   outbox_.send(from, Lack{origin, request.range, /*busy=*/true});
@@ -66,7 +63,7 @@ void RepairServer::put_off(MemberId from, const Request& request) {
 }
 
 // Every byte of the range is answered: from the store, unverified, or with a Lack.
-void RepairServer::serve(MemberId client, const Request& request, std::size_t bytes_max, Instant now) {
+void RepairServer::serve(MemberId client, const Request& request, std::size_t bytes_max) {
   const MemberId origin = request.origin;
   const Range range = request.range.within({0, request.range.begin + bytes_max});
   if (range != request.range)
@@ -75,20 +72,24 @@ void RepairServer::serve(MemberId client, const Request& request, std::size_t by
   const Inflow& inflow = reassembler_.stream(origin).inflow;
   read(client, origin, range.within({0, inflow.accepted()}));
   Range rest = range.within({inflow.accepted(), range.end});
-  if (!request.verified_only) rest.begin = serve_unverified(client, origin, rest, now);
+  if (!request.verified_only) rest.begin = serve_unverified(client, origin, rest);
   if (!rest.empty()) outbox_.send(client, Lack{origin, rest});
 }
 
-// A member can leave crumbs of any stream here, and each draws an answer and a refusal. So every hole is
-// charged as a request, and a range gets only so many answers as the smallest blocks would need.
-Offset RepairServer::serve_unverified(MemberId client, MemberId origin, Range range, Instant now) {
+// A member can leave crumbs of any stream here, and each draws an answer and a refusal, for which the asker
+// is not to blame. So a hole beyond the first must be paid for by the bytes before it, and a range gets only
+// so many answers as the smallest blocks would need.
+Offset RepairServer::serve_unverified(MemberId client, MemberId origin, Range range) {
   Offset answered = range.begin;
   std::size_t answers_left = 2 + 2 * range.size() / kAnswerBytes;
+  std::size_t credit = kBytesPerHole;
   reassembler_.stream(origin).inflow.for_each_held(range, [&](Offset offset, const Slice& bytes) {
     if (offset > answered) {
-      if (!affords_refusal(client, now)) return false;
+      if (credit < kBytesPerHole) return false;
+      credit -= kBytesPerHole;
       outbox_.send(client, Lack{origin, {answered, offset}});
     }
+    credit += bytes.size();
     answered = offset + bytes.size();
     // A copy, since a part would keep its whole block alive, also once that is no longer counted.
     answer(client, {Leg::kUnverifiedRepair, origin, {offset, Slice::copy_of(bytes.view())}});

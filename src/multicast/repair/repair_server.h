@@ -46,10 +46,9 @@ class RepairServer {
   };
 
   std::size_t room_for(MemberId client);
-  bool affords_refusal(MemberId client, Instant now);
-  void serve(MemberId client, const Request& request, std::size_t bytes_max, Instant now);
+  void serve(MemberId client, const Request& request, std::size_t bytes_max);
   // Returns how far it has answered.
-  Offset serve_unverified(MemberId client, MemberId origin, Range range, Instant now);
+  Offset serve_unverified(MemberId client, MemberId origin, Range range);
   void read(MemberId client, MemberId origin, Range range);
   void answer(MemberId to, Answer answer);
   void account(MemberId client, std::ptrdiff_t bytes);

@@ -32,6 +32,20 @@ TEST_F(Answers, OfCrumbsKeepToTheirMemoryAndDrawFewRefusals) {
   EXPECT_EQ(std::ranges::max(lacks, {}, [](const Lack& lack) { return lack.range.end; }).range.end, kEnd);
 }
 
+TEST_F(Answers, OfAnothersCrumbsAreNotHeldAgainstWhoAsks) {
+  constexpr Offset kEnd = 200'000;
+  context.report.uplink = Rate::megabits(10);
+  const Bytes crumb(1);
+  for (Offset offset = 1000; offset < kEnd; offset += 2)
+    reassembler.on_chunk(kCarol, Chunk{Leg::kFanOut, kCarol, offset, crumb}, kStart);
+  for (int request = 0; request < 100; ++request) {
+    ASSERT_TRUE(server.admits_request(kBob, kStart));
+    server.on_request(kBob, {kCarol, {1000, kEnd}}, kStart);
+    while (server.has_train()) server.next_train();
+  }
+  EXPECT_FALSE(context.peer(kBob).misconduct.is_strained(kStart));
+}
+
 TEST_F(Answers, ThatWaitDoNotKeepAVoidedBlockAlive) {
   const Bytes block = block_of(200'000);
   reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, 0, ByteView{block}}, kStart);

@@ -30,7 +30,10 @@ constexpr int kBackOffSteps = 12, kSlacksMax = 5;
 
 void Requester::put_off(Gap& gap, bool holder_busy, Instant now) {
   gap.asked.reset();
-  if (holder_busy && !holders_.counts_busy(gap.attempts)) gap.attempts = std::max(1, gap.attempts - 1);
+  if (holder_busy && !holders_.counts_busy(gap)) {
+    gap.attempts = std::max(1, gap.attempts - 1);
+    ++gap.excuses;
+  }
   // If a second holder lacks it as well, it is probably still on its way to all of us.
   gap.due =
       now +
@@ -65,7 +68,7 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
     gaps.change_while(lack.range, is_refused, [&](Gap& gap) {
       bytes += static_cast<double>(gap.range.size());
       put_off(gap, lack.busy, now);
-      if (!lack.busy) suppliers.on_lack(from, is_large, now);
+      if (!lack.busy) suppliers.on_lack(from, gap.range.begin == gaps.first_missing(), is_large, now);
     });
   };
   if (reassembler_.has_stream(lack.origin))
@@ -224,6 +227,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const Instant due = now + patience_with(*holder, gap, now);
   want.gaps->change(range, [&](Gap& asked) {
     asked = {asked.range, due, gap.attempts + 1, holder, now, asked.asked ? asked.asked : asked.asked_before};
+    asked.excuses = gap.excuses;
     if (second) asked.asked_before = second;
   });
   due_ = std::min(due_, due);
