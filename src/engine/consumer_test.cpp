@@ -194,8 +194,9 @@ TEST_F(Consumer, DoesNotGoBackWithAnOldDiskBecauseItsKeeperWasWiped) {
   EXPECT_TRUE(IsFailedPrecondition(resume(0))) << resume(0);
 }
 
-TEST_F(Consumer, NoneIsSuspectedWhileEveryMajorityHasAWitness) {
-  begin(5);
+// Any three peers may have kept a note. One of them may lie, and one is wiped too.
+TEST_F(Consumer, NoneIsSuspectedWhileEveryMajorityHasAnHonestWitness) {
+  begin(6);
   network->run(2s);
   for (const std::size_t node : {3, 4}) network->wipe(node);
   network->start(3);

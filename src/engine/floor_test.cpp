@@ -130,10 +130,11 @@ TEST_F(Floor, OfAFounderThatWasAloneServesItsFirstPeer) {
   EXPECT_TRUE(network->run_until_read({0, 1}, 0, {"b"}, {2}));
 }
 
-TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernors) {
+// Until m7 starts, nobody knows whether it holds the batch.
+TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernorsWhileAMemberIsSilent) {
   begin(2);
   enact(0, [](ledger::Roster& roster) {
-    while (roster.members.size() < 7) roster.members.push_back(test_member(roster.members.size()));
+    while (roster.members.size() < 8) roster.members.push_back(test_member(roster.members.size()));
   });
   for (std::size_t joiner = 2; joiner < 7; ++joiner) {
     network->add_node();
@@ -147,7 +148,10 @@ TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernors) {
     roster.members[0].floor = encode((*network)[1].checkpoint(member_at(0), false).value());
   });
   network->save(0, 2, "b");
-  EXPECT_TRUE(network->run_until_read({2, 6}, 0, {"b"}, {2}));
+  EXPECT_TRUE(network->run_until_read({6}, 0, {"b"}, {2}));
+  network->add_node();
+  network->start(7);
+  EXPECT_TRUE(network->run_until_read({2}, 0, {"b"}, {2}));
 }
 
 TEST_F(Floor, IsNotTrimmedBeforeANodesOwnNewConsumerHasPassedIt) {
