@@ -141,7 +141,8 @@ std::vector<Bytes> examples() {
   const std::vector<std::vector<Bytes>> stories{
       {say(query), say(ChainReply{query, true, end.seal, 1000, 2, next, 3}), say(Fork{own.seal, end.seal})},
       {say(crowd), say(Confirmations{7, {{honest, 2}}, true}), say(Endorsement{})},
-      {say(FragmentRequest{}), say(RosterDigest{1}), say(IncarnationQuery{1}), say(IncarnationEnd{1, 1})},
+      {say(FragmentRequest{}), say(RosterDigest{1}), say(IncarnationQuery{1}), say(IncarnationEnd{1, 1}),
+       say(ReleasesQuery{}), say(ReleasesReply{{}, true, {1, 2}})},
       {frame(multicast::Chunk{multicast::Leg::kFanOut, liar, own.tip.offset, block.bytes.view()}),
        frame(multicast::Request{honest, {0, 1000}}), frame(multicast::Have{honest, 1000})},
       offer({.roster_version = 2}, encode(*past().roster)),

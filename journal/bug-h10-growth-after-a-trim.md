@@ -3,14 +3,20 @@
 **How it showed.** A founder that had trimmed alone was given a second member. Its floor had one signature and now needed two, so the newcomer never
 took its stream, and not even its own ledger read on. And where a stream did wait for the governors, the log could fail to say so.
 
-**Fix.** The only peer of a lone founder takes that founder's floor on its word, while it holds nothing of the stream. That erases nothing, and there is
-nobody else to ask. The warning was lost because each copy of a lower floor that counted made the node forget the higher one that did not. It no longer does.
+The same befell every network that grew until a floor's holders were under a weak quorum.
 
-**Tests.** `Floor.OfAFounderThatWasAloneServesItsFirstPeer`, `Floor.ThatDoesNotCountIsLoggedThoughAPeerHasALowerOneThatDoes`.
+**A wrong fix.** At first the only peer of a lone founder took that founder's floor on its word, while it held nothing of the stream. But so did a peer that had been wiped: it skipped
+batches that it had once delivered, and added its signature.
 
-**Cost.** In a network that has grown from one to two, the founder can make a new or wiped peer skip the founder's own batches. Its readers get an error.
-`KnownIssue.AWipedNodeTakesALoneFoundersFloorOnThatOneSignature` shows that, and is expected to fail.
+**The fix.** `EldersWord`. A voter that joined later takes a floor with too few signatures, and signs it, only if nobody could know better. All its elders among the voters have signed; every other member has
+signed, or says that it holds nothing of the stream; and it has never held any of it, nor lost a disk. So one honest elder, or one honest holder, prevents a false floor. Without either, no
+honest node can tell a false floor from a true one, and none has a batch to lose.
 
-**Still open.** A network that grows until a floor's holders are under a weak quorum waits for `tallyrun roster floor`, as
-`KnownIssue.GrowthPastAFloorsQuorumStopsItsStreamAtTheNewcomers` shows. Counting the floor under the older roster would let under a third of the present
-voters make newcomers skip, and sign for it. The roster that adds the members would have to carry the floors.
+A roster that carries the floors was the other way. But they move while the governors sign, so the newcomers would often find them out of date.
+
+The warning was lost because each copy of a lower floor that counted made the node forget the higher one that did not. It no longer does.
+
+**The tests.** The suite `Growth`, `Floor.OfAFounderThatWasAloneServesItsFirstPeer`, and `Floor.ThatDoesNotCountIsLoggedThoughAPeerHasALowerOneThatDoes`.
+
+**The cost.** The `custody` record lists the streams that the node has ever held. Such a stream waits until every member has answered. It still needs `tallyrun roster floor` if one never does,
+or if a newcomer loses its disk before enough signatures exist.

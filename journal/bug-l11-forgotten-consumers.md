@@ -18,5 +18,15 @@ only where a witness may be false.
 also if the node had no consumers. Among three members, one peer that cannot speak is enough for that. Whoever holds a member's retired key can
 make it doubt its cursors at a start, which costs errors and no data.
 
-**Still open.** A hostile witness can withhold the note. That hides a consumer only if every honest member that kept it is lost too (But 14):
-`KnownIssueWithALiar.AConsumerIsForgottenIfOneKeeperIsWipedAndTheOtherLies`.
+**A witness may lie.** One witness in each majority was too few: a hostile one shows an older note, and if the other keeper was wiped too, the consumer was
+taken for new. Each majority must now have more witnesses than the roster may have hostile members, `(n - 1) / 3`:
+`ConsumerBesideALiar.IsNotForgottenIfOneKeeperIsWipedAndTheOtherLies`. No smaller number will do. To the node, that run looks just like one in which
+all are honest and there was no consumer. Always failing closed would be simpler still, but every replaced disk would then stop all trimming until an operator acts.
+
+**What that costs.** Among four, five or seven members, one peer that is waived, wiped too, lately removed or lying now leaves the node with `(lost)`. Among six it takes two, and among
+sixty eleven. The node still recovers and saves by itself, and no governor is needed.
+
+### What cannot be mended
+
+Among five, restore an old copy of a disk, wipe one keeper of its later note, and let the other show the earlier one. The node then hears just what it hears after a loss of power
+on its current disk, if one hostile member pretends to be wiped. It cannot doubt in the first run without doubting in the second, and no member may make a node doubt a current disk (But 14).

@@ -17,5 +17,24 @@ Two items of H18 were mended with it. The client libraries took "at most 64 cons
 **Cost.** A member confirms a floor up to one background sync later, which is a second among sixty. The `custody` record has a sequence for each
 stream. Creating a consumer without a cursor, and resuming one after a restart or a fresh commit, need a majority. Into a pipe, `tail --consumer` waits for its reader after each batch.
 
-**Still open.** A hostile origin can keep a signed floor back until a member has lost its disk, and with it what it had released (But 12):
-`KnownIssueWithALiar.AFloorThatWasSignedBeforeAWipeAndShownAfterItPassesANewConsumer`.
+## A floor that is signed and not shown
+
+A hostile origin kept a signed floor back until a member had lost its disk, and with it what it had released. A new consumer's commit succeeded there, and then the others trimmed.
+A member that had just joined was open to the same.
+
+**The fix.** A voter signs only what *every* member has released. So any honest voter's own record bounds every floor, shown or not. A node that is new or has recovered asks the voters,
+and takes the highest of the f + 1 lowest answers: no liar can lower that, nor raise it while f + 1 honest voters answer. It passes that on when it is asked in turn, so disks may be lost one after
+another. A commit waits for it. And a voter forgets the confirmation of a member that is out of its reach, which may have recovered without it.
+
+Asking what the voters have *signed* would be more exact, but the only honest signer may be the lost disk. Taking all that exists for released would need no message, but no node knows how much a hostile origin has.
+
+**The tests.** The suite `ConsumerBesideALiar`, first `ConsumerBesideALiar.IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownAfterIt`.
+
+**The cost.** Two messages, and a section of the `custody` record. After a recovery or a first start, commits wait for one exchange with the voters, and get `UNAVAILABLE` while fewer than f + 1 know and one is silent.
+A consumer that is a whole retention behind when its disk is lost may get `OUT_OF_RANGE` although its hold was kept, until it has passed the proposal that the others had agreed to.
+If no more than f honest voters know, a liar can cause that answer for every commit, until it is removed. The commits are stored all the same.
+
+### What cannot be mended
+
+Let every honest voter lose its disk at once, and a hostile origin then hand out its blocks again. In one run it had a floor signed before, and in another it had none. No honest disk differs
+between the two, and the floor may lie at any height. So a node that refused the hold in the first run would have to refuse every hold for ever (But 12).

@@ -79,6 +79,13 @@ TEST(Message, OfHoldingsFitsWithAllItsStreams) {
   EXPECT_LE(encode(holdings).size(), streams::kMessageBytesMax);
 }
 
+TEST(Message, OfReleasesFitsWithAllItsStreams) {
+  const Message reply = ReleasesReply{member_at(UINT16_MAX), true,
+                                      std::vector<ledger::Sequence>(ReleasesReply::kStreamsMax, UINT64_MAX)};
+  expect_round_trip_and_no_prefix(reply, parse_message);
+  EXPECT_LE(encode(reply).size(), streams::kMessageBytesMax);
+}
+
 TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
   Confirmations confirmations{.salt = UINT64_MAX};
   while (confirmations.proposals.size() < Confirmations::kStreamsMax)
@@ -92,14 +99,14 @@ TEST(Memory, SurvivesEncoding) {
   memory.continuity = {1, {member_at(2)}, true};
   memory.peers = {{4, 5, true, true, true, kAttestation}, {.claimed = kAttestation}};
   memory.forks[kOrigin] = kFork;
-  memory.ages = {11h, 1h, {{17s, {18, 19}}}};
+  memory.ages = {11h, 1h, {{17s, {18, 19}}}, {kOrigin}};
   memory.waypoints = {{waypoint}, waypoint};
   memory.left_behind[kOrigin] = kFork.one;
   memory.consumers.named["ledger"] = {{{{kOrigin, {8, {9}}}}}, Scope::kNamedStreams, {kOrigin}};
   memory.consumers.lost = {10};
-  memory.consumers.released[kOrigin] = 20;
+  memory.releases = {{{kOrigin, 20}}, ReleaseMemory::Sequences{{kOrigin, 21}}};
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 6640663222111160565U)
+  EXPECT_EQ(fingerprint(encode(memory)), 15107773814962092118U)
       << "the format has changed, and so must the disk's version";
 }
 

@@ -37,6 +37,8 @@ void Coordinator::follow_roster(Instant now) {
   parts_.spread.follow_roster();
   parts_.handover.follow_roster();
   parts_.floors.follow_roster(now);
+  parts_.releases.follow_roster();
+  parts_.elders_word.follow_roster();
   parts_.floor_fetcher.follow_roster();
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
@@ -110,6 +112,8 @@ void Coordinator::tick(Instant now) {
   parts_.floor_fetcher.tick(now);
   parts_.trimmer.tick(now);
   if (service_.has_begun()) {
+    parts_.releases.tick(now);
+    parts_.elders_word.tick(now);
     parts_.proposer.tick(now);
     parts_.voter.set_proposal(context_.self, parts_.proposer.proposal());
     parts_.voter.tick(now);
@@ -188,7 +192,7 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
   parts_.voter.on_note(peer, note, now);
   parts_.startup.on_note(peer, note, now);
   if (!service_.has_begun()) parts_.recollection.on_note(peer, note);
-  if (parts_.recollection.take_rumour()) parts_.consumers.on_recovered({custody::kAnyConsumer}, now);
+  if (parts_.recollection.take_rumour()) parts_.doubt_holds({custody::kAnyConsumer}, now);
   // A note that does not know of this start may be older than what was delivered before it.
   const bool is_fresh = note.promised == parts_.startup.incarnation();
   parts_.incarnation_ends.on_note(peer, note, (is_fresh || note.claim) && parts_.agreement.is_current(now),

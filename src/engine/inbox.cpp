@@ -16,9 +16,9 @@ using Purpose = PeerJobs::Purpose;
 constexpr std::size_t kBacklogMax = 16, kBacklogMaxForNotes = 2 * kBacklogMax;
 
 Purpose purpose_of(const Message& message) {
-  const bool asks = std::holds_alternative<ChainQuery>(message) ||
-                    std::holds_alternative<IncarnationQuery>(message) ||
-                    std::holds_alternative<HoldingsQuery>(message);
+  const bool asks =
+      std::holds_alternative<ChainQuery>(message) || std::holds_alternative<IncarnationQuery>(message) ||
+      std::holds_alternative<HoldingsQuery>(message) || std::holds_alternative<ReleasesQuery>(message);
   return asks ? Purpose::kQuestion : Purpose::kNews;
 }
 
@@ -97,6 +97,12 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       },
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
       [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
+      [&](const ReleasesQuery& query) {
+        if (in_service) parts_.releases.on_query(peer, query);
+      },
+      [&](const ReleasesReply& reply) {
+        if (in_service) parts_.releases.on_reply(peer, reply, now);
+      },
       [&](const IncarnationEnd& reply) { parts_.incarnation_ends.on_reply(peer, reply, now); }};
   std::visit(handlers, message);
 }
@@ -113,6 +119,7 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.revocations.on_chain_reply(peer, reply, now);
   parts_.fork_detector.on_chain_reply(peer, reply);
   disputes_.on_chain_reply(peer, reply, now);
+  parts_.elders_word.on_chain_reply(peer, reply);
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
 }
 

@@ -53,12 +53,17 @@ void Parts::endorse(MemberId origin, const custody::Endorsement& endorsement, In
                          : outbox.send(origin, endorsement);
 }
 
+void Parts::doubt_holds(const std::set<custody::ConsumerTag>& remembered, Instant now) {
+  consumers.on_recovered(remembered, now);
+  releases.on_recovered(now);
+}
+
 void Parts::on_settling(custody::Startup::Verdict verdict, Instant now) {
   using enum custody::Startup::Verdict;
   if (verdict == kUnproven && !recollection.would_know_of_old_disk())
-    consumers.on_recovered({custody::kAnyConsumer}, now);
+    doubt_holds({custody::kAnyConsumer}, now);
   if (verdict != kOld) return;
-  consumers.on_recovered(recollection.consumers(), now);
+  doubt_holds(recollection.consumers(), now);
   ages.on_recovered(now);
   proposer.on_recovered(now);
 }

@@ -33,6 +33,8 @@ struct Parts {
 
   // The roster in force, as the multicast needs it.
   multicast::Group group() const;
+  // The disk may have forgotten what the node has promised its consumers, and the voters.
+  void doubt_holds(const std::set<custody::ConsumerTag>& remembered, Instant now);
 
   const Events events;
   std::unique_ptr<store::Archive> archive;
@@ -72,14 +74,17 @@ struct Parts {
   custody::Spread spread{context, retries, saver};
   custody::Ages ages{context, keeper};
   custody::Floors floors{context};
-  custody::Consumers consumers{context, outbox, keeper, floors};
-  custody::FloorFetcher floor_fetcher{context, outbox, downloads, agreement, floors};
+  custody::Releases releases{context, outbox, keeper, floors};
+  custody::Consumers consumers{context, outbox, keeper, releases};
+  custody::EldersWord elders_word{context, ages, floors};
+  custody::FloorFetcher floor_fetcher{context, outbox, downloads, agreement, floors, elders_word};
   custody::Proposer proposer{context, random, keeper, saver, spread, consumers, ages, floors};
   custody::Voter voter{context,
                        outbox,
                        random,
                        keeper,
                        consumers,
+                       releases,
                        ages,
                        downloads,
                        floors,

@@ -55,10 +55,19 @@ struct NamedCursor {
 
 struct ConsumerMemory {
   std::map<std::string, NamedCursor> named;
-  std::set<ConsumerTag> lost;                     // with a disk, and not back yet
-  std::map<MemberId, ledger::Sequence> released;  // by origin: the node has agreed to trim what lies before
+  std::set<ConsumerTag> lost;  // with a disk, and not back yet
 
   bool operator==(const ConsumerMemory&) const = default;
+};
+
+struct ReleaseMemory {
+  using Sequences = std::map<MemberId, ledger::Sequence>;  // by origin
+
+  Sequences own;  // the node has agreed to trim what lies before
+  // What may have been agreed on a lost disk, or before it joined. Nothing until the voters have said.
+  std::optional<Sequences> inherited = Sequences{};
+
+  bool operator==(const ReleaseMemory&) const = default;
 };
 
 // How far this node had synced the streams at some time.
@@ -77,6 +86,7 @@ struct AgeMemory {
   Duration uptime{};
   Duration recovered_at{};          // the uptime at the end of the last recovery
   std::vector<Snapshot> snapshots;  // the oldest first
+  std::set<MemberId> ever_held;     // the streams of which it has had a block, or may have on a lost disk
 
   bool operator==(const AgeMemory&) const = default;
 };
@@ -96,6 +106,7 @@ struct Memory {
   ContinuityMemory continuity;                   // Continuity
   std::vector<PeerMemory> peers;                 // Fences; by member
   ConsumerMemory consumers;                      // Consumers
+  ReleaseMemory releases;                        // Releases
   std::map<MemberId, Fork> forks;                // ForkDetector
   AgeMemory ages;                                // Ages
   WaypointMemory waypoints;                      // Proposer

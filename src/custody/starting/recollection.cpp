@@ -60,10 +60,10 @@ std::size_t Recollection::count_witnesses(const ledger::Roster& roster) const {
   });
 }
 
-// This node is part of each, and is no witness itself.
+// This node is part of each, and is no witness itself. A hostile witness may show an older attestation.
 bool Recollection::has_witness_in_every_majority(const ledger::Roster& roster) const {
-  const std::size_t witnesses = count_witnesses(roster);
-  return 2 * (roster.members.size() - witnesses) <= roster.members.size();
+  const std::size_t members = roster.members.size(), hostile_max = (members - 1) / 3;
+  return 2 * (members - count_witnesses(roster) + hostile_max) <= members;
 }
 
 }  // namespace tallyrun::custody

@@ -9,8 +9,8 @@ namespace tallyrun::custody {
 // Which named consumers a starting node has had, by the attestations that its peers hand back.
 //
 // A confirmed consumer is in an attestation that some majority has synced, but nobody knows which majority.
-// So the list is whole only if every majority that may have confirmed one has a witness: a member that has
-// answered, has kept its memory, and shows nothing that cannot be verified.
+// So the list is whole only if every majority that may have confirmed one has more witnesses than may be
+// hostile. A witness has answered, has kept its memory, and shows nothing that cannot be verified.
 class Recollection {
  public:
   Recollection(const Context& context, const OwnMemory& disk) : context_{context}, on_disk_{disk.counter} {}

@@ -119,9 +119,26 @@ struct Holdings {
   bool operator==(const Holdings&) const = default;
 };
 
-using Message =
-    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, Endorsement,
-                 RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery, Holdings>;
+// To a voter, from a member that is new or has lost its disk: "How far may these streams be trimmed?"
+struct ReleasesQuery {
+  MemberId first{};
+
+  bool operator==(const ReleasesQuery&) const = default;
+};
+
+struct ReleasesReply {
+  static constexpr std::size_t kStreamsMax = 96;
+
+  MemberId first{};
+  bool is_known = false;
+  std::vector<ledger::Sequence> safe_from;  // of that origin, and of those with the next ids
+
+  bool operator==(const ReleasesReply&) const = default;
+};
+
+using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
+                             Endorsement, RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery,
+                             Holdings, ReleasesQuery, ReleasesReply>;
 
 Bytes encode(const Message& message);
 std::optional<Message> parse_message(ByteView bytes);

@@ -15,12 +15,14 @@ class Ages {
   void tick(Instant now);
   // The stream ends at this height now. Whatever comes after it is new, even at a height that it once had.
   void on_end(MemberId origin, std::uint64_t height);
-  void on_recovered(Instant now) { memory_.change(now).recovered_at = memory_.latest().uptime; }
+  void on_recovered(Instant now);
 
   // The blocks up to this height were synced here at least the roster's retention ago.
   std::uint64_t height_past_retention(MemberId origin) const;
   // Whether the node is new or has recovered within the retention. It may then have fetched old blocks.
   bool has_short_memory() const;
+  // Any block of that stream, now or ever, on this disk or on one that is lost.
+  bool may_have_held(MemberId origin) const;
 
  private:
   void take_snapshot(AgeMemory& memory) const;

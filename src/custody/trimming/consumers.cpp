@@ -47,11 +47,6 @@ ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) {
   return passed;
 }
 
-ledger::Sequence released_in(const ConsumerMemory& memory, MemberId origin) {
-  const auto found = memory.released.find(origin);
-  return found == memory.released.end() ? ledger::kFirstSequence : found->second;
-}
-
 absl::Status not_found(const std::string& name) {
   return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
 }
@@ -91,12 +86,13 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
 
 // A stream that is trimmed already, and that the commit does not name, is no news: its reader gets a fault.
 absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor& committed) const {
+  if (!releases_.is_known())
+    return absl::UnavailableError("too few voters have said how far the streams may be trimmed already");
   const auto found = memory_.latest().named.find(name);
   if (found == memory_.latest().named.end()) return absl::OkStatus();
   for (const MemberId origin : all_streams()) {
     const std::optional<ledger::Sequence> hold = hold_of(found->second, origin);
-    const ledger::Sequence safe_from =
-        std::max(released_in(memory_.latest(), origin), floors_.known(origin).checkpoint.tip.next_sequence);
+    const ledger::Sequence safe_from = releases_.safe_from(origin);
     if (!hold || *hold >= safe_from || found->second.in_doubt.contains(origin)) continue;
     if (!committed.positions.contains(origin) && *hold < context_.archive.extent(origin).begin.next_sequence)
       continue;
@@ -136,7 +132,7 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
   auto on_confirmed = [this, name, cursor, on_done = std::move(on_done)](const absl::Status& status) mutable {
     on_done(status.ok() ? check_hold(name, cursor) : status);
   };
-  await(next_counter(), std::move(on_confirmed), now);
+  await(next_counter(), /*holds=*/true, std::move(on_confirmed), now);
 }
 
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
@@ -152,7 +148,7 @@ void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
     return on_done(not_found(name));
   }
   hurry_ = true;
-  await(next_counter(), std::move(on_done), now);
+  await(next_counter(), /*holds=*/false, std::move(on_done), now);
 }
 
 void Consumers::resume(const std::string& name, const Interest& interest, OnResumed on_resumed, Instant now) {
@@ -189,19 +185,20 @@ void Consumers::resume(const std::string& name, const Interest& interest, OnResu
   auto on_confirmed = [cursor, on_resumed = std::move(on_resumed)](const absl::Status& status) {
     status.ok() ? on_resumed(cursor) : on_resumed(status);
   };
-  await(counter, std::move(on_confirmed), now);
+  await(counter, /*holds=*/false, std::move(on_confirmed), now);
 }
 
-void Consumers::await(std::uint64_t counter, OnDone on_done, Instant now) {
+void Consumers::await(std::uint64_t counter, bool holds, OnDone on_done, Instant now) {
   if (unconfirmed_.size() >= kCallsWaitingMax) return on_done(absl::UnavailableError("too many calls wait"));
-  unconfirmed_.push_back({counter, now + context_.periods.lease(), std::move(on_done)});
+  unconfirmed_.push_back({counter, holds, now + context_.periods.lease(), std::move(on_done)});
 }
 
 void Consumers::confirm(std::uint64_t counter, Instant now) {
   confirmed_ = counter;
   for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
     Change& change = unconfirmed_.front();
-    if (change.counter > counter && now < change.deadline) return;
+    const bool waits = change.counter > counter || (change.holds && !releases_.is_known());
+    if (waits && now < change.deadline) return;
     change.on_done(
         change.counter <= counter
             ? absl::OkStatus()
@@ -258,12 +255,5 @@ std::vector<ConsumerTag> Consumers::tags() const {
 ledger::Sequence Consumers::passed(MemberId origin) const {
   return std::min(passed_in(memory_.stored(), origin), passed_in(memory_.latest(), origin));
 }
-
-void Consumers::release(MemberId origin, ledger::Sequence next, Instant now) {
-  if (next > released_in(memory_.latest(), origin))
-    memory_.change(now + context_.periods.background()).released[origin] = next;
-}
-
-ledger::Sequence Consumers::released(MemberId origin) const { return released_in(memory_.stored(), origin); }
 
 }  // namespace tallyrun::custody

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "custody/keeping/keeper.h"
-#include "custody/trimming/floors.h"
+#include "custody/trimming/releases.h"
 
 namespace tallyrun::custody {
 
@@ -16,8 +16,8 @@ namespace tallyrun::custody {
 // Such a stream is held from its beginning, and is not resumed by name.
 class Consumers {
  public:
-  Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory, const Floors& floors)
-      : context_{context}, outbox_{outbox}, memory_{memory}, floors_{floors} {}
+  Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory, const Releases& releases)
+      : context_{context}, outbox_{outbox}, memory_{memory}, releases_{releases} {}
 
   // Engine says what these answer. An enrolment is a commit that nobody waits for.
   absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
@@ -41,15 +41,11 @@ class Consumers {
   std::vector<ConsumerTag> tags() const;
   // The first sequence that some consumer has not passed, or would not have after a crash.
   ledger::Sequence passed(MemberId origin) const;
-  // The node is about to agree that the batches before `next` may go. It cannot take that back, so it
-  // remembers, and confirms no hold on them any more.
-  void release(MemberId origin, ledger::Sequence next, Instant now);
-  // As far as that is stored.
-  ledger::Sequence released(MemberId origin) const;
 
  private:
   struct Change {
     std::uint64_t counter = 0;
+    bool holds = false;  // so its answer depends on what has been released
     Instant deadline;
     OnDone on_done;
   };
@@ -65,12 +61,12 @@ class Consumers {
   bool is_lost(const std::string& name) const;
   std::set<MemberId> all_streams() const;
   std::uint64_t next_counter() const { return memory_.keeper().latest().own.counter + 1; }
-  void await(std::uint64_t counter, OnDone on_done, Instant now);
+  void await(std::uint64_t counter, bool holds, OnDone on_done, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
   Kept<&Memory::consumers> memory_;
-  const Floors& floors_;
+  const Releases& releases_;
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;
   std::uint64_t confirmed_ = 0;  // zero until a majority has heard this start

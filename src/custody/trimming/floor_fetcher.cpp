@@ -51,7 +51,8 @@ void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now)
     if (countersignature.of == digest && !floor.counts(*context_.roster))
       floor.signatures.emplace(voter, countersignature.signature);
   }
-  if (!floor.counts(*context_.roster) && !is_of_lone_founder(floor)) {
+  if (!floor.counts(*context_.roster)) {
+    elders_word_.on_shown(floor);
     unproven.is_shown = true;
     if (floor.checkpoint.tip.height > unproven.shown.height) unproven.shown = floor.checkpoint.tip;
     unproven.is_held |= holder == context_.self;
@@ -63,16 +64,6 @@ void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now)
   if (holder == context_.self) return;
   if (floor.checkpoint.tip.height > floors_.height(origin)) asked_.erase(origin);
   floors_.add(std::move(floor), now);
-}
-
-// A founder that was alone has trimmed on its own signature, and its first peer has nobody else to ask. That
-// word erases nothing, since the peer holds none of the stream yet.
-bool FloorFetcher::is_of_lone_founder(const ledger::Floor& floor) const {
-  const MemberId origin = floor.checkpoint.origin;
-  const ledger::Roster& first = *context_.roster->chain().front();
-  return context_.peers == std::vector{origin} && first.members.size() == 1 &&
-         first.find(origin) != nullptr && floor.signatures.contains(origin) &&
-         context_.archive.extent(origin).end.height == 0;
 }
 
 void FloorFetcher::follow_roster() {

@@ -4,7 +4,7 @@
 
 #include "custody/talking/downloads.h"
 #include "custody/talking/roster_agreement.h"
-#include "custody/trimming/floors.h"
+#include "custody/trimming/elders_word.h"
 
 namespace tallyrun::custody {
 
@@ -14,8 +14,13 @@ namespace tallyrun::custody {
 class FloorFetcher {
  public:
   FloorFetcher(const Context& context, Outbox& outbox, Downloads& downloads, const RosterAgreement& agreement,
-               Floors& floors)
-      : context_{context}, outbox_{outbox}, downloads_{downloads}, agreement_{agreement}, floors_{floors} {}
+               Floors& floors, EldersWord& elders_word)
+      : context_{context},
+        outbox_{outbox},
+        downloads_{downloads},
+        agreement_{agreement},
+        floors_{floors},
+        elders_word_{elders_word} {}
 
   void on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now);
   void on_fetched(MemberId holder, MemberId origin, ByteView document);
@@ -44,13 +49,13 @@ class FloorFetcher {
 
   void check(MemberId holder, ledger::Floor floor);
   void on_checked(MemberId holder, ledger::Floor floor, Instant now);
-  bool is_of_lone_founder(const ledger::Floor& floor) const;
 
   const Context& context_;
   Outbox& outbox_;
   Downloads& downloads_;
   const RosterAgreement& agreement_;
   Floors& floors_;
+  EldersWord& elders_word_;
   std::map<MemberId, std::set<MemberId>> asked_;  // by origin: who has sent a copy within this lease
   std::map<MemberId, Unproven> unproven_;         // by origin
   Instant ask_again_at_ = kLongAgo;

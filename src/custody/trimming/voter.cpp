@@ -5,14 +5,16 @@ namespace tallyrun::custody {
 // After a start, the same height may be of another history, and the member may have forgotten what it has
 // released.
 void Voter::on_note(MemberId origin, const Note& note, Instant now) {
-  if (note.claim && !note.claim->settled) {
-    for (auto& [stream, proposal] : proposals_) proposal.confirmed_by.erase(origin);
-  }
+  if (note.claim) forget_confirmations_of(origin);
   const std::uint64_t height = note.claim ? 0 : note.proposal;
   const auto held = proposals_.find(origin);
   if (held != proposals_.end() && held->second.checkpoint.tip.height == height) return;
   proposals_.erase(origin);
   if (height > 0) downloads_.fetch({Subject::Kind::kProposal, origin}, origin, floors_.size_max(origin), now);
+}
+
+void Voter::forget_confirmations_of(MemberId member) {
+  for (auto& [origin, proposal] : proposals_) proposal.confirmed_by.erase(member);
 }
 
 void Voter::on_fetched(MemberId origin, ByteView document) {
@@ -69,7 +71,7 @@ ledger::Sequence Voter::releasable(MemberId origin) const {
 
 ledger::Sequence Voter::spared(MemberId origin) const {
   const ledger::Sequence floor = floors_.known(origin).checkpoint.tip.next_sequence;
-  return std::min(releasable(origin), std::max(consumers_.released(origin), floor));
+  return std::min(releasable(origin), std::max(releases_.released(origin), floor));
 }
 
 bool Voter::confirms(const Proposal& proposal) const {
@@ -87,12 +89,15 @@ void Voter::tick(Instant now) {
     return entry.first != context_.self &&
            !(context_.is_peer(entry.first) && context_.carrier.is_live(entry.first, now));
   });
+  // A member that is out of reach may be starting on an empty disk, and may waive this one.
+  for (const MemberId peer : context_.peers) {
+    if (!context_.carrier.is_live(peer, now)) forget_confirmations_of(peer);
+  }
   std::vector<const Proposal*> due;
   for (auto& [origin, proposal] : proposals_) {
     compare_with_chain(proposal);
     const ledger::Sequence next = proposal.checkpoint.tip.next_sequence;
-    if (proposal.place == Place::kOnChain && next <= releasable(origin))
-      consumers_.release(origin, next, now);
+    if (proposal.place == Place::kOnChain && next <= releasable(origin)) releases_.release(origin, next, now);
     if (!confirms(proposal)) continue;
     if (origin != context_.self && !context_.is_voter(context_.self)) continue;
     if (is_due(proposal)) {
@@ -165,7 +170,7 @@ void Voter::on_chain_query(const ChainQuery& query) {
       },
       [this, origin](ledger::Sequence next, Instant now) {
         looking_up_.erase(origin);
-        if (next <= releasable(origin)) consumers_.release(origin, next, now);
+        if (next <= releasable(origin)) releases_.release(origin, next, now);
       });
 }
 

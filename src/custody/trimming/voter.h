@@ -22,14 +22,15 @@ class Voter {
   // Is given the seal of a proposal that does not lie on this node's chain. It may prove a fork.
   using OnMismatch = std::function<void(const ledger::Seal& seal)>;
 
-  Voter(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper, Consumers& consumers,
-        const Ages& ages, Downloads& downloads, const Floors& floors, OnEndorsed on_endorsed,
-        OnMismatch on_mismatch)
+  Voter(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper,
+        const Consumers& consumers, Releases& releases, const Ages& ages, Downloads& downloads,
+        const Floors& floors, OnEndorsed on_endorsed, OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
         random_{random},
         keeper_{keeper},
         consumers_{consumers},
+        releases_{releases},
         ages_{ages},
         downloads_{downloads},
         floors_{floors},
@@ -68,6 +69,7 @@ class Voter {
     Instant since;
   };
 
+  void forget_confirmations_of(MemberId member);
   void compare_with_chain(Proposal& proposal);
   ledger::Sequence releasable(MemberId origin) const;
   bool is_floor_already(const Proposal& proposal) const;
@@ -82,7 +84,8 @@ class Voter {
   Outbox& outbox_;
   Random& random_;
   const Keeper& keeper_;
-  Consumers& consumers_;
+  const Consumers& consumers_;
+  Releases& releases_;
   const Ages& ages_;
   Downloads& downloads_;
   const Floors& floors_;

@@ -1,0 +1,143 @@
+// What a node that has lost its disk can still promise its named consumers, while one member lies.
+#include "engine/test_hostile_origin.h"
+
+namespace tallyrun::engine {
+namespace {
+
+class ConsumerBesideALiar : public HostileOrigin {
+ protected:
+  // All sign a floor of the liar's stream, which it then keeps to itself.
+  void sign_hidden_floor() {
+    begin(1s);
+    const History history = extend({}, {"a"});
+    hand(kHonest, history);
+    announce(kHonest, checkpoint_after(history));
+    for (const std::size_t member : kHonest) network.tell(4, member, {.proposal = 1});
+    network.run(20s);
+    announced.clear();
+    for (const std::size_t member : kHonest) network.tell(4, member, {});
+  }
+  // The liar says this of every stream.
+  void claim_released(ledger::Sequence next) {
+    network.node(4).on_liar_polled = [this, next](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.messages) {
+        if (std::holds_alternative<custody::ReleasesQuery>(custody::parse_message(text).value()))
+          liar->send_message(peer, encode(custody::ReleasesReply{{}, true, std::vector(5, next)}));
+      }
+    };
+  }
+  void recover(const Members& members) {
+    for (const std::size_t member : members) network.wipe(member);
+    for (const std::size_t member : members) network.start(member);
+    network.run(10s);
+    for (const std::size_t member : members) ASSERT_TRUE(network[member].waive({kLiar}, network.now).ok());
+    for (const std::size_t member : members) ASSERT_TRUE(network.run_until_serving(member));
+  }
+  absl::Status hold(std::size_t node, ledger::Sequence next) {
+    return network.commit(node, "ledger", {{{kLiar, {next}}}});
+  }
+};
+
+// The commit must get OUT_OF_RANGE, or else hold the batch at every member.
+TEST_F(ConsumerBesideALiar, IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownAfterIt) {
+  begin(1s);
+  const History history = extend({}, {"a"});
+  hand(kHonest, history);
+  announce(kHonest, checkpoint_after(history));
+  for (const std::size_t member : kHonest) network.tell(4, member, {.proposal = 1});
+  network.run(20s);
+  const auto signed_floors = std::exchange(announced, {});
+  for (const std::size_t member : kHonest) network.tell(4, member, {});
+
+  network.wipe(0);
+  network.start(0);
+  network.run(10s);
+  ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(0));
+  const absl::Status committed = network.commit(0, "ledger", {{{kLiar, {1}}}});
+  ASSERT_TRUE(committed.ok() || absl::IsOutOfRange(committed)) << committed;
+
+  announced = signed_floors;
+  network.tell(4, 1, {.floor = 1});
+  network.run(30s);
+  EXPECT_FALSE(committed.ok() && stream_at(1).first_sequence > 1);
+}
+
+// Only the liar and m1 keep the note of m0's consumer, and m1 is wiped with m0. Resuming must say that the
+// consumer may have been lost.
+TEST_F(ConsumerBesideALiar, IsNotForgottenIfOneKeeperIsWipedAndTheOtherLies) {
+  network.start_all();
+  network.isolate({2, 3});
+  ASSERT_TRUE(network.commit(0, "ledger", {}).ok());
+  turn_hostile();
+  network.node(4).on_liar_polled = [this](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.notes) {
+      const std::optional<custody::Note> heard = custody::parse_note(text);
+      if (!heard || !heard->claim) continue;
+      network.tell(4, index_of(peer),
+                   {.promised = heard->claim->incarnation, .answer = custody::Answer{.intact = true}});
+    }
+  };
+  for (const std::size_t member : {0, 1}) network.wipe(member);
+  network.heal();
+  for (const std::size_t member : {0, 1}) network.start(member);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.resume(0, "ledger").status()));
+}
+
+TEST_F(ConsumerBesideALiar, IsToldOfAHiddenFloorHoweverManyDisksAreLostInTurn) {
+  sign_hidden_floor();
+  claim_released(1);
+  for (const std::size_t member : kHonest) {
+    recover({member});
+    network.run(5s);
+  }
+  network.kill(3);
+  network.start(3);
+  EXPECT_TRUE(absl::IsOutOfRange(hold(3, 1)));
+  EXPECT_EQ(hold(3, 2), absl::OkStatus());
+}
+
+TEST_F(ConsumerBesideALiar, IsToldOfAHiddenFloorIfOneHonestVoterHasKeptItsDisk) {
+  sign_hidden_floor();
+  claim_released(1);
+  recover({0, 1, 2});
+  EXPECT_TRUE(absl::IsOutOfRange(hold(0, 1)));
+}
+
+TEST_F(ConsumerBesideALiar, IsToldOfAFloorThatWasHiddenBeforeItsNodeJoined) {
+  sign_hidden_floor();
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(5));
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.add_node();
+  network.start(5);
+  ASSERT_TRUE(network.run_until_serving(5));
+  EXPECT_TRUE(absl::IsOutOfRange(hold(5, 1)));
+}
+
+TEST_F(ConsumerBesideALiar, IsNotRefusedBecauseTheLiarSaysThatAllIsReleased) {
+  begin(1s);
+  network.tell(4, 0, {});
+  claim_released(UINT64_MAX);
+  recover({0});
+  EXPECT_EQ(hold(0, 1), absl::OkStatus());
+}
+
+// m1 has m0's word from before the wipe, and cannot tell whether m0 has gone on without it. m2 confirms last.
+TEST_F(ConsumerBesideALiar, IsNotPassedOnTheWordOfALostDiskByAVoterThatIsOutOfItsReach) {
+  begin(1s);
+  commit(2, 1);
+  const History history = extend({}, {"a"});
+  hand(kHonest, history);
+  announce(kHonest, checkpoint_after(history));
+  network.run(20s);
+  network.wipe(0);
+  network.run(10s);
+  commit(2, 2);
+  network.run(20s);
+  EXPECT_EQ(network.status(1).counters.checkpoints_signed, 0);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

@@ -1,0 +1,115 @@
+// Floors that were signed before the network grew, and now have too few signatures.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+#include "ledger/floor.h"
+
+namespace tallyrun::engine {
+namespace {
+
+// m0 turns hostile, and tells that member of this floor.
+void offer_floor(TestNetwork& network, std::size_t member, const ledger::Floor& floor) {
+  multicast::Multicast& founder = network.turn_liar(0);
+  network.node(0).on_liar_polled = [&founder, document = encode(floor)](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      const auto* request = std::get_if<custody::FragmentRequest>(&message);
+      if (request == nullptr || request->subject.kind != custody::Subject::Kind::kFloor) continue;
+      founder.send_message(peer,
+                           encode(custody::Fragment{request->subject, 1, document.size(), 0, document}));
+    }
+  };
+  network.tell(0, member, {.floor = floor.checkpoint.tip.height});
+}
+
+// With no word of the governors but the roster that adds them.
+TEST(Growth, PastAFloorsQuorumLetsTheNewcomersBeginThere) {
+  TestNetwork network{2};
+  network.set_retention(1s);
+  network.start_all();
+  network.save(0, 1, "a");
+  for (const std::size_t node : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(node, 0, 2));
+
+  ledger::Roster next = *network.roster;
+  while (next.members.size() < 7) next.members.push_back(test_member(next.members.size()));
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  for (std::size_t joiner = 2; joiner < 7; ++joiner) {
+    network.add_node();
+    network.start(joiner);
+  }
+  ASSERT_TRUE(network.run_until([&] { return network.status(6).streams[0].floor_unproven; }));
+  EXPECT_TRUE(network.run_until_trimmed(6, 0, 2));
+}
+
+// m0 founded the network alone, but saved its batch once m1 had joined. That floor needs both signatures, and
+// m1 must refuse it after a wipe as it did before.
+TEST(Growth, DoesNotMakeAWipedNodeTakeALoneFoundersFloorOnThatOneSignature) {
+  TestNetwork network{1};
+  network.start_all();
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(1));
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.add_node();
+  network.start(1);
+  for (const std::size_t node : {0, 1}) ASSERT_TRUE(network.run_until_serving(node));
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+
+  ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
+  ASSERT_EQ(floor.checkpoint.tip.next_sequence, 2);
+  floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
+  offer_floor(network, 1, floor);
+  network.run(30s);
+  ASSERT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
+
+  network.wipe(1);
+  network.start(1);
+  network.run(30s);
+  EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
+
+  network.tell(0, 1,
+               {.floor = floor.checkpoint.tip.height,
+                .promised = network.status(1).incarnation,
+                .answer = custody::Answer{.intact = true}});
+  network.run(30s);
+  EXPECT_THAT(network.node(1).log, testing::ContainsRegex("every member must answer.*goes on from"));
+  EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1) << "nor once it has recovered";
+}
+
+// The founders turn hostile once m2 holds m0's batch, and show m6, which comes last, a floor that passes it.
+// The same floor is taken if nobody holds the batch.
+TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
+  for (const bool is_held : {true, false}) {
+    TestNetwork network{2};
+    network.start_all();
+    network.save(0, 1, "a");
+    ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
+    ledger::Roster next = *network.roster;
+    while (next.members.size() < 7) next.members.push_back(test_member(next.members.size()));
+    ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+    network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
+      for (Reader in{datagram}; to >= (is_held ? 3 : 2) && in.left() > 0;) {
+        if (std::holds_alternative<multicast::Chunk>(multicast::read_frame(in).value())) return false;
+      }
+      return true;
+    };
+    for (std::size_t joiner = 2; joiner < 7; ++joiner) {
+      network.add_node();
+      network.start(joiner);
+    }
+    network.run(10s);
+    ASSERT_EQ(network.status(2).streams[0].next_sequence, is_held ? 2 : 1);
+    ASSERT_EQ(network.status(6).streams[0].next_sequence, 1);
+
+    for (const std::size_t founder : {0, 1}) {
+      floor.signatures[member_at(founder)] =
+          test_key(founder).sign(floor.checkpoint.digest(network.roster->network));
+    }
+    offer_floor(network, 6, floor);
+    network.run(30s);
+    EXPECT_EQ(network.status(6).streams[0].floor.next_sequence, is_held ? 1 : 2);
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
