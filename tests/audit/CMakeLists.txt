@@ -10,14 +10,26 @@ add_custom_command(
           --plugin=protoc-gen-grpc=${GRPC_PYTHON_PLUGIN} ${protos}
   DEPENDS ${protos})
 
-# It is loaded into other programs too, so it is built without the project's sanitizers.
-add_library(audit_undo_log MODULE faults/undo_log.cpp)
-set_target_properties(audit_undo_log PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${tools})
-target_compile_options(audit_undo_log PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
-target_link_options(audit_undo_log PRIVATE -fno-sanitize=all)
-
 add_custom_target(audit ALL DEPENDS ${tools}/tallyrun/v1/types_pb2.py)
-add_dependencies(audit audit_undo_log python_client tallyrun)
+add_dependencies(audit python_client tallyrun)
+
+# They are loaded into other programs too, so they are built without the project's sanitizers.
+foreach(name undo_log clock)
+  add_library(audit_${name} MODULE faults/${name}.cpp)
+  set_target_properties(audit_${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${tools})
+  target_compile_options(audit_${name} PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
+  target_link_options(audit_${name} PRIVATE -fno-sanitize=all)
+  add_dependencies(audit audit_${name})
+endforeach()
+
+# These use the C++ client in order to judge it.
+foreach(source faults/pay_lines.cpp recording/follow.cpp)
+  cmake_path(GET source STEM name)
+  add_executable(audit_${name} ${source})
+  target_link_libraries(audit_${name} client)
+  set_target_properties(audit_${name} PROPERTIES OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${tools})
+  add_dependencies(audit audit_${name})
+endforeach()
 
 add_test(NAME audit_checker COMMAND /usr/bin/python3 -m unittest discover -p *_test.py
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

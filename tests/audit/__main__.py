@@ -10,12 +10,15 @@ import tempfile
 
 import local_run
 from checking.verdict import check_folder
-from faults import changes, disks, episodes, floors, holders, users, wires
+from faults import changes, disks, episodes, floors, holders, offices, outsiders, starts, surroundings, users, wires
 from founding import found, invite, sign
 from journal import Journal
 
 SKIPPED = 77
-IN_ORDER = episodes.LAST + changes.ALL + floors.ALL + holders.ALL + disks.ALL + users.ALL
+IN_ORDER = (
+    *(episodes.LAST + starts.ALL + changes.ALL + floors.ALL + holders.ALL + disks.ALL + users.ALL),
+    *(offices.ALL + surroundings.ALL + outsiders.ALL + floors.LAST),
+)
 
 
 def path(text):
@@ -43,7 +46,7 @@ def run(options):
 def client(options):
     os.environ.setdefault("GRPC_VERBOSITY", "NONE")  # It would log each time that the stranger is turned away.
     sys.path.append(str(options.build / "audit"))  # The generated stubs.
-    from recording import errands, recorder
+    from recording import crowd, errands, recorder
 
     journal = Journal(options.folder / f"member{options.member}.jsonl", member=options.member)
     target = options.folder, options.member, options.address, journal
@@ -57,6 +60,10 @@ def client(options):
         asyncio.run(errands.resume(*target, options.consumer))
     elif options.command == "reread":
         asyncio.run(errands.reread(*target, options.origin))
+    elif options.command == "follow":
+        asyncio.run(errands.follow(*target, options.build / "audit/follow"))
+    elif options.command == "crowd":
+        asyncio.run(crowd.crowd(*target))
     else:
         asyncio.run(recorder.record(*target, options.seed))
 
@@ -109,6 +116,8 @@ def parse():
         "hold": "commit a consumer that never reads",
         "resume": "see where a consumer would go on",
         "reread": "read all that a node retains of one stream",
+        "follow": "read with the C++ client until SIGTERM",
+        "crowd": "open more calls, and send larger requests, than a client may",
     }
     for name, text in clients.items():
         add = command(name, client, text)

@@ -3,12 +3,15 @@
 import json
 import subprocess
 
+import nacl.signing
+
 PEER_PORT = 7400
 API_PORT = 7401
+HTTP_PORT = 7402
 API_NAME = "audit"  # This certificate serves every node, and has every role.
 ROLES = ("submitter", "reader", "operator", "nobody")  # Each has a certificate of that name.
-GUESTS = 8  # Members that join and leave during a run.
-SHIPPED = "shipped"  # The producer whose key the product's own clients are given.
+GUESTS = 10  # Members that join and leave during a run.
+SHIPPED = "shipped"  # The product's own clients are given the key of this producer, or of a later one.
 PRODUCERS = ("hasty", "careful", "skipping", SHIPPED)
 GOVERNORS = ("ada", "ben", "cy")
 RETENTION_S = 15  # Short, so that trimming goes on during the faults.
@@ -32,6 +35,9 @@ submitters = ["audit", "submitter"]
 readers = ["audit", "reader"]
 operators = ["audit", "operator"]
 
+[http]
+listen = "0.0.0.0:{http_port}"
+
 [storage]
 origin_log = "{data}/origin"
 replicas = "{data}/replicas"
@@ -45,9 +51,17 @@ def run_in(folder, *command):
     return done.stdout.strip()
 
 
+def secret_of(key):
+    return bytes.fromhex(key.read_text())
+
+
+def public_half(key):
+    return bytes(nacl.signing.SigningKey(secret_of(key)).verify_key).hex()
+
+
 def create_member(program, folder, name, host, data):
     run_in(folder, program, "member", "create", name, "--name", name, "--address", f"{host}:{PEER_PORT}")
-    (folder / name / "node.toml").write_text(CONFIGURATION.format(link=LINK_MBIT_S, port=API_PORT, data=data))
+    (folder / name / "node.toml").write_text(CONFIGURATION.format(link=LINK_MBIT_S, port=API_PORT, http_port=HTTP_PORT, data=data))
 
 
 def add_producers(program, folder, name):

@@ -13,6 +13,8 @@ from checking.governance import has_late_receipt
 from checking.record import Events
 from checking.removal import knows_its_end
 from checking.reports import is_signalled, was_told_in_band
+from checking.sharing import was_shared_by_weight
+from checking.shipped import has_followed
 from checking.spreading import progress
 from checking.verdict import check_folder
 from clients import Clients
@@ -37,6 +39,8 @@ def watcher(folder):
         "in_band": was_told_in_band,
         "trimming": has_trimmed,
         "late_receipt": has_late_receipt,
+        "shares": was_shared_by_weight,
+        "following": has_followed,
     }
     return lambda kind, demand: judges[kind](events.read(folder), demand)
 
@@ -59,7 +63,7 @@ def run(build, folder, members, shuffled, last, seed):
     journal, clients = Journal(folder / "faults.jsonl"), Clients(build, folder, wires.hosts, seed)
 
     def start_host(member):
-        host = Host(member, folder, program, build / "audit/libaudit_undo_log.so", journal)
+        host = Host(member, folder, build, journal)
         host.start()
         return host
 

@@ -75,6 +75,13 @@ class Packages(unittest.TestCase):
             self.assertTrue(re.search(r"sub +\$0x1000,%rsp\n.*\torq +\$0x0,\(%rsp\)", code), "no stack is probed")
             self.assertGreater(code.count("endbr64"), 1000)
 
+    def test_nothing_in_it_starts_a_node(self):
+        """No systemd runs here, so we read what the installation would ask of one."""
+        scripts = (self.root / "var/lib/dpkg/info").glob("*tallyrun*inst")
+        commands = re.sub(r"(?m)^#.*", "", "".join(script.read_text() for script in scripts))
+        self.assertEqual(re.findall(r"\b(?:systemctl|service|deb-systemd-\w+|invoke-rc.d) .*", commands), ["systemctl daemon-reload"])
+        self.assertEqual([file for file in self.root.glob("**/systemd/**/*") if not file.is_dir()], [self.unit])
+
     def test_a_purge_keeps_keys_and_data(self):
         root = scratch(self)
         dpkg(root, "--install", self.package)

@@ -18,7 +18,8 @@ def words_of(status):
     pins = [f"{member} pins" for member in status["pinned_by"]]
     alone = (f"{member} alone pins" for member in status["pinned_by"] if len(pins) == 1)
     awaited = (f"{member} is awaited" for member in status["waiting_for"])
-    return {status["state"], *absent, *awaited, *forked, *pins, *alone, *["conflict"] * status["conflict"]}
+    silent = (f"{member} is silent" for member in status["silent"])
+    return {status["state"], *absent, *silent, *awaited, *forked, *pins, *alone, *["conflict"] * status["conflict"]}
 
 
 def is_signalled(events, demand):
@@ -78,12 +79,21 @@ def a_slow_receiver_is_absent(record, expect):
     expect_signals(record, expect, "is absent")
 
 
+def expect_waits(record, expect, *causes):
+    for wait in record.all("wait"):
+        for attempt in within(wait, record.all("submit", wait["member"])) if wait["cause"] in causes else ():
+            expect(not (attempt.get("new") and attempt["code"] == "OK"), "a member was away", (wait, attempt))
+
+
 @promise(62, "After a power loss a node saves nothing until all have answered, and names them")
 def an_unclean_start_waits(record, expect):
     expect_signals(record, expect, "is awaited")
-    for wait in record.all("wait"):
-        for attempt in within(wait, record.all("submit", wait["member"])):
-            expect(not (attempt.get("new") and attempt["code"] == "OK"), "a member was away", attempt)
+    expect_waits(record, expect, "power_loss")
+
+
+@promise(39, "A waiver lasts for one run, and `restart_needs_everyone` makes every start wait for all")
+def other_starts_wait_too(record, expect):
+    expect_waits(record, expect, "old_waiver", "configuration")
 
 
 @promise(48, "A slow disk is called a slow disk")

@@ -122,24 +122,6 @@ def a_minority_does_not_save(record, expect):
                     expect(attempt["code"] != "OK", "saved while cut off", attempt)
 
 
-def stood_still(record, member, origin):
-    """Says of a time whether the member has, for a lease by then, stored nothing more of what the origin had saved."""
-    held = Highest((status["ended"], status["next"].get(origin, 0)) for status in record.ok("status", member))
-    return lambda time: held.by(time) == held.by(time - LEASE_MAX_S) <= record.saved[origin].by(time - LEASE_MAX_S)
-
-
-@promise(63, "A node stops saving within a lease of a majority ceasing to store its stream")
-def full_disks_refuse(record, expect):
-    for fault in record.all("fault"):
-        for origin in set(record.members) - set(fault["members"]) if fault["kind"] == "full" else ():
-            stand_still = [stood_still(record, member, origin) for member in fault["members"]]
-            for attempt in record.all("submit", origin):
-                began = attempt["began"]
-                if attempt.get("new") and record.surely_during(fault, began - LEASE_MAX_S, attempt["ended"]):
-                    if 2 * sum(stands(began) for stands in stand_still) >= len(record.members):
-                        expect(attempt["code"] != "OK", "saved where no majority can follow", attempt)
-
-
 @promise(7, "A node knows its producers' last numbers before it answers")
 def describe_is_current(record, expect):
     for origin in record.members:

@@ -1,16 +1,18 @@
 """What the shipped command and library tell their users."""
 
 import collections
+import math
 
 from .promise import promise
-from .record import digest_of
+from .record import LOSES_OWN_STREAM, digest_of
+from .spreading import first_new_sequence
 
 
 def had_trouble(record, run, saved):
-    """Another client with the same key, or a fault. Those come only once its first batch has spread."""
+    """Another client with the same key, or a lost disk. That comes only once its first batch has spread."""
     others = (other for other in record.all("payments", run["member"]) if other is not run)
     has_rival = any(other["began"] < run["ended"] and run["began"] < other["ended"] for other in others)
-    return has_rival or (record.faults(None, run["member"], run["began"], run["ended"]) and saved[run["texts"][0]])
+    return has_rival or (record.faults(LOSES_OWN_STREAM, run["member"], run["began"], run["ended"]) and saved[run["texts"][0]])
 
 
 @promise(65, "A shipped client saves what it was given, and its success is true")
@@ -25,3 +27,17 @@ def shipped_clients_are_true(record, expect):
             expect(run["code"] == 0 or (run["said"] and had_trouble(record, run, saved)), "it failed without a cause or a word", run)
             for text in run["texts"]:
                 expect(confirmed[text] <= saved[text] <= given[text], f"{text} is saved {saved[text]} times", run)
+
+
+def has_followed(events, demand):
+    """The C++ subscriber has read a batch of every member that was first sent in that span."""
+    runs = [run for run in events.all("run", demand["member"]) if run["reader"] == "follower" and run["ended"] <= demand["ended"]]
+    ends = {run["origin"]: run["first"] + len(run["batches"]) - 1 for run in runs}
+    return all(ends.get(origin, 0) >= (first_new_sequence(events, origin, demand) or math.inf) for origin in events.members)
+
+
+@promise(67, "The shipped subscriber goes on by itself after every break")
+def the_subscriber_goes_on(record, expect):
+    """That it skips, repeats and alters nothing is promises 2, 12 and 13."""
+    for demand in record.all("following"):
+        expect(has_followed(record, demand), "it reads no more", (demand, record.all("follower_failed")))

@@ -5,6 +5,13 @@ from .record import ABSENT, LOSES_OWN_STREAM
 from .saving import is_refusal
 
 PEAK_MB_MAX = 256
+OPEN_CALLS_MAX = {"Subscribe": 256, "SubmitStream": 64, "Submit": 1024}
+OTHER_CALLS_MAX = 2  # Those that try the roles have the same names.
+REQUEST_BYTES_MAX = {  # And the codes of a request that is all padding, within that and beyond it.
+    "ListConsumers": (4 << 10, "OK", "INVALID_ARGUMENT"),
+    "Subscribe": (256 << 10, "OK", "INVALID_ARGUMENT"),
+    "Submit": (17 << 20, "PERMISSION_DENIED", "RESOURCE_EXHAUSTED"),
+}
 CALLS_OF = {
     "submitter": {"GetStatus", "Describe", "Submit", "SubmitStream", "Await"},
     "reader": {"GetStatus", "Subscribe", "Fetch", "Commit", "ListConsumers"},
@@ -53,6 +60,7 @@ def damage_is_mended(record, expect):
         expect(swept == ends, f"the streams end at {ends}", (member, swept))
     for verify in record.all("verify"):
         expect(verify["code"] == 0, "the disk does not verify", verify)
+        expect(not verify.get("wrote"), "verifying changed the disk", verify)
 
 
 @promise(20, "Bad input gets its error")
@@ -84,6 +92,17 @@ def processes_stay_sound(record, expect):
 def floods_cost_only_time(record, expect):
     for client in record.all("new_client"):
         expect(client["served"], "it was never let in", client)
+
+
+@promise(72, "A client's open calls and requests have the bounds that the API's page gives")
+def bounds_are_kept(record, expect):
+    for crowd in record.all("crowd"):
+        bound = OPEN_CALLS_MAX[crowd["method"]]
+        expect(bound - OTHER_CALLS_MAX <= crowd["open"] <= bound, f"it may have {bound}", crowd)
+        expect(crowd["codes"] == ["UNAVAILABLE"], "not their error", crowd)
+    for call in record.all("large_request"):
+        bound, within, beyond = REQUEST_BYTES_MAX[call["method"]]
+        expect(call["code"] == (within if call["size"] <= bound else beyond), f"it may have {bound} bytes", call)
 
 
 @promise(31, "A client may make the calls of its role, and no others")

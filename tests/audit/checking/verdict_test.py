@@ -38,7 +38,7 @@ def run(time, member, origin, first, batches, reader="ledger", incarnation=1):
 
 def status(time, member, **fields):
     usual = {"state": "serving", "waiting_for": [], "first": {}, "next": {}, "forked": [], "suspect": []}
-    usual.update(roster=1, absent=[], pinned_by=[], conflict=False, beyond_end=None)
+    usual.update(roster=1, absent=[], silent=[], pinned_by=[], conflict=False, beyond_end=None)
     return event("status", time, member, **{**usual, **fields})
 
 
@@ -127,6 +127,17 @@ def departure(state):
     return {**demand(60, 70, [0]), "event": "departure", "origin": 3, "state": state}
 
 
+def start_that_waits(cause):
+    return {**demand(25, 35, []), "event": "wait", "member": 0, "cause": cause}
+
+
+def shares(**sizes):
+    """Members 0, 1 and 2 each save one batch."""
+    roles = {role: member for member, role in enumerate(sizes)}
+    yield {**demand(40, 60, []), "event": "shares", "weight": 3, "cap": 10, **roles}
+    yield from (saved(50, member, 4, new=True, size=sizes[role]) for role, member in roles.items())
+
+
 # A guest saves two batches, which all read, and is removed.
 GUEST = (
     *(saved(40 + number, 3, number) for number in (1, 2)),
@@ -140,7 +151,7 @@ BEYOND = (
     *(event("former", 62, 0, ends=[[3, 3]]), {**departure(None), "event": "told"}),
 )
 FORKED = (
-    *({"event": "doomed", "ended": 39, "origin": 3}, {"event": "waiver", "ended": 46}),
+    *({"event": "doomed", "ended": 39, "origin": 3}, {"event": "forking", "ended": 46, "origin": 3}),
     *(run(45, 0, 3, 1, [batch(3, 1), batch(3, 2)]), run(45, 1, 3, 1, [batch(3, 1)])),
     run(47, 1, 3, 2, [batch(3, 3)], incarnation=2),
 )
@@ -149,6 +160,9 @@ RATIFIED = LATE, status(60, 1, next={0: 3}), roster("ratify", 61, origin=0), sta
 HELD = event("hold", 26, 1, consumer="dormant", cursor={0: 2})
 TRIMMING = {**demand(30, 70, [0]), "event": "trimming"}, status(31, 0, next=dict.fromkeys(MEMBERS, 3))
 REVOKED = roster("revoke", 35, origin=0, producer=0)
+FOLLOWING = {**demand(25, 35, []), "event": "following", "member": 0}
+NOT_REPLICATED = refused(50, batch(0, 4), reason="not_replicated")
+STEADY = tuple(status(time, member, next={0: 4}) for time in range(35, 55) for member in MEMBERS)
 PLANTED = {
     "a saved batch vanishes": (1, LOST),
     "it vanishes with the power": (1, LOST, fault("power_loss", 0, 41, 42)),
@@ -212,7 +226,7 @@ PLANTED = {
     ),
     "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
     "a fork is not in the status": (24, *FORKED, signal("3 is forked"), status(65, 0)),
-    "a ledger is not told of it": (24, *FORKED, {**departure(None), "event": "fork"}),
+    "a ledger is not told of it": (24, *FORKED, {**departure(None), "event": "fork", "evidence": "blocks"}),
     "a ledger's side is gone": (24, *FORKED, {**invalid(65, origin=3), "kind": "KIND_OTHER_HISTORY"}),
     "a ledger crosses over": (24, *FORKED, run(48, 0, 3, 3, [batch(3, 4)], incarnation=2)),
     "another stream forks with it": (2, *FORKED, status(65, 0, forked=[1, 3])),
@@ -301,12 +315,42 @@ PLANTED = {
         *(status(time, member, state="disk_full", next={0: 1}) for time in (13, 29) for member in (1, 2)),
     ),
     "it does not say whom it awaits": (62, signal("1 is awaited"), status(65, 0, state="starting")),
-    "it does not wait after a power loss": (62, {**demand(25, 35, []), "event": "wait", "member": 0}),
+    "it does not wait after a power loss": (62, start_that_waits("power_loss")),
+    "a waiver outlasts its run": (39, start_that_waits("old_waiver")),
+    "it does not wait though it is told to": (39, start_that_waits("configuration")),
     "a waiting node delivers nothing": (10, saved(40, 0, 4, new=True), run(41, 0, 0, 4, [batch(0, 4)]), {**demand(35, 45, [0]), "waiting": [1]}),
     "a flood ends the API": (64, event("new_client", 50, 0, served=False)),
     "a payment is said to be held": (65, event("payments", 50, 0, texts=["digest04"], code=0)),
     "two payments are saved as one": (65, *(event("payments", time, 0, texts=["digest03"], code=0) for time in (28, 29))),
     "a command fails for no cause": (65, event("payments", 50, 0, texts=[], code=1, said="no")),
+    "a crash excuses a client's failure": (
+        *(65, fault("kill", 0, 50, 51)),
+        event("payments", 50, 0, texts=["digest03"], code=1, said="no"),
+    ),
+    "verifying writes": (19, event("verify", 99, 0, code=0, wrote=True)),
+    "too many calls stay open": (72, event("crowd", 50, 0, method="Subscribe", open=257, codes=["UNAVAILABLE"])),
+    "too few do": (72, event("crowd", 50, 0, method="Subscribe", open=200, codes=["UNAVAILABLE"])),
+    "a large request is read": (72, event("large_request", 50, 0, method="ListConsumers", size=4097)),
+    "a false floor is taken in silence": (66, *FORKED, {**departure(None), "event": "fork", "evidence": "floor"}),
+    "only an earlier fork is told": (
+        *(66, *FORKED, {**invalid(65, origin=3), "member": 0, "kind": "KIND_FORKED"}),
+        {**departure(None), "event": "fork", "origin": 4, "evidence": "floor"},
+    ),
+    "the subscriber stops": (67, FOLLOWING, *(run(32, 0, origin, 3, [batch(origin, 3)], "follower") for origin in (0, 1))),
+    "weights are ignored": (68, *shares(heavy=1000, light=1000, capped=100)),
+    "the cap is ignored": (68, *shares(heavy=3000, light=1000, capped=1000)),
+    "it blames members that store": (69, *STEADY, NOT_REPLICATED),
+    "its status does": (69, *STEADY, status(50, 0, state="not_replicated", next={0: 4})),
+    "a minority's trouble is enough": (69, *STEADY, NOT_REPLICATED, fault("full", 1, 40, 60)),
+    "a key is on a page": (70, event("search", 50, 0, bytes=9, found=["member.key"])),
+    "nothing is searched": (70, event("search", 50, 0, bytes=0, found=[])),
+    "a page takes a POST": (70, event("http", 50, 0, method="POST", listed=True, status=200)),
+    "a file is served": (70, event("http", 50, 0, method="GET", listed=False, status=200)),
+    "a key is readable": (70, event("key_file", 50, 0, mode=0o644)),
+    "a key is replaced": (70, event("overwriting", 50, 0, code=1, intact=False)),
+    "a stranger gets a session": (71, event("dial", 50, 0, key="stranger", session=True)),
+    "not even a member does": (71, event("dial", 50, 0, key="member", session=False)),
+    "a replay keeps the dead alive": (71, signal("1 is silent"), status(65, 0)),
     "a position is called invalid": (41, bad_position(origin=0, faults=["KIND_INVALID"])),
 }
 
@@ -343,6 +387,16 @@ class VerdictTest(unittest.TestCase):
     def test_trimming_may_go_on_once_a_stand_in_is_removed(self):
         removed, trimmed = event("abandon", 40, 1, consumer="(lost)"), status(65, 0, first=dict.fromkeys(MEMBERS, 3))
         self.assertEqual(broken(HELD, removed, *TRIMMING, trimmed), set())
+
+    def test_rates_may_be_in_proportion(self):
+        self.assertNotIn(68, broken(*shares(heavy=3000, light=1100, capped=100)))
+
+    def test_a_subscriber_may_keep_up(self):
+        self.assertNotIn(67, broken(FOLLOWING, *(run(32, 0, origin, 3, [batch(origin, 3)], "follower") for origin in MEMBERS)))
+
+    def test_a_stream_that_stands_still_at_a_majority_is_not_replicated(self):
+        behind = (sighting if sighting["member"] == 0 else {**sighting, "next": {0: 3}} for sighting in STEADY)
+        self.assertNotIn(69, broken(*behind, NOT_REPLICATED))
 
     def test_each_planted_violation_is_caught(self):
         for name, (number, *events) in PLANTED.items():

@@ -186,6 +186,16 @@ def complete_a_replaced_proposal(stage):
     stage.linger(3, 4)
 
 
+def expect_a_fork(stage, guest, evidence):
+    """Everybody is told, the other streams go on, and the evidence outlasts the power."""
+    stage.expect_signal(f"{guest} is forked", stage.members)
+    stage.expect("fork", origin=guest, present=stage.members, evidence=evidence)
+    stage.expect_progress()
+    with stage.without_power(*stage.members):
+        pass
+    stage.expect_signal(f"{guest} is forked", stage.members)
+
+
 def fork_behind_a_waiver(stage):
     """Oversteps a documented limit on purpose: a wiped guest goes on without the one member that holds its tail."""
     guest, (holder, other) = stage.operator.admit(), stage.pick(2)
@@ -201,15 +211,10 @@ def fork_behind_a_waiver(stage):
             with stage.fault("wipe", [guest], host.stop, host.start):
                 host.wipe()
                 stage.wires.heal()
-            stage.note("waiver", origin=guest)
+            stage.note("forking", origin=guest)
             stage.wait_until(lambda: host.ask("waive", f"member{holder}") and others_copy.next_sequence(guest) > end)
     if has_a_tail:
-        stage.expect_signal(f"{guest} is forked", stage.members)
-        stage.expect("fork", origin=guest, present=stage.members)
-        stage.expect_progress()
-        with stage.without_power(*stage.members):
-            pass
-        stage.expect_signal(f"{guest} is forked", stage.members)
+        expect_a_fork(stage, guest, "blocks")
     stage.operator.destroy(guest)
     stage.operator.remove(guest)
 

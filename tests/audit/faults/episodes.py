@@ -24,31 +24,6 @@ def restart_gently(stage):
             pass
 
 
-def restart_gently_beside_the_dead(stage):
-    """A planned restart needs only a majority, even with a new boot."""
-    absent = stage.pick((len(stage.members) - 1) // 2)
-    member = stage.random.choice(stage.others(*absent))
-    with stage.down("kill", *absent):
-        stage.linger(LONGER_THAN_A_LEASE_S, 12)
-        with stage.down("stop", member, how=signal.SIGTERM):
-            stage.hosts[member].reboot()
-        stage.expect_progress(*absent)
-
-
-def lose_power_beside_the_dead(stage):
-    """Nothing tells its disk from a snapshot. So it waits to save, but reads on, and what it has saved spreads."""
-    member, absent = stage.pick(2)
-    with stage.down("kill", absent):
-        stage.linger(1, 3)
-        with stage.without_power(member):
-            pass
-        began = time.time()
-        stage.expect_signal(f"{absent} is awaited", [member])
-        stage.expect("demand", present=stage.others(member, absent), waiting=[member])
-        stage.linger(LONGER_THAN_A_LEASE_S, 12)
-        stage.note("wait", member=member, began=began)
-
-
 def lose_power_often(stage):
     members = stage.pick(2)
     for _ in range(8):
@@ -311,5 +286,4 @@ LONG = SHORT + (
 LAST = (
     *(fail_in_reused_segments, wipe_after_trimming_on_full_disks, storm_around_a_huge_batch),
     *(slow_a_disk, fall_below_the_floor),
-    *(restart_gently_beside_the_dead, lose_power_beside_the_dead),
 )

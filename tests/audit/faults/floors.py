@@ -4,7 +4,7 @@ import time
 
 from founding import GOVERNORS, RETENTION_S
 
-from .changes import expect_stream, wipe
+from .changes import expect_a_fork, expect_stream, wipe
 from .episodes import is_held_by_all, wipe_both
 
 THREE_LEASES_S = 22
@@ -14,23 +14,37 @@ def expect_trimming(stage):
     stage.expect("trimming", present=stage.members + list(stage.operator.guests))
 
 
-def wipe_all_but_one(stage):
-    """After trimming, so one copy of each floor is left. The clients are shut out first, so that it has every batch."""
-    (survivor,) = stage.pick(1)
-    lost = stage.others(survivor)
-    expect_trimming(stage)
+def wipe_at_once(stage, lost):
+    """The clients are shut out first, so that the others have every batch."""
     with stage.cut("cut", stage.members, lambda: [stage.wires.shut_out_clients(member) for member in stage.members]):
         if not stage.wait_until(lambda: all(map(is_held_by_all, stage.hosts))):
-            return
+            return False
         with stage.down("wipe", *lost):
             for member in lost:
                 stage.hosts[member].wipe()
     stage.expect_progress()
+    return True
+
+
+def wipe_all_but_one(stage):
+    """After trimming, so one copy of each floor is left."""
+    (survivor,) = stage.pick(1)
+    lost = stage.others(survivor)
+    expect_trimming(stage)
+    if not wipe_at_once(stage, lost):
+        return
     for member in lost if len(lost) > 1 else ():  # Too few are left who could say which consumers it had.
         stage.operator.list_consumers(member, one_is_lost=True)
         stage.operator.abandon(member, "(lost)")
     wipe(stage, survivor)
     expect_trimming(stage)
+
+
+def wipe_all_that_can_be_spared(stage):
+    """Every majority still has a member that remembers the others' consumers, so no operator is needed."""
+    lost = stage.pick(len(stage.members) // 2)
+    if wipe_at_once(stage, lost):
+        expect_trimming(stage)
 
 
 def join_and_go_after_trimming(stage):
@@ -89,6 +103,31 @@ def sign_a_floor(stage):
     expect_trimming(stage)
 
 
+def sign_a_floor_of_a_lost_history(stage):
+    """It is taken from a guest that is cut off and then wiped. So no member has any sign of that history but the floor."""
+    operator, (keeper,) = stage.operator, stage.pick(1)
+    guest, copy = operator.admit(), stage.hosts[keeper]
+    host, forger = operator.guests[guest], operator.forger()
+    stage.note("doomed", origin=guest)
+    stage.wait_until(lambda: copy.next_sequence(guest) > 1)
+    operator.hold(keeper, "keeper", origin=guest)
+    with stage.isolated(guest):
+        stage.linger(3, 4)
+        has_a_tail = host.height(guest) > max(other.height(guest) for other in stage.hosts)
+        host.ask("roster", "floor", f"member{guest}", "--at-end", "--proposal", forger.proposal).check_returncode()
+        height = host.height(guest)
+        with stage.fault("wipe", [guest], host.stop, host.start):
+            host.wipe()
+    stage.wait_until(lambda: all(other.height(guest) > height for other in stage.hosts))
+    if has_a_tail:
+        stage.note("forking", origin=guest)
+        operator.enact(forger.proposal, "floor", guest)
+        expect_a_fork(stage, guest, "floor")
+    operator.destroy(guest)
+    operator.remove(guest)
+    operator.abandon(keeper, "keeper")
+
+
 def wipe_after_a_revocation(stage):
     """One member sleeps through it. A consumer keeps the producer's batches, which it and two wiped nodes must get."""
     operator, origin = stage.operator, stage.operator.pick_unrevoked()
@@ -130,7 +169,7 @@ def ratify_late_batches(stage):
     def ratify_as_the_logs_say():
         nonlocal ratified
         if not ratified and any(f"roster ratify member{origin} skipping" in other.log() for other in others):
-            (ratified,) = (int(member["tip"]["height"]) for member in host.status()["members"] if member["id"] == origin)
+            ratified = host.height(origin)
             operator.ratify(origin, "skipping", ratified)
         return all(other.next_sequence(origin) >= end for other in others)
 
@@ -141,6 +180,7 @@ def ratify_late_batches(stage):
 
 
 ALL = (
-    *(pin_by_absence, lose_a_consumer, join_and_go_after_trimming, wipe_all_but_one, sign_a_floor),
-    *(wipe_after_a_revocation, ratify_late_batches),
+    *(pin_by_absence, lose_a_consumer, join_and_go_after_trimming, wipe_all_that_can_be_spared, wipe_all_but_one),
+    *(sign_a_floor, wipe_after_a_revocation, ratify_late_batches),
 )
+LAST = (sign_a_floor_of_a_lost_history,)

@@ -36,9 +36,7 @@ def rewind_behind_the_holders(stage, origin, holders, copied_at):
         stage.linger(LONGER_THAN_A_LEASE_S, 12)
 
 
-def rewind_to_a_fresh_snapshot(stage):
-    """The copy is seconds old, and a majority is in reach."""
-    origin, holders = pick_holders(stage, (len(stage.members) - 1) // 2)
+def rewind_soon(stage, origin, holders):
     for _ in range(ATTEMPTS):
         with apart(stage, origin, *holders):
             copied_at = time.time()
@@ -46,6 +44,11 @@ def rewind_to_a_fresh_snapshot(stage):
             if gets_a_tail(stage, origin, holders):
                 return rewind_behind_the_holders(stage, origin, holders, copied_at)
         stage.expect_progress()
+
+
+def rewind_to_a_fresh_snapshot(stage):
+    """The copy is seconds old, and a majority is in reach."""
+    rewind_soon(stage, *pick_holders(stage, (len(stage.members) - 1) // 2))
 
 
 def rewind_to_a_backup(stage):

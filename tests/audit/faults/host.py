@@ -1,6 +1,7 @@
 """One member's process and disk."""
 
 import contextlib
+import hashlib
 import json
 import os
 import pathlib
@@ -8,6 +9,7 @@ import re
 import resource
 import shutil
 import signal
+import struct
 import subprocess
 import time
 
@@ -20,14 +22,15 @@ DISK_BYTES = 3 << 30
 
 
 class Host:
-    def __init__(self, member, folder, program, undo_library, journal):
-        self.member, self.program, self._journal = member, program, journal
+    def __init__(self, member, folder, build, journal):
+        self.member, self.build, self.program, self._journal = member, build, build / "bin/tallyrun", journal
         self._network, self.home = folder, folder / f"member{member}"
         self._disk, self._undo_log = self.home / "disk", self.home / "undo.log"
         self.data = self._disk / "data"
         self._until_reboot = pathlib.Path(f"/run/member{member}")
         self._environment = {
-            "LD_PRELOAD": undo_library,
+            "LD_PRELOAD": " ".join(str(build / f"audit/libaudit_{name}.so") for name in ("undo_log", "clock")),
+            "AUDIT_CLOCK": self.home / "clock",
             "AUDIT_DATA": self.data,
             "AUDIT_UNDO_LOG": self._undo_log,
             "AUDIT_UNLINKED": self._disk / "unlinked",
@@ -36,6 +39,7 @@ class Host:
         self.credentials = folder / "api.crt", folder / "api.key"
         self._process = self._started_at = self._open_files = None
         self._disk.mkdir()
+        self.set_clock(0)
         self._until_reboot.mkdir()
         shell(f"mount -t tmpfs -o size={DISK_BYTES} disk '{self._disk}'")
         self._tallyrun("member", "format", "--config", self.home / "node.toml").check_returncode()
@@ -64,14 +68,29 @@ class Host:
         self._open_files = count
 
     @contextlib.contextmanager
-    def stale_roster_file(self):
-        """Nodes share the governors' file. Meanwhile this one starts with a copy, as on a machine of its own."""
+    def _edited_configuration(self, old, new):
         configuration = self.home / "node.toml"
         usual = configuration.read_text()
-        shutil.copy(self._network / "roster.toml", self.home)
-        configuration.write_text(usual.replace("../roster.toml", "roster.toml"))
+        configuration.write_text(usual.replace(old, new))
         yield
         configuration.write_text(usual)
+
+    def configured(self, section, line):
+        """For the starts meanwhile."""
+        return self._edited_configuration(f"[{section}]\n", f"[{section}]\n{line}\n")
+
+    def stale_roster_file(self):
+        """Nodes share the governors' file. Meanwhile this one starts with a copy, as on a machine of its own."""
+        shutil.copy(self._network / "roster.toml", self.home)
+        return self._edited_configuration("../roster.toml", "roster.toml")
+
+    def set_clock(self, seconds_ahead):
+        with open(os.open(self.home / "clock", os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.write(struct.pack("q", seconds_ahead))
+
+    def files(self):
+        """All that the node can have written."""
+        return [self.home / "node.log", *(file for folder in (self.data, self._until_reboot) for file in folder.rglob("*") if file.is_file())]
 
     def send(self, number):
         self._process.send_signal(number)
@@ -111,10 +130,18 @@ class Host:
         members = self.status().get("members", [])
         return max((int(member["next_sequence"]) for member in members if member["id"] == origin), default=0)
 
+    def height(self, origin):
+        members = self.status().get("members", [])
+        return max((int(member.get("tip", {}).get("height", 0)) for member in members if member["id"] == origin), default=0)
+
     def verify(self):
+        def contents():
+            return {file: hashlib.sha256(file.read_bytes()).digest() for file in self.files()}
+
+        before = contents()
         answer = self._tallyrun("verify", self.data, "--roster", self._network / "roster.toml")
         said = (answer.stdout + answer.stderr)[-600:]
-        self._journal.note("verify", member=self.member, code=answer.returncode, said=said)
+        self._journal.note("verify", member=self.member, code=answer.returncode, said=said, wrote=contents() != before)
 
     def sync(self):
         """As if the system had written everything out by itself."""

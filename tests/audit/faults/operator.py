@@ -1,12 +1,13 @@
 """The network's governors and operators, who change the roster by the steps of docs/membership.md."""
 
+import contextlib
 import json
 import signal
 import subprocess
 import time
 import tomllib
 
-from founding import GOVERNORS, invite, run_in, sign
+from founding import GOVERNORS, invite, public_half, run_in, sign
 
 from .forger import Forger
 
@@ -36,9 +37,9 @@ class Operator:
 
         self._stage.note("order", began=began, done=self._stage.wait_until(succeeds), refusals=sorted(refusals))
 
-    def apply(self, change, origin, *absent, **details):
+    def apply(self, change, origin, *absent, signers=GOVERNORS[:2], **details):
         """Signs the proposal, gives it to one node, and waits until all have it."""
-        sign(self._program, self._folder)
+        sign(self._program, self._folder, signers)
         self.spread(change, origin, *absent, **details)
 
     def spread(self, change, origin, *absent, **details):
@@ -127,8 +128,38 @@ class Operator:
 
     def sign_floor(self, origin, member):
         self.propose_floor(origin, member)
-        sign(self._program, self._folder, GOVERNORS)
-        self.spread("floor", origin)
+        self.apply("floor", origin, signers=GOVERNORS)
+
+    def enact(self, proposal, change, origin):
+        """One that was made elsewhere, by the recovery quorum."""
+        proposal.rename(self._folder / "proposal.toml")
+        self.apply(change, origin, signers=GOVERNORS)
+
+    def set(self, member, option, value, *absent, **how):
+        self._run("roster", "set", f"member{member}", f"--{option}", str(value))
+        self.apply(option, member, *absent, **how)
+
+    def set_governors(self, names, signers):
+        """Whoever has no key yet makes one."""
+        keys = {name: self._folder / f"{name}.key" for name in names}
+        for key in keys.values():
+            if not key.exists():
+                self._run("keygen", key)
+        self._run("roster", "set-governors", *(f"--governor={name}={public_half(key)}" for name, key in keys.items()))
+        self.apply("governors", None, signers=signers)
+
+    def add_producer(self, member, producer):
+        home = f"member{member}"
+        self._run("roster", "add-producer", home, producer, "--key", self._run("keygen", f"{home}/{producer}.key"))
+        self.apply("producer", member, signers=(f"{home}/member", *GOVERNORS[:2]))
+
+    def replace_lost_key(self, member):
+        """While its node is down."""
+        home = f"member{member}"
+        (self._folder / home / "member.key").unlink()
+        self._run("roster", "set", home, "--key", self._run("keygen", f"{home}/member.key"))
+        self._run("roster", "lost-key", home, "--amend")
+        self.apply("key", member, member, signers=GOVERNORS)
 
     def replace(self, proposal):
         self._run("roster", "replace", proposal)
@@ -140,6 +171,17 @@ class Operator:
 
     def resume(self, member, consumer):
         self._clients.start(member, "resume", "--consumer", consumer).wait()
+
+    def crowd(self, member):
+        self._clients.start(member, "crowd").wait()
+
+    @contextlib.contextmanager
+    def following(self, member):
+        """The C++ client reads at that node meanwhile."""
+        follower = self._clients.start(member, "follow")
+        yield
+        follower.terminate()
+        follower.wait()
 
     def abandon(self, member, consumer):
         self._stage.note("abandon", member=member, consumer=consumer, began=time.time())
@@ -163,8 +205,11 @@ class Operator:
         self.apply("key", member, *absent)
 
     def finish_rotation(self, member):
-        host, home = self._stage.hosts[member], self._stage.hosts[member].home
+        home = self._stage.hosts[member].home
         finish = (self._program, "member", "finish-rotation", "--config", home / "node.toml")
         self._repeat(lambda: subprocess.run(finish, capture_output=True, text=True))
-        self._insist(host, "retire-keys", home.name)
+        self.retire_keys(member, member)
+
+    def retire_keys(self, member, at):
+        self._insist(self._stage.hosts[at], "retire-keys", f"member{member}")
         self.apply("retire", member)

@@ -18,16 +18,16 @@ from .wires import Wires
 class Shipped:
     """Subclasses have `reading_lines`: a command that saves each line, prints its receipt, and exits with 0 once a majority holds all."""
 
-    def __init__(self, stage, member):
+    def __init__(self, stage, member, producer=SHIPPED):
         self.member, self._stage, self._host = member, stage, stage.hosts[member]
-        self._key = self._host.home / f"{SHIPPED}.key"
+        self._key = self._host.home / f"{producer}.key"
 
     @contextlib.contextmanager
     def _running(self, command, texts):
         began = time.time()
         process = subprocess.Popen(
             [*Wires.inside(self.member), *command],
-            env={**os.environ, "PYTHONPATH": self._host.program.parent.parent / "python"},
+            env={**os.environ, "PYTHONPATH": self._host.build / "python"},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -66,7 +66,12 @@ class Command(Shipped):
             pass
 
 
-class Library(Shipped):
+class PythonLibrary(Shipped):
     def reading_lines(self):
         script = pathlib.Path(__file__).with_name("pay_lines.py")
         return sys.executable, "-P", script, f"127.0.0.1:{API_PORT}", self._key, *self._host.credentials
+
+
+class CppLibrary(Shipped):
+    def reading_lines(self):
+        return self._host.build / "audit/pay_lines", f"127.0.0.1:{API_PORT}", self._key, *self._host.credentials

@@ -1,11 +1,12 @@
 """Stories of what other programs do at a node's API: the shipped clients, a thrifty consumer, and strangers."""
 
 import concurrent.futures
+import functools
 
-from founding import API_PORT, PEER_PORT
+from founding import API_PORT, HTTP_PORT, PEER_PORT
 
 from .changes import wipe
-from .shipped import Command, Library
+from .shipped import Command, CppLibrary, PythonLibrary
 
 OPEN_FILES = 1024
 AWKWARD_TEXTS = ('[{"amount":"1,000"}]', "status", "[a,b]", " two  spaces ", '"quoted"', "a\\b")
@@ -29,7 +30,7 @@ def flood_with_connections(stage):
     with stage.down("kill", member):
         host.limit_open_files(OPEN_FILES)
     stage.expect_progress()
-    for port in (PEER_PORT, API_PORT):
+    for port in (PEER_PORT, API_PORT, HTTP_PORT):
         with stage.fault("connections", [member], lambda: stage.wires.besiege(member, port, 2 * OPEN_FILES), stage.wires.hang_up):
             stage.linger(6, 8)
     stage.note("new_client", member=member, served=bool(stage.wait_until(host.status)))
@@ -53,16 +54,59 @@ def pay_across_a_wipe(stage, client):
             pay()
 
 
+def pay_across_restarts(stage, client):
+    """Batches are in doubt at each, and still every one must be saved once."""
+    with client.paying() as pay:
+        pay()
+        for trouble in 3 * (functools.partial(stage.down, "kill"), stage.without_power):
+            for _ in range(stage.random.randint(50, 150)):
+                pay(patience_s=0.002)
+            with trouble(client.member):
+                pay(patience_s=0)
+            stage.expect_progress()
+
+
 def pay_with_the_command(stage):
     command = Command(stage, *stage.pick(1))
     command.submit(*AWKWARD_TEXTS)
     with concurrent.futures.ThreadPoolExecutor(6) as shells:
         list(shells.map(command.submit, ["pay 10 to B"] * 6))
+    pay_across_restarts(stage, command)
     pay_across_a_wipe(stage, command)
 
 
-def pay_with_the_library(stage):
-    pay_across_a_wipe(stage, Library(stage, *stage.pick(1)))
+def pay_with_the_python_library(stage):
+    client = PythonLibrary(stage, *stage.pick(1))
+    pay_across_restarts(stage, client)
+    pay_across_a_wipe(stage, client)
 
 
-ALL = (commit_one_stream_after_a_wipe, flood_with_connections, pay_with_the_command, pay_with_the_library)
+def pay_with_the_cpp_library(stage):
+    client = CppLibrary(stage, *stage.pick(1))
+    pay_across_restarts(stage, client)
+    pay_across_a_wipe(stage, client)
+
+
+def read_with_the_cpp_library(stage):
+    """It must go on by itself after each break. A consumer at another node keeps what it has not read."""
+    member, keeper = stage.pick(2)
+    stage.operator.hold(keeper, "keeper")
+    with stage.operator.following(member):
+        stage.expect("following", member=member)
+        for trouble in (stage.down("kill", member), stage.without_power(member), stage.paused(member)):
+            with trouble:
+                stage.linger(1, 12)
+            stage.expect("following", member=member)
+        wipe(stage, member)
+        stage.expect("following", member=member)
+    stage.operator.abandon(keeper, "keeper")
+
+
+def take_every_slot(stage):
+    stage.operator.crowd(*stage.pick(1))
+
+
+ALL = (
+    *(commit_one_stream_after_a_wipe, flood_with_connections, take_every_slot),
+    *(pay_with_the_command, pay_with_the_python_library, pay_with_the_cpp_library, read_with_the_cpp_library),
+)

@@ -108,6 +108,15 @@ class Wires:
     def widen_downlink(member):
         shell(f"tc qdisc del dev port{member} root")
 
+    def lose_large_packets(self, bytes_max):
+        """In silence, on every path between members."""
+        for member in range(len(self.hosts)):
+            self._nft(member, f"add rule cuts in iif wan ip saddr != {CLIENTS} ip length > {bytes_max} drop")
+
+    def send_singly(self, member, singly):
+        """Otherwise many datagrams cross the bridge as one packet."""
+        subprocess.run([*self.inside(member), "ip", "link", "set", "wan", "gso_max_segs", "1" if singly else "65535"], check=True)
+
     def heal(self):
         for member in range(len(self.hosts)):
             self._nft(member, "flush table cuts")

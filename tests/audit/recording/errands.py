@@ -1,9 +1,12 @@
 """Clients that an episode sends to a node once."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import random
+import signal
+import time
 
 from tallyrun.v1 import delivery_pb2, monitoring_pb2, types_pb2
 
@@ -71,3 +74,21 @@ class Rereader(Reader):
 async def reread(folder, member, address, journal, origin):
     async with asyncio.timeout(PATIENCE_S):
         await Rereader(Node(folder, member, address, journal), random.Random()).run(origin)
+
+
+async def follow(folder, member, address, journal, program):
+    """Notes what the C++ subscriber reads, until SIGTERM. All of it counts as one call, which begins at its first batches."""
+    node, credentials, pipe = Node(folder, member, address, journal), (folder / "api.crt", folder / "api.key"), asyncio.subprocess.PIPE
+    follower = await asyncio.create_subprocess_exec(program, address, *credentials, stdout=pipe, stderr=pipe)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, follower.terminate)
+    fields, begun = {"reader": "follower", "call": os.getpid()}, {}
+    with contextlib.suppress(asyncio.IncompleteReadError):
+        while True:
+            length = int(await follower.stdout.readuntil())
+            for run in delivery_pb2.SubscribeResponse.FromString(await follower.stdout.readexactly(length)).runs:
+                if run.origin not in begun:
+                    begun[run.origin] = run.first_sequence
+                    node.note("start", began=time.time(), start=begun, origins=[], cursor={}, consumer="", **fields)
+                node.note_run(run, **fields)
+    if await follower.wait() != -signal.SIGTERM:
+        node.note("follower_failed", said=(await follower.stderr.read()).decode()[-300:])

@@ -68,7 +68,7 @@ class Node:
 
     def fingerprint(self, origin, batch):
         """Stands for the whole batch in the record: producer, number, digest and signature."""
-        if batch.producer == self.producers[SHIPPED]:
+        if batch.producer >= self.producers[SHIPPED]:
             return f"{batch.producer}:{batch.producer_sequence}:{fingerprint_of_text(batch.payload)}:{SHIPPED}"
         digest, signature = self.digest(origin, batch)[:8].hex(), zlib.crc32(batch.signature)
         return f"{batch.producer}:{batch.producer_sequence}:{digest}:{signature:x}"

@@ -50,6 +50,7 @@ class Probes:
                 forked=[member.id for member in status.members if member.forked],
                 suspect=[member.id for member in status.members if member.altered_chunks or member.malformed_datagrams],
                 absent=[member.id for member in status.members if member.absent],
+                silent=[member.id for member in status.members if not member.live],
                 pinned_by=list(status.pinned_by),
                 conflict=status.roster_conflict,
                 beyond_end=[status.beyond_end.first, status.beyond_end.last] if status.HasField("beyond_end") else None,

@@ -46,7 +46,7 @@ class Submitter:
         if receipt:
             answer = {"code": "OK", "receipt": describe(receipt)}
         fingerprint = self.node.fingerprint(self.node.member, batch)
-        self.node.note("submit", began=began, batch=fingerprint, **answer, **fields)
+        self.node.note("submit", began=began, batch=fingerprint, size=len(batch.payload), **answer, **fields)
         return receipt, answer
 
     async def insist(self, batch, gives_up=lambda: False, wait_ms=0, **fields):

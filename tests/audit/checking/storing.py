@@ -1,0 +1,65 @@
+"""That a node saves while a majority stores its stream, and only then."""
+
+import bisect
+import itertools
+
+from .promise import promise
+from .record import REMOVES, Highest
+from .saving import LEASE_MAX_S
+
+LEASE_S = 8  # The documents say "about 6 s".
+PAUSE_MAX_S = 2  # Of a member that surely gets on.
+
+
+def stood_still(record, member, origin):
+    """Says of a time whether the member has, for a lease by then, stored nothing more of what the origin had saved."""
+    held = Highest((status["ended"], status["next"].get(origin, 0)) for status in record.ok("status", member))
+    return lambda time: held.by(time) == held.by(time - LEASE_MAX_S) <= record.saved[origin].by(time - LEASE_MAX_S)
+
+
+@promise(63, "A node stops saving within a lease of a majority ceasing to store its stream")
+def full_disks_refuse(record, expect):
+    for fault in record.all("fault"):
+        for origin in set(record.members) - set(fault["members"]) if fault["kind"] == "full" else ():
+            stand_still = [stood_still(record, member, origin) for member in fault["members"]]
+            for attempt in record.all("submit", origin):
+                began = attempt["began"]
+                if attempt.get("new") and record.surely_during(fault, began - LEASE_MAX_S, attempt["ended"]):
+                    if 2 * sum(stands(began) for stands in stand_still) >= len(record.members):
+                        expect(attempt["code"] != "OK", "saved where no majority can follow", attempt)
+
+
+def kept_up(record, member, origin):
+    """Says of a span whether the member's status showed, all through it, more of that stream or all that was saved."""
+    statuses = (status for status in record.ok("status", member) if origin in status["next"])
+    signs = [
+        after["ended"]
+        for before, after in itertools.pairwise(statuses)
+        if after["next"][origin] > min(before["next"][origin], record.saved[origin].by(before["began"]))
+    ]
+
+    def says(since, until):
+        times = [since, *signs[bisect.bisect(signs, since) : bisect.bisect(signs, until)], until]
+        steady = all(later - earlier <= PAUSE_MAX_S for earlier, later in itertools.pairwise(times))
+        return steady and not record.faults(None, member, since, until)
+
+    return says
+
+
+def size_at_most(record, since, until):
+    """Of the roster."""
+    added = sum(roster["change"] == "add" and roster["began"] <= until for roster in record.all("roster"))
+    removed = sum(roster["change"] in REMOVES and roster["ended"] <= since for roster in record.all("roster"))
+    return len(record.members) + added - removed
+
+
+@promise(69, "`not_replicated` is never said while a majority gets on with the stream")
+def not_replicated_is_true(record, expect):
+    for origin in record.members:
+        calls = record.all("submit", origin) + record.ok("status", origin)
+        claims = [call for call in calls if "not_replicated" in (call.get("reason"), call.get("state"))]
+        keeps_up = {member: kept_up(record, member, origin) for member in record.members if claims}
+        for claim in claims:
+            span = claim["began"] - LEASE_S - record.skew_s, claim["ended"] + record.skew_s
+            storing = [member for member, says in keeps_up.items() if says(*span)]
+            expect(origin not in storing or 2 * len(storing) <= size_at_most(record, *span), f"{storing} got on", claim)
