@@ -94,6 +94,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
 | [L13](bug-l13-no-tip.md) | `roster close --amend` and `retire-keys --amend` used block 0. |
 | [L14](bug-l14-no-past.md) | Members that had all lost their disks began again at sequence 1, unasked. |
+| [L15](bug-l15-expelled-tail.md) | An expelled member's last batches were lost, although it was in reach. |
 | [L16](bug-l16-void-removal.md) | A removal that turned out void was not undone. |
 | [L17](bug-l17-not-found.md) | A node said "not found" of a batch that it had delivered. |
 | [L18](bug-l18-honest-relay-suspect.md) | An honest relay was called suspect, for bytes that its origin had lost or falsified. |

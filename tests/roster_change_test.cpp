@@ -119,6 +119,35 @@ TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWhereItWasCl
   ASSERT_TRUE(load_->flows());
 }
 
+// The others lose their copies of node3's batch, and come back with the roster that expels it.
+TEST(ExpelledMember, HandsOverWhatTheGovernorsNameAtItsOwnNode) {
+  Network network{4};
+  ASSERT_TRUE(network.start_all());
+  const std::string node0 = network.member(0).config.api_listen, node3 = network.member(3).config.api_listen;
+  ASSERT_EQ(network.edit_roster({"remove", "node3"}).exit_code, 0);
+  const std::string key = node::producer_key_file(network.directory() / "node3");
+  ASSERT_EQ(tallyrun({"submit", "--node", node3, "--key", key, "stranded"}).exit_code, 0);
+  for (const std::size_t member : {0, 1, 2}) network.stop(member, SIGKILL);
+  for (const std::size_t member : {0, 1, 2}) {
+    ASSERT_GT(std::filesystem::remove_all(network.directory() / fmt::format("node{}", member) / "data" /
+                                          "replicas"),
+              0);
+    network.configure(member, [&](node::Config& config) { config.roster = network.edited_roster(); });
+    network.start(member);
+  }
+  ASSERT_TRUE(network.becomes_ready(0));
+  ASSERT_TRUE(network.publish_roster(0));
+  ASSERT_EQ(network.api(0).status()->former_members(0).next_sequence(), 1);
+
+  EXPECT_NE(network.roster({"close", "node3", "--trim", "--node", node3}).exit_code, 0);
+  const Ran closed = network.edit_roster({"close", "node3", "--node", node3});
+  ASSERT_EQ(closed.exit_code, 0) << closed.output;
+  ASSERT_TRUE(network.publish_roster(0));
+  ASSERT_TRUE(eventually([&] { return network.api(0).status()->former_members(0).next_sequence() == 2; }));
+  EXPECT_THAT(tallyrun({"tail", "--node", node0, "--origin", "node3"}).output,
+              testing::HasSubstr("stranded"));
+}
+
 TEST(LostRoster, IsNoReasonToDenyAMemberOrAProducer) {
   Network network{2};
   ASSERT_TRUE(network.start_all());

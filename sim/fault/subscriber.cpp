@@ -168,6 +168,8 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
       return stream.may_fork() || (!world_.registry.is_member(home()) && stream.has_branches());
     case Kind::kDamaged:
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
+    case Kind::kIncomplete:
+      return told_of(fault.origin).incomplete && !world_.registry.is_member(fault.origin);
     case Kind::kInvalid:
       break;
   }

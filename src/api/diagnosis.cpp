@@ -46,6 +46,11 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
     add(answer, Concern::kAlarm, "Two signed rosters CONFLICT; the governors must overrule one.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kInvalid, "Stopped at a block that is not valid");
+  for (const v1::MemberStatus& former : status.former_members()) {
+    if (former.incomplete())
+      add(answer, Concern::kAlarm,
+          fmt::format("Nobody supplies the end of the stream of {}.", former.name()));
+  }
   name_group(answer, groups, Condition::kSilent, "Silent");
   name_group(answer, groups, Condition::kNotStoring, "Storing no more of our stream");
   name_group(answer, groups, Condition::kAbsent, "Absent, for being too slow to wait for");

@@ -136,6 +136,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   for (const MemberId member : stream.pinned_by) message.add_pinned_by(index_of(member));
   message.set_handed_over(stream.handed_over);
   message.set_invalid(stream.invalid);
+  message.set_incomplete(stream.incomplete);
   message.set_damaged_bytes(stream.damaged_bytes);
   message.set_not_storing(stream.not_storing);
   message.set_own_bytes_unheld(stream.own_bytes_unheld);

@@ -31,6 +31,7 @@ struct Options {
   Duration retention{};
   std::optional<bool> voter;
   bool trim = false;
+  bool shorten = false;
   bool at_end = false;
   bool amend = false;
   Target target;
@@ -63,8 +64,10 @@ std::optional<ledger::PublicKey> key_in(const Options& options) {
 
 absl::Status remove(Roster& roster, const Options& options) {
   TALLYRUN_TRY(node::remove_member(roster, options.member));
-  fmt::print("This expels {}: its last batches may never be delivered. If it is alive, use `roster leave`.\n",
-             options.member);
+  fmt::print(
+      "This expels {}: its last batches are delivered only if `roster close` names them. If it is honest, "
+      "use `roster leave`.\n",
+      options.member);
   return absl::OkStatus();
 }
 
@@ -125,10 +128,10 @@ absl::StatusOr<ledger::Tip> tip_of(const v1::MemberStatus& stream) {
       fmt::format("the node does not say where its copy of the stream of {} ends", stream.name()));
 }
 
-absl::Status close_at(const v1::MemberStatus& stream, Roster& roster, bool trim) {
+absl::Status close_at(const v1::MemberStatus& stream, Roster& roster, const Options& options) {
   const absl::StatusOr<ledger::Tip> tip = tip_of(stream);
   TALLYRUN_TRY(tip);
-  return node::close_stream(roster, member_at(stream.id()), {*tip, trim});
+  return node::close_stream(roster, member_at(stream.id()), {*tip, options.trim}, options.shorten);
 }
 
 // Null unless the roster in force lists it as a present member.
@@ -136,8 +139,27 @@ const ledger::Member* member_in_force(const Roster& draft, const v1::MemberStatu
   return draft.parent.roster->find(member_at(stream.id()));
 }
 
+// A removed member's own node is never ready, and hears nobody. But it may be the only one to have the end.
+absl::StatusOr<v1::MemberStatus> ask_about_end(const Roster& roster, const Options& options) {
+  const absl::StatusOr<v1::NodeStatus> status = ask_node(options);
+  TALLYRUN_TRY(status);
+  const auto own = std::ranges::find(status->former_members(), status->member(), &v1::MemberStatus::id);
+  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
+  if (own == status->former_members().end() || stream.value_or(nullptr) != &*own)
+    return ask_about_stream(roster, options);
+  if (options.trim)
+    return absl::FailedPreconditionError(
+        "--trim would erase what is not handed over yet; ask a member's node");
+  fmt::print(
+      "WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
+      "to "
+      "that end will be delivered, as long as its node runs until a member has it.\n",
+      own->name());
+  return *own;
+}
+
 absl::Status close(Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::MemberStatus> stream = ask_about_stream(roster, options);
+  const absl::StatusOr<v1::MemberStatus> stream = ask_about_end(roster, options);
   TALLYRUN_TRY(stream);
   if (member_in_force(roster, *stream) != nullptr) {
     return absl::FailedPreconditionError(
@@ -145,7 +167,7 @@ absl::Status close(Roster& roster, const Options& options) {
                     "in the next proposal",
                     stream->name()));
   }
-  return close_at(*stream, roster, options.trim);
+  return close_at(*stream, roster, options);
 }
 
 absl::Status release(Roster& roster, const Options& options) {
@@ -159,7 +181,7 @@ absl::Status release(Roster& roster, const Options& options) {
         options.member));
   }
   TALLYRUN_TRY(node::remove_member(roster, options.member));
-  return close_at(**stream, roster, /*trim=*/false);
+  return close_at(**stream, roster, options);
 }
 
 absl::Status retire_keys(Roster& roster, const Options& options) {
@@ -362,6 +384,8 @@ void add_roster(Commands& commands) {
         offer_for_member("close", "End a removed member's stream where a node's copy ends", edit<close>);
     command.add_flag("--trim", options.trim,
                      "Let every node erase it once its named consumers have read it, whatever the retention");
+    command.add_flag("--shorten", options.shorten,
+                     "Give up what lies between there and an end that nobody can supply");
     options.target.add_flags(command);
   }
   {

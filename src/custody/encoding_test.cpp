@@ -86,6 +86,14 @@ TEST(Message, OfReleasesFitsWithAllItsStreams) {
   EXPECT_LE(encode(reply).size(), streams::kMessageBytesMax);
 }
 
+TEST(Message, OfATailFitsWithAllItsBytes) {
+  const TailQuery place{UINT64_MAX, UINT64_MAX, UINT64_MAX};
+  const Message part = TailPart{place, Bytes(TailPart::kBytesMax)};
+  for (const Message& message : {Message{place}, part})
+    expect_round_trip_and_no_prefix(message, parse_message);
+  EXPECT_LE(encode(part).size(), streams::kMessageBytesMax);
+}
+
 TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
   Confirmations confirmations{.salt = UINT64_MAX};
   while (confirmations.proposals.size() < Confirmations::kStreamsMax)

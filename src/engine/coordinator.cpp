@@ -105,6 +105,7 @@ void Coordinator::tick(Instant now) {
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);
   parts_.handover.tick();
+  parts_.retrieval.tick(now);
   disputes_.tick(now);
   inbox_.tick();
 

@@ -18,15 +18,17 @@ constexpr std::size_t kBacklogMax = 16, kBacklogMaxForNotes = 2 * kBacklogMax;
 Purpose purpose_of(const Message& message) {
   const bool asks =
       std::holds_alternative<ChainQuery>(message) || std::holds_alternative<IncarnationQuery>(message) ||
-      std::holds_alternative<HoldingsQuery>(message) || std::holds_alternative<ReleasesQuery>(message);
+      std::holds_alternative<HoldingsQuery>(message) || std::holds_alternative<ReleasesQuery>(message) ||
+      std::holds_alternative<TailQuery>(message);
   return asks ? Purpose::kQuestion : Purpose::kNews;
 }
 
-bool is_about_rosters(const Message& message) {
+// It may have the rosters, or the one that voids its removal, and hand over the end of its stream.
+bool is_business_of_former_member(const Message& message) {
   if (const auto* request = std::get_if<FragmentRequest>(&message))
     return request->subject.kind == Kind::kRoster;
   if (const auto* fragment = std::get_if<Fragment>(&message)) return fragment->subject.kind == Kind::kRoster;
-  return std::holds_alternative<RosterDigest>(message);
+  return std::holds_alternative<RosterDigest>(message) || std::holds_alternative<TailPart>(message);
 }
 
 }  // namespace
@@ -40,6 +42,7 @@ bool Inbox::has_time_for(MemberId peer, const Message& message) {
     return ++handled_[peer].documents <= kDocumentsPerTick;
   if (const auto* fragment = std::get_if<Fragment>(&message))
     return fragment->subject.kind != Kind::kFloor || !is_behind;
+  if (std::holds_alternative<TailPart>(message)) return true;  // it is only copied, and only if asked for
   const auto* reply = std::get_if<ChainReply>(&message);
   const bool reads = reply ? reply->instead.has_value() : purpose_of(message) == Purpose::kQuestion;
   if (!reads) return ++handled_[peer].checks <= kChecksPerTick;
@@ -59,8 +62,7 @@ void Inbox::hear_note(MemberId peer, absl::FunctionRef<void()> take) {
 }
 
 void Inbox::on_message(MemberId peer, const Message& message, Instant now) {
-  // A former member may have the rosters, or the one that voids its removal. Nothing else is its business.
-  if ((parts_.context.is_peer(peer) || is_about_rosters(message)) && has_time_for(peer, message))
+  if ((parts_.context.is_peer(peer) || is_business_of_former_member(message)) && has_time_for(peer, message))
     parts_.peer_jobs.on_behalf_of(peer, purpose_of(message), [&] { route(peer, message, now); });
 }
 
@@ -103,6 +105,8 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const ReleasesReply& reply) {
         if (in_service) parts_.releases.on_reply(peer, reply, now);
       },
+      [&](const TailQuery& query) { serve_tail(parts_.context, parts_.outbox, peer, query); },
+      [&](const TailPart& part) { parts_.retrieval.on_part(peer, part, now); },
       [&](const IncarnationEnd& reply) { parts_.incarnation_ends.on_reply(peer, reply, now); }};
   std::visit(handlers, message);
 }

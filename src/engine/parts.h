@@ -6,6 +6,7 @@
 #include "custody/delivering/syncer.h"
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
+#include "custody/leaving/retrieval.h"
 #include "custody/saving/drafter.h"
 #include "custody/starting/recollection.h"
 #include "custody/starting/startup.h"
@@ -104,6 +105,7 @@ struct Parts {
                            continuity, saver,         replicator, fences,
                            floors,     fork_detector, retries,    std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread};
+  custody::Retrieval retrieval{context, outbox, replicator, feed};
 
  private:
   void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);

@@ -1,7 +1,6 @@
 // m3 is removed while it is alive and saving.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
 
@@ -101,7 +100,7 @@ TEST_F(Removal, TheExpelledMemberListsItsBatchesBeyondTheEndAlsoAfterARestart) {
   EXPECT_EQ(network.status(3).beyond_end, (custody::Sequences{2, 3}));
 }
 
-// The expelled member is alive and in reach, and the governors name its last block. The others should fetch
+// The expelled member is alive and in reach, and the governors name its last block. The others fetch
 // as far as that hash, from it too.
 TEST_F(Removal, AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd) {
   network.isolate({3});
@@ -114,7 +113,7 @@ TEST_F(Removal, AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd) {
   ASSERT_EQ(network.status(3).streams.at(3).tip.next_sequence, 3);
   close_at(3);
   apply_at(0);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read({0}, 3, {"a", "b"})));
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"}));
 }
 
 TEST_F(Removal, APlannedOneLosesNoSavedBatch) {

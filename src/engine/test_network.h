@@ -273,6 +273,22 @@ class TestNetwork {
       return run_until([&] { return read(reader, origin, from).value_or(Payloads{}) == payloads; });
     });
   }
+  // Of a closed stream, whose subscribers are told the end after its last batch.
+  [[nodiscard]] bool run_until_read_to_end(const Members& readers, std::size_t origin,
+                                           const Payloads& payloads) {
+    return std::ranges::all_of(readers, [&](std::size_t reader) {
+      const auto subscription = (*this)[reader].delivery().subscribe({{member_at(origin)}}, [] {});
+      Payloads got;
+      const bool has_ended = run_until([&] {
+        const auto reading = subscription->read(SIZE_MAX);
+        for (const custody::Run& run : reading.value_or(custody::Reading{}).runs) {
+          for (const ledger::Batch& batch : run.batches) got.emplace_back(as_text(batch.payload.view()));
+        }
+        return absl::IsNotFound(reading.status());
+      });
+      return has_ended && got == payloads;
+    });
+  }
   [[nodiscard]] bool run_until_trimmed(std::size_t holder, std::size_t origin, ledger::Sequence first) {
     return run_until([&] { return status(holder).streams.at(origin).first_sequence == first; });
   }

@@ -51,11 +51,15 @@ absl::Status remove_member(ledger::Roster& roster, std::string_view name) {
   return absl::OkStatus();
 }
 
-absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end) {
+absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end,
+                          bool may_shorten) {
   for (ledger::Member& member : roster.former_members) {
     if (member.id != former) continue;
-    if (member.end && end.tip.offset < member.end->tip.offset)
-      return absl::FailedPreconditionError("the stream is closed at a later point already; ask another node");
+    if (member.end && end.tip.offset < member.end->tip.offset && !may_shorten) {
+      return absl::FailedPreconditionError(
+          "the stream is closed at a later point already; ask another node or, if nobody can supply the "
+          "rest, give it up with --shorten");
+    }
     // A node that began at the trimmed end lacks the state against which later blocks are judged.
     if (member.end && member.end->trimmed && !end.trimmed)
       return absl::FailedPreconditionError("the stream is trimmed already; close it again only with --trim");

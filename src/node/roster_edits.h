@@ -11,7 +11,8 @@ absl::Status add_member(ledger::Roster& roster, ledger::Member entry);
 absl::Status mark_leaving(ledger::Roster& roster, std::string_view name);
 absl::Status remove_member(ledger::Roster& roster, std::string_view name);
 // Again, to move the end or to trim.
-absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end);
+absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end,
+                          bool may_shorten);
 // All but its present key stand only for the blocks that lead to `last`. Again, to move that for the latest.
 absl::Status retire_keys(ledger::Roster& roster, std::string_view name, const ledger::Tip& last);
 

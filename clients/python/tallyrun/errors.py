@@ -32,7 +32,8 @@ class CursorError(Error):
 class StreamFault(CursorError):
     """The stream of `origin` has stopped or forked.
 
-    `reason` is a StreamFault.Kind of delivery.proto: "trimmed", "other_history", "forked", "damaged" or "invalid".
+    `reason` is a StreamFault.Kind of delivery.proto: "trimmed", "other_history", "forked", "damaged", "invalid" or
+    "incomplete".
     """
 
     def __init__(self, reason: str, message: str, origin: int):

@@ -98,7 +98,8 @@ class Feed::Subscriber final : public Subscription {
       return 0;
     }
     if (*bytes_read > 0) {
-      for (const Kind passed : {Kind::kDamaged, Kind::kInvalid}) reported_.erase({origin, passed});
+      for (const Kind passed : {Kind::kDamaged, Kind::kInvalid, Kind::kIncomplete})
+        reported_.erase({origin, passed});
     }
     if (*bytes_read > 0 && reader.position().next < stream.offered()) {
       const std::lock_guard lock{feed_.mutex_};
@@ -109,6 +110,8 @@ class Feed::Subscriber final : public Subscription {
       stop(origin, absl::DataLossError(fork_text()));
     } else if (stream.invalid) {
       report({origin, Kind::kInvalid, *stream.invalid}, reading);
+    } else if (stream.incomplete) {
+      report({origin, Kind::kIncomplete, *stream.incomplete}, reading);
     }
     return *bytes_read;
   }

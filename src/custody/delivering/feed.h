@@ -20,9 +20,10 @@ class Feed final : public Delivery {
     // origin had saved when it was first heard after the start.
     std::optional<ledger::Sequence> announced;
     bool forked = false;
-    bool unmended = false;                // the last attempt to mend damage has failed
-    std::optional<std::string> invalid;   // what is wrong with the block after those that are offered
-    std::optional<ledger::Position> end;  // by the roster
+    bool unmended = false;                  // the last attempt to mend damage has failed
+    std::optional<std::string> invalid;     // what is wrong with the block after those that are offered
+    std::optional<std::string> incomplete;  // why the roster's end has not been reached
+    std::optional<ledger::Position> end;    // by the roster
 
     ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
     bool is_behind() const { return !announced || std::max(next, ledger::kFirstSequence) < *announced; }

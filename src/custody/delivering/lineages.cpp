@@ -7,17 +7,6 @@ namespace {
 
 constexpr std::uint64_t kStepBytes = 1 << 20;
 
-// Each begins with its length.
-std::vector<Slice> whole_blocks_in(const Slice& bytes) {
-  std::vector<Slice> blocks;
-  for (std::size_t at = 0;;) {
-    const std::size_t length = Reader{bytes.view().subspan(at)}.fixed<std::uint32_t>();
-    if (length < sizeof(ledger::Signature) || length > bytes.size() - at) return blocks;
-    blocks.push_back(bytes.part(at, length));
-    at += length;
-  }
-}
-
 }  // namespace
 
 const ledger::Digest* Lineages::ancestor(const ledger::Tip& named, std::uint64_t height) const {

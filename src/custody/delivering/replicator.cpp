@@ -46,6 +46,13 @@ void Replicator::on_candidates(std::vector<streams::Extract> candidates) {
   }
 }
 
+void Replicator::supply(std::vector<streams::Extract> candidates, Instant now) {
+  const MemberId origin = candidates.front().origin;
+  if (!idle(origin) || candidates.front().offset != taken(origin).offset) return;
+  restart(origin, now);
+  on_candidates(std::move(candidates));
+}
+
 // One that its origin has signed, and that goes back to an older roster, is plainly flawed whatever the
 // voters say.
 bool Replicator::is_barred(const SignedBlock& block, Instant now) const {

@@ -37,6 +37,8 @@ class Replicator {
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
   void on_candidates(std::vector<streams::Extract> candidates);
+  // Candidates that have come by another way. They push aside the multicast's, if they go on from taken().
+  void supply(std::vector<streams::Extract> candidates, Instant now);
   // Takes what has been checked and need wait no longer.
   void take_checked(MemberId origin, Instant now);
   void tick(Instant now);
@@ -61,6 +63,8 @@ class Replicator {
   ledger::Incarnation incarnation(MemberId origin) const { return at(origin).incarnation; }
   const Gate& gate(MemberId origin) const { return at(origin).gate; }
   bool idle(MemberId origin) const { return at(origin).writes == 0; }
+  // Whether the node is in a state to judge and store more of the stream.
+  bool could_take(MemberId origin) const { return at(origin).can_judge && !cannot_store(origin); }
   // Whether what comes next in the stream has been rejected or fenced off.
   bool stuck(MemberId origin) const { return at(origin).failures > 0; }
   // Its next block has come, and its origin has not said that it adopts that.

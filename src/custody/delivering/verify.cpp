@@ -15,6 +15,17 @@ bool find_signer(SignedBlock& block, const ledger::Member& origin) {
 
 }  // namespace
 
+// Each begins with its length.
+std::vector<Slice> whole_blocks_in(const Slice& bytes) {
+  std::vector<Slice> blocks;
+  for (std::size_t at = 0;;) {
+    const std::size_t length = Reader{bytes.view().subspan(at)}.fixed<std::uint32_t>();
+    if (length < sizeof(ledger::Signature) || length > bytes.size() - at) return blocks;
+    blocks.push_back(bytes.part(at, length));
+    at += length;
+  }
+}
+
 std::vector<SignedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
                                     std::span<const Slice> candidates) {
   std::vector<SignedBlock> blocks;

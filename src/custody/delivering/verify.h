@@ -9,6 +9,9 @@ struct SignedBlock : ledger::HashedBlock {
   std::optional<ledger::Tip> retirement;
 };
 
+// Cuts bytes that begin with a block into candidates.
+std::vector<Slice> whole_blocks_in(const Slice& bytes);
+
 // The longest beginning of `candidates` that is a chain of blocks, each signed by `origin`: whatever a ledger
 // reads, its node can prove against the origin. Whether the first follows what the node holds is left to the
 // caller.

@@ -16,6 +16,7 @@ struct StreamFault {
     // These may pass, and then the stream goes on.
     kDamaged,  // the next block is damaged, and no member has supplied it yet
     kInvalid,  // the origin has signed a block that breaks the rules, so the node takes nothing from there on
+    kIncomplete,  // the roster ends the stream further on, and nobody has supplied the blocks that lead there
   };
 
   MemberId origin{};

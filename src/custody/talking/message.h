@@ -136,9 +136,26 @@ struct ReleasesReply {
   bool operator==(const ReleasesReply&) const = default;
 };
 
+// To a removed member: "Send me your blocks, from the one that holds byte `begin`, up to `end`."
+struct TailQuery {
+  Offset begin = 0, end = 0;
+  std::uint64_t received = 0;  // so many bytes of them need not be sent again
+
+  bool operator==(const TailQuery&) const = default;
+};
+
+struct TailPart {
+  static constexpr std::size_t kBytesMax = 960;
+
+  TailQuery place;  // with the beginning of the first block, and the bytes that come before these
+  Bytes bytes;
+
+  bool operator==(const TailPart&) const = default;
+};
+
 using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
                              Endorsement, RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery,
-                             Holdings, ReleasesQuery, ReleasesReply>;
+                             Holdings, ReleasesQuery, ReleasesReply, TailQuery, TailPart>;
 
 Bytes encode(const Message& message);
 std::optional<Message> parse_message(ByteView bytes);

@@ -7,8 +7,9 @@ namespace {
 
 // Enough to fetch the roster of a thousand members in a few seconds, and nothing that an uplink would miss.
 constexpr Rate kRateMax{64'000};
-// Of messages between two polls. It asks for one thing at a time, or sends one window of a roster.
-constexpr std::size_t kInboxMax = 8;
+// Of messages between two polls. It asks for one thing at a time, or sends a window of a roster and
+// one of its blocks.
+constexpr std::size_t kInboxMax = 40;
 
 }  // namespace
 

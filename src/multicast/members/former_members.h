@@ -1,5 +1,6 @@
-// A member that was removed takes no part in the multicast, but must be able to learn of its removal. So
-// one-off messages still pass directly between it and us, at a low rate. All else that it sends is dropped.
+// A member that was removed takes no part in the multicast, but must be able to learn of its removal, and to
+// hand over its last blocks. So one-off messages still pass directly between it and us, at a low rate. All
+// else that it sends is dropped.
 #pragma once
 
 #include <map>

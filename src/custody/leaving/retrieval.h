@@ -1,0 +1,58 @@
+// Brings a closed stream to the end that the governors have named, if only its expelled origin has that.
+//
+// That member may be hostile, and could still sign anything. So its blocks count only by their hashes, which
+// prove backwards. The node fetches the stretch that ends with the named block, and notes the hash that this
+// stretch begins after; then the stretch before, and so on until one joins its own copy. Only that one goes
+// to the replicator, which judges it like any other. The noted hashes then lead forwards again. So a node
+// holds one stretch at a time, and stores nothing that does not lead to the named block.
+//
+// If the end does not come, from that member or from any other, it tells the readers and the log.
+#pragma once
+
+#include <map>
+
+#include "custody/delivering/replicator.h"
+#include "custody/leaving/tail_transfer.h"
+
+namespace tallyrun::custody {
+
+class Retrieval {
+ public:
+  Retrieval(const Context& context, Outbox& outbox, Replicator& replicator, Feed& feed)
+      : context_{context}, outbox_{outbox}, replicator_{replicator}, feed_{feed} {}
+
+  void on_part(MemberId former, const TailPart& part, Instant now);
+  void tick(Instant now);
+
+ private:
+  // Of a stream that lacks its end.
+  struct Search {
+    std::vector<ledger::Tip> path;  // from the named end backwards: where proven stretches end
+    ledger::Tip held;
+    Instant progressed_at, ask_at;
+    bool is_astray = false;  // what is held does not lead to the named end
+  };
+  // Blocks that lead to a tip of the path.
+  struct Stretch {
+    std::vector<streams::Extract> blocks;
+    ledger::Tip before;  // the first of them
+  };
+
+  void follow(MemberId origin, Instant now);
+  std::optional<std::string> complaint(MemberId origin, const Search& search, Instant now) const;
+  void begin_transfer(Instant now);
+  static std::optional<Stretch> prove(const ledger::Roster& roster, const streams::Extract& bytes,
+                                      const ledger::Tip& goal);
+  void on_proven(MemberId origin, const ledger::Tip& goal, std::optional<Stretch> stretch, Instant now);
+
+  const Context& context_;
+  Outbox& outbox_;
+  Replicator& replicator_;
+  Feed& feed_;
+  std::map<MemberId, Search> searches_;
+  std::optional<TailTransfer> transfer_;
+  ledger::Tip goal_;  // of the transfer
+  bool is_proving_ = false;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,152 @@
+// The governors expel m4, and close its stream at a block that no other member has.
+#include "base/random.h"
+#include "engine/test_hostile_origin.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Kind = custody::StreamFault::Kind;
+
+class ClosedAhead : public HostileOrigin {
+ protected:
+  void close_at(const ledger::Tip& end) {
+    ledger::Roster next = *network.roster;
+    if (next.former_members.empty()) {
+      next.former_members.push_back(next.members.back());
+      next.members.pop_back();
+    }
+    next.former_members[0].end = {end};
+    ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  }
+  // Where it should send the named history, it sends that one, as far as it goes.
+  void answer_with(const History& history) {
+    Bytes bytes;
+    for (const ledger::HashedBlock& block : history.blocks) Writer{bytes}.bytes(block.bytes.view());
+    network.node(4).on_liar_polled = [this, bytes](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.messages) {
+        const custody::Message message = custody::parse_message(text).value();
+        const auto* query = std::get_if<custody::TailQuery>(&message);
+        if (query != nullptr) liar->send_message(peer, encode(custody::TailPart{{0, query->end}, bytes}));
+      }
+    };
+  }
+  void expect_told_that_it_is_incomplete(std::size_t member, std::string_view why) {
+    ASSERT_TRUE(network.run_until([&] { return stream_at(member).incomplete; }));
+    const std::vector<custody::StreamFault> faults = network.read_all(member).faults;
+    ASSERT_THAT(faults, ElementsAre(Field(&custody::StreamFault::kind, Kind::kIncomplete)));
+    EXPECT_THAT(faults[0].message, HasSubstr(why));
+    EXPECT_THAT(network.node(member).log, HasSubstr("tallyrun roster close m4 --shorten"));
+  }
+};
+
+TEST_F(ClosedAhead, ManyStretchesAndAHugeBlockComeOverALossyPathToTheOnlyMemberThatItReaches) {
+  network.start_all();
+  network.isolate({4});
+  Payloads saved{std::string(2'500'000, 'h')};
+  while (saved.size() < 8) saved.emplace_back(300'000, static_cast<char>('a' + saved.size()));
+  for (std::size_t index = 0; index < saved.size(); ++index) network.save(4, index + 1, saved[index]);
+  const ledger::Tip end = stream_at(4).tip;
+  network.save(4, 9, "beyond the end");
+  close_at(end);
+  network.run(2s);
+  network.kill(4);
+  network.start(4);
+  network.passes = [random = Random{1}](std::size_t from, std::size_t to, ByteView) mutable {
+    return (from != 4 && to != 4) || (from + to == 4 + 2 && !random.chance(0.02));
+  };
+  network.heal();
+  const auto have_all = [&] { return stream_at(0).tip == end; };
+  ASSERT_TRUE(network.run_until(have_all) || network.run_until(have_all));
+  EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, saved));
+  for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).tip, end);
+}
+
+TEST_F(ClosedAhead, NothingIsStoredThatDoesNotLeadToTheNamedBlock) {
+  begin(24h);
+  const History first = extend({}, {"pay m0"}), named = extend(first, {"b"});
+  close_at(named.tip);
+  History spliced = extend({}, {"pay m1"});
+  spliced.blocks.push_back(named.blocks.back());
+  for (const History& other : {extend({}, {"pay m1", "b"}), extend(first, {"c"}), spliced}) {
+    const std::uint64_t rejected = network.status(0).counters.blocks_rejected;
+    answer_with(other);
+    ASSERT_TRUE(network.run_until([&] { return network.status(0).counters.blocks_rejected > rejected; }));
+    hand(kHonest, other);
+    for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).tip, ledger::Tip{});
+  }
+  expect_told_that_it_is_incomplete(0, "has supplied more");
+
+  answer_with(named);
+  EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, {"pay m0", "b"}));
+  network.run(1s);
+  EXPECT_FALSE(stream_at(0).incomplete);
+}
+
+TEST_F(ClosedAhead, TheNamedHashExcusesNoInvalidBlock) {
+  begin(24h);
+  History named = extend({}, {"a"});
+  named.state.numbers = {};
+  named = extend(named, {"misstates its numbers"});
+  close_at(named.tip);
+  answer_with(named);
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  network.run(30s);
+  EXPECT_EQ(network.read(0, 4).value(), Payloads{"a"});
+  EXPECT_THAT(network.read_all(0).faults, ElementsAre(Field(&custody::StreamFault::kind, Kind::kInvalid)));
+}
+
+TEST_F(ClosedAhead, ReadersAreToldOfAnEndThatNobodySuppliesUntilTheGovernorsShortenTheStream) {
+  begin(24h);
+  const History held = extend({}, {"a"});
+  hand(kHonest, held);
+  network.kill(4);
+  close_at(extend(held, {"withheld"}).tip);
+  for (const std::size_t member : kHonest) expect_told_that_it_is_incomplete(member, "has supplied more");
+
+  close_at(held.tip);
+  network.run(2s);
+  EXPECT_FALSE(stream_at(1).incomplete);
+  EXPECT_THAT(network.read_all(1).faults, IsEmpty());
+  EXPECT_TRUE(absl::IsNotFound(network.read(1, 4).status()));
+}
+
+TEST_F(ClosedAhead, ReadersAreToldIfWhatTheyHaveReadDoesNotLeadThere) {
+  begin(24h);
+  hand(kHonest, extend({}, {"pay m0"}));
+  const History named = extend({}, {"pay m1", "b"});
+  close_at(named.tip);
+  answer_with(named);
+  expect_told_that_it_is_incomplete(0, "is of another history");
+}
+
+TEST_F(ClosedAhead, ReadersAreToldIfTheirCopyHasMoreBytesThanTheEndButFewerBatches) {
+  begin(24h);
+  hand(kHonest, extend({}, {std::string(800, 'x')}));
+  close_at(extend({}, {"a", "b"}).tip);
+  expect_told_that_it_is_incomplete(0, "is of another history");
+}
+
+TEST(ClosedAheadTwice, AMemberThatIsGoneDoesNotKeepAnotherFromHandingOver) {
+  TestNetwork network{5};
+  network.start_all();
+  network.isolate({3, 4});
+  for (const std::size_t member : {3, 4}) network.save(member, 1, "a");
+  network.run(1s);
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members[3], next.members[4]};
+  next.members.resize(3);
+  next.former_members[0].end = {{.offset = 1 << 30, .height = 9, .next_sequence = 9, .hash = {1}}};
+  next.former_members[1].end = {network.status(4).streams.at(4).tip};
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  network.kill(3);
+  network.run(2s);
+  network.heal();
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 4, {"a"}));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
