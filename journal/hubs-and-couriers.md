@@ -44,4 +44,5 @@ For a long time its networks were too small to elect hubs. With the threshold lo
 | A chain of three hops, with two members that are no hubs. | None. These seeds now leave one member that reaches all, and the guarantees say so. | 0 of 8,000 |
 
 Comparing how many members each neighbour hears would find the chains too. But one flapping member would then make a thousand hubs, so we did not build it.
+They are now found by [the member that lacks them](bug-h15-withholding-hub.md).
 One of the last 8,000 seeds found something else: a halted origin told a producer's highest number from one of its two histories. It now refuses.

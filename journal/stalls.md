@@ -45,7 +45,7 @@ repairs a second, where its test allows 500; leaving slow hosts out gave 320. A 
 | 40369020 | Slow, not stuck. With 12% of loss and a member that sends garbage, a downlink of 62 kB/s got about 11 kB/s. |
 
 A liar that was the sole supplier could hold a block up, for as long as it took to send that block at 1,000 bytes in each span of liveness.
-That was [H11](bug-h11-withheld-streams.md), and 70471613 is H15. Seed 70300452, once listed here, was [mended in the simulated operator](fault-simulator.md) (5b75d97).
+That was [H11](bug-h11-withheld-streams.md), and 70471613 was [H15](bug-h15-withholding-hub.md). Seed 70300452, once listed here, was [mended in the simulated operator](fault-simulator.md) (5b75d97).
 
 ## What custody lost
 

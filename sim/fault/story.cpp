@@ -61,13 +61,7 @@ class Story {
       const bool is_overdue = world_.timeline.now() > deadline - kPatience / 2;
       operator_.attend(is_overdue);
       if (is_overdue) stop_starving_flooders();
-      if (is_overdue) stop_liars_that_are_all_the_hubs();
-      if (world_.timeline.now() < deadline) return lack_of_progress(world_);
-      if (const std::optional<MemberId> starter = starter_beyond_hubs()) {
-        world_.trace.limit(true, "no hub led to a member that a start needed");
-        return lack_of_progress(world_, starter);
-      }
-      if (!babbler) return lack_of_progress(world_);
+      if (!babbler || world_.timeline.now() < deadline) return lack_of_progress(world_);
       world_.trace.limit(true, "a babbler held up its own stream");
       return lack_of_progress(world_, babbler);
     });
@@ -87,58 +81,11 @@ class Story {
     }
   }
 
-  // These small networks draw one hub by lot, and the lot may fall on a liar.
-  void stop_liars_that_are_all_the_hubs() {
-    const auto is_lying = [&](MemberId member) {
-      return world_.saboteur.controls(member) && world_.oracle.record(member).has_lied;
-    };
-    if (world_.trace.limit(
-            are_hubs_elected() && std::ranges::any_of(world_.members(), is_lying) &&
-                std::ranges::none_of(world_.running(), [&](MemberId member) { return is_hub(member); }),
-            "every hub was a liar"))
-      world_.saboteur.reform();
-  }
-
-  bool are_hubs_elected() {
-    return world_.members().size() > world_.setup.settings[0].multicast.all_hubs_up_to;
-  }
-
-  bool is_hub(MemberId member) {
-    return std::ranges::any_of(world_.machine(member).status().multicast.members,
-                               [&](const auto& told) { return told.id == member && told.hub; });
-  }
-
-  // One whose start needs everyone, and waits for a member to which no hub has a path from it.
-  std::optional<MemberId> starter_beyond_hubs() {
-    if (!are_hubs_elected()) return std::nullopt;
-    const std::vector<MemberId> members = world_.running();
-    const auto linked = [&](MemberId one, MemberId other) {
-      return world_.network.is_open(one, other) && world_.network.is_open(other, one);
-    };
-    std::vector<MemberId> hubs = members;
-    std::erase_if(hubs, [&](MemberId member) { return !is_hub(member); });
-    for (const MemberId starter : members) {
-      const custody::Status status = world_.machine(starter).status().custody;
-      const bool needs_everyone = status.state == custody::State::kRecovering ||
-                                  world_.oracle.record(starter).next_start != Record::Start::kNeedsMajority ||
-                                  world_.machine(starter).settings().custody.restart_needs_everyone;
-      const auto is_beyond = [&](MemberId peer) {
-        return std::ranges::none_of(hubs,
-                                    [&](MemberId hub) { return linked(starter, hub) && linked(hub, peer); });
-      };
-      if (needs_everyone && !hubs.empty() && std::ranges::any_of(status.waiting_for, is_beyond))
-        return starter;
-    }
-    return std::nullopt;
-  }
-
   // Only a tree of paths is sure to be open. Saving needs a majority within two hops, so it is a star unless
-  // the network is so small that any tree will do, and all try all paths.
+  // the network is so small that any tree will do.
   void endure_cuts() {
     std::vector<MemberId> members = world_.running();
-    const bool is_star =
-        members.size() > std::min<std::size_t>(5, world_.setup.settings[0].multicast.all_hubs_up_to) ||
-        members != world_.members() || dice_.chance(0.5);
+    const bool is_star = members.size() > 5 || members != world_.members() || dice_.chance(0.5);
     std::swap(members.front(), dice_.pick(members));
     const double severity = dice_.spread(0.3, 1.5);
     std::vector<std::pair<MemberId, MemberId>> cuts;

@@ -1,5 +1,4 @@
 // m0 and m1 reach each other only through m2, which keeps all that it carries from m0 to m1.
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "multicast/wire/frames.h"
 
@@ -71,9 +70,9 @@ TEST_F(Hoarder, CannotKeepARestartedMemberOutByReplaying) {
   EXPECT_EQ(network.state(0), custody::State::kServing);
 }
 
-// H15. Among many members, one hub drops the heartbeats that are long enough to bear an attestation, and
+// Among many members, one hub drops the heartbeats that are long enough to bear an attestation, and
 // carries the rest. The other hubs are honest.
-TEST(KnownIssue, AWithholdingHubInterruptsTheSavingOfAMemberThatHasOtherHubs) {
+TEST(WithholdingHub, DoesNotInterruptTheSavingOfAMemberThatHasOtherHubs) {
   constexpr std::size_t kMembers = 24, kSignedBytesMin = 100;
   TestNetwork network{kMembers};
   network.settings.multicast.all_hubs_up_to = 8;
@@ -106,11 +105,11 @@ TEST(KnownIssue, AWithholdingHubInterruptsTheSavingOfAMemberThatHasOtherHubs) {
   hostile = std::ranges::max_element(handed) - handed.begin();
 
   int seconds_out = 0;
-  for (int second = 0; second < 60; ++second) {
+  for (int second = 0; second < 180; ++second) {
     network.run(1s);
     seconds_out += network.state(victim) == custody::State::kServing ? 0 : 1;
   }
-  EXPECTED_TO_FAIL(EXPECT_EQ(seconds_out, 0));
+  EXPECT_EQ(seconds_out, 0);
 }
 
 }  // namespace

@@ -98,6 +98,7 @@ void Notes::update_headline(Instant now) {
   const bool lease_is_short = !service_.has_begun() || now - service_.renewal().at > periods.lease() * 3 / 4;
   // When a large network is founded all start together, and hurrying would only be a storm.
   const bool founding = parts_.is_first_start && periods.heartbeat > 1s && !service_.was_leased();
+  parts_.multicast.set_overdue(lease_is_short && !founding);
   const Headline next{
       .roster_version = context_.roster->version,
       .own = parts_.keeper.stored().own,

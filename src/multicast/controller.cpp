@@ -44,6 +44,7 @@ void Controller::renew_report(Instant now) {
       .respreading = respreading_,
       .flooded = downlink.flooded,
       .stranded = relaying.stranded,
+      .overdue = overdue_,
       .meeting = relaying.meeting,
       .sees_loss = links.sees_loss,
       .downlink_congested = links.downlink_congested,

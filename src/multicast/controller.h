@@ -15,6 +15,7 @@ class Controller {
   void replan_now(Instant now);
   // Before a peer's fresh report replaces its last one.
   void on_report(const Peer& peer, const Report& report, Instant now);
+  void set_overdue(bool overdue) { overdue_ = overdue; }
   void retire(Instant now);
   std::optional<Instant> retiring_since() const { return retiring_since_; }
 
@@ -42,6 +43,7 @@ class Controller {
 
   Parts& parts_;
   const Context& context_;
+  bool overdue_ = false;
   Instant replan_due_ = kLongAgo, rates_due_ = kNever, awake_by_ = kNever;
   std::size_t neighbours_planned_for_ = 0;
   std::optional<Instant> retiring_since_;

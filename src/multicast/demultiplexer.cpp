@@ -112,6 +112,7 @@ void Demultiplexer::on_message(MemberId from, const ControlMessage& message, Ins
 
 void Demultiplexer::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now) {
   Peer& peer = parts_.context.peer(author);
+  if (heartbeat.report.overdue) parts_.router.on_overdue(author, now);
   // A member's first word cannot echo ours yet. It counts as a sign of life, but its note does not.
   const bool echoes_us = parts_.replay_guard.is_recent(author, heartbeat);
   const bool is_recent = direct || echoes_us;

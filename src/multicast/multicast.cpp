@@ -146,6 +146,8 @@ void Multicast::hurry_note(MemberId peer) {
   if (parts_->context.knows(peer)) parts_->heartbeats.hurry(peer);
 }
 
+void Multicast::set_overdue(bool overdue) { controller_->set_overdue(overdue); }
+
 void Multicast::send_message(MemberId peer, Bytes text) {
   TALLYRUN_CHECK(text.size() <= kMessageBytesMax);
   if (parts_->former_members.contains(peer)) return parts_->former_members.send(peer, std::move(text));

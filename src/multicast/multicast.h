@@ -66,6 +66,8 @@ class Multicast final : public streams::Carrier {
   void write_notes_with(NoteWriter writer);
   // Sends that peer a heartbeat before its turn.
   void hurry_note(MemberId peer);
+  // While answers to this node's notes are overdue, no forwarder is relied on to carry them.
+  void set_overdue(bool overdue);
   // A quarter of a second in a small network, and several seconds among a thousand members.
   Duration heartbeat_period() const;
   // The largest round trip in the network, as far as it is known.

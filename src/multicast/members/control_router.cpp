@@ -55,15 +55,17 @@ void ControlRouter::send(MemberId to, ControlMessage::Kind kind, ByteView body, 
     hand_over(to);
   }
   if (directly && context_.is_direct(peer, now) && (is_small(context_) || is_talking(peer, now))) return;
-  if (const std::optional<MemberId> forwarder = forwarder_to(to, kind, now)) {
-    ControlMessage message{kind, ControlMessage::Route::kToForwarder, urgent, to, 0, body};
-    if (kind == ControlMessage::Kind::kOneOff) {
-      message.run = run_;
-      message.number = addresses_[index_of(to)].sent++;
-    }
-    message.tag = tag(context_.self(), to, message);
-    outbox_.send(*forwarder, message);
+  const std::optional<MemberId> first = forwarder_to(to, kind, now);
+  const std::optional<MemberId> second = second_forwarder_to(to, first, now);
+  if (!first && !second) return;
+  ControlMessage message{kind, ControlMessage::Route::kToForwarder, urgent, to, 0, body};
+  if (kind == ControlMessage::Kind::kOneOff) {
+    message.run = run_;
+    message.number = addresses_[index_of(to)].sent++;
   }
+  message.tag = tag(context_.self(), to, message);
+  if (first) outbox_.send(*first, message);
+  if (second && outbox_.retries.spend(1, now)) outbox_.send(*second, message);
 }
 
 bool ControlRouter::can_carry(MemberId forwarder, MemberId to, Instant now) const {
@@ -72,12 +74,13 @@ bool ControlRouter::can_carry(MemberId forwarder, MemberId to, Instant now) cons
 }
 
 // Among the neighbours. A new hub comes last, since it drops what is for a member that it has not met.
-std::optional<MemberId> ControlRouter::first_hub_from(std::size_t start, MemberId to, Instant now) const {
+std::optional<MemberId> ControlRouter::first_hub_from(std::size_t start, MemberId to, Instant now,
+                                                      std::optional<MemberId> passed_over) const {
   const std::vector<MemberId>& neighbours = context_.neighbours;
   std::optional<MemberId> new_hub;
   for (std::size_t i = 0; i < neighbours.size(); ++i) {
     const Peer& peer = context_.peer(neighbours[(start + i) % neighbours.size()]);
-    if (!peer.report.is_hub() || !can_carry(peer.id, to, now)) continue;
+    if (!peer.report.is_hub() || peer.id == passed_over || !can_carry(peer.id, to, now)) continue;
     if (!peer.report.meeting) return peer.id;
     if (!new_hub) new_hub = peer.id;
   }
@@ -118,6 +121,27 @@ std::optional<MemberId> ControlRouter::forwarder_to(MemberId to, ControlMessage:
   return is_hub && can_carry(neighbours[drawn], to, now) ? std::optional{neighbours[drawn]} : std::nullopt;
 }
 
+// Where no hub leads to the addressee, some other member may: the one that last did, or else any.
+std::optional<MemberId> ControlRouter::second_forwarder_to(MemberId to, std::optional<MemberId> first,
+                                                           Instant now) {
+  const std::vector<MemberId>& neighbours = context_.neighbours;
+  const Address& address = addresses_[index_of(to)];
+  const bool is_wanted = context_.report.overdue || now - address.overdue_at < context_.timing.liveness();
+  if (neighbours.empty() || !is_wanted) return std::nullopt;
+  const auto is_other = [&](MemberId it) {
+    return it != first && is_talking(context_.peer(it), now) && it != to;
+  };
+  const std::optional<MemberId> known = address.forwarder;
+  if (known && !context_.peer(*known).report.is_hub() && is_other(*known)) return known;
+
+  if (std::exchange(second_drawn_at_, now) != now) second_drawn_ = random_.next();
+  const std::size_t drawn = second_drawn_ % neighbours.size();
+  const Peer& addressee = context_.peer(to);
+  if (!(addressee.hears_us && context_.is_live(addressee, now)) && is_other(neighbours[drawn]))
+    return neighbours[drawn];
+  return first_hub_from(drawn, to, now, first);
+}
+
 std::uint64_t ControlRouter::tag(MemberId author, MemberId addressee, const ControlMessage& message) {
   const MemberId other = author == context_.self() ? addressee : author;
   std::optional<PairKey>& key = addresses_[index_of(other)].key;
@@ -146,12 +170,21 @@ std::optional<ControlRouter::Delivery> ControlRouter::on_message(MemberId from, 
   return Delivery{message.far_end, message.kind, message.body};
 }
 
+// Even to a member that it has not met. But not for one that is stranded, which needs a bridge of hubs.
+bool ControlRouter::tries_for(const Peer& author, const Peer& addressee, Instant now) const {
+  const auto is_in_need = [&](const Peer& it) { return it.report.overdue && !it.report.stranded; };
+  return context_.is_live(author, now) && context_.is_live(addressee, now) &&
+         (is_in_need(author) || is_in_need(addressee));
+}
+
 void ControlRouter::carry(MemberId author, const ControlMessage& message, Instant now) {
   constexpr std::size_t kHeaderBytes = 18, kNumberBytes = 9;
   const MemberId to = message.far_end;
   const std::size_t size =
       message.body.size() + kHeaderBytes + (message.kind == ControlMessage::Kind::kOneOff ? kNumberBytes : 0);
-  if (size > context_.datagram_bytes_safe || now - context_.peer(to).heard > context_.timing.liveness())
+  const bool has_met = now - context_.peer(to).heard <= context_.timing.liveness();
+  if (size > context_.datagram_bytes_safe ||
+      !(has_met || tries_for(context_.peer(author), context_.peer(to), now)))
     return;
   if (!conduct_.allows_control(author, size, now)) return;
 
@@ -167,7 +200,7 @@ void ControlRouter::carry(MemberId author, const ControlMessage& message, Instan
                                          message.number},
                           Bytes(message.body.begin(), message.body.end())});
   address.held_bytes += size;
-  if (is_small(context_)) return hand_over(to);
+  if (is_small(context_) || !writes_directly(context_.peer(to), now)) return hand_over(to);
   if (message.urgent) urgent_.add(to);
 }
 

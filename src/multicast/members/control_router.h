@@ -3,6 +3,9 @@
 //
 // In a large network most pairs never exchange keys. A member hands the control messages for all the others
 // to its nearest hub, which bundles them by addressee with those of its other members.
+//
+// A forwarder can drop just the heartbeats that matter, and only their ends can tell. So while either end is
+// overdue, each message goes a second way too.
 #pragma once
 
 #include "base/random.h"
@@ -29,6 +32,8 @@ class ControlRouter {
   void on_group();
   // A member is in another run: this node itself, or a peer by its heartbeats.
   void on_run(MemberId member, std::uint32_t run);
+  // Also by a heartbeat that may be a replay: it cannot prove fresh until one of ours has got through.
+  void on_overdue(MemberId member, Instant now) { addresses_[index_of(member)].overdue_at = now; }
 
   // Whether control messages to this peer are at least tried directly.
   bool writes_directly(const Peer& peer, Instant now) const;
@@ -51,7 +56,8 @@ class ControlRouter {
   struct Address {
     std::optional<PairKey> key;
     std::optional<MemberId> forwarder;  // who last brought us a message from there
-    std::vector<Held> held;             // that we carry there for others
+    Instant overdue_at = kLongAgo;
+    std::vector<Held> held;  // that we carry there for others
     std::size_t held_bytes = 0;
     // Of the one-offs that go through forwarders.
     std::uint32_t sent = 0;
@@ -63,10 +69,13 @@ class ControlRouter {
 
   bool is_talking(const Peer& peer, Instant now) const;
   bool can_carry(MemberId forwarder, MemberId to, Instant now) const;
-  std::optional<MemberId> first_hub_from(std::size_t start, MemberId to, Instant now) const;
+  std::optional<MemberId> first_hub_from(std::size_t start, MemberId to, Instant now,
+                                         std::optional<MemberId> passed_over = {}) const;
   std::optional<MemberId> forwarder_to(MemberId to, ControlMessage::Kind kind, Instant now);
+  std::optional<MemberId> second_forwarder_to(MemberId to, std::optional<MemberId> first, Instant now);
   std::uint64_t tag(MemberId author, MemberId addressee, const ControlMessage& message);
   bool is_first_copy(const ControlMessage& message);
+  bool tries_for(const Peer& author, const Peer& addressee, Instant now) const;
   void carry(MemberId author, const ControlMessage& message, Instant now);
   void hand_over(MemberId to);
 
@@ -76,6 +85,9 @@ class ControlRouter {
   Random& random_;
   std::uint32_t run_ = 0;
   std::vector<Address> addresses_;
+  // Where the search for a second forwarder begins. The messages of one instant share datagrams.
+  std::size_t second_drawn_ = 0;
+  Instant second_drawn_at_ = kLongAgo;
   UrgentQueue urgent_;
   std::vector<std::pair<MemberId, Bytes>> one_offs_;
   SharedQuota one_off_quota_;

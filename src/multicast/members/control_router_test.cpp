@@ -108,6 +108,23 @@ TEST(Forwarder, IsANewHubOnlyIfThereIsNoOther) {
   EXPECT_EQ(network.ann.context.take<ControlMessage>(kDave).size(), 10);
 }
 
+TEST(Forwarder, IsNotTheOnlyWayWhileEitherEndIsOverdue) {
+  const auto copies = [](bool author_is_overdue, bool addressee_is_overdue) {
+    Forwarder network{200};
+    TestContext& ann = network.ann.context;
+    ann.meet(kDave, kStart);
+    ann.report.overdue = author_is_overdue;
+    if (addressee_is_overdue) network.ann.router.on_overdue(kCarol, kStart);
+    ann.peer(kCarol).reported = kStart;
+    ann.peer(kCarol).hears_us = true;
+    network.ann.router.send(kCarol, ControlMessage::Kind::kHeartbeat, kText, false, kStart);
+    return ann.outbox.control.size();
+  };
+  EXPECT_EQ(copies(false, false), 1);
+  EXPECT_EQ(copies(true, false), 2);
+  EXPECT_EQ(copies(false, true), 2);
+}
+
 TEST(Forwarder, CannotAlterTheText) {
   Forwarder network;
   ControlMessage message = network.carried();

@@ -44,6 +44,12 @@ bool HubElection::is_drawn() const {
 
 bool HubElection::is_hub(Rate load, bool may_meet, Instant now) {
   if (is_small(context_)) return hub_ = true;
+  overdue_since_ = context_.report.overdue ? std::min(overdue_since_, now) : kNever;
+  searches_ = overdue_since_ < now - 2 * context_.timing.settling() && (searches_ || may_meet);
+  return is_elected(load, may_meet, now) || searches_;
+}
+
+bool HubElection::is_elected(Rate load, bool may_meet, Instant now) {
   bridge_.update(context_, now);
   if (turn_ && now < *turn_) return hub_;
   if (turn_) {

@@ -2,6 +2,8 @@
 // all members are hubs. In a large one, that would take a key exchange for every pair, so members elect
 // themselves, large uplinks first, until there are enough. But an uplink is only a member's word, so a few
 // are hubs by lot, whatever the others say of themselves.
+//
+// A member whose answers stay overdue searches: it is a hub for so long, and tries every path that it has.
 #pragma once
 
 #include "base/random.h"
@@ -21,9 +23,11 @@ class HubElection {
   // Unless it `may_meet` everyone, a member steps in only where there are too few hubs to do without it.
   bool is_hub(Rate load, bool may_meet, Instant now);
   bool is_stranded() const { return bridge_.stranded(); }
-  // Just elected, and still exchanging keys. It must not relay yet, since it would not reach everybody.
+  // Just elected or only searching, and still exchanging keys. It must not relay yet, since it would not
+  // reach everybody.
   bool is_meeting(Instant now) const {
-    return hub_ && now - elected_ < context_.timing.liveness() &&
+    if (!hub_) return searches_;
+    return now - elected_ < context_.timing.liveness() &&
            context_.neighbours.size() + 1 < context_.group.members.size();
   }
 
@@ -35,6 +39,7 @@ class HubElection {
     Rate of_all, of_hubs, of_larger_hubs;
   };
 
+  bool is_elected(Rate load, bool may_meet, Instant now);
   Rate enough() const;
   std::size_t fewest() const;
   bool is_drawn() const;
@@ -45,7 +50,8 @@ class HubElection {
   const Context& context_;
   Random& random_;
   Bridge bridge_;
-  bool hub_ = false;
+  bool hub_ = false, searches_ = false;
+  Instant overdue_since_ = kNever;
   Instant elected_ = kLongAgo;
   std::optional<Instant> turn_;
   Instant probation_ends_ = kLongAgo;

@@ -18,6 +18,7 @@ constexpr std::array kFlags{&Report::catching_up,
                             &Report::flooded,
                             &Report::stranded};
 constexpr std::uint64_t kOutputUntried = 1 << 14, kIntakeUntried = 1 << 15;
+constexpr std::uint64_t kOverdue = 1 << 16;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
@@ -52,6 +53,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
   flags |= (static_cast<std::uint64_t>(report.intake_limit) & kIntakeLimitMask) << kIntakeLimitShift;
   if (heartbeat.follows) flags |= kFollows;
+  if (report.overdue) flags |= kOverdue;
   flags |= (report.output_untried ? kOutputUntried : 0) | (report.intake_untried ? kIntakeUntried : 0);
   out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
   if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
@@ -75,6 +77,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   Report& report = heartbeat.report;
   const std::uint64_t flags = in.varint();
   heartbeat.follows = (flags & kFollows) != 0;
+  report.overdue = flags & kOverdue;
   report.output_untried = flags & kOutputUntried;
   report.intake_untried = flags & kIntakeUntried;
   if ((flags & kAwaitsSerial) != 0) heartbeat.serial_awaited = in.varint();

@@ -34,6 +34,7 @@ struct Report {
   bool respreading = false;  // what members lack of its stream is coming through the relays again
   bool flooded = false;      // its downlink has just collapsed, and it would rather be told than sent
   bool stranded = false;     // talks with no majority, or is a hub with no path to the others
+  bool overdue = false;      // it waits for answers without which it cannot save
   bool meeting = false;      // a new hub, which has no keys yet for some members
   bool sees_loss = false;
   bool downlink_congested = false;

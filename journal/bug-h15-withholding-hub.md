@@ -1,0 +1,20 @@
+# H15: a hub interrupted saving, and chains of paths were not found
+
+Both concern networks that elect their hubs, as those above 96 members do.
+
+| how it showed | the cause | the fix |
+| --- | --- | --- |
+| A hub dropped the heartbeats that bore an attestation and carried the rest. Its members' saving came and went. | A member left its nearest hub only when the addressee stopped hearing it altogether. | A node whose lease runs short, or that is starting, says that it is **overdue**. Every control message from it and to it then takes a second forwarder too, drawn by lot. |
+| Under lasting cuts, a minority with hubs of its own got nothing, although one of its members had a path to one of the majority. | Neither was a hub, so that path was never tried. | A member that stays overdue for six spans of liveness **searches**: it is a hub, without relaying, until it is overdue no more. Those at both ends of the path then become a bridge. |
+| A start that needed everyone waited for a member that only an ordinary member could reach. | Only hubs carried messages to members that are no hubs. | The searcher's second copy goes through any neighbour, which passes it on even to a member that it has not met. |
+
+Leaving the hub, as we first meant to, would have been cheaper. But under cuts the nearest hub may be the only one with a path, and nothing tells
+that one from a hostile one. A second copy can do no harm. It comes out of the retry budget, so a late host sends none.
+
+**The tests.** `WithholdingHub.DoesNotInterruptTheSavingOfAMemberThatHasOtherHubs`, `Forwarder.IsNotTheOnlyWayWhileEitherEndIsOverdue` and `ChainOfPaths.…`.
+The fault simulator has lost two excuses, a start to which no hub led and a network whose hubs were all liars, and now also cuts networks with elected hubs down to chains.
+
+**The cost.** Heartbeats have a new flag. An overdue node's forwarded control traffic doubles. A searcher exchanges keys with every member that it reaches, so when a long cut
+heals, each member of the minority does. A member that falsely says that it is overdue can make others exchange keys. We did not measure those among a thousand.
+
+**What is left.** A control message still crosses only one other member (But 7). In a network of over 250 members, one that has had no lease since its very first start is not counted as overdue, since all are founded at once.

@@ -1,0 +1,73 @@
+// Lasting cuts in a network that elects its hubs leave only paths which nobody has had a reason to try.
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+class ChainOfPaths : public testing::Test {
+ protected:
+  static constexpr std::size_t kMembers = 24;
+
+  void SetUp() override {
+    network.settings.multicast.all_hubs_up_to = 6;
+    network.polls_only_when_due = true;
+    network.start_all();
+    network.run(30s);
+    for (std::size_t index = 0; index < kMembers; ++index) (is_hub(index) ? hubs : others).push_back(index);
+    ASSERT_GE(hubs.size(), 4);
+    ASSERT_GT(others.size(), kMembers / 2);
+  }
+  bool is_hub(std::size_t index) { return network[index].status(network.now).multicast.members[index].hub; }
+
+  TestNetwork network{kMembers};
+  Members hubs, others;
+};
+
+TEST_F(ChainOfPaths, BetweenTwoMembersThatAreNoHubsReachesAMinorityWithHubsOfItsOwn) {
+  Members minority{hubs[0], hubs[1]};
+  minority.insert(minority.end(), others.begin(), others.begin() + 8);
+  const auto is_in_minority = [&](std::size_t index) { return std::ranges::count(minority, index) > 0; };
+  network.passes = [&](std::size_t from, std::size_t to, ByteView) {
+    return is_in_minority(from) == is_in_minority(to);
+  };
+  network.run(8s);
+  const auto is_no_hub = [&](std::size_t index) { return !is_hub(index); };
+  const std::size_t inner = *std::ranges::find_if(others, is_no_hub);
+  const std::size_t outer = *std::find_if(others.rbegin(), others.rend(), is_no_hub);
+  ASSERT_TRUE(is_in_minority(inner) && !is_in_minority(outer));
+  network.passes = [&](std::size_t from, std::size_t to, ByteView) {
+    return is_in_minority(from) == is_in_minority(to) || std::minmax(from, to) == std::minmax(inner, outer);
+  };
+
+  network.save(hubs.back(), 1, "a");
+  EXPECT_TRUE(network.run_until_read(minority, hubs.back(), {"a"}));
+}
+
+TEST_F(ChainOfPaths, ThroughAMemberThatIsNoHubServesAStartThatNeedsEveryone) {
+  const std::size_t starter = others[0], witness = others[1], between = others[2];
+  // Each keeps its paths to half of the hubs, and to that member.
+  const auto is_cut = [&](std::size_t one, std::size_t other) {
+    if ((one != starter && one != witness) || other == between) return false;
+    const auto hub = std::ranges::find(hubs, other);
+    return hub == hubs.end() || ((hub - hubs.begin()) % 2 == 0) == (one == starter);
+  };
+  network.passes = [&](std::size_t from, std::size_t to, ByteView) {
+    return !is_cut(from, to) && !is_cut(to, from);
+  };
+  network.wipe(starter);
+  network.start(starter);
+  EXPECT_TRUE(network.run_until_serving(starter));
+}
+
+TEST_F(ChainOfPaths, IsNoLongerSearchedForOnceTheCutHasHealed) {
+  const std::size_t starter = others[0], witness = others[1];
+  network.kill(witness);
+  network.wipe(starter);
+  network.start(starter);
+  ASSERT_TRUE(network.run_until([&] { return is_hub(starter); }));
+  network.start(witness);
+  EXPECT_TRUE(network.run_until([&] { return !is_hub(starter); }));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
