@@ -93,6 +93,7 @@ TEST_F(ReplacedBlock, IsNotServedByAnOriginThatHasLongBeenRecovering) {
   network.kill(3);
   network.run(2s);
   network.rewind(0, *backup);
+  network.run(20ms);  // or an answer of its last run, with the true block, might still reach m1
   network.start(0);
   network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
     return from == 0 ? messages_in(datagram).empty() : !carries_chunk(datagram);
