@@ -51,16 +51,22 @@ def browse(stage, member):
 
 
 def listen_and_browse(stage):
-    """While a payment spreads whose text is known, and the node exchanges its keys."""
+    """While the node exchanges its keys, and while a payment spreads whose text is known."""
     (member,) = stage.pick(1)
     host, text = stage.hosts[member], f"a confidential payment of {stage.random.getrandbits(64)}"
     secrets = {**secrets_of(host), "payment": text.encode()}
-    with wiretap.tapped(member) as packets:
+    with wiretap.tapped(member) as start:
         with stage.down("kill", member):
             pass
         stage.expect_progress()
-        Command(stage, member).submit(*[text] * 20)
-    search(stage, "the wire", packets, secrets)
+    search(stage, "a start's packets", start.packets, secrets)
+
+    def copy_a_payment():
+        with wiretap.tapped(member) as payment:
+            Command(stage, member).submit(text)
+        return not payment.missed and payment.packets
+
+    search(stage, "a payment's packets", stage.wait_until(copy_a_payment) or (), secrets)
     search(stage, "HTTP", browse(stage, member), secrets)
     search(stage, "its log", [host.log().encode()], secrets)
 
@@ -68,9 +74,9 @@ def listen_and_browse(stage):
 def replay_the_dead(stage):
     """What it once sent must not keep it alive, nor revive it at a node that has restarted since."""
     member, other = stage.pick(2)
-    with wiretap.tapped(member) as packets:
+    with wiretap.tapped(member) as copied:
         stage.linger(2, 3)
-    with stage.down("kill", member), wiretap.replaying(packets, stage.wires.hosts[member], stage.random):
+    with stage.down("kill", member), wiretap.replaying(copied.packets, stage.wires.hosts[member], stage.random):
         stage.expect_signal(f"{member} is silent", stage.others(member))
         with stage.down("kill", other):
             pass

@@ -10,10 +10,11 @@ import subprocess
 import tempfile
 import threading
 import time
+import types
 
 from founding import PEER_PORT
 
-ALL_PROTOCOLS = 3
+ALL_PROTOCOLS, SOL_PACKET, PACKET_STATISTICS = 3, 263, 6
 ETHERNET_BYTES, IP_BYTES = 14, 20
 ED25519_PRIVATE_KEY = bytes.fromhex("302e020100300506032b657004220420")  # How PKCS #8 begins.
 WIRE_FORMAT = pathlib.Path(__file__).parents[3] / "docs/wire-format.md"
@@ -36,20 +37,23 @@ def repeating(step):
 
 @contextlib.contextmanager
 def tapped(member):
-    """Gathers the IP packets that pass between its node and the others."""
-    packets = []
+    """Gathers the IP packets that pass between its node and the others, and says afterwards how many it has missed."""
+    copied = types.SimpleNamespace(packets=[], missed=None)
 
     def copy():
         with contextlib.suppress(TimeoutError):
             packet = tap.recv(1 << 17)[ETHERNET_BYTES:]
             if packet[0] == 0x45 and PEER_PORT in struct.unpack_from("!HH", packet, IP_BYTES):
-                packets.append(packet)
+                copied.packets.append(packet)
 
     with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS)) as tap:
+        tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 26)
         tap.bind((f"port{member}", ALL_PROTOCOLS))
         tap.settimeout(0.1)
         with repeating(copy):
-            yield packets
+            yield copied
+            time.sleep(1)
+        _, copied.missed = struct.unpack("II", tap.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))
 
 
 @contextlib.contextmanager
