@@ -130,6 +130,18 @@ def wipe_while_a_holder_is_away(stage):
             stage.linger(16, 20)
 
 
+def disks_to_spare(stage):
+    """So many may be lost at once, and every majority still has more members who remember their consumers than may lie."""
+    return len(stage.members) // 2 - (len(stage.members) - 1) // 3
+
+
+def remove_stand_ins(stage, lost):
+    """With more, each of those nodes must hold back trimming until its operator has looked."""
+    for member in lost if len(lost) > max(1, disks_to_spare(stage)) else ():
+        stage.operator.list_consumers(member, one_is_lost=True)
+        stage.operator.abandon(member, "(lost)")
+
+
 def wipe_both(stage, first, second):
     """The first one's stream evens out beforehand, or the two might be its only holders."""
     with stage.down("wipe", first):
@@ -137,6 +149,8 @@ def wipe_both(stage, first, second):
         with stage.down("wipe", second):
             stage.hosts[first].wipe()
             stage.hosts[second].wipe()
+    stage.expect_progress()
+    remove_stand_ins(stage, (first, second))
 
 
 def wipe_two(stage):

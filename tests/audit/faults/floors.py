@@ -5,7 +5,7 @@ import time
 from founding import GOVERNORS, RETENTION_S
 
 from .changes import expect_a_fork, expect_stream, wipe
-from .episodes import is_held_by_all, wipe_both
+from .episodes import disks_to_spare, is_held_by_all, remove_stand_ins, wipe_both
 
 THREE_LEASES_S = 22
 
@@ -23,6 +23,7 @@ def wipe_at_once(stage, lost):
             for member in lost:
                 stage.hosts[member].wipe()
     stage.expect_progress()
+    remove_stand_ins(stage, lost)
     return True
 
 
@@ -33,18 +34,15 @@ def wipe_all_but_one(stage):
     expect_trimming(stage)
     if not wipe_at_once(stage, lost):
         return
-    for member in lost if len(lost) > 1 else ():  # Too few are left who could say which consumers it had.
-        stage.operator.list_consumers(member, one_is_lost=True)
-        stage.operator.abandon(member, "(lost)")
     wipe(stage, survivor)
     expect_trimming(stage)
 
 
 def wipe_all_that_can_be_spared(stage):
-    """Every majority still has a member that remembers the others' consumers, so no operator is needed."""
-    lost = stage.pick(len(stage.members) // 2)
-    if wipe_at_once(stage, lost):
-        expect_trimming(stage)
+    """Trimming must go on without an operator. With one disk more, it must wait for one."""
+    for count in (disks_to_spare(stage), disks_to_spare(stage) + 1):
+        if wipe_at_once(stage, stage.pick(count)):
+            expect_trimming(stage)
 
 
 def join_and_go_after_trimming(stage):
@@ -143,7 +141,6 @@ def wipe_after_a_revocation(stage):
     stage.expect_progress()
     operator.reread(sleeper, origin)
     wipe_both(stage, origin, other)
-    stage.expect_progress()
     for member in (other, origin):
         operator.reread(member, origin)
     operator.abandon(keeper, "keeper")
