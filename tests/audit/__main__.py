@@ -37,7 +37,7 @@ def run(options):
     folder = options.keep or scratch / "run"
     members = options.members or 5 + options.seed % 4
     print(f"Seed {options.seed}, {members} members, recorded in {folder}", flush=True)
-    kept = local_run.run(options.build, folder, members, shuffled, last, options.seed)
+    kept = local_run.run(options.build, folder, members, shuffled, last, options.seed, options.starve)
     if kept or options.keep:
         shutil.rmtree(scratch, ignore_errors=True)
     return 0 if kept else 1
@@ -98,6 +98,7 @@ def parse():
     add("--members", type=int, help="by default 5 to 8, by the seed")
     add("--short", action="store_true", help="play four episodes only")
     add("--only", nargs="+", metavar="EPISODE", help="play these, by their functions' names in faults/")
+    add("--starve", type=int, metavar="CORE", help="the nodes share that one core with twelve busy loops")
     add("--keep", type=path, metavar="FOLDER", help="record there; by default only failures stay")
 
     add = command("found", found_network, "make keys and configurations for separate machines")

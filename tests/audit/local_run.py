@@ -3,6 +3,7 @@
 import json
 import random
 import signal
+import subprocess
 import sys
 import time
 
@@ -24,6 +25,8 @@ from faults.stage import Stage
 from faults.wires import Wires
 from founding import GUESTS, found
 from journal import Journal
+
+BUSY_LOOPS = 12
 
 
 def watcher(folder):
@@ -57,13 +60,22 @@ def play(stage, episodes, seed):
     stage.expect_progress()
 
 
-def run(build, folder, members, shuffled, last, seed):
+def crowd_onto(core):
+    """Gives what to put before a command that is to share that core. The loops end with the audit's namespace."""
+    confined = ["taskset", "--cpu-list", str(core)]
+    for _ in range(BUSY_LOOPS):
+        subprocess.Popen([*confined, "sh", "-c", "while :; do :; done"])
+    return confined
+
+
+def run(build, folder, members, shuffled, last, seed, starved_core):
+    confined = [] if starved_core is None else crowd_onto(starved_core)
     program, wires = build / "bin/tallyrun", Wires(members + GUESTS)
     found(program, folder, wires.hosts[:members])
     journal, clients = Journal(folder / "faults.jsonl"), Clients(build, folder, wires.hosts, seed)
 
     def start_host(member):
-        host = Host(member, folder, build, journal)
+        host = Host(member, folder, build, journal, confined)
         host.start()
         return host
 

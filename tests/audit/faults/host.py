@@ -22,11 +22,11 @@ DISK_BYTES = 3 << 30
 
 
 class Host:
-    def __init__(self, member, folder, build, journal):
+    def __init__(self, member, folder, build, journal, confined):
         self.member, self.build, self.program, self._journal = member, build, build / "bin/tallyrun", journal
         self._network, self.home = folder, folder / f"member{member}"
         self._disk, self._undo_log = self.home / "disk", self.home / "undo.log"
-        self.data = self._disk / "data"
+        self.data, self._confined = self._disk / "data", confined
         self._until_reboot = pathlib.Path(f"/run/member{member}")
         self._environment = {
             "LD_PRELOAD": " ".join(str(build / f"audit/libaudit_{name}.so") for name in ("undo_log", "clock")),
@@ -55,7 +55,7 @@ class Host:
         self._started_at = time.time()
         with open(self.home / "node.log", "a") as log:
             self._process = subprocess.Popen(
-                [*Wires.inside(self.member), self.program, "node", "--config", "node.toml"],
+                [*self._confined, *Wires.inside(self.member), self.program, "node", "--config", "node.toml"],
                 cwd=self.home,
                 env={**os.environ, **self._environment},
                 stdout=log,
