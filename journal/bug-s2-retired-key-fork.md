@@ -28,8 +28,13 @@ A review found two ways round that. The member with the longer side of a fork wa
 alarm: now whoever is asked about a block that it does not share asks back. And a member that had taken blocks beyond the point of the retirement contradicted
 nobody, so nothing was said at all: now members also ask for the block after their last, and both sides log it.
 
-Still open: where under a weak quorum holds either side, and the roster names neither, the members that differ log it, but their readers get no fault.
-Halting on one member's word would let any thief of a retired key halt the stream. `Retirement.LetsTheReadersOfAFork…` is expected to fail.
+That left forks of which under a weak quorum holds either side: the members logged them, but their readers got no fault. Halting there is no answer. Take a run in which
+an honest member holds another history under the retired key, and one in which a hostile member has stolen that key and signs the same seal afterwards. A node sees the
+same messages in both, and in the second it must not halt (P41, P46).
+
+So the peer's word only makes a node look at its own copy. If that ends in the named block, or in one under a present key, it stands. Otherwise, unless it grows within a lease,
+readers get `DISPUTED`, and so do status and an alert. Two differing copies cannot both stand: the named block or a present key's seal halts the other. A thief can so
+raise that fault only at a node whose copy nothing stands behind, and it passes once the governors name that copy.
 
 ## The tests
 

@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: "{{ $labels.member }} has signed two histories, and its stream is halted."
 
+      - alert: TallyrunStreamDisputed
+        expr: tallyrun_member_disputed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} may have read batches of {{ $labels.member }} that others have not; see its log."
+
       - alert: TallyrunStreamInvalid
         expr: tallyrun_member_invalid == 1
         labels: {severity: critical}

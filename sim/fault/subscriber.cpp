@@ -170,6 +170,9 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kIncomplete:
       return told_of(fault.origin).incomplete && !world_.registry.is_member(fault.origin);
+    case Kind::kDisputed:
+      return told_of(fault.origin).disputed &&
+             !machine_.roster()->find_present_or_former(fault.origin)->retired_keys.empty();
     case Kind::kInvalid:
       break;
   }

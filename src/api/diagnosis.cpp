@@ -46,10 +46,13 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
     add(answer, Concern::kAlarm, "Two signed rosters CONFLICT; the governors must overrule one.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kInvalid, "Stopped at a block that is not valid");
-  for (const v1::MemberStatus& former : status.former_members()) {
-    if (former.incomplete())
-      add(answer, Concern::kAlarm,
-          fmt::format("Nobody supplies the end of the stream of {}.", former.name()));
+  for (const auto* members : {&status.members(), &status.former_members()}) {
+    for (const v1::MemberStatus& it : *members) {
+      if (it.disputed())
+        add(answer, Concern::kAlarm, fmt::format("Our copy of the stream of {} is DISPUTED.", it.name()));
+      if (it.incomplete())
+        add(answer, Concern::kAlarm, fmt::format("Nobody supplies the end of the stream of {}.", it.name()));
+    }
   }
   name_group(answer, groups, Condition::kSilent, "Silent");
   name_group(answer, groups, Condition::kNotStoring, "Storing no more of our stream");

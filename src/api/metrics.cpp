@@ -117,6 +117,8 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("congested", "Whether the path to it is congested.", member.path_congested());
   add("path_mtu_bytes", "The largest IP packet that this node sends to it.", member.path_mtu());
   add("forked", "Whether it has signed two histories.", member.forked());
+  add("disputed", "Whether only a retired key stands behind this copy of its stream, and another differs.",
+      member.disputed());
   add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
   add("awaited", "Whether this node's start waits for it.", among(status.waiting_for()));
   add("pins_log", "Whether it keeps this node from trimming.", among(status.pinned_by()));

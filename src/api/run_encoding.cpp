@@ -107,6 +107,8 @@ v1::StreamFault::Kind to_message(custody::StreamFault::Kind kind) {
       return v1::StreamFault::KIND_DAMAGED;
     case Kind::kIncomplete:
       return v1::StreamFault::KIND_INCOMPLETE;
+    case Kind::kDisputed:
+      return v1::StreamFault::KIND_DISPUTED;
     case Kind::kInvalid:
       break;
   }

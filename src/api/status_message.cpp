@@ -137,6 +137,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   message.set_handed_over(stream.handed_over);
   message.set_invalid(stream.invalid);
   message.set_incomplete(stream.incomplete);
+  message.set_disputed(stream.disputed);
   message.set_damaged_bytes(stream.damaged_bytes);
   message.set_not_storing(stream.not_storing);
   message.set_own_bytes_unheld(stream.own_bytes_unheld);

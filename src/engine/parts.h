@@ -98,8 +98,8 @@ struct Parts {
       replicator, [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Mender mender{context, outbox, random, feed};
-  custody::ForkDetector fork_detector{
-      context, outbox, random, keeper, replicator, fences, floors, floor_fetcher, events.on_contradiction};
+  custody::ForkDetector fork_detector{context, outbox, random,        keeper, replicator,
+                                      fences,  floors, floor_fetcher, feed,   events.on_contradiction};
   custody::Recollection recollection{context, keeper.latest().own};
   custody::Startup startup{context,    outbox,        random,     keeper,
                            continuity, saver,         replicator, fences,

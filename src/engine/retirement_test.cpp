@@ -32,6 +32,11 @@ class Retirement : public HostileOrigin {
   [[nodiscard]] bool run_until_logged(std::size_t member, std::string_view text) {
     return run_until_found([&] { return network.node(member).log.find(text) != std::string::npos; });
   }
+  bool are_readers_told(std::size_t member) {
+    const std::vector<custody::StreamFault> faults = network.read_all(member).faults;
+    return stream_at(member).disputed && faults.size() == 1 &&
+           faults[0].kind == custody::StreamFault::Kind::kDisputed;
+  }
 
   const ledger::SigningKey kPresent = test_key(4, kNextKey);
 };
@@ -101,6 +106,8 @@ TEST_F(Retirement, DoesNotHideThatAMemberHasReadBeyondIt) {
   network.heal();
   for (const std::size_t member : {0, 1})
     EXPECT_TRUE(run_until_logged(member, "beyond the block at which that key was retired")) << member;
+  EXPECT_TRUE(network.run_until([&] { return are_readers_told(0); }));
+  EXPECT_FALSE(stream_at(1).disputed);
 }
 
 TEST_F(Retirement, DoesNotHideAForkBetweenTwoMembersBeyondIt) {
@@ -201,6 +208,42 @@ TEST_F(Retirement, LetsTheReadersOfAForkBetweenTwoMembersGoOnWithoutAFault) {
   ASSERT_TRUE(run_until_logged(0, "contradicts this node's copy"));
   network.run(30s);
   EXPECTED_TO_FAIL(EXPECT_TRUE(stream_at(0).forked && stream_at(1).forked));
+}
+
+TEST_F(Retirement, TellsTheReadersOfAShortCopyThatTheOneHolderOfTheNamedHistoryContradicts) {
+  begin(24h);
+  const History named = extend({}, {"pay m1", "b"});
+  network.passes = [](auto...) { return false; };
+  hand({0}, extend({}, {"pay m0"}));
+  hand({1}, named);
+  retire_at(named.tip);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  network.passes = [](std::size_t from, std::size_t to, ByteView) { return from + to == 1; };
+  EXPECT_TRUE(run_until_found([&] { return are_readers_told(0); }));
+  EXPECT_FALSE(stream_at(1).disputed || stream_at(1).forked);
+}
+
+// m3 has stolen the retired key. The governors have named too early a block at first.
+TEST_F(Retirement, GivesAThiefNoWayToHaltACopyNorToDisputeOneThatTheRosterNames) {
+  network.start_all();
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  multicast::Multicast& thief = network.turn_liar(3);
+  const ledger::Tip held = stream_at(0).tip;
+  retire_at({});
+  const ledger::Seal forged = extend({}, {"b"}).blocks[0].seal();
+  const auto insist_on_it = [&] {
+    for (int second = 0; second < 30; ++second, network.run(1s))
+      thief.send_message(member_at(0), encode(custody::ChainReply{.query = {kLiar}, .instead = forged}));
+  };
+  insist_on_it();
+  EXPECT_TRUE(are_readers_told(0));
+
+  retire_at(held);
+  insist_on_it();
+  EXPECT_THAT(network.read_all(0).faults, testing::IsEmpty());
+  network.save(4, 2, "b");
+  EXPECT_TRUE(network.run_until_read({0}, 4, {"a", "b"}));
 }
 
 TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {

@@ -32,8 +32,8 @@ class CursorError(Error):
 class StreamFault(CursorError):
     """The stream of `origin` has stopped or forked.
 
-    `reason` is a StreamFault.Kind of delivery.proto: "trimmed", "other_history", "forked", "damaged", "invalid" or
-    "incomplete".
+    `reason` is a StreamFault.Kind of delivery.proto: "trimmed", "other_history", "forked", "damaged", "invalid",
+    "incomplete" or "disputed".
     """
 
     def __init__(self, reason: str, message: str, origin: int):

@@ -1,28 +1,87 @@
 #include "custody/checking/dissent.h"
 
+#include "custody/talking/compare.h"
+
 namespace tallyrun::custody {
+
+// Once the governors have retired the key anew, everything is judged anew.
+Dissent::Case& Dissent::case_of(MemberId origin) {
+  const std::vector<ledger::RetiredKey>& keys = context_.roster->find_present_or_former(origin)->retired_keys;
+  Case& dispute = cases_[origin];
+  if (dispute.retired_keys != keys) dispute = {.retired_keys = keys};
+  return dispute;
+}
 
 bool Dissent::proves(MemberId peer, const Fork& fork, Instant now) {
   const MemberId origin = fork.other.origin;
-  Case& dispute = cases_[origin];
+  Case& dispute = case_of(origin);
   dispute.shown[peer] = fork.other;
   if (peer == origin || is_named(fork.other) || has_weak_quorum(dispute, fork.other)) return true;
 
   const auto [raised, is_first] = dispute.raised_at.try_emplace(peer, kLongAgo);
   if (now - raised->second <= context_.periods.lease()) return false;
   raised->second = now;
+  doubt(origin);
   raise(peer, fork, is_first);
   return false;
 }
 
 void Dissent::report_excess(MemberId holder, const ledger::Seal& seal) {
-  if (!cases_[seal.origin].in_excess.insert(holder).second) return;
+  Case& dispute = case_of(seal.origin);
+  if (holder == context_.self) dispute.own_excess = seal.height;
+  if (!dispute.in_excess.insert(holder).second) return;
   outbox_.alarm(
       kFork, fmt::format(
                  "{0} shows a block {1} of {2} under a retired key, beyond the block at which that key was "
                  "retired: its ledger may have read batches that others never will; if they are genuine, the "
                  "governors can let them pass with `tallyrun roster retire-keys {2}`, at the node of {0}",
                  context_.name_of(holder), seal.height, context_.name_of(seal.origin)));
+}
+
+// Its own stream a node has on its own word.
+void Dissent::doubt(MemberId origin) {
+  if (origin == context_.self) return;
+  const ledger::Tip end = context_.archive.extent(origin).end;
+  context_.run(
+      Executor::kReads,
+      [&context = context_, roster = context_.roster, origin, end] {
+        const auto last = seal_at(context.archive, context.network, origin, end.height);
+        const auto is_unbacked = [&](const ledger::RetiredKey& it) {
+          return it.last.hash != end.hash && last->signed_by(context.network, {&it.key, 1});
+        };
+        return last && std::ranges::any_of(roster->find_present_or_former(origin)->retired_keys, is_unbacked);
+      },
+      [this, roster = context_.roster, origin, end](bool is_unbacked, Instant now) {
+        std::optional<Doubt>& doubt = case_of(origin).doubt;
+        if (is_unbacked && roster == context_.roster && !(doubt && doubt->end == end))
+          doubt = Doubt{end, now};
+      });
+}
+
+// A copy that merely lags grows within a lease, and only by blocks that are proven.
+std::optional<std::string> Dissent::complaint(MemberId origin, Instant now) {
+  const Case& dispute = case_of(origin);
+  const store::Extent held = context_.archive.extent(origin);
+  if (dispute.own_excess > held.begin.height && dispute.own_excess <= held.end.height) {
+    return fmt::format(
+        "block {} of {} is signed by a retired key, beyond the block at which that was retired; other "
+        "members may never deliver it",
+        dispute.own_excess, context_.name_of(origin));
+  }
+  if (!dispute.doubt || dispute.doubt->end != held.end ||
+      now - dispute.doubt->since < context_.periods.lease())
+    return std::nullopt;
+  return fmt::format(
+      "a member shows another history of {}, and only a retired key stands behind this node's; members may "
+      "have read different batches",
+      context_.name_of(origin));
+}
+
+void Dissent::tick(Instant now) {
+  for (const auto& [origin, dispute] : cases_) {
+    std::optional<std::string> text = complaint(origin, now);
+    if (text != feed_.stream(origin).disputed) feed_.set(origin, &Feed::Stream::disputed, std::move(text));
+  }
 }
 
 bool Dissent::is_named(const ledger::Seal& seal) const {

@@ -6,6 +6,7 @@ namespace tallyrun::custody {
 
 void ForkDetector::tick(Instant now) {
   constexpr int kInquiriesPerTick = 16;
+  dissent_.tick(now);
   damaged_.clear();
   for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
   std::vector<MemberId> origins = context_.origins;
@@ -109,8 +110,8 @@ void ForkDetector::look_for_excess(MemberId holder, const ledger::Seal& seal) {
               return seal.height > it.last.height && seal.signed_by(roster->network, {&it.key, 1});
             });
       },
-      [this, holder, seal](bool is_excess, Instant) {
-        if (is_excess) dissent_.report_excess(holder, seal);
+      [this, roster = context_.roster, holder, seal](bool is_excess, Instant) {
+        if (is_excess && roster == context_.roster) dissent_.report_excess(holder, seal);
       });
 }
 

@@ -18,7 +18,7 @@ class ForkDetector {
 
   ForkDetector(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::forks> memory,
                Replicator& replicator, const Fences& fences, const Floors& floors,
-               const FloorFetcher& fetcher, OnContradiction on_contradiction)
+               const FloorFetcher& fetcher, Feed& feed, OnContradiction on_contradiction)
       : context_{context},
         outbox_{outbox},
         random_{random},
@@ -27,7 +27,8 @@ class ForkDetector {
         fences_{fences},
         floors_{floors},
         fetcher_{fetcher},
-        on_contradiction_{std::move(on_contradiction)} {}
+        on_contradiction_{std::move(on_contradiction)},
+        dissent_{context, outbox, feed} {}
 
   // Asks about the end of the stream, or for the peer's seal at `height`.
   void inquire(MemberId origin, MemberId peer, std::optional<std::uint64_t> height = std::nullopt);
@@ -67,7 +68,7 @@ class ForkDetector {
   const Floors& floors_;
   const FloorFetcher& fetcher_;
   const OnContradiction on_contradiction_;
-  Dissent dissent_{context_, outbox_};
+  Dissent dissent_;
   std::size_t turn_ = 0;        // among the origins
   std::set<MemberId> damaged_;  // streams, as of the last tick
   Instant audit_at_ = kLongAgo;

@@ -90,6 +90,8 @@ class Feed::Subscriber final : public Subscription {
       return fmt::format("member {} has signed two histories", index_of(origin));
     };
     if (forked) report({origin, Kind::kForked, fork_text()}, reading);
+    if (stream.disputed && !stream.forked) report({origin, Kind::kDisputed, *stream.disputed}, reading);
+    if (!stream.disputed) reported_.erase({origin, Kind::kDisputed});
 
     const absl::StatusOr<std::size_t> bytes_read =
         reader.read(feed_.archive_, stream.offered(), bytes, reading.runs);

@@ -23,6 +23,7 @@ class Feed final : public Delivery {
     bool unmended = false;                  // the last attempt to mend damage has failed
     std::optional<std::string> invalid;     // what is wrong with the block after those that are offered
     std::optional<std::string> incomplete;  // why the roster's end has not been reached
+    std::optional<std::string> disputed;    // why other members may have another history
     std::optional<ledger::Position> end;    // by the roster
 
     ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }

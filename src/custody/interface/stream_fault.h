@@ -17,6 +17,8 @@ struct StreamFault {
     kDamaged,  // the next block is damaged, and no member has supplied it yet
     kInvalid,  // the origin has signed a block that breaks the rules, so the node takes nothing from there on
     kIncomplete,  // the roster ends the stream further on, and nobody has supplied the blocks that lead there
+    // This stops nothing.
+    kDisputed,  // only a retired key stands behind the node's copy, and another member's differs
   };
 
   MemberId origin{};
