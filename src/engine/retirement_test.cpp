@@ -1,5 +1,4 @@
 // m4 gets a new key, and the governors retire its first.
-#include "base/known_issue.h"
 #include "custody/talking/rosters.h"
 #include "engine/test_hostile_origin.h"
 
@@ -195,8 +194,8 @@ TEST_F(Retirement, GivesAThiefNoWayToMakeARecoveringOriginDropItsLog) {
   EXPECT_FALSE(stream_at(4).forked);
 }
 
-// Both should halt the stream, and tell their readers. They only log it, since either could be a thief.
-TEST_F(Retirement, LetsTheReadersOfAForkBetweenTwoMembersGoOnWithoutAFault) {
+// Neither may halt the stream, since the other could be a thief.
+TEST_F(Retirement, TellsTheReadersOfAForkBetweenTwoMembers) {
   begin(24h);
   network.passes = [](auto...) { return false; };
   hand({0}, extend({}, {"pay m0"}));
@@ -207,7 +206,7 @@ TEST_F(Retirement, LetsTheReadersOfAForkBetweenTwoMembersGoOnWithoutAFault) {
   network.passes = [](auto...) { return true; };
   ASSERT_TRUE(run_until_logged(0, "contradicts this node's copy"));
   network.run(30s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(stream_at(0).forked && stream_at(1).forked));
+  EXPECT_TRUE(are_readers_told(0) && are_readers_told(1));
 }
 
 TEST_F(Retirement, TellsTheReadersOfAShortCopyThatTheOneHolderOfTheNamedHistoryContradicts) {
