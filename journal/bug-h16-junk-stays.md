@@ -13,5 +13,17 @@ A later end of the same height replaces an earlier one.
 
 **Cost.** None. The record of the fork stays.
 
-**Still open.** Rival rosters that give one id to two producers stop a stream that holds the loser's batches:
-`KnownIssue.RivalRostersThatGiveOneIdToTwoProducersStopAStream`.
+## Rival rosters that gave one id to two producers
+
+**How it showed.** A member saved a batch under the roster that later lost. The winner listed another key under that producer's id, so the batch, which had a receipt, was
+invalid everywhere, and the stream stopped for good.
+
+**Cause.** An id had one key, which may never change. And a node left its roster for one that did not allow what it had saved.
+
+**Fix.** A producer's entry can list `rival_keys`. Only a roster that overrules can add one, with the member's signature, and the id must be revoked, since the keys share its numbers.
+`roster overrule` does that. A node no longer follows a roster that drops a producer of its own: the conflict stays, and stays loud. A void roster is left all the same,
+and `roster overrule` then keeps its producer for that one version. A retry whose receipt is forgotten gets `OUT_OF_RANGE`, since the number may be the other key's.
+
+**Tests.** `RivalRosters.ThatGiveOneIdToTwoProducersLoseNoBatch`, and the `Overruling` tests.
+
+**Cost.** Both producers must be added anew. Their batches that come late need ratifying, like any revoked producer's. The roster has a new optional field; one without it is encoded as before.

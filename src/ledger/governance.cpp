@@ -18,7 +18,10 @@ bool widens_keys(const Member& before, const Member& after) {
 }
 
 bool adds_producer(const Member& before, const Member& after) {
-  return std::ranges::any_of(after.producers, [&](const Producer& it) { return !before.find(it.id); });
+  return std::ranges::any_of(after.producers, [&](const Producer& it) {
+    const Producer* was = before.find(it.id);
+    return !was || !was->has_keys_of(it);
+  });
 }
 
 // The members of `parent` in whose name `roster` lets somebody new sign. A newcomer that takes a name does

@@ -65,6 +65,8 @@ std::optional<std::string> flaw_of(const Member& member) {
     if (!producer.may_sign_under(producer.added_in) || producer.added_in == 0)
       return "needs producers that are added in version 1 or later, and revoked only after that";
     if (producer.ratified != Tip{} && !producer.revoked_in) return "can have only revoked producers ratified";
+    if (!producer.rival_keys.empty() && !producer.revoked_in)
+      return "can have rival keys only for revoked producers";
     if (!is_plain(producer.name, "-_.", 64)) {
       return "needs producers' names of at most 64 letters, digits, '-', '_' or '.'";
     }

@@ -1,6 +1,7 @@
 // Who belongs to a network, as its governors signed it. Share it as a std::shared_ptr<const Roster>.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -23,7 +24,14 @@ struct Producer {
   std::optional<std::uint64_t> revoked_in;  // the first under which it may not
   // The governors' word that its batches in the blocks that lead here stand, however late they arrive.
   Tip ratified;
+  // To which overruled rosters had given this id. They share its numbers, so such an id is always revoked.
+  std::vector<PublicKey> rival_keys;
 
+  bool has_key(const PublicKey& it) const { return it == key || std::ranges::count(rival_keys, it) > 0; }
+  bool has_keys_of(const Producer& other) const {
+    return has_key(other.key) &&
+           std::ranges::all_of(other.rival_keys, [&](const PublicKey& it) { return has_key(it); });
+  }
   bool may_sign_under(std::uint64_t version) const {
     return added_in <= version && version < revoked_in.value_or(UINT64_MAX);
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/governance.h"
+#include "ledger/validity.h"
 
 namespace tallyrun::ledger {
 namespace {
@@ -14,16 +15,16 @@ constexpr std::uint64_t kSkipMax = 1 << 16;
 
 // What an entry says about the versions up to `version`.
 auto past_of(const Producer* producer, std::uint64_t version) {
-  using Past = std::tuple<PublicKey, std::uint64_t, std::uint64_t>;
+  using Past = std::tuple<PublicKey, std::vector<PublicKey>, std::uint64_t, std::uint64_t>;
   if (producer == nullptr || producer->added_in > version) return Past{};
-  return Past{producer->key, producer->added_in,
+  return Past{producer->key, producer->rival_keys, producer->added_in,
               std::min(producer->revoked_in.value_or(UINT64_MAX), version + 1)};
 }
 
 // Whether all that was valid under `before` up to `version` is valid under `after`.
 bool covers(const Producer* after, const Producer* before, std::uint64_t version) {
   if (before == nullptr || before->added_in > version) return true;
-  return after != nullptr && after->key == before->key && after->added_in <= before->added_in &&
+  return after != nullptr && after->has_keys_of(*before) && after->added_in <= before->added_in &&
          after->revoked_in.value_or(UINT64_MAX) >=
              std::min(before->revoked_in.value_or(UINT64_MAX), version + 1);
 }
@@ -75,6 +76,18 @@ bool keeps_ids(const Roster& branch, const Roster& next) {
                              [&](const Member* it) { return next.find_present_or_former(it->id); });
 }
 
+// A node that has followed `branch` may have saved or delivered whatever that allowed. If each side gave a
+// member's id to another newcomer, nobody goes on with that stream.
+bool keeps_producers(const Roster& branch, const Roster& next) {
+  return std::ranges::all_of(branch.everybody(), [&](const Member* before) {
+    const Member& after = *next.find_present_or_former(before->id);
+    const std::uint64_t version = version_to_name(branch, before->id);
+    return after.name != before->name || std::ranges::all_of(before->producers, [&](const Producer& was) {
+             return covers(after.find(was.id), &was, version);
+           });
+  });
+}
+
 // Whether a node may leave `loser`. What a void roster has revoked need not stay so.
 bool overrules(const Roster& winner, const Roster& loser) {
   return std::ranges::any_of(winner.chain(), [&](const Roster* step) {
@@ -82,7 +95,8 @@ bool overrules(const Roster& winner, const Roster& loser) {
       return false;
     return is_void(loser, *step)
                ? keeps_ids(loser, *step) && check_keeps_revocations(*loser.parent.roster, *step).ok()
-               : step->overrules_all() && check_keeps_revocations(loser, *step).ok();
+               : step->overrules_all() && check_keeps_revocations(loser, *step).ok() &&
+                     keeps_producers(loser, *step);
   });
 }
 
@@ -112,7 +126,7 @@ absl::Status check_keeps_revocations(const Roster& branch, const Roster& next) {
       return absl::InvalidArgumentError(fmt::format("\"{}\" cannot go back to an older key", before->name));
     for (const Producer& was : before->producers) {
       const Producer* const is = after->find(was.id);
-      if (was.revoked_in <= branch.version && was.revoked_in && is && is->key == was.key &&
+      if (was.revoked_in <= branch.version && was.revoked_in && is && is->has_key(was.key) &&
           is->may_sign_under(next.version)) {
         return absl::InvalidArgumentError(
             fmt::format(R"(producer "{}" of "{}" must stay revoked)", was.name, before->name));

@@ -61,7 +61,7 @@ std::string name_of(const std::string& member, const Producer& producer) {
 // A producer's past never changes, but for a roster that overrules.
 void compare(Lines& lines, const std::string& member, const Producer* before, const Producer& after,
              std::uint64_t version) {
-  const auto& [id, name, key, added_in, revoked_in, ratified] = after;
+  const auto& [id, name, key, added_in, revoked_in, ratified, rival_keys] = after;
   const std::string who = name_of(member, after);
   if (!before)
     say(lines, "{} is added as number {}, with key {}", who, static_cast<std::uint32_t>(id), to_hex(key));
@@ -76,6 +76,10 @@ void compare(Lines& lines, const std::string& member, const Producer* before, co
     // Its version is told only if it is not at once, so that two branches' revocations read alike.
     say(lines, "{} is {}revoked{}", who, revoked_in ? "" : "no longer ",
         revoked_in > version ? fmt::format(", but only from version {} on", *revoked_in) : "");
+  }
+  for (const PublicKey& rival : rival_keys) {
+    if (!was.has_key(rival))
+      say(lines, "WARNING: until its revocation, key {} stands for {} too", to_hex(rival), who);
   }
   if (was.ratified != ratified)
     say(lines, "WARNING: although it is revoked, the batches of {} stand until {}", who, text_of(ratified));

@@ -6,7 +6,7 @@
 //   governance = 0 | count (name key:32)* quorum recovery_quorum
 //   member     = id former name address weight:f64 leaving count key:32* count producer*
 //                count (retired_key:32 tip)* voter floor (0 | 1 tip trimmed)
-//   producer   = id name key:32 added_in (0 | revoked_in) (0 | 1 ratified_tip)
+//   producer   = id name key:32 added_in (0 | revoked_in) flags (1: ratified_tip) (2: count rival_key:32*)
 // A step leaves out the governance and the members that are as in its parent.
 #include "ledger/roster_codec.h"
 
@@ -23,10 +23,23 @@ namespace {
 
 using Shared = std::shared_ptr<const Roster>;
 
+constexpr std::uint64_t kRatified = 1, kHasRivals = 2;
+
 // Each entry holds a key, which bounds what a false count can make us allocate.
 std::size_t read_count(Reader& reader) { return reader.varint(reader.left() / sizeof(PublicKey)); }
 
 PublicKey read_key(Reader& reader) { return {reader.array<sizeof(PublicKey)>()}; }
+
+void write_keys(Writer& writer, std::span<const PublicKey> keys) {
+  writer.varint(keys.size());
+  for (const PublicKey& key : keys) writer.bytes(key);
+}
+
+std::vector<PublicKey> read_keys(Reader& reader) {
+  std::vector<PublicKey> keys(read_count(reader));
+  for (PublicKey& key : keys) key = read_key(reader);
+  return keys;
+}
 
 void write_governance(Writer& writer, const Governance& governance) {
   writer.varint(governance.governors.size());
@@ -53,8 +66,7 @@ void write_member(Writer& writer, const Member& member) {
   writer.sized_bytes(as_bytes(member.address));
   writer.fixed(std::bit_cast<std::uint64_t>(member.weight));
   writer.varint(member.leaving);
-  writer.varint(member.keys.size());
-  for (const PublicKey& key : member.keys) writer.bytes(key);
+  write_keys(writer, member.keys);
   writer.varint(member.producers.size());
   for (const Producer& producer : member.producers) {
     writer.varint(static_cast<std::uint32_t>(producer.id));
@@ -62,8 +74,10 @@ void write_member(Writer& writer, const Member& member) {
     writer.bytes(producer.key);
     writer.varint(producer.added_in);
     writer.varint(producer.revoked_in.value_or(0));
-    writer.varint(producer.ratified != Tip{});
+    writer.varint((producer.ratified != Tip{} ? kRatified : 0) |
+                  (producer.rival_keys.empty() ? 0 : kHasRivals));
     if (producer.ratified != Tip{}) write_tip(writer, producer.ratified);
+    if (!producer.rival_keys.empty()) write_keys(writer, producer.rival_keys);
   }
   writer.varint(member.retired_keys.size());
   for (const RetiredKey& retired : member.retired_keys) {
@@ -84,8 +98,7 @@ Member read_member(Reader& reader, MemberId id) {
   member.address = as_text(reader.sized_bytes());
   member.weight = std::bit_cast<double>(reader.fixed<std::uint64_t>());
   member.leaving = reader.varint(1) == 1;
-  member.keys.resize(read_count(reader));
-  for (PublicKey& key : member.keys) key = read_key(reader);
+  member.keys = read_keys(reader);
   member.producers.resize(read_count(reader));
   for (Producer& producer : member.producers) {
     producer.id = static_cast<ProducerId>(reader.varint(UINT32_MAX));
@@ -93,7 +106,9 @@ Member read_member(Reader& reader, MemberId id) {
     producer.key = read_key(reader);
     producer.added_in = reader.varint(INT64_MAX);
     if (const std::uint64_t version = reader.varint(INT64_MAX)) producer.revoked_in = version;
-    if (reader.varint(1) == 1) producer.ratified = read_tip(reader);
+    const std::uint64_t flags = reader.varint(kRatified | kHasRivals);
+    if ((flags & kRatified) != 0) producer.ratified = read_tip(reader);
+    if ((flags & kHasRivals) != 0) producer.rival_keys = read_keys(reader);
   }
   member.retired_keys.resize(read_count(reader));
   for (RetiredKey& retired : member.retired_keys) retired = {read_key(reader), read_tip(reader)};

@@ -43,6 +43,9 @@ std::string to_toml(const Member& member, std::string_view heading) {
     text += fmt::format("key = \"{}\"\n", to_hex(producer.key));
     if (producer.added_in != 1) text += fmt::format("added_in = {}\n", producer.added_in);
     if (producer.revoked_in) text += fmt::format("revoked_in = {}\n", *producer.revoked_in);
+    keys.clear();
+    for (const PublicKey& key : producer.rival_keys) keys.push_back(in_quotes(to_hex(key)));
+    if (!keys.empty()) text += fmt::format("rival_keys = [{}]\n", fmt::join(keys, ", "));
     if (producer.ratified != Tip{})
       text += fmt::format("\n[{}.producer.ratified]\n{}", heading, to_toml(producer.ratified));
   }
@@ -94,14 +97,18 @@ Tip read_ratified(const toml::table* table, absl::Status& status) {
 }
 
 Producer read_producer(const toml::table& table, absl::Status& status) {
-  TomlFields fields{table, {"id", "name", "key", "added_in", "revoked_in", "ratified"}, status};
-  return {.id = static_cast<ProducerId>(fields.integer("id", UINT32_MAX)),
-          .name = fields.has("name") ? fields.text("name") : "",
-          .key = fields.hex<PublicKey>("key"),
-          .added_in = fields.has("added_in") ? fields.integer("added_in", INT64_MAX) : 1,
-          .revoked_in = fields.has("revoked_in") ? std::optional{fields.integer("revoked_in", INT64_MAX)}
-                                                 : std::nullopt,
-          .ratified = read_ratified(fields.table("ratified"), status)};
+  TomlFields fields{table, {"id", "name", "key", "added_in", "revoked_in", "ratified", "rival_keys"}, status};
+  Producer producer{.id = static_cast<ProducerId>(fields.integer("id", UINT32_MAX)),
+                    .name = fields.has("name") ? fields.text("name") : "",
+                    .key = fields.hex<PublicKey>("key"),
+                    .added_in = fields.has("added_in") ? fields.integer("added_in", INT64_MAX) : 1,
+                    .revoked_in = fields.has("revoked_in")
+                                      ? std::optional{fields.integer("revoked_in", INT64_MAX)}
+                                      : std::nullopt,
+                    .ratified = read_ratified(fields.table("ratified"), status)};
+  for (const toml::node* key : fields.list("rival_keys"))
+    producer.rival_keys.push_back(fields.hex<PublicKey>("rival_keys", key));
+  return producer;
 }
 
 Member read_member(const toml::table& table, absl::Status& status) {

@@ -11,7 +11,9 @@ BlockFlaw check_producer(const HashedBlock& block, std::size_t index, const Memb
   const Producer* producer = origin.find(batch.producer);
   if (producer == nullptr || !producer->may_sign_under(version))
     return fmt::format("batch {} is by a producer that may not sign under roster {}", sequence, version);
-  if (verify(producer->key, block.digests[index], batch.signature)) return std::nullopt;
+  const Digest& digest = block.digests[index];
+  if (verify(producer->key, digest, batch.signature) || verify(producer->rival_keys, digest, batch.signature))
+    return std::nullopt;
   return fmt::format("batch {} is not signed by its producer", sequence);
 }
 

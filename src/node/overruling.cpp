@@ -26,18 +26,35 @@ void carry_keys(Member& ours, const Member& theirs) {
   }
 }
 
-// What either side took for valid stays so. What either side revoked signs nothing from `version` on.
-void carry_producers(Member& ours, const Member& theirs, std::uint64_t version) {
-  for (const ledger::Producer& their : theirs.producers) {
+// What either side took for valid stays so. What either side revoked signs nothing from `version` on, and nor
+// does an id that they gave to different keys.
+void carry_producers(Member& ours, std::span<const ledger::Producer> theirs, std::uint64_t version) {
+  for (const ledger::Producer& their : theirs) {
     const auto our = std::ranges::find(ours.producers, their.id, &ledger::Producer::id);
     if (our == ours.producers.end()) {
       ours.producers.push_back(their);
-    } else if (our->key == their.key) {
-      our->added_in = std::min(our->added_in, their.added_in);
-      if (their.ratified.height > our->ratified.height) our->ratified = their.ratified;
-      if (our->revoked_in || their.revoked_in)
-        our->revoked_in = std::max(our->revoked_in.value_or(version), their.revoked_in.value_or(version));
+      continue;
     }
+    if (!our->has_key(their.key)) our->rival_keys.push_back(their.key);
+    for (const ledger::PublicKey& key : their.rival_keys) {
+      if (!our->has_key(key)) our->rival_keys.push_back(key);
+    }
+    our->added_in = std::min(our->added_in, their.added_in);
+    if (their.ratified.height > our->ratified.height) our->ratified = their.ratified;
+    if (our->revoked_in || their.revoked_in || !our->rival_keys.empty())
+      our->revoked_in = std::max(our->revoked_in.value_or(version), their.revoked_in.value_or(version));
+  }
+  std::ranges::sort(ours.producers, {}, &ledger::Producer::id);
+}
+
+// The member may have saved batches under the void roster, and those must stay valid. No more than that.
+void carry_void_producers(Member& ours, const Member& theirs, std::uint64_t void_version,
+                          std::uint64_t version) {
+  for (ledger::Producer their : theirs.producers) {
+    if (their.added_in != void_version) continue;
+    const ledger::Producer* our = ours.find(their.id);
+    their.revoked_in = our && our->has_key(their.key) ? our->revoked_in : void_version + 1;
+    carry_producers(ours, {&their, 1}, version);
   }
 }
 
@@ -65,6 +82,13 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
       if (!draft.find_present_or_former(theirs->id)) draft.former_members.push_back(*theirs);
     }
     draft.sort();
+    for (auto* list : {&draft.members, &draft.former_members}) {
+      for (Member& ours : *list) {
+        const Member* theirs = rival.find(ours.id);
+        if (theirs && theirs->name == ours.name)
+          carry_void_producers(ours, *theirs, rival.version, draft.version);
+      }
+    }
     return absl::OkStatus();
   }
   std::map<MemberId, Member> all;
@@ -78,7 +102,7 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
     if (is_another || !rival.find(theirs->id)) former.insert(theirs->id);
     if (is_another) continue;
     carry_keys(ours, *theirs);
-    carry_producers(ours, *theirs, draft.version);
+    carry_producers(ours, theirs->producers, draft.version);
     if (!ours.end) ours.end = theirs->end;
     if (ours.floor.empty()) ours.floor = theirs->floor;
   }

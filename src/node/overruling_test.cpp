@@ -4,6 +4,8 @@
 
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
+#include "ledger/roster_codec.h"
+#include "ledger/roster_file.h"
 #include "node/roster_edits.h"
 
 namespace tallyrun::node {
@@ -68,6 +70,8 @@ TEST(Overruling, SettlesAConflictBetweenAnyTwoChangesAndKeepsWhatEitherRevoked) 
         return carry_over(draft, *theirs);
       });
       EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
+      EXPECT_EQ(ledger::parse_roster_toml(ledger::to_toml(*settled), "file").value(), *settled);
+      EXPECT_EQ(*ledger::parse_roster(ledger::encode(*settled), founded).value(), *settled);
       const ledger::Member& east = *settled->find_present_or_former(MemberId{0});
       for (const Shared& side : {ours, theirs}) {
         const ledger::Member& was = *side->find_present_or_former(MemberId{0});
@@ -76,6 +80,10 @@ TEST(Overruling, SettlesAConflictBetweenAnyTwoChangesAndKeepsWhatEitherRevoked) 
                     was.producers[0].may_sign_under(2));
         EXPECT_THAT(east.keys_at(0), testing::IsSupersetOf(was.keys_at(0)));
         EXPECT_THAT(east.retired_keys, testing::IsSupersetOf(was.retired_keys));
+        for (const ledger::Producer& producer : was.producers) {
+          EXPECT_TRUE(east.find(producer.id)->has_key(producer.key));
+          EXPECT_TRUE(east.find(producer.id)->may_sign_under(2) || !producer.may_sign_under(2));
+        }
       }
     }
   }
@@ -95,6 +103,26 @@ TEST(Overruling, TakesNothingFromAVoidRosterButItsIds) {
       edited(replacement, [&](Roster& it) { return skip_past(it, *revived), carry_over(it, *revived); });
   EXPECT_EQ(ledger::standing_of(*settled, *revived), ledger::Standing::kNewer);
   EXPECT_EQ(settled->members, founded->members);
+}
+
+TEST(Overruling, KeepsWhatAVoidRostersProducerHasSignedAndLetsItSignNoMore) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok());
+  const Shared founded = enact(first);
+  const ledger::PublicKey key = key_of("void").public_key();
+  const Shared revived = edited(founded, [&](Roster& it) { return add_producer(it, "east", "void", key); });
+  for (const std::string instead : {"", "void", "other"}) {
+    const Shared replacement = edited(founded, [&](Roster& it) {
+      replace(it, *revived);
+      return instead.empty() ? absl::OkStatus()
+                             : add_producer(it, "east", instead, key_of(instead).public_key());
+    });
+    const Shared settled =
+        edited(replacement, [&](Roster& it) { return skip_past(it, *revived), carry_over(it, *revived); });
+    const ledger::Producer& producer = settled->members[0].producers.at(1);
+    EXPECT_TRUE(producer.has_key(key) && producer.may_sign_under(revived->version)) << instead;
+    EXPECT_EQ(producer.may_sign_under(settled->version), instead == "void") << instead;
+  }
 }
 
 }  // namespace

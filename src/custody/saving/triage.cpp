@@ -12,7 +12,8 @@ bool is_lasting(std::optional<Reason> reason) {
 
 std::optional<ledger::Digest> UncheckedBatch::digest_if_signed(const Context& context) const {
   const ledger::Digest digest = ledger::batch_digest(context.network, context.self, batch);
-  if (!ledger::verify(key, digest, batch.signature)) return std::nullopt;
+  if (!ledger::verify(key, digest, batch.signature) && !ledger::verify(rival_keys, digest, batch.signature))
+    return std::nullopt;
   return digest;
 }
 
@@ -104,8 +105,12 @@ void Triage::answer_retry(Submission submission) {
     return first->join(std::move(submission));
   }
   const ledger::Known known = retries_.find(number);
-  if (receipt == nullptr && known == ledger::Known::kSaved)
-    return refuse(std::move(submission), Reason::kAlreadySaved);
+  if (receipt == nullptr && known == ledger::Known::kSaved) {
+    // Of producers that have shared an id, nobody can tell which has used the number.
+    const ledger::Producer* producer = producer_of(submission.batch);
+    const bool is_its_own = producer == nullptr || producer->rival_keys.empty();
+    return refuse(std::move(submission), is_its_own ? Reason::kAlreadySaved : Reason::kTooOld);
+  }
   // What this side of a fork has not saved, the other may have.
   if (door_.forked) return refuse(std::move(submission), door_.closed.value_or(Reason::kHalted));
   if (receipt != nullptr) return refuse(std::move(submission), Reason::kConflict);

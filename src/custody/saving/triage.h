@@ -9,6 +9,7 @@ namespace tallyrun::custody {
 struct UncheckedBatch {
   ledger::Batch batch;
   ledger::PublicKey key;
+  std::vector<ledger::PublicKey> rival_keys;  // whose saved batches may be retried
 
   std::optional<ledger::Digest> digest_if_signed(const Context& context) const;
 };
@@ -42,7 +43,9 @@ class Triage {
   void set_rate(Rate rate) { rate_ = rate; }
   bool is_taken(ledger::Number number) const;
   bool may_submit(const ledger::Batch& batch) const;
-  UncheckedBatch with_key(const ledger::Batch& batch) const { return {batch, producer_of(batch)->key}; }
+  UncheckedBatch with_key(const ledger::Batch& batch) const {
+    return {batch, producer_of(batch)->key, producer_of(batch)->rival_keys};
+  }
   void answer_retry(Submission submission);
   void turn_away(Submission submission, Reason reason);
   void refuse(Submission submission, Reason reason);
