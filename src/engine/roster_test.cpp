@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 
@@ -125,9 +124,9 @@ TEST_P(RosterConflict, IsLoudEverywhereAlsoAfterARestartUntilItIsOverruled) {
 
 INSTANTIATE_TEST_SUITE_P(LengthOfTheOtherBranch, RosterConflict, testing::Values(1, 3));
 
-// What should happen: the batch has a receipt, and was valid under a roster that the governors had signed. So
-// all should deliver it, and the stream should go on.
-TEST(KnownIssue, RivalRostersThatGiveOneIdToTwoProducersStopAStream) {
+// The batch has a receipt, and was valid under a roster that the governors had signed. So all deliver it, and
+// the stream goes on.
+TEST(RivalRosters, ThatGiveOneIdToTwoProducersLoseNoBatch) {
   TestNetwork network{3};
   network.start_all();
   network.isolate({2});
@@ -149,8 +148,27 @@ TEST(KnownIssue, RivalRostersThatGiveOneIdToTwoProducersStopAStream) {
   settled.sign(test_key(0, kGovernorKey));
   ASSERT_EQ(network[0].set_roster(std::make_shared<ledger::Roster>(settled), network.now), absl::OkStatus());
   network.heal();
+  network.run(20s);
+  EXPECT_TRUE(network.status(2).roster_conflict) << "it does not follow a roster that disowns its batch";
+
+  // As `roster overrule` does.
+  settled = ledger::child_of(network[0].roster());
+  ledger::Producer& shared = settled.members[2].producers[1];
+  shared.rival_keys = {test_key(2, 9).public_key()};
+  shared.revoked_in = ++settled.version;
+  settled.sign(test_key(0, kGovernorKey));
+  EXPECT_FALSE(network[0].set_roster(std::make_shared<ledger::Roster>(settled), network.now).ok())
+      << "without the member's signature";
+  settled.sign(test_key(2));
+  ASSERT_EQ(network[0].set_roster(std::make_shared<ledger::Roster>(settled), network.now), absl::OkStatus());
   ASSERT_TRUE(network.run_until([&] { return *network[2].roster() == settled; }));
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read({0}, 2, {"a"})));
+  EXPECT_TRUE(network.run_until_read({0, 1}, 2, {"a"}));
+
+  ASSERT_TRUE(network.run_until_serving(2));
+  const ledger::Batch retry = sign_batch(network.roster->network, member_at(2), batch, test_key(2, 9)).batch;
+  EXPECT_EQ(network.refusal(2, retry), std::nullopt);
+  network.save(2, 1, "b");
+  EXPECT_TRUE(network.run_until_read({0, 1}, 2, {"a", "b"}));
 }
 
 TEST(RosterConflictOfOne, IsSoonKnownToAllAndToAMemberThatRestarts) {
