@@ -9,12 +9,16 @@ A replacement that was given to the removed member never reached the others.
 is fetched from a former member too. It is checked like any other. Each former member has a transfer of its own, so that none can hold up a roster, and they are the first to lose it when memory is short.
 A subscription counts a stream as ended only until that stream next changes.
 
-**What is left.** What a void roster ordered to be trimmed is gone: `VoidRemoval.ThatTrimmedTheStreamIsUndone` is expected to fail.
+The governors' floors, and their orders to trim, were stored and countersigned like the voters' floors, and so outlived their roster. They are now read from the chain in force, and from
+nowhere else. A stream that begins above its floor is taken back: fetched anew if nothing of it is left, also from the removed member, and otherwise mended like damage.
+
+**What cannot be undone.** What every holder has erased is gone, and readers are told. A node that waited for a replacement before it obeyed would wait for ever, since one may lie in a drawer.
+For the same reason a floor stands that a weak quorum has signed under a void roster's shorter retention.
 
 A call that has already ended with `NOT_FOUND` stays ended, and no fix exists. Take two runs in which a node gets the same completed roster that closes a stream. In one
 the governors have signed a replacement, which has not reached the node; in the other they never do. The node sees the same in both, and in the second P43 and P22 demand that
 the call ends. The client's cursor is good for a new call.
 
-**Tests.** The `VoidRemoval` stories, and `VoidRemovalBesideAHostileFormerMember.IsUndoneByAReplacementThatTheRemovedMemberIsGiven`.
+**Tests.** The `VoidRemoval`, `VoidTrim` and `VoidFloor` stories, and `VoidRemovalBesideAHostileFormerMember.IsUndoneByAReplacementThatTheRemovedMemberIsGiven`.
 
 **Cost.** A former member can make a node fetch and check one chain of rosters in a lease. No format has changed.

@@ -36,7 +36,7 @@ void Coordinator::follow_roster(Instant now) {
   parts_.revocations.follow_roster();
   parts_.spread.follow_roster();
   parts_.handover.follow_roster();
-  parts_.floors.follow_roster(now);
+  parts_.floors.follow_roster();
   parts_.releases.follow_roster();
   parts_.elders_word.follow_roster();
   parts_.floor_fetcher.follow_roster();

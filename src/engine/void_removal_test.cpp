@@ -1,7 +1,6 @@
 // A proposal to remove m1 was withdrawn by a replacement, but somebody completes it, and m2 gets it first.
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 
@@ -114,14 +113,78 @@ TEST_F(VoidRemoval, DoesNotLetASubscriptionEndWithTheOtherStreamThatItNames) {
   EXPECT_EQ(subscription->read(SIZE_MAX).status(), absl::OkStatus());
 }
 
-// The retention is not over, and no roster that counts has ordered a trim. m2 should drop that floor, and
-// fetch what it has erased from m1, which still has it.
+// The retention is not over, and no roster that counts has ordered a trim. m2 drops that floor, and
+// fetches what it has erased from m1, which still has it.
 TEST_F(VoidRemoval, ThatTrimmedTheStreamIsUndone) {
   remove(/*closes=*/true, /*trims=*/true);
   ASSERT_TRUE(network.run_until_trimmed(2, 1, 2));
   replace_at(0);
   ASSERT_TRUE(all_follow_the_replacement());
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read({2}, 1, {"a"})));
+  EXPECT_TRUE(network.run_until_read({2}, 1, {"a"}));
+}
+
+TEST_F(VoidRemoval, ThatTrimmedTheStreamIsUndoneAtANodeThatStartsWithTheReplacement) {
+  remove(/*closes=*/true, /*trims=*/true);
+  ASSERT_TRUE(network.run_until_trimmed(2, 1, 2));
+  network.run(3s);
+  network.kill(2);
+  replace_at(0);
+  ASSERT_TRUE(network.run_until_serving(1));
+  network.save(1, 2, "b");
+  network.roster = network[0].roster();
+  network.start(2);
+  EXPECT_TRUE(network.run_until_read({0, 2}, 1, {"a", "b"}));
+}
+
+// The removal stands, and only the order to trim is void. No member has the stream any more.
+TEST(VoidTrim, IsUndoneFromTheRemovedMembersOwnLog) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(2, 1, "a");
+  ASSERT_TRUE(network.run_until_read({0, 1}, 2, {"a"}));
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  next.former_members[0].end = {network.status(0).streams.at(2).tip};
+  ledger::Roster replacement = ledger::child_of(network.enact(next));
+  next.former_members[0].end->trimmed = true;
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  for (const std::size_t member : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(member, 2, 2));
+
+  replacement.replaces = {next.digest()};
+  ++replacement.version;
+  replacement.sign(test_key(0, kGovernorKey));
+  ASSERT_TRUE(network[0].set_roster(std::make_shared<ledger::Roster>(replacement), network.now).ok());
+  for (const std::size_t member : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(member, 2, 1));
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1}, 2, {"a"}));
+}
+
+// m0's named consumer keeps its copy. The others, and the origin, trim at a floor that a void roster sets.
+TEST(VoidFloor, IsTakenBackAndWhatLiesAboveItIsKept) {
+  TestNetwork network{4};
+  network.set_retention(10s);
+  network.start_all();
+  ASSERT_TRUE(network.commit(0, "ledger", {{{member_at(1), {1}}}}).ok());
+  network.save(1, 1, "a");
+  ledger::Roster next = *network.roster, replacement = ledger::child_of(network.roster);
+  ASSERT_TRUE(network.run_until_read({0, 2, 3}, 1, {"a"}));
+  next.members[1].floor = encode(network[0].checkpoint(member_at(1), /*at_end=*/true).value());
+  network.save(1, 2, "b");
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  for (const std::size_t member : {1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(member, 1, 2));
+  network.run(10s);
+
+  replacement.replaces = {next.digest()};
+  ++replacement.version;
+  replacement.sign(test_key(0, kGovernorKey));
+  ASSERT_TRUE(network[0].set_roster(std::make_shared<ledger::Roster>(replacement), network.now).ok());
+  EXPECT_TRUE(network.run_until_read({0, 1, 2, 3}, 1, {"a", "b"}));
+  network.run(3s);
+  network.kill(1);
+  network.start(1);
+  ASSERT_TRUE(network.run_until_serving(1));
+  network.save(1, 3, "c");
+  EXPECT_TRUE(network.run_until_read({0, 1, 2, 3}, 1, {"a", "b", "c"}));
 }
 
 // m3 was expelled before, and offers a chain of rosters that never ends. m1 should get its turn all the same.

@@ -111,6 +111,10 @@ absl::Status Archive::reset(MemberId origin, const ledger::Tip& tip) {
 
 void Archive::trim(MemberId origin, const ledger::Tip& tip) { parts_->log(origin).catalog.trim(origin, tip); }
 
+void Archive::untrim(MemberId origin, const ledger::Tip& tip) {
+  parts_->log(origin).catalog.untrim(origin, tip);
+}
+
 absl::Status Archive::compact(std::size_t bytes) { return store::compact(parts_->replicas, bytes); }
 
 void Archive::set_cache_bytes(std::size_t bytes) {

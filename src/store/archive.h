@@ -70,6 +70,9 @@ class Archive {
   // Forgets all before a checkpoint's tip. If that lies past the end, the stream jumps there. An old
   // tip is ignored. Touches no disk: the next sync makes it durable.
   void trim(MemberId origin, const ledger::Tip& tip);
+  // Takes a trim back: the stream begins at that earlier tip again, and what it lacks from there on is
+  // damage. The next sync makes it durable.
+  void untrim(MemberId origin, const ledger::Tip& tip);
   // If the replicas' disk is getting full, copies about this much out of a segment that is mostly trimmed.
   // The sync after its last block has been copied removes it.
   absl::Status compact(std::size_t bytes);

@@ -307,6 +307,14 @@ void Catalog::trim(MemberId origin, const ledger::Tip& tip) {
   changed_ = true;
 }
 
+void Catalog::untrim(MemberId origin, const ledger::Tip& tip) {
+  const std::lock_guard guard{mutex_};
+  StreamIndex& stream = streams_[origin];
+  if (tip.offset >= stream.extent.begin.offset) return;
+  stream.extent.begin = tip;
+  changed_ = may_have_gaps_ = true;
+}
+
 // Whether the block at `offset` still lies where it was looked up.
 bool Catalog::is_current(const Lookup& lookup, Offset offset) const {
   const Run* run = streams_.at(lookup.origin).find(&Place::offset, offset);

@@ -89,6 +89,7 @@ class Catalog {
   // The rest.
 
   void trim(MemberId origin, const ledger::Tip& tip);
+  void untrim(MemberId origin, const ledger::Tip& tip);
   // Three outcomes of reading blocks of that run. Only damage takes them out of the index.
   void on_damage(const Lookup& lookup, const Place& begin, const Place& end);
   Refusals::Refusal on_refused(const Lookup& lookup, Range range);

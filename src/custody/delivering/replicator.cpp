@@ -301,7 +301,8 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   context_.run(
       jump.is_cut ? Executor::kReplicaUpkeep : executor_of(origin),  // where damage is mended
       [&archive = context_.archive, origin, own = origin == context_.self, jump] {
-        if (own) return archive.reset(origin, jump.to);
+        if (own || jump.to.offset < archive.extent(origin).begin.offset)
+          return archive.reset(origin, jump.to);
         if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();
         if (jump.to.offset < archive.extent(origin).end.offset) return archive.cut(origin, jump.to);
         // Or a crash would leave the blocks that follow on the disk, with nothing that leads to them.

@@ -70,7 +70,7 @@ void FloorFetcher::follow_roster() {
   asked_.clear();
   unproven_.clear();
   for (const ledger::Member* member : context_.roster->everybody()) {
-    if (floors_.known(member->id).checkpoint.is_sound(context_.network))
+    if (floors_.height(member->id) > 0 && !floors_.is_ordered(member->id))
       check(context_.self, floors_.known(member->id));
   }
 }

@@ -22,6 +22,12 @@ void set_room_aside(store::Archive& archive, Store store, std::size_t record_byt
   archive.reserve(kRecord, std::min(record_bytes_max, affordable), store).IgnoreError();
 }
 
+const ledger::Floor& floor_in(const Floors::Record& record, MemberId origin) {
+  static const ledger::Floor kBeginning;
+  const auto found = record.find(origin);
+  return found == record.end() ? kBeginning : found->second;
+}
+
 }  // namespace
 
 Floors::Floors(const Context& context) : context_{context} {
@@ -36,15 +42,18 @@ Floors::Floors(const Context& context) : context_{context} {
   }
 }
 
+const ledger::Floor& Floors::or_ordered(MemberId origin, const ledger::Floor& voted) const {
+  const ledger::Floor& ordered = floor_in(ordered_, origin);
+  const ledger::Tip &theirs = ordered.checkpoint.tip, &ours = voted.checkpoint.tip;
+  return theirs.height >= ours.height && theirs != ours ? ordered : voted;
+}
+
 const ledger::Floor& Floors::stored(MemberId origin) const {
-  static const ledger::Floor kBeginning;
-  const auto found = stored_.find(origin);
-  return found == stored_.end() ? kBeginning : found->second;
+  return or_ordered(origin, floor_in(stored_, origin));
 }
 
 const ledger::Floor& Floors::known(MemberId origin) const {
-  const auto found = unstored_.find(origin);
-  return found == unstored_.end() ? stored(origin) : found->second;
+  return or_ordered(origin, floor_in(unstored_.contains(origin) ? unstored_ : stored_, origin));
 }
 
 std::size_t Floors::size_max(MemberId origin) const {
@@ -66,10 +75,7 @@ void Floors::add(ledger::Floor floor, Instant now) {
   const ledger::Tip& tip = floor.checkpoint.tip;
   const ledger::StreamEnd* end = context_.end_of(origin);
   const bool is_renewal = floor.checkpoint == known(origin).checkpoint && !floor.signatures.empty();
-  const bool is_other_end = end != nullptr && end->trimmed && tip == end->tip &&
-                            tip.height == height(origin) && tip != known(origin).checkpoint.tip;
-  if ((tip.height <= height(origin) && !is_renewal && !is_other_end) || (end && tip.offset > end->tip.offset))
-    return;
+  if ((tip.height <= height(origin) && !is_renewal) || (end && tip.offset > end->tip.offset)) return;
   // The others wait for its own, a stream may wait to jump, or much of the disk is at stake.
   constexpr std::uint64_t kMuchBytes = 64 << 20;
   const store::Extent extent = context_.archive.extent(origin);
@@ -80,15 +86,27 @@ void Floors::add(ledger::Floor floor, Instant now) {
   unstored_[origin] = std::move(floor);
 }
 
-void Floors::follow_roster(Instant now) {
+void Floors::follow_roster() {
   for (auto* floors : {&stored_, &unstored_}) {
     for (auto& [origin, floor] : *floors) countersign(floor);
   }
-  for (const ledger::Member* member : context_.roster->everybody()) {
-    absl::StatusOr<ledger::Checkpoint> decreed = ledger::parse_checkpoint(member->floor);
-    if (decreed.ok() && decreed->is_sound(context_.network)) add({*std::move(decreed)}, now);
-    if (member->end && member->end->trimmed && member->id != context_.self)
-      add({{member->id, member->end->tip}}, now);
+  take_orders();
+}
+
+// From the whole chain, since what was given up under one roster does not come back with its successor.
+void Floors::take_orders() {
+  ordered_.clear();
+  for (const ledger::Roster* step : context_.roster->chain()) {
+    for (const ledger::Member* member : step->everybody()) {
+      const std::optional<ledger::StreamEnd>& end = member->end;
+      if (end && end->trimmed && member->id != context_.self) ordered_[member->id] = {{member->id, end->tip}};
+      if (member->floor.empty()) continue;
+      const absl::StatusOr<ledger::Checkpoint> decreed = ledger::parse_checkpoint(member->floor);
+      if (decreed.ok() && decreed->is_sound(context_.network) &&
+          (!end || decreed->tip.offset <= end->tip.offset) &&
+          decreed->tip.height > floor_in(ordered_, member->id).checkpoint.tip.height)
+        ordered_[member->id] = {*decreed};
+    }
   }
 }
 
@@ -113,7 +131,7 @@ void Floors::write(Store store) {
   }
   Record fresh = unstored_;
   std::erase_if(fresh, [&](const auto& it) { return context_.archive.store_of(it.first) != store; });
-  const std::uint64_t own_height = stored(context_.self).checkpoint.tip.height;
+  const std::uint64_t own_height = floor_in(stored_, context_.self).checkpoint.tip.height;
   Record record = fresh;
   if (!fresh.empty() || own_heights_[store] < own_height) record.merge(record_for(store));
   std::size_t record_bytes_max = size_max(context_.self);

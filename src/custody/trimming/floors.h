@@ -10,6 +10,9 @@ namespace tallyrun::custody {
 // The highest floor of each stream that this node has seen proven, by the voters or by the governors. It is
 // stored before anything is trimmed, since it may be the last copy. It is handed to whoever asks, so that a
 // stream outlives its origin and an origin outlives its disk.
+//
+// The governors' floors are kept only in the roster, and nobody countersigns them. So they go with a roster
+// that turns out void, and the voters' floor below counts again.
 class Floors {
  public:
   using Record = std::map<MemberId, ledger::Floor>;
@@ -21,24 +24,28 @@ class Floors {
   // Also one that is not stored yet. The node will go on from it, so a starting origin must know of it.
   const ledger::Floor& known(MemberId origin) const;
   std::uint64_t height(MemberId origin) const { return known(origin).checkpoint.tip.height; }
-  const std::map<MemberId, ledger::Floor>& all_stored() const { return stored_; }
+  // Whether the known one rests on the roster alone.
+  bool is_ordered(MemberId origin) const { return height(origin) > 0 && known(origin).signatures.empty(); }
   // Of an encoded floor of that stream.
   std::size_t size_max(MemberId origin) const;
 
   // A lower one is ignored.
   void add(ledger::Floor floor, Instant now);
   // Takes the governors' floors, and signs all again with this node's present key.
-  void follow_roster(Instant now);
+  void follow_roster();
   void poll(Instant now);
   Instant next_deadline() const { return store_at_; }
 
  private:
+  const ledger::Floor& or_ordered(MemberId origin, const ledger::Floor& voted) const;
+  void take_orders();
   void countersign(ledger::Floor& floor) const;
   Record record_for(store::Store store) const;
   void write(store::Store store);
 
   const Context& context_;
-  Record stored_, unstored_;
+  Record stored_, unstored_;  // the voters'
+  Record ordered_;
   std::map<store::Store, std::uint64_t> own_heights_;  // of this node's floor in each record
   std::set<store::Store> writing_, postponed_;
   Instant store_at_ = kLongAgo;

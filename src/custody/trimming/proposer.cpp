@@ -63,7 +63,8 @@ void Proposer::propose_waypoint(const std::vector<ledger::Checkpoint>& waypoints
 // A floor that no longer counts is proposed again, for the members that have not stored it yet.
 void Proposer::follow_roster() {
   if (std::exchange(checked_under_, context_.roster) == context_.roster) return;
-  if (!proposal_ && floors_.height(context_.self) > 0) proposal_ = floors_.known(context_.self);
+  if (!proposal_ && floors_.height(context_.self) > 0 && !floors_.is_ordered(context_.self))
+    proposal_ = floors_.known(context_.self);
   if (!proposal_) return;
   proposal_->drop_invalid(*context_.roster);
   if (proposal_->counts(*context_.roster)) proposal_.reset();

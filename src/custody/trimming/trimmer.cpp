@@ -39,12 +39,13 @@ absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId o
 void Trimmer::tick(Instant now) {
   if (jobs_ > 0) return;
   const std::vector<store::Damage> damage = context_.archive.damage();
-  for (const auto& [origin, stored] : floors_.all_stored()) {
-    const ledger::Checkpoint& floor = stored.checkpoint;
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    const MemberId origin = member->id;
+    const ledger::Checkpoint& floor = floors_.stored(origin).checkpoint;
     const store::Extent extent = context_.archive.extent(origin);
+    if (extent.begin.height > floor.tip.height) take_back(origin, floor.tip, now);
     const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);
-    if (floor.tip.height <= extent.begin.height || is_kept ||
-        !context_.roster->find_present_or_former(origin)) {
+    if (floor.tip.height <= extent.begin.height || is_kept) {
       gaps_.erase(origin);
       continue;
     }
@@ -130,6 +131,21 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
         --jobs_;
         if (!may_fit) on_other_history(floor, now);
       });
+}
+
+// A replica of which nothing is left begins again. Otherwise what is missing counts as damage, to be mended.
+void Trimmer::take_back(MemberId origin, const ledger::Tip& floor, Instant now) {
+  // If no roster was ever set aside, it is the record of the floors that is lost, and peers will supply that.
+  if (std::ranges::none_of(context_.roster->chain(), &ledger::Roster::skips_versions) ||
+      !replicator_.idle(origin))
+    return;
+  const store::Extent extent = context_.archive.extent(origin);
+  outbox_.warn("floor",
+               fmt::format("the stream of {} was trimmed before batch {}, which the roster in force does not "
+                           "order; fetching it again from batch {}",
+                           context_.name_of(origin), extent.begin.next_sequence, floor.next_sequence));
+  if (extent.begin == extent.end && origin != context_.self) return replicator_.jump(origin, floor, now);
+  context_.archive.untrim(origin, floor);
 }
 
 void Trimmer::jump(const ledger::Checkpoint& floor) {

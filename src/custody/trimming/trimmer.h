@@ -15,6 +15,7 @@ namespace tallyrun::custody {
 //   - It jumps over blocks that it lacks, or has damaged, once they have not come for a lease. It does not
 //     wait if it holds no block of the stream, or is new or has recovered: the floor was then made without
 //     it, or on its word before it lost its disk, and the others have trimmed.
+//   - It takes back what it has trimmed or skipped by the order of a roster that no longer counts.
 class Trimmer {
  public:
   // The floor does not lie on this node's chain.
@@ -46,6 +47,7 @@ class Trimmer {
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
   bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
   void trim(const ledger::Checkpoint& floor, Offset until);
+  void take_back(MemberId origin, const ledger::Tip& floor, Instant now);
   void jump(const ledger::Checkpoint& floor);
   void go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last, Instant now);
 

@@ -60,7 +60,8 @@ void Voter::compare_with_chain(Proposal& proposal) {
 }
 
 bool Voter::is_floor_already(const Proposal& proposal) const {
-  return floors_.known(proposal.checkpoint.origin).checkpoint == proposal.checkpoint;
+  const MemberId origin = proposal.checkpoint.origin;
+  return floors_.known(origin).checkpoint == proposal.checkpoint && !floors_.is_ordered(origin);
 }
 
 // A stream that has forked is evidence, and stays as it is.
