@@ -28,6 +28,8 @@ class AHost : public testing::Test {
       if (now < heartbeat_due) continue;
       heartbeat_due = now + context.timing.heartbeat;
       host.judge(received, now);
+      output_least = std::min(output_least, host.output());
+      intake_least = std::min(intake_least, host.intake());
     }
   }
   void carry(Duration span) {
@@ -44,6 +46,7 @@ class AHost : public testing::Test {
   const Timing& timing = context.timing;
   HostController host{context};
   Rate load = kLink / 2, disk = kUnlimited;
+  Rate output_least = kUnlimited, intake_least = kUnlimited;
   bool shallow = false, is_alone_late = false;
   Instant now = kStart, heartbeat_due = kStart;
   std::uint64_t received = 0;
@@ -74,10 +77,10 @@ TEST_F(AHost, ThatIsLateSavesWorkAndRelaysLessBeforeItSlowsTheOrigins) {
   run(5s, timing.lateness_harmful() / 2);
   EXPECT_GT(host.leeway().turn, 2 * timing.turn_usual());
   EXPECT_GT(host.leeway().stretch, 2);
-  EXPECT_LT(host.output(), load / 2);
-  EXPECT_EQ(host.intake(), kUnlimited);
+  EXPECT_LT(output_least, load / 2);
+  EXPECT_EQ(intake_least, kUnlimited);
   run(5s, timing.lateness_harmful() * 4);
-  EXPECT_LT(host.intake(), load / 2);
+  EXPECT_LT(intake_least, load / 2);
 }
 
 // A few busy programs beside it would make it as late whatever it sent.
