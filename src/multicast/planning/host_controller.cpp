@@ -7,21 +7,6 @@ namespace {
 
 constexpr double kStretchMax = 4;  // then a round is as long as the relay's queue
 
-// The law of both limits. `load` is the lateness, as a multiple of what is tolerated. Above one the limit is
-// a little under what has just passed, so the queue drains however wide the link is. Below, it climbs back,
-// and the faster the less is left of the queue.
-Rate next_limit(Rate limit, Rate offered, Rate passed, Rate link, double load, Duration span) {
-  constexpr double kFallPerLoad = 0.03, kLoadMax = 8;
-  constexpr double kFallMax = 0.5;  // since a disk that has stalled has passed nothing
-  constexpr double kClimbPerSecond = 0.12, kLoadMin = 0.05, kClimbMax = 2;
-  if (load > 1) {
-    const Rate from = std::max(passed, std::min(limit, offered) * kFallMax);
-    return from * (1 - kFallPerLoad * (std::min(load, kLoadMax) - 1));
-  }
-  const double climb = 1 + kClimbPerSecond * (1 / std::max(load, kLoadMin) - 1) * to_seconds(span);
-  return limit < link ? limit * std::min(climb, kClimbMax) : kUnlimited;
-}
-
 }  // namespace
 
 void HostController::on_datagram(Instant arrived, Instant now) {
@@ -105,18 +90,15 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
   const Duration standing = lateness_.take_standing();
 
   const Report& own = context_.report;
+  constexpr double kOutputMin = 0.15, kIntakeMin = 0.001;  // of the links
+  constexpr double kAboveUse = 1.1;                        // the use of one heartbeat is too noisy to go by
   // Sending less is worth its price only once saving work has failed, or where this host alone is late.
   const Duration tolerated =
       scaled(Timing::lateness_tolerated(), 1 / stretch_for(timing.lateness_of_hubs, kStretchMax));
-  constexpr double kAboveUse = 1.1;  // the use of one heartbeat is too noisy to go by
-  output_ = next_limit(output_, own.uplink_used, std::min(output_, own.uplink_used * kAboveUse), own.uplink,
-                       ratio(standing, tolerated), span);
-  intake_ =
-      next_limit(intake_, received, stored, own.downlink, ratio(standing, Timing::lateness_harmful()), span);
-  // The cause may be another program, which no limit of ours would cure.
-  constexpr double kOutputMin = 0.15, kIntakeMin = 0.001;  // of the links
-  output_ = std::max(output_, own.uplink * kOutputMin);
-  intake_ = std::max(intake_, own.downlink * kIntakeMin);
+  output_.follow({span, standing, own.uplink_used, std::min(output_.rate(), own.uplink_used * kAboveUse)},
+                 {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
+  intake_.follow({span, standing, received, stored},
+                 {Timing::lateness_harmful(), timing.news_delay(), own.downlink * kIntakeMin, own.downlink});
 }
 
 }  // namespace tallyrun::multicast

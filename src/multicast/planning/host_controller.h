@@ -7,12 +7,14 @@
 //   4. It relays less, which others can make up for.
 //   5. It takes in less, which slows every origin.
 //
+// The last two are taken back if they do not help (host_limit.h).
 // Rounds, blocks and retries cost their receivers, so those also follow the lateness that most hubs report.
 // See journal/one-host-controller.md.
 #pragma once
 
 #include "measure/lateness.h"
 #include "multicast/interface/events.h"
+#include "multicast/planning/host_limit.h"
 #include "multicast/state/context.h"
 
 namespace tallyrun::multicast {
@@ -35,8 +37,8 @@ class HostController {
   const Pace& pace() const { return pace_; }
   Rate retry_rate() const { return retry_rate_; }
   // What the host can afford: to send, in whole IP packets, and to take in, in stream bytes.
-  Rate output() const { return output_; }
-  Rate intake() const { return intake_; }
+  Rate output() const { return output_.rate(); }
+  Rate intake() const { return intake_.rate(); }
 
  private:
   static double stretch_for(Duration lateness, double most);
@@ -49,7 +51,8 @@ class HostController {
   bool has_received_ = false;  // in this turn
   Instant last_traffic_ = kLongAgo;
 
-  Rate retry_rate_ = kUnlimited, output_ = kUnlimited, intake_ = kUnlimited;
+  Rate retry_rate_ = kUnlimited;
+  HostLimit output_, intake_;
   std::uint64_t received_bytes_ = 0, stored_bytes_ = 0;
   Instant judged_at_ = kLongAgo;
 };

@@ -1,6 +1,5 @@
 #include "multicast/planning/host_controller.h"
 
-#include "base/known_issue.h"
 #include "multicast/test_context.h"
 
 namespace tallyrun::multicast {
@@ -118,10 +117,56 @@ TEST_F(AHost, ThatIsLateForGoodNeverShutsAndOpensSoonAfterwards) {
   EXPECT_EQ(std::min({host.output(), host.intake(), host.retry_rate()}), kUnlimited);
 }
 
-// H4. It is as late whatever it sends, so its limits buy nothing.
-TEST_F(AHost, KnownIssueKeepsThrottlingItselfForAnotherProgramsWork) {
+// It is as late whatever it sends, so its limits buy nothing.
+TEST_F(AHost, DoesNotKeepThrottlingItselfForAnotherProgramsWork) {
   run(120s, timing.lateness_harmful() * 2);
-  EXPECTED_TO_FAIL(EXPECT_GE(std::min(host.output(), host.intake()), load));
+  EXPECT_GE(std::min(host.output(), host.intake()), load);
+}
+
+TEST_F(AHost, BesideAProgramThatComesInFitsCarriesNearlyEverything) {
+  for (const Duration usual : {10ms, 40ms, 100ms, 400ms}) {
+    Random random{1};
+    const auto run_in_fits = [&](Duration span) {
+      Rate least_sum;
+      int count = 0;
+      for (const Instant end = now + span; now < end; ++count) {
+        run(500ms, usual / 2 + random.up_to(usual));
+        least_sum += std::min({host.output(), host.intake(), load});
+      }
+      return least_sum / count;
+    };
+    run_in_fits(30s);
+    EXPECT_GT(run_in_fits(120s) / load, 0.9) << to_seconds(usual);
+    run(3min, 0s);
+  }
+}
+
+TEST_F(AHost, HeedsItsLatenessAgainOnceTheOtherProgramHasEnded) {
+  run(30s, 200ms);
+  run(3min, 0s);
+  run(2s, timing.lateness_harmful() / 2);
+  EXPECT_LT(host.output(), load);
+}
+
+TEST_F(AHost, BesideAnotherProgramStillKeepsASlowDisksQueueShort) {
+  run(20s, 30ms);
+  disk = load / 10;
+  run(30s, 30ms);
+  for (int seconds = 0; seconds < 600; ++seconds) {
+    run(1s, 30ms);
+    ASSERT_LT(disk.time_for(unstored), 2 * timing.round_trip_max) << seconds;
+  }
+}
+
+// Its limits start from what it carried, which was next to nothing.
+TEST_F(AHost, AmongAThousandThatWasLateWhileIdleOpensWithinTwoHeartbeats) {
+  context.timing.heartbeat = 5s;
+  load = {};
+  run(11s, timing.lateness_harmful() * 2);
+  ASSERT_LT(host.intake(), kLink / 100);
+  load = kLink / 2;
+  run(15s, 0s);
+  EXPECT_GT(host.intake(), load);
 }
 
 TEST_F(AHost, WithASlowDiskTakesInWhatThatCanStoreAndKeepsItsQueueShort) {

@@ -1,0 +1,58 @@
+#include "multicast/planning/host_limit.h"
+
+#include <cmath>
+
+namespace tallyrun::multicast {
+
+void HostLimit::follow(const Reading& reading, const Tuning& tuning) {
+  // The lateness, as a multiple of what is tolerated. The ambient one varies by about as much as it is.
+  const double load = ratio(reading.standing - ambient_, tuning.tolerated + ambient_);
+  late_for_ = load > 1 ? late_for_ + reading.span : 0s;
+  load > 1 ? fall(reading, tuning, load) : climb(reading.span, load, tuning.link);
+  check_guess(reading, tuning, load);
+  standing_ = reading.standing;
+
+  constexpr Duration kAmbientMemory = 30s;  // the other program may have ended
+  if (reading.standing < ambient_)
+    ambient_ -= scaled(ambient_ - reading.standing, std::min(1.0, ratio(reading.span, kAmbientMemory)));
+}
+
+// To a little under what has just passed, so that the queue drains however wide the link is.
+void HostLimit::fall(const Reading& reading, const Tuning& tuning, double load) {
+  constexpr double kFallPerLoad = 0.03, kFallMax = 0.21;
+  constexpr double kOfOffered = 0.5;  // at least, since a disk that has stalled has passed nothing
+  // Small steps that have changed nothing grow, so that a limit which does not help is soon found out.
+  constexpr double kFallInVain = 0.05, kUnchanged = 0.95;
+  const bool in_vain = late_for_ > 2 * tuning.reaction && reading.standing > scaled(standing_, kUnchanged);
+  const double least = in_vain ? kFallInVain : 0;
+  const Rate from = std::max(reading.passed, std::min(rate_, reading.offered) * kOfOffered);
+  rate_ = std::max(from * (1 - std::clamp(kFallPerLoad * (load - 1), least, kFallMax)), tuning.least);
+  passed_most_ = std::max(passed_most_, std::min(reading.passed, reading.offered));
+}
+
+// The faster, the less is left of the queue.
+void HostLimit::climb(Duration span, double load, Rate link) {
+  constexpr double kClimbPerSecond = 0.12, kLoadMin = 0.05;
+  rate_ = rate_ * std::exp(kClimbPerSecond * (1 / std::max(load, kLoadMin) - 1) * to_seconds(span));
+  if (rate_ >= link) lift();
+}
+
+// A queue that this traffic had made would be gone soon after the limit was deep. A slow disk or a short CPU
+// never gets it so deep, since it goes on passing what it did.
+void HostLimit::check_guess(const Reading& reading, const Tuning& tuning, double load) {
+  constexpr double kDeep = 0.25, kStillDeep = 2;
+  const Rate deep = std::max(passed_most_ * kDeep, tuning.least) * (deep_for_ > 0s ? kStillDeep : 1);
+  deep_for_ = rate_ <= deep ? deep_for_ + reading.span : 0s;
+  // The first span was before the limit.
+  if (load <= 1 || deep_for_ - reading.span < 2 * (reading.standing + tuning.reaction)) return;
+  ambient_ = reading.standing;
+  lift();
+}
+
+void HostLimit::lift() {
+  rate_ = kUnlimited;
+  passed_most_ = {};
+  deep_for_ = {};
+}
+
+}  // namespace tallyrun::multicast
