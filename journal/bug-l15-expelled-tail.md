@@ -15,7 +15,7 @@ Bytes that are arriving put that off, for at most twenty leases.
 Letting the member back into the multicast was not built: it would have had to be kept out of every part but repair. Nor was a forward trace, as for retired keys: a liar
 can lead that astray until its very last block.
 
-**Tests.** `Removal.AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd`, the `ClosedAhead` stories, and `ExpelledMember.HandsOverWhatTheGovernorsNameAtItsOwnNode`.
+**Tests.** `Removal.AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd`, the `ClosedAhead` stories, and `ExpelledMember` on real nodes.
 
 **Cost.** Two new messages, a new kind of fault and a field of the status. All but the first megabyte travels twice, 30 kB in a round trip, within the tenth of the
 expelled member's uplink that messages may use. A node holds one stretch at a time: a megabyte and a block. Streams take turns by the stretch, so a hostile

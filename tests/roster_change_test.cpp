@@ -120,32 +120,54 @@ TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWhereItWasCl
 }
 
 // The others lose their copies of node3's batch, and come back with the roster that expels it.
-TEST(ExpelledMember, HandsOverWhatTheGovernorsNameAtItsOwnNode) {
-  Network network{4};
-  ASSERT_TRUE(network.start_all());
-  const std::string node0 = network.member(0).config.api_listen, node3 = network.member(3).config.api_listen;
-  ASSERT_EQ(network.edit_roster({"remove", "node3"}).exit_code, 0);
-  const std::string key = node::producer_key_file(network.directory() / "node3");
-  ASSERT_EQ(tallyrun({"submit", "--node", node3, "--key", key, "stranded"}).exit_code, 0);
-  for (const std::size_t member : {0, 1, 2}) network.stop(member, SIGKILL);
-  for (const std::size_t member : {0, 1, 2}) {
-    ASSERT_GT(std::filesystem::remove_all(network.directory() / fmt::format("node{}", member) / "data" /
-                                          "replicas"),
-              0);
-    network.configure(member, [&](node::Config& config) { config.roster = network.edited_roster(); });
-    network.start(member);
+class ExpelledMember : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(network_.start_all());
+    ASSERT_EQ(network_.edit_roster({"remove", "node3"}).exit_code, 0);
+    const std::string key = node::producer_key_file(network_.directory() / "node3");
+    ASSERT_EQ(tallyrun({"submit", "--node", api_of(3), "--key", key, "stranded"}).exit_code, 0);
+    for (const std::size_t member : {0, 1, 2}) network_.stop(member, SIGKILL);
+    for (const std::size_t member : {0, 1, 2}) {
+      const std::filesystem::path home = network_.directory() / fmt::format("node{}", member);
+      ASSERT_GT(std::filesystem::remove_all(home / "data" / "replicas"), 0);
+      network_.configure(member, [&](node::Config& config) { config.roster = network_.edited_roster(); });
+      network_.start(member);
+    }
+    ASSERT_TRUE(network_.becomes_ready(0));
+    ASSERT_TRUE(network_.publish_roster(0));
+    ASSERT_EQ(stream().next_sequence(), 1);
+    EXPECT_NE(network_.roster({"close", "node3", "--trim", "--node", api_of(3)}).exit_code, 0);
+    const Ran closed = network_.edit_roster({"close", "node3", "--node", api_of(3)});
+    ASSERT_EQ(closed.exit_code, 0) << closed.output;
   }
-  ASSERT_TRUE(network.becomes_ready(0));
-  ASSERT_TRUE(network.publish_roster(0));
-  ASSERT_EQ(network.api(0).status()->former_members(0).next_sequence(), 1);
+  std::string api_of(std::size_t member) const { return network_.member(member).config.api_listen; }
+  v1::MemberStatus stream() const { return network_.api(0).status().value().former_members(0); }
+  std::string tail() const { return tallyrun({"tail", "--node", api_of(0), "--origin", "node3"}).output; }
 
-  EXPECT_NE(network.roster({"close", "node3", "--trim", "--node", node3}).exit_code, 0);
-  const Ran closed = network.edit_roster({"close", "node3", "--node", node3});
-  ASSERT_EQ(closed.exit_code, 0) << closed.output;
-  ASSERT_TRUE(network.publish_roster(0));
-  ASSERT_TRUE(eventually([&] { return network.api(0).status()->former_members(0).next_sequence() == 2; }));
-  EXPECT_THAT(tallyrun({"tail", "--node", node0, "--origin", "node3"}).output,
-              testing::HasSubstr("stranded"));
+  Network network_{4};
+};
+
+TEST_F(ExpelledMember, HandsOverWhatTheGovernorsNameAtItsOwnNode) {
+  ASSERT_TRUE(network_.publish_roster(0));
+  ASSERT_TRUE(eventually([&] { return stream().next_sequence() == 2; }));
+  EXPECT_THAT(tail(), testing::HasSubstr("stranded"));
+}
+
+TEST_F(ExpelledMember, ThatIsGoneIsNamedInTheStatusUntilTheGovernorsShortenItsStream) {
+  network_.stop(3, SIGKILL);
+  ASSERT_TRUE(network_.publish_roster(0));
+  ASSERT_TRUE(eventually([&] { return stream().incomplete(); }));
+  EXPECT_THAT(tallyrun({"status", "--node", api_of(0)}).output,
+              testing::HasSubstr("Nobody supplies the end"));
+
+  EXPECT_NE(network_.roster({"close", "node3", "--node", api_of(0)}).exit_code, 0);
+  ASSERT_TRUE(eventually([&] {
+    return network_.roster({"close", "node3", "--shorten", "--node", api_of(0)}).exit_code == 0;
+  }));
+  ASSERT_EQ(network_.enact_proposal().exit_code, 0);
+  ASSERT_TRUE(network_.publish_roster(0));
+  EXPECT_THAT(tail(), testing::HasSubstr("ended before batch 1"));
 }
 
 TEST(LostRoster, IsNoReasonToDenyAMemberOrAProducer) {
