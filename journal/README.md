@@ -122,6 +122,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H10](bug-h10-growth-after-a-trim.md) | Growth after a trim stopped a stream. |
 | [H11](bug-h11-withheld-streams.md) | A member withheld an honest stream: by a false length, as its sole supplier, or by a flapping queue. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
+| [H13](bug-h13-obstruction.md) | A member held up a recovery in spite of waivers, and kept a restarted node unready. |
 | [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
 | [H15](bug-h15-withholding-hub.md) | A hostile hub interrupted saving, and under cuts a chain of paths was not found. |
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. |

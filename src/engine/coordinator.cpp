@@ -107,6 +107,7 @@ void Coordinator::tick(Instant now) {
   parts_.handover.tick();
   parts_.retrieval.tick(now);
   disputes_.tick(now);
+  catch_up_.tick(now);
   inbox_.tick();
 
   parts_.ages.tick(now);

@@ -17,8 +17,9 @@ class Coordinator {
 
   Parts& parts() { return parts_; }
   Service& service() { return service_; }
+  const CatchUp& catch_up() const { return catch_up_; }
   custody::Status status(std::span<const MemberId> origins, Instant now) const {
-    return status_of(parts_, service_, notes_, origins, now);
+    return status_of(parts_, service_, notes_, catch_up_, origins, now);
   }
 
  private:
@@ -40,7 +41,8 @@ class Coordinator {
   Service service_{parts_};
   Notes notes_;
   Disputes disputes_{parts_};
-  Inbox inbox_{parts_, service_, disputes_, std::bind_front(&Coordinator::on_fork, this)};
+  CatchUp catch_up_{parts_};
+  Inbox inbox_{parts_, service_, disputes_, catch_up_, std::bind_front(&Coordinator::on_fork, this)};
   Instant tick_at_;
   std::vector<MemberId> absent_;  // as last told
 };

@@ -189,7 +189,7 @@ bool Engine::retired(Instant now) const {
   return parts_.startup.is_stopped() && parts_.continuity.is_stored() && parts_.multicast.retired(now);
 }
 
-bool Engine::is_catching_up(Instant now) const { return !catching_up_on(parts_, now).empty(); }
+bool Engine::is_catching_up(Instant now) const { return !coordinator_->catch_up().streams(now).empty(); }
 
 custody::State Engine::state(Instant now) const { return coordinator_->service().state(now); }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "absl/functional/function_ref.h"
+#include "engine/catch_up.h"
 #include "engine/disputes.h"
 #include "engine/service.h"
 
@@ -11,8 +12,12 @@ class Inbox {
  public:
   using OnFork = std::function<void(const custody::Fork& fork, Instant now)>;
 
-  Inbox(Parts& parts, const Service& service, Disputes& disputes, OnFork on_fork)
-      : parts_{parts}, service_{service}, disputes_{disputes}, on_fork_{std::move(on_fork)} {}
+  Inbox(Parts& parts, const Service& service, Disputes& disputes, CatchUp& catch_up, OnFork on_fork)
+      : parts_{parts},
+        service_{service},
+        disputes_{disputes},
+        catch_up_{catch_up},
+        on_fork_{std::move(on_fork)} {}
 
   void on_message(MemberId peer, const custody::Message& message, Instant now);
   // Has `take` called, unless the peer's notes are too many, or have left too much to do. It repeats them.
@@ -35,6 +40,7 @@ class Inbox {
   Parts& parts_;
   const Service& service_;
   Disputes& disputes_;
+  CatchUp& catch_up_;
   const OnFork on_fork_;
   std::map<MemberId, Handled> handled_;  // since the last tick
 };

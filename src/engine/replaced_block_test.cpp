@@ -103,6 +103,22 @@ TEST_F(ReplacedBlock, IsNotServedByAnOriginThatHasLongBeenRecovering) {
   EXPECT_EQ(network.read(1, 0).value(), Payloads{});
 }
 
+// m3 names the beginning of the stream, which lies on any log, and says that it is far into it.
+TEST_F(ReplacedBlock, IsNotServedByItsOriginOnALiarsWord) {
+  network.turn_liar(3);
+  network.run(2s);
+  network.rewind(0, *backup);
+  network.start(0);
+  network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
+    return from == 0 ? messages_in(datagram).empty() : !carries_chunk(datagram);
+  };
+  for (int round = 0; round < 20; ++round, network.run(1s))
+    network.tell(3, 0,
+                 {.promised = network.status(0).incarnation, .answer = custody::Answer{.end = 1 << 20}});
+  EXPECT_EQ(network.state(0), custody::State::kRecovering);
+  EXPECT_EQ(network.read(1, 0).value(), Payloads{});
+}
+
 // Each peer's seal is compared with the old disk, and some results come only after that has given way.
 TEST_F(ReplacedBlock, InABackupIsNoForkThoughItIsFoundSeveralTimes) {
   network.passes = [](auto...) { return true; };

@@ -101,23 +101,10 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
 
 }  // namespace
 
-// The stream of an origin that is gone may never become current. It counts only while it still grows.
-std::vector<MemberId> catching_up_on(const Parts& parts, Instant now) {
-  std::vector<MemberId> origins = parts.context.origins;
-  std::erase_if(origins, [&](MemberId origin) {
-    const custody::Feed::Stream stream = parts.feed.stream(origin);
-    const bool is_there =
-        stream.announced ? !parts.fences.is_silent(origin, now) : parts.multicast.is_live(origin, now);
-    const bool grows = now - parts.replicator.grew_at(origin) < parts.context.periods.lease();
-    return !stream.is_behind() || !(is_there || grows);
-  });
-  return origins;
-}
-
 custody::Status status_of(const Parts& parts, const Service& service, const Notes& notes,
-                          std::span<const MemberId> origins, Instant now) {
+                          const CatchUp& catch_up, std::span<const MemberId> origins, Instant now) {
   custody::Status status{.state = service.state(now),
-                         .catching_up_on = catching_up_on(parts, now),
+                         .catching_up_on = catch_up.streams(now),
                          .beyond_end = parts.handover.beyond_end(),
                          .incarnation = parts.startup.incarnation(),
                          .roster_version = parts.context.roster->version,

@@ -51,7 +51,7 @@ bool Startup::listens_to(MemberId peer) const {
 void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   Presence& presence = presences_[peer];
   if (std::exchange(presence.heard_at, now) < now - context_.periods.exchange()) presence.since = now;
-  if (!overruled_.contains(peer)) end_waiver(peer, note, now);
+  if (!overruled_.contains(peer) && presence.waivers == 1) end_waiver(peer, note, now);
   if (note.kept && is_reverted(*note.kept)) {
     replay_.forget();
     std::ignore = evidence_.add(*note.kept, /*recovering=*/true);
@@ -104,6 +104,7 @@ std::optional<Fork> Startup::fork_shown_by(const ledger::Seal& shown) const {
 
 void Startup::on_evidence(MemberId peer, Instant now) {
   if (phase_ != Phase::kSurveying) late_witnesses_.insert(peer);
+  if (!overruled_.contains(peer)) survey_.unwaive(peer);
   doubt(context_.name_of(peer) + " knows more of this node than its disk does", now);
   if ((incarnation() >> kRandomBits) < (evidence_.incarnation() >> kRandomBits) + kLeap / 2)
     bid_above(evidence_.incarnation(), now);
@@ -138,9 +139,11 @@ bool Startup::yields(const Fork& fork, Instant now) {
 }
 
 void Startup::waive(MemberId peer, Instant now) {
-  survey_.waive(peer);
-  presences_[peer].was_asked_about = true;
-  if (peer != context_.self && context_.carrier.is_live(peer, now)) overruled_.insert(peer);
+  Presence& presence = presences_[peer];
+  presence.was_asked_about = true;
+  presence.waivers += survey_.waive(peer) ? 1 : 0;
+  const bool is_present = peer != context_.self && context_.carrier.is_live(peer, now);
+  if (is_present || presence.waivers > 2) overruled_.insert(peer);
   survey_at_ = now;
 }
 
@@ -208,7 +211,10 @@ void Startup::survey(Instant now) {
   const ledger::Incarnation known = std::max(seal().incarnation, evidence_.incarnation());
   if (known >= incarnation()) return bid_above(known, now);
   // Peers may have taken, since they answered, what it has adopted on the word of a holder that is gone.
-  if (may_settle && adopted_ > end().offset) return bid_above(incarnation(), now);
+  if (may_settle && adopted_ > end().offset) {
+    was_misled_ = true;
+    return bid_above(incarnation(), now);
+  }
   if (may_settle) settle(tally, now);
 }
 
@@ -223,10 +229,12 @@ bool Startup::has_no_past() const {
          !survey_.has_waivers();
 }
 
-// An answer that ends in damage cannot be compared with the log, and counts as far as the damage goes.
+// An answer that ends in damage cannot be compared with the log, and counts as far as the damage goes. A bare
+// word that proves empty costs a new claim, so it is taken only until that has happened once.
 Offset Startup::held_by_peers(const Survey::Tally& tally) const {
-  if (recovering()) return tally.end_named;
   Offset held = std::min(tally.end_counted, end().offset);
+  if (was_misled_) return held;
+  if (recovering()) return tally.end_named;
   for (const auto& [origin, range] : context_.archive.damage()) {
     if (origin == context_.self && range.begin < tally.end_named)
       held = std::max(held, std::min(range.end, tally.end_named));
@@ -273,23 +281,24 @@ void Startup::confirm(const Survey::Tally& tally) {
   const Landmark at_floor = Landmark::at(floor().tip);
   if (confirming_ || (tally.ahead.empty() && confirmed_floor_ == at_floor)) return;
 
-  std::map<Landmark, Comparison> findings{{at_floor, {}}};
+  std::map<Landmark, Finding> findings{{at_floor, {}}};
   for (const auto& [peer, landmark] : tally.ahead) findings[landmark];
   confirming_ = true;
   context_.run(
       Executor::kOriginLog,
       [&context = context_, findings = std::move(findings)]() mutable {
-        for (auto& [landmark, finding] : findings) finding = compare(context.archive, context.self, landmark);
+        for (auto& [landmark, finding] : findings) finding = locate(context.archive, context.self, landmark);
         return std::move(findings);
       },
-      [this, at_floor, yielded = yielded_](const std::map<Landmark, Comparison>& found, Instant) {
+      [this, at_floor, yielded = yielded_](const std::map<Landmark, Finding>& found, Instant) {
         confirming_ = false;
         if (yielded != yielded_) return;
         for (const auto& [landmark, finding] : found) {
-          if (finding == Comparison::kAgrees || finding == Comparison::kTrimmed) survey_.confirm(landmark);
+          if (finding.comparison == Comparison::kAgrees || finding.comparison == Comparison::kTrimmed)
+            survey_.confirm(landmark, finding.end);
         }
-        if (found.at(at_floor) == Comparison::kAgrees) confirmed_floor_ = at_floor;
-        if (found.at(at_floor) == Comparison::kDiffers) fork_detector_.on_stray_floor(floor());
+        if (found.at(at_floor).comparison == Comparison::kAgrees) confirmed_floor_ = at_floor;
+        if (found.at(at_floor).comparison == Comparison::kDiffers) fork_detector_.on_stray_floor(floor());
       });
 }
 

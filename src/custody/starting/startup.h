@@ -57,8 +57,9 @@ class Startup {
   std::optional<Fork> fork_shown_by(const ledger::Seal& shown) const;
   // True if the node has given up its own block, `fork.one`, for the other.
   [[nodiscard]] bool yields(const Fork& fork, Instant now);
-  // A member that is absent counts again if it turns up. One that is present is disbelieved for good.
-  // The node itself stands for a past that nobody remembers.
+  // A member that is absent counts again if it turns up; after its second waiver, only if it brings proof.
+  // One that is present, or is waived a third time, is disbelieved for good. The node itself stands for a
+  // past that nobody remembers.
   void waive(MemberId peer, Instant now);
   // The operator may have meant a member that was absent, and does not know that it is back. True only once
   // for each member, so that none escapes a waiver by coming and going.
@@ -95,6 +96,7 @@ class Startup {
   struct Presence {
     Instant since = kLongAgo, heard_at = kLongAgo;
     bool was_asked_about = false;  // the operator has waived it, or tried to
+    int waivers = 0;
   };
 
   bool recovering() const { return memory_.latest().recovering; }
@@ -148,6 +150,7 @@ class Startup {
   std::optional<Instant> spreading_until_;
   std::optional<Landmark> confirmed_floor_;
   bool is_remembered_ = false;  // some member has said that its memory of this node is intact
+  bool was_misled_ = false;     // it has adopted blocks that a member named, and nobody supplied
   bool stopped_ = false;
   bool confirming_ = false;
   std::optional<ledger::Incarnation> yielded_;  // which had written the blocks that it gave up

@@ -45,7 +45,7 @@ Survey::Tally Survey::tally(Instant now) const {
       continue;
     }
     tally.intact += answer.intact ? 1 : 0;
-    tally.end_counted = std::max(tally.end_counted, answer.end);
+    tally.end_counted = std::max(tally.end_counted, std::min(answer.end, confirmed_.at(answer.landmark)));
     if (!answer.intact || !answer.vouches) continue;
     tally.vouchers.push_back(peer);
     tally.held = std::max(tally.held, held);

@@ -34,9 +34,10 @@ class Survey {
   // `answer` is the note's, as far as that is believed.
   void add(MemberId peer, const Answer& answer, const Note& note, Instant now);
   bool has_heard(MemberId peer) const { return replies_.contains(peer); }
-  void confirm(Landmark landmark) { confirmed_.insert(landmark); }
-  void waive(MemberId peer) { waived_.insert(peer); }
-  // False unless it was waived.
+  // It lies on this node's log, and no further on than `end`.
+  void confirm(Landmark landmark, Offset end) { confirmed_[landmark] = end; }
+  // These are false if they change nothing.
+  bool waive(MemberId peer) { return waived_.insert(peer).second; }
   bool unwaive(MemberId peer) { return waived_.erase(peer) > 0; }
   bool has_waivers() const { return !waived_.empty(); }
   // For another incarnation, or another log. Waivers last.
@@ -58,7 +59,7 @@ class Survey {
 
   const Context& context_;
   std::map<MemberId, Reply> replies_;
-  std::set<Landmark> confirmed_;
+  std::map<Landmark, Offset> confirmed_;
   std::set<MemberId> waived_;
   std::optional<Instant> majority_since_;
 };

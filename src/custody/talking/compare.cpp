@@ -2,16 +2,16 @@
 
 namespace tallyrun::custody {
 
-Comparison compare(store::Archive& archive, MemberId origin, Landmark landmark) {
+Finding locate(store::Archive& archive, MemberId origin, Landmark landmark) {
   const auto agrees_if = [](bool same) { return same ? Comparison::kAgrees : Comparison::kDiffers; };
   const store::Extent extent = archive.extent(origin);
   for (const ledger::Tip& tip : {extent.begin, extent.end}) {
-    if (landmark.height == tip.height) return agrees_if(landmark == Landmark::at(tip));
+    if (landmark.height == tip.height) return {agrees_if(landmark == Landmark::at(tip)), tip.offset};
   }
-  if (landmark.height < extent.begin.height) return Comparison::kTrimmed;
+  if (landmark.height < extent.begin.height) return {Comparison::kTrimmed, extent.begin.offset};
   const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, landmark.height);
-  if (absl::IsUnavailable(block.status())) return Comparison::kUnreadable;
-  return block.ok() ? agrees_if(block->hash == landmark.hash) : Comparison::kNotHeld;
+  if (block.ok()) return {agrees_if(block->hash == landmark.hash), block->range().end};
+  return {absl::IsUnavailable(block.status()) ? Comparison::kUnreadable : Comparison::kNotHeld};
 }
 
 absl::StatusOr<ledger::Seal> read_seal(store::Archive& archive, const ledger::NetworkId& network,

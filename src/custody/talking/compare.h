@@ -7,8 +7,16 @@ namespace tallyrun::custody {
 
 enum class Comparison { kAgrees, kDiffers, kTrimmed, kNotHeld, kUnreadable };
 
-// Whether a landmark lies on the stored stream. It may read the disk.
-Comparison compare(store::Archive& archive, MemberId origin, Landmark landmark);
+struct Finding {
+  Comparison comparison = Comparison::kNotHeld;
+  Offset end = 0;  // of the stored block at that height, or of all that is trimmed
+};
+
+// Whether a landmark lies on the stored stream, and where. These may read the disk.
+Finding locate(store::Archive& archive, MemberId origin, Landmark landmark);
+inline Comparison compare(store::Archive& archive, MemberId origin, Landmark landmark) {
+  return locate(archive, origin, landmark).comparison;
+}
 
 // Of the stored block at that height. It reads the disk.
 absl::StatusOr<ledger::Seal> read_seal(store::Archive& archive, const ledger::NetworkId& network,

@@ -1,0 +1,56 @@
+#include "engine/catch_up.h"
+
+namespace tallyrun::engine {
+
+std::vector<MemberId> CatchUp::streams(Instant now) const {
+  std::vector<MemberId> origins = context_.origins;
+  std::erase_if(origins, [&](MemberId origin) { return !is_behind(origin, now); });
+  return origins;
+}
+
+// The stream of an origin that is gone may never become current. It counts only while it still grows.
+bool CatchUp::is_behind(MemberId origin, Instant now) const {
+  const custody::Feed::Stream stream = parts_.feed.stream(origin);
+  if (!stream.is_behind() || level_.contains(origin)) return false;
+  const bool is_there =
+      stream.announced ? !parts_.fences.is_silent(origin, now) : parts_.multicast.is_live(origin, now);
+  return is_there || now - parts_.replicator.grew_at(origin) < context_.periods.lease();
+}
+
+void CatchUp::tick(Instant now) {
+  constexpr std::size_t kComparisonsMax = 4;  // as many questions as a peer answers in a tick
+  for (const auto& [origin, comparison] : comparisons_) {
+    if (is_level(origin, comparison)) level_.insert(origin);
+  }
+  std::erase_if(comparisons_, [&](const auto& entry) { return !is_behind(entry.first, now); });
+  for (const MemberId origin : streams(now)) {
+    if (comparisons_.size() < kComparisonsMax) comparisons_.try_emplace(origin, Comparison{now});
+  }
+  // An honest origin's last block may be on its way to all, so its word stands for a while.
+  for (auto& [origin, comparison] : comparisons_) {
+    if (now - comparison.since > 2 * context_.periods.lease()) ask_around(origin, comparison);
+  }
+}
+
+bool CatchUp::is_level(MemberId origin, const Comparison& comparison) const {
+  const Offset own = parts_.syncer.synced(origin).offset;
+  const std::size_t level =
+      std::ranges::count_if(comparison.synced, [&](const auto& entry) { return entry.second <= own; });
+  return level >= context_.majority_peers();
+}
+
+void CatchUp::ask_around(MemberId origin, Comparison& comparison) {
+  constexpr std::size_t kQuestionsPerTick = 16;
+  for (std::size_t asked = 0; asked < std::min(kQuestionsPerTick, context_.peers.size()); ++asked) {
+    const MemberId peer = context_.peers[comparison.turn++ % context_.peers.size()];
+    if (peer != origin && !comparison.synced.contains(peer)) parts_.fork_detector.inquire(origin, peer);
+  }
+}
+
+void CatchUp::on_chain_reply(MemberId peer, const custody::ChainReply& reply) {
+  const auto found = comparisons_.find(reply.query.origin);
+  if (found != comparisons_.end() && peer != found->first && found->second.turn > 0)
+    found->second.synced.try_emplace(peer, reply.synced);
+}
+
+}  // namespace tallyrun::engine

@@ -1,0 +1,36 @@
+// Which streams a node that has started still has to catch up on, before it calls itself ready.
+//
+// Each origin says how much it has saved, and that may be a lie. So a stream that stays behind is compared
+// with the other members' copies. Whoever holds as much as a majority does has caught up.
+#pragma once
+
+#include "engine/parts.h"
+
+namespace tallyrun::engine {
+
+class CatchUp {
+ public:
+  explicit CatchUp(Parts& parts) : parts_{parts}, context_{parts.context} {}
+
+  std::vector<MemberId> streams(Instant now) const;
+  void tick(Instant now);
+  void on_chain_reply(MemberId peer, const custody::ChainReply& reply);
+
+ private:
+  struct Comparison {
+    Instant since;
+    std::map<MemberId, Offset> synced;  // what each peer first said, since the stream may grow for ever
+    std::size_t turn = 0;               // among the peers
+  };
+
+  bool is_behind(MemberId origin, Instant now) const;
+  bool is_level(MemberId origin, const Comparison& comparison) const;
+  void ask_around(MemberId origin, Comparison& comparison);
+
+  Parts& parts_;
+  const custody::Context& context_;
+  std::map<MemberId, Comparison> comparisons_;  // by origin
+  std::set<MemberId> level_;
+};
+
+}  // namespace tallyrun::engine

@@ -1,0 +1,97 @@
+// A hostile member can hold up a start only for as long as status names it, and the operator lets it.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::Note;
+using custody::State;
+using testing::ElementsAre;
+
+// The liar replies to each claim of m0's with a note that agrees, but for what `edit` changes.
+void answer_claims(TestNetwork& network, std::size_t liar, std::function<void(Note&)> edit) {
+  network.turn_liar(liar);
+  network.node(liar).on_liar_polled = [&network, liar, edit](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.notes) {
+      const std::optional<Note> heard = custody::parse_note(text);
+      if (peer != member_at(0) || !heard || !heard->claim) continue;
+      Note note{.promised = heard->claim->incarnation, .answer = custody::Answer{.intact = true}};
+      edit(note);
+      network.tell(liar, 0, note);
+    }
+  };
+}
+
+// m3 names blocks that do not exist once for each claim, and takes that back. A recovery that adopted them
+// each time would ask everybody again, for ever.
+TEST(Obstruction, ByLiesThatAreTakenBackEnds) {
+  TestNetwork network{4};
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
+  std::map<ledger::Incarnation, Instant> first_heard_at;
+  const Instant shifty_from = network.now + 10s;
+  answer_claims(network, 3, [&](Note& note) {
+    const Instant since = first_heard_at.try_emplace(note.promised, network.now).first->second;
+    if (network.now < shifty_from || network.now < since + 100ms)
+      note.answer = {.end = 1 << 30, .landmark = {.height = 1000}, .intact = true};
+  });
+  network.wipe(0);
+  network.start(0);
+  network.run(9s);
+  ASSERT_EQ(network.state(0), State::kRecovering);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+// m3 says that it has saved a batch, which it never supplies.
+TEST(Obstruction, ByABareWordDoesNotKeepARestartedNodeUnready) {
+  TestNetwork network{4};
+  network.start_all();
+  answer_claims(network, 3, [](Note& note) { note.saved = 2; });
+  network.kill(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.run(60s);
+  EXPECT_EQ(network.status(0).catching_up_on, std::vector<MemberId>{});
+}
+
+// The others hold m3's batch, so its word is true.
+TEST(Obstruction, IsNotSuspectedWhileAMajorityHoldsMore) {
+  TestNetwork network{4};
+  network.start_all();
+  network.kill(0);
+  network.save(3, 1, std::string(1000, 'a'));
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 0 || datagram.size() < 1000;
+  };
+  network.start(0);
+  network.run(60s);
+  EXPECT_THAT(network.status(0).catching_up_on, ElementsAre(member_at(3)));
+}
+
+// m3 is gone whenever the operator looks, and speaks up as soon as it is waived.
+TEST(Obstruction, ByComingAndGoingEndsWithTheSecondWaiver) {
+  TestNetwork network{4};
+  network.start_all();
+  answer_claims(network, 3, [](Note& note) {
+    note.held.next = 1000;
+    note.answer = {.end = 1 << 30, .landmark = {.height = 1000}, .intact = true};
+  });
+  network.wipe(0);
+  network.start(0);
+  for (int waivers = 0; waivers < 2; ++waivers) {
+    network.isolate({3});
+    network.run(10s);
+    ASSERT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
+    ASSERT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+    network.heal();
+    network.run(10s);
+  }
+  EXPECT_EQ(network.state(0), State::kServing);
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
