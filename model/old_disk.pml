@@ -1,5 +1,5 @@
-/* A start on an old copy of the origin's disk. All members are honest, and nobody is waived. README.md has the rules.
- * The property: the origin never saves or spreads a block at a height at which a peer holds another.
+/* A start on an old copy of the origin's disk. All members are honest. README.md has the rules.
+ * The property: the origin never saves or spreads a block at a height at which a peer holds another, unless that peer was waived.
  *
  * Parameters, with -D:
  *   PEERS     2 to 4: the members besides the origin
@@ -7,10 +7,11 @@
  *   MACHINES  1 or 2: on which the origin may start, each with its own mark
  *   WIPES     0 or 1: how many peers may lose their disks
  *   JOIN      the last peer is not a member at first
+ *   WAIVE     one start may go on without any peers. A fork is excused if it thereby goes on without a block
  *   BUG_...   plants a bug, to show that the rule which it breaks is needed
  *
  * One height stands for all. There is no time: any step may be put off for ever, which covers pauses and cuts.
- * A boot only empties a mark, which enables nothing, so it is left out.
+ * A boot only empties a mark, which enables nothing unless somebody was waived.
  */
 
 #define BLOCKS 2 /* different blocks that may be saved at the height */
@@ -34,7 +35,6 @@
 
 typedef Disk {
   byte block;            /* 0: none yet */
-  byte witnesses;
   bit stopped;
   bit has_newcomer;
   /* These are not on the disk. They stand for its incarnations, so that those need no bound. */
@@ -59,13 +59,15 @@ byte synced;         /* the peers that have synced theirs */
 byte know_newcomer;  /* the peers that have synced the roster that adds it */
 byte admitted = FOUNDERS;
 byte may_take[BLOCKS + 1]; /* who would take this block from the network, since no fence holds it off */
+bit has_waived;
+bit excused;         /* a waiver has let a start go on without a block that has been offered */
 byte saved, wipes;
 byte i;              /* for loops; 0 between steps */
 
 #define EACH_COPY(step) for (i : 0 .. COPIES - 1) { step }; i = 0
 
 inline assign(to, from) {
-  to.block = from.block; to.witnesses = from.witnesses; to.stopped = from.stopped; to.has_newcomer = from.has_newcomer;
+  to.block = from.block; to.stopped = from.stopped; to.has_newcomer = from.has_newcomer;
   to.vouchers = from.vouchers; to.is_attempt = from.is_attempt; to.is_run = from.is_run;
   to.fits[0] = from.fits[0]; to.fits[MACHINES - 1] = from.fits[MACHINES - 1]
 }
@@ -86,7 +88,7 @@ inline go_down() {
 inline offer() {
   if
   :: disk.block ->
-     for (i : 0 .. PEERS - 1) { assert(held[i] == 0 || held[i] == disk.block) }; i = 0;
+     for (i : 0 .. PEERS - 1) { assert(held[i] == 0 || held[i] == disk.block || excused) }; i = 0;
      may_take[disk.block] = ROSTER
   :: else
   fi
@@ -103,7 +105,7 @@ inline start(where) {
   phase = STARTING
 }
 inline settle() {
-  disk.witnesses = 0; disk.vouchers = promised; disk.is_run = 1;
+  disk.vouchers = promised; disk.is_run = 1;
   proof = BY_MARK; update_mark();
   for (i : 1 .. BLOCKS) { may_take[i] = may_take[i] & (admitted | answered) }; i = 0;
   forget_start();
@@ -116,26 +118,18 @@ inline settle() {
 #else
 #define TIE (proof == BY_MARK)
 #endif
-#ifdef BUG_MARK_NEEDS_NO_VOUCHER
-#define IS_LAST_AFTER_CRASH (proof == BY_MARK)
-#else
-#define IS_LAST_AFTER_CRASH (proof == BY_MARK && vouched)
-#endif
-#ifdef BUG_STOP_NAMES_NOBODY
-#define IS_LAST_AFTER_STOP (proof && IS_MAJORITY(vouched))
-#else
-#define IS_LAST_AFTER_STOP (proof && 2 * COUNT(vouched & disk.witnesses) + TIE > COUNT(disk.witnesses))
-#endif
-#ifdef BUG_ANY_MAJORITY
+#if defined(BUG_ANY_MAJORITY)
 #define IS_LAST true
+#elif defined(BUG_MARK_NEEDS_NO_VOUCHER)
+#define IS_LAST (proof == BY_MARK || (proof && 2 * COUNT(vouched) > COUNT(ROSTER)))
 #else
-#define IS_LAST (disk.witnesses -> IS_LAST_AFTER_STOP : IS_LAST_AFTER_CRASH)
+#define IS_LAST (proof && 2 * COUNT(vouched) + TIE > COUNT(ROSTER))
 #endif
 #define NONE_IS_AHEAD (shown == 0 || shown == disk.block)
 #ifdef BUG_SPREADS_ON_ANY_ANSWER
 #define MAY_SPREAD answered
 #else
-#define MAY_SPREAD vouched
+#define MAY_SPREAD IS_MAJORITY(vouched)
 #endif
 /* Its elders are the origin and the other peers. */
 #ifdef BUG_NEWCOMER_TAKES_AT_ONCE
@@ -146,25 +140,27 @@ inline settle() {
 
 active proctype origin() {
   byte set;
-  d_step { disk.stopped = 1; disk.witnesses = FOUNDERS; disk.vouchers = FOUNDERS; EACH_COPY(assign(copy[i], disk)) }
+  d_step { disk.stopped = 1; disk.vouchers = FOUNDERS; EACH_COPY(assign(copy[i], disk)) }
   atomic { for (set : 0 .. PEERS - 1) { run peer(set) }; for (set : 0 .. COPIES - 1) { run backup(set) }; set = 0 }
 end:
   do
-  :: d_step { phase == SERVING && !disk.block && saved < BLOCKS ->
+  :: d_step { phase == SERVING && IS_MAJORITY(disk.vouchers) && !disk.block && saved < BLOCKS ->
        saved++; disk.block = saved; printf("the origin saves block %d\n", saved); update_mark(); offer() }
   :: d_step { phase != DOWN -> printf("the origin crashes\n"); go_down() }
-  /* Any witnesses will do. */
-  :: atomic { phase == SERVING ->
-       select (set : 1 .. ALL);
-       printf("the origin stops cleanly, naming the set %d\n", set);
-       disk.witnesses = set; disk.stopped = 1; update_mark(); go_down(); set = 0 }
-  :: d_step { phase == STARTING -> printf("it stops again\n"); disk.stopped = proof && disk.witnesses; go_down() }
+  :: d_step { phase == SERVING -> printf("the origin stops cleanly\n"); disk.stopped = 1; update_mark(); go_down() }
+  :: d_step { phase == STARTING -> printf("it stops again\n"); disk.stopped = proof > 0; go_down() }
   :: d_step { phase == DOWN -> start(0) }
   :: d_step { phase == DOWN -> start(MACHINES - 1) }
   :: d_step { phase == STARTING && MAY_SPREAD && NONE_IS_AHEAD -> printf("it spreads its log meanwhile\n"); offer() }
   :: d_step { phase == STARTING && IS_MAJORITY(answered) && NONE_IS_AHEAD && IS_LAST -> printf("it goes on early\n"); settle() }
   :: d_step { phase == STARTING && COVERS(answered, ROSTER) ->
        printf("it has heard everyone\n"); disk.block = (shown -> shown : disk.block); settle() }
+#ifdef WAIVE
+  :: d_step { phase == STARTING && !has_waived ->
+       printf("the others are waived\n"); has_waived = 1; disk.block = (shown -> shown : disk.block);
+       excused = saved > 0 && saved != disk.block; settle() }
+  :: d_step { phase == DOWN -> printf("the machine boots\n"); disk.fits[0] = 0; EACH_COPY(copy[i].fits[0] = 0) }
+#endif
 #ifdef JOIN
   :: d_step { phase != DOWN && !disk.has_newcomer -> printf("the origin learns of the newcomer\n"); disk.has_newcomer = 1 }
   :: d_step { phase == SERVING -> offer() }

@@ -104,7 +104,7 @@ TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
 TEST(Memory, SurvivesEncoding) {
   const ledger::Checkpoint waypoint{kOrigin, {12, 13, 14}, {15}};
   Memory memory{.own = {1, 2, true}, .log_end = 3};
-  memory.continuity = {1, {member_at(2)}, true};
+  memory.continuity = {1, true};
   memory.peers = {{4, 5, true, true, true, kAttestation}, {.claimed = kAttestation}};
   memory.forks[kOrigin] = kFork;
   memory.ages = {11h, 1h, {{17s, {18, 19}}}, {kOrigin}};

@@ -120,8 +120,8 @@ class Engine {
   void add_key(const ledger::SigningKey& key, Instant now);
   // No part may be smaller than it was.
   void set_memory(const Memory& memory);
-  // Before a planned stop: admits no more, names its witnesses, and hands over relay duty. True once nothing
-  // is left to do.
+  // Before a planned stop: admits no more, notes that on its disk, and hands over relay duty. True once
+  // nothing is left to do.
   void retire(Instant now);
   bool retired(Instant now) const;
 

@@ -55,7 +55,7 @@ class OldCopy : public testing::Test {
     network.rewind(0, *image);
     network.start(0);
   }
-  // So that only the witnesses can tell.
+  // So that only the peers can tell.
   void boot_and_restore(const Image& image) {
     network.node(0).slate.clear();
     restore(image);
@@ -121,7 +121,8 @@ TEST_F(OldCopy, WithItsMarkWaitsIfTheNodeHasRunOnAnotherMachine) {
   expect_wait_for_the_holder(network);
 }
 
-// The only witness of the stop was waived by the next start, and vouches for the copy. The mark knows better.
+// The only peer that was live at the stop was waived by the next start, and vouches for the copy. The mark
+// knows better.
 TEST_F(OldCopy, OfAStoppedNodeIsGivenAwayByTheMarkOfALaterStart) {
   network.start_all();
   network.kill(1);
@@ -133,6 +134,52 @@ TEST_F(OldCopy, OfAStoppedNodeIsGivenAwayByTheMarkOfALaterStart) {
   save_and_swap_peers();
   restore(image);
   expect_wait_for_the_holder(network);
+}
+
+// The start after the stop has waived m1, so m1 cannot know of it, and vouches for the copy.
+TEST_F(OldCopy, OfAStoppedNodeWaitsAfterABootThoughAWaivedMemberVouchesForIt) {
+  network.start_all();
+  network.kill(2);
+  network.run(10s);
+  network.stop(0);
+  const auto backup = network.node(0).disk.snapshot();
+  network.kill(1);
+  for (const std::size_t index : {0, 2}) network.start(index);
+  ASSERT_TRUE(network[0].waive({member_at(1)}, network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  network.kill(2);
+  network.rewind(0, *backup);
+  network.node(0).slate.clear();
+  for (const std::size_t index : {0, 1}) network.start(index);
+  EXPECT_FALSE(network.run_until_serving(0));
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(2)));
+  network.start(2);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
+// m1 has seen nothing since m0 lost the block that only its backup has. m0 went on without it, and without
+// m1.
+TEST(OldCopyOfALostBlock, IsNotSpreadOnTheWordOfOneWaivedMember) {
+  TestNetwork network{4};
+  network.start_all();
+  network.isolate({0});
+  network.save(0, 1, "lost");
+  const Image image = network.node(0).disk.snapshot();
+  network.wipe(0);
+  network.isolate({1});
+  network.run(2s);
+  network.start(0);
+  ASSERT_TRUE(network[0].waive({member_at(1)}, network.now).ok());
+  network.save(0, 2, "a");
+  ASSERT_TRUE(network.run_until_read({2, 3}, 0, {"a"}));
+  network.rewind(0, *image);
+  network.isolate({0, 1});
+  network.start(0);
+  network.run(30s);
+  EXPECT_EQ(network.read(1, 0).value(), Payloads{});
 }
 
 // None of them has heard m0, whose only peer was m1.

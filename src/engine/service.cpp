@@ -35,7 +35,7 @@ void Service::poll(Instant now) {
 
 // The last rise of the counter confirms the commits that wait.
 void Service::stop(Instant now) {
-  parts_.startup.stop(parts_.last_notes, now);
+  parts_.startup.stop(now);
   if (term_) lease_.on_raised(parts_.keeper.latest().own.counter, now);
 }
 

@@ -23,9 +23,8 @@ struct OwnMemory {
 
 // How the node's last run ended.
 struct ContinuityMemory {
-  ledger::Incarnation run = 0;      // the last that has settled
-  std::vector<MemberId> witnesses;  // of its clean stop, by rising id
-  bool stopped = false;             // the last process has written all that it ever will
+  ledger::Incarnation run = 0;  // the last that has settled
+  bool stopped = false;         // the last process has written all that it ever will
 
   bool operator==(const ContinuityMemory&) const = default;
 };

@@ -4,15 +4,10 @@ namespace tallyrun::custody {
 
 Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate)
     : context_{context}, memory_{memory}, slate_{std::move(slate)} {
-  ContinuityMemory& disk = memory_.change(kNever);
-  if (std::exchange(disk.stopped, false)) {
-    proof_ = Proof::kStop;
-    // Formatting counts as a clean stop. Every copy of that disk must name the same witnesses.
-    if (disk.run == 0) disk.witnesses = context_.elders();
-  }
+  if (std::exchange(memory_.change(kNever).stopped, false)) proof_ = Proof::kStop;
   const std::optional<Mark> mark = parse_struct<Mark>(slate_.found);
   if (!mark) return;
-  // A later start on this machine shows that the disk is old, though its witnesses may not know.
+  // A later start on this machine shows that the disk is old, though those whom it waived cannot know.
   if (mark->incarnation > memory_.keeper().stored().own.incarnation) proof_ = Proof::kNone;
   if (fits(*mark)) proof_ = mark->proof;
 }
@@ -23,25 +18,22 @@ bool Continuity::fits(const Mark& mark) const {
          disk.counter >= mark.counter && context_.archive.extent(context_.self).end.offset >= mark.log_end;
 }
 
+// A run that has saved is known to half of the peers, whomever it has waived. A disk that has stopped may
+// have many copies, and only one can have over half. There is one mark, so half will do with it.
 bool Continuity::is_last(std::span<const MemberId> vouchers) const {
-  const std::vector<MemberId>& witnesses = memory_.latest().witnesses;
-  // After a crash there is one mark, and a start without it has told everybody.
-  if (witnesses.empty()) return proof_ == Proof::kMark && !vouchers.empty();
-  // A disk that has stopped may have many copies. Only one can have over half, or half and the mark.
-  const std::size_t count = std::ranges::count_if(
-      vouchers, [&](MemberId peer) { return std::ranges::binary_search(witnesses, peer); });
-  return has_ended_here() && 2 * count + (proof_ == Proof::kMark ? 1 : 0) > witnesses.size();
+  const auto prevails_among = [&](const std::vector<MemberId>& members) {
+    const std::size_t count = std::ranges::count_if(
+        vouchers, [&](MemberId peer) { return std::ranges::binary_search(members, peer); });
+    return 2 * count + (proof_ == Proof::kMark ? 1 : 0) > members.size();
+  };
+  // Formatting counts as a clean stop. Whoever has joined since would vouch for any image of it.
+  return has_ended_here() && prevails_among(context_.peers) &&
+         (run() > 0 || prevails_among(context_.elders()));
 }
 
 void Continuity::on_settled(ledger::Incarnation incarnation, Instant now) {
   memory_.change(now) = {.run = incarnation};
   is_settling_ = true;
-}
-
-void Continuity::on_stop(std::vector<MemberId> witnesses, Instant now) {
-  ContinuityMemory& disk = memory_.change(now);
-  if (!witnesses.empty()) disk.witnesses = std::move(witnesses);
-  disk.stopped = (has_ended_here() || is_settling_) && !disk.witnesses.empty();
 }
 
 void Continuity::update_mark() {

@@ -3,7 +3,7 @@
 //
 // It takes two proofs. First, that the last run ended on this very state of the disk: a clean stop says so on
 // the disk, and a running node keeps a mark of its disk on the slate. Second, that no run has begun from
-// another copy since: peers vouch that they know of none.
+// another copy since: most peers vouch that they know of none.
 #pragma once
 
 #include "custody/interface/slate.h"
@@ -28,9 +28,8 @@ class Continuity {
     is_settling_ = false;
   }
   void on_settled(ledger::Incarnation incarnation, Instant now);
-  // The node will save and confirm no more. `witnesses` know the present run, and are none if it has not
-  // settled.
-  void on_stop(std::vector<MemberId> witnesses, Instant now);
+  // The node will save and confirm no more.
+  void on_stop(Instant now) { memory_.change(now).stopped = has_ended_here() || is_settling_; }
   bool is_stored() const { return memory_.stored() == memory_.latest(); }
   // Before anything leaves the node that depends on what its disk has synced.
   void update_mark();

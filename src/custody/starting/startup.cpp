@@ -155,23 +155,10 @@ bool Startup::objects_to_waiver(MemberId peer, Instant now) {
   return !is_steady && !std::exchange(presence.was_asked_about, true);
 }
 
-void Startup::stop(const LastNotes& notes, Instant now) {
+void Startup::stop(Instant now) {
   stopped_ = true;
-  if (phase_ == Phase::kSurveying) return continuity_.on_stop({}, now);
-  raise_counter(now);
-  continuity_.on_stop(witnesses_among(notes, now), now);
-}
-
-// Those who know this run and are alive. If they are few, the network is being shut down, and any may come
-// back.
-std::vector<MemberId> Startup::witnesses_among(const LastNotes& notes, Instant now) const {
-  std::vector<MemberId> all, live;
-  for (const MemberId peer : context_.peers) {
-    if (notes.of(peer).promised != incarnation()) continue;
-    all.push_back(peer);
-    if (context_.carrier.is_live(peer, now)) live.push_back(peer);
-  }
-  return live.size() >= context_.majority_peers() ? live : all;
+  if (phase_ != Phase::kSurveying) raise_counter(now);
+  continuity_.on_stop(now);
 }
 
 void Startup::poll(Instant now) {
@@ -200,10 +187,9 @@ void Startup::survey(Instant now) {
   confirm(tally);
   if (!stands_on_floor()) return;
   // An absent member or damage may hold the start up for ever, and the log must not depend on this disk
-  // alone. Only a start that heard everybody could have gone on without its last blocks, so one voucher rules
-  // that out.
-  const bool is_vouched_for =
-      !recovering() && tally.ahead.empty() && (!tally.vouchers.empty() || tally.silent.empty());
+  // alone. Half of the peers would know of a run that has gone on without its last blocks.
+  const bool is_vouched_for = !recovering() && tally.ahead.empty() &&
+                              (2 * tally.vouchers.size() >= context_.peers.size() || tally.silent.empty());
   if (overdue && (may_settle || is_vouched_for)) adopted_ = std::max(adopted_, end().offset);
 
   if (!replay_.advance(replay_from(), end().offset, now)) return;

@@ -68,7 +68,7 @@ class Startup {
   std::uint64_t raise_counter(Instant now) { return ++memory_.change(now).counter; }
   // A clean stop, once nothing is being saved. The start goes no further, and the counter rises for the last
   // time.
-  void stop(const LastNotes& notes, Instant now);
+  void stop(Instant now);
   bool is_stopped() const { return stopped_; }
   void poll(Instant now);
   Instant next_deadline() const { return phase_ == Phase::kSurveying && !stopped_ ? survey_at_ : kNever; }
@@ -103,7 +103,6 @@ class Startup {
   bool needs_everybody(const Survey::Tally& tally) const;
   bool has_no_past() const;
   std::string_view advice_on_waivers() const;
-  std::vector<MemberId> witnesses_among(const LastNotes& notes, Instant now) const;
   bool may_doubt() const;
   bool listens_to(MemberId peer) const;
   bool is_reverted(const Attestation& kept) const;
