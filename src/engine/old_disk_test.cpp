@@ -287,6 +287,15 @@ class MinorityAbsent : public testing::TestWithParam<std::size_t> {
       absent.push_back(member_at(index));
     }
   }
+  // After a boot, half of the peers are too few: the other half may know a run that has waived them.
+  void expect_to_go_on_once_most_peers_are_there() {
+    if (2 * absent.size() == GetParam() - 1) {
+      EXPECT_FALSE(network.run_until_serving(0));
+      EXPECT_EQ(network.status(0).waiting_for, absent);
+      network.start(index_of(absent.front()));
+    }
+    expect_to_go_on();
+  }
   void expect_to_go_on() {
     ASSERT_TRUE(network.run_until_serving(0));
     EXPECT_EQ(network.save(0, 9, "z").sequence, 2);
@@ -298,13 +307,13 @@ class MinorityAbsent : public testing::TestWithParam<std::size_t> {
 
 INSTANTIATE_TEST_SUITE_P(Members, MinorityAbsent, testing::Values(3, 4, 5));
 
-TEST_P(MinorityAbsent, APlannedRebootGoesOn) {
+TEST_P(MinorityAbsent, APlannedRebootGoesOnWithMostPeers) {
   take_minority_down();
   network.run(10s);
   network.stop(0);
   lose_power(network, 0);
   network.start(0);
-  expect_to_go_on();
+  expect_to_go_on_once_most_peers_are_there();
 }
 
 TEST_P(MinorityAbsent, APlannedRestartGoesOnThoughTheyLeftMeanwhile) {
@@ -324,7 +333,7 @@ TEST_P(MinorityAbsent, AProcessThatCrashesAgainAndAgainGoesOn) {
   expect_to_go_on();
 }
 
-TEST_P(MinorityAbsent, AStartThatIsStoppedKeepsItsWitnesses) {
+TEST_P(MinorityAbsent, AStartThatIsStoppedKeepsItsVouchers) {
   take_minority_down();
   network.run(10s);
   for (int boots = 0; boots < 3; ++boots) {
@@ -334,7 +343,7 @@ TEST_P(MinorityAbsent, AStartThatIsStoppedKeepsItsWitnesses) {
     network.run(300ms);
     ASSERT_EQ(network.state(0), State::kStarting);
   }
-  expect_to_go_on();
+  expect_to_go_on_once_most_peers_are_there();
 }
 
 TEST_P(MinorityAbsent, AfterALossOfPowerOnlySavingWaits) {
