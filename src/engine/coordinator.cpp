@@ -19,7 +19,11 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
 }
 
 Parts::Events Coordinator::events() {
-  return {.on_synced = [this] { notes_.on_synced(); },
+  return {.on_synced =
+              [this] {
+                notes_.on_synced();
+                parts_.cutoffs.on_stored();
+              },
           .on_roster =
               [this](std::shared_ptr<const ledger::Roster> roster, Instant now) {
                 parts_.context.use(std::move(roster));
@@ -27,7 +31,8 @@ Parts::Events Coordinator::events() {
               },
           .on_growth = std::bind_front(&Coordinator::on_growth, this),
           .on_offered = [this](MemberId origin) { notes_.on_offered(origin); },
-          .on_contradiction = std::bind_front(&Coordinator::on_contradiction, this)};
+          .on_contradiction = std::bind_front(&Coordinator::on_contradiction, this),
+          .on_fork = std::bind_front(&Coordinator::on_fork, this)};
 }
 
 void Coordinator::follow_roster(Instant now) {
@@ -42,6 +47,7 @@ void Coordinator::follow_roster(Instant now) {
   parts_.floor_fetcher.follow_roster();
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
+  parts_.cutoffs.follow_roster(now);
   // A roster that removed a member may have turned out void.
   for (const ledger::Member* member : context_.roster->everybody()) follow_end(*member, now);
 }
@@ -104,6 +110,10 @@ void Coordinator::tick(Instant now) {
   parts_.vouching.tick(now);
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);
+  parts_.cutoffs.tick(now);
+  parts_.hearings.tick(now);
+  lift_void_halts(now);
+  parts_.void_blocks.tick(service_.has_begun() ? std::optional{parts_.startup.incarnation()} : std::nullopt);
   parts_.handover.tick();
   parts_.retrieval.tick(now);
   disputes_.tick(now);
@@ -211,7 +221,7 @@ void Coordinator::on_growth(MemberId origin, const ledger::Tip& end) {
 
 // This node holds `fork.one`. If that is its own block on an old disk, the fork need not be a real one.
 void Coordinator::on_contradiction(const custody::Fork& fork, Instant now) {
-  if (fork.one.origin != context_.self || !parts_.startup.yields(fork, now)) on_fork(fork, now);
+  if (fork.one.origin != context_.self || !parts_.startup.yields(fork, now)) parts_.hearings.open(fork, now);
 }
 
 void Coordinator::on_fork(const custody::Fork& fork, Instant now) {
@@ -229,6 +239,22 @@ void Coordinator::halt(MemberId origin, Instant now) {
   parts_.feed.set(origin, &custody::Feed::Stream::forked, true);
   if (context_.roster->find_present_or_former(origin) != nullptr)
     parts_.replicator.set_open(origin, false, now);
+}
+
+// This node was cut off from all who had the certificate, when it had to judge.
+void Coordinator::lift_void_halts(Instant now) {
+  const auto& forks = parts_.keeper.latest().forks;
+  const auto found =
+      std::ranges::find_if(forks, [&](const auto& it) { return parts_.cutoffs.dismisses(it.second); });
+  if (found == forks.end()) return;
+  const auto [origin, fork] = *found;
+  outbox_.warn(custody::kFork,
+               fmt::format("the fork of {} was none, since one of its blocks is void: its stream goes on",
+                           context_.name_of(origin)));
+  parts_.fork_detector.forget(origin, now);
+  parts_.feed.set(origin, &custody::Feed::Stream::forked, false);
+  if (origin != context_.self) parts_.replicator.set_open(origin, true, now);
+  parts_.hearings.open(fork, now);
 }
 
 }  // namespace tallyrun::engine

@@ -34,6 +34,7 @@ class Coordinator {
   void on_contradiction(const custody::Fork& fork, Instant now);
   void on_fork(const custody::Fork& fork, Instant now);
   void halt(MemberId origin, Instant now);
+  void lift_void_halts(Instant now);
 
   Parts parts_;
   const custody::Context& context_ = parts_.context;
@@ -42,7 +43,7 @@ class Coordinator {
   Notes notes_;
   Disputes disputes_{parts_};
   CatchUp catch_up_{parts_};
-  Inbox inbox_{parts_, service_, disputes_, catch_up_, std::bind_front(&Coordinator::on_fork, this)};
+  Inbox inbox_{parts_, service_, disputes_, catch_up_};
   Instant tick_at_;
   std::vector<MemberId> absent_;  // as last told
 };

@@ -41,7 +41,8 @@ bool Inbox::has_time_for(MemberId peer, const Message& message) {
   if (std::holds_alternative<FragmentRequest>(message))
     return ++handled_[peer].documents <= kDocumentsPerTick;
   if (const auto* fragment = std::get_if<Fragment>(&message))
-    return fragment->subject.kind != Kind::kFloor || !is_behind;
+    return !is_behind ||
+           (fragment->subject.kind != Kind::kFloor && fragment->subject.kind != Kind::kCertificates);
   if (std::holds_alternative<TailPart>(message)) return true;  // it is only copied, and only if asked for
   const auto* reply = std::get_if<ChainReply>(&message);
   const bool reads = reply ? reply->instead.has_value() : purpose_of(message) == Purpose::kQuestion;
@@ -78,10 +79,7 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
               parts_.vouching.reservation(query.origin, query.landmark.height));
       },
       [&](const ChainReply& reply) { on_chain_reply(peer, reply, now); },
-      [&](const Fork& fork) {
-        if (!parts_.keeper.has_forked(fork.one.origin) && fork.is_proven(*parts_.context.roster))
-          on_fork_(fork, now);
-      },
+      [&](const Fork& fork) { on_fork(peer, fork, now); },
       [&](const FragmentRequest& wanted) { serve(peer, wanted); },
       [&](const Fragment& fragment) {
         if (const std::optional<Bytes> document = parts_.downloads.on_fragment(peer, fragment, now))
@@ -97,6 +95,11 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const IncarnationQuery& query) {
         if (in_service) parts_.incarnation_ends.on_query(peer, query);
       },
+      [&](const CutoffNews& news) {
+        parts_.cutoffs.on_news(peer, news, now);
+        parts_.hearings.on_news(peer, news, now);
+      },
+      [&](const Countersignature& it) { parts_.startup.on_countersignature(peer, it); },
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
       [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
       [&](const ReleasesQuery& query) {
@@ -111,13 +114,24 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
   std::visit(handlers, message);
 }
 
+void Inbox::on_fork(MemberId peer, const Fork& fork, Instant now) {
+  if (parts_.keeper.has_forked(fork.one.origin) || !fork.is_proven(*parts_.context.roster)) return;
+  if (parts_.cutoffs.dismisses(fork)) parts_.cutoffs.exchange(fork.one.origin, peer);
+  parts_.hearings.open(fork, now);
+}
+
+// That peer holds the block. If it is void, the peer should know.
+void Inbox::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
+  if (parts_.cutoffs.of(seal.origin).is_void(seal)) return parts_.cutoffs.exchange(seal.origin, peer);
+  if (seal.origin != parts_.context.self) return;
+  parts_.startup.on_seal(peer, seal, now);
+  if (const std::optional<Fork> fork = parts_.startup.fork_shown_by(seal)) parts_.hearings.open(*fork, now);
+}
+
 void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   if (!parts_.context.roster->find_present_or_former(origin)) return;
-  if (reply.instead && reply.instead->origin == parts_.context.self) {
-    parts_.startup.on_seal(peer, *reply.instead, now);
-    if (const std::optional<Fork> fork = parts_.startup.fork_shown_by(*reply.instead)) on_fork_(*fork, now);
-  }
+  if (reply.instead) on_seal(peer, *reply.instead, now);
   parts_.fences.on_chain_reply(peer, reply, now);
   parts_.voter.on_chain_reply(peer, reply);
   parts_.revocations.on_chain_reply(peer, reply, now);
@@ -136,6 +150,10 @@ void Inbox::serve(MemberId peer, const FragmentRequest& request) {
     parts_.downloads.serve(peer, request, floor.checkpoint.tip.height, encode(floor));
   if (request.subject.kind == Kind::kProposal && proposal != nullptr)
     parts_.downloads.serve(peer, request, proposal->tip.height, encode(*proposal));
+  if (request.subject.kind == Kind::kCertificates) {
+    const ByteView certificates = parts_.cutoffs.certificates(request.subject.origin);
+    parts_.downloads.serve(peer, request, certificates.size(), certificates);
+  }
 }
 
 void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instant now) {
@@ -146,6 +164,8 @@ void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instan
       return parts_.floor_fetcher.on_fetched(peer, subject.origin, document);
     case Kind::kProposal:
       return parts_.voter.on_fetched(peer, document);
+    case Kind::kCertificates:
+      return parts_.cutoffs.on_fetched(subject.origin, document);
   }
 }
 

@@ -10,14 +10,8 @@ namespace tallyrun::engine {
 
 class Inbox {
  public:
-  using OnFork = std::function<void(const custody::Fork& fork, Instant now)>;
-
-  Inbox(Parts& parts, const Service& service, Disputes& disputes, CatchUp& catch_up, OnFork on_fork)
-      : parts_{parts},
-        service_{service},
-        disputes_{disputes},
-        catch_up_{catch_up},
-        on_fork_{std::move(on_fork)} {}
+  Inbox(Parts& parts, const Service& service, Disputes& disputes, CatchUp& catch_up)
+      : parts_{parts}, service_{service}, disputes_{disputes}, catch_up_{catch_up} {}
 
   void on_message(MemberId peer, const custody::Message& message, Instant now);
   // Has `take` called, unless the peer's notes are too many, or have left too much to do. It repeats them.
@@ -33,6 +27,8 @@ class Inbox {
 
   [[nodiscard]] bool has_time_for(MemberId peer, const custody::Message& message);
   void route(MemberId peer, const custody::Message& message, Instant now);
+  void on_fork(MemberId peer, const custody::Fork& fork, Instant now);
+  void on_seal(MemberId peer, const ledger::Seal& seal, Instant now);
   void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
   void serve(MemberId peer, const custody::FragmentRequest& request);
   void on_fetched(MemberId peer, custody::Subject subject, ByteView document, Instant now);
@@ -41,7 +37,6 @@ class Inbox {
   const Service& service_;
   Disputes& disputes_;
   CatchUp& catch_up_;
-  const OnFork on_fork_;
   std::map<MemberId, Handled> handled_;  // since the last tick
 };
 

@@ -21,6 +21,7 @@ void answer_claims(TestNetwork& network, std::size_t liar, std::function<void(No
       edit(note);
       network.tell(liar, 0, note);
     }
+    network.countersign(liar, actions);
   };
 }
 

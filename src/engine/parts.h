@@ -2,6 +2,7 @@
 // callback.
 #pragma once
 
+#include "custody/checking/hearings.h"
 #include "custody/checking/mender.h"
 #include "custody/delivering/syncer.h"
 #include "custody/keeping/disks.h"
@@ -27,6 +28,7 @@ struct Parts {
     std::function<void(MemberId origin, const ledger::Tip& end)> on_growth;
     custody::Syncer::OnOffered on_offered;
     custody::ForkDetector::OnContradiction on_contradiction;
+    custody::Hearings::OnFork on_fork;
   };
 
   Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive> opened, Events listener,
@@ -68,7 +70,7 @@ struct Parts {
   custody::Vouching vouching{context};
   custody::Revocations revocations{context, outbox, vouching, lineages,
                                    std::bind_front(&custody::Replicator::take_checked, &replicator)};
-  custody::Replicator replicator{context,     outbox,   states, incarnation_ends,
+  custody::Replicator replicator{context,     outbox,   keeper, states,          incarnation_ends,
                                  revocations, vouching, feed,   events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
@@ -100,10 +102,13 @@ struct Parts {
   custody::Mender mender{context, outbox, random, feed};
   custody::ForkDetector fork_detector{context, outbox, random,        keeper, replicator,
                                       fences,  floors, floor_fetcher, feed,   events.on_contradiction};
+  custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator};
+  custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, replicator, feed};
+  custody::Hearings hearings{context, outbox, cutoffs, void_blocks, events.on_fork};
   custody::Recollection recollection{context, keeper.latest().own};
   custody::Startup startup{context,    outbox,        random,     keeper,
                            continuity, saver,         replicator, fences,
-                           floors,     fork_detector, retries,    std::bind_front(&Parts::on_settling, this)};
+                           floors,     fork_detector, cutoffs, retries,    std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread};
   custody::Retrieval retrieval{context, outbox, replicator, feed};
 

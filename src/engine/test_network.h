@@ -174,6 +174,18 @@ class TestNetwork {
     node(liar).notes[member_at(member)] = encode(note);
     node(liar).liar->hurry_note(member_at(member));
   }
+  // Whatever cutoffs the liar has been asked to.
+  void countersign(std::size_t liar, const multicast::Actions& actions) {
+    for (const auto& [origin, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      const auto* news = std::get_if<custody::CutoffNews>(&message);
+      if (news == nullptr || news->proposed == 0) continue;
+      const custody::Cutoff& cutoff = news->cutoffs.is_final.rbegin()->first;
+      const ledger::Digest digest = cutoff.digest_to_countersign(roster->network, origin);
+      node(liar).liar->send_message(
+          origin, encode(custody::Message{custody::Countersignature{test_key(liar).sign(digest)}}));
+    }
+  }
   void wipe(std::size_t index) {
     kill(index);
     node(index).disk.wipe();

@@ -42,6 +42,7 @@ class ForkDetector {
   void on_stray_floor(const ledger::Checkpoint& floor);
   // False if one is known already.
   bool record(const Fork& fork, Instant now);
+  void forget(MemberId origin, Instant now) { memory_.change(now).erase(origin); }
   void tick(Instant now);
 
  private:

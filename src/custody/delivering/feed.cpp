@@ -83,6 +83,14 @@ class Feed::Subscriber final : public Subscription {
 
   std::size_t read_stream(MemberId origin, const Stream& stream, std::size_t bytes, Reading& reading) {
     StreamReader& reader = reader_of(origin);
+    if (std::exchange(take_backs_[origin], stream.take_backs) != stream.take_backs &&
+        reader.has_passed(stream.taken_back_from)) {
+      const std::string text =
+          fmt::format("the batches of member {} from {} on, which were read here, are void", index_of(origin),
+                      stream.taken_back_from);
+      on_error(origin, stream, absl::FailedPreconditionError(text), reading);
+      return 0;
+    }
     if (!follows_all_) unended_.insert(origin);
     // Whoever has read a closed stream to the roster's end has nothing to fear from another history.
     const bool forked = stream.forked && !(stream.end && is_at(origin, reader.position(), *stream.end));
@@ -176,6 +184,7 @@ class Feed::Subscriber final : public Subscription {
   const Start start_;
   const std::function<void()> wake_;
   MemberMap<StreamReader> readers_;
+  MemberMap<std::uint64_t> take_backs_;  // that it has seen
   std::set<std::pair<MemberId, Kind>> reported_;
   std::set<MemberId> stopped_;  // by a fault that lasts
   std::set<MemberId> unended_;  // of those that were asked for by name
@@ -212,6 +221,15 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
 void Feed::offer(MemberId origin, ledger::Sequence next) {
   const std::lock_guard lock{mutex_};
   if (std::exchange(streams_[origin].next, next) != next) tell_subscribers(origin);
+}
+
+void Feed::take_back(MemberId origin, ledger::Sequence from) {
+  const std::lock_guard lock{mutex_};
+  Stream& stream = streams_[origin];
+  stream.next = std::min(stream.next, from);
+  stream.taken_back_from = from;
+  ++stream.take_backs;
+  tell_subscribers(origin);
 }
 
 // An origin that has lost its disk may go on with less than it once announced.

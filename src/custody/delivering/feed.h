@@ -19,6 +19,9 @@ class Feed final : public Delivery {
     // lost what was not synced. It cannot tell from the disk. So it is behind until it holds all that the
     // origin had saved when it was first heard after the start.
     std::optional<ledger::Sequence> announced;
+    // How often void batches have been taken back, and from where the last time.
+    std::uint64_t take_backs = 0;
+    ledger::Sequence taken_back_from = 0;
     bool forked = false;
     bool unmended = false;                  // the last attempt to mend damage has failed
     std::optional<std::string> invalid;     // what is wrong with the block after those that are offered
@@ -36,6 +39,8 @@ class Feed final : public Delivery {
   absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) override;
 
   void offer(MemberId origin, ledger::Sequence next);
+  // The batches from there on are void. Whoever has read one is told.
+  void take_back(MemberId origin, ledger::Sequence from);
   // The origin, which is in service, says that it has saved the batches before `next`.
   void on_announced(MemberId origin, ledger::Sequence next);
   // Subscribers look again, also if the value is the same: those that wait at damage may get past it now.

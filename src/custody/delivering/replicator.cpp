@@ -53,6 +53,14 @@ void Replicator::supply(std::vector<streams::Extract> candidates, Instant now) {
   on_candidates(std::move(candidates));
 }
 
+// A cutoff that is not final is a promise to the origin. It binds neither the origin nor the governors.
+bool Replicator::is_cut_off(const ledger::BlockHeader& block) const {
+  const Cutoffs& cutoffs = keeper_.latest().cutoffs_of(block.origin);
+  return block.origin == context_.self || context_.end_of(block.origin) != nullptr
+             ? cutoffs.void_after(block.incarnation, block.height).has_value()
+             : cutoffs.exclude(block.incarnation, block.height);
+}
+
 // One that its origin has signed, and that goes back to an older roster, is plainly flawed whatever the
 // voters say.
 bool Replicator::is_barred(const SignedBlock& block, Instant now) const {
@@ -133,7 +141,7 @@ std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Che
   for (; count < blocks.size() && blocks[count].header.follows(stream.taken); ++count) {
     const ledger::Tip tip = blocks[count].tip_after(stream.taken);
     const ledger::Incarnation author = (adopted ? blocks.back() : blocks[count]).header.incarnation;
-    const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end;
+    const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end || is_cut_off(blocks[count].header);
     const std::optional<Offset> limit =
         is_fenced ? Offset{0} : ends_.limit(origin, author, stream.gate.incarnation, now);
     if (tip.offset > limit.value_or(0)) {

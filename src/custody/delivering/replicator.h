@@ -5,6 +5,7 @@
 #include "custody/delivering/incarnation_ends.h"
 #include "custody/delivering/revocations.h"
 #include "custody/delivering/stream_states.h"
+#include "custody/keeping/keeper.h"
 
 namespace tallyrun::custody {
 
@@ -23,10 +24,12 @@ class Replicator {
   };
   using OnGrowth = std::function<void(MemberId origin, const ledger::Tip& end)>;
 
-  Replicator(const Context& context, Outbox& outbox, StreamStates& states, IncarnationEnds& ends,
-             Revocations& revocations, Vouching& vouching, Feed& feed, OnGrowth on_growth)
+  Replicator(const Context& context, Outbox& outbox, const Keeper& keeper, StreamStates& states,
+             IncarnationEnds& ends, Revocations& revocations, Vouching& vouching, Feed& feed,
+             OnGrowth on_growth)
       : context_{context},
         outbox_{outbox},
+        keeper_{keeper},
         states_{states},
         ends_{ends},
         revocations_{revocations},
@@ -118,6 +121,7 @@ class Replicator {
     return origin == context_.self ? Executor::kOriginLog : Executor::kReplicas;
   }
 
+  bool is_cut_off(const ledger::BlockHeader& block) const;
   bool is_barred(const SignedBlock& block, Instant now) const;
   bool awaits_voters(MemberId origin, Instant now);
   // No verdict, if the rest of the check must wait for its origin's word.
@@ -134,6 +138,7 @@ class Replicator {
 
   const Context& context_;
   Outbox& outbox_;
+  const Keeper& keeper_;
   StreamStates& states_;
   IncarnationEnds& ends_;
   Revocations& revocations_;

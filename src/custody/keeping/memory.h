@@ -6,6 +6,7 @@
 
 #include "custody/interface/delivery.h"
 #include "custody/talking/attestation.h"
+#include "custody/talking/cutoff.h"
 #include "custody/talking/fork.h"
 #include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
@@ -107,6 +108,7 @@ struct Memory {
   ConsumerMemory consumers;                      // Consumers
   ReleaseMemory releases;                        // Releases
   std::map<MemberId, Fork> forks;                // ForkDetector
+  std::map<MemberId, Cutoffs> cutoffs;           // CutoffBook
   AgeMemory ages;                                // Ages
   WaypointMemory waypoints;                      // Proposer
   std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
@@ -115,6 +117,11 @@ struct Memory {
   const PeerMemory& peer(MemberId member) const {
     static const PeerMemory kUnknown;
     return index_of(member) < peers.size() ? peers[index_of(member)] : kUnknown;
+  }
+  const Cutoffs& cutoffs_of(MemberId origin) const {
+    static const Cutoffs kNone;
+    const auto found = cutoffs.find(origin);
+    return found != cutoffs.end() ? found->second : kNone;
   }
   bool operator==(const Memory&) const = default;
 };

@@ -201,7 +201,16 @@ void Startup::survey(Instant now) {
     was_misled_ = true;
     return bid_above(incarnation(), now);
   }
-  if (may_settle) settle(tally, now);
+  if (!may_settle) return;
+  if (const ledger::Incarnation last = cutoffs_.of(context_.self).last_incarnation(); last > incarnation())
+    return bid_above(last, now);
+  if (canvass_.has_proposed_other(incarnation(), end().height)) return bid_above(incarnation(), now);
+  if (!needs_cutoff() || canvass_.advance(incarnation(), end().height, now)) settle(tally, now);
+}
+
+// A member that was waived may hold what the recovery goes on without, so that cannot be void.
+bool Startup::needs_cutoff() const {
+  return recovering() && !survey_.has_waivers() && !knows_no_past() && !context_.peers.empty();
 }
 
 bool Startup::needs_everybody(const Survey::Tally& tally) const {
@@ -211,8 +220,7 @@ bool Startup::needs_everybody(const Survey::Tally& tally) const {
 // Nobody remembers this node, and nobody would if it had a past. Its roster may even be too old to name those
 // who do.
 bool Startup::has_no_past() const {
-  return recovering() && evidence_.counter() == 0 && end().height == 0 && !is_remembered_ &&
-         !survey_.has_waivers();
+  return recovering() && knows_no_past() && !is_remembered_ && !survey_.has_waivers();
 }
 
 // An answer that ends in damage cannot be compared with the log, and counts as far as the damage goes. A bare
@@ -256,6 +264,7 @@ void Startup::inquire(const Survey::Tally& tally, Instant now) {
     if (!random_.chance(kInquiriesMax / static_cast<double>(tally.ahead.size()))) continue;
     const std::uint64_t height = std::min(landmark.height, end().height + (recovering() ? 0 : 1));
     fork_detector_.inquire(context_.self, peer, height);
+    if (recovering()) cutoffs_.exchange(context_.self, peer);  // what it names may be void
     // Damage may have left no seal there to compare, so also where the replay has got to.
     if (seal().height < std::min(height, end().height))
       fork_detector_.inquire(context_.self, peer, seal().height);
@@ -367,6 +376,10 @@ Hindrance Startup::hindrance(Instant now) const {
                     "since, give the node the newest. If it has never saved, or all is lost, `tallyrun waive "
                     "{}` begins its stream at sequence 1",
                     context_.roster->version, context_.name_of(context_.self))};
+  }
+  if (const std::vector<MemberId> missing = canvass_.missing(incarnation()); !missing.empty()) {
+    return blame("waiting for a countersignature from", missing,
+                 "; a member that withholds it on purpose is better removed than waived");
   }
   return {"reading its log"};
 }

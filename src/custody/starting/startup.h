@@ -2,6 +2,7 @@
 
 #include "custody/checking/fork_detector.h"
 #include "custody/saving/saver.h"
+#include "custody/starting/canvass.h"
 #include "custody/starting/continuity.h"
 #include "custody/starting/evidence.h"
 #include "custody/starting/replay.h"
@@ -19,8 +20,9 @@ struct Hindrance {
 //
 // It claims a new incarnation, and peers answer with what they know. If the continuity shows that the disk is
 // the last, an intact majority is enough; otherwise it hears every member. If one shows something newer than
-// the disk, the node is recovering, and fetches the longest tail. Then it rebuilds the retry state, and
-// settles. Evidence that comes later, but before the first save, makes it begin again.
+// the disk, the node is recovering, and fetches the longest tail. Then it rebuilds the retry state, has
+// a recovery's cutoff countersigned, and settles. Evidence that comes later, but before the first save, makes
+// it begin again.
 class Startup {
  public:
   // What a start has found out about its disk.
@@ -34,7 +36,7 @@ class Startup {
 
   Startup(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::own> memory,
           Continuity& continuity, const Saver& saver, Replicator& replicator, Fences& fences,
-          const Floors& floors, ForkDetector& fork_detector, RetryState& retries, OnSettling on_settling)
+          const Floors& floors, ForkDetector& fork_detector, CutoffBook& cutoffs, RetryState& retries, OnSettling on_settling)
       : context_{context},
         outbox_{outbox},
         random_{random},
@@ -45,6 +47,7 @@ class Startup {
         fences_{fences},
         floors_{floors},
         fork_detector_{fork_detector},
+        cutoffs_{cutoffs},
         on_settling_{std::move(on_settling)},
         replay_{context, retries} {}
 
@@ -52,6 +55,9 @@ class Startup {
   void on_note(MemberId peer, const Note& note, Instant now);
   // A peer shows this as a block of this node's.
   void on_seal(MemberId peer, const ledger::Seal& shown, Instant now);
+  void on_countersignature(MemberId peer, const Countersignature& countersignature) {
+    canvass_.on_countersignature(peer, countersignature);
+  }
   // It has gone on without that block, if it lies beyond the log. The two seals need not prove that to
   // others.
   std::optional<Fork> fork_shown_by(const ledger::Seal& shown) const;
@@ -101,7 +107,9 @@ class Startup {
 
   bool recovering() const { return memory_.latest().recovering; }
   bool needs_everybody(const Survey::Tally& tally) const;
+  bool knows_no_past() const { return evidence_.counter() == 0 && end().height == 0; }
   bool has_no_past() const;
+  bool needs_cutoff() const;
   std::string_view advice_on_waivers() const;
   bool may_doubt() const;
   bool listens_to(MemberId peer) const;
@@ -132,9 +140,11 @@ class Startup {
   Fences& fences_;
   const Floors& floors_;
   ForkDetector& fork_detector_;
+  CutoffBook& cutoffs_;
   const OnSettling on_settling_;
   Replay replay_;
   Survey survey_{context_};
+  Canvass canvass_{context_, cutoffs_};
   Evidence evidence_{context_, memory_.latest()};
   ledger::Sequence held_ = 0;
   std::map<MemberId, Presence> presences_;

@@ -17,6 +17,7 @@ struct Fork {
     const auto& [lower, higher] = one.height < other.height ? std::tie(one, other) : std::tie(other, one);
     return lower.incarnation > higher.incarnation;
   }
+  bool spans_incarnations() const { return one.incarnation != other.incarnation; }
   bool is_proven(const ledger::Roster& roster) const {
     const std::span<const ledger::PublicKey> keys = roster.keys_of(one.origin);
     return one.origin == other.origin && is_contradiction() && one.signed_by(roster.network, keys) &&

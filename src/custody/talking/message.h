@@ -5,6 +5,7 @@
 #include <map>
 #include <variant>
 
+#include "custody/talking/cutoff.h"
 #include "custody/talking/fork.h"
 #include "custody/talking/note.h"
 
@@ -34,7 +35,7 @@ struct ChainReply {
 
 // Names a document that may be too large for one message.
 struct Subject {
-  enum class Kind { kRoster, kFloor, kProposal };
+  enum class Kind { kRoster, kFloor, kProposal, kCertificates };
   Kind kind = Kind::kRoster;
   MemberId origin{};  // of the stream
 
@@ -153,9 +154,27 @@ struct TailPart {
   bool operator==(const TailPart&) const = default;
 };
 
+// "This is what I know of that origin's cutoffs."
+struct CutoffNews {
+  MemberId origin{};
+  Cutoffs cutoffs;
+  bool wants_reply = false;
+  ledger::Incarnation proposed = 0;  // from the origin: whose cutoff it wants countersigned
+
+  bool operator==(const CutoffNews&) const = default;
+};
+
+// From a member to an origin that recovers.
+struct Countersignature {
+  ledger::Signature signature{};
+
+  bool operator==(const Countersignature&) const = default;
+};
+
 using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
                              Endorsement, RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery,
-                             Holdings, ReleasesQuery, ReleasesReply, TailQuery, TailPart>;
+                             Holdings, ReleasesQuery, ReleasesReply, TailQuery, TailPart, CutoffNews,
+                             Countersignature>;
 
 Bytes encode(const Message& message);
 std::optional<Message> parse_message(ByteView bytes);

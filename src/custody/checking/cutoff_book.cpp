@@ -1,0 +1,192 @@
+#include "custody/checking/cutoff_book.h"
+
+namespace tallyrun::custody {
+namespace {
+
+using Certificates = std::vector<Certificate>;
+
+// They are too large for the memory, which is written every second.
+std::string record_of(MemberId origin) { return fmt::format("certificates-{}", index_of(origin)); }
+
+}  // namespace
+
+CutoffBook::CutoffBook(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::cutoffs> memory,
+                       Downloads& downloads, const Replicator& replicator)
+    : context_{context},
+      outbox_{outbox},
+      random_{random},
+      memory_{memory},
+      downloads_{downloads},
+      replicator_{replicator} {
+  for (const auto& [origin, cutoffs] : memory_.latest())
+    certificates_[origin] = context_.archive.get(record_of(origin)).value_or(Bytes{});
+}
+
+bool CutoffBook::dismisses(const Fork& fork) const {
+  const Cutoffs& cutoffs = of(fork.one.origin);
+  return fork.spans_incarnations() && (cutoffs.is_void(fork.one) || cutoffs.is_void(fork.other));
+}
+
+void CutoffBook::exchange(MemberId origin, MemberId peer, ledger::Incarnation proposed) {
+  outbox_.send(peer, CutoffNews{origin, of(origin), /*wants_reply=*/true, proposed});
+}
+
+void CutoffBook::on_news(MemberId peer, const CutoffNews& news, Instant now) {
+  const MemberId origin = news.origin;
+  if (!context_.roster->find_present_or_former(origin) || news.cutoffs.is_final.size() > Cutoffs::kCountMax)
+    return;
+  merge(origin, news.cutoffs, now);
+  if (news.wants_reply) outbox_.send(peer, CutoffNews{origin, of(origin)});
+  if (peer == origin && news.proposed != 0) {
+    owed_[origin] = news.proposed;
+    on_stored();
+  }
+  const auto has_more = [&](const auto& entry) {
+    return entry.second && is_provisional(origin, entry.first);
+  };
+  if (std::ranges::none_of(news.cutoffs.is_final, has_more) || fetched_.contains({origin, peer})) return;
+  constexpr std::size_t kBytesPerMember = 32 + sizeof(ledger::Signature);
+  const std::size_t size_max = Cutoffs::kCountMax * (context_.id_limit + 1) * kBytesPerMember;
+  if (downloads_.fetch({Subject::Kind::kCertificates, origin}, peer, size_max, now))
+    fetched_.emplace(origin, peer);
+}
+
+// A forgery ends it, so that it costs one check.
+void CutoffBook::merge(MemberId origin, const Cutoffs& theirs, Instant now) {
+  if (theirs.withdrawal.through > of(origin).withdrawal.through) {
+    if (!is_signed(origin, theirs.withdrawal)) return;
+    apply(origin, theirs.withdrawal, now);
+  }
+  for (const auto& [cutoff, final] : theirs.is_final) {
+    const Cutoffs& ours = of(origin);
+    if (cutoff.incarnation <= ours.withdrawal.through || ours.is_final.contains(cutoff)) continue;
+    const bool can_make_room = origin == context_.self && context_.signing_key() != nullptr;
+    if ((ours.is_final.size() >= Cutoffs::kCountMax && !can_make_room) || !is_signed(origin, cutoff)) return;
+    add(origin, cutoff, now);
+  }
+}
+
+void CutoffBook::add(MemberId origin, const Cutoff& cutoff, Instant now) {
+  std::map<Cutoff, bool>& is_final = memory_.change(now)[origin].is_final;
+  is_final.emplace(cutoff, false);
+  if (is_final.size() > Cutoffs::kCountMax) withdraw(is_final.begin()->first.incarnation, now);
+}
+
+void CutoffBook::apply(MemberId origin, const Withdrawal& withdrawal, Instant now) {
+  Cutoffs& cutoffs = memory_.change(now)[origin];
+  cutoffs.withdrawal = withdrawal;
+  std::erase_if(cutoffs.is_final,
+                [&](const auto& entry) { return entry.first.incarnation <= withdrawal.through; });
+}
+
+void CutoffBook::withdraw(ledger::Incarnation through, Instant now) {
+  const ledger::SigningKey* key = context_.signing_key();
+  if (key == nullptr || through <= of(context_.self).withdrawal.through) return;
+  Withdrawal withdrawal{through};
+  withdrawal.signature = key->sign(withdrawal.digest(context_.network, context_.self));
+  apply(context_.self, withdrawal, now);
+  tell_everybody();
+}
+
+void CutoffBook::on_stored() {
+  std::erase_if(owed_, [&](const auto& entry) {
+    const auto& [origin, incarnation] = entry;
+    if (memory_.keeper().stored().cutoffs_of(origin) != of(origin)) return false;
+    countersign(origin, incarnation);
+    return true;
+  });
+}
+
+// A newer roster may have a member whom the origin does not ask.
+void CutoffBook::countersign(MemberId origin, ledger::Incarnation incarnation) {
+  const auto found = of(origin).is_final.lower_bound(Cutoff{incarnation});
+  const ledger::SigningKey* key = context_.signing_key();
+  if (found == of(origin).is_final.end() || key == nullptr) return;
+  const Cutoff& cutoff = found->first;
+  if (replicator_.taken(origin).height <= cutoff.height && context_.roster->version <= cutoff.roster_version)
+    outbox_.send(origin, Countersignature{key->sign(cutoff.digest_to_countersign(context_.network, origin))});
+}
+
+bool CutoffBook::is_provisional(MemberId origin, const Cutoff& cutoff) const {
+  const auto found = of(origin).is_final.find(cutoff);
+  return found != of(origin).is_final.end() && !found->second;
+}
+
+ByteView CutoffBook::certificates(MemberId origin) const { return certificates_.of(origin); }
+
+void CutoffBook::on_fetched(MemberId origin, ByteView document) {
+  Certificates offered = parse_struct<Certificates>(document).value_or(Certificates{});
+  if (offered.size() > Cutoffs::kCountMax) return;
+  std::erase_if(offered, [&](const Certificate& it) { return !is_provisional(origin, it.cutoff); });
+  context_.run(
+      Executor::kBulk,
+      [roster = context_.roster, origin, offered = std::move(offered)]() mutable {
+        std::erase_if(offered, [&](const Certificate& it) { return !it.is_valid(*roster, origin); });
+        // Padding would make the document too long to pass on.
+        for (Certificate& it : offered) {
+          std::erase_if(it.countersignatures,
+                        [&](const auto& entry) { return !roster->find_present_or_former(entry.first); });
+        }
+        return std::move(offered);
+      },
+      [this, origin](Certificates valid, Instant now) {
+        for (Certificate& certificate : valid) keep(origin, std::move(certificate), now);
+      });
+}
+
+void CutoffBook::publish(Certificate certificate, Instant now) {
+  keep(context_.self, std::move(certificate), now);
+  tell_everybody();
+}
+
+// If the write fails, this node cannot show the certificate after its next start. Others can.
+void CutoffBook::keep(MemberId origin, Certificate certificate, Instant now) {
+  if (!is_provisional(origin, certificate.cutoff)) return;
+  Certificates all = parse_struct<Certificates>(certificates(origin)).value_or(Certificates{});
+  std::erase_if(all, [&](const Certificate& it) {
+    return it.cutoff == certificate.cutoff || !of(origin).is_final.contains(it.cutoff);
+  });
+  memory_.change(now)[origin].is_final[certificate.cutoff] = true;
+  all.push_back(std::move(certificate));
+  certificates_[origin] = encode_struct(all);
+  context_.run(
+      Executor::kSync,
+      [&archive = context_.archive, origin, record = certificates_[origin]] {
+        return archive.put(record_of(origin), record);
+      },
+      [](const absl::Status&, Instant) {});
+}
+
+void CutoffBook::tell_everybody() {
+  for (const MemberId peer : context_.peers) outbox_.send(peer, CutoffNews{context_.self, of(context_.self)});
+}
+
+void CutoffBook::follow_roster(Instant now) {
+  for (const auto& [origin, known] : std::map{memory_.latest()}) {
+    const ledger::Member* member = context_.roster->find_present_or_former(origin);
+    if (member == nullptr || member->retired_keys.empty()) continue;
+    Cutoffs cutoffs = known;
+    if (!is_signed(origin, cutoffs.withdrawal)) cutoffs.withdrawal = {};
+    std::erase_if(cutoffs.is_final,
+                  [&, id = origin](const auto& entry) { return !is_signed(id, entry.first); });
+    if (cutoffs != known) memory_.change(now)[origin] = std::move(cutoffs);
+  }
+}
+
+void CutoffBook::tick(Instant now) {
+  if (now >= fetch_again_at_) {
+    fetch_again_at_ = now + context_.periods.lease() / 2;
+    fetched_.clear();
+  }
+  if (now < gossip_at_ || memory_.latest().empty()) return;
+  gossip_at_ = now + context_.periods.background();
+  // The origin may have adopted the block that waits there, and not know of the cutoff any more.
+  for (const auto& [origin, cutoffs] : memory_.latest()) {
+    if (context_.is_peer(origin) && replicator_.is_at_gate(origin)) exchange(origin, origin);
+  }
+  const auto drawn = static_cast<std::ptrdiff_t>(random_.below(memory_.latest().size()));
+  if (const std::optional<MemberId> peer = context_.random_live_peer(random_, now))
+    exchange(std::next(memory_.latest().begin(), drawn)->first, *peer);
+}
+
+}  // namespace tallyrun::custody

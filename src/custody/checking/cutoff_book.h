@@ -1,0 +1,64 @@
+// Keeps every origin's cutoffs, countersigns them, and passes them on. talking/cutoff.h says what they are.
+//
+// A cutoff binds a node from when it sees the origin's signature. It counts as final only on the certificate,
+// which is fetched from whoever says that it has one.
+#pragma once
+
+#include "custody/delivering/replicator.h"
+#include "custody/keeping/keeper.h"
+#include "custody/talking/downloads.h"
+
+namespace tallyrun::custody {
+
+class CutoffBook {
+ public:
+  CutoffBook(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::cutoffs> memory,
+             Downloads& downloads, const Replicator& replicator);
+
+  const Cutoffs& of(MemberId origin) const { return memory_.keeper().latest().cutoffs_of(origin); }
+  // Whether one of its sides is void. One incarnation that has signed both has no such excuse.
+  bool dismisses(const Fork& fork) const;
+
+  // Each of the two then knows what the other does.
+  void exchange(MemberId origin, MemberId peer, ledger::Incarnation proposed = 0);
+  void on_news(MemberId peer, const CutoffNews& news, Instant now);
+  ByteView certificates(MemberId origin) const;
+  void on_fetched(MemberId origin, ByteView document);
+
+  // These are of the node's own stream.
+  void propose(const Cutoff& cutoff, Instant now) { add(context_.self, cutoff, now); }
+  void publish(Certificate certificate, Instant now);
+  void withdraw(ledger::Incarnation through, Instant now);
+
+  // Forgets what a key has signed that is retired now.
+  void follow_roster(Instant now);
+  void on_stored();
+  void tick(Instant now);
+
+ private:
+  template <typename Statement>
+  bool is_signed(MemberId origin, const Statement& statement) const {
+    return ledger::verify(context_.roster->keys_of(origin), statement.digest(context_.network, origin),
+                          statement.signature);
+  }
+  void merge(MemberId origin, const Cutoffs& theirs, Instant now);
+  void add(MemberId origin, const Cutoff& cutoff, Instant now);
+  void apply(MemberId origin, const Withdrawal& withdrawal, Instant now);
+  bool is_provisional(MemberId origin, const Cutoff& cutoff) const;
+  void keep(MemberId origin, Certificate certificate, Instant now);
+  void countersign(MemberId origin, ledger::Incarnation incarnation);
+  void tell_everybody();
+
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
+  Kept<&Memory::cutoffs> memory_;
+  Downloads& downloads_;
+  const Replicator& replicator_;
+  MemberMap<Bytes> certificates_;                    // encoded, by origin
+  std::map<MemberId, ledger::Incarnation> owed_;     // countersignatures that wait for the disk, by origin
+  std::set<std::pair<MemberId, MemberId>> fetched_;  // origin and holder, lately: a check is dear
+  Instant gossip_at_ = kLongAgo, fetch_again_at_ = kLongAgo;
+};
+
+}  // namespace tallyrun::custody

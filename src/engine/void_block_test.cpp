@@ -1,0 +1,296 @@
+// A block that a recovery has gone on without, by the word of every member, is void wherever it turns up.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+#include "multicast/wire/train_builder.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::Cutoff;
+using custody::CutoffNews;
+using custody::State;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+using Image = std::shared_ptr<const store::MemoryFileSystem::Image>;
+
+constexpr MemberId kOrigin = member_at(0);
+
+template <typename Kind>
+bool carries(ByteView datagram) {
+  return std::ranges::any_of(messages_in(datagram),
+                             [](const auto& it) { return std::holds_alternative<Kind>(it); });
+}
+
+void expect_no_fork(TestNetwork& network, const Members& members) {
+  for (const std::size_t index : members)
+    EXPECT_THAT(network.node(index).log, Not(HasSubstr("two histories"))) << index;
+}
+
+// Only m0 and m1 have had the batch "a", and both have lost their disks. There are backups of both.
+class LostBlock : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.run(2s);
+    network.isolate({2});
+    network.save(0, 1, "a");
+    network.run(2s);
+    for (const std::size_t index : {0, 1}) backups.push_back(network.node(index).disk.snapshot());
+    for (const std::size_t index : {0, 1}) network.wipe(index);
+    network.heal();
+    for (const std::size_t index : {0, 1}) network.start(index);
+    ASSERT_TRUE(network.run_until_serving(0));
+  }
+  void replace_it() {
+    network.save(0, 2, "b");
+    ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"b"}));
+    network.run(10s);
+  }
+  void restore(std::size_t index) {
+    network.rewind(index, *backups[index]);
+    network.start(index);
+  }
+
+  TestNetwork network{3};
+  std::vector<Image> backups;
+};
+
+TEST_F(LostBlock, InAPeersBackupHaltsNothing) {
+  replace_it();
+  restore(1);
+  network.run(30s);
+  expect_no_fork(network, {0, 1, 2});
+  network.save(0, 3, "c");
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"b", "c"}));
+}
+
+TEST_F(LostBlock, IsVoidThoughItsOriginIsGone) {
+  replace_it();
+  network.kill(0);
+  restore(1);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
+  expect_no_fork(network, {1, 2});
+}
+
+TEST_F(LostBlock, IsVoidThoughAllHaveStartedAgain) {
+  replace_it();
+  for (const std::size_t index : {0, 2}) network.kill(index);
+  restore(1);
+  for (const std::size_t index : {0, 2}) network.start(index);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
+  EXPECT_TRUE(network.run_until_serving(0));
+  expect_no_fork(network, {0, 1, 2});
+}
+
+TEST_F(LostBlock, IsVoidInItsOriginsNextRecovery) {
+  replace_it();
+  network.wipe(0);
+  restore(1);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 3, "c");
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"b", "c"}));
+  expect_no_fork(network, {0, 1, 2});
+}
+
+// Nothing has taken its place yet, so no later block would show the reader that it has gone astray.
+TEST_F(LostBlock, IsNotTakenBackInSilence) {
+  network.run(10s);
+  restore(1);
+  const auto subscription = network[1].delivery().subscribe({.origins = {kOrigin}}, [] {});
+  ASSERT_EQ(subscription->read(1000).value().runs.size(), 1);
+  network.run(10s);
+  const custody::Reading reading = subscription->read(1000).value();
+  ASSERT_EQ(reading.faults.size(), 1);
+  EXPECT_EQ(reading.faults[0].kind, custody::StreamFault::Kind::kOtherHistory);
+  EXPECT_THAT(network.node(1).log, HasSubstr("batches 1 to 1 of m0"));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 1);
+}
+
+TEST_F(LostBlock, HaltsAMemberThatCannotAskOnlyUntilItCan) {
+  replace_it();
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 1 || !carries<CutoffNews>(datagram);
+  };
+  restore(1);
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].forked; }));
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
+  expect_no_fork(network, {0, 2});
+}
+
+// Nothing has replaced it, so the batch need not be lost.
+TEST_F(LostBlock, ThatItsOriginGetsBackInTimeIsDeliveredAfterAll) {
+  network.run(10s);
+  restore(0);
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a"}));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+  expect_no_fork(network, {0, 1, 2});
+}
+
+TEST(Cutoffs, OfManyRecoveriesMakeRoomForTheNext) {
+  TestNetwork network{3};
+  network.start_all();
+  for (std::uint64_t number = 1; number <= custody::Cutoffs::kCountMax + 2; ++number) {
+    network.wipe(0);
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0)) << number;
+    ASSERT_EQ(network.save(0, number, "a").sequence, number);
+    network.run(1s);
+  }
+}
+
+// m3 answers, but does not countersign.
+TEST(Cutoffs, AreAwaitedUntilWhoeverWithholdsTheirSignatureIsWaived) {
+  TestNetwork network{4};
+  network.start_all();
+  network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
+    return from != 3 || !carries<custody::Countersignature>(datagram);
+  };
+  network.wipe(0);
+  network.start(0);
+  network.run(30s);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
+  ASSERT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+  EXPECT_EQ(network.save(0, 1, "a").sequence, 1);
+}
+
+// m3 asks m0 for the seal of a block that reaches nobody, and keeps it until m0 has replaced that block.
+TEST(KeptSeal, OfALostBlockHaltsNothing) {
+  TestNetwork network{4};
+  network.start_all();
+  std::vector<ledger::Seal> seals;
+  multicast::Multicast& liar = network.turn_liar(3);
+  network.node(3).on_liar_polled = [&](const multicast::Actions& actions) {
+    network.countersign(3, actions);
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      if (const auto* reply = std::get_if<custody::ChainReply>(&message))
+        seals.push_back(reply->instead.value());
+    }
+  };
+  const auto say = [&](std::size_t to, const custody::Message& message) {
+    liar.send_message(member_at(to), encode(message));
+    network.run(1s);
+  };
+  network.run(1s);
+  network.isolate({0, 3});
+  network.save(0, 1, "lost");
+  say(0, custody::ChainQuery{kOrigin, {1}});
+  network.wipe(0);
+  network.run(1s);
+  network.heal();
+  network.start(0);
+  ASSERT_TRUE(network.run_until([&] {
+    network.tell(3, 0,
+                 {.promised = network.status(0).incarnation, .answer = custody::Answer{.intact = true}});
+    return network.state(0) == State::kServing;
+  }));
+  network.save(0, 2, "a");
+  say(0, custody::ChainQuery{kOrigin, {1}});
+  ASSERT_EQ(seals.size(), 2);
+
+  // m2 has forgotten the cutoff.
+  network.wipe(2);
+  network.start(2);
+  network.run(500ms);
+  for (const std::size_t index : {2, 1, 0}) say(index, custody::Fork{seals[0], seals[1]});
+  network.run(30s);
+  expect_no_fork(network, {0, 1, 2});
+  network.save(0, 3, "b");
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a", "b"}));
+}
+
+// m0 is hostile. It would have m1 read an empty block and the others a second one, and then call the first
+// void.
+class FalseCutoff : public testing::Test {
+ protected:
+  static constexpr ledger::Incarnation kOld = 1ULL << 40, kNew = 2 * kOld;
+
+  void SetUp() override {
+    network.start_all();
+    network.turn_liar(0);
+    network.node(0).on_liar_polled = [this](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.messages) hear(peer, custody::parse_message(text).value());
+    };
+    for (const std::size_t index : {1, 2, 3})
+      network.tell(0, index, {.claim = custody::Claim{kOld, 0, true}});
+    network.run(1s);
+    certificate.cutoff = {kNew, 0, network.roster->version};
+    certificate.cutoff.signature =
+        test_key(0).sign(certificate.cutoff.digest(network.roster->network, kOrigin));
+  }
+  void hear(MemberId peer, const custody::Message& message) {
+    if (const auto* it = std::get_if<custody::Countersignature>(&message))
+      certificate.countersignatures[peer] = it->signature;
+    if (const auto* request = std::get_if<custody::FragmentRequest>(&message)) {
+      const Bytes document = encode_struct(std::vector{certificate});
+      network.node(0).liar->send_message(
+          peer,
+          encode(custody::Message{custody::Fragment{request->subject, 1, document.size(), 0, document}}));
+    }
+  }
+  void say(const Members& members, const custody::Message& message) {
+    for (const std::size_t index : members)
+      network.node(0).liar->send_message(member_at(index), encode(message));
+    network.run(1s);
+  }
+  void canvass() {
+    say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, false}}}, .proposed = kNew});
+    say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, true}}}});
+  }
+  ledger::HashedBlock block(ledger::Incarnation incarnation) const {
+    return ledger::seal_block({network.roster->network, kOrigin, incarnation}, {}, {}, test_key(0),
+                              {.numbers = ledger::SavedNumbers{}.digest()});
+  }
+  void give(std::size_t member, ledger::Incarnation incarnation) {
+    const ledger::HashedBlock given = block(incarnation);
+    for (int round = 0; round < 30; ++round, network.run(200ms)) {
+      multicast::TrainBuilder train{network.settings.multicast.datagram_bytes};
+      train.add_all({multicast::Leg::kFanOut, kOrigin, 0, given.bytes.view()});
+      network[member].on_datagram({kOrigin, train.finish().view(), network.now}, network.now);
+    }
+  }
+  void expect_all_to_halt() {
+    ASSERT_EQ(network.status(1).streams[0].tip.hash, block(kOld).hash);
+    for (const std::size_t index : {2, 3}) give(index, kNew);
+    network.kill(0);
+    for (const std::size_t index : {1, 2, 3})
+      EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; })) << index;
+    network.run(30s);
+    for (const std::size_t index : {1, 2, 3}) EXPECT_TRUE(network.status(index).streams[0].forked) << index;
+    EXPECT_EQ(network.status(1).streams[0].tip.hash, block(kOld).hash);
+  }
+
+  TestNetwork network{4};
+  custody::Certificate certificate;
+};
+
+TEST_F(FalseCutoff, IsNotCountersignedByAHolderAndVoidsNothingWithoutIt) {
+  give(1, kOld);
+  canvass();
+  EXPECT_EQ(certificate.countersignatures.size(), 2);
+  expect_all_to_halt();
+}
+
+TEST_F(FalseCutoff, BindsWhoeverHasCountersignedIt) {
+  canvass();
+  ASSERT_EQ(certificate.countersignatures.size(), 3);
+  give(1, kOld);
+  EXPECT_THAT(network.node(1).log, Not(HasSubstr("gives them up")));
+  EXPECT_EQ(network.status(1).streams[0].tip.height, 0);
+}
+
+TEST_F(FalseCutoff, ThatIsWithdrawnFromOneMemberIsWithdrawnFromAll) {
+  canvass();
+  custody::Withdrawal withdrawal{kNew};
+  withdrawal.signature = test_key(0).sign(withdrawal.digest(network.roster->network, kOrigin));
+  say({1}, CutoffNews{.cutoffs = {withdrawal}});
+  give(1, kOld);
+  expect_all_to_halt();
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
