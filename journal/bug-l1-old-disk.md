@@ -28,7 +28,7 @@ used to get a new lease too, once its counter had caught up. Now a peer hands ba
   (`OldCopy.OfAStoppedNodeIsGivenAway…`). After a boot it did not.
 - *So the witnesses had to go.* A clean stop used to name its live peers, and over half of those had to vouch. But a later run needs only half of all peers for its lease, and can waive the rest.
   Now over half of *all* peers must vouch, or half and the mark, and one of those knows every run that has saved (`OldCopy.…ThoughAWaivedMemberVouchesForIt`). Nothing is named or stored any more.
-  A start that waits likewise spreads its log only once half of its peers vouch, and not on one word (`OldCopyOfALostBlock.…`).
+  A start that waits likewise spreads its log only once half of its peers know of no later run, and not on one word (`OldCopyOfALostBlock.…`).
 
 ## What cannot be mended
 
@@ -39,7 +39,7 @@ Take three members, and a node m0 whose process has died on machine A.
 
 Machine A and m1 have seen the same in both. P18 demands that the first goes on, and P33 that the run on B could. So the second goes on too, and forks; that is reported when m2 is back.
 The same holds for a start that only spreads its log, which it must after a loss of power. It takes two halves of the peers that do not meet, so a network of odd size, and a waiver of a whole half.
-SPIN finds this story with `WAIVE MACHINES=2 PEERS=2`, and none with one machine or with three peers. `restart_needs_everyone` gives up P18 instead.
+SPIN finds this story with `WAIVE MACHINES=2 PEERS=2`, and none with one machine. `restart_needs_everyone` gives up P18 instead.
 
 Time could tell the two apart, if a mark expired and such a waiver took effect only after that. But that too gives up P18, for every node that was down for longer, and makes each such waiver wait as long.
 
@@ -54,7 +54,7 @@ running and stopped nodes, and no longer excuses a rewind that no witness could 
 | --- | --- |
 | after a loss of power, a crash of the kernel, or a crash of a container that takes `/dev/shm` with it | always. Until then it does not resume named consumers either |
 | after a planned stop and a reboot | if half of its peers are absent: one of three members, or two of five. At even sizes, only if no majority is left |
-| after a crash of the process | if over half of its peers are absent, or have not known its last run |
+| after a planned stop in the same boot | if under half of its peers are there and have known its last run |
 | the first | if half of its elders are absent: one, when three members are founded or two take a third |
 
 A restart in a network of odd size no longer waits a lease for the absent half. Each sync of the origin log costs a write of 104 bytes to memory. A claim has two more numbers, an answer one more

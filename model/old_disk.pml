@@ -36,6 +36,7 @@
 typedef Disk {
   byte block;            /* 0: none yet */
   bit stopped;
+  bit has_stopped;       /* since its last run */
   bit has_newcomer;
   /* These are not on the disk. They stand for its incarnations, so that those need no bound. */
   byte vouchers;         /* the peers that knew its run, and have known no start since but its own */
@@ -67,7 +68,7 @@ byte i;              /* for loops; 0 between steps */
 #define EACH_COPY(step) for (i : 0 .. COPIES - 1) { step }; i = 0
 
 inline assign(to, from) {
-  to.block = from.block; to.stopped = from.stopped; to.has_newcomer = from.has_newcomer;
+  to.block = from.block; to.stopped = from.stopped; to.has_stopped = from.has_stopped; to.has_newcomer = from.has_newcomer;
   to.vouchers = from.vouchers; to.is_attempt = from.is_attempt; to.is_run = from.is_run;
   to.fits[0] = from.fits[0]; to.fits[MACHINES - 1] = from.fits[MACHINES - 1]
 }
@@ -105,7 +106,7 @@ inline start(where) {
   phase = STARTING
 }
 inline settle() {
-  disk.vouchers = promised; disk.is_run = 1;
+  disk.has_stopped = 0; disk.vouchers = promised; disk.is_run = 1;
   proof = BY_MARK; update_mark();
   for (i : 1 .. BLOCKS) { may_take[i] = may_take[i] & (admitted | answered) }; i = 0;
   forget_start();
@@ -118,18 +119,22 @@ inline settle() {
 #else
 #define TIE (proof == BY_MARK)
 #endif
-#if defined(BUG_ANY_MAJORITY)
-#define IS_LAST true
-#elif defined(BUG_MARK_NEEDS_NO_VOUCHER)
-#define IS_LAST (proof == BY_MARK || (proof && 2 * COUNT(vouched) > COUNT(ROSTER)))
+#ifdef BUG_MARK_NEEDS_NO_VOUCHER
+#define IS_LAST_AFTER_CRASH (proof == BY_MARK)
 #else
-#define IS_LAST (proof && 2 * COUNT(vouched) + TIE > COUNT(ROSTER))
+#define IS_LAST_AFTER_CRASH (proof == BY_MARK && vouched)
+#endif
+#define IS_LAST_AFTER_STOP (proof && 2 * COUNT(vouched) + TIE > COUNT(ROSTER))
+#ifdef BUG_ANY_MAJORITY
+#define IS_LAST true
+#else
+#define IS_LAST (disk.has_stopped -> IS_LAST_AFTER_STOP : IS_LAST_AFTER_CRASH)
 #endif
 #define NONE_IS_AHEAD (shown == 0 || shown == disk.block)
 #ifdef BUG_SPREADS_ON_ANY_ANSWER
 #define MAY_SPREAD answered
 #else
-#define MAY_SPREAD IS_MAJORITY(vouched)
+#define MAY_SPREAD (vouched && IS_MAJORITY(answered))
 #endif
 /* Its elders are the origin and the other peers. */
 #ifdef BUG_NEWCOMER_TAKES_AT_ONCE
@@ -140,15 +145,16 @@ inline settle() {
 
 active proctype origin() {
   byte set;
-  d_step { disk.stopped = 1; disk.vouchers = FOUNDERS; EACH_COPY(assign(copy[i], disk)) }
+  d_step { disk.stopped = 1; disk.has_stopped = 1; disk.vouchers = FOUNDERS; EACH_COPY(assign(copy[i], disk)) }
   atomic { for (set : 0 .. PEERS - 1) { run peer(set) }; for (set : 0 .. COPIES - 1) { run backup(set) }; set = 0 }
 end:
   do
   :: d_step { phase == SERVING && IS_MAJORITY(disk.vouchers) && !disk.block && saved < BLOCKS ->
        saved++; disk.block = saved; printf("the origin saves block %d\n", saved); update_mark(); offer() }
   :: d_step { phase != DOWN -> printf("the origin crashes\n"); go_down() }
-  :: d_step { phase == SERVING -> printf("the origin stops cleanly\n"); disk.stopped = 1; update_mark(); go_down() }
-  :: d_step { phase == STARTING -> printf("it stops again\n"); disk.stopped = proof > 0; go_down() }
+  :: d_step { phase == SERVING -> printf("the origin stops cleanly\n"); disk.stopped = 1; disk.has_stopped = 1; update_mark(); go_down() }
+  :: d_step { phase == STARTING -> printf("it stops again\n");
+       disk.stopped = proof > 0; disk.has_stopped = disk.has_stopped | disk.stopped; go_down() }
   :: d_step { phase == DOWN -> start(0) }
   :: d_step { phase == DOWN -> start(MACHINES - 1) }
   :: d_step { phase == STARTING && MAY_SPREAD && NONE_IS_AHEAD -> printf("it spreads its log meanwhile\n"); offer() }

@@ -8,6 +8,7 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr MemberId kOrigin{300};
+const Cutoffs kCutoffs{{1, {2}}, {{{3, 4, 5, {6}}, true}}};
 const Fork kFork{{kOrigin, 1, 2, {3}, {4}}, {kOrigin, 5, 2, {6}, {7}}};
 
 template <typename Value>
@@ -64,7 +65,7 @@ TEST(Message, SurvivesEncoding) {
            query, ChainReply{query, true, {}, 3, 4, 5, 6}, ChainReply{query, false, kFork.one, 3, 4, 5},
            kFork, FragmentRequest{{}, 1, 2}, RosterDigest{3, {4}}, Fragment{subject, 1, 2, 3, {4, 5}},
            Confirmations{1, {{kOrigin, 2}}, true}, Endorsement{{1}}, IncarnationQuery{1},
-           IncarnationEnd{1, 2}}) {
+           IncarnationEnd{1, 2}, CutoffNews{kOrigin, kCutoffs, true, 3}, Countersignature{{1}}}) {
     expect_round_trip_and_no_prefix(message, parse_message);
     Writer{all}.bytes(encode(message));
   }
@@ -101,10 +102,18 @@ TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
   EXPECT_LE(encode(confirmations).size(), streams::kMessageBytesMax);
 }
 
+TEST(Message, OfCutoffsFitsWithAllOfThem) {
+  CutoffNews news{member_at(UINT16_MAX), {{UINT64_MAX}}, true, UINT64_MAX};
+  while (news.cutoffs.is_final.size() < Cutoffs::kCountMax)
+    news.cutoffs.is_final[{UINT64_MAX - news.cutoffs.is_final.size(), UINT64_MAX, UINT64_MAX}] = true;
+  EXPECT_LE(encode(news).size(), streams::kMessageBytesMax);
+}
+
 TEST(Memory, SurvivesEncoding) {
   const ledger::Checkpoint waypoint{kOrigin, {12, 13, 14}, {15}};
   Memory memory{.own = {1, 2, true}, .log_end = 3};
-  memory.continuity = {1, true};
+  memory.continuity = {1, true, true};
+  memory.cutoffs[kOrigin] = kCutoffs;
   memory.peers = {{4, 5, true, true, true, kAttestation}, {.claimed = kAttestation}};
   memory.forks[kOrigin] = kFork;
   memory.ages = {11h, 1h, {{17s, {18, 19}}}, {kOrigin}};

@@ -122,7 +122,7 @@ void Inbox::on_fork(MemberId peer, const Fork& fork, Instant now) {
 
 // That peer holds the block. If it is void, the peer should know.
 void Inbox::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
-  if (parts_.cutoffs.of(seal.origin).is_void(seal)) return parts_.cutoffs.exchange(seal.origin, peer);
+  if (parts_.cutoffs.is_void(seal)) return parts_.cutoffs.exchange(seal.origin, peer);
   if (seal.origin != parts_.context.self) return;
   parts_.startup.on_seal(peer, seal, now);
   if (const std::optional<Fork> fork = parts_.startup.fork_shown_by(seal)) parts_.hearings.open(*fork, now);

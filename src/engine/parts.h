@@ -102,13 +102,23 @@ struct Parts {
   custody::Mender mender{context, outbox, random, feed};
   custody::ForkDetector fork_detector{context, outbox, random,        keeper, replicator,
                                       fences,  floors, floor_fetcher, feed,   events.on_contradiction};
-  custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator};
+  custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator, floors};
   custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, replicator, feed};
   custody::Hearings hearings{context, outbox, cutoffs, void_blocks, events.on_fork};
   custody::Recollection recollection{context, keeper.latest().own};
-  custody::Startup startup{context,    outbox,        random,     keeper,
-                           continuity, saver,         replicator, fences,
-                           floors,     fork_detector, cutoffs, retries,    std::bind_front(&Parts::on_settling, this)};
+  custody::Startup startup{context,
+                           outbox,
+                           random,
+                           keeper,
+                           continuity,
+                           saver,
+                           replicator,
+                           fences,
+                           floors,
+                           fork_detector,
+                           cutoffs,
+                           retries,
+                           std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread};
   custody::Retrieval retrieval{context, outbox, replicator, feed};
 

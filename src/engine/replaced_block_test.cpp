@@ -8,13 +8,6 @@
 namespace tallyrun::engine {
 namespace {
 
-bool carries_chunk(ByteView datagram) {
-  for (Reader in{datagram}; in.left() > 0;) {
-    if (std::holds_alternative<multicast::Chunk>(multicast::read_frame(in).value())) return true;
-  }
-  return false;
-}
-
 class ReplacedBlock : public testing::Test {
  protected:
   void SetUp() override {

@@ -47,6 +47,13 @@ inline std::vector<custody::Message> messages_in(ByteView datagram) {
   return messages;
 }
 
+inline bool carries_chunk(ByteView datagram) {
+  for (Reader in{datagram}; in.left() > 0;) {
+    if (std::holds_alternative<multicast::Chunk>(multicast::read_frame(in).value())) return true;
+  }
+  return false;
+}
+
 class TestNetwork {
  public:
   struct Node final : custody::Workers {

@@ -212,6 +212,7 @@ class FalseCutoff : public testing::Test {
   void SetUp() override {
     network.start_all();
     network.turn_liar(0);
+    network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
     network.node(0).on_liar_polled = [this](const multicast::Actions& actions) {
       for (const auto& [peer, text] : actions.messages) hear(peer, custody::parse_message(text).value());
     };

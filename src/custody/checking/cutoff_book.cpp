@@ -11,20 +11,20 @@ std::string record_of(MemberId origin) { return fmt::format("certificates-{}", i
 }  // namespace
 
 CutoffBook::CutoffBook(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::cutoffs> memory,
-                       Downloads& downloads, const Replicator& replicator)
+                       Downloads& downloads, const Replicator& replicator, const Floors& floors)
     : context_{context},
       outbox_{outbox},
       random_{random},
       memory_{memory},
       downloads_{downloads},
-      replicator_{replicator} {
+      replicator_{replicator},
+      floors_{floors} {
   for (const auto& [origin, cutoffs] : memory_.latest())
     certificates_[origin] = context_.archive.get(record_of(origin)).value_or(Bytes{});
 }
 
 bool CutoffBook::dismisses(const Fork& fork) const {
-  const Cutoffs& cutoffs = of(fork.one.origin);
-  return fork.spans_incarnations() && (cutoffs.is_void(fork.one) || cutoffs.is_void(fork.other));
+  return fork.spans_incarnations() && (is_void(fork.one) || is_void(fork.other));
 }
 
 void CutoffBook::exchange(MemberId origin, MemberId peer, ledger::Incarnation proposed) {
@@ -178,6 +178,7 @@ void CutoffBook::tick(Instant now) {
     fetch_again_at_ = now + context_.periods.lease() / 2;
     fetched_.clear();
   }
+  if (is_refuted(context_.self)) withdraw(of(context_.self).last_incarnation(), now);
   if (now < gossip_at_ || memory_.latest().empty()) return;
   gossip_at_ = now + context_.periods.background();
   // The origin may have adopted the block that waits there, and not know of the cutoff any more.

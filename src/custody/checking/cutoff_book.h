@@ -7,15 +7,21 @@
 #include "custody/delivering/replicator.h"
 #include "custody/keeping/keeper.h"
 #include "custody/talking/downloads.h"
+#include "custody/trimming/floors.h"
 
 namespace tallyrun::custody {
 
 class CutoffBook {
  public:
   CutoffBook(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::cutoffs> memory,
-             Downloads& downloads, const Replicator& replicator);
+             Downloads& downloads, const Replicator& replicator, const Floors& floors);
 
   const Cutoffs& of(MemberId origin) const { return memory_.keeper().latest().cutoffs_of(origin); }
+  // Every ledger has read what lies below a floor. If every member has lost that too, it is not void.
+  bool is_refuted(MemberId origin) const { return of(origin).is_void(floors_.known(origin).checkpoint.seal); }
+  bool is_void(const ledger::Seal& seal) const {
+    return of(seal.origin).is_void(seal) && !is_refuted(seal.origin);
+  }
   // Whether one of its sides is void. One incarnation that has signed both has no such excuse.
   bool dismisses(const Fork& fork) const;
 
@@ -55,6 +61,7 @@ class CutoffBook {
   Kept<&Memory::cutoffs> memory_;
   Downloads& downloads_;
   const Replicator& replicator_;
+  const Floors& floors_;
   MemberMap<Bytes> certificates_;                    // encoded, by origin
   std::map<MemberId, ledger::Incarnation> owed_;     // countersignatures that wait for the disk, by origin
   std::set<std::pair<MemberId, MemberId>> fetched_;  // origin and holder, lately: a check is dear

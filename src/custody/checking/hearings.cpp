@@ -40,16 +40,19 @@ bool Hearings::decide(const Hearing& hearing, Instant now) {
     dismiss(hearing.fork);
     return true;
   }
-  const bool has_heard_all =
-      hearing.heard.size() >= context_.majority_peers() && unheard(hearing, now).empty();
-  if (!has_heard_all && now - hearing.since < context_.periods.lease()) return false;
+  const Periods& periods = context_.periods;
+  const bool has_majority = hearing.heard.size() >= context_.majority_peers();
+  const Duration patience = !has_majority                   ? periods.lease()
+                            : unheard(hearing, now).empty() ? Duration{}
+                                                            : 2 * periods.exchange();
+  if (now - hearing.since < patience) return false;
   on_fork_(hearing.fork, now);
   return true;
 }
 
 void Hearings::dismiss(const Fork& fork) {
   const MemberId origin = fork.one.origin;
-  const ledger::Seal& lost = book_.of(origin).is_void(fork.one) ? fork.one : fork.other;
+  const ledger::Seal& lost = book_.is_void(fork.one) ? fork.one : fork.other;
   void_blocks_.look_for(lost);
   if (!logged_.insert(origin).second) return;
   outbox_.warn("void",

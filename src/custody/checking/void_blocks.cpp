@@ -60,7 +60,7 @@ void VoidBlocks::tick(std::optional<ledger::Incarnation> run) {
     }
     if (has_changed) stream.suspect = replicator_.taken(origin).height;
     // What a halted stream holds is evidence.
-    if (stream.suspect && !keeper_.has_forked(origin)) examine_replica(origin);
+    if (stream.suspect && !keeper_.has_forked(origin) && !book_.is_refuted(origin)) examine_replica(origin);
   }
 }
 

@@ -141,7 +141,8 @@ std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Che
   for (; count < blocks.size() && blocks[count].header.follows(stream.taken); ++count) {
     const ledger::Tip tip = blocks[count].tip_after(stream.taken);
     const ledger::Incarnation author = (adopted ? blocks.back() : blocks[count]).header.incarnation;
-    const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end || is_cut_off(blocks[count].header);
+    const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end ||
+                           is_cut_off(blocks[count].header);
     const std::optional<Offset> limit =
         is_fenced ? Offset{0} : ends_.limit(origin, author, stream.gate.incarnation, now);
     if (tip.offset > limit.value_or(0)) {

@@ -1,6 +1,15 @@
 #include "custody/keeping/keeper.h"
 
 namespace tallyrun::custody {
+namespace {
+
+// On a disk that has filled up, the record must still take what another member's recovery adds to it.
+std::size_t room_for(std::size_t record_bytes) {
+  constexpr std::size_t kStep = 2048;
+  return (record_bytes / kStep + 2) * kStep;
+}
+
+}  // namespace
 
 Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_stored)
     : context_{context}, outbox_{outbox}, on_stored_{std::move(on_stored)} {
@@ -13,7 +22,7 @@ Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_
 absl::Status Keeper::format(store::Archive& archive) {
   if (!archive.opening().origin.empty)
     return absl::FailedPreconditionError("the directory has been used before");
-  return archive.put(kRecord, encode(Memory{.continuity = {.stopped = true}}));
+  return archive.put(kRecord, encode(Memory{.continuity = {.has_stopped = true, .stopped = true}}));
 }
 
 void Keeper::hurry(Instant now) {
@@ -34,7 +43,12 @@ void Keeper::poll(Instant now) {
   latest_.log_end = context_.archive.extent(context_.self).durable.offset;
   context_.run(
       Executor::kSync,
-      [&archive = context_.archive, record = encode(latest_)] { return archive.put(kRecord, record); },
+      [&archive = context_.archive, record = encode(latest_)] {
+        const absl::Status status = archive.put(kRecord, record);
+        if (status.ok())
+          archive.reserve(kRecord, room_for(record.size()), store::Store::kOrigin).IgnoreError();
+        return status;
+      },
       [this, memory = latest_](const absl::Status& status, Instant then) mutable {
         on_written(std::move(memory), status, then);
       });

@@ -25,6 +25,7 @@ struct OwnMemory {
 // How the node's last run ended.
 struct ContinuityMemory {
   ledger::Incarnation run = 0;  // the last that has settled
+  bool has_stopped = false;     // cleanly, since that run: so a copy of the disk may have had that proof too
   bool stopped = false;         // the last process has written all that it ever will
 
   bool operator==(const ContinuityMemory&) const = default;

@@ -18,9 +18,11 @@ bool Continuity::fits(const Mark& mark) const {
          disk.counter >= mark.counter && context_.archive.extent(context_.self).end.offset >= mark.log_end;
 }
 
-// A run that has saved is known to half of the peers, whomever it has waived. A disk that has stopped may
-// have many copies, and only one can have over half. There is one mark, so half will do with it.
 bool Continuity::is_last(std::span<const MemberId> vouchers) const {
+  // After a crash there is one mark, and a start without it has told all whom it has not waived.
+  if (!memory_.latest().has_stopped) return proof_ == Proof::kMark && !vouchers.empty();
+  // A disk that has stopped may have many copies. Only one can have over half, or half and the mark. And over
+  // half cannot all be ignorant of a run that has saved, whomever that has waived.
   const auto prevails_among = [&](const std::vector<MemberId>& members) {
     const std::size_t count = std::ranges::count_if(
         vouchers, [&](MemberId peer) { return std::ranges::binary_search(members, peer); });
@@ -34,6 +36,12 @@ bool Continuity::is_last(std::span<const MemberId> vouchers) const {
 void Continuity::on_settled(ledger::Incarnation incarnation, Instant now) {
   memory_.change(now) = {.run = incarnation};
   is_settling_ = true;
+}
+
+void Continuity::on_stop(Instant now) {
+  ContinuityMemory& disk = memory_.change(now);
+  disk.stopped = has_ended_here() || is_settling_;
+  disk.has_stopped |= disk.stopped;
 }
 
 void Continuity::update_mark() {

@@ -29,7 +29,7 @@ class Continuity {
   }
   void on_settled(ledger::Incarnation incarnation, Instant now);
   // The node will save and confirm no more.
-  void on_stop(Instant now) { memory_.change(now).stopped = has_ended_here() || is_settling_; }
+  void on_stop(Instant now);
   bool is_stored() const { return memory_.stored() == memory_.latest(); }
   // Before anything leaves the node that depends on what its disk has synced.
   void update_mark();

@@ -67,6 +67,8 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   // News that it could not believe, as under a retired key, may still be true. That peer is no witness.
   Answer answer = *note.answer;
   answer.intact &= !shows_past || !evidence_.is_news(*note.kept, recovering());
+  // Nor is one that has known a later run, though this disk's counter is the higher.
+  answer.intact &= !shows_past || note.kept->incarnation <= continuity_.run();
   survey_.add(peer, answer, note, now);
 }
 
@@ -188,8 +190,9 @@ void Startup::survey(Instant now) {
   if (!stands_on_floor()) return;
   // An absent member or damage may hold the start up for ever, and the log must not depend on this disk
   // alone. Half of the peers would know of a run that has gone on without its last blocks.
-  const bool is_vouched_for = !recovering() && tally.ahead.empty() &&
-                              (2 * tally.vouchers.size() >= context_.peers.size() || tally.silent.empty());
+  const bool is_vouched_for =
+      !recovering() && tally.ahead.empty() &&
+      (tally.silent.empty() || (!tally.vouchers.empty() && 2 * tally.intact >= context_.peers.size()));
   if (overdue && (may_settle || is_vouched_for)) adopted_ = std::max(adopted_, end().offset);
 
   if (!replay_.advance(replay_from(), end().offset, now)) return;

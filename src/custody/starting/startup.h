@@ -36,7 +36,8 @@ class Startup {
 
   Startup(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::own> memory,
           Continuity& continuity, const Saver& saver, Replicator& replicator, Fences& fences,
-          const Floors& floors, ForkDetector& fork_detector, CutoffBook& cutoffs, RetryState& retries, OnSettling on_settling)
+          const Floors& floors, ForkDetector& fork_detector, CutoffBook& cutoffs, RetryState& retries,
+          OnSettling on_settling)
       : context_{context},
         outbox_{outbox},
         random_{random},
