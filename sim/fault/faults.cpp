@@ -211,6 +211,7 @@ void Faults::revoke(MemberId member) {
 }
 
 void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
+  world_.oracle.record(member).has_waived = true;
   Machine& machine = world_.machine(member);
   machine.enter(0s, [=, this, &machine](Instant now) {
     // This operator insists, if the node objects that a member has just been heard.

@@ -60,6 +60,28 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
   return may_have_false_voucher(origin) && std::ranges::all_of(missed, was_out_of_earshot);
 }
 
+// A recovery that heard every member has gone on without it, and its origin can still prove that.
+bool Oracle::is_void(const Entry& entry) {
+  const Record& origin = record(entry.origin());
+  const auto excludes_it = [&](const Record::Cutoff& cutoff) {
+    return entry.block.header.incarnation < cutoff.incarnation && entry.height() > cutoff.height &&
+           origin.harmed_at < cutoff.at && cutoff.roster_version == world_.registry.roster()->version;
+  };
+  return origin.is_truthful() && !origin.dead && std::ranges::any_of(origin.cutoffs, excludes_it) &&
+         !have_all_forgotten(entry);
+}
+
+// A member that was cut off may halt on a void block for a while, but not for good.
+bool Oracle::may_stay_forked(MemberId origin) {
+  const Stream& stream = world_.chronicle.stream(origin);
+  const auto is_shown = [&](const Entry& entry) { return entry.may_be_shown && !stream.has(entry); };
+  const auto stands = [&](const Entry& entry) { return is_shown(entry) && !is_void(entry); };
+  if (std::ranges::any_of(stream.entries, stands)) return true;
+  if (std::ranges::none_of(stream.entries, is_shown)) return stream.may_fork();
+  world_.trace.count("repair: a lost block is void");
+  return false;
+}
+
 // A start that does not hear everybody relies on vouchers. One that lies, or has been rewound too, may be
 // wrong.
 bool Oracle::may_have_false_voucher(MemberId member) {

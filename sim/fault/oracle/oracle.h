@@ -56,6 +56,7 @@ class Oracle {
 
   // Whether living honest members keep different blocks of one height.
   bool do_honest_members_differ(MemberId origin);
+  bool may_stay_forked(MemberId origin);
   // The governors have signed a floor after this block.
   void on_decreed(Entry& last);
 
@@ -94,6 +95,7 @@ class Oracle {
   void check_history(MemberId member, Entry& entry);
   bool have_all_forgotten(const Entry& entry);
   bool passes_for_new(const Entry& entry);
+  bool is_void(const Entry& entry);
   bool cannot_ask_origin(MemberId member, const Entry& entry);
   bool passes_its_fence(MemberId member, const Entry& entry);
   void bring_back(Entry& entry);

@@ -132,7 +132,7 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
 std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
   if (world.oracle.record(origin).has_lied) return lack_in_stream_of_liar(world, statuses, origin);
-  if (world.chronicle.stream(origin).may_fork() &&
+  if (world.oracle.may_stay_forked(origin) &&
       (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
     const std::string lack = lack_of_alarm(world, statuses, origin);
     const auto has_complained = [&](const auto& told) {
@@ -141,6 +141,10 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
     const bool is_unprovable = !lack.empty() && has_branch_under_retired_key(world, origin) &&
                                std::ranges::any_of(statuses, has_complained);
     return world.trace.unjudged(is_unprovable, kRetiredProof) ? "" : lack;
+  }
+  for (const auto& told : statuses) {
+    if (reports_fork(told) && world.chronicle.stream(origin).may_fork())
+      return fmt::format("{} halts {} on a block that is void", told.first, origin);
   }
   std::string lack = lack_in_whole_stream(world, statuses, origin);
   if (lack.empty()) return "";

@@ -67,6 +67,15 @@ struct Record {
   std::set<MemberId> back_in_time;
   std::map<MemberId, Moment> counted_at;  // the last time that it settled on the answer of each
 
+  bool has_waived = false;  // anybody, in this run
+  // Its recoveries that have heard every member.
+  struct Cutoff {
+    ledger::Incarnation incarnation = 0;
+    std::uint64_t height = 0, roster_version = 0;
+    Moment at;
+  };
+  std::vector<Cutoff> cutoffs;
+
   // Its status and its log.
   custody::State state{};
   Moment state_since = kNone;
@@ -84,7 +93,7 @@ struct Record {
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
 
   void begin_run() {
-    is_recovering = is_stopping = false;
+    is_recovering = is_stopping = has_waived = false;
     waivers.clear();
     away_at.clear();
   }

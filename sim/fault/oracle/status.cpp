@@ -53,6 +53,10 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
   world_.trace.expect(has_heard_enough, "a start hears enough", "{} says: {}", member, text);
   own.has_lacked_witnesses |= lacks_witnesses(member);
   own.next_start = Record::Start::kMayNeedAll;  // until it has stored this
+  if (own.is_recovering && !own.has_waived) {
+    const ledger::Tip end = stream_in(world_.machine(member).status().custody, member).tip;
+    own.cutoffs.push_back({own.incarnation, end.height, roster.version, own.settled_at});
+  }
   if (std::exchange(own.is_recovering, false)) own.recovered_in = world_.machine(member).started_at();
 }
 
