@@ -24,6 +24,7 @@ std::vector<Bytes> examples() {
           encode(Message{FragmentRequest{{Subject::Kind::kFloor, member_at(1)}, 900}}),
           encode(Message{Confirmations{7, {{member_at(1), 2}}, true}}),
           encode(Message{Endorsement{}}),
+          encode(Message{CutoffNews{member_at(1), {{1}, {{{2, 3, 4}, true}}}, true, 2}}),
           encode(Message{Fragment{.version = 2, .size = 3, .bytes = {1, 2, 3}}}),
           encode(memory)};
 }

@@ -105,6 +105,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [S4](bug-s4-clients-exhaust-memory.md) | A client exhausted a node's memory, in three ways. Where each call is charged. |
 | [S5](bug-s5-idle-connections.md) | An outsider's idle connections ended the API, and failed a store. |
 | [S6](bug-s6-paused-voter.md) | One paused voter voided a revocation. |
+| [S7](bug-s7-void-blocks.md) | A lost block that turned up again halted an honest stream for good. |
 | [S8](bug-s8-silent-member.md) | One silent member kept a stolen key from being retired. |
 | [S9](bug-s9-bad-page.md) | One unreadable page made every start fail. |
 | [S10](bug-s10-one-request-freezes.md) | One request froze the API, the probes or the key exchanges. |

@@ -17,6 +17,7 @@ One that was silent whenever the operator looked undid five waivers in a row. On
   It still does not say that a batch of that stream is missing.
 
 A fourth word was found by reading: an answer's offset was not checked against its landmark, so a liar could make an origin on an old disk hand out a block that had been replaced. The offset now comes from the origin's own log.
+The fault simulator found a fifth: a waived liar made a start begin again, which then took its own attestation of a moment ago for proof that its disk was old.
 
 **Tests.** `Obstruction.…` and `ReplacedBlock.IsNotServedByItsOriginOnALiarsWord`.
 

@@ -30,5 +30,5 @@ Both `ReplacedBlock` tests fail without this: in one the member delivers X, and 
 
 ## What is left
 
-While the origin is down or out of reach nobody can say, and its stream must still even out. A played-back X can then be taken, and the fork is
-reported afterwards. Only [certificates](modelling-votes.md) close that.
+While the origin is down or out of reach nobody can say, and its stream must still even out. A played-back X can then be taken, and is
+[given up or reported](bug-s7-void-blocks.md) afterwards. Only [certificates](modelling-votes.md) close that.

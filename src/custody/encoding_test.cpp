@@ -69,7 +69,7 @@ TEST(Message, SurvivesEncoding) {
     expect_round_trip_and_no_prefix(message, parse_message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 11003006227052255456U)
+  EXPECT_EQ(fingerprint(all), 2775062162261841053U)
       << "the format has changed, and so must the wire's version";
 }
 

@@ -44,6 +44,8 @@ bool Inbox::has_time_for(MemberId peer, const Message& message) {
     return !is_behind ||
            (fragment->subject.kind != Kind::kFloor && fragment->subject.kind != Kind::kCertificates);
   if (std::holds_alternative<TailPart>(message)) return true;  // it is only copied, and only if asked for
+  if (const auto* news = std::get_if<CutoffNews>(&message))
+    return (handled_[peer].checks += 1 + news->cutoffs.is_final.size()) <= kChecksPerTick;
   const auto* reply = std::get_if<ChainReply>(&message);
   const bool reads = reply ? reply->instead.has_value() : purpose_of(message) == Purpose::kQuestion;
   if (!reads) return ++handled_[peer].checks <= kChecksPerTick;

@@ -94,5 +94,22 @@ TEST(Obstruction, ByComingAndGoingEndsWithTheSecondWaiver) {
   EXPECT_EQ(network.state(0), State::kServing);
 }
 
+// m3 makes m0 begin again, and the others hand back what m0 has attested since its start.
+TEST(Obstruction, CastsNoDoubtOnADiskThatIsCurrent) {
+  TestNetwork network{4};
+  network.start_all();
+  answer_claims(network, 3, [](Note& note) { note.held.next = 1000; });
+  network.isolate({3});
+  network.kill(0);
+  network.node(0).slate.clear();
+  network.start(0);
+  ASSERT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.heal();
+  network.run(20s);
+  EXPECT_THAT(network.node(0).log, testing::HasSubstr("m3 was waived, but is back"));
+  EXPECT_THAT(network.node(0).log, testing::Not(testing::HasSubstr("the disk is empty, old or damaged")));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

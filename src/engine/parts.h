@@ -104,7 +104,7 @@ struct Parts {
                                       fences,  floors, floor_fetcher, feed,   events.on_contradiction};
   custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator, floors};
   custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, replicator, feed};
-  custody::Hearings hearings{context, outbox, cutoffs, void_blocks, events.on_fork};
+  custody::Hearings hearings{context, outbox, keeper, cutoffs, void_blocks, events.on_fork};
   custody::Recollection recollection{context, keeper.latest().own};
   custody::Startup startup{context,
                            outbox,

@@ -130,6 +130,30 @@ TEST_F(LostBlock, ThatItsOriginGetsBackInTimeIsDeliveredAfterAll) {
   expect_no_fork(network, {0, 1, 2});
 }
 
+// Every ledger has read the batch, and it is trimmed. That every member has lost it too does not make it
+// void.
+TEST(LostFloor, ThatTurnsUpIsAFork) {
+  TestNetwork network{3};
+  network.set_retention(1s);
+  network.start_all();
+  network.run(2s);
+  std::vector<Image> before;
+  for (const std::size_t index : {1, 2}) before.push_back(network.node(index).disk.snapshot());
+  for (std::uint64_t number = 1; number <= 3; ++number) network.save(0, number, "a");
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 4));
+  network.run(2s);
+  const Image backup = network.node(1).disk.snapshot();
+  network.wipe(0);
+  for (const std::size_t index : {1, 2}) network.rewind(index, *before[index - 1]);
+  network.start_all();
+  ASSERT_EQ(network.save(0, 4, "b").sequence, 1);
+  network.run(1s);
+  network.rewind(1, *backup);
+  network.start(1);
+  for (const std::size_t index : {0, 1, 2})
+    EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; })) << index;
+}
+
 TEST(Cutoffs, OfManyRecoveriesMakeRoomForTheNext) {
   TestNetwork network{3};
   network.start_all();

@@ -1,4 +1,5 @@
 #include "custody/state/periods.h"
+#include "sim/fault/oracle/progress.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {

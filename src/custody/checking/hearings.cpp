@@ -3,6 +3,7 @@
 namespace tallyrun::custody {
 
 void Hearings::open(const Fork& fork, Instant now) {
+  if (keeper_.has_forked(fork.one.origin)) return;
   if (book_.dismisses(fork)) return dismiss(fork);
   if (!fork.spans_incarnations()) return on_fork_(fork, now);
   const auto [hearing, is_new] = hearings_.try_emplace(fork.one.origin, Hearing{fork, now});

@@ -10,9 +10,11 @@ class Hearings {
  public:
   using OnFork = std::function<void(const Fork& fork, Instant now)>;
 
-  Hearings(const Context& context, Outbox& outbox, CutoffBook& book, VoidBlocks& void_blocks, OnFork on_fork)
+  Hearings(const Context& context, Outbox& outbox, const Keeper& keeper, CutoffBook& book,
+           VoidBlocks& void_blocks, OnFork on_fork)
       : context_{context},
         outbox_{outbox},
+        keeper_{keeper},
         book_{book},
         void_blocks_{void_blocks},
         on_fork_{std::move(on_fork)} {}
@@ -36,6 +38,7 @@ class Hearings {
 
   const Context& context_;
   Outbox& outbox_;
+  const Keeper& keeper_;
   CutoffBook& book_;
   VoidBlocks& void_blocks_;
   const OnFork on_fork_;

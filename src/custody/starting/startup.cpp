@@ -27,6 +27,7 @@ void Startup::bid_above(ledger::Incarnation known, Instant now) {
   run_ = continuity_.run();
   attempt_ = incarnation();
   memory_.change(now).incarnation = starts << kRandomBits | random_.below(1 << kRandomBits);
+  bids_.insert(incarnation());
   survey_.forget();
   held_ = 0;
   adopted_ = 0;
@@ -58,7 +59,7 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
     return on_evidence(peer, now);
   }
   if (!listens_to(peer)) return;
-  const bool shows_past = note.kept && note.kept->incarnation != incarnation();
+  const bool shows_past = note.kept && !is_of_this_process(*note.kept);
   if (shows_past && evidence_.add(*note.kept, recovering())) on_evidence(peer, now);
   if (phase_ != Phase::kSurveying) return;
   if (note.promised != incarnation() || !note.answer) return;
@@ -70,6 +71,12 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   // Nor is one that has known a later run, though this disk's counter is the higher.
   answer.intact &= !shows_past || note.kept->incarnation <= continuity_.run();
   survey_.add(peer, answer, note, now);
+}
+
+// A start that begins again is handed back what it has attested a moment ago, which says nothing of its disk.
+bool Startup::is_of_this_process(const Attestation& kept) const {
+  return kept.incarnation == incarnation() ||
+         (bids_.contains(kept.incarnation) && kept.counter <= memory_.latest().counter);
 }
 
 // A machine that is put back with its memory goes on in a run that has gone further, or has ended. Its

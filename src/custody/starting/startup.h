@@ -114,6 +114,7 @@ class Startup {
   std::string_view advice_on_waivers() const;
   bool may_doubt() const;
   bool listens_to(MemberId peer) const;
+  bool is_of_this_process(const Attestation& kept) const;
   bool is_reverted(const Attestation& kept) const;
   void end_waiver(MemberId peer, const Note& note, Instant now);
   void on_evidence(MemberId peer, Instant now);
@@ -149,6 +150,7 @@ class Startup {
   Evidence evidence_{context_, memory_.latest()};
   ledger::Sequence held_ = 0;
   std::map<MemberId, Presence> presences_;
+  std::set<ledger::Incarnation> bids_;
   std::set<MemberId> overruled_;
   std::set<MemberId> late_witnesses_;  // each may make the node begin again only once
   Phase phase_ = Phase::kSurveying;

@@ -1,0 +1,39 @@
+# S7: a lost block that turned up again halted an honest stream for good
+
+**How it showed.** An origin lost its disk, heard every member, and rightly went on without a block that nobody had. Then a peer's backup brought that block back, and the stream halted everywhere.
+A hostile member needed no backup: an origin tells the seal of any synced block to whoever asks.
+
+**Cause.** Two seals of one height were proof of a fork. Nothing said that every member had agreed to do without one of them.
+
+**The fix.** A recovery that has waived nobody ends with a [cutoff that every member countersigns](../docs/custody.md#void-blocks). Older blocks beyond it are void.
+
+| simpler, and not built | why not |
+| --- | --- |
+| The later incarnation wins | Any origin could rewrite its stream by claiming a recovery. |
+| Members sign their answers | An answer binds nobody. The origin could hand a block to one member afterwards, and then call it void. So a countersignature is also a promise to take none. |
+| Members sign once they hold the new block | The member that has kept a seal would not. It must sign while the origin still waits for it. |
+| The origin keeps the signatures, and shows them on demand | A hostile member would wait until the origin is down. |
+| A majority countersigns | The holder may be in the minority. |
+
+Three things follow from the promise.
+
+- An honest origin may adopt an excluded block after all, from its own backup. It then *withdraws* the cutoff, with a signature, and so a fork that follows is provable again.
+- A node may lack the certificate just when it is shown the block. So it asks before it halts, and lifts a halt if the certificate comes late.
+- A node whose backup has the block may have delivered it. It raises an alarm that names the batches, and its readers get an error at once.
+
+The `custody` record now keeps a few kilobytes of room, or a member whose disk is full could not have countersigned.
+
+## What cannot be mended
+
+- *After a waiver nothing is void.* Take a waived member that shows the lost block. In one run it is honest, has held the block all along, and its ledger has read it: all must be told.
+  In the other it is hostile, or has the block from a hostile member. It says the same in both. Removing it instead of waiving it leaves a recovery that every member can countersign.
+- *A member that is new or has lost its disk has promised nothing,* and can be given a void block while it knows of no cutoff. To the others that looks like a backup, so it is the one that must yield, loudly.
+- *Certificates lapse,* for those who have not checked them yet, when a signer's key is retired or too few signers are still voters. Otherwise a thief could make one. The fork is then reported, as before.
+
+A start that finds no sign of an old disk has no cutoff either, though a copy from the last second may lack a block. It cannot be told from a loss of power, after which all members would canvass each other.
+
+**Tests.** `LostBlock.…`, `KeptSeal.…`, `FalseCutoff.…`, `LostFloor.…` and `Cutoffs.…` in `src/engine/void_block_test.cpp`. The fault simulator no longer lets a stream stay halted on a block whose origin can show that it is void.
+
+**Cost.** A recovery takes one more round trip and one more sync at each member, and waits for a member that cannot store the cutoff or will not sign. Each member then checks one signature for each member,
+and keeps 66 bytes for each, for the last eight recoveries of each origin. A fork between two incarnations is reported a round trip later, and up to a lease later if members do not answer.
+There are two new messages and one new kind of document; the `custody` record has a new section, and `certificates-N` is new.
