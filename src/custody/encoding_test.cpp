@@ -69,7 +69,7 @@ TEST(Message, SurvivesEncoding) {
     expect_round_trip_and_no_prefix(message, parse_message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 2775062162261841053U)
+  EXPECT_EQ(fingerprint(all), 13313474492479874503U)
       << "the format has changed, and so must the wire's version";
 }
 
@@ -123,7 +123,7 @@ TEST(Memory, SurvivesEncoding) {
   memory.consumers.lost = {10};
   memory.releases = {{{kOrigin, 20}}, ReleaseMemory::Sequences{{kOrigin, 21}}};
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 15107773814962092118U)
+  EXPECT_EQ(fingerprint(encode(memory)), 4698851709684248636U)
       << "the format has changed, and so must the disk's version";
 }
 

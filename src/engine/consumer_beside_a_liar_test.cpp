@@ -77,6 +77,7 @@ TEST_F(ConsumerBesideALiar, IsNotForgottenIfOneKeeperIsWipedAndTheOtherLies) {
       network.tell(4, index_of(peer),
                    {.promised = heard->claim->incarnation, .answer = custody::Answer{.intact = true}});
     }
+    network.countersign(4, actions);
   };
   for (const std::size_t member : {0, 1}) network.wipe(member);
   network.heal();
