@@ -82,7 +82,7 @@ TEST(LongRewind, ForksLoudlyIfTheOperatorWaivesTheHolder) {
 
 // Only the peer gets the origin's last batches. Then both lose their disks, and the stream goes on without
 // them.
-TEST(RestoredBackup, BringsALostBlockBackAndEveryMemberSaysSo) {
+TEST(RestoredBackup, BringsALostBlockBackThatItsHolderAloneGivesUpLoudly) {
   TestWorld world{plain_setup(3)};
   world.faults.partition({kOrigin, kPeer}, 2s);
   world.save(kOrigin, 2);
@@ -98,7 +98,16 @@ TEST(RestoredBackup, BringsALostBlockBackAndEveryMemberSaysSo) {
 
   world.faults.kill(kPeer, 100ms);
   world.faults.restore(kPeer, replicas, backup);
-  expect_alarm_everywhere(world);
+  world.run_for(6s);
+  world.save(kOrigin, 2);
+  world.settle();
+  EXPECT_TRUE(world.has_met("repair: a lost block is void"));
+  EXPECT_EQ(world.status(kOrigin).state, State::kServing);
+  for (const MemberId member : world.members()) {
+    EXPECT_FALSE(world.status(member).streams.at(index_of(kOrigin)).forked);
+    EXPECT_EQ(world.oracle.record(member).has_complained, member == kPeer);
+    EXPECT_TRUE(world.machine(member).holds(*world.chronicle.stream(kOrigin).chain.back()));
+  }
 }
 
 // Once it waited for ever, since the seal that stood against its last block was no proof of a fork any more.
