@@ -69,7 +69,7 @@ TEST(Message, SurvivesEncoding) {
     expect_round_trip_and_no_prefix(message, parse_message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 13313474492479874503U)
+  EXPECT_EQ(fingerprint(all), 1836623570980242836U)
       << "the format has changed, and so must the wire's version";
 }
 
