@@ -171,10 +171,10 @@ struct Countersignature {
   bool operator==(const Countersignature&) const = default;
 };
 
-using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
-                             Endorsement, RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery,
-                             Holdings, ReleasesQuery, ReleasesReply, TailQuery, TailPart, CutoffNews,
-                             Countersignature>;
+using Message =
+    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, Endorsement,
+                 RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery, Holdings, ReleasesQuery,
+                 ReleasesReply, TailQuery, TailPart, CutoffNews, Countersignature>;
 
 Bytes encode(const Message& message);
 std::optional<Message> parse_message(ByteView bytes);
