@@ -82,7 +82,7 @@ void Service::on_more_held(MemberId peer, const custody::Answer& answer, Instant
   if (now < term_->complain_at || !(is_astray || (answer.end > log.end.offset && has_saved()))) return;
   term_->complain_at = now + context_.periods.lease();
   parts_.outbox.alarm(
-      "dispute",
+      "dispute", peer,
       context_.name_of(peer) +
           (is_astray ? " holds another history of this node's stream, and should have its replicas wiped"
                      : " says that it holds more of this node's stream than this node does"));

@@ -9,9 +9,14 @@
 namespace tallyrun::node {
 
 void Log::write(LogLevel level, std::string_view event, std::string_view text, Instant now) {
+  ration({level, std::string{event}, std::nullopt}, text, now);
+}
+
+void Log::ration(const Source& source, std::string_view text, Instant now) {
+  const auto& [level, event, about] = source;
   if (level < level_) return;
   const std::lock_guard lock{mutex_};
-  Allowance& allowance = allowances_[{level, std::string{event}}];
+  Allowance& allowance = allowances_[source];
   if (allowance.spent_until > now + (kBurst - 1) * kPeriod) {
     ++allowance.suppressed;
     return;
@@ -31,7 +36,8 @@ void Log::tell(const custody::Notice& notice, Instant now) {
                          : notice.severity == Severity::kWarning ? LogLevel::kWarning
                                                                  : LogLevel::kInfo;
   const bool is_for_the_record = notice.topic == custody::kRosterChanged || notice.topic == custody::kFork;
-  is_for_the_record ? record(level, notice.topic, notice.text) : write(level, notice.topic, notice.text, now);
+  is_for_the_record ? record(level, notice.topic, notice.text)
+                    : ration({level, std::string{notice.topic}, notice.about}, notice.text, now);
 }
 
 void Log::print(LogLevel level, std::string_view event, std::string_view text, std::uint64_t suppressed) {

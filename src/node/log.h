@@ -11,7 +11,8 @@ namespace tallyrun::node {
 
 // One line an event, as key=value pairs:
 //   time=2027-01-04T14:45:22.031Z level=warning event=dial_failed text="..." suppressed=12
-// Each kind of event has its own allowance, so a flood of one neither fills the disk nor hides the others.
+// Each kind of event has its own allowance, and so has each member that can cause it. So a flood neither
+// fills the disk nor hides anything else.
 class Log {
  public:
   static constexpr int kBurst = 20;
@@ -34,13 +35,15 @@ class Log {
     Instant spent_until = kLongAgo;
     std::uint64_t suppressed = 0;
   };
+  using Source = std::tuple<LogLevel, std::string, std::optional<MemberId>>;
 
+  void ration(const Source& source, std::string_view text, Instant now);
   void print(LogLevel level, std::string_view event, std::string_view text, std::uint64_t suppressed);
 
   const LogLevel level_;
   std::ostream& out_;
   std::mutex mutex_;
-  std::map<std::pair<LogLevel, std::string>, Allowance> allowances_;
+  std::map<Source, Allowance> allowances_;
 };
 
 }  // namespace tallyrun::node

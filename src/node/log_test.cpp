@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
-
 namespace tallyrun::node {
 namespace {
 
@@ -33,14 +31,14 @@ TEST(Log, ReportsAForkHoweverManyCameBefore) {
   EXPECT_EQ(std::ranges::count(out.str(), '\n'), 2 * Log::kBurst);
 }
 
-// Each origin should have an allowance of its own. Status and readers are still told.
-TEST(Log, LetsOneMembersInvalidBlocksHideAnothers) {
+TEST(Log, DoesNotLetOneMembersInvalidBlocksHideAnothers) {
   std::ostringstream out;
   Log log{LogLevel::kInfo, out};
   for (int i = 0; i < 2 * Log::kBurst; ++i)
-    log.tell({custody::Notice::Severity::kError, "invalid", "m1"}, {});
-  log.tell({custody::Notice::Severity::kError, "invalid", "m2"}, {});
-  EXPECTED_TO_FAIL(EXPECT_NE(out.str().find("m2"), std::string::npos));
+    log.tell({custody::Notice::Severity::kError, "invalid", "m1", MemberId{1}}, {});
+  log.tell({custody::Notice::Severity::kError, "invalid", "m2", MemberId{2}}, {});
+  EXPECT_NE(out.str().find("m2"), std::string::npos);
+  EXPECT_EQ(std::ranges::count(out.str(), '\n'), Log::kBurst + 1);
 }
 
 TEST(Log, KeepsEveryRecordWhateverItsLevel) {

@@ -41,9 +41,10 @@ void Mender::tick(Instant now) {
   for (std::size_t seen = 0; seen < damage.size() && repairs_.size() < kRepairsMax; ++seen) {
     const auto& [origin, range] = damage[(first + seen) % damage.size()];
     if (repairs_.contains(origin)) continue;
-    outbox_.warn("damage", fmt::format("fetching the {} bytes {} to {} of the stream of {} again",
-                                       is_damaged(origin, range) ? "damaged" : "unreadable", range.begin,
-                                       range.end, context_.name_of(origin)));
+    outbox_.warn("damage", origin,
+                 fmt::format("fetching the {} bytes {} to {} of the stream of {} again",
+                             is_damaged(origin, range) ? "damaged" : "unreadable", range.begin, range.end,
+                             context_.name_of(origin)));
     fetch(origin, repairs_[origin] = {.damage = range},
           std::clamp(std::exchange(next_steps_[origin], 0), kFirstStepBytes, kStepBytes), now);
   }
@@ -57,7 +58,7 @@ bool Mender::is_damaged(MemberId origin, Range range) const {
 void Mender::complain(MemberId origin, const Repair& repair) {
   const bool damaged = is_damaged(origin, repair.damage);
   outbox_.alarm(
-      "damage",
+      "damage", origin,
       fmt::format("no member has yet supplied the {} bytes {} to {} of the stream of {}; {}",
                   damaged ? "damaged" : "unreadable", repair.wanted.begin, repair.wanted.end,
                   context_.name_of(origin),

@@ -179,8 +179,9 @@ std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Che
 void Replicator::await_roster(MemberId origin, std::uint64_t version) {
   // A hostile origin could name another version each time.
   if (std::exchange(at(origin).awaited_roster, version) != 0) return;
-  outbox_.warn("roster", fmt::format("the stream of {} waits for roster {}, which its next block names",
-                                     context_.name_of(origin), version));
+  outbox_.warn("roster", origin,
+               fmt::format("the stream of {} waits for roster {}, which its next block names",
+                           context_.name_of(origin), version));
 }
 
 void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
@@ -190,7 +191,7 @@ void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
   const std::string text =
       fmt::format("{} has signed a block that is not valid, and its stream stops before it: {}",
                   context_.name_of(origin), *at(origin).flaw);
-  outbox_.alarm("invalid", text);
+  outbox_.alarm("invalid", origin, text);
   feed_.set(origin, &Feed::Stream::invalid, text);
 }
 

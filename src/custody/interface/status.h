@@ -107,6 +107,8 @@ struct Notice {
   Severity severity{};
   std::string_view topic;  // a constant, such as kFork
   std::string text;
+  // Whose stream or word it is about, if that member can cause any number of them.
+  std::optional<MemberId> about;
 };
 
 }  // namespace tallyrun::custody

@@ -27,6 +27,13 @@ class Outbox {
   void alarm(std::string_view topic, std::string text) {
     notices_.push_back({Notice::Severity::kError, topic, std::move(text)});
   }
+  // These use up only that member's part of the log.
+  void warn(std::string_view topic, MemberId about, std::string text) {
+    notices_.push_back({Notice::Severity::kWarning, topic, std::move(text), about});
+  }
+  void alarm(std::string_view topic, MemberId about, std::string text) {
+    notices_.push_back({Notice::Severity::kError, topic, std::move(text), about});
+  }
   std::vector<Notice> take_notices() { return std::exchange(notices_, {}); }
 
   Counters counters;

@@ -162,7 +162,7 @@ void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
   const absl::Status status = roster.ok() ? adopt(*roster, now) : roster.status();
   if (status.ok() || absl::IsFailedPrecondition(status) || absl::IsAborted(status)) return;
   ++outbox_.counters.malformed_messages;
-  outbox_.warn("roster",
+  outbox_.warn("roster", holder,
                fmt::format("{} sent a bad roster: {}", context_.name_of(holder), status.ToString()));
 }
 

@@ -90,7 +90,7 @@ void FloorFetcher::tick(Instant now) {
       continue;
     const std::vector<MemberId> holders{asked_[origin].begin(), asked_[origin].end()};
     outbox_.warn(
-        "floor",
+        "floor", origin,
         fmt::format(
             "the stream of {} is said to be trimmed before batch {} by {}, but too few voters have signed "
             "that; if no member has the batches that this node lacks, the governors can end the wait "

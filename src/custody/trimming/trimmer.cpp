@@ -172,7 +172,7 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<l
   if (last.ok()) memory_.change(now)[origin] = *last;
   if (end.height > 0) {
     outbox_.warn(
-        "jump",
+        "jump", origin,
         fmt::format("the stream of {} goes on from its floor, batch {}; what this node held before batch {} "
                     "cannot be verified against that history any more",
                     context_.name_of(origin), floor.tip.next_sequence, end.next_sequence));
