@@ -28,7 +28,7 @@ spoke gRPC through nghttp2. **Chosen:** `api/serving` does the same for the node
 | `Submit`, `SubmitStream` | The inbox until the engine has the batch, then the waiting room. The request is read by hand, and the payload is copied unless it is nearly all of it. Unwritten outcomes, to the outbox. |
 | `Await` | Its slot for as long as the engine keeps it, which is a quarter of a second after it is cancelled. |
 | `Subscribe` | Blocks that are read, to the outbox from the reading on. An unpacked cursor on its way, and tables for members that the roster lacks, to the cursors' budget. |
-| `Fetch` | One read in its connection's turn; the whole block, to the outbox. |
+| `Fetch` | One read in its turn; the whole block, to the subscribers' outbox. |
 | `Commit`, `RemoveConsumer` | Its slot until the change is confirmed; a large cursor, to the cursors' budget. |
 | `Describe`, `ListConsumers`, `WaiveMembers`, `GetRoster`, `GetCheckpoint`, health's `Check` | One job of the engine, under its slot. |
 | `ApplyRoster` | The same, and one parse at a time of at most 80,000 values. |
@@ -65,6 +65,26 @@ One node's CPU time, in seconds, in three runs of `tallyrun submit --lines` and 
 | Protobuf wrote a line for each request with a malformed text, past the log's limits. | It is silent while it parses. | `Flood.OfMalformedTextsWritesNothingPastTheLogsLimits` |
 | A connection that closed just after moving to another thread could end its calls on the first, while the second ran them. | They end where it closes. | None: it was read, and never seen. |
 
-**What is left.** Each bound holds alone, and the least of each is set by the largest batch. Clients of all roles who fill every one at once can take more than the API's part of a small node's memory.
-With six senders of 16 MB, stalled subscribers and fetches, 1,000 half-sent requests, 450 idle connections and the worst roster, all together for 25 s, a lone node with a limit of 192 MB peaked at 186, 187 and 195 MB.
-Under the least limit, 64 MB, two senders and two readers of the largest batch are enough: `KnownIssue.ClientsWhoFillEveryBoundAtOnceStayWithinTheMemoryLimit`.
+## The bounds together
+
+**How it showed.** Each bound held alone, but not their sum. With a limit of 192 MB, five members whose clients all sent, repeated, read and fetched batches of 16 MiB took one node to 256 and 260 MB.
+With a limit of 64 MB, three honest members reached 210 MB.
+
+**Causes.** The shares added up to 85% of the limit, and left nothing for the largest batch, of which one fits into every queue. A client's batch could sit in four of them. The scrub of each store, and every thread that served a repair,
+read a whole block that nobody counted. And a node that had grown threads never gave freed memory back, although its limit had not grown.
+
+**Fix.**
+
+- The first 128 MB of the limit are not shared out. The default is that much higher, so its queues are as large as before.
+- A large batch keeps its charge at the API until it is answered, whichever queue it is in. `Fetch` and the subscribers have one budget, and `Fetch` waits its turn where it was refused.
+- The scrub checks a large block in pieces. Large blocks that are read for repairs take turns, and their room in the cache is made first.
+- Near the limit, `node/purger` has the allocator give back what is free.
+- A limit below 192 MB is refused. **64 MB cannot be kept:** an idle node has 28 MB, and P16 lets any member send 16.8 MB. Even with an allocator that kept nothing, saving two such batches one after the other took 78 MB, and receiving three took 73.
+  The test that asked for 64 MB was therefore replaced by one at the least limit, with more clients and with members.
+
+We also tried to shrink the API's budgets whenever the resident size came near the limit. That did no better, since members fill their share after the clients have, and it let one slow reader stop all others.
+
+**Tests.** `Flood.ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit` peaks at 172 to 175 MB. `Damaged.ScrubbingFindsItAnywhereInALargeBlock` guards the new scrub.
+
+**Cost.** A configuration with less than 192 MB no longer starts. Any other that sets `memory` has smaller queues than before, as if it had set 128 MB less. Below about 270 MB, one slow sender of a largest batch keeps other
+large batches waiting, and one slow reader of such a batch all other readers.

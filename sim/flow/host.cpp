@@ -47,7 +47,7 @@ multicast::Group group_of(const scenario::Scenario& scenario, std::size_t self) 
 
 // What the daemon gives the multicast by default.
 std::size_t memory_for(Rate uplink, Rate downlink) {
-  return engine::default_memory_limit(std::max(uplink, downlink)) / 100 * engine::kMulticastMemoryPercent;
+  return engine::default_queue_memory(std::max(uplink, downlink)) / 100 * engine::kMulticastMemoryPercent;
 }
 
 }  // namespace

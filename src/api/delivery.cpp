@@ -63,11 +63,13 @@ void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::Su
 void fetch(Backend& backend, Call& call, const v1::FetchRequest& request) {
   const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
   if (!origin.ok()) return call.finish(origin.status());
-  if (call.route().outbox.spent())
-    return call.finish(absl::UnavailableError("too much is being sent; try again"));
-  const absl::StatusOr<custody::Run> run = backend.delivery().fetch(*origin, request.sequence());
-  if (!run.ok()) return call.finish(run.status());
-  call.reply(encode_run(*run));
+  const auto read = [&backend, origin = *origin, sequence = request.sequence()](Call& call) {
+    if (!call.open()) return;
+    const absl::StatusOr<custody::Run> run = backend.delivery().fetch(origin, sequence);
+    if (run.ok()) call.write(encode_run(*run), [] {});
+    call.finish(run.status());
+  };
+  read_in_turn(call.route().outbox, call.loop(), call, read);
 }
 
 void commit(Backend& backend, const Budget& cursors, Call& call, const v1::CommitRequest& request) {
@@ -96,19 +98,18 @@ v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {
 void add_delivery(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Delivery";
   const Options& options = backend.options();
-  // One slow reader of the largest batch must not spend it alone.
-  const Budget subscribers{std::max(options.memory_bytes / 8 * 3, options.payload_bytes_max / 4 * 5)};
+  const Budget readers{options.batches_bytes()};
   const Budget cursors{std::max<std::size_t>(options.memory_bytes / 4, 8 << 20)};
 
   router.add<v1::SubscribeRequest>(
       {service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256, kCursorBytesMax, Budget{1 << 20},
-       subscribers},
+       readers},
       [&, cursors](Call& call, const auto& request) { subscribe(backend, cursors, call, request); });
   router.add<v1::FetchRequest>({.service = service,
                                 .method = "Fetch",
                                 .role = Role::kReader,
                                 .threads = ThreadGroup::kDelivery,
-                                .outbox = Budget{options.memory_bytes / 8}},
+                                .outbox = readers},
                                [&](Call& call, const auto& request) { fetch(backend, call, request); });
   router.add<v1::CommitRequest>(
       {service, "Commit", Role::kReader, ThreadGroup::kCalls, 64, kCursorBytesMax},

@@ -53,11 +53,7 @@ void Feed::read() {
   }
   idle_ = reading_ahead_;
   if (idle_) return;
-  if (!outbox_.spent()) return read_now();
-  // Nobody knows how large the next block is, so those who had to wait read one at a time.
-  outbox_.queue(outbox_.bytes(), weak_from_this(), [handle = handle()](const Budget::Charge& turn) {
-    handle.post([turn](Feed& feed) { feed.read_now(); });
-  });
+  read_in_turn(outbox_, call_->loop(), *this, [](Feed& feed) { feed.read_now(); });
 }
 
 void Feed::read_now() {

@@ -8,6 +8,17 @@
 
 namespace tallyrun::api {
 
+// Runs `read(reader)` as soon as the outbox has room. Nobody knows how large the next block is, so those who
+// had to wait read one at a time.
+template <typename Reader, typename Read>
+void read_in_turn(const Budget& outbox, const std::shared_ptr<Loop>& loop, Reader& reader, Read read) {
+  if (!outbox.spent()) return read(reader);
+  outbox.queue(outbox.bytes(), reader.weak_from_this(),
+               [handle = Handle<Reader>{loop, reader.weak_from_this()}, read](const Budget::Charge& turn) {
+                 handle.post([turn, read](Reader& served) { read(served); });
+               });
+}
+
 // Sends a subscriber its batches, one response at a time. It reads at most a few ahead of the socket, so what
 // a slow subscriber has yet to get stays in the stores.
 class Feed : public std::enable_shared_from_this<Feed> {

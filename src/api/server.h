@@ -31,6 +31,12 @@ struct Options {
   // takes a third less CPU at low rates, but a receipt may then wait for a subscriber's read from disk.
   std::size_t delivery_threads = 0;
 
+  // Of a bound that the largest batch must pass: so much that one slow client does not spend it alone, if the
+  // node can afford that.
+  std::size_t batches_bytes() const {
+    return std::max(memory_bytes / 2, std::min(memory_bytes, payload_bytes_max / 4 * 5));
+  }
+
   // For the status, which reads them on the engine's thread.
   const net::Counters* transport_counters = nullptr;
   // For the log, from any thread.

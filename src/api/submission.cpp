@@ -82,8 +82,7 @@ void add_submission(Router& router, Backend& backend) {
   const Budget inbox{options.memory_bytes / 2};
   // With room to spare, so that a batch that is somewhat too large gets the engine's own clear answer.
   const std::size_t request_bytes_max = options.payload_bytes_max + (1 << 20);
-  // One slow sender of the largest batch must not spend it alone.
-  const Budget arrivals{std::max(options.memory_bytes / 2, request_bytes_max + (1 << 20))};
+  const Budget arrivals{options.batches_bytes()};
 
   router.add<v1::DescribeRequest>(
       {service, "Describe", Role::kSubmitter}, [&](Call& call, const v1::DescribeRequest& request) {

@@ -32,6 +32,11 @@ custody::ForwardingHold with_patience(Loop& loop, custody::ForwardingHold hold) 
 void submit(Backend& backend, const Budget& inbox, SubmitRequest request, Budget::Charge arrival,
             custody::OnOutcome on_outcome) {
   Budget::Charge charge = inbox.charge(request.batch.payload.size() + kRequestOverhead);
+  // Each of the engine's queues has room for one batch of any size. Together they must not hold that many.
+  if (arrival && request.batch.payload.size() > backend.options().memory_bytes / 4) {
+    Slice& payload = request.batch.payload;
+    payload = {std::make_shared<std::pair<Slice, Budget::Charge>>(payload, arrival), payload.view()};
+  }
   if (arrival)
     charge = std::make_shared<std::array<Budget::Charge, 2>>(std::array{charge, std::move(arrival)});
   if (request.has_signature) {

@@ -8,7 +8,8 @@
 
 namespace tallyrun::api {
 
-// Hands the request's batch to the engine. Until that has taken it, `inbox` is charged and `arrival` is kept.
+// Hands the request's batch to the engine. Until that has taken it, `inbox` is charged and `arrival` is kept:
+// for as long as the payload lives, if that is large.
 void submit(Backend& backend, const Budget& inbox, SubmitRequest request, Budget::Charge arrival,
             custody::OnOutcome on_outcome);
 

@@ -39,6 +39,10 @@ void keep_freed_memory(const Budget& budget) {
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &never, sizeof never);
 }
 
+void give_back_freed_memory() {
+  if (mallctl != nullptr) mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+}
+
 // What a node needs once in a heartbeat should not be given back and faulted in each time. But large runs of
 // free pages go at once, or the memory of a burst would be resident twice.
 void tune_allocator(const Budget& budget) {

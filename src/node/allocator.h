@@ -11,5 +11,7 @@ namespace tallyrun::node {
 void tune_allocator(const Budget& budget);
 // Only the keeping, for a node that has grown fast while it runs.
 void keep_freed_memory(const Budget& budget);
+// Whatever it would otherwise keep.
+void give_back_freed_memory();
 
 }  // namespace tallyrun::node

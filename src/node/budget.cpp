@@ -15,8 +15,11 @@ constexpr Duration kSocketTime = 150ms;
 constexpr Duration kWorkingTime = 1s, kFastWorkingTime = 1800ms;
 // From here on the API has plenty with a smaller part.
 constexpr std::size_t kFastMemoryBytes = 1 << 30;
+// For the program itself, and for the largest batches: one fits into any queue, however small its share.
+constexpr std::size_t kUnsharedBytes = 128'000'000;
 constexpr Rate kRateOfAThread = Rate::megabits(2500);
 constexpr double kThreadsMax = 32;
+static_assert(kUnsharedBytes < kMemoryBytesMin);
 
 }  // namespace
 
@@ -24,14 +27,15 @@ Budget budget_for(const Config& config) { return budget_for(config, config.uplin
 
 Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
   const Rate link = std::max(uplink, downlink);
-  const std::size_t total = config.memory_bytes.value_or(engine::default_memory_limit(link));
-  const auto percent = [&](std::size_t share) { return total / 100 * share; };
+  const std::size_t total = config.memory_bytes.value_or(kUnsharedBytes + engine::default_queue_memory(link));
+  const std::size_t shared = total - kUnsharedBytes;
+  const auto percent = [&](std::size_t share) { return shared / 100 * share; };
   const std::size_t threads = config.threads.value_or(
       link < kRateOfAThread / 2 ? 0 : std::min(std::ceil(link / kRateOfAThread), kThreadsMax));
   // A hand-over costs more than sealing a slow uplink's few trains while they are in the cache.
   const auto for_uplink = static_cast<std::size_t>(uplink / kRateOfAThread);
   // Its own blocks reach a subscriber only once a peer has them, and reading them again would cost a core.
-  const bool fast = total > kFastMemoryBytes;
+  const bool fast = shared > kFastMemoryBytes;
   // The API cannot add a thread later.
   const bool declares_a_link = std::max(config.uplink, config.downlink) > Rate{};
   return {.total_bytes = total,
@@ -43,9 +47,9 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
                             static_cast<std::size_t>(std::clamp(link.bytes_in(kSocketTime), 0x1p22, 0x1p28)),
                         .sealing_threads = config.threads ? threads : std::min(for_uplink, threads),
                         .opening_threads = (threads + 1) / 2,
-                        .queue_bytes = percent(1)},  // the rest is for the allocator and the program itself
-          .working_bytes = std::min(total / 5 * 3, static_cast<std::size_t>(link.bytes_in(
-                                                       threads > 0 ? kFastWorkingTime : kWorkingTime))),
+                        .queue_bytes = percent(1)},  // the rest is for the allocator and the connections
+          .working_bytes = std::min(shared / 5 * 3, static_cast<std::size_t>(link.bytes_in(
+                                                        threads > 0 ? kFastWorkingTime : kWorkingTime))),
           .threads = threads,
           .delivery_threads = config.threads || declares_a_link ? (threads + 3) / 4 : 1};
 }
@@ -54,7 +58,7 @@ Rate undeclared_link_max() {
   using engine::kUndeclaredLinkMax;
   const double quarter = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 4;
   return kUndeclaredLinkMax *
-         std::min(1.0, quarter / static_cast<double>(engine::default_memory_limit(kUndeclaredLinkMax)));
+         std::min(1.0, quarter / static_cast<double>(engine::default_queue_memory(kUndeclaredLinkMax)));
 }
 
 }  // namespace tallyrun::node

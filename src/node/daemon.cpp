@@ -197,6 +197,7 @@ void Daemon::after_poll(const engine::Output& output, Instant now) {
   for (const custody::Notice& notice : output.notices) log_.tell(notice, now);
   if (output.roster) follow_roster(now);
   follow_traffic(now);
+  purger_.watch(budget_.total_bytes, now);
   if (retiring_ && engine_->retired(now)) std::exchange(retiring_, std::nullopt)->set_value();
 }
 

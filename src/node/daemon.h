@@ -9,6 +9,7 @@
 #include "node/identity.h"
 #include "node/log.h"
 #include "node/loop.h"
+#include "node/purger.h"
 
 namespace tallyrun::node {
 
@@ -38,6 +39,7 @@ class Daemon {
 
   const Config config_;
   Budget budget_;
+  Purger purger_;
   engine::LinkSize uplink_{config_.uplink, undeclared_link_max()},
       downlink_{config_.downlink, undeclared_link_max()};
   Log& log_;

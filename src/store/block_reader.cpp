@@ -53,11 +53,21 @@ absl::Status BlockReader::load_entries(Lookup& lookup) {
 
 absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& entry, Cache cache) {
   const BlockCache::Key key{lookup.run->segment->number, entry.position};
-  if (cache != Cache::kBypass) {
+  const bool uses_cache = cache == Cache::kUse || cache == Cache::kFill;
+  if (std::optional<Record> cached = uses_cache ? cache_.get(key) : std::nullopt) return *std::move(cached);
+  // Large blocks take turns, and their room is made first, so that they are held nowhere but in the cache.
+  std::unique_lock turn{large_fill_mutex_, std::defer_lock};
+  if (cache == Cache::kFill && entry.length > kLargeBlockBytes) {
+    turn.lock();
     if (std::optional<Record> cached = cache_.get(key)) return *std::move(cached);
+    cache_.make_room(entry.length);
   }
-  const absl::Status opened = open_file(lookup);
-  absl::StatusOr<Record> record = opened.ok() ? lookup.file->read_record(entry) : opened;
+  absl::StatusOr<Record> record = [&]() -> absl::StatusOr<Record> {
+    TALLYRUN_TRY(open_file(lookup));
+    if (cache != Cache::kCheckOnly) return lookup.file->read_record(entry);
+    TALLYRUN_TRY(lookup.file->check_record(entry));
+    return Record{};
+  }();
   if (!record.ok()) return note_failed_read(record.status(), lookup, entry.begin, entry.end());
   if (lookup.has_refusals) catalog_.on_read(lookup, {entry.begin.offset, entry.end().offset});
   if (cache == Cache::kFill) cache_.put(key, *record);
@@ -105,7 +115,7 @@ Offset BlockReader::check(MemberId origin, Range range) {
   while (!range.empty()) {
     const Offset begin = range.begin = catalog_.first_intact(origin, range.begin);
     if (range.empty()) break;
-    walk(origin, &Place::offset, begin, Cache::kBypass, [&](const Entry& entry, Record) {
+    walk(origin, &Place::offset, begin, Cache::kCheckOnly, [&](const Entry& entry, Record) {
       range.begin = entry.end().offset;
       return !range.empty();
     }).IgnoreError();  // the catalog has been told

@@ -9,7 +9,8 @@ namespace tallyrun::store {
 
 class BlockReader {
  public:
-  enum class Cache { kUse, kFill, kBypass };
+  // With kCheckOnly, the records that are visited are empty.
+  enum class Cache { kUse, kFill, kBypass, kCheckOnly };
   using Visit = std::function<bool(const Entry&, Record)>;
 
   BlockReader(const Directory& directory, Catalog& catalog, BlockCache& cache)
@@ -36,6 +37,7 @@ class BlockReader {
   const Directory& directory_;
   Catalog& catalog_;
   BlockCache& cache_;
+  std::mutex large_fill_mutex_;
   std::mutex scrub_mutex_;
   std::pair<MemberId, Offset> scrubbed_{};
 };

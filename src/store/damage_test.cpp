@@ -139,6 +139,21 @@ TEST_F(Damaged, ScrubbingFindsWhatNobodyReads) {
   expect_whole(peer);
 }
 
+TEST_F(Damaged, ScrubbingFindsItAnywhereInALargeBlock) {
+  constexpr std::size_t kBytes = 5 << 19;
+  own.grow(1, kBytes);
+  ASSERT_OK(archive->append(own.blocks));
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  for (const std::size_t byte : {std::size_t{1000}, kBytes / 2, kBytes - 1}) {
+    scrub_both(*archive, SIZE_MAX);
+    EXPECT_EQ(archive->damage().size(), 0);
+    disk.flip_bit(segments("origin").back().path, 8 * byte);
+    for (int round = 0; round < 2; ++round) scrub_both(*archive, SIZE_MAX);
+    EXPECT_EQ(archive->damage().size(), 1);
+    mend_all();
+  }
+}
+
 TEST_F(Damaged, ALargeHoleIsMendedBackwardsInPieces) {
   save(own, 30);
   for (const auto& segment : segments("origin")) disk.lose_file(segment.path);

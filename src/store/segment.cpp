@@ -104,6 +104,21 @@ absl::StatusOr<Record> SegmentFile::read_record(const Entry& entry) const {
   return Record{std::move(block), header->hash};
 }
 
+absl::Status SegmentFile::check_record(const Entry& entry) const {
+  if (entry.length <= kLargeBlockBytes) return read_record(entry).status();
+  Bytes piece(kLargeBlockBytes);
+  TALLYRUN_TRY(file_->read(entry.position, {piece.data(), kRecordHeaderBytes}));
+  const std::optional<Header> header = parse_header(entry.position, piece);
+  std::uint32_t sum = 0;
+  for (std::size_t done = 0; done < entry.length; done += piece.size()) {
+    piece.resize(std::min<std::size_t>(piece.size(), entry.length - done));
+    TALLYRUN_TRY(file_->read(entry.position + kRecordHeaderBytes + done, piece));
+    sum = checksum(piece, sum);
+  }
+  const bool is_whole = header && header->offset == entry.begin.offset && header->block_checksum == sum;
+  return is_whole ? absl::OkStatus() : absl::DataLossError("a record fails its checksum");
+}
+
 absl::StatusOr<std::vector<Entry>> SegmentFile::read_entries(std::uint64_t position,
                                                              std::size_t count) const {
   std::vector<Entry> entries(count);

@@ -9,6 +9,8 @@
 namespace tallyrun::store {
 
 inline constexpr std::size_t kRecordHeaderBytes = 56;
+// A node has memory for many blocks of up to this size, but only for a few that are larger.
+inline constexpr std::size_t kLargeBlockBytes = 1 << 20;
 
 std::string segment_name(std::uint64_t number);
 std::optional<std::uint64_t> segment_number(std::string_view name);
@@ -60,6 +62,8 @@ class SegmentFile {
   absl::StatusOr<std::uint64_t> write_table(const Table& table) const;
 
   absl::StatusOr<Record> read_record(const Entry& entry) const;
+  // Fails as that would, but never holds much of the block.
+  absl::Status check_record(const Entry& entry) const;
   absl::StatusOr<std::vector<Entry>> read_entries(std::uint64_t position, std::size_t count) const;
   absl::StatusOr<Table> read_table(std::uint64_t file_size) const;
   // Every intact record within these positions, in order, also those behind damage.

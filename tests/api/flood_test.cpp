@@ -5,7 +5,6 @@
 #include <deque>
 #include <thread>
 
-#include "base/known_issue.h"
 #include "grpc/reflection/v1alpha/reflection.grpc.pb.h"
 #include "rpc/convert.h"
 #include "tallyrun/v1/operation.grpc.pb.h"
@@ -19,6 +18,7 @@ using testing::HasSubstr;
 
 constexpr std::string_view kSubscribe = "/tallyrun.v1.Delivery/Subscribe";
 constexpr std::string_view kSubmit = "/tallyrun.v1.Submission/Submit";
+constexpr std::string_view kFetch = "/tallyrun.v1.Delivery/Fetch";
 constexpr std::string_view kCheck = "/grpc.health.v1.Health/Check";
 constexpr std::size_t kLargest = 16 << 20, kFrameBytesMax = 256 << 10;
 // Announces a request of 16 MiB.
@@ -421,25 +421,51 @@ TEST_F(SlowClient, MayReadItsLargeResponsesOneAfterTheOther) {
   }));
 }
 
-using KnownIssue = Flood;
+// Each bound has room for one or two of the largest batches, and together they outgrow the least limit.
+TEST_F(Flood, ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit) {
+  constexpr std::size_t kMembers = 5, kSenders = 3, kRounds = 1;
+  start_network(kMembers, [](node::Config& config) { config.memory_bytes = node::kMemoryBytesMin; });
+  const auto save = [this](std::size_t index, std::uint64_t number) {
+    const v1::SubmitRequest request = signed_request(index, number, std::string(kLargest, 'x'));
+    while (!submit(index, request).ok()) std::this_thread::sleep_for(100ms);
+    // A repeat takes a way of its own through the engine.
+    submit(index, request).IgnoreError();
+  };
+  for (const std::uint64_t number : {1, 2}) save(0, number);
 
-// Each bound has room for two of the largest batches, and together they outgrow a small limit.
-TEST_F(KnownIssue, ClientsWhoFillEveryBoundAtOnceStayWithinTheMemoryLimit) {
-  constexpr long kLimit = 64'000'000;
-  start_network(1, [=](node::Config& config) { config.memory_bytes = kLimit; });
-  for (const char letter : {'x', 'y'}) ASSERT_TRUE(producer(0)->save(std::string(kLargest, letter)).ok());
-
-  // Those that stall are dropped after a while, so all come again until they have been there together.
-  EXPECTED_TO_FAIL(EXPECT_FALSE(eventually([&] {
-    std::deque<RawConnection> clients;
-    for (int count = 0; count < 2; ++count) {
-      subscribe(clients.emplace_back(api()));
-      read_until_a_large_response_begins(clients.back());
+  std::deque<RawConnection> idle;
+  for (int count = 0; count < 400; ++count) idle.emplace_back(api());
+  // Those that stall are dropped after a while, so they come again and again.
+  const std::jthread stallers{[this](const std::stop_token& stop) {
+    v1::FetchRequest fetch;
+    fetch.set_origin(index_of(member(0).id));
+    for (std::uint64_t round = 0; !stop.stop_requested(); ++round) {
+      std::deque<RawConnection> clients;
+      for (std::uint64_t count = 0; count < 2; ++count) {
+        fetch.set_sequence(1 + (round + count) % 2);
+        clients.emplace_back(api()).send(Frame::call(kFetch).bytes() +
+                                         Frame::only_request(fetch.SerializeAsString()).bytes());
+        clients.emplace_back(api()).send(Frame::call(kSubscribe).bytes() + Frame::only_request("").bytes());
+      }
       if (begin_largest_submit(clients.emplace_back(api()), 1))
         send_filler(clients.back(), 1, kLargest - kFrameBytesMax);
+      std::this_thread::sleep_for(300ms);
     }
-    return peak_memory() > kLimit;
-  })));
+  }};
+  std::vector<std::jthread> senders;
+  for (std::size_t sender = 0; sender < kMembers * kSenders; ++sender) {
+    senders.emplace_back([&save, sender] {
+      for (std::size_t round = 0; round < kRounds; ++round)
+        save(sender % kMembers, 3 + sender * kRounds + round);
+    });
+  }
+  client::Subscriber healthy{client(0), {}};
+  for (std::size_t read = 0; read < 2 + kMembers * kSenders * kRounds;) {
+    const std::size_t more = read_payloads(healthy, 1).size();
+    ASSERT_GT(more, 0U);
+    read += more;
+  }
+  expect_within_its_memory();
 }
 
 }  // namespace
