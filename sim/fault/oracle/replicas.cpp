@@ -87,6 +87,9 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
                         "no early trim", "{} begins the stream of {} at byte {}, without a floor", member,
                         told.origin, told.retained.begin);
     check_kept(member, told, end);
+    // A jump to the floor takes it further, as a block does.
+    if (told.retained.begin > known.synced && told.retained.empty())
+      record(member).synced_at[told.origin] = world_.timeline.now();
     if (known.begin != told.retained.begin) record(member).jumps_told.erase(told.origin);
   }
   // A run whose files were damaged under it still knows what the next will not.
