@@ -38,11 +38,8 @@ bool Subscriber::is_known() const {
 
 // A commit is confirmed once a majority would notice its loss. Only a false witness can hide it.
 bool Subscriber::is_forgotten(const Confirmation& commit) const {
-  using enum Oracle::Testimony;
-  if (world_.oracle.record(home()).has_lied) return true;
-  const Oracle::Testimony testimony = world_.oracle.testimony_of({home(), commit.began, commit.ended});
-  return world_.trace.limit(testimony == kFalse, "all who knew of a commit lied, or were rewound") ||
-         world_.trace.unjudged(testimony == kFalseOrLost, "a commit whose witnesses are false or lost");
+  return world_.oracle.record(home()).has_lied ||
+         world_.oracle.may_have_forgotten({home(), commit.began, commit.ended});
 }
 
 ledger::Position Subscriber::position(MemberId origin) const {

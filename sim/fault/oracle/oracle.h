@@ -45,12 +45,7 @@ class Oracle {
     MemberId member;
     Moment began, ended;
   };
-  enum class Testimony {
-    kTrue,         // the member knows of it, can be told, or can tell that nobody is left to say
-    kFalse,        // all who knew have lied, or were rewound
-    kFalseOrLost,  // some have, and the others cannot speak
-  };
-  Testimony testimony_of(const Deed& deed);
+  bool may_have_forgotten(const Deed& deed);
 
   // replicas.cpp: what members keep and drop, whoever the origin is.
 

@@ -20,6 +20,10 @@ bool was_rewound(const Record& record, Moment from, Moment until) {
   });
 }
 
+const ledger::Roster& roster_at(const Record& record, Moment moment) {
+  return *std::prev(record.rosters.upper_bound(moment))->second;
+}
+
 }  // namespace
 
 void Oracle::overhear(const Datagram& datagram, const multicast::ControlMessage& envelope) {
@@ -52,7 +56,7 @@ bool Oracle::lacks_witnesses(MemberId member) {
 // No lower than the counter that confirmed the deed, since a note is sent before it is heard.
 std::uint64_t Oracle::counter_of(const Deed& deed) {
   Record& own = record(deed.member);
-  const ledger::Roster& roster = *std::prev(own.rosters.upper_bound(deed.ended))->second;
+  const ledger::Roster& roster = roster_at(own, deed.ended);
   std::vector<std::uint64_t> counters;
   for (const ledger::Member& witness : roster.members) {
     const bool says_anything = witness.id == deed.member || !record(witness.id).is_truthful();
@@ -65,14 +69,14 @@ std::uint64_t Oracle::counter_of(const Deed& deed) {
   return counters[counters.size() / 2];
 }
 
-Oracle::Testimony Oracle::testimony_of(const Deed& deed) {
+bool Oracle::may_have_forgotten(const Deed& deed) {
   Record& own = record(deed.member);
   const Record::Lapse* lapse = find_lapse(own, deed.began, deed.ended);
-  if (lapse == nullptr) return Testimony::kTrue;
+  if (lapse == nullptr) return false;
   // Its own garbage may have replaced what they kept.
-  if (own.has_babbled) return Testimony::kFalse;
+  if (world_.trace.unjudged(own.has_babbled, "what a babbler's peers keep for it")) return true;
   const std::uint64_t counter = counter_of(deed);
-  bool is_false = own.vouched_for_at > lapse->at, is_lost = false;
+  std::size_t false_ones = own.vouched_for_at > lapse->at ? 1 : 0, lost_ones = 0;
   for (const Machine& machine : world_.machines) {
     const MemberId witness = machine.id();
     const Record::Counters& said = own.counters_synced[witness];
@@ -81,15 +85,19 @@ Oracle::Testimony Oracle::testimony_of(const Deed& deed) {
     });
     if (witness == deed.member || (knew == said.end() && record(witness).is_truthful())) continue;
     if (!record(witness).is_truthful() || was_rewound(record(witness), deed.began, knew->first)) {
-      is_false = true;
+      ++false_ones;
     } else if (can_speak(witness, deed, knew->first)) {
-      return Testimony::kTrue;
+      return false;
     } else {
-      is_lost = true;
+      ++lost_ones;
     }
   }
-  if (!is_false) return Testimony::kTrue;
-  return is_lost ? Testimony::kFalseOrLost : Testimony::kFalse;
+  // On an empty disk it knows that it has forgotten, and allows for under a third of false witnesses.
+  const bool is_misled =
+      lapse->back_to != Record::kNone || 3 * false_ones >= roster_at(own, deed.ended).members.size();
+  return world_.trace.limit(false_ones > 0 && lost_ones == 0,
+                            "all who knew of a commit lied, or were rewound") ||
+         world_.trace.limit(false_ones > 0 && is_misled, "all who knew of a commit were false or lost");
 }
 
 bool Oracle::can_speak(MemberId witness, const Deed& deed, Moment knew_at) {
