@@ -107,10 +107,11 @@ void Notes::update_headline(Instant now) {
       .final = service_.has_begun() && service_.state(now) == custody::State::kLeaving &&
                parts_.saver.idle() && parts_.handover.is_done(parts_.saver.saved().next_sequence)};
   if (next == headline_) return;
-  if (next.own != headline_.own || next.roster_version != headline_.roster_version) {
+  // Peers would keep an unsigned one in place of the last that counts, and a removal may turn out void.
+  const ledger::SigningKey* key = context_.signing_key();
+  if (key != nullptr && (next.own != headline_.own || next.roster_version != headline_.roster_version)) {
     attestation_ = {next.own.incarnation, next.own.counter, parts_.consumers.tags(), next.roster_version};
-    if (const ledger::SigningKey* key = context_.signing_key())
-      attestation_.signature = key->sign(attestation_.digest(context_.network, context_.self));
+    attestation_.signature = key->sign(attestation_.digest(context_.network, context_.self));
     for (auto& [peer, correspondent] : correspondents_) correspondent.is_attested = false;
   }
   headline_ = next;

@@ -53,6 +53,23 @@ class VoidRemoval : public testing::Test {
   ledger::Roster replacement = ledger::child_of(network.roster);
 };
 
+// A removed node has no key that counts. What its peers keep of it must stay what it has signed.
+TEST_F(VoidRemoval, DoesNotCostTheRemovedMemberItsWitnesses) {
+  ASSERT_EQ(network.commit(1, "ledger", {{{member_at(1), {2}}}}), absl::OkStatus());
+  network.isolate({2});
+  remove(/*closes=*/false);
+  ASSERT_TRUE(network[1].set_roster(network[2].roster(), network.now).ok());
+  network.run(1s);
+  network.kill(1);
+  network.node(1).slate.clear();
+  network.roster = std::make_shared<ledger::Roster>(replacement);
+  for (const std::size_t member : {0, 2}) replace_at(member);
+  network.heal();
+  network.start(1);
+  ASSERT_TRUE(network.run_until_serving(1));
+  EXPECT_EQ(network.resume(1, "ledger").status(), absl::OkStatus());
+}
+
 TEST_F(VoidRemoval, ThatClosedTheStreamIsUndoneForReadersToo) {
   remove(/*closes=*/true);
   network.run(2s);
