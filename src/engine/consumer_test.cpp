@@ -238,6 +238,26 @@ TEST_F(Consumer, HoldsWhatItsNodeHadAgreedToTrimOnADiskThatIsLost) {
   EXPECT_EQ(oldest_after_a_while(0, 0), 1);
 }
 
+// While it is down, the others release what it holds. It must not take that for older than its commit.
+TEST_F(Consumer, ThatWasInTimeAfterAWipeIsStillInTimeAfterACrash) {
+  begin(3);
+  network->save(1, 1, "a");
+  network->wipe(0);
+  network->start(0);
+  ASSERT_TRUE(network->run_until([&] { return network->state(0) == custody::State::kStarting; }));
+  network->kill(2);
+  absl::Status status;
+  do status = network->commit(0, "ledger", at({{1, 1}}));
+  while (absl::IsUnavailable(status));
+  ASSERT_EQ(status, absl::OkStatus());
+  network->kill(0);
+  network->start(2);
+  network->run(30s);
+  restart(0);
+  network->run(5s);
+  commit(0, at({{1, 1}}));
+}
+
 TEST_F(Consumer, IsNotHandedACursorThatAKillTakesBack) {
   begin(3);
   commit(1, at({{0, 2}}));

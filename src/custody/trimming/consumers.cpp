@@ -86,13 +86,13 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
 
 // A stream that is trimmed already, and that the commit does not name, is no news: its reader gets a fault.
 absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor& committed) const {
-  if (!releases_.is_known())
+  if (!releases_.can_hold())
     return absl::UnavailableError("too few voters have said how far the streams may be trimmed already");
   const auto found = memory_.latest().named.find(name);
   if (found == memory_.latest().named.end()) return absl::OkStatus();
   for (const MemberId origin : all_streams()) {
     const std::optional<ledger::Sequence> hold = hold_of(found->second, origin);
-    const ledger::Sequence safe_from = releases_.safe_from(origin);
+    const ledger::Sequence safe_from = releases_.holds_from(origin);
     if (!hold || *hold >= safe_from || found->second.in_doubt.contains(origin)) continue;
     if (!committed.positions.contains(origin) && *hold < context_.archive.extent(origin).begin.next_sequence)
       continue;
@@ -197,7 +197,7 @@ void Consumers::confirm(std::uint64_t counter, Instant now) {
   confirmed_ = counter;
   for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
     Change& change = unconfirmed_.front();
-    const bool waits = change.counter > counter || (change.holds && !releases_.is_known());
+    const bool waits = change.counter > counter || (change.holds && !releases_.can_hold());
     if (waits && now < change.deadline) return;
     change.on_done(
         change.counter <= counter

@@ -35,6 +35,10 @@ ledger::Sequence Releases::safe_from(MemberId origin) const {
   return std::max(own_bound(origin), sequence_in(memory_.latest().inherited.value(), origin));
 }
 
+ledger::Sequence Releases::holds_from(MemberId origin) const {
+  return std::max(safe_from(origin), sequence_in(memory_.stored().inherited.value(), origin));
+}
+
 void Releases::on_recovered(Instant now) {
   memory_.change(now).inherited.reset();
   follow_roster();
@@ -117,7 +121,7 @@ void Releases::inherit(Instant now) {
     if (bound > own_bound(origin)) inherited[origin] = bound;
   }
   if (is_known() && (words.empty() || inherited == memory_.latest().inherited)) return;
-  memory_.change(now + context_.periods.background()).inherited = std::move(inherited);
+  memory_.change(now).inherited = std::move(inherited);
 }
 
 }  // namespace tallyrun::custody

@@ -20,9 +20,9 @@ class Releases {
   void release(MemberId origin, ledger::Sequence next, Instant now);
   // As far as that is stored.
   ledger::Sequence released(MemberId origin) const;
-  // No floor lies beyond this, shown or not. Only while it `is_known`.
-  ledger::Sequence safe_from(MemberId origin) const;
-  bool is_known() const { return memory_.latest().inherited.has_value(); }
+  // No floor lies beyond this, shown or not, and no crash makes it rise. Only while it `can_hold`.
+  ledger::Sequence holds_from(MemberId origin) const;
+  bool can_hold() const { return is_known() && memory_.stored().inherited.has_value(); }
 
   // The disk was old or empty.
   void on_recovered(Instant now);
@@ -34,6 +34,8 @@ class Releases {
   void on_reply(MemberId voter, const ReleasesReply& reply, Instant now);
 
  private:
+  bool is_known() const { return memory_.latest().inherited.has_value(); }
+  ledger::Sequence safe_from(MemberId origin) const;
   ledger::Sequence own_bound(MemberId origin) const;
   bool is_curious() const;
   bool has_told_all(MemberId voter) const;
