@@ -65,6 +65,24 @@ TEST_F(ClosedAhead, ManyStretchesAndAHugeBlockComeOverALossyPathToTheOnlyMemberT
   for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).tip, end);
 }
 
+TEST_F(ClosedAhead, ArrivesOnceDisksThatWereFullHaveRoomAgain) {
+  network.start_all();
+  network.isolate({4});
+  const std::string payload(20'000, 'a');
+  network.save(4, 1, payload);
+  close_at(stream_at(4).tip);
+  network.run(2s);
+  for (const std::size_t member : kHonest)
+    network.node(member).disk.set_capacity(network.node(member).disk.used_bytes());
+  network.heal();
+  network.run(20s);
+  for (const std::size_t member : kHonest) {
+    ASSERT_EQ(stream_at(member).tip, ledger::Tip{});
+    network.node(member).disk.set_capacity(UINT64_MAX);
+  }
+  EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, {payload}));
+}
+
 TEST_F(ClosedAhead, NothingIsStoredThatDoesNotLeadToTheNamedBlock) {
   begin(24h);
   const History first = extend({}, {"pay m0"}), named = extend(first, {"b"});

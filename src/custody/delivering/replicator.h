@@ -67,7 +67,8 @@ class Replicator {
   const Gate& gate(MemberId origin) const { return at(origin).gate; }
   bool idle(MemberId origin) const { return at(origin).writes == 0; }
   // Whether the node is in a state to judge and store more of the stream.
-  bool could_take(MemberId origin) const { return at(origin).can_judge && !cannot_store(origin); }
+  bool could_take(MemberId origin) const { return can_judge(origin) && !cannot_store(origin); }
+  bool can_judge(MemberId origin) const { return at(origin).can_judge; }
   // Whether what comes next in the stream has been rejected or fenced off.
   bool stuck(MemberId origin) const { return at(origin).failures > 0; }
   // Its next block has come, and its origin has not said that it adopts that.

@@ -68,7 +68,8 @@ void Retrieval::begin_transfer(Instant now) {
   if (transfer_ || is_proving_) return;
   const auto due_at = [&](const auto& entry) {
     const auto& [origin, search] = entry;
-    const bool is_ready = replicator_.could_take(origin) && replicator_.taken(origin) == search.held;
+    // Also after a write has failed: only the next can show that the disk has room again.
+    const bool is_ready = replicator_.can_judge(origin) && replicator_.taken(origin) == search.held;
     return is_ready && !search.is_astray ? search.ask_at : kNever;
   };
   const auto next = std::ranges::min_element(searches_, {}, due_at);
