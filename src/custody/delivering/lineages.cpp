@@ -1,11 +1,45 @@
 #include "custody/delivering/lineages.h"
 
-#include "custody/delivering/verify.h"
+#include "ledger/block.h"
 
 namespace tallyrun::custody {
 namespace {
 
 constexpr std::uint64_t kStepBytes = 1 << 20;
+// Each try has another supplier. After so many, the node's copy may be of another history.
+constexpr int kFailuresMax = 8;
+
+// The block that ends `bytes`, if it is the one before `tip`. Its beginning is where a length and a header
+// fit. A payload or a liar can imitate those, so only a few places are worth hashing.
+std::optional<ledger::HashedBlock> last_block_in(const ledger::NetworkId& network, const Slice& bytes,
+                                                 const ledger::Tip& tip) {
+  constexpr int kPlacesMax = 16;
+  int places = 0;
+  for (std::size_t size = sizeof(ledger::Signature); size <= bytes.size() && places < kPlacesMax; ++size) {
+    const ByteView rest = bytes.view().last(size);
+    if (Reader{rest}.fixed<std::uint32_t>() != size) continue;
+    const std::optional<ledger::BlockHeader> header = ledger::parse_block_header(rest);
+    if (!header || header->height != tip.height || header->next_sequence() != tip.next_sequence) continue;
+    ++places;
+    absl::StatusOr<ledger::Block> block = ledger::parse_block(bytes.part(bytes.size() - size, size));
+    if (!block.ok()) continue;
+    ledger::HashedBlock hashed = ledger::hash_block(network, *std::move(block));
+    if (hashed.hash == tip.hash) return hashed;
+  }
+  return std::nullopt;
+}
+
+// The tips before the whole blocks that end at `tip`, the latest first.
+std::vector<ledger::Tip> walk_back(const ledger::NetworkId& network, Slice bytes, ledger::Tip tip) {
+  std::vector<ledger::Tip> tips;
+  while (const std::optional<ledger::HashedBlock> block = last_block_in(network, bytes, tip)) {
+    const ledger::BlockHeader& header = block->header;
+    tip = {tip.offset - block->bytes.size(), header.height - 1, header.first_sequence, header.previous};
+    tips.push_back(tip);
+    bytes = bytes.part(0, bytes.size() - block->bytes.size());
+  }
+  return tips;
+}
 
 }  // namespace
 
@@ -40,13 +74,13 @@ void Lineages::trace(MemberId origin, const ledger::Tip& from, const ledger::Tip
     if (running->second.named == named || running->second.is_checking) return;
     context_.carrier.cancel_refetch(origin, running->second.wanted);
   }
-  fetch(origin, traces_[origin] = {.named = named, .goal = goal, .marks = {from}}, kStepBytes, now);
+  fetch(origin, traces_[origin] = {.named = named, .from = from, .reached = goal}, kStepBytes, now);
 }
 
 void Lineages::fetch(MemberId origin, Trace& trace, std::uint64_t bytes, Instant now) {
-  const Offset begin = trace.marks.back().offset;
-  bytes = std::min({bytes, trace.goal.offset - begin, std::uint64_t{context_.settings.block_bytes_max()}});
-  trace.wanted = {begin, begin + bytes};
+  const Offset end = trace.reached.offset;
+  bytes = std::min({bytes, end - trace.from.offset, std::uint64_t{context_.settings.block_bytes_max()}});
+  trace.wanted = {end - bytes, end};
   context_.carrier.refetch(origin, trace.wanted, now);
 }
 
@@ -57,40 +91,30 @@ void Lineages::on_refetched(const streams::Extract& extract) {
   if (std::exchange(found->second.is_checking, true)) return;
   context_.run(
       Executor::kBulk,
-      [roster = context_.roster, extract, from = found->second.marks.back()] {
-        return walk(*roster, extract.origin, from, extract.bytes);
+      [network = context_.network, bytes = extract.bytes, tip = found->second.reached] {
+        return walk_back(network, bytes, tip);
       },
       std::bind_front(&Lineages::on_step, this, extract.origin));
 }
 
-// The signatures prove nothing, but without one a supplier cannot lead the trace astray.
-Lineages::Step Lineages::walk(const ledger::Roster& roster, MemberId origin, ledger::Tip from,
-                              const Slice& bytes) {
-  Step step;
-  for (const SignedBlock& block :
-       verify_run(roster.network, *roster.find_present_or_former(origin), whole_blocks_in(bytes))) {
-    if (!block.header.follows(from)) return {.strays = true};
-    step.tips.push_back(from = block.tip_after(from));
-  }
-  return step;
-}
-
-void Lineages::on_step(MemberId origin, const Step& step, Instant now) {
+void Lineages::on_step(MemberId origin, std::span<const ledger::Tip> tips, Instant now) {
   Trace& trace = traces_.at(origin);
   trace.is_checking = false;
-  if (step.strays) return void(traces_.erase(origin));
-  // Either the supplier lied, or the next block is longer than what was asked for.
-  if (step.tips.empty()) return fetch(origin, trace, 2 * trace.wanted.size(), now);
-
-  const ledger::Tip& reached = step.tips.back();
+  // Either the supplier lied, or the block is longer than what was asked for.
+  if (tips.empty()) {
+    if (++trace.failures == kFailuresMax) return void(traces_.erase(origin));
+    return fetch(origin, trace, 2 * trace.wanted.size(), now);
+  }
+  trace.failures = 0;
+  trace.reached = tips.back();
+  const bool has_arrived = !trace.reached.may_follow(trace.from);
   // The blocks that come first are proven one by one, in case those that wait do not reach the next mark.
-  trace.marks.insert(trace.marks.end(), trace.marks.size() == 1 ? step.tips.begin() : step.tips.end() - 1,
-                     step.tips.end());
-  if (trace.goal.may_follow(reached)) {
-    fetch(origin, trace, kStepBytes, now);
-  } else {
-    learn(origin, trace.named, trace.marks);
+  for (const ledger::Tip& tip : has_arrived ? tips : tips.last(1))
+    lineage_of(origin, trace.named).ancestors.emplace(tip.height, tip);
+  if (has_arrived) {
     traces_.erase(origin);
+  } else {
+    fetch(origin, trace, kStepBytes, now);
   }
   on_progress_(origin, now);
 }
@@ -104,7 +128,7 @@ void Lineages::tick() {
   std::erase_if(lineages_, [](const auto& entry) { return entry.second.ancestors.empty(); });
   std::erase_if(traces_, [&](const auto& entry) {
     const auto& [origin, trace] = entry;
-    const bool is_overtaken = !trace.is_checking && height_held(origin) > trace.marks.back().height;
+    const bool is_overtaken = !trace.is_checking && height_held(origin) >= trace.reached.height;
     if (is_overtaken) context_.carrier.cancel_refetch(origin, trace.wanted);
     return is_overtaken;
   });

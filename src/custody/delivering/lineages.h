@@ -1,8 +1,9 @@
 // Finds out which blocks lead to one that the governors have named by its hash.
 //
 // A stream is taken forwards, but a hash proves backwards. Often the blocks that wait to be taken reach as
-// far as the named one. If they do not, the stream is traced: read ahead of the node's copy without being
-// stored, leaving a mark every megabyte. Once the trace arrives, each mark is as good as the named block.
+// far as the named one. If they do not, the stream is traced: read backwards from the named block to the
+// node's copy without being stored, leaving a mark every megabyte. Each step is proven by the one before, so
+// no supplier can lead a trace astray, and each mark is as good as the named block.
 #pragma once
 
 #include <map>
@@ -22,7 +23,7 @@ class Lineages {
   const ledger::Digest* ancestor(const ledger::Tip& named, std::uint64_t height) const;
   // Takes the tips after the blocks of an unbroken chain. True if more of them are now known to be ancestors.
   bool learn(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain);
-  // From there to the nearest known ancestor, unless a trace of that stream is under way.
+  // From the nearest known ancestor back to there, unless a trace of that stream is under way.
   void trace(MemberId origin, const ledger::Tip& from, const ledger::Tip& named, Instant now);
   void on_refetched(const streams::Extract& extract);
   // Forgets what the node's copies have passed.
@@ -34,20 +35,15 @@ class Lineages {
     std::map<std::uint64_t, ledger::Tip> ancestors;  // by height
   };
   struct Trace {
-    ledger::Tip named, goal;
-    std::vector<ledger::Tip> marks;  // from where it began to where it is
-    Range wanted;
+    ledger::Tip named, from, reached;
+    Range wanted;      // which ends where it has `reached`
+    int failures = 0;  // in a row
     bool is_checking = false;
-  };
-  struct Step {
-    std::vector<ledger::Tip> tips;
-    bool strays = false;  // the origin has signed what was fetched, but on another chain
   };
 
   Lineage& lineage_of(MemberId origin, const ledger::Tip& named);
   void fetch(MemberId origin, Trace& trace, std::uint64_t bytes, Instant now);
-  static Step walk(const ledger::Roster& roster, MemberId origin, ledger::Tip from, const Slice& bytes);
-  void on_step(MemberId origin, const Step& step, Instant now);
+  void on_step(MemberId origin, std::span<const ledger::Tip> tips, Instant now);
 
   const Context& context_;
   const OnProgress on_progress_;
