@@ -210,6 +210,22 @@ void Faults::revoke(MemberId member) {
   spread_roster();
 }
 
+void Faults::rotate_key(MemberId member) {
+  note(member, "gets a new key", 0s);
+  world_.registry.rotate_key(member);
+  // Not as an action, which might come after the roster.
+  if (Machine& machine = world_.machine(member); machine.is_up())
+    machine.engine().add_key(world_.registry.keys_of(member).front(), machine.now());
+  spread_roster();
+}
+
+void Faults::retire_key(MemberId member) {
+  note(member, "has its oldest key retired", 0s);
+  world_.oracle.record(member).key_retired_at = world_.timeline.now();
+  world_.registry.retire_key(member, world_.chronicle.stream(member).tip());
+  spread_roster();
+}
+
 void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
   world_.oracle.record(member).has_waived = true;
   Machine& machine = world_.machine(member);

@@ -49,6 +49,9 @@ class Faults {
   // Gives the newest roster to some member, unless all can get it from each other.
   void spread_roster();
   void revoke(MemberId member);
+  void rotate_key(MemberId member);
+  // Its oldest, at the end of its stream.
+  void retire_key(MemberId member);
   void waive(MemberId member, const std::vector<MemberId>& absent);
 
   void later(Duration delay, std::function<void()> action);

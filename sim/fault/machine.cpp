@@ -141,7 +141,8 @@ void Machine::start() {
 }
 
 void Machine::follow(std::shared_ptr<const ledger::Roster> roster) {
-  world_.oracle.record(id_).rosters[world_.timeline.now()] = roster_ = std::move(roster);
+  roster_ = std::move(roster);
+  world_.oracle.on_roster(id_, roster_);
 }
 
 void Machine::stop() {

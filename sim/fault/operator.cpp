@@ -182,11 +182,13 @@ std::size_t Operator::count_holders(const Entry& entry) {
 // key.
 void Operator::name_block_if_stranded(const custody::StreamStatus& told) {
   const std::vector<Entry*>& chain = world_.chronicle.stream(told.origin).chain;
-  if (!told.invalid || world_.oracle.record(told.origin).has_lied || told.tip.height >= chain.size()) return;
+  if (world_.oracle.record(told.origin).has_lied || told.tip.height >= chain.size()) return;
   const Entry& next = *chain[told.tip.height];
   const std::shared_ptr<const ledger::Roster> roster = world_.registry.roster();
   const ledger::Member& origin = *roster->find_present_or_former(told.origin);
   const bool is_retired = !next.block.signed_by(origin.keys);
+  // Of a block beyond the retirement, the log tells.
+  if (!told.invalid && !(is_retired && next.height() > origin.retired_keys.back().last.height)) return;
   const auto vouches = [&](MemberId voter) {
     Machine& machine = world_.machine(voter);
     if (voter == told.origin && !is_retired) return true;

@@ -30,8 +30,8 @@ std::optional<std::uint64_t> Registry::revocation_of(MemberId member) const {
 }
 
 bool Registry::has_issued(const ledger::Roster& roster) const {
-  return std::ranges::any_of(
-      roster_->chain(), [&](const ledger::Roster* issued) { return issued == &roster || *issued == roster; });
+  const auto is_it = [&](const auto& issued) { return &*issued == &roster || *issued == roster; };
+  return std::ranges::any_of(roster_->chain(), is_it) || std::ranges::any_of(void_, is_it);
 }
 
 void Registry::admit(MemberId member) {
@@ -44,13 +44,29 @@ void Registry::mark_leaving(MemberId member, bool leaving) {
   amend(member, [&](ledger::Member& entry) { entry.leaving = leaving; });
 }
 
-void Registry::dismiss(MemberId member, std::optional<ledger::StreamEnd> end) {
+void Registry::dismiss(MemberId member, std::optional<ledger::StreamEnd> end) { issue(without(member, end)); }
+
+void Registry::close(MemberId former, const ledger::StreamEnd& end) {
+  amend(former, [&](ledger::Member& entry) { entry.end = end; });
+}
+
+std::shared_ptr<const ledger::Roster> Registry::withdraw_dismissal(MemberId member,
+                                                                   std::optional<ledger::StreamEnd> end) {
+  void_.push_back(complete(without(member, end)));
+  ledger::Roster replacement = ledger::child_of(roster_);
+  ++replacement.version;
+  replacement.replaces = {void_.back()->digest()};
+  issue(std::move(replacement));
+  return void_.back();
+}
+
+ledger::Roster Registry::without(MemberId member, std::optional<ledger::StreamEnd> end) const {
   ledger::Roster roster = ledger::child_of(roster_);
   roster.former_members.push_back(*roster.find(member));
   std::erase(roster.members, roster.former_members.back());
   roster.former_members.back().leaving = false;
   roster.former_members.back().end = end;
-  issue(std::move(roster));
+  return roster;
 }
 
 void Registry::rotate_key(MemberId member) {
@@ -116,11 +132,11 @@ ledger::Member Registry::enrol(MemberId member) {
   return entry;
 }
 
-void Registry::issue(ledger::Roster roster) {
+std::shared_ptr<const ledger::Roster> Registry::complete(ledger::Roster roster) const {
   roster.fit_voters();
   roster.sign(governor_key_);
   TALLYRUN_CHECK(ledger::check_step(roster).ok());
-  roster_ = std::make_shared<const ledger::Roster>(std::move(roster));
+  return std::make_shared<const ledger::Roster>(std::move(roster));
 }
 
 }  // namespace tallyrun::sim::fault

@@ -34,6 +34,10 @@ class Registry {
   void mark_leaving(MemberId member, bool leaving);
   // With an end, its stream is closed there.
   void dismiss(MemberId member, std::optional<ledger::StreamEnd> end = {});
+  void close(MemberId former, const ledger::StreamEnd& end);
+  // The new roster changes nothing, but replaces the one that is returned, which is fully signed too.
+  std::shared_ptr<const ledger::Roster> withdraw_dismissal(MemberId member,
+                                                           std::optional<ledger::StreamEnd> end);
   void rotate_key(MemberId member);
   // The oldest, of a member that has several.
   void retire_key(MemberId member, const ledger::Tip& last);
@@ -46,7 +50,9 @@ class Registry {
   ledger::SigningKey draw_key();
   ledger::Member enrol(MemberId member);
   void amend(MemberId member, const std::function<void(ledger::Member&)>& change);
-  void issue(ledger::Roster roster);
+  ledger::Roster without(MemberId member, std::optional<ledger::StreamEnd> end) const;
+  std::shared_ptr<const ledger::Roster> complete(ledger::Roster roster) const;
+  void issue(ledger::Roster roster) { roster_ = complete(std::move(roster)); }
 
   Dice dice_;
   ledger::SigningKey governor_key_;
@@ -54,6 +60,7 @@ class Registry {
   std::map<MemberId, std::vector<ledger::SigningKey>> keys_;
   std::map<MemberId, ledger::SigningKey> retired_keys_;  // the last of each
   std::shared_ptr<const ledger::Roster> roster_;
+  std::vector<std::shared_ptr<const ledger::Roster>> void_;
 };
 
 }  // namespace tallyrun::sim::fault

@@ -1,7 +1,6 @@
 #include "sim/fault/storm.h"
 
 #include "sim/fault/adversary/conspiracy.h"
-#include "sim/fault/oracle/progress.h"
 
 namespace tallyrun::sim::fault {
 
@@ -13,20 +12,35 @@ Storm::Storm(World& world, Faults& faults)
     double share;  // of the plain seeds that have it
   };
   constexpr auto kKinds = std::to_array<Kind>({
-      {&Storm::kill, kProcessFaults, 0.4},        {&Storm::stop, kProcessFaults, 0.3},
-      {&Storm::move, kProcessFaults, 0.15},       {&Storm::cut_power, kProcessFaults, 0.4},
-      {&Storm::pause, kProcessFaults, 0.3},       {&Storm::crash_in_a_write, kProcessFaults, 0.4},
-      {&Storm::black_out, kProcessFaults, 0.1},   {&Storm::kill_for_good, kProcessFaults, 0.15},
-      {&Storm::wipe, kDiskFaults, 0.3},           {&Storm::rewind, kDiskFaults, 0.3},
-      {&Storm::damage, kDiskFaults, 0.25},        {&Storm::rewind_out_of_sight, kDiskFaults, 0.2},
-      {&Storm::fill, kDiskFaults, 0.15},          {&Storm::fill_most_replicas, kDiskFaults, 0.02},
-      {&Storm::fail_syncs, kDiskFaults, 0.15},    {&Storm::fail_reads, kDiskFaults, 0.25},
-      {&Storm::cut, kNetworkFaults, 0.3},         {&Storm::partition, kNetworkFaults, 0.3},
-      {&Storm::flap, kNetworkFaults, 0.15},       {&Storm::change_roster, kRosterChanges, 0.15},
-      {&Storm::leave, kRosterChanges, 0.1},       {&Storm::revoke, kRosterChanges, 0.05},
-      {&Storm::retire_key, kRosterChanges, 0.05}, {&Storm::waive_rashly, kProcessFaults, 0.05},
-      {&Storm::corrupt, kHostility, 0.25},        {&Storm::corrupt_several, kHostility, 0.3},
+      {&Storm::kill, kProcessFaults, 0.4},
+      {&Storm::stop, kProcessFaults, 0.3},
+      {&Storm::move, kProcessFaults, 0.15},
+      {&Storm::cut_power, kProcessFaults, 0.4},
+      {&Storm::pause, kProcessFaults, 0.3},
+      {&Storm::crash_in_a_write, kProcessFaults, 0.4},
+      {&Storm::black_out, kProcessFaults, 0.1},
+      {&Storm::kill_for_good, kProcessFaults, 0.15},
+      {&Storm::wipe, kDiskFaults, 0.3},
+      {&Storm::rewind, kDiskFaults, 0.3},
+      {&Storm::damage, kDiskFaults, 0.25},
+      {&Storm::rewind_out_of_sight, kDiskFaults, 0.2},
+      {&Storm::fill, kDiskFaults, 0.15},
+      {&Storm::fill_most_replicas, kDiskFaults, 0.02},
+      {&Storm::fail_syncs, kDiskFaults, 0.15},
+      {&Storm::fail_reads, kDiskFaults, 0.25},
+      {&Storm::cut, kNetworkFaults, 0.3},
+      {&Storm::partition, kNetworkFaults, 0.3},
+      {&Storm::flap, kNetworkFaults, 0.15},
+      {&Storm::change_roster, kRosterChanges, 0.15},
+      {&Storm::leave, kRosterChanges, 0.1},
+      {&Storm::revoke, kRosterChanges, 0.05},
+      {&Storm::retire_key, kRosterChanges, 0.05},
+      {&Storm::waive_rashly, kProcessFaults, 0.05},
+      {&Storm::corrupt, kHostility, 0.25},
+      {&Storm::corrupt_several, kHostility, 0.3},
       {&Storm::ambush, kHostility, 0.1},
+      {&Storm::expel, kRosterChanges, 0.07},
+      {&Storm::remove_in_vain, kRosterChanges, 0.07},
   });
   const Profile& profile = world.setup.profile;
   std::vector<Strike> strikes;
@@ -155,98 +169,6 @@ void Storm::partition(MemberId member) {
 void Storm::flap(MemberId member) {
   const MemberId other = anybody();
   if (other != member) faults_.flap(member, other, length());
-}
-
-bool Storm::admit() {
-  const auto newcomer = std::ranges::find(world_.machines, 0U, &Machine::run);
-  if (newcomer == world_.machines.end()) return false;
-  world_.trace.say(Detail::kFaults, "*** {} joins", newcomer->id());
-  world_.trace.count("roster: a member joins");
-  world_.registry.admit(newcomer->id());
-  world_.oracle.record(newcomer->id()).joined_at = world_.timeline.now();
-  world_.open(newcomer->id());
-  faults_.spread_roster();
-  return true;
-}
-
-void Storm::change_roster(MemberId member) {
-  const std::uint64_t change = dice_.below(3);
-  if (change == 0 && admit()) return;
-  if (change == 1 && can_bear(world_, {}, {member})) {
-    world_.trace.say(Detail::kFaults, "*** {} is dismissed", member);
-    world_.trace.count("roster: a member leaves");
-    world_.registry.dismiss(member);
-  } else {
-    rotate_key(member);
-  }
-  faults_.spread_roster();
-}
-
-void Storm::rotate_key(MemberId member) {
-  world_.trace.say(Detail::kFaults, "*** {} gets a new key", member);
-  world_.trace.count("roster: a key is replaced");
-  world_.registry.rotate_key(member);
-  // Not as an action, which might come after the roster.
-  if (Machine& machine = world_.machine(member); machine.is_up())
-    machine.engine().add_key(world_.registry.keys_of(member).front(), machine.now());
-}
-
-// A planned removal, often while another member is away, so that majorities depend on the leaver.
-void Storm::leave(MemberId member) {
-  if (world_.registry.roster()->find(member)->leaving || !can_bear(world_, {}, {member})) return;
-  if (const MemberId other = anybody(); other != member && dice_.chance(0.5))
-    faults_.partition({other}, dice_.spread(1s, 5s));
-  world_.trace.say(Detail::kFaults, "*** {} is to leave", member);
-  world_.oracle.record(member).was_leaving = true;
-  world_.registry.mark_leaving(member, true);
-  faults_.spread_roster();
-  release(member, world_.timeline.now() + 10s);
-}
-
-// As `roster release` does. If that cannot be done in time, the member stays.
-void Storm::release(MemberId member, Moment deadline) {
-  if (!world_.registry.is_member(member) || !world_.registry.roster()->find(member)->leaving) return;
-  const MemberId asked = anybody();
-  const custody::Status status =
-      world_.machine(asked).is_up() ? world_.machine(asked).status().custody : custody::Status{};
-  const custody::StreamStatus told = stream_in(status, member);
-  const bool is_handed_over = asked != member && status.state == custody::State::kServing &&
-                              told.handed_over && status.roster_version == world_.registry.roster()->version;
-  const bool is_trusted = !world_.oracle.record(member).hostile && !world_.oracle.record(asked).hostile;
-  if (is_handed_over && is_trusted && can_bear(world_, {}, {member})) {
-    world_.trace.say(Detail::kFaults, "*** {} is released", member);
-    world_.trace.count("roster: a member is released");
-    world_.oracle.on_released(member, told.tip);
-    world_.registry.dismiss(member, ledger::StreamEnd{told.tip});
-  } else if (world_.timeline.now() < deadline) {
-    return faults_.later(dice_.spread(50ms, 1s), [=, this] { release(member, deadline); });
-  } else {
-    world_.trace.say(Detail::kFaults, "*** {} stays after all", member);
-    world_.registry.mark_leaving(member, false);
-  }
-  faults_.spread_roster();
-}
-
-void Storm::revoke(MemberId member) {
-  if (!world_.registry.revocation_of(member)) faults_.revoke(member);
-}
-
-// As the guide says: first a new key, and once the member has used that for a while, the end of the old one.
-void Storm::retire_key(MemberId member) {
-  rotate_key(member);
-  faults_.spread_roster();
-  faults_.later(dice_.spread(2s, 8s), [this, member, version = world_.registry.roster()->version] {
-    const auto has_it = [&](MemberId other) { return world_.machine(other).roster()->version >= version; };
-    const Record& record = world_.oracle.record(member);
-    if (!world_.registry.is_member(member) || !std::ranges::all_of(world_.members(), has_it) ||
-        record.hostile || record.state != custody::State::kServing || !world_.machine(member).is_up())
-      return;
-    world_.trace.say(Detail::kFaults, "*** {} has its oldest key retired", member);
-    world_.trace.count("roster: a key is retired");
-    world_.oracle.record(member).key_retired_at = world_.timeline.now();
-    world_.registry.retire_key(member, world_.chronicle.stream(member).tip());
-    faults_.spread_roster();
-  });
 }
 
 void Storm::waive_rashly(MemberId) {

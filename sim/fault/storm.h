@@ -16,8 +16,6 @@ class Storm {
   Duration length();
   Disks disks();
   MemberId anybody();
-  // False if all have joined.
-  bool admit();
 
   void kill(MemberId member) { faults_.kill(member, length()); }
   void stop(MemberId member) { faults_.stop(member, length()); }
@@ -39,16 +37,24 @@ class Storm {
   void cut(MemberId member);
   void partition(MemberId member);
   void flap(MemberId member);
-  void change_roster(MemberId member);
-  void rotate_key(MemberId member);
-  void leave(MemberId member);
-  void release(MemberId member, Moment deadline);
-  void revoke(MemberId member);
-  void retire_key(MemberId member);
   void waive_rashly(MemberId member);
   void corrupt(MemberId member);
   void corrupt_several(MemberId member);
   void ambush(MemberId member);
+
+  // storm_rosters.cpp
+
+  // False if all have joined.
+  bool admit();
+  void change_roster(MemberId member);
+  void dismiss(MemberId member);
+  void expel(MemberId member);
+  void close(MemberId former, Moment deadline);
+  void remove_in_vain(MemberId member);
+  void leave(MemberId member);
+  void release(MemberId member, Moment deadline);
+  void revoke(MemberId member);
+  void retire_key(MemberId member);
 
   World& world_;
   Faults& faults_;

@@ -31,6 +31,7 @@ class Story {
         dice_.chance(0.85) ? endure_conspiracy() : endure_theft();
         break;
       default:
+        if (dice_.chance(0.3)) endure_retired_key();
         break;
     }
     audit();
@@ -210,6 +211,26 @@ class Story {
     if (const std::vector<MemberId> honest = world_.running(); dice_.chance(0.5))
       faults_.wipe(dice_.pick(honest), Disks::kReplicas, 100ms);
     settle("progress despite a thief");
+    world_.saboteur.reform();
+  }
+
+  // Liars have a key that was retired, an honest member's or one of their own. Some members must fetch the
+  // blocks that it once signed.
+  void endure_retired_key() {
+    const std::vector<MemberId> liars = recruit(world_, dice_), members = world_.running();
+    if (liars.empty() || !is_unscathed()) return;
+    const MemberId owner = dice_.pick(dice_.chance(0.4) ? liars : members);
+    if (world_.oracle.record(owner).hostile) return;
+    world_.trace.count("ordeal: a retired key");
+    faults_.rotate_key(owner);
+    settle("progress under a new key");
+    faults_.retire_key(owner);
+    settle("progress after a key's retirement");
+    for (const MemberId liar : liars) world_.saboteur.corrupt(liar, Vice::kUsesRetiredKeys, 1);
+    for (int victims = 0; victims < 2; ++victims)
+      faults_.wipe(dice_.pick(members), static_cast<Disks>(dice_.below(3)), 100ms);
+    world_.run_for(200ms);
+    settle("progress despite a retired key");
     world_.saboteur.reform();
   }
 

@@ -27,8 +27,7 @@ MemberId Subscriber::home() const { return machine_.id(); }
 
 bool Subscriber::pins(const Entry& entry) const {
   if (!first_hold_ || entry.block.batches.empty()) return false;
-  const auto furthest = furthest_committed_.find(entry.origin());
-  if (furthest != furthest_committed_.end() && furthest->second >= entry.tip.next_sequence) return false;
+  if (holds_.contains(entry.origin()) && holds_.at(entry.origin()) >= entry.tip.next_sequence) return false;
   return !is_forgotten(*first_hold_);
 }
 
@@ -61,7 +60,19 @@ void Subscriber::connect_soon() {
 void Subscriber::connect(Instant now) {
   if (resuming_) return;
   subscription_.reset();
+  if (kind_ == Kind::kNamed && !commit_due_ && dice_.chance(0.1)) back_up_or_restore();
   kind_ == Kind::kNamed && !commit_due_ && dice_.chance(0.7) ? resume(now) : subscribe(now);
+}
+
+// A ledger that is put back wants all since its backup to be held again.
+void Subscriber::back_up_or_restore() {
+  if (dice_.chance(0.5)) {
+    backup_ = cursor_;
+    return;
+  }
+  world_.trace.count("subscriber: goes back");
+  cursor_ = backup_;
+  must_commit_ = true;
 }
 
 void Subscriber::subscribe(Instant now) {
@@ -156,37 +167,50 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   const ledger::Position at = cursor_.of(fault.origin);
   const Record& own = world_.oracle.record(home());
   if (is_beyond_promises(fault.origin)) return true;
+  const std::optional<ledger::StreamEnd>& end =
+      machine_.engine().roster()->find_present_or_former(fault.origin)->end;
   switch (fault.kind) {
     case Kind::kTrimmed:
       return at.next < stream.first_untrimmed();
     case Kind::kOtherHistory:
-      return is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip));
+      return is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip)) ||
+             (end && is_astray(at, world_.chronicle.find_block(end->tip)));
     case Kind::kForked:
       return stream.may_fork() || (!world_.registry.is_member(home()) && stream.has_branches());
     case Kind::kDamaged:
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kIncomplete:
-      return told_of(fault.origin).incomplete && !world_.registry.is_member(fault.origin);
+      return end && is_astray(ledger::Position::at(end->tip),
+                              world_.chronicle.find_block(told_of(fault.origin).tip));
     case Kind::kDisputed:
-      return told_of(fault.origin).disputed &&
-             !machine_.roster()->find_present_or_former(fault.origin)->retired_keys.empty();
+      return world_.registry.retired_key_of(fault.origin) != nullptr &&
+             (stream.has_branches() || stream.has_stray_seal);
     case Kind::kInvalid:
       break;
   }
-  const auto is_next_and_unproven = [&](const Entry& entry) {
-    return entry.height() == told_of(fault.origin).tip.height + 1 && may_lack_proof(entry);
+  const bool cannot_store = own.disturbed_until >= world_.timeline.now() - own.lease_max;
+  const auto is_next = [&](const auto& is_so) {
+    return std::ranges::any_of(
+        stream.entries, [&, height = told_of(fault.origin).tip.height + 1](const Entry& entry) {
+          return (entry.height() == height || (entry.height() > height && cannot_store)) && is_so(entry);
+        });
+  };
+  const auto is_revoked = [&](const Entry& entry) {
+    return world_.registry.revocation_of(fault.origin) &&
+           std::ranges::count(entry.block.batches, Registry::kSecondProducer, &ledger::Batch::producer) > 0;
+  };
+  const auto is_retired = [&](const Entry& entry) {
+    return !entry.block.signed_by(machine_.roster()->keys_of(fault.origin)) && may_lack_vouchers(entry);
   };
   return world_.oracle.record(fault.origin).has_lied ||
-         world_.trace.limit(std::ranges::any_of(stream.entries, is_next_and_unproven),
-                            "too few could vouch for a block under a retired key") ||
-         world_.trace.unjudged(world_.registry.revocation_of(fault.origin).has_value(),
-                               "why a revoked producer's block is held up");
+         world_.trace.limit(is_next(is_retired), "too few could vouch for a block under a retired key") ||
+         world_.trace.limit(is_next([&](const Entry& it) { return is_revoked(it) && may_lack_vouchers(it); }),
+                            "too few could vouch for a revoked producer's block");
 }
 
-// A retired key has signed it, and at some time of late too few voters were there to vouch for it.
-bool Subscriber::may_lack_proof(const Entry& entry) const {
+// At some time of late too few voters were there to vouch for it.
+bool Subscriber::may_lack_vouchers(const Entry& entry) const {
   const ledger::Roster& roster = *machine_.roster();
-  if (entry.block.signed_by(roster.keys_of(entry.origin()))) return false;
   // After a verdict, a node waits for up to a lease before it appeals again, which takes another.
   const Moment now = world_.timeline.now(), since = now - 3 * world_.oracle.record(home()).lease_max;
   const auto is_there = [&](MemberId member) {
@@ -240,21 +264,46 @@ void Subscriber::commit(Instant now) {
   for (const auto& [origin, position] : cursor.positions) {
     possible_[origin].insert(position.next);
     furthest_committed_[origin] = std::max(furthest_committed_[origin], position.next);
+    holds_[origin] = std::max(holds_[origin], position.next);
+    world_.trace.say(Detail::kBatches, "{} is to commit {} at {}", home(), origin, position.next);
   }
   last_sent_at_ = world_.timeline.now();
   const auto on_done = [this, cursor, is_whole, read = cursor_, run = machine_.run(),
                         began = last_sent_at_](const absl::Status& status) {
     if (!machine_.is_up() || machine_.run() != run) return;
-    const bool is_stored = status.ok() || world_.trace.limit(absl::IsOutOfRange(status),
-                                                             "a hold came too late, and was told so");
+    world_.trace.say(Detail::kBatches, "{} says of the commit: {}", home(), status.ToString());
+    const bool is_late = absl::IsOutOfRange(status), is_stored = status.ok() || is_late;
+    world_.trace.expect(
+        !is_late || world_.trace.limit(may_come_late(read), "a hold came too late, and was told so"),
+        "an error is true", "{} says {}", home(), status.ToString());
     commit_due_ = !is_stored || cursor_ != read;
     if (commit_due_) machine_.enter(500ms, [this](Instant later) { commit(later); });
     if (!is_stored) return;
     on_confirmed(cursor, began);
-    if (status.ok() && is_whole && !first_hold_) first_hold_ = last_commit_;
+    if (status.ok() && is_whole) on_held(cursor);
     must_commit_ = must_commit_ && commit_due_;
   };
   machine_.engine().commit(kName, cursor, on_done, now);
+}
+
+// Some block that the cursor needs was not held already, and could have been put to the voters.
+bool Subscriber::may_come_late(const ledger::Cursor& cursor) const {
+  if (world_.oracle.record(home()).may_doubt_cursors() || world_.oracle.record(home()).has_lied) return true;
+  const Moment ripe = world_.timeline.now() - scaled(world_.setup.retention, 0.99);
+  return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
+    const bool may_hurry = world_.oracle.record(origin.id()).hostile;
+    return std::ranges::any_of(world_.chronicle.stream(origin.id()).entries, [&](const Entry& entry) {
+      return entry.tip.next_sequence > cursor.of(origin.id()).next &&
+             (entry.trimmed || ((may_hurry || entry.sealed_at <= ripe) && !pins(entry)));
+    });
+  });
+}
+
+void Subscriber::on_held(const ledger::Cursor& cursor) {
+  bool is_more = !first_hold_;
+  for (const auto& [origin, position] : cursor.positions)
+    is_more |= std::exchange(holds_[origin], position.next) > position.next;
+  if (is_more) first_hold_ = last_commit_;
 }
 
 void Subscriber::on_confirmed(const ledger::Cursor& cursor, Moment began) {

@@ -39,10 +39,11 @@ class Subscriber {
   bool is_forgotten(const Confirmation& commit) const;
   bool is_beyond_promises(MemberId origin) const;
   bool is_true(const custody::StreamFault& fault) const;
-  bool may_lack_proof(const Entry& entry) const;
+  bool may_lack_vouchers(const Entry& entry) const;
   custody::StreamStatus told_of(MemberId origin) const;
   void connect_soon();
   void connect(Instant now);
+  void back_up_or_restore();
   void subscribe(Instant now);
   void resume(Instant now);
   void on_resumed(const absl::StatusOr<ledger::Cursor>& kept);
@@ -50,6 +51,8 @@ class Subscriber {
   void take(const custody::Run& run);
   void on_fault(const custody::StreamFault& fault);
   void commit(Instant now);
+  bool may_come_late(const ledger::Cursor& cursor) const;
+  void on_held(const ledger::Cursor& cursor);
   void on_confirmed(const ledger::Cursor& cursor, Moment began);
 
   World& world_;
@@ -61,7 +64,9 @@ class Subscriber {
   ledger::Cursor cursor_;
 
   // Of a named one.
-  std::optional<Confirmation> first_hold_;  // of a commit that left nothing to be trimmed under it
+  ledger::Cursor backup_;
+  std::map<MemberId, ledger::Sequence> holds_;  // from where each stream must be kept
+  std::optional<Confirmation> first_hold_;      // of the first commit that held as much, and was not too late
   std::optional<Confirmation> last_commit_;
   Moment last_sent_at_{};
   ledger::Cursor confirmed_;

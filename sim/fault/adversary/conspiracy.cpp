@@ -19,10 +19,13 @@ bool can_bear(World& world, const std::set<MemberId>& liars, const std::set<Memb
   if (count(newest.members, lies) + count(newest.former_members, lies) == 0) return true;
   const std::ptrdiff_t hostile = count(newest.members, is_hostile) + count(newest.former_members, is_hostile);
   std::uint64_t oldest = newest.version;
-  for (const MemberId member : world.members())
-    oldest = std::min(oldest, world.machine(member).roster()->version);
+  std::vector<const ledger::Roster*> rosters = newest.chain();
+  for (const MemberId member : world.members()) {
+    rosters.push_back(world.machine(member).roster().get());  // which may be void
+    oldest = std::min(oldest, rosters.back()->version);
+  }
   return 3 * hostile < std::ssize(newest.members) - std::ssize(gone) &&
-         std::ranges::all_of(newest.chain(), [&](const ledger::Roster* roster) {
+         std::ranges::all_of(rosters, [&](const ledger::Roster* roster) {
            return roster->version < oldest ||
                   std::cmp_less(count(roster->members, is_hostile), roster->weak_quorum());
          });
@@ -42,7 +45,7 @@ std::vector<MemberId> recruit(World& world, Dice& dice) {
 
 void conspire(World& world, const std::vector<MemberId>& members, Dice& dice) {
   // With the part of all conspiracies that have each.
-  constexpr std::array<std::pair<Vice, double>, 17> kVices{{
+  constexpr std::array<std::pair<Vice, double>, 18> kVices{{
       {Vice::kLies, 0.6},
       {Vice::kInvents, 0.3},
       {Vice::kForgesBlocks, 0.35},
@@ -53,6 +56,7 @@ void conspire(World& world, const std::vector<MemberId>& members, Dice& dice) {
       {Vice::kVouches, 0.1},
       {Vice::kForgesFloors, 0.35},
       {Vice::kForgesRosters, 0.1},
+      {Vice::kUsesRetiredKeys, 0.3},
       {Vice::kRepairsUnasked, 0.1},
       {Vice::kHoards, 0.05},
       {Vice::kAlters, 0.05},

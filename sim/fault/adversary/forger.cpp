@@ -32,7 +32,17 @@ void Forger::split(MemberId origin, Manner manner) {
   splits_.try_emplace(origin, split);
 }
 
+void Forger::rewrite_under_retired_keys() {
+  for (const MemberId origin : world_.members()) {
+    const ledger::SigningKey* key = stolen_key_of(origin);
+    if (key == nullptr) continue;
+    const std::uint64_t height = dice_.between(1, world_.chronicle.stream(origin).chain.size() + 1);
+    splits_.try_emplace(origin, Split{.height = height, .retired_key = *key});
+  }
+}
+
 std::size_t Forger::side_of(MemberId origin, MemberId victim) const {
+  if (is_rewritten(origin)) return 1;
   const auto split = splits_.find(origin);
   return split == splits_.end() ? 0 : index_of(victim) % split->second.sides;
 }
@@ -75,7 +85,7 @@ void Forger::enter(const ledger::HashedBlock& forged, const Entry& model) {
   }
   twin->sealed_at = model.sealed_at;
   twin->roster = model.roster;
-  twin->synced_by.insert(model.origin());
+  if (!is_rewritten(model.origin())) twin->synced_by.insert(model.origin());
   twin->is_signed = forged.signed_by(world_.registry.roster()->keys_of(model.origin()));
   twin->may_be_held = twin->may_be_shown = twin->is_signed;
 }
@@ -123,12 +133,13 @@ ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before,
     batch.payload = Slice::adopt(std::move(payload));
     hashed.push_back(hash(origin, batch, signs));
   }
-  ledger::HashedBlock block = ledger::seal_block(author, before, hashed, key_of(origin), terms);
+  const ledger::SigningKey& key = is_rewritten(origin) ? *splits_.at(origin).retired_key : key_of(origin);
+  ledger::HashedBlock block = ledger::seal_block(author, before, hashed, key, terms);
   if (batches.empty() || block.bytes.size() == entry.block.bytes.size()) return block;
   const std::size_t room = entry.block.bytes.size() + batches.back().payload.size();
   batches.back().payload = Slice::adopt(dice_.bytes(room - std::min(room, block.bytes.size())));
   hashed.back() = hash(origin, batches.back(), signs);
-  return ledger::seal_block(author, before, hashed, key_of(origin), terms);
+  return ledger::seal_block(author, before, hashed, key, terms);
 }
 
 ledger::HashedBatch Forger::hash(MemberId origin, const ledger::Batch& batch, bool sign) {

@@ -25,6 +25,14 @@ class Forger {
     kRevokedProducer,  // signs every batch, under the last roster that allowed it
   };
   void split(MemberId origin, Manner manner);
+  // Gives each stream whose retired key can be stolen another history, from any block on, under that key.
+  void rewrite_under_retired_keys();
+  bool is_rewritten(MemberId origin) const {
+    return splits_.contains(origin) && splits_.at(origin).retired_key;
+  }
+  ledger::Seal seal_in_place_of(const Entry& entry, MemberId victim) {
+    return version_of(entry, side_of(entry.origin(), victim)).block.seal();
+  }
   // Replaces bytes of the origin's stream with those of the history that the victim is to have.
   void substitute(MemberId origin, MemberId victim, Offset offset, MutableByteView bytes);
 
@@ -55,7 +63,8 @@ class Forger {
     double unsigned_share = 0;
     std::uint64_t end = UINT64_MAX;  // the height at which every side has the true blocks again
     bool differs_only_in_signatures = false;
-    std::optional<std::uint64_t> frozen_roster;  // the version that every block names
+    std::optional<std::uint64_t> frozen_roster;     // the version that every block names
+    std::optional<ledger::SigningKey> retired_key;  // which signs every block
   };
 
   struct Offer {

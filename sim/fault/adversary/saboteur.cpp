@@ -26,7 +26,8 @@ std::string_view name_of(Vice vice) {
                                                             "ignores a revocation",
                                                             "vouches for anything",
                                                             "sends false repairs unasked",
-                                                            "sends a block that never ends"};
+                                                            "sends a block that never ends",
+                                                            "forges under retired keys"};
   return kNames.at(static_cast<std::size_t>(vice));
 }
 
@@ -51,6 +52,7 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   if (vice == Vice::kForgesBlocks) forger_.split(member, Forger::Manner::kAnyField);
   if (vice == Vice::kForgesSignatures) forger_.split(member, Forger::Manner::kSignatures);
   if (vice == Vice::kIgnoresRevocation) forger_.split(member, Forger::Manner::kRevokedProducer);
+  if (vice == Vice::kUsesRetiredKeys) forger_.rewrite_under_retired_keys();
   if (vices_[member].insert_or_assign(vice, zeal).second) harass(member, vice, spell_);
 }
 
@@ -115,7 +117,9 @@ bool Saboteur::rewrite_chunk(MemberId from, MemberId to, Chunk& chunk, Bytes& by
   bytes.assign(chunk.bytes.begin(), chunk.bytes.end());
   chunk.bytes = bytes;
   if (tempted(chunk.origin, Vice::kKeepsBlocksBack)) return false;
-  if (zeal(chunk.origin, Vice::kSignsTwoHistories) > 0 || forges_history(chunk.origin))
+  if (forger_.is_rewritten(chunk.origin)
+          ? tempted(from, Vice::kUsesRetiredKeys)
+          : zeal(chunk.origin, Vice::kSignsTwoHistories) > 0 || forges_history(chunk.origin))
     forger_.substitute(chunk.origin, to, chunk.offset, bytes);
   if (chunk.origin == from) return true;
   if (tempted(from, Vice::kAlters)) {

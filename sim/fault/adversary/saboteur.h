@@ -29,9 +29,10 @@ enum class Vice {
   kIgnoresRevocation,  // its blocks name the roster before, and have the revoked producer's batches
   kVouches,            // that it has whatever it is asked about
   kRepairsUnasked,
-  kHoards,  // sends a block that never ends
+  kHoards,           // sends a block that never ends
+  kUsesRetiredKeys,  // its own and others', for another history that it serves and shows
 };
-inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 20;
+inline constexpr std::size_t kPettyViceCount = 7, kViceCount = 21;
 constexpr bool makes_a_liar(Vice vice) { return vice >= Vice::kLies; }
 std::string_view name_of(Vice vice);
 
@@ -77,6 +78,7 @@ class Saboteur {
 
   void announce_forgeries(MemberId from, MemberId to, custody::Note& note);
   void show_evidence(MemberId from, MemberId to, custody::ChainReply& reply);
+  void show_retired_seal(MemberId from, MemberId to, custody::ChainReply& reply);
   void answer(MemberId from, MemberId to, const custody::Message& message);
   void serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request);
   void tell(MemberId from, MemberId to, custody::Message message);

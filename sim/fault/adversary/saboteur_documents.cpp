@@ -34,8 +34,23 @@ void Saboteur::show_evidence(MemberId from, MemberId to, custody::ChainReply& re
     if (entry.synced_by.contains(from)) reply.instead = entry.block.seal();
     stream.has_stray_seal |= origin == from && entry.synced_by.contains(from) && !stream.has(entry);
   }
+  if (forger_.is_rewritten(origin) && tempted(from, Vice::kUsesRetiredKeys))
+    show_retired_seal(from, to, reply);
   if (!tempted(from, Vice::kForgesFloors)) return;
   if (const auto& forged = forger_.checkpoint(origin, to)) reply.floor = forged->tip.height;
+}
+
+void Saboteur::show_retired_seal(MemberId from, MemberId to, custody::ChainReply& reply) {
+  const MemberId origin = reply.query.origin;
+  Stream& stream = world_.chronicle.stream(origin);
+  if (stream.chain.empty()) return;
+  const Entry& entry =
+      *stream.chain[std::clamp<std::uint64_t>(reply.query.landmark.height, 1, stream.chain.size()) - 1];
+  reply.agrees = false;
+  reply.instead = forger_.seal_in_place_of(entry, to);
+  // An origin's own word stands against any copy.
+  stream.has_stray_seal |= origin == from;
+  if (dice_.chance(0.1)) tell(from, to, custody::Fork{entry.block.seal(), *reply.instead});
 }
 
 void Saboteur::overhear(const Datagram& datagram) {

@@ -51,7 +51,7 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
                     (batch.producer == Registry::kSecondProducer && world_.registry.revocation_of(origin));
       break;
     default:
-      true_answer = stream.may_fork() || !world_.registry.is_member(origin) ||
+      true_answer = stream.may_fork() || world_.machine(origin).engine().roster()->find(origin) == nullptr ||
                     (reason == Reason::kLeft && record(origin).was_leaving);
   }
   // A liar's node may have fetched blocks that were forged in its name.
@@ -63,7 +63,8 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
 std::vector<MemberId> Oracle::audience_of(const Entry& entry) {
   std::vector<MemberId> audience;
   for (const ledger::Member& member : entry.roster->members) {
-    if (world_.registry.is_member(member.id)) audience.push_back(member.id);
+    if (world_.registry.is_member(member.id) && record(member.id).left_out_until < entry.sealed_at)
+      audience.push_back(member.id);
   }
   return audience;
 }
@@ -80,6 +81,8 @@ void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
   if (!world_.trace.expect(entry != nullptr, "a receipt is true", "{} confirms a batch {} that it has lost",
                            receipt.origin, receipt.sequence))
     return;
+  // It may have taken a roster in this very step.
+  on_roster(receipt.origin, world_.machine(receipt.origin).engine().roster());
   const auto held = [&](MemberId member) { return has_held(member, *entry); };
   const std::vector<MemberId> audience = audience_of(*entry);
   const auto holders =
@@ -161,6 +164,10 @@ void Oracle::on_delivery(MemberId member, const ledger::Position& before, const 
                    trace.unjudged(!world_.registry.is_member(member), "the history of a removed member"),
                "no sequence reused", "{} delivers a block {} that {} has replaced", member, entry->height(),
                origin);
+  const std::optional<ledger::StreamEnd>& end =
+      world_.machine(member).engine().roster()->find_present_or_former(origin)->end;
+  trace.expect(!end || run.first_sequence + run.batches.size() <= end->tip.next_sequence,
+               "a closed stream ends", "{} delivers block {} of {}", member, entry->height(), origin);
   trace.expect(run.first_sequence == before.next && !run.batches.empty(), "no gap and no duplicate",
                "{} delivers batch {} of {} in place of {}", member, run.first_sequence, origin, before.next);
 

@@ -230,10 +230,12 @@ const Entry* Oracle::first_hole(MemberId origin, const std::vector<MemberId>& am
   std::erase_if(honest, [&](MemberId member) {
     return record(member).dead || record(member).has_lied || world_.saboteur.controls(member);
   });
+  std::vector<MemberId> voters = honest;
+  std::erase_if(voters, [&](MemberId member) { return !world_.registry.is_member(member); });
   std::uint64_t floor = 0;
-  for (const MemberId member : honest) {
+  for (const MemberId member : voters) {
     const Entry* held = record(member).extents[origin].floor;
-    if (held != nullptr && world_.chronicle.stream(origin).has(*held) && still_counts(*held, honest))
+    if (held != nullptr && world_.chronicle.stream(origin).has(*held) && still_counts(*held, voters))
       floor = std::max(floor, held->height());
   }
   const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;

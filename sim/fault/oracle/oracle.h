@@ -68,6 +68,7 @@ class Oracle {
   // status.cpp: what operators are told.
 
   void inspect(Machine& machine);
+  void on_roster(MemberId member, std::shared_ptr<const ledger::Roster> roster);
   void on_notice(MemberId member, const custody::Notice& notice);
   // One job, completion, datagram or poll has taken so many bytes from the allocator.
   void on_work(MemberId member, std::uint64_t bytes);
@@ -106,10 +107,11 @@ class Oracle {
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trim(MemberId trimmer, const Entry& entry);
   bool was_known_to_all(MemberId member, Moment moment);
+  void check_erased(MemberId member, const custody::StreamStatus& told);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);
   bool has_kept(MemberId member, const Entry& entry);
 
-  // Those who had to hold the block, and are still members.
+  // Those who had to hold the block, and whom no roster has removed since.
   std::vector<MemberId> audience_of(const Entry& entry);
   bool has_held(MemberId member, const Entry& entry);
   void check_survivors(const Entry& entry, MemberId leaver);

@@ -67,6 +67,31 @@ std::string lack_of_saving(World& world, const custody::Status& status, MemberId
   return "";
 }
 
+// Beyond all blocks, if it is open.
+ledger::Tip closed_at(World& world, MemberId origin) {
+  const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
+  return end ? end->tip : ledger::Tip{UINT64_MAX, UINT64_MAX};
+}
+
+// Of the chain, unless the governors have closed the stream.
+const Entry* end_of(World& world, MemberId origin) {
+  const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
+  return end ? world.chronicle.find_block(end->tip) : world.chronicle.stream(origin).end();
+}
+
+// An expelled member hands over what leads to the end that the governors have named, if it has all of that.
+std::vector<MemberId> suppliers_of(World& world, MemberId origin) {
+  std::vector<MemberId> suppliers = world.running();
+  Machine& machine = world.machine(origin);
+  if (!machine.is_up() || !world.registry.roster()->find_present_or_former(origin)->end) return suppliers;
+  for (const Entry* entry = end_of(world, origin); entry != nullptr && !entry->trimmed;
+       entry = entry->parent) {
+    if (!machine.holds(*entry)) return suppliers;
+  }
+  suppliers.push_back(origin);
+  return suppliers;
+}
+
 std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId origin, ledger::Sequence end) {
   for (const Subscriber& subscriber : world.subscribers) {
     if (!statuses.contains(subscriber.home())) continue;
@@ -88,12 +113,14 @@ std::string lack_in_whole_stream(World& world, const Statuses& statuses, MemberI
   if (statuses.contains(origin)) {
     if (std::string lack = lack_of_saving(world, statuses.at(origin), origin); !lack.empty()) return lack;
   }
+  const Entry* end = end_of(world, origin);
   for (const auto& [member, status] : statuses) {
-    if (stream_in(status, origin).damaged_bytes > 0)
+    const custody::StreamStatus told = stream_in(status, origin);
+    // Damage may lie beyond the end. If it does not, the readers will show that.
+    if (told.damaged_bytes > 0 && told.tip.offset <= closed_at(world, origin).offset)
       return fmt::format("{} has not mended {}", member, origin);
   }
-  const std::vector<Entry*>& chain = world.chronicle.stream(origin).chain;
-  return lack_of_delivery(world, statuses, origin, chain.empty() ? 0 : chain.back()->tip.next_sequence);
+  return lack_of_delivery(world, statuses, origin, end != nullptr ? end->tip.next_sequence : 0);
 }
 
 const Entry* first_not_held_by_all(World& world, const Statuses& members, const Entry& hole) {
@@ -114,11 +141,12 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
     is_damaged |= stream_in(status, origin).damaged_bytes > 0;
     height = std::max(height, stream_in(status, origin).tip.height);
   }
+  height = std::min(height, closed_at(world, origin).height);
   // A fence gives way once its origin is silent.
   const bool speaks = world.registry.is_member(origin) && world.machine(origin).is_up();
   for (const auto& [member, status] : statuses) {
     const custody::StreamStatus told = stream_in(status, origin);
-    if (told.tip.height == height ||
+    if (told.tip.height >= height ||
         world.trace.limit(world.saboteur.controls(origin) || (told.fenced && speaks) || told.invalid,
                           "a liar held up its own stream") ||
         world.trace.unjudged(is_damaged || told.floor_unproven, "whether a liar's stream could still be had"))
@@ -155,8 +183,8 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
     world.trace.limit(true, "a fork that only damage tells of");
     return lack_in_stream(world, statuses, origin);
   }
-  const Entry* hole = world.oracle.first_hole(origin, world.running());
-  if (!hole) return lack;
+  const Entry* hole = world.oracle.first_hole(origin, suppliers_of(world, origin));
+  if (!hole || !end_of(world, origin) || hole->height() > end_of(world, origin)->height()) return lack;
 
   // Those that report damage may be stuck, and an origin that cannot start keeps its stream from spreading.
   Statuses unhurt = statuses;

@@ -36,6 +36,7 @@ struct Record {
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
   Moment cut_off_until = kNone;
   std::multimap<Moment, Moment> disturbances;  // from when, and until when
+  Moment left_out_until = kNone;               // by a void roster, which some node follows
   bool was_leaving = false;
   bool dead = false;                // for good
   bool hostile = false;             // at any time

@@ -86,7 +86,8 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
                             (last != nullptr && last->tip.offset == told.retained.begin && last->trimmed),
                         "no early trim", "{} begins the stream of {} at byte {}, without a floor", member,
                         told.origin, told.retained.begin);
-    check_kept(member, told, end);
+    const auto& closed = world_.machine(member).engine().roster()->find_present_or_former(told.origin)->end;
+    closed && closed->trimmed ? check_erased(member, told) : check_kept(member, told, end);
     // A jump to the floor takes it further, as a block does.
     if (told.retained.begin > known.synced && told.retained.empty())
       record(member).synced_at[told.origin] = world_.timeline.now();
@@ -151,6 +152,23 @@ bool Oracle::was_known_to_all(MemberId member, Moment moment) {
     return record(other).has_lied || record(other).dead || later == record(other).rosters.begin() ||
            std::prev(later)->second->find(member) != nullptr;
   });
+}
+
+// The governors' order covers every history of a closed stream, but waits for the node's own consumer.
+void Oracle::check_erased(MemberId member, const custody::StreamStatus& told) {
+  const Record::Extent& before = record(member).extents[told.origin];
+  const Entry* last = world_.chronicle.find_block(told.floor);
+  for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
+    if (entry.range().begin >= told.retained.begin || !has_kept(member, entry)) continue;
+    entry.stored_at.erase(member);
+    if (before.is_damaged || entry.tip.offset <= before.begin || entry.tip.offset > before.synced ||
+        last == nullptr || !last->descends_from(entry))
+      continue;
+    const auto holds_it = [&](const Subscriber& it) { return it.home() == member && it.pins(entry); };
+    world_.trace.expect(std::ranges::none_of(world_.subscribers, holds_it), "no early trim",
+                        "{} erases block {} of {}, which its named consumer has not passed", member,
+                        entry.height(), told.origin);
+  }
 }
 
 // What it has kept must be part of the history that it now has. A jump cannot compare the two, and says so.

@@ -4,6 +4,22 @@
 
 namespace tallyrun::sim::fault {
 
+void Oracle::on_roster(MemberId member, std::shared_ptr<const ledger::Roster> roster) {
+  const Moment now = world_.timeline.now();
+  auto& held = record(member).rosters;
+  if (!held.empty() && held.rbegin()->second == roster) return;
+  held[now] = std::move(roster);
+  for (const MemberId other : world_.members()) {
+    const auto has_removed_it = [&](const auto& entry) {
+      const auto& rosters = entry.second.rosters;
+      return !rosters.empty() &&
+             std::ranges::count(rosters.rbegin()->second->former_members, other, &ledger::Member::id) > 0;
+    };
+    Moment& until = record(other).left_out_until;
+    until = std::ranges::any_of(records_, has_removed_it) ? Moment::max() : std::min(until, now);
+  }
+}
+
 void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
   world_.trace.say(Detail::kFaults, "{} logs: {}", member, notice.text);
   world_.trace.count(fmt::format("notice: {}", notice.topic));
@@ -32,6 +48,12 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
   own.incarnation = std::stoull(std::string{text.substr(text.find(' '))});
   own.settled_at = world_.timeline.now();
   for (const auto& [peer, at] : own.waivers) own.waived_at[peer] = at;
+  // A void roster that removes a member does what a waiver does.
+  for (const ledger::Member& former : world_.machine(member).roster()->former_members) {
+    if (!world_.registry.is_member(former.id)) continue;
+    own.waived_at[former.id] = own.settled_at;
+    own.back_in_time.erase(former.id);
+  }
   adopt_settled_end(member);
   own.heard.clear();
   for (const ledger::Member& peer : world_.machine(member).roster()->members) {

@@ -1,0 +1,139 @@
+// What the governors do during a storm.
+#include "sim/fault/adversary/conspiracy.h"
+#include "sim/fault/oracle/progress.h"
+#include "sim/fault/storm.h"
+
+namespace tallyrun::sim::fault {
+
+bool Storm::admit() {
+  const auto newcomer = std::ranges::find(world_.machines, 0U, &Machine::run);
+  if (newcomer == world_.machines.end()) return false;
+  world_.trace.say(Detail::kFaults, "*** {} joins", newcomer->id());
+  world_.trace.count("roster: a member joins");
+  world_.registry.admit(newcomer->id());
+  world_.oracle.record(newcomer->id()).joined_at = world_.timeline.now();
+  world_.open(newcomer->id());
+  faults_.spread_roster();
+  return true;
+}
+
+void Storm::change_roster(MemberId member) {
+  const std::uint64_t change = dice_.below(3);
+  if (change == 0 && admit()) return;
+  change == 1 && can_bear(world_, {}, {member}) ? dismiss(member) : faults_.rotate_key(member);
+}
+
+void Storm::dismiss(MemberId member) {
+  world_.trace.say(Detail::kFaults, "*** {} is dismissed", member);
+  world_.trace.count("roster: a member is expelled");
+  world_.registry.dismiss(member);
+  faults_.spread_roster();
+}
+
+// Often while it is cut off, so that it alone has its last batches.
+void Storm::expel(MemberId member) {
+  if (!can_bear(world_, {}, {member})) return;
+  if (dice_.chance(0.6)) faults_.partition({member}, dice_.spread(1s, 5s));
+  for (Producer& producer : world_.producers) {
+    if (producer.origin() == member) producer.produce(2, 500ms);
+  }
+  dismiss(member);
+  faults_.later(dice_.spread(100ms, 8s), [=, this] { close(member, world_.timeline.now() + 10s); });
+}
+
+// As `roster close` does, at a member or at the expelled node. It may be done again, to move the end or to
+// trim.
+void Storm::close(MemberId former, Moment deadline) {
+  const std::optional<ledger::StreamEnd> before =
+      world_.registry.roster()->find_present_or_former(former)->end;
+  Machine& asked = world_.machine(dice_.chance(0.4) ? former : anybody());
+  const bool can_answer =
+      asked.is_up() && !world_.oracle.record(asked.id()).hostile && asked.roster()->find(former) == nullptr;
+  const ledger::Tip tip = can_answer ? stream_in(asked.status().custody, former).tip : ledger::Tip{};
+  Entry* last = world_.chronicle.find_block(tip);
+  if (last == nullptr || (before && tip.offset < before->tip.offset)) {
+    if (world_.timeline.now() < deadline) faults_.later(500ms, [=, this] { close(former, deadline); });
+    return;
+  }
+  const bool trims = dice_.chance(before ? 0.7 : 0.1);
+  world_.trace.say(Detail::kFaults, "*** the stream of {} is {} at {}, after block {}", former,
+                   trims ? "closed and trimmed" : "closed", asked.id(), tip.height);
+  world_.trace.count(trims                  ? "roster: a closed stream is trimmed"
+                     : asked.id() == former ? "roster: a stream is closed at its expelled node"
+                                            : "roster: a stream is closed at a member");
+  if (trims) world_.oracle.on_decreed(*last);
+  world_.registry.close(former, {tip, trims});
+  faults_.spread_roster();
+  if (!trims && dice_.chance(0.4))
+    faults_.later(dice_.spread(100ms, 8s), [=, this] { close(former, deadline); });
+}
+
+// The governors withdraw a proposal to remove the member. Somebody completes it, and one node gets that
+// first.
+void Storm::remove_in_vain(MemberId member) {
+  Machine& misled = world_.machine(anybody());
+  if (!can_bear(world_, {}, {member}) || !misled.is_up()) return;
+  std::optional<ledger::StreamEnd> end;
+  if (dice_.chance(0.5)) end = {stream_in(misled.status().custody, member).tip};
+  world_.trace.say(Detail::kFaults, "*** {} is given a void roster that removes {}{}", misled.id(), member,
+                   end ? " and closes its stream" : "");
+  world_.trace.count("roster: a removal is void");
+  misled.enter(0s, [&misled, removal = world_.registry.withdraw_dismissal(member, end)](Instant now) {
+    misled.engine().set_roster(removal, now).IgnoreError();
+  });
+  faults_.later(length(), [this] { faults_.spread_roster(); });
+}
+
+// A planned removal, often while another member is away, so that majorities depend on the leaver.
+void Storm::leave(MemberId member) {
+  if (world_.registry.roster()->find(member)->leaving || !can_bear(world_, {}, {member})) return;
+  if (const MemberId other = anybody(); other != member && dice_.chance(0.5))
+    faults_.partition({other}, dice_.spread(1s, 5s));
+  world_.trace.say(Detail::kFaults, "*** {} is to leave", member);
+  world_.oracle.record(member).was_leaving = true;
+  world_.registry.mark_leaving(member, true);
+  faults_.spread_roster();
+  release(member, world_.timeline.now() + 10s);
+}
+
+// As `roster release` does. If that cannot be done in time, the member stays.
+void Storm::release(MemberId member, Moment deadline) {
+  if (!world_.registry.is_member(member) || !world_.registry.roster()->find(member)->leaving) return;
+  const MemberId asked = anybody();
+  const custody::Status status =
+      world_.machine(asked).is_up() ? world_.machine(asked).status().custody : custody::Status{};
+  const custody::StreamStatus told = stream_in(status, member);
+  const bool is_handed_over = asked != member && status.state == custody::State::kServing &&
+                              told.handed_over && status.roster_version == world_.registry.roster()->version;
+  const bool is_trusted = !world_.oracle.record(member).hostile && !world_.oracle.record(asked).hostile;
+  if (is_handed_over && is_trusted && can_bear(world_, {}, {member})) {
+    world_.trace.say(Detail::kFaults, "*** {} is released", member);
+    world_.trace.count("roster: a member is released");
+    world_.oracle.on_released(member, told.tip);
+    world_.registry.dismiss(member, ledger::StreamEnd{told.tip});
+  } else if (world_.timeline.now() < deadline) {
+    return faults_.later(dice_.spread(50ms, 1s), [=, this] { release(member, deadline); });
+  } else {
+    world_.trace.say(Detail::kFaults, "*** {} stays after all", member);
+    world_.registry.mark_leaving(member, false);
+  }
+  faults_.spread_roster();
+}
+
+void Storm::revoke(MemberId member) {
+  if (!world_.registry.revocation_of(member)) faults_.revoke(member);
+}
+
+// As the guide says: first a new key, and once the member has used that for a while, the end of the old one.
+void Storm::retire_key(MemberId member) {
+  faults_.rotate_key(member);
+  faults_.later(dice_.spread(2s, 8s), [this, member, version = world_.registry.roster()->version] {
+    const auto has_it = [&](MemberId other) { return world_.machine(other).roster()->version >= version; };
+    const Record& record = world_.oracle.record(member);
+    if (world_.registry.is_member(member) && std::ranges::all_of(world_.members(), has_it) &&
+        !record.hostile && record.state == custody::State::kServing && world_.machine(member).is_up())
+      faults_.retire_key(member);
+  });
+}
+
+}  // namespace tallyrun::sim::fault
