@@ -129,6 +129,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. |
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. Rival rosters stopped a stream for good. |
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
+| [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out
 

@@ -386,3 +386,17 @@ A wrong guess: 60686698 was first blamed on a member in doubt that asked only th
 | 80043158 | The only peer was waived, and holds a partly damaged other history, which it neither proves nor gives up. The origin's own readers wait for a second copy. |
 | 80039682 | The governors retired a key at the height of a short history, and the origin then recovered the long one. It waits for blocks that no key covers any more. Status names their holder, whom the simulated operator does not waive. |
 | 80208444 | After every disk was lost, the one peer that is present has taken nothing of a member that had sent garbage, and its answer does not suffice for that member's restart. Why was not traced. |
+
+## Sweeps after 311cbd6
+
+[The bugs in the product](bug-found-by-new-seeds.md) have their own page.
+
+### Changes to the oracle
+
+| seeds | change | why |
+| --- | --- | --- |
+| 27010120 | A commit may be forgotten only if each member that had acknowledged its counter is false or lost. The oracle reads that from the notes. | It knew only a member's last rewind, and so missed that the witness had gone back too. Otherwise stricter: one rewound witness used to open the excuse. |
+| | A start that lacked witnesses may say that its cursors are lost. | The node cannot tell that from an old disk. |
+| 28031491 | A jump to the floor counts as storing a stream. | The member is getting on. |
+| 28067273; 1497 in `disasters` | A paused origin has not been serving, and a peer that has just started counts as storing. | Neither could have known better within the two leases. |
+| | A revoked producer's stop needs such a block, and too few vouchers. `OUT_OF_RANGE` needs a block that was not held already. | Stricter: neither was judged. |

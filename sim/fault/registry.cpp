@@ -29,9 +29,15 @@ std::optional<std::uint64_t> Registry::revocation_of(MemberId member) const {
   return roster_->find_present_or_former(member)->find(kSecondProducer)->revoked_in;
 }
 
+std::vector<const ledger::Roster*> Registry::issued() const {
+  std::vector<const ledger::Roster*> rosters = roster_->chain();
+  for (const auto& roster : void_) rosters.push_back(roster.get());
+  return rosters;
+}
+
 bool Registry::has_issued(const ledger::Roster& roster) const {
-  const auto is_it = [&](const auto& issued) { return &*issued == &roster || *issued == roster; };
-  return std::ranges::any_of(roster_->chain(), is_it) || std::ranges::any_of(void_, is_it);
+  return std::ranges::any_of(issued(),
+                             [&](const ledger::Roster* it) { return it == &roster || *it == roster; });
 }
 
 void Registry::admit(MemberId member) {

@@ -20,6 +20,8 @@ class Registry {
   const std::shared_ptr<const ledger::Roster>& roster() const { return roster_; }
   const ledger::NetworkId& network() const { return roster_->network; }
   bool is_member(MemberId member) const { return roster_->find(member) != nullptr; }
+  // The void ones too.
+  std::vector<const ledger::Roster*> issued() const;
   bool has_issued(const ledger::Roster& roster) const;
   // The newest first.
   const std::vector<ledger::SigningKey>& keys_of(MemberId member) const { return keys_.at(member); }

@@ -288,13 +288,18 @@ void Subscriber::commit(Instant now) {
 
 // Some block that the cursor needs was not held already, and could have been put to the voters.
 bool Subscriber::may_come_late(const ledger::Cursor& cursor) const {
-  if (world_.oracle.record(home()).may_doubt_cursors() || world_.oracle.record(home()).has_lied) return true;
+  const Record& own = world_.oracle.record(home());
+  // A node that is new, or has lost its disk, goes by the voters' word on that.
+  const auto lies = [&](const Machine& other) { return !world_.oracle.record(other.id()).is_truthful(); };
+  const bool inherits = own.joined_at >= 0s || own.may_doubt_cursors();
+  if (own.has_lied || (inherits && std::ranges::any_of(world_.machines, lies))) return true;
   const Moment ripe = world_.timeline.now() - scaled(world_.setup.retention, 0.99);
   return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
     const bool may_hurry = world_.oracle.record(origin.id()).hostile;
     return std::ranges::any_of(world_.chronicle.stream(origin.id()).entries, [&](const Entry& entry) {
       return entry.tip.next_sequence > cursor.of(origin.id()).next &&
-             (entry.trimmed || ((may_hurry || entry.sealed_at <= ripe) && !pins(entry)));
+             (entry.trimmed ||
+              ((may_hurry || entry.sealed_at <= ripe) && (own.may_doubt_cursors() || !pins(entry))));
     });
   });
 }

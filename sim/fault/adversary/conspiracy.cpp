@@ -19,13 +19,10 @@ bool can_bear(World& world, const std::set<MemberId>& liars, const std::set<Memb
   if (count(newest.members, lies) + count(newest.former_members, lies) == 0) return true;
   const std::ptrdiff_t hostile = count(newest.members, is_hostile) + count(newest.former_members, is_hostile);
   std::uint64_t oldest = newest.version;
-  std::vector<const ledger::Roster*> rosters = newest.chain();
-  for (const MemberId member : world.members()) {
-    rosters.push_back(world.machine(member).roster().get());  // which may be void
-    oldest = std::min(oldest, rosters.back()->version);
-  }
+  for (const MemberId member : world.members())
+    oldest = std::min(oldest, world.machine(member).roster()->version);
   return 3 * hostile < std::ssize(newest.members) - std::ssize(gone) &&
-         std::ranges::all_of(rosters, [&](const ledger::Roster* roster) {
+         std::ranges::all_of(world.registry.issued(), [&](const ledger::Roster* roster) {
            return roster->version < oldest ||
                   std::cmp_less(count(roster->members, is_hostile), roster->weak_quorum());
          });
