@@ -154,6 +154,26 @@ TEST(LostFloor, ThatTurnsUpIsAFork) {
     EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; })) << index;
 }
 
+// No attestation under the old key counts, so m0 cannot tell that it has a past.
+TEST(Cutoffs, AreSignedThoughTheKeyWasLostWithTheDisk) {
+  TestNetwork network{3};
+  network.start_all();
+  network.wipe(0);
+  ledger::Roster next = *network.roster;
+  next.members[0].retired_keys = {{next.members[0].key(), {}}};
+  next.members[0].keys = {test_key(0, kNextKey).public_key()};
+  ASSERT_TRUE(network[1].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.node(0).keys.push_back(test_key(0, kNextKey));
+  bool is_countersigned = false;
+  network.passes = [&](std::size_t, std::size_t, ByteView datagram) {
+    is_countersigned |= carries<custody::Countersignature>(datagram);
+    return true;
+  };
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_TRUE(is_countersigned);
+}
+
 TEST(Cutoffs, OfManyRecoveriesMakeRoomForTheNext) {
   TestNetwork network{3};
   network.start_all();

@@ -220,7 +220,7 @@ void Startup::survey(Instant now) {
 
 // A member that was waived may hold what the recovery goes on without, so that cannot be void.
 bool Startup::needs_cutoff() const {
-  return recovering() && !survey_.has_waivers() && !knows_no_past() && !context_.peers.empty();
+  return recovering() && !survey_.has_waivers() && !context_.peers.empty();
 }
 
 bool Startup::needs_everybody(const Survey::Tally& tally) const {
@@ -230,7 +230,8 @@ bool Startup::needs_everybody(const Survey::Tally& tally) const {
 // Nobody remembers this node, and nobody would if it had a past. Its roster may even be too old to name those
 // who do.
 bool Startup::has_no_past() const {
-  return recovering() && knows_no_past() && !is_remembered_ && !survey_.has_waivers();
+  return recovering() && evidence_.counter() == 0 && end().height == 0 && !is_remembered_ &&
+         !survey_.has_waivers();
 }
 
 // An answer that ends in damage cannot be compared with the log, and counts as far as the damage goes. A bare

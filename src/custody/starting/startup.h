@@ -108,7 +108,6 @@ class Startup {
 
   bool recovering() const { return memory_.latest().recovering; }
   bool needs_everybody(const Survey::Tally& tally) const;
-  bool knows_no_past() const { return evidence_.counter() == 0 && end().height == 0; }
   bool has_no_past() const;
   bool needs_cutoff() const;
   std::string_view advice_on_waivers() const;
