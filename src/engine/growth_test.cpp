@@ -67,6 +67,10 @@ TEST(Growth, DoesNotMakeAWipedNodeTakeALoneFoundersFloorOnThatOneSignature) {
   network.run(30s);
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
 
+  network.node(0).on_liar_polled = [&, offer = network.node(0).on_liar_polled](const auto& actions) {
+    offer(actions);
+    network.countersign(0, actions);
+  };
   network.tell(0, 1,
                {.floor = floor.checkpoint.tip.height,
                 .promised = network.status(1).incarnation,
