@@ -7,6 +7,7 @@ A replacement that was given to the removed member never reached the others.
 
 **Fix.** Every roster sets or clears the end of every stream. A node that is shown an older roster by a member that sends it no heartbeats replies with its own, and a roster
 is fetched from a former member too. It is checked like any other. Each former member has a transfer of its own, so that none can hold up a roster, and they are the first to lose it when memory is short.
+Keys are exchanged with a member that the last roster removes, even if that also trims its stream.
 A subscription counts a stream as ended only until that stream next changes.
 
 The governors' floors, and their orders to trim, were stored and countersigned like the voters' floors, and so outlived their roster. They are now read from the chain in force, and from

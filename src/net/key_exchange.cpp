@@ -25,11 +25,14 @@ void block_broken_pipes() {
 }
 
 // A removed member must be able to hear of its removal, and of where its stream was closed. So keys are
-// exchanged with it until that stream is trimmed. It gets the rosters, and no echoes.
+// exchanged with it until that stream is trimmed. It gets the rosters, and no echoes. A roster that removes
+// it and trims at once may be void, and the member may be the only one to have the replacement.
 std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& roster, MemberId self) {
   auto all = std::make_shared<ledger::Roster>(roster);
   for (const ledger::Member& former : roster.former_members) {
-    if (former.id == self || !former.end || !former.end->trimmed) all->members.push_back(former);
+    const bool was_present = roster.parent.roster && roster.parent.roster->find(former.id) != nullptr;
+    if (former.id == self || was_present || !former.end || !former.end->trimmed)
+      all->members.push_back(former);
   }
   all->sort();
   return all;

@@ -310,6 +310,16 @@ TEST_P(TransportTest, ExchangesKeysWithARemovedMemberUntilItsStreamIsTrimmed) {
   EXPECT_TRUE(complains_of(1, 0, "its key is not in the roster"));
 }
 
+TEST_P(TransportTest, ExchangesKeysWithAMemberThatTheLastRosterRemovesAndTrimsAtOnce) {
+  start(1);
+  roster_.parent.roster = roster();
+  roster_.former_members.push_back(roster_.members[1]);
+  roster_.former_members[0].end = ledger::StreamEnd{.trimmed = true};
+  roster_.members.erase(roster_.members.begin() + 1);
+  start(0);
+  EXPECT_TRUE(reaches(1, 0) && reaches(0, 1));
+}
+
 TEST_P(TransportTest, HearsAReplayedDatagramOnce) {
   start(0), start(1);
   ASSERT_TRUE(reaches(0, 1));
