@@ -5,7 +5,7 @@ One rule mends all four ways: **whatever a peer makes a node hold or do is charg
 | how it showed | the cause | the fix | afterwards |
 | --- | --- | --- | --- |
 | 1.6 MB of requests for single bytes ended a node. | An answer was counted as 257 bytes, but was a part of the 16 MB block that had been read for it. | An answer is a copy of just its bytes, whether they come from the store or from a block that is still arriving. | 126 MB resident, of 375 |
-| One request drew an answer and a refusal for each of 250,000 crumbs. | Only the request was charged. | Each hole is charged as a request, and a range gets only so many answers as the smallest blocks would need. | 20 requests draw 0.5 MB |
+| One request drew an answer and a refusal for each of 250,000 crumbs. | Only the request was charged. | Each hole must be paid for by the bytes before it, and a range gets only so many answers as the smallest blocks would need. | 20 requests draw 0.5 MB |
 | A member restarted its stream again and again, and its blocks piled up with the workers. | A restart ended the count of the bytes, but the jobs kept them. | `delivering/checks` owns the bytes, and frees them when they are voided. It also charges what a block takes once it is parsed, up to three times its size, which nothing had counted. | 42 MB of 192, after 1.1 GB were sent |
 | Notes that named old blocks piled up look-ups. | Any other note cleared the mark that one was under way. | `engine/peer_jobs`: every read that a note or message begins waits in its sender's own queue, and a full queue shuts the sender out. A note's lists are bounded where it is parsed. | 47 MB of 192 |
 
@@ -25,7 +25,7 @@ An append of over 4 GB, which aborted, now goes in steps (`Appending.MoreThanASe
 | a first hop | a place in the relay's queue | its bytes and 128 more; `relay/policer` shares the queue out |
 | sent, have, holdings, a claim of length | gaps | 65,536 among all streams, but at least 256 each |
 | a receipt, a lack | nothing new | they change only what this node sent or asked for |
-| a request | a read, an answer, refusals | the repair server's share, half of it at most for one member; eight reads a member with the workers; a quota for each request and hole |
+| a request | a read, an answer, refusals | the repair server's share, half of it at most for one member; eight reads a member with the workers; a quota for each request, and 320 bytes of answer for each further hole |
 | a probe, a message to carry | an echo, a datagram | `Conduct::allows_control`; one datagram is held for each addressee |
 | a heartbeat and its note | the last of each | 1,200 bytes; 64 consumers in an attestation; 44 notes a heartbeat, or one in 15 ms if that is more; none is heard while 32 of its sender's jobs wait |
 | a question about a chain or an incarnation | reads and a hash | a ration for each heartbeat; one job with the workers, and 16 in all |
@@ -43,6 +43,11 @@ last byte has, which is under 1 MiB for each member. A run that is checked altho
 **The tests.** `GreedyMember.…`, `Answers.…`, `Archives.HandOutBytesThatDoNotKeepTheirBlockAlive`,
 `HostilePeer.CannotHandOverAMessageThatNoHonestOneCouldSend`, `SmallReassembler.CountsTheListOfABlocksSendersAsMemory` and
 `ANote.MayNameNoMoreConsumersThanANodeCanHave`.
+
+**On real nodes.** `tests/hostile` takes a member's place, with a true session, and sends to a node as fast as that reads. It draws every kind of frame, message,
+heartbeat and note from its declaration, so that a new kind is sent too, and adds the floods above, false bytes where honest streams go on, and an outsider's garbage, altered datagrams and replays. The node
+has the least memory limit, 192 MB, and its peak resident size must stay under half of that. Three honest streams must flow during each flood, and be read exactly as saved.
+`HostileFlood.…` fails without the reassembler's limit, the relay's, the repair server's, the copy of an answer, the bound on checks, the ration of messages, or the replay window.
 
 **The cost.** A repair's bytes are copied once more. A member that catches up has eight reads under way at a holder, and no longer any number.
 No format changes, but a control message of over 1,200 bytes, which no node ever sent, is now malformed.

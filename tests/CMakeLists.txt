@@ -6,6 +6,7 @@ add_dependencies(processes tallyrun)
 add_subdirectory(api)
 add_subdirectory(audit)
 add_subdirectory(costs)
+add_subdirectory(hostile)
 add_subdirectory(shipping)
 
 # The check that keeps folders apart can fail: here, the node is allowed no folder but its own.

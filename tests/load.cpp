@@ -18,8 +18,8 @@ std::string draw_payload(Random& random) {
 
 }  // namespace
 
-Load::Load(const Network& network) : network_{network} {
-  for (std::size_t member = 0; member < network.size(); ++member) {
+Load::Load(const Network& network, std::size_t members) : network_{network} {
+  for (std::size_t member = 0; member < std::min(members, network.size()); ++member) {
     produce_at(member, network.member(member).producer_key);
     subscribe_at(member);
   }
@@ -49,25 +49,37 @@ void Load::write(Writer& writer, std::uint64_t seed) {
     {
       const std::lock_guard lock{mutex_};
       if (writer.stopping) return;
-      if (writer.unanswered == kUnansweredMax) continue;
+      if (writer.unanswered >= kUnansweredMax) continue;
       ++writer.unanswered;
     }
-    const std::string payload = draw_payload(random);
-    writer.producer->submit(payload,
-                            [this, &writer, digest = ledger::sha256(as_bytes(payload))](const auto& receipt) {
-                              const std::lock_guard lock{mutex_};
-                              --writer.unanswered;
-                              if (writer.may_halt && absl::IsFailedPrecondition(receipt.status())) {
-                                writer.stopping = true;
-                                return;
-                              }
-                              ASSERT_EQ(receipt.status(), absl::OkStatus()) << "at node" << writer.member;
-                              ++writer.saved;
-                              EXPECT_EQ(receipt->origin, member_at(writer.member));
-                              EXPECT_TRUE(saved_[receipt->origin].emplace(receipt->sequence, digest).second)
-                                  << "a sequence was given twice";
-                            });
+    submit(writer, draw_payload(random));
   }
+}
+
+void Load::save_at(std::size_t member, const std::string& payload) {
+  Writer& writer = *std::ranges::find(writers_, member, &Writer::member);
+  {
+    const std::lock_guard lock{mutex_};
+    ++writer.unanswered;
+  }
+  submit(writer, payload);
+}
+
+void Load::submit(Writer& writer, const std::string& payload) {
+  writer.producer->submit(payload,
+                          [this, &writer, digest = ledger::sha256(as_bytes(payload))](const auto& receipt) {
+                            const std::lock_guard lock{mutex_};
+                            --writer.unanswered;
+                            if (writer.may_halt && absl::IsFailedPrecondition(receipt.status())) {
+                              writer.stopping = true;
+                              return;
+                            }
+                            ASSERT_EQ(receipt.status(), absl::OkStatus()) << "at node" << writer.member;
+                            ++writer.saved;
+                            EXPECT_EQ(receipt->origin, member_at(writer.member));
+                            EXPECT_TRUE(saved_[receipt->origin].emplace(receipt->sequence, digest).second)
+                                << "a sequence was given twice";
+                          });
 }
 
 void Load::read(Reader& reader) {

@@ -12,11 +12,13 @@ namespace tallyrun::tests {
 
 class Load {
  public:
-  // A producer and a subscriber at every member.
-  explicit Load(const Network& network);
+  // A producer and a subscriber at every member, or at the first so many.
+  explicit Load(const Network& network, std::size_t members = SIZE_MAX);
   ~Load();
 
   void produce_at(std::size_t member, const std::filesystem::path& key_file);
+  // One batch more, by that member's first producer. Does not wait for the receipt.
+  void save_at(std::size_t member, const std::string& payload);
   void subscribe_at(std::size_t member);
   // Waits until every batch of that member's producers is answered, and offers no more.
   void stop_producing_at(std::size_t member);
@@ -53,6 +55,7 @@ class Load {
   };
 
   void write(Writer& writer, std::uint64_t seed);
+  void submit(Writer& writer, const std::string& payload);
   void read(Reader& reader);
   // Evaluates `holds` under the lock.
   bool eventually_locked(const std::function<bool()>& holds);

@@ -1,0 +1,5 @@
+# A member that misbehaves with nothing but its own key, and an outsider, against real nodes.
+tallyrun_library(hostile USES processes)
+if(TALLYRUN_SANITIZE)
+  target_compile_definitions(hostile PUBLIC TALLYRUN_SANITIZED)
+endif()
