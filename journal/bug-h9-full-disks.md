@@ -7,12 +7,18 @@
 **The fix.** Both stores reserve their record of floors. Blocks leave the last of a disk free: from 512 KiB to 16 MiB as the store grows, since btrfs reported 4 MB as free
 that it could not hand out. Each disk has its own executor, and status names a replica store whose upkeep has stood still for a lease.
 
-On btrfs that is no guarantee. In a trial on 120 MB it refused a write before that mark, and was trimmed all the same, with 192 kB left. Another
-program or a compaction that takes the very last of it can still keep it from being trimmed until somebody makes room:
-`KnownIssue.ACopyOnWriteDiskThatSomethingElseHasFilledIsNotTrimmed`.
+On btrfs that was no guarantee: another program, or a compaction, could take the very last of it. On a full one of 120 MB, of fifty overwrites of a small file none succeeded; nor with the
+`NOCOW` mark on 512 bytes, which live in the metadata; but all fifty with the mark on 4,096 bytes. So the manifest and the records are now kept so (`File::keep_in_place`). And btrfs hands out a removed
+segment's room only after its next transaction, so a store that is short of room forces one. A spare file that is deleted in need was the other way, but whatever filled the disk can take that room too.
 
-**The tests.** `DiskTrouble.AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed`, `Archives.LeaveTheLastOfADiskToRecords` and `DiskTrouble.AStalledReplicaStoreIsNamedAndStopsNoSaving`.
+That btrfs holds 41 MB, where ext4 holds 110. So 130 MB take it three retentions, since a node keeps each batch for one. A btrfs of 186 MB gets through them within the 55 s that the trial allows, as ext4 does.
+A file system that can overwrite nothing in place, as ZFS, still needs room that is reserved for the store.
+
+**The tests.** `Archives.EmptyACopyOnWriteDiskThatSomethingElseHasFilled`, `Archives.DoSoAlsoIfTheirFilesWereCopiedThere`,
+`DiskTrouble.AnOriginLogIsCalledFullWhenOnlyTheRoomThatIsSetAsideIsLeft`, `DiskTrouble.AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed`, `Archives.LeaveTheLastOfADiskToRecords` and `DiskTrouble.AStalledReplicaStoreIsNamedAndStopsNoSaving`.
 
 **Found afterwards.** A file system that tells no size, as ramfs and some of FUSE's, counted as full, and took no block at all: `PosixFileSystem.DoesNotCallAFileSystemFullThatTellsNoSize`.
 
-**The cost.** That room, one thread, and one `statvfs` for each append. No format changes.
+A disk at rest is visited half as often, which also halved the pace at which refused reads were repeated. Such a disk is no longer at rest: `DiskTrouble.ADiskIsVisitedHalfAsOftenUnlessItIsFullOrRefusesToRead`.
+
+**The cost.** On btrfs, a transaction for each segment that is removed while under 64 MiB are free. That room, one thread, and one `statvfs` for each append. No format changes.

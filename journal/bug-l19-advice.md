@@ -18,4 +18,7 @@ simulator's operator follows the new advice, and the oracle demands that every i
 **Found afterwards.** `resubmit` took `ALREADY_EXISTS` for "saved", which the node says of a number and not of a content. After producers had gone on, it exited with 0, and so let the
 operator delete the only copy of a batch. It now looks such batches up (`cli/doubts`), and fails if it cannot: `test_a_batch_does_not_pass_for_saved_because_its_number_is`.
 
+Nor could it read the segments that a start sets aside when the manifest is lost, since their checksums begin from a salt that was in it. A CRC can be run backwards, so each header implies the salt, and the
+first few vote (`store/orphans`). If no two agree, the command fails, and says to keep the files. The suite `Orphans`, and `test_segments_that_have_lost_their_manifest_are_read_where_the_node_has_left_them`.
+
 **The cost.** Those batches get new sequences, and the producers must wait for the command. One more write of a record for each of the node's floors.

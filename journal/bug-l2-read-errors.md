@@ -23,5 +23,11 @@ And bytes past the last sync, which were never confirmed, count as torn if a sta
 (`Unreadable.TwoSpoiledCopiesOfTheManifestDoNotMakeATornTailOfAnUnreadBlock`). And a disk that was away for ten minutes turned all that was asked of it into damage,
 with advice to give it up. Those minutes now count only while the disk works otherwise (`Unreadable.ADiskThatIsOutOfOrderMakesNoDamageHoweverLongItLasts`).
 
+Even ten minutes prove nothing. For such "damage" a node cut off the end of a stream, which may have been the only copy and the proof of a fork, and gave up what a late consumer held. Both now take
+`Archive::proven_damage`: `Unreadable.ForLongIsNoReasonToCutOffAnEnd`, `Unreadable.ForLongIsNoReasonToGiveUpWhatAConsumerHolds`. If such a sector stays bad and no peer has it, that stream waits at that node, with an alarm,
+until the consumer is moved on, or the replicas are moved aside.
+
+A node that can read no copy of a record exits rather than waits. Without it, it cannot even say who it has promised what, so it could serve nothing; its error names the file, and systemd repeats the start.
+
 **The cost.** A save takes three syncs, not two. That was lost in the noise of a machine at a load of 63, and has not been timed on a quiet one: `tallyrun-store-bench --batch-bytes 512 --block-batches 200`, alternating, had
 medians of 6.0, 4.9 and 2.6 ms before, and 7.9, 4.7 and 2.3 ms after. A start may refuse until the disk works. The manifest has a third list, so the disk format changes.

@@ -27,6 +27,7 @@ class Disk::WatchedFile final : public store::File {
   absl::Status read(std::uint64_t position, MutableByteView to) override { return file_->read(position, to); }
   absl::Status truncate(std::uint64_t size) override { return file_->truncate(size); }
   absl::StatusOr<std::uint64_t> size() override { return file_->size(); }
+  absl::Status keep_in_place() override { return file_->keep_in_place(); }
   absl::Status lock() override { return file_->lock(); }
 
  private:

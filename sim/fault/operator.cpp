@@ -90,11 +90,12 @@ void Operator::replace_log(MemberId origin) {
   Machine& machine = world_.machine(origin);
   machine.hold();
   std::set<const Entry*> salvaged;
-  store::salvage(machine.origin_log().files(), "origin", [&](const store::StoredBlock& block) {
-    const Entry* entry = world_.chronicle.find_block(block.bytes.view());
-    if (entry != nullptr && salvaged.insert(entry).second) offer_again(*entry);
-    return absl::OkStatus();
-  }).IgnoreError();  // judged below
+  store::salvage(machine.origin_log().files(), "origin", {[&](const store::StoredBlock& block) {
+                   const Entry* entry = world_.chronicle.find_block(block.bytes.view());
+                   if (entry != nullptr && salvaged.insert(entry).second) offer_again(*entry);
+                   return absl::OkStatus();
+                 }})
+      .IgnoreError();  // judged below
   for (const Entry* entry : world_.chronicle.stream(origin).chain) {
     const bool is_at_stake = !entry->trimmed && machine.origin_log().holds(*entry);
     world_.trace.expect(!is_at_stake || salvaged.contains(entry), "no advice loses a batch",

@@ -36,7 +36,7 @@ class Resubmitter {
   }
 
   void settle_doubts() {
-    for (const auto& [old_sequence, finding] : doubts_.look_up()) {
+    for (const auto& [old_sequence, finding] : std::exchange(doubts_, Doubts{node_}).look_up()) {
       if (finding == Doubts::Finding::kSaved) ++saved_;
       if (finding == Doubts::Finding::kOther) refuse(old_sequence, "another batch is saved under its number");
       if (finding == Doubts::Finding::kUnknown) {
@@ -108,7 +108,8 @@ absl::Status run_resubmit(const Options& options) {
   Resubmitter resubmitter{options, *node};
   const absl::StatusOr<store::Salvage> found =
       store::salvage(store::posix_file_system(), options.directory,
-                     [&](const store::StoredBlock& block) { return resubmitter.offer(block); });
+                     {.on_block = [&](const store::StoredBlock& block) { return resubmitter.offer(block); },
+                      .on_break = [&] { resubmitter.settle_doubts(); }});
   TALLYRUN_TRY(found);
   resubmitter.settle_doubts();
   fmt::print("{} intact batches are in the stream, and {} bytes are damaged\n", resubmitter.saved(),
@@ -124,7 +125,8 @@ absl::Status run_resubmit(const Options& options) {
 void add_resubmit(Commands& commands) {
   auto [command, options] = commands.add(
       "resubmit", "Offer a node the intact batches of its origin log that was moved aside", run_resubmit);
-  command.add_option("directory", options.directory, "That origin log")
+  command
+      .add_option("directory", options.directory, "That origin log, or one in use that has *.lost-* files")
       ->required()
       ->check(CLI::ExistingDirectory);
   command.add_option("--from", options.from, "Leave out the batches before this sequence");

@@ -35,6 +35,47 @@ TEST(DiskTrouble, AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed) 
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
 }
 
+// The store would refuse any block, though a sixteenth of the log's size is still free.
+TEST(DiskTrouble, AnOriginLogIsCalledFullWhenOnlyTheRoomThatIsSetAsideIsLeft) {
+  TestNetwork network{3};
+  network.settings.store.segment_bytes = 1 << 20;
+  network.start_all();
+  network.save(0, 1, "a");
+  store::MemoryFileSystem& disk = network.node(0).disk;
+  disk.set_capacity(disk.used_bytes() + 50'000);
+  EXPECT_TRUE(network.run_until([&] { return network.state(0) == custody::State::kDiskFull; }));
+  disk.set_capacity(disk.used_bytes() + 500'000);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+// Each round reads the only block, in search of damage.
+TEST(DiskTrouble, ADiskIsVisitedHalfAsOftenUnlessItIsFullOrRefusesToRead) {
+  TestNetwork network{1};
+  network.start_all();
+  network.save(0, 1, "a");
+  store::MemoryFileSystem& disk = network.node(0).disk;
+  std::set<Instant> visits;
+  absl::Status answer;
+  disk.set_trouble([&](store::MemoryFileSystem::Attempt attempt, const std::string& path) {
+    if (attempt != store::MemoryFileSystem::Attempt::kRead || !path.ends_with(".segment"))
+      return absl::OkStatus();
+    visits.insert(network.now);
+    return answer;
+  });
+  const auto visits_in_a_minute = [&] {
+    network.run(5s);
+    visits.clear();
+    network.run(60s);
+    return visits.size();
+  };
+  EXPECT_NEAR(visits_in_a_minute(), 30, 1);
+  answer = absl::UnavailableError("bad sector");
+  EXPECT_NEAR(visits_in_a_minute(), 60, 1);
+  answer = absl::OkStatus();
+  disk.set_capacity(disk.used_bytes());
+  EXPECT_NEAR(visits_in_a_minute(), 60, 1);
+}
+
 // Full of look-alikes of the beginning of a block of this height, whose lengths all reach to its end.
 std::string decoys(char height) {
   std::string payload(100, '\0');

@@ -21,6 +21,15 @@ class Unreadable : public testing::Test {
   void take_descriptors(std::size_t index) {
     fail(index, Attempt::kOpen, absl::StatusCode::kResourceExhausted);
   }
+  void fail_replicas_for_long(std::size_t index) {
+    network.node(index).disk.set_trouble([](Attempt attempt, const std::string& path) {
+      const bool fails =
+          attempt == Attempt::kRead && path.starts_with("replicas") && path.ends_with(".segment");
+      return fails ? absl::UnavailableError(path) : absl::OkStatus();
+    });
+    network.run(11min);
+    ASSERT_THAT(network.node(index).log, HasSubstr("the damaged bytes"));
+  }
   void heal(std::size_t index) { network.node(index).disk.set_trouble({}); }
 
   TestNetwork network{3};
@@ -100,6 +109,41 @@ TEST_F(Unreadable, AVoterThatCouldNotReadAProposalsBlockAsksAgain) {
   heal(0);
   network.heal();
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 3));
+}
+
+// The others have trimmed, so m2 has the only copy, and keeps it for a consumer that came too late.
+TEST_F(Unreadable, ForLongIsNoReasonToGiveUpWhatAConsumerHolds) {
+  network.set_retention(1s);
+  network.start_all();
+  network.save(0, 1, large);
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].floor.height == 1; }));
+  ASSERT_TRUE(network[2].enrol("late", {}, custody::Scope::kAllStreams, network.now).ok());
+  for (const std::size_t node : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(node, 0, 2));
+  fail_replicas_for_long(2);
+  heal(2);
+  EXPECT_TRUE(network.run_until_read({2}, 0, {large}));
+}
+
+// m0 has waived m2, and has gone on without the block that only m2 holds.
+TEST_F(Unreadable, ForLongIsNoReasonToCutOffAnEnd) {
+  network.start_all();
+  network.save(0, 1, large);
+  ASSERT_TRUE(network.run_until_read({2}, 0, {large}));
+  network.kill(2);
+  network.run(1s);  // its last notes would end the waiver
+  for (const std::size_t node : {0, 1}) network.wipe(node);
+  for (const std::size_t node : {0, 1}) {
+    network.start(node);
+    ASSERT_TRUE(network[node].waive({member_at(2)}, network.now).ok());
+  }
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.isolate({2});
+  network.start(2);
+  fail_replicas_for_long(2);
+  network.heal();
+  network.run(30s);
+  EXPECT_THAT(network.node(2).log, Not(HasSubstr("giving it up")));
+  EXPECT_EQ(network.status(2).streams[0].next_sequence, 2);
 }
 
 }  // namespace

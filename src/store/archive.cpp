@@ -53,6 +53,12 @@ struct Archive::Parts {
 
   Records& records(Store store) { return store == Store::kOrigin ? origin_records : replica_records; }
 
+  std::vector<Damage> of_both(std::vector<Damage> (Catalog::*find)() const) const {
+    std::vector<Damage> found = (origin.catalog.*find)();
+    for (const Damage& replica : (replicas.catalog.*find)()) found.push_back(replica);
+    return found;
+  }
+
   Log origin;
   Log replicas;
   Records origin_records;
@@ -145,17 +151,9 @@ absl::StatusOr<ledger::Tip> Archive::tip_at(MemberId origin, Offset offset) {
   return store::tip_at(parts_->log(origin), origin, offset);
 }
 
-std::vector<Damage> Archive::damage() const {
-  std::vector<Damage> damage = parts_->origin.catalog.damage();
-  for (const Damage& replica : parts_->replicas.catalog.damage()) damage.push_back(replica);
-  return damage;
-}
-
-std::vector<Damage> Archive::unreadable() const {
-  std::vector<Damage> unreadable = parts_->origin.catalog.unreadable();
-  for (const Damage& replica : parts_->replicas.catalog.unreadable()) unreadable.push_back(replica);
-  return unreadable;
-}
+std::vector<Damage> Archive::proven_damage() const { return parts_->of_both(&Catalog::proven_damage); }
+std::vector<Damage> Archive::damage() const { return parts_->of_both(&Catalog::damage); }
+std::vector<Damage> Archive::unreadable() const { return parts_->of_both(&Catalog::unreadable); }
 
 absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes) {
   return store::mend(parts_->log(origin), origin, offset, bytes);

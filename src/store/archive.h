@@ -98,10 +98,12 @@ class Archive {
 
   // Mending.
 
-  // All that is known, the origin log's first. Touches no disk, and is nearly free when there is none.
+  // What a read has shown to be gone or false, the origin log's first. Nothing else is a reason to give
+  // anything up. These three touch no disk, and are nearly free when there is none.
+  std::vector<Damage> proven_damage() const;
+  // That, and what the disk has long refused to read. It is worth telling readers and operators.
   std::vector<Damage> damage() const;
-  // That, and what the disk has lately refused to read. It is worth fetching, but no reason to give anything
-  // up.
+  // That, and what it has lately refused. It is worth fetching.
   std::vector<Damage> unreadable() const;
   // Takes bytes that nobody vouches for, from `offset` up to the END of an unreadable range: all of the
   // range, or as much of its end as can be fetched at once. Keeps the whole blocks that the hash chain

@@ -133,15 +133,30 @@ TEST_F(Archives, EmptyADiskThatTheyHaveFilledEvenIfOverwritingNeedsRoom) {
   EXPECT_LT(disk.used_bytes(), 10'000);
 }
 
-// H9. The sync should succeed and remove the trimmed segments. But the manifest must be written first, and
-// the room that blocks leave free is not held against other programs.
-using KnownIssue = ArchiveFixture;
-TEST_F(KnownIssue, ACopyOnWriteDiskThatSomethingElseHasFilledIsNotTrimmed) {
+TEST_F(Archives, EmptyACopyOnWriteDiskThatSomethingElseHasFilled) {
   save(peer, 30);
+  ASSERT_OK(archive->put("floors", as_bytes("old"), Store::kReplicas));
   disk.copy_on_write();
   disk.set_capacity(disk.used_bytes());
+  ASSERT_OK(archive->put("floors", as_bytes("new"), Store::kReplicas));
   archive->trim(kPeer, peer.tips.back());
-  EXPECT_TRUE(absl::IsResourceExhausted(archive->sync(Store::kReplicas)));
+  ASSERT_OK(archive->sync(Store::kReplicas));
+  EXPECT_THAT(segments("replicas"), testing::IsEmpty());
+}
+
+TEST_F(Archives, DoSoAlsoIfTheirFilesWereCopiedThere) {
+  save(peer, 30);
+  archive.reset();
+  for (const auto& [path, bytes] : contents()) {
+    ASSERT_OK(disk.remove(path));
+    ASSERT_OK(disk.open(path, Access::kWrite).value()->write(0, bytes));
+  }
+  disk.copy_on_write();
+  reopen();
+  expect_whole(peer);
+  disk.set_capacity(disk.used_bytes());
+  archive->trim(kPeer, peer.tips.back());
+  ASSERT_OK(archive->sync(Store::kReplicas));
 }
 
 TEST_F(Archives, TakeNoWritesAfterAFailedSync) {

@@ -67,6 +67,13 @@ std::vector<MemberId> Catalog::origins() const {
   return origins;
 }
 
+std::vector<Damage> Catalog::proven_damage() const {
+  const std::lock_guard guard{mutex_};
+  std::vector<Damage> gaps = find_gaps();
+  if (!gaps.empty() && has_unread_segments()) gaps.clear();
+  return gaps;
+}
+
 std::vector<Damage> Catalog::damage() const {
   const std::lock_guard guard{mutex_};
   return find_holes(/*only_lasting=*/true);
@@ -97,6 +104,11 @@ std::vector<Damage> Catalog::find_holes(bool only_lasting) const {
     }
   }
   return joined(std::move(holes));
+}
+
+bool Catalog::has_unread_segments() const {
+  return std::ranges::any_of(segments_,
+                             [](const auto& entry) { return !entry.second->unread.all().empty(); });
 }
 
 bool Catalog::may_gaps_be_unread() const {
@@ -344,8 +356,7 @@ void Catalog::on_read(const Lookup& lookup, Range range) {
 
 bool Catalog::has_refusals() const {
   const std::lock_guard guard{mutex_};
-  const auto is_unread = [](const auto& entry) { return !entry.second->unread.all().empty(); };
-  return may_have_refusals_ || std::ranges::any_of(segments_, is_unread);
+  return may_have_refusals_ || has_unread_segments();
 }
 
 void Catalog::count_round() {

@@ -47,6 +47,7 @@ class Catalog {
 
   Extent extent(MemberId origin) const;
   std::vector<MemberId> origins() const;
+  std::vector<Damage> proven_damage() const;
   std::vector<Damage> damage() const;
   std::vector<Damage> unreadable() const;
   Usage usage() const;  // without the free bytes
@@ -110,6 +111,7 @@ class Catalog {
   Manifest make_manifest() const;
   std::vector<Damage> find_gaps() const;
   std::vector<Damage> find_holes(bool only_lasting) const;
+  bool has_unread_segments() const;
   bool may_gaps_be_unread() const;
   bool is_current(const Lookup& lookup, Offset offset) const;
 

@@ -29,6 +29,9 @@ class File {
   // Makes the contents durable, but not the name.
   virtual absl::Status sync() = 0;
   virtual absl::StatusOr<std::uint64_t> size() = 0;
+  // From now on, overwriting needs no room, also where the file system would write a copy. There it may fill
+  // the file up with zeros, and says FAILED_PRECONDITION if it has been written without this call.
+  virtual absl::Status keep_in_place() = 0;
   // Until this File is destroyed. FAILED_PRECONDITION if another has the lock.
   virtual absl::Status lock() = 0;
 };

@@ -31,6 +31,7 @@ class Bottomless final : public FileSystem {
     absl::Status truncate(std::uint64_t) override { return absl::OkStatus(); }
     absl::Status sync() override { return absl::OkStatus(); }
     absl::StatusOr<std::uint64_t> size() override { return 0; }
+    absl::Status keep_in_place() override { return absl::OkStatus(); }
     absl::Status lock() override { return absl::OkStatus(); }
   };
 

@@ -28,6 +28,8 @@ class MemoryFile {
   void spoil_sector(std::uint64_t position) { bad_sectors_.insert(position / kSectorBytes); }
   bool has_bad_sector(std::uint64_t position, std::uint64_t size) const;
 
+  bool is_kept_in_place = false;
+
  private:
   static constexpr std::size_t kSectorBytes = 512;
   static constexpr std::size_t kPageBytes = 2048;

@@ -97,7 +97,8 @@ class MemoryFileSystem::OpenFile final : public File {
   absl::Status write(std::uint64_t position, std::span<const ByteView> parts) override {
     const std::lock_guard guard{disk_->mutex};
     TALLYRUN_TRY(disk_->allow_change());
-    const std::uint64_t size_max = (disk_->copies_on_write ? position : file_->size()) + disk_->free_bytes();
+    const bool is_copied = disk_->copies_on_write && !file_->is_kept_in_place;
+    const std::uint64_t size_max = (is_copied ? position : file_->size()) + disk_->free_bytes();
     for (const ByteView part : parts) {
       if (file_->has_bad_sector(position, part.size())) return absl::InternalError("cannot write " + path_);
       const std::uint64_t room = size_max - std::min(size_max, position);
@@ -130,6 +131,13 @@ class MemoryFileSystem::OpenFile final : public File {
   absl::StatusOr<std::uint64_t> size() override {
     const std::lock_guard guard{disk_->mutex};
     return file_->size();
+  }
+
+  absl::Status keep_in_place() override {
+    const std::lock_guard guard{disk_->mutex};
+    file_->is_kept_in_place |= file_->size() == 0;
+    if (file_->is_kept_in_place || !disk_->copies_on_write) return absl::OkStatus();
+    return absl::FailedPreconditionError(path_ + " is copied on every write");
   }
 
   absl::Status lock() override {

@@ -39,7 +39,7 @@ class MemoryFileSystem final : public FileSystem {
   // Files cannot grow past this total.
   void set_capacity(std::uint64_t bytes);
   std::uint64_t used_bytes() const;
-  // From now on even overwriting needs room, as on btrfs.
+  // From now on even overwriting needs room, as on btrfs, unless the file is kept in place.
   void copy_on_write();
   // As on Linux, what a failed sync should have written stays readable, and no later sync writes it.
   void fail_syncs(bool failing);

@@ -86,7 +86,7 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
     const absl::StatusOr<Bytes> bytes = read_file(files_, path(index));
     if (is_refusal(bytes.status())) {
       refusal = bytes.status();
-      unread_.insert(index);
+      to_replace_.insert(index);
       found.unread.push_back(path(index));
       continue;
     }
@@ -146,16 +146,20 @@ absl::Status Mirror::prepare(std::size_t value_bytes) {
 }
 
 absl::StatusOr<std::unique_ptr<File>> Mirror::open(unsigned copy, std::size_t size) {
-  const std::string name = unread_.contains(copy) ? path(copy) + kNewSuffix : path(copy);
-  if (unread_.contains(copy)) files_.remove(name).IgnoreError();  // an earlier attempt's
+  const std::string name = to_replace_.contains(copy) ? path(copy) + kNewSuffix : path(copy);
+  if (to_replace_.contains(copy)) files_.remove(name).IgnoreError();  // an earlier attempt's
   absl::StatusOr<std::unique_ptr<File>> file = files_.open(name, Access::kWrite);
   TALLYRUN_TRY(file);
   const absl::StatusOr<std::uint64_t> found = (*file)->size();
   TALLYRUN_TRY(found);
   names_changed_ |= *found == 0;
+  const bool is_first = reserved_bytes_ == 0;
+  const absl::Status kept = is_first || *found == 0 ? (*file)->keep_in_place() : absl::OkStatus();
+  if (!absl::IsFailedPrecondition(kept)) TALLYRUN_TRY(kept);
   if (*found < size) TALLYRUN_TRY((*file)->write(*found, Bytes(size - *found)));
   // The last run may have died before it synced this copy, and the other is about to be overwritten.
-  if (reserved_bytes_ == 0) TALLYRUN_TRY((*file)->sync());
+  if (is_first) TALLYRUN_TRY((*file)->sync());
+  if (!kept.ok() && to_replace_.insert(copy).second) return open(copy, size);
   return file;
 }
 
@@ -175,9 +179,9 @@ absl::Status Mirror::write_oldest(File& file, ByteView bytes) {
     file.write(0, Bytes(kMagic.size())).IgnoreError();
     return synced;
   }
-  if (!unread_.contains(oldest_)) return absl::OkStatus();
+  if (!to_replace_.contains(oldest_)) return absl::OkStatus();
   TALLYRUN_TRY(files_.rename(path(oldest_) + kNewSuffix, path(oldest_)));
-  unread_.erase(oldest_);
+  to_replace_.erase(oldest_);
   names_changed_ = true;
   return sync_names();
 }

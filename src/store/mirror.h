@@ -47,8 +47,9 @@ class Mirror {
   std::uint64_t generation_ = 0;
   unsigned oldest_ = 0;
   std::size_t reserved_bytes_ = 0;
-  // To write into a bad page the kernel would have to read it, so these copies get new files.
-  std::set<unsigned> unread_;
+  // These copies get new files. To write into a bad page the kernel would have to read it, and a file that
+  // was copied here may need room for every write.
+  std::set<unsigned> to_replace_;
   bool names_changed_ = true;
   std::vector<std::unique_ptr<File>> prepared_;  // by copy
 };

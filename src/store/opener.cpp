@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/hex.h"
+#include "store/orphans.h"
 
 namespace tallyrun::store {
 namespace {
@@ -114,9 +115,13 @@ class Opener {
     log_.directory.salt = files_.entropy();
     if (absl::IsNotFound(reason) && segments_.empty()) return absl::OkStatus();
     const bool keep = options_.store == Store::kOrigin;
-    const std::string suffix = fmt::format(".lost-{:08x}", files_.entropy());
+    const std::string suffix = fmt::format("{}{:08x}", kOrphanInfix, files_.entropy());
+    const std::string fate =
+        keep ? fmt::format("kept as *{}, and `tallyrun resubmit {}` saves again what only they hold", suffix,
+                           options_.directory)
+             : "removed";
     findings_.warnings.push_back(fmt::format("{} has lost its manifest, and begins anew; its segments are {}",
-                                             options_.directory, keep ? "kept as *" + suffix : "removed"));
+                                             options_.directory, fate));
     for (const auto& [number, segment] : std::exchange(segments_, {})) {
       const std::string path = log_.directory.path_of(number);
       TALLYRUN_TRY(keep ? files_.rename(path, path + suffix) : files_.remove(path));

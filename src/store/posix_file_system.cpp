@@ -1,8 +1,12 @@
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -45,6 +49,20 @@ std::span<iovec> left_after(std::span<iovec> vectors, std::size_t count) {
   if (count > 0)
     vectors.front() = {static_cast<char*>(vectors[0].iov_base) + count, vectors[0].iov_len - count};
   return vectors;
+}
+
+// Btrfs hands out a removed file's room only after its next transaction, up to half a minute later. Forcing
+// one is dear, so only if blocks may be waiting for it.
+void hurry_room(const std::string& directory) {
+  constexpr std::uint64_t kLittleBytes = 64 << 20;
+  struct statfs system {};
+  if (::statfs(directory.c_str(), &system) != 0 || system.f_type != BTRFS_SUPER_MAGIC ||
+      system.f_bavail * system.f_bsize >= kLittleBytes)
+    return;
+  const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return;
+  ::syncfs(descriptor);  // if it fails, the room comes later
+  ::close(descriptor);
 }
 
 class PosixFile final : public File {
@@ -93,6 +111,24 @@ class PosixFile final : public File {
     return facts.st_size;
   }
 
+  // Btrfs takes the flag only from an empty file, and ignores it for one that is smaller than a block.
+  absl::Status keep_in_place() override {
+    struct statfs system {};
+    int flags = 0;
+    if (::fstatfs(descriptor_, &system) != 0 || system.f_type != BTRFS_SUPER_MAGIC ||
+        ::ioctl(descriptor_, FS_IOC_GETFLAGS, &flags) != 0)
+      return absl::OkStatus();
+    const absl::StatusOr<std::uint64_t> found = size();
+    TALLYRUN_TRY(found);
+    if ((flags & FS_NOCOW_FL) == 0) {
+      if (*found > 0) return absl::FailedPreconditionError(path_ + " is copied on every write");
+      flags = (flags & ~(FS_COMPR_FL | FS_NOCOMP_FL)) | FS_NOCOW_FL;
+      if (::ioctl(descriptor_, FS_IOC_SETFLAGS, &flags) != 0) return absl::OkStatus();  // it works as before
+    }
+    const std::uint64_t block_bytes = system.f_bsize;
+    return *found < block_bytes ? File::write(*found, Bytes(block_bytes - *found)) : absl::OkStatus();
+  }
+
   absl::Status lock() override {
     if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
     return errno == EWOULDBLOCK ? absl::FailedPreconditionError(path_ + " is locked")
@@ -118,7 +154,9 @@ class PosixFileSystem final : public FileSystem {
   }
 
   absl::Status remove(const std::string& path) override {
-    return outcome(::unlink(path.c_str()), "remove", path);
+    TALLYRUN_TRY(outcome(::unlink(path.c_str()), "remove", path));
+    hurry_room(std::filesystem::path{path}.parent_path());
+    return absl::OkStatus();
   }
 
   absl::Status make_directory(const std::string& directory) override {

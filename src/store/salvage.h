@@ -9,12 +9,18 @@ namespace tallyrun::store {
 
 struct Salvage {
   std::uint64_t damaged_bytes = 0;
-  std::uint64_t unread_bytes = 0;  // the disk has refused, so they may be intact
+  std::uint64_t unread_bytes =
+      0;  // the disk has refused, or nothing shows how to read them: they may be intact
 };
 
-// Shows each intact block of an origin log that no node uses, in order, also those behind damage. Changes
-// nothing, and ends at the first error of `visit`.
-absl::StatusOr<Salvage> salvage(FileSystem& files, const std::string& directory,
-                                const std::function<absl::Status(const StoredBlock&)>& visit);
+struct Salvager {
+  std::function<absl::Status(const StoredBlock&)> on_block;  // an error ends the salvage
+  // The blocks that come next need not be of the same history as those so far.
+  std::function<void()> on_break = [] {};
+};
+
+// Shows each intact block in an origin log's directory, also those behind damage: first those of segments
+// that have lost their manifest, and then those of the log, in order, unless a node uses it. Changes nothing.
+absl::StatusOr<Salvage> salvage(FileSystem& files, const std::string& directory, const Salvager& salvager);
 
 }  // namespace tallyrun::store

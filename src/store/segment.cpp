@@ -20,6 +20,10 @@ constexpr std::size_t kPageBytes = 4096;
 
 std::uint64_t next_page(std::uint64_t position) { return (position / kPageBytes + 1) * kPageBytes; }
 
+std::array<std::uint8_t, 16> place_of(std::uint64_t segment, std::uint64_t position) {
+  return std::bit_cast<std::array<std::uint8_t, 16>>(std::array{segment, position});
+}
+
 }  // namespace
 
 struct SegmentFile::Header {
@@ -39,8 +43,22 @@ std::optional<std::uint64_t> segment_number(std::string_view name) {
 }
 
 std::uint32_t SegmentFile::checksum_at(std::uint64_t position, ByteView bytes) const {
-  const auto place = std::bit_cast<std::array<std::uint8_t, 16>>(std::array{number_, position});
-  return checksum(bytes, checksum(place, salt_));
+  return checksum(bytes, checksum(place_of(number_, position), salt_));
+}
+
+std::vector<std::uint32_t> SegmentFile::implied_salts() const {
+  constexpr std::size_t kHeadersMax = 5;
+  std::vector<std::uint32_t> salts;
+  std::array<std::uint8_t, kRecordHeaderBytes> header;
+  for (std::uint64_t position = 0; salts.size() < kHeadersMax && file_->read(position, header).ok();) {
+    Reader reader{header};
+    if (as_text(reader.bytes(kMagic.size())) != kMagic) break;
+    const std::uint32_t stored = Reader{ByteView{header}.last(4)}.fixed<std::uint32_t>();
+    salts.push_back(checksum_before(place_of(number_, position),
+                                    checksum_before(ByteView{header}.first(kRecordHeaderBytes - 4), stored)));
+    position += kRecordHeaderBytes + reader.fixed<std::uint32_t>();
+  }
+  return salts;
 }
 
 absl::StatusOr<std::uint64_t> SegmentFile::write_records(std::uint64_t position,

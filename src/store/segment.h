@@ -68,6 +68,9 @@ class SegmentFile {
   absl::StatusOr<Table> read_table(std::uint64_t file_size) const;
   // Every intact record within these positions, in order, also those behind damage.
   absl::StatusOr<Scan> scan(Range positions) const;
+  // The salts under which its first few headers are whole. Only their lengths lead from one to the next, so
+  // no payload has a say.
+  std::vector<std::uint32_t> implied_salts() const;
 
  private:
   struct Header;

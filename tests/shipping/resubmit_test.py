@@ -37,6 +37,20 @@ class Resubmit(unittest.TestCase):
         read = run(PROGRAM, "tail", "--config", peers[0].config, "--raw", "--count", 4)
         self.assertEqual(read.split(), ["before", "behind", "last", "new"])
 
+    def test_segments_that_have_lost_their_manifest_are_read_where_the_node_has_left_them(self):
+        origin, peer = members = start(lay_out(self, 2))
+        run(PROGRAM, "submit", "--config", origin.config, "first", "second")
+        for member in members:
+            member.stop(signal.SIGTERM)
+        shutil.rmtree(peer.home / "data/replicas")
+        log = origin.home / "data/origin"
+        for copy in log.glob("manifest.*"):
+            copy.unlink()
+        start(members)
+        self.assertIn("2 intact batches", run(PROGRAM, "resubmit", log, "--config", origin.config))
+        read = run(PROGRAM, "tail", "--config", peer.config, "--raw", "--count", 2)
+        self.assertEqual(read.split(), ["first", "second"])
+
     def outlast_the_receipts(self, member):
         run(PROGRAM, "submit", "--lines", "--timeout", PATIENCE, "--config", member.config, input="x\n" * 30_000)
 

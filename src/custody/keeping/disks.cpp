@@ -56,7 +56,8 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
     const double grown = static_cast<double>(usage.used_bytes) - static_cast<double>(gauge.usage.used_bytes);
     gauge.growth += (Rate::of(grown, span) - gauge.growth) * ratio(span, kAveragedOver);
   }
-  gauge.is_at_rest = usage.used_bytes == gauge.usage.used_bytes && !usage.is_full;
+  gauge.is_at_rest =
+      usage.used_bytes == gauge.usage.used_bytes && !usage.is_full && context_.archive.unreadable().empty();
   gauge.usage = usage;
   const absl::Status failure = context_.archive.failure(store);
   if (failure.ok() || std::exchange(gauge.failed, true)) return;

@@ -27,7 +27,7 @@ class Disks {
     bool failed = false;
     Instant rounded_at = kLongAgo;
     bool working = false;
-    bool is_at_rest = false;  // it has room, and its last round found it unchanged
+    bool is_at_rest = false;  // it has room, its last round found it unchanged, and no read is to be repeated
   };
 
   Gauge& gauge_of(store::Store store) { return store == store::Store::kOrigin ? origin_ : replicas_; }

@@ -28,7 +28,7 @@ std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::Netwo
 }
 
 std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId origin) {
-  for (const store::Damage& damage : archive.damage()) {
+  for (const store::Damage& damage : archive.proven_damage()) {
     if (damage.origin != origin || damage.range.end != archive.extent(origin).end.offset) continue;
     if (const auto tip = archive.tip_at(origin, damage.range.begin); tip.ok()) return *tip;
   }

@@ -38,7 +38,7 @@ absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId o
 
 void Trimmer::tick(Instant now) {
   if (jobs_ > 0) return;
-  const std::vector<store::Damage> damage = context_.archive.damage();
+  const std::vector<store::Damage> damage = context_.archive.proven_damage();
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
     const ledger::Checkpoint& floor = floors_.stored(origin).checkpoint;
@@ -124,7 +124,8 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
         if (absl::IsUnavailable(held.status())) return true;  // a later tick asks again
         if (held.ok() ? *held != tip : !absl::IsDataLoss(held.status())) return false;
         const auto begin = until < tip.offset ? tip_after_damage(archive, origin, until) : tip;
-        if (!absl::IsUnavailable(begin.status())) archive.trim(origin, begin.value_or(tip));
+        if (!absl::IsUnavailable(begin.status()) && !absl::IsDataLoss(begin.status()))
+          archive.trim(origin, begin.value_or(tip));
         return true;
       },
       [this, floor](bool may_fit, Instant now) {

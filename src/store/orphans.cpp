@@ -1,0 +1,66 @@
+#include "store/orphans.h"
+
+#include <algorithm>
+
+#include "base/try.h"
+#include "store/segment.h"
+
+namespace tallyrun::store {
+namespace {
+
+struct Salt {
+  std::uint32_t value = 0;
+  bool is_sure = false;  // or else there may be intact records that it does not fit
+};
+
+// The salt was in the manifest. Every header implies it, and a damaged one implies another.
+absl::StatusOr<Salt> find_salt(FileSystem& files, const Orphans& orphans) {
+  std::map<std::uint32_t, int> votes;
+  for (const auto& [number, path] : orphans) {
+    absl::StatusOr<std::unique_ptr<File>> file = files.open(path, Access::kRead);
+    TALLYRUN_TRY(file);
+    for (const std::uint32_t salt : SegmentFile{*std::move(file), 0, number}.implied_salts()) ++votes[salt];
+  }
+  const auto most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
+  if (most == votes.end()) return Salt{};
+  return Salt{most->first, most->second > 1};
+}
+
+// With or without its table.
+bool is_one_record(const Scan& scan, std::uint64_t size) {
+  return scan.records.size() == 1 && size < 2 * kRecordHeaderBytes + scan.records.front().entry.length;
+}
+
+}  // namespace
+
+absl::Status salvage_orphans(FileSystem& files, const Orphans& orphans, const Salvager& salvager,
+                             Salvage& found) {
+  const absl::StatusOr<Salt> salt = find_salt(files, orphans);
+  TALLYRUN_TRY(salt);
+  ledger::Digest last_hash{};
+  std::optional<Offset> reached;
+  for (const auto& [number, path] : orphans) {
+    absl::StatusOr<std::unique_ptr<File>> opened = files.open(path, Access::kRead);
+    const absl::StatusOr<std::uint64_t> size = opened.ok() ? (*opened)->size() : opened.status();
+    TALLYRUN_TRY(size);
+    const SegmentFile file{*std::move(opened), salt->value, number};
+    const absl::StatusOr<Scan> scan = file.scan({0, *size});
+    TALLYRUN_TRY(scan);
+    for (const Range unread : scan->unread) found.unread_bytes += unread.size();
+    if (scan->unread.empty() && !salt->is_sure && !is_one_record(*scan, *size)) found.unread_bytes += *size;
+    for (const auto& [entry, previous, hash] : scan->records) {
+      const absl::StatusOr<Record> record = file.read_record(entry);
+      absl::StatusOr<ledger::Block> block =
+          record.ok() ? ledger::parse_block(record->block) : record.status();
+      TALLYRUN_TRY(block);
+      if (std::exchange(last_hash, hash) != previous) salvager.on_break();
+      found.damaged_bytes += entry.begin.offset - std::min(entry.begin.offset, reached.value_or(UINT64_MAX));
+      reached = std::max(reached.value_or(0), entry.end().offset);
+      TALLYRUN_TRY(salvager.on_block({*std::move(block), entry.begin.offset, hash}));
+    }
+  }
+  salvager.on_break();
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::store

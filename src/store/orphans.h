@@ -1,0 +1,21 @@
+// Segments whose manifest is lost. Nobody can say which of their blocks were trimmed, cut off or never
+// confirmed, so no node goes by them. But they may hold the only copy of a batch.
+#pragma once
+
+#include <map>
+
+#include "store/salvage.h"
+
+namespace tallyrun::store {
+
+// A start appends this to their names, and then a number that tells one loss from another.
+inline constexpr std::string_view kOrphanInfix = ".lost-";
+
+// The paths of one log's segments, by their numbers.
+using Orphans = std::map<std::uint64_t, std::string>;
+
+// Shows each intact block, in the order in which they were written, and adds to `found`.
+absl::Status salvage_orphans(FileSystem& files, const Orphans& orphans, const Salvager& salvager,
+                             Salvage& found);
+
+}  // namespace tallyrun::store

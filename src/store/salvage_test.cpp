@@ -1,0 +1,72 @@
+#include "store/salvage.h"
+
+#include <gmock/gmock.h>
+
+#include "store/test_streams.h"
+
+namespace tallyrun::store {
+namespace {
+
+using testing::ElementsAre;
+
+class Orphans : public ArchiveFixture {
+ protected:
+  static constexpr std::uint64_t kBreak = 0;
+
+  void lose_manifest() {
+    archive.reset();
+    for (const char* copy : {"0", "1", "2"}) disk.lose_file(std::string{"origin/manifest."} + copy);
+  }
+  std::vector<std::uint64_t> heights() {
+    std::vector<std::uint64_t> heights;
+    const auto on_block = [&](const StoredBlock& block) {
+      heights.push_back(block.header.height);
+      return absl::OkStatus();
+    };
+    found = salvage(disk, "origin", {on_block, [&] { heights.push_back(kBreak); }}).value();
+    return heights;
+  }
+
+  Salvage found;
+};
+
+TEST_F(Orphans, AreReadBeforeAndAfterAStartHasSetThemAside) {
+  for (int block = 0; block < 3; ++block) ASSERT_OK(archive->append(own.grow(1, 3000)));
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  lose_manifest();
+  EXPECT_THAT(heights(), ElementsAre(1, 2, 3, kBreak));
+  reopen();
+  own.rewind(0);
+  save(own, 1);
+  EXPECT_THAT(heights(), ElementsAre(1, 2, 3, kBreak)) << "the log in use is left alone";
+  archive.reset();
+  EXPECT_THAT(heights(), ElementsAre(1, 2, 3, kBreak, 1));
+  EXPECT_EQ(found.damaged_bytes + found.unread_bytes, 0);
+}
+
+TEST_F(Orphans, ShowWhereAHistoryWasCutOff) {
+  save(own, 3);
+  ASSERT_OK(archive->cut(kSelf, own.tips[1]));
+  own.rewind(1);
+  save(own, 1);
+  lose_manifest();
+  EXPECT_THAT(heights(), ElementsAre(1, 2, 3, kBreak, 2, kBreak));
+}
+
+TEST_F(Orphans, NeverPassForReadUnlessEveryIntactBlockWasShown) {
+  save(own, 3);
+  lose_manifest();
+  const std::string path = segments("origin").at(0).path;
+  for (std::uint64_t bit = 0; bit < 8 * 56; ++bit) {
+    disk.flip_bit(path, bit);
+    const std::vector<std::uint64_t> shown = heights();
+    const bool leads_on = bit >= 8 * 8;  // the header's magic and length are whole
+    if (leads_on || found.unread_bytes == 0) {
+      EXPECT_THAT(shown, ElementsAre(kBreak, 2, 3, kBreak)) << bit;
+    }
+    disk.flip_bit(path, bit);
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::store
