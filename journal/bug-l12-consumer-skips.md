@@ -28,9 +28,12 @@ another. A commit waits for it. And a voter forgets the confirmation of a member
 
 Asking what the voters have *signed* would be more exact, but the only honest signer may be the lost disk. Taking all that exists for released would need no message, but no node knows how much a hostile origin has.
 
+At first the others went on releasing while the node was away. It inherited all that, and told a ledger that had been current that it was late. Now nobody releases anything while a member is away or
+starting, when no floor can be signed anyway, and status names that member: `Consumer.ThatWasCurrentIsNotLateBecauseItsNodeWasAwayForLong`.
+
 **The tests.** The suite `ConsumerBesideALiar`, first `ConsumerBesideALiar.IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownAfterIt`.
 
-**The cost.** Two messages, and a section of the `custody` record. After a recovery or a first start, commits wait for one exchange with the voters, and get `UNAVAILABLE` while fewer than f + 1 know and one is silent.
+**The cost.** Trimming pauses for half a lease after any start, and for as long as two members cannot hear each other, even through a third. Two messages, and a section of the `custody` record. After a recovery or a first start, commits wait for one exchange with the voters, and get `UNAVAILABLE` while fewer than f + 1 know and one is silent.
 A consumer that is a whole retention behind when its disk is lost may get `OUT_OF_RANGE` although its hold was kept, until it has passed the proposal that the others had agreed to.
 If no more than f honest voters know, a liar can cause that answer for every commit, until it is removed. The commits are stored all the same.
 

@@ -258,6 +258,18 @@ TEST_F(Consumer, ThatWasInTimeAfterAWipeIsStillInTimeAfterACrash) {
   commit(0, at({{1, 1}}));
 }
 
+// The batch is saved after the wipe, so the lost disk cannot have released it.
+TEST_F(Consumer, ThatWasCurrentIsNotLateBecauseItsNodeWasAwayForLong) {
+  begin(3);
+  commit(2, {});
+  network->wipe(2);
+  network->save(0, 1, "a");
+  network->run(40s);
+  restart(2);
+  commit(2, at({{0, 1}, {1, 1}, {2, 1}}));
+  EXPECT_EQ(oldest_after_a_while(0, 0), 1);
+}
+
 TEST_F(Consumer, IsNotHandedACursorThatAKillTakesBack) {
   begin(3);
   commit(1, at({{0, 2}}));

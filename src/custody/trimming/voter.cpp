@@ -5,12 +5,26 @@ namespace tallyrun::custody {
 // After a start, the same height may be of another history, and the member may have forgotten what it has
 // released.
 void Voter::on_note(MemberId origin, const Note& note, Instant now) {
-  if (note.claim) forget_confirmations_of(origin);
+  if (note.claim && !note.claim->settled) on_away(origin, now);
+  if (note.claim &&
+      std::exchange(members_[origin].incarnation, note.claim->incarnation) != note.claim->incarnation)
+    forget_confirmations_of(origin);
   const std::uint64_t height = note.claim ? 0 : note.proposal;
   const auto held = proposals_.find(origin);
   if (held != proposals_.end() && held->second.checkpoint.tip.height == height) return;
   proposals_.erase(origin);
   if (height > 0) downloads_.fetch({Subject::Kind::kProposal, origin}, origin, floors_.size_max(origin), now);
+}
+
+// No floor can be signed without it. And should it have lost its disk, it inherits what this node releases
+// until it has asked, and would tell consumers that were never late that they are.
+void Voter::on_away(MemberId member, Instant now) {
+  forget_confirmations_of(member);
+  members_[member].away_until = now + context_.periods.lease() / 2;
+}
+
+void Voter::release(MemberId origin, ledger::Sequence next, Instant now) {
+  if (away_.empty() && next <= releasable(origin)) releases_.release(origin, next, now);
 }
 
 void Voter::forget_confirmations_of(MemberId member) {
@@ -91,14 +105,15 @@ void Voter::tick(Instant now) {
            !(context_.is_peer(entry.first) && context_.carrier.is_live(entry.first, now));
   });
   // A member that is out of reach may be starting on an empty disk, and may waive this one.
+  away_.clear();
   for (const MemberId peer : context_.peers) {
-    if (!context_.carrier.is_live(peer, now)) forget_confirmations_of(peer);
+    if (!context_.carrier.is_live(peer, now)) on_away(peer, now);
+    if (now < members_.of(peer).away_until) away_.push_back(peer);
   }
   std::vector<const Proposal*> due;
   for (auto& [origin, proposal] : proposals_) {
     compare_with_chain(proposal);
-    const ledger::Sequence next = proposal.checkpoint.tip.next_sequence;
-    if (proposal.place == Place::kOnChain && next <= releasable(origin)) releases_.release(origin, next, now);
+    if (proposal.place == Place::kOnChain) release(origin, proposal.checkpoint.tip.next_sequence, now);
     if (!confirms(proposal)) continue;
     if (origin != context_.self && !context_.is_voter(context_.self)) continue;
     if (is_due(proposal)) {
@@ -171,7 +186,7 @@ void Voter::on_chain_query(const ChainQuery& query) {
       },
       [this, origin](ledger::Sequence next, Instant now) {
         looking_up_.erase(origin);
-        if (next <= releasable(origin)) releases_.release(origin, next, now);
+        release(origin, next, now);
       });
 }
 
@@ -193,7 +208,8 @@ void Voter::send(MemberId peer, std::span<const Proposal* const> proposals, bool
   }
 }
 
-// Those who have not confirmed the proposal; or else its origin, which has made none that will do.
+// Those who are away; or else those who have not confirmed the proposal; or else its origin, which has made
+// none that will do.
 void Voter::find_who_pins(MemberId origin, Instant now) {
   const std::uint64_t floor = floors_.height(origin);
   if (ages_.height_past_retention(origin) <= floor || keeper_.has_forked(origin)) {
@@ -208,8 +224,9 @@ void Voter::find_who_pins(MemberId origin, Instant now) {
     return;
 
   const auto found = proposals_.find(origin);
-  std::vector<MemberId> members;
-  if (found != proposals_.end() && found->second.place == Place::kOnChain && is_due(found->second)) {
+  std::vector<MemberId> members = away_;
+  if (members.empty() && found != proposals_.end() && found->second.place == Place::kOnChain &&
+      is_due(found->second)) {
     members = confirms(found->second) ? context_.peers : std::vector{context_.self};
     std::erase_if(members, [&](MemberId member) { return found->second.confirmed_by.contains(member); });
   }

@@ -12,7 +12,8 @@ namespace tallyrun::custody {
 // This node's say on the origins' proposals, its own included.
 //
 //   - Every member confirms a proposal that lies on the chain that it has synced, once its named consumers
-//     have passed it, and it has stored that it releases those batches.
+//     have passed it, and it has stored that it releases those batches. It releases nothing while a member is
+//     away.
 //   - A voter endorses it once every member has confirmed it, and the voter has held it for the retention.
 //
 // Nothing else is stored. After a restart the proposals are fetched and the members are asked again.
@@ -64,11 +65,17 @@ class Voter {
     std::optional<Instant> due_since;
     Instant endorse_at = kLongAgo;
   };
+  struct Member {
+    ledger::Incarnation incarnation = 0;  // the last that it has claimed
+    Instant away_until = kLongAgo;
+  };
   struct Overdue {
     std::uint64_t floor = 0;
     Instant since;
   };
 
+  void on_away(MemberId member, Instant now);
+  void release(MemberId origin, ledger::Sequence next, Instant now);
   void forget_confirmations_of(MemberId member);
   void compare_with_chain(Proposal& proposal);
   ledger::Sequence releasable(MemberId origin) const;
@@ -91,6 +98,8 @@ class Voter {
   const Floors& floors_;
   const OnEndorsed on_endorsed_;
   const OnMismatch on_mismatch_;
+  MemberMap<Member> members_;
+  std::vector<MemberId> away_;              // out of reach or starting, now or a moment ago
   std::map<MemberId, Proposal> proposals_;  // by origin
   std::set<MemberId> comparing_;            // origins
   std::map<MemberId, Overdue> overdue_;     // by origin
