@@ -32,6 +32,11 @@ void RelayAudit::Record::add(bool has_failed, Instant assigned_at) {
   if (assigned_at < term_ends) return;
   assigned = kRecordKept * assigned + 1;
   failed = kRecordKept * failed + (has_failed ? 1 : 0);
+  if (failed < kFailedOfGuilty * assigned) {
+    failing_from = kNever;
+  } else if (has_failed) {
+    failing_from = std::min(failing_from, assigned_at);
+  }
 }
 
 std::deque<RelayAudit::Assignment>::iterator RelayAudit::first_within(Range range) {
@@ -55,13 +60,16 @@ void RelayAudit::on_request(MemberId from, Range range) {
     if (at->handed_back) continue;
     Record& record = records_[at->relay];
     record.complained_at[from] = at->at;
-    if (!std::exchange(at->failed, true)) record.add(true, at->at);
+    if (std::exchange(at->failed, true)) continue;
+    record.add(true, at->at);
+    record.failing_until = polled_at_;
   }
 }
 
 // Nobody gets past a withheld chunk until somebody has asked us for it, but those who are behind ask late. So
 // a chunk counts for its relay only once an honest member holds it.
 Range RelayAudit::poll(Instant now) {
+  polled_at_ = now;
   const Offset held = context_.vouched(&Peer::held_end, now);
   const auto is_decided = [&](const Assignment& it) {
     return now - it.at >
@@ -106,8 +114,9 @@ bool RelayAudit::is_vouched_for(const Record& record, Instant now) const {
 }
 
 bool RelayAudit::judge(MemberId relay, Record& record, Instant now) {
-  if (relay == context_.self() || record.failed < kFailuresMin ||
-      record.failed < kFailedOfGuilty * record.assigned || !is_vouched_for(record, now))
+  // When a relay's queue leaps, receivers ask for all that is in it before they hear why. That passes.
+  const bool lasts = record.failing_until - context_.timing.complaint_wait() >= record.failing_from;
+  if (relay == context_.self() || record.failed < kFailuresMin || !lasts || !is_vouched_for(record, now))
     return false;
 
   // If the other ways fail too, the trouble is not this relay's.
@@ -126,6 +135,7 @@ bool RelayAudit::judge(MemberId relay, Record& record, Instant now) {
   record.term = now - record.term_ends < longer ? std::min(longer, kTermMax) : context_.timing.probation();
   record.term_ends = now + record.term;
   record.assigned = record.failed = 0;
+  record.failing_from = kNever;
   shun(relay, record.term, now);
   return true;
 }

@@ -31,6 +31,8 @@ class RelayAudit {
   };
   struct Record {
     double assigned = 0, failed = 0;
+    // While most fail: when the first of those was assigned, and when the last was asked for.
+    Instant failing_from = kNever, failing_until = kLongAgo;
     std::map<MemberId, Instant> complained_at;
     Duration term{};  // for which it was last shunned
     Instant term_ends = kLongAgo;
@@ -57,7 +59,7 @@ class RelayAudit {
   std::deque<Assignment> recent_;
   std::deque<MemberId> shunned_;
   Duration starved_for_{};
-  Instant granted_at_ = kNever;
+  Instant granted_at_ = kNever, polled_at_ = kLongAgo;
   std::map<MemberId, Record> records_;
   std::map<MemberId, Shortfall> shortfalls_;
 };

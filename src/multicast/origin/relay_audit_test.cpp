@@ -54,6 +54,18 @@ TEST_F(Audit, HoldsNothingAgainstARelayThatHasWorkedForAMinute) {
   EXPECT_FALSE(carol.is_strained(now + 1min) || carol.overstates_capacity(now + 1min));
 }
 
+TEST_F(Audit, HoldsNothingAgainstARelayWhoseChunksWereAllLateForAMoment) {
+  play({}, 0);
+  for (const Offset end = turn + 30; turn < end; ++turn) {
+    const Range range{turn * 100, turn * 100 + 100};
+    audit.on_assigned(kCarol, range, now += 10ms);
+    for (const std::size_t receiver : {4, 5}) audit.on_request(member_at(receiver), range);
+  }
+  audit.poll(now);
+  play({}, 0);
+  EXPECT_TRUE(shunned().empty());
+}
+
 TEST_F(Audit, DoesNotTakeOneReceiversWord) {
   play({kCarol}, 1);
   EXPECT_TRUE(shunned().empty());
