@@ -116,6 +116,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H2](bug-h2-slow-names.md) | Two slow DNS names stopped all key exchanges. |
 | [H3](bug-h3-gathered-twice.md) | A large block was gathered, thrown away, and gathered again. |
 | [H4](bug-h4-other-programs.md) | Nodes throttled themselves for other programs' CPU. |
+| [H5](bug-h5-large-batches.md) | Large batches from many origins collapsed a healthy network. |
 | [H6](bug-h6-unused-uplinks.md) | Uplinks that fell and came back stayed unused. |
 | [H7](bug-h7-slow-reader.md) | A slow reader never got past a large batch, and kept the node from stopping. |
 | [H8](bug-h8-payloads-against-the-store.md) | A payload could keep its block from being mended, or slow the others' starts. |

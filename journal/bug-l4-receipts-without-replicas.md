@@ -5,7 +5,7 @@
 **Cause.** The lease asks that a majority stores a counter. That goes into a record whose room is set aside, on the other disk.
 
 **Fix.** The origin also needs a majority that is *storing*, as of one lease ago. A peer is, when its note shows that it lacks nothing, or has synced more, or
-that the next block is underway: its unbroken part has grown lately, it waits for its turn behind a large block that grows, or it is being checked. Otherwise the node is
+that the next block is underway: it has gained bytes lately, it waits for its turn among large blocks, or it is being checked. Otherwise the node is
 `not_replicated`, refuses, and names the members. It goes on by itself. A start has no grace, so a restart buys no more receipts.
 
 Two simpler rules fail. *The peer says when its disk is full* misses a disk that hangs, and a path that carries only heartbeats. *The peer's synced end must move* refuses
@@ -14,9 +14,11 @@ whenever one block takes a lease to arrive.
 **A deadlock that the fix brought.** If the block at which a key was retired is lost, peers take the earlier ones only once a block under the present key is built on them,
 and the origin refused to save that block. While its log ends in such a block, its peers count as storing: `Receipts.DoNotWaitForPeersThatWaitForTheNextBlock`.
 
+**A false refusal that the fix showed.** On overloaded links that drop without queueing, origins were `not_replicated` for tens of seconds. A receiver forgot a block whose first gap had
+stood for four seconds, although the rest kept coming, and so streams did stand still. It now forgets nothing that a live origin says it has sent, and any new byte of the block is
+progress, unless it was dropped for memory before. Five blocks of 1 MB then cross links of 1 Mbit/s in 38 s; before, not in 60: `AnOrigin.GoesOnServingOnOverloadedLinksThatDropWithoutQueueing`.
+
 **What is left.** Peers that get on, but more slowly than the origin saves, count as storing. [The receiver floor](the-receiver-floor.md) governs those.
-On overloaded links that drop without queueing, a stream can stand still for a lease, and the refusal is then this one and not `network_busy`.
-`KnownIssue.OverloadedLinksThatDropWithoutQueueingMakeAnOriginRefuseAsNotReplicated` shows that, and is expected to fail.
 
 **Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most
 replica disks at once, and has the rule "receipts need a majority that stores".

@@ -17,22 +17,6 @@ class KnownIssue : public testing::Test {
   static Figures play_it(const scenario::Scenario& network) { return score(play(network, {.threads = 2})); }
 };
 
-// H5. The blocks in progress do not fit a receiver's memory together, and their origins send them all the
-// same.
-TEST_F(KnownIssue, LargeBatchesFromManyOriginsCollapseTheNetwork) {
-  const auto network = scenario::parse(R"(
-      name = "large-batches"
-      seed = 1
-      warmup_s = 5
-      measure_s = 200
-      network = { regions = ["a"], rtt_ms = [[33]] }
-      load = { batch_bytes = [16000000, 16000000], deadline_s = 30 }
-      sites = [{ count = 8, region = "a", uplink_mbit = 40, downlink_mbit = 40, offered_mb_s = 1 }])");
-  const Figures figures = play_it(network.value());
-  ASSERT_GT(figures["share_of_optimum"], 0);
-  EXPECTED_TO_FAIL(EXPECT_GT(figures["share_of_optimum"], 0.5));
-}
-
 // H17. Its links are healthy, but narrow.
 TEST_F(KnownIssue, AHealthyNetworkMissesItsOptimum) {
   scenario::Scenario network = scenario::parse(draw_scenario(88)).value();

@@ -36,8 +36,8 @@ class HeldBlock : public testing::Test {
     network.start(origin);
     ASSERT_TRUE(network.run_until_serving(origin));
   }
-  void save_before_two_restarts(std::size_t origin, int blocks) {
-    for (int block = 0; block < blocks; ++block) save(origin, std::string(kBytes, 'a'));
+  void save_before_two_restarts(std::size_t origin) {
+    save(origin, std::string(kBytes, 'a'));
     restart(origin);
     save(origin, "between");
     restart(origin);
@@ -47,14 +47,14 @@ class HeldBlock : public testing::Test {
     return network.run_until([&] { return network.status(1).streams.at(0).fenced; });
   }
 
-  TestNetwork network{4};
+  TestNetwork network{6};
   std::map<std::size_t, Payloads> saved;
   bool gets_chunks = false, gets_answers = false;
   std::size_t bytes_sent = 0;
 };
 
 TEST_F(HeldBlock, IsNotGatheredAgainThoughTheAnswerIsLateAndItsOriginRestartsOnceMore) {
-  save_before_two_restarts(0, 1);
+  save_before_two_restarts(0);
   ASSERT_TRUE(run_until_held());
   bytes_sent = 0;
   restart(0);
@@ -66,11 +66,16 @@ TEST_F(HeldBlock, IsNotGatheredAgainThoughTheAnswerIsLateAndItsOriginRestartsOnc
 }
 
 TEST_F(HeldBlock, TakesLittleMemoryHoweverManyOriginsWithholdTheirAnswers) {
-  constexpr int kBlocks = 8;
-  for (const std::size_t origin : {0, 2, 3}) save_before_two_restarts(origin, kBlocks);
+  for (const std::size_t origin : {0, 2, 3, 4, 5}) save_before_two_restarts(origin);
   ASSERT_TRUE(run_until_held());
-  for (int step = 0; step < 30; ++step, network.run(100ms))
-    EXPECT_LT(network[1].status(network.now).multicast.memory_bytes, kBlocks * kBytes);
+  // A block that is not held takes memory too, but only until it is judged.
+  std::size_t memory_least = SIZE_MAX;
+  for (int step = 0; step < 20; ++step) {
+    network.run(100ms);
+    if (step >= 10)
+      memory_least = std::min(memory_least, network[1].status(network.now).multicast.memory_bytes);
+  }
+  EXPECT_LT(memory_least, kBytes + (1 << 20));
 
   gets_answers = true;
   for (const auto& [origin, payloads] : saved) EXPECT_TRUE(network.run_until_read({1}, origin, payloads));

@@ -1,7 +1,6 @@
 // Receipts stop when a majority has ceased to store the stream, and only then.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
 
@@ -151,7 +150,7 @@ TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
 
 // Every member is in touch, and has room. The streams should get on, if slowly, and no origin should say that
 // its peers have ceased to store.
-TEST(KnownIssue, OverloadedLinksThatDropWithoutQueueingMakeAnOriginRefuseAsNotReplicated) {
+TEST(AnOrigin, GoesOnServingOnOverloadedLinksThatDropWithoutQueueing) {
   const Members members{0, 1, 2, 3, 4};
   TestNetwork network{members.size()};
   network.polls_only_when_due = true;
@@ -168,8 +167,30 @@ TEST(KnownIssue, OverloadedLinksThatDropWithoutQueueingMakeAnOriginRefuseAsNotRe
   const auto is_not_replicated = [&](std::size_t origin) {
     return network.state(origin) == State::kNotReplicated;
   };
-  EXPECTED_TO_FAIL(
-      EXPECT_FALSE(network.run_until([&] { return std::ranges::any_of(members, is_not_replicated); })));
+  EXPECT_FALSE(network.run_until([&] { return std::ranges::any_of(members, is_not_replicated); }));
+  for (const std::size_t origin : members)
+    EXPECT_TRUE(network[0].delivery().fetch(member_at(origin), 1).ok());
+}
+
+// The receivers' memory holds one of the blocks at a time, and each takes longer than a lease.
+TEST(AnOrigin, GoesOnServingWhileItsLargeBlockWaitsForItsTurn) {
+  constexpr std::size_t kBytes = 1'500'000;
+  const Members members{0, 1, 2, 3};
+  TestNetwork network{members.size()};
+  network.polls_only_when_due = true;
+  network.settings.custody.payload_bytes_max = kBytes;
+  network.settings.multicast.block_bytes_max = network.settings.custody.block_bytes_max();
+  network.settings.multicast.memory_bytes = 2 * kBytes;
+  network.settings.multicast.stream_rate_max = Rate::megabits(1);
+  network.start_all();
+  for (const std::size_t origin : members)
+    network.offer(origin, network.batch(origin, 1, std::string(kBytes, 'a')), 30s);
+
+  EXPECT_FALSE(network.run_until([&] {
+    return std::ranges::any_of(members, [&](std::size_t it) { return network.state(it) != State::kServing; });
+  }));
+  for (const std::size_t origin : members)
+    EXPECT_TRUE(network[0].delivery().fetch(member_at(origin), 1).ok());
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ namespace tallyrun::multicast {
 void Controller::poll(Instant now) {
   follow_host(now);
   if (now >= next_deadline()) replan(now);
+  follow_lineup(now);
   parts_.links.poll(now);
   follow_uplink(now);
   follow_downlink(now);
@@ -37,6 +38,7 @@ void Controller::renew_report(Instant now) {
       .round_trip_farthest = round_trip_farthest_,
       .lateness = host.lateness + (relaying.is_hub ? 0s : host.gather),
       .terms = relaying.is_hub ? std::optional{terms} : std::nullopt,
+      .place = parts_.planner.lineup().own_place(),
       .intake_limit = downlink.reason,
       .catching_up = downlink.behind,
       .muted = downlink.muted,
@@ -122,7 +124,8 @@ void Controller::on_report(const Peer& peer, const Report& report, Instant now) 
   constexpr double kNearlyLimiting = 1.1;
   const bool limits = report.intake < parts_.planner.plan().total * kNearlyLimiting;
   constexpr double kCostPerMember = 0.1;  // of solving the rates
-  const bool is_news = !context_.is_live(peer, now) || (limits && report.intake != peer.report.intake);
+  const bool is_news = !context_.is_live(peer, now) || (limits && report.intake != peer.report.intake) ||
+                       (parts_.planner.lineup().anyone_waits() && report.place != peer.report.place);
   if (is_news && rates_due_ == kNever &&
       parts_.outbox.retries.spend(kCostPerMember * static_cast<double>(context_.peers.size()), now))
     rates_due_ = now + context_.timing.rate_news_batching();
@@ -163,6 +166,14 @@ double Controller::uplink_affordable() const {
                                 context_.timing.relay_queue_target());
   const Rate needed = std::max(plan.rate * kOwnHeadroom, fan_out);
   return std::min(1.0, std::max(parts_.host.output() / links.uplink, needed / links.output));
+}
+
+// While somebody waits, the network would idle until the next heartbeats told of a block's end.
+void Controller::follow_lineup(Instant now) {
+  if (!parts_.planner.lineup().follow(parts_.respread.stuck_tail(), parts_.dispatcher.next_block(), now))
+    return;
+  replan(now);
+  parts_.heartbeats.hurry_all();
 }
 
 // When the uplink collapses: plan on its new capacity, give back the chunks that it cannot carry, and tell

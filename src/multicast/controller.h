@@ -36,6 +36,7 @@ class Controller {
 
   // The fast loop: what a change in this node's own host and links cannot leave to the next plan.
   void follow_host(Instant now);
+  void follow_lineup(Instant now);
   void follow_uplink(Instant now);
   void follow_downlink(Instant now);
   double uplink_affordable() const;  // the part of it that the host can fill

@@ -70,6 +70,10 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
 // fitting.
 void Inflow::keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance, Instant now) {
   memory_ += bytes.size();
+  if (offset < head_end()) {
+    if (bytes.size() > head_bytes_shed_) head_grew_ = now;
+    head_bytes_shed_ -= std::min(head_bytes_shed_, bytes.size());
+  }
   if (const auto next = bytes.size() < kTinyBytes ? pieces_.lower_bound(offset) : pieces_.begin();
       next != pieces_.begin()) {
     auto& [begin, held] = *std::prev(next);
@@ -118,6 +122,7 @@ void Inflow::shed(std::size_t bytes, Offset kept_end, Instant now) {
   for (auto piece = pieces_.rbegin(); piece != pieces_.rend() && piece->first >= kept_end && freed < bytes;
        ++piece) {
     freed += piece->second.bytes.size() + kPieceBytes;
+    if (piece->first < head_end()) head_bytes_shed_ += piece->second.bytes.size();
     from = piece->first;
   }
   if (!from) return;
@@ -239,6 +244,7 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
   candidates.push_back(candidate);
   candidates_.push_back(std::move(candidate));
   cut_ = end;
+  head_bytes_shed_ = 0;
   head_bytes_.reset();
   head_is_false_ = false;
 }

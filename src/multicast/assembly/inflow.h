@@ -82,6 +82,8 @@ class Inflow {
   Offset head_end() const { return cut_ + head_bytes_.value_or(kLengthBytes); }
   std::size_t head_bytes() const { return head_bytes_.value_or(0); }
   Instant head_began() const { return head_began_; }
+  // When that block last gained bytes. Those that were shed and come again do not count.
+  Instant head_grew() const { return head_grew_; }
   Gaps& gaps() { return gaps_; }
   const Gaps& gaps() const { return gaps_; }
   bool is_whole() const { return gaps_.empty() && pieces_.empty(); }
@@ -118,7 +120,8 @@ class Inflow {
   Offset cut_;
   std::optional<std::size_t> head_bytes_;
   std::shared_ptr<ReassemblyBuffer> buffer_;  // of the block in progress
-  Instant head_began_ = kLongAgo;
+  Instant head_began_ = kLongAgo, head_grew_ = kLongAgo;
+  std::size_t head_bytes_shed_ = 0;  // and not made up for yet
   bool head_is_false_ = false;
   bool halted_ = false;  // behind a false length nothing can be cut
   std::map<Offset, Held> pieces_;

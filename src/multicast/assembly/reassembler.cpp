@@ -15,8 +15,8 @@ constexpr std::size_t sixteenths(std::size_t count, std::size_t bytes) { return 
 constexpr std::size_t left_of(std::size_t bytes, std::size_t used) { return bytes - std::min(bytes, used); }
 
 // The favoured stream keeps its turn while it gains one part in this many of its block in each span of
-// liveness.
-constexpr std::size_t kFavouredSteps = 256;
+// liveness, or this part of what the downlink carries meanwhile.
+constexpr double kFavouredSteps = 256, kFavouredPartOfLink = 1.0 / 16;
 // By then neighbours, the origin, a claimant and a stranger have all been asked.
 constexpr int kAttemptsOfEveryKind = 6;
 
@@ -105,15 +105,16 @@ void Reassembler::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
     stream.suppliers.on_useful(from, is_answer(chunk.leg), stream.inflow.gaps().first_missing(), now);
   if (taken.unasked) conduct_.of(from).on_bad_repair();
   if (is_favoured) on_favoured(taken, now);
-  if (const Offset reached = stream.inflow.gaps().first_missing(); reached > stream.reached) {
-    stream.reached = reached;
-    stream.reached_at = now;
-  }
 }
 
 bool Reassembler::has_gathered(MemberId origin, Instant since) const {
   const auto is_unfinished = [&](MemberId it) { return is_gathered(it) && !stream(it).inflow.is_whole(); };
-  const auto grows = [&](MemberId it) { return is_unfinished(it) && stream(it).reached_at >= since; };
+  const auto grows = [&](MemberId it) { return is_unfinished(it) && stream(it).inflow.head_grew() >= since; };
+  // Nothing is lacking but a block that waits for its turn, and meanwhile its origin admits no other.
+  const Report& report = context_.peer(origin).report;
+  if (is_gathered(origin) && report.place &&
+      stream(origin).inflow.gaps().first_missing() >= report.stream_end)
+    return true;
   return grows(origin) || (is_unfinished(origin) && favoured_ && grows(*favoured_));
 }
 
@@ -126,7 +127,9 @@ void Reassembler::push_out_for(const Spliced& chunk, Instant now) {
   const Inflow& other = stream(largest).inflow;
   if (largest != chunk.origin && other.memory() > equal_share()) {
     // A large block is given time to end. Several would otherwise keep pushing each other out.
-    const bool keeps_head = largest == favoured_ || now - other.head_began() < context_.timing.settling();
+    const bool is_rival = own.head_bytes() > equal_share() && !is_answer(chunk.leg);
+    const bool keeps_head =
+        largest == favoured_ || is_rival || now - other.head_began() < context_.timing.settling();
     const std::size_t before = memory_;
     drop(largest, lacking, keeps_head ? other.head_end() : 0, now);
     // But not one that comes in crumbs, which cost far more than the block's bytes.
@@ -147,7 +150,10 @@ MemberId Reassembler::largest_stream(std::size_t spared_of_favoured) const {
 }
 
 void Reassembler::on_favoured(const Inflow::Taken& taken, Instant now) {
-  if ((favoured_bytes_ += taken.bytes) > stream(*favoured_).inflow.head_bytes() / kFavouredSteps) {
+  const double step =
+      std::min(static_cast<double>(stream(*favoured_).inflow.head_bytes()) / kFavouredSteps,
+               context_.report.downlink.bytes_in(context_.timing.liveness()) * kFavouredPartOfLink);
+  if (static_cast<double>(favoured_bytes_ += taken.bytes) > step) {
     favoured_since_ = now;
     favoured_bytes_ = 0;
   }
@@ -317,14 +323,21 @@ void Reassembler::reject(MemberId origin, Instant now) {
   gap_due_ = now;
 }
 
+// Requests that go unanswered show nothing, if the origin says that the bytes exist: the link may be losing
+// them, and starting again would only load it more.
+bool Reassembler::is_hopeless(MemberId origin, Instant now) const {
+  const Inflow& inflow = stream(origin).inflow;
+  const Peer& author = context_.peer(origin);
+  const bool is_promised = author.report.place || author.report.stream_end > inflow.gaps().first_missing();
+  if (inflow.is_whole() || (is_promised && context_.is_live(author, now))) return false;
+  const bool tried = inflow.gaps().empty() || inflow.gaps().first().attempts >= kAttemptsOfEveryKind;
+  return tried && now - std::max(inflow.progressed(), inflow.head_grew()) > context_.timing.settling();
+}
+
 void Reassembler::forget_hopeless(Instant now) {
   std::erase_if(unfinished_, [&](MemberId origin) {
-    const Inflow& inflow = stream(origin).inflow;
-    const bool tried = inflow.gaps().empty() || inflow.gaps().first().attempts >= kAttemptsOfEveryKind;
-    if (!inflow.is_whole() && tried && now - inflow.progressed() > context_.timing.settling()) {
-      change(origin, now, [&](Inflow& stuck) { stuck.forget_pieces(now); });
-    }
-    return inflow.is_whole();
+    if (is_hopeless(origin, now)) change(origin, now, [&](Inflow& stuck) { stuck.forget_pieces(now); });
+    return stream(origin).inflow.is_whole();
   });
 }
 
@@ -340,10 +353,25 @@ void Reassembler::ask_for_favour(MemberId origin, Instant now) {
   favoured_since_ = now;
 }
 
+// Fetched side by side, large blocks would fill the memory before any had ended. So those that have most go
+// on.
+bool Reassembler::is_crowded_out(MemberId origin, Instant now) const {
+  const Inflow& own = stream(origin).inflow;
+  if (own.head_bytes() <= equal_share()) return false;
+  std::size_t ahead = 0;
+  for (const MemberId other : unfinished_) {
+    const Inflow& inflow = stream(other).inflow;
+    const bool grows = now - inflow.head_grew() < context_.timing.liveness();
+    if (grows && other != favoured_ && std::pair{inflow.memory(), other} > std::pair{own.memory(), origin})
+      ahead += inflow.head_bytes();
+  }
+  return ahead > 0 && ahead + own.head_bytes() > sixteenths(kLive, limit());
+}
+
 Offset Reassembler::room_end(MemberId origin, Instant now) {
-  if (shared_memory() < sixteenths(kNearlyFull, limit()) ||
-      stream(origin).inflow.memory() < equal_share() / 2)
-    return kOffsetMax;
+  const bool has_room = shared_memory() < sixteenths(kNearlyFull, limit()) ||
+                        stream(origin).inflow.memory() < equal_share() / 2;
+  if (has_room && !is_crowded_out(origin, now)) return kOffsetMax;
   ask_for_favour(origin, now);
   return favoured_ == origin ? stream(origin).inflow.head_end() : 0;
 }

@@ -22,9 +22,6 @@ class Reassembler {
 
     Instant sought = kLongAgo;
     Suppliers suppliers;
-    // How far it has ever been without a gap. Bytes that are dropped and come again are no progress.
-    Offset reached = 0;
-    Instant reached_at = kLongAgo;
   };
 
   Reassembler(const Context& context, Outbox& outbox, Conduct& conduct)
@@ -92,6 +89,8 @@ class Reassembler {
   void contest_length(MemberId origin, Instant now);
   void blame(MemberId origin, const Source& source, Instant now);
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
+  bool is_crowded_out(MemberId origin, Instant now) const;
+  bool is_hopeless(MemberId origin, Instant now) const;
   bool is_credible(MemberId from, const Spliced& chunk, Instant now) const;
 
   const Context& context_;

@@ -52,6 +52,50 @@ TEST_F(SmallReassembler, FinishesABlockAlthoughAnotherStalledJustBeforeItsEnd) {
   EXPECT_EQ(context.outbox.actions.candidates.size(), 2U);
 }
 
+// In a span of liveness its link carries half of what a wider one would have to gain of the block.
+TEST_F(SmallReassembler, KeepsTheTurnWithABlockThatComesAsFastAsANarrowLinkAllows) {
+  const Duration span = context.timing.liveness();
+  context.report.downlink = Rate::of(kChunkBytes, span / 2);
+  fetch(kBob, kBlockBytes / 2);
+  for (Offset end = kBlockBytes / 2; end <= kBlockBytes; end += kChunkBytes, now += span / 2) {
+    fetch(kCarol, reassembler.stream(kCarol).inflow.gaps().first_missing() + kChunkBytes);
+    fetch(kBob, end);
+  }
+  ASSERT_FALSE(context.outbox.actions.candidates.empty());
+  EXPECT_EQ(context.outbox.actions.candidates[0].origin, kBob);
+  EXPECT_EQ(context.outbox.counters.bytes_dropped_for_memory, 0);
+}
+
+TEST_F(SmallReassembler, ForgetsAPartOfABlockOnlyOnceItsOriginIsSilent) {
+  fetch(kBob, kBlockBytes / 2);
+  reassembler.gaps(kBob).change({0, kBlockBytes}, [](Gap& gap) { gap.attempts = 100; });
+  now += 2 * context.timing.settling();
+  context.meet(kBob, now);
+  context.peer(kBob).report.stream_end = kBlockBytes;
+  reassembler.forget_hopeless(now);
+  EXPECT_GT(reassembler.memory(), kBlockBytes / 2);
+
+  reassembler.forget_hopeless(now + context.timing.liveness());
+  EXPECT_EQ(reassembler.memory(), 0);
+}
+
+TEST_F(SmallReassembler, CountsBytesBehindAGapAsProgressUnlessTheyWereShedBefore) {
+  Inflow inflow{kBob, 0, now};
+  std::vector<Extract> candidates;
+  const auto grows_by = [&](Offset offset) {
+    now += 1s;
+    inflow.add({Leg::kFanOut, kBob, offset, ByteView{block}.subspan(offset, kChunkBytes)}, kBob, {}, now,
+               now);
+    inflow.cut_blocks(kBlockBytes, candidates, now);
+    return inflow.head_grew() == now;
+  };
+  EXPECT_TRUE(grows_by(0));
+  EXPECT_TRUE(grows_by(2 * kChunkBytes));
+  inflow.shed(1, 0, now);
+  EXPECT_FALSE(grows_by(2 * kChunkBytes));
+  EXPECT_TRUE(grows_by(3 * kChunkBytes));
+}
+
 TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
   constexpr std::size_t kTinyBytes = 64, kChunks = 400;
   const Bytes tiny = block_of(kTinyBytes);
@@ -100,6 +144,40 @@ TEST_F(SmallReassembler, PushesOutEvenANewBlockInProgressIfItComesInCrumbs) {
   const Bytes small = block_of(20 * kChunkBytes);
   reassembler.on_chunk(kDave, {Leg::kFanOut, kDave, 0, ByteView{small}}, now);
   EXPECT_EQ(context.outbox.actions.candidates.size(), 1U);
+}
+
+// The memory for live chunks holds three blocks, and five origins send one each.
+class RivalBlocks : public testing::Test {
+ protected:
+  RivalBlocks() {
+    context.allowance_left = [] { return std::size_t{0}; };
+    reassembler.on_group(now);
+  }
+  void send(MemberId origin, Range range) {
+    for (Offset at = range.begin; at < range.end; at += kChunkBytes)
+      reassembler.on_chunk(origin, {Leg::kFanOut, origin, at, ByteView{block}.subspan(at, kChunkBytes)}, now);
+  }
+
+  TestContext context{6, {.self = kAnn, .memory_bytes = 7 * kBlockBytes, .block_bytes_max = kBlockBytes}};
+  Reassembler reassembler{context, context.outbox, context.conduct};
+  Instant now = kStart;
+  const Bytes block = block_of(kBlockBytes);
+};
+
+TEST_F(RivalBlocks, AreNotAllFetchedAtOnce) {
+  for (std::size_t index = 1; index <= 5; ++index) send(member_at(index), {0, index * kChunkBytes});
+  EXPECT_EQ(reassembler.room_end(member_at(5), now), kOffsetMax);
+  EXPECT_EQ(reassembler.room_end(member_at(2), now), kBlockBytes);  // by favour
+  EXPECT_EQ(reassembler.room_end(member_at(1), now), 0);
+}
+
+TEST_F(RivalBlocks, DoNotPushEachOtherOut) {
+  constexpr Range kMost{0, kBlockBytes - kChunkBytes};
+  for (const MemberId origin : {kBob, kCarol}) send(origin, kMost);
+  now += 2 * context.timing.settling();
+  for (std::size_t index = 3; index <= 5; ++index) send(member_at(index), kMost);
+  for (const MemberId origin : {kBob, kCarol})
+    EXPECT_GT(reassembler.stream(origin).inflow.gaps().first_missing(), kBlockBytes / 100 * 99);
 }
 
 TEST(Favour, GoesRoundAllStreamsThoughTheFirstTwoNeverEndABlock) {

@@ -38,8 +38,15 @@ void Dispatcher::update_grants(Instant now) {
 // A block that is long for its stream leaves faster than the stream, as far as relays and downlinks can bear.
 Rate Dispatcher::pace() const {
   const Rate for_block = Rate::of(block_bytes_usual_, context_.timing.stream_burst());
+  const auto for_sharers = [&](double sharers) {
+    return std::min({for_block, grants_.capacity() / 2, plan_.intake_least / sharers});
+  };
+  // Haste that lasts as long as a standing queue is no burst, and would overflow the downlinks.
+  const std::size_t bytes = std::max(bytes_waiting(), context_.report.place.value_or(Place{}).bytes);
+  if (static_cast<double>(bytes) > plan_.allowance.bytes_in(context_.timing.standing_queue()))
+    return std::max(rate_, for_sharers(std::max(kDownlinkDivisor, static_cast<double>(plan_.large_blocks))));
   return std::max(rate_ * (plan_.downlink_overflows ? kPaceWithoutBursts : kPaceWithBursts),
-                  std::min({for_block, grants_.capacity() / 2, plan_.intake_least / kDownlinkDivisor}));
+                  for_sharers(kDownlinkDivisor));
 }
 
 // One train fills half of the relay's round. On a small uplink of ours it is shorter, or our probes would
@@ -74,8 +81,8 @@ void Dispatcher::publish(Offset offset, Slice block) {
 
 void Dispatcher::send_again(Piece piece) {
   outbox_.counters.rerouted_bytes += piece.bytes.size();
-  bytes_fresh_ += piece.bytes.size();
-  fresh_.push_back(std::move(piece));
+  bytes_again_ += piece.bytes.size();
+  again_.push_back(std::move(piece));
 }
 
 void Dispatcher::take_back(Relay::OwnChunks chunks) {
@@ -115,7 +122,7 @@ void Dispatcher::poll(Instant now) {
 Instant Dispatcher::next_deadline() const {
   if (is_idle()) return kNever;
   // While work waits on the grants, they must follow our own relay's queue even if no datagram comes.
-  Instant due = fresh_.empty() && !own_relay_.has_train()
+  Instant due = bytes_waiting() == 0 && !own_relay_.has_train()
                     ? kNever
                     : grants_.updated() + context_.timing.receipt_interval();
   for (const auto& [id, window] : windows_) {
@@ -127,20 +134,27 @@ Instant Dispatcher::next_deadline() const {
 
 Instant Dispatcher::train_due() const {
   if (!returned_.empty()) return kLongAgo;
-  return fresh_.empty() ? kNever : pacer_.clear_at(burst_bytes_);
+  const bool has_bytes = has_bytes_to_send_again() || (!fresh_.empty() && plan_.turn.for_next_block);
+  return has_bytes ? pacer_.clear_at(burst_bytes_) : kNever;
+}
+
+Range Dispatcher::next_block() const {
+  if (fresh_.empty()) return {};
+  return {fresh_.front().offset, fresh_.front().offset + fresh_.front().bytes.size()};
 }
 
 Piece Dispatcher::take(std::size_t bytes_max) {
-  const bool is_fresh = returned_.empty();
-  std::deque<Piece>& source = is_fresh ? fresh_ : returned_;
+  std::deque<Piece>& source = !returned_.empty() ? returned_ : has_bytes_to_send_again() ? again_ : fresh_;
   Piece& head = source.front();
   // What has been cut to fit a datagram before is not cut again.
-  if (!is_fresh) bytes_max = std::max(bytes_max, context_.datagram_bytes);
+  if (&source == &returned_) bytes_max = std::max(bytes_max, context_.datagram_bytes);
   Piece piece{head.offset, head.bytes.part(0, std::min(bytes_max, head.bytes.size())), head.relays_tried};
   head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size()), head.relays_tried};
-  if (is_fresh) {
+  if (&source == &fresh_) {
     bytes_fresh_ -= piece.bytes.size();
     if (head.bytes.empty() && dispatched_end_) dispatched_end_ = std::max(*dispatched_end_, head.offset);
+  } else if (&source == &again_) {
+    bytes_again_ -= piece.bytes.size();
   } else {
     outbox_.counters.rerouted_bytes += piece.bytes.size();
   }
@@ -183,7 +197,7 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
 
 std::size_t Dispatcher::memory() const {
   if (is_idle()) return 0;
-  std::size_t bytes = bytes_fresh_;
+  std::size_t bytes = bytes_waiting();
   for (const Piece& piece : returned_) bytes += piece.bytes.size();
   for (const auto& [id, window] : windows_) bytes += window.memory();
   return bytes;

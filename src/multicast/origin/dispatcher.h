@@ -24,7 +24,7 @@ class Dispatcher {
   // Of a relay that has been shunned since the last call.
   Range take_withheld() { return std::exchange(withheld_, {}); }
   void publish(Offset offset, Slice block);
-  // Bytes below dispatched_end, paced like fresh ones.
+  // Bytes below dispatched_end. They are paced like fresh ones, and go before them.
   void send_again(Piece piece);
   // What our own relay has given back.
   void take_back(Relay::OwnChunks chunks);
@@ -40,7 +40,11 @@ class Dispatcher {
   Instant train_due() const;
 
   Rate rate() const { return rate_; }
-  std::size_t bytes_waiting() const { return bytes_fresh_; }
+  std::size_t bytes_waiting() const { return bytes_fresh_ + bytes_again_; }
+  std::size_t bytes_to_send_again() const { return bytes_again_; }
+  bool may_send_again() const { return plan_.turn.for_tail; }
+  // What is left of the foremost block.
+  Range next_block() const;
   std::size_t memory() const;
   // The size of the block that a byte of our stream is usually in.
   double block_bytes_usual() const { return block_bytes_usual_; }
@@ -50,8 +54,9 @@ class Dispatcher {
  private:
   // Most members of a large network are idle most of the time, and then their polls visit no relay.
   bool is_idle() const {
-    return !is_awaiting_ && fresh_.empty() && returned_.empty() && !own_relay_.has_train();
+    return !is_awaiting_ && bytes_waiting() == 0 && returned_.empty() && !own_relay_.has_train();
   }
+  bool has_bytes_to_send_again() const { return !again_.empty() && may_send_again(); }
   void update_grants(Instant now);
   double burst_allowed() const;
   Rate pace() const;
@@ -69,8 +74,8 @@ class Dispatcher {
   Range withheld_;
   RelayAudit audit_;
 
-  std::deque<Piece> fresh_;
-  std::size_t bytes_fresh_ = 0;
+  std::deque<Piece> fresh_, again_;
+  std::size_t bytes_fresh_ = 0, bytes_again_ = 0;
   SendWindow::Returned returned_;
   std::optional<Offset> dispatched_end_;
 

@@ -26,6 +26,8 @@ class Respread {
   bool running() const { return !left_.empty(); }
   // Until the last byte has left the dispatcher too.
   bool is_going_round() const { return !round_.empty(); }
+  // What has been on its way for long, and is not held yet.
+  Range stuck_tail() const { return stuck_tail_; }
   std::uint64_t bytes_left() const { return left_.size(); }
 
  private:
@@ -34,7 +36,9 @@ class Respread {
   const Context& context_;
   Dispatcher& dispatcher_;
   Offset held_end_ = 0;  // as far as that is vouched for
-  Instant held_grew_ = kLongAgo;
+  Instant held_grew_ = kLongAgo, all_held_at_ = kLongAgo;
+  Range stuck_tail_;
+  std::map<MemberId, Range> asked_;  // by each member's last requests, without a gap
   std::optional<MemberId> first_asker_;
   Range gone_round_;    // no request makes a byte go round a third time
   Range round_, left_;  // all that goes round now, and what of it is not read yet

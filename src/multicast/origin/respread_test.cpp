@@ -35,6 +35,18 @@ TEST_F(Respreading, BeginsWhenASecondMemberAsksForATailThatNobodyHolds) {
   EXPECT_EQ(dispatcher.bytes_waiting(), read.size());
 }
 
+TEST_F(Respreading, BeginsAlsoIfMembersAskForOneDatagramAfterAnotherButNotForScatteredOnes) {
+  const auto ask_every = [&](Offset step) {
+    for (Offset at = 0; at < 20 * step; at += step) {
+      for (const MemberId from : {kBob, kCarol}) respread.on_request(from, {at, at + 1000}, kOwnEnd, kStart);
+    }
+  };
+  ask_every(3000);
+  EXPECT_FALSE(respread.running());
+  ask_every(1000);
+  EXPECT_TRUE(respread.running());
+}
+
 TEST_F(Respreading, IsNotPreventedByOneMembersWordThatItHoldsAll) {
   context.peer(kDave).held_end = kOwnEnd;
   respread.on_plan(kOwnEnd, kStart);

@@ -47,6 +47,9 @@ void Planner::solve(Instant now) {
 
   apply_floor(network, now);
   plan_.unhindered = floor_.unhindered();
+  lineup_.apply(network.members, network.sites, now);
+  plan_.turn = lineup_.turn();
+  plan_.large_blocks = lineup_.size();
   const Rate own_max = restrain_hampered(network);
   find_bottlenecks(network);
   share_out(network);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "multicast/interface/status.h"
+#include "multicast/planning/lineup.h"
 #include "multicast/planning/receiver_floor.h"
 #include "multicast/state/context.h"
 
@@ -23,6 +24,8 @@ struct Plan {
   std::optional<Rate> squeezed_to;
   bool contended = false;           // some link is nearly full
   bool downlink_overflows = false;  // the narrowest one is nearly full, and losing datagrams
+  Turn turn;
+  std::size_t large_blocks = 0;  // that all origins have to send
   Limit limit = Limit::kDemand;
   MemberId limiting_member{};
   Instant isolated_at = kLongAgo;  // when this node last heard no majority
@@ -35,6 +38,7 @@ class Planner {
   const Plan& plan() const { return plan_; }
   const ReceiverFloor& floor() const { return floor_; }
   void on_stream_bytes(MemberId origin, std::size_t bytes) { floor_.on_stream_bytes(origin, bytes); }
+  Lineup& lineup() { return lineup_; }
   // Cheap, and for every change in a report that must act at once.
   void solve(Instant now);
 
@@ -64,6 +68,7 @@ class Planner {
 
   const Context& context_;
   ReceiverFloor floor_;
+  Lineup lineup_{context_};
   Instant started_;
   Plan plan_;
 };

@@ -94,6 +94,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
   Heartbeat sent{7, 8, {{1e3}, {2e3}, {3e3}, {4e3}, {5e3}, {6e3}, {7e3}, 99, 300ms}, {8e3}, 55, kText};
   sent.report.terms = RelayTerms{{{9e3}, {10e3}, 0.75, 40ms}, 20ms};
   sent.report.intake_limit = IntakeLimit::kBacklog;
+  sent.report.place = Place{3, 16'000'000, true};
   const Bytes bytes = encode(sent);
   const Heartbeat heard = decode_heartbeat(bytes).value();
   const Report& report = heard.report;
@@ -107,6 +108,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
         report.intake, report.demand, heard.planned, terms.capacity, terms.spare})
     EXPECT_NEAR(rate.bytes_per_second, expected += 1e3, 5);
   EXPECT_EQ(report.intake_limit, IntakeLimit::kBacklog);
+  EXPECT_EQ(report.place, sent.report.place);
   EXPECT_NEAR(terms.pressure, 0.75, 1e-3);
   EXPECT_NEAR(ratio(report.round_trip_farthest, 300ms), 1, 1e-3);
   EXPECT_NEAR(ratio(terms.price, 40ms), 1, 1e-3);

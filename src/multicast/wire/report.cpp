@@ -19,6 +19,7 @@ constexpr std::array kFlags{&Report::catching_up,
                             &Report::stranded};
 constexpr std::uint64_t kOutputUntried = 1 << 14, kIntakeUntried = 1 << 15;
 constexpr std::uint64_t kOverdue = 1 << 16;
+constexpr std::uint64_t kHasPlace = 1 << 17;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
@@ -39,6 +40,16 @@ RelayTerms read_terms(Reader& in) {
           read_duration(in)};
 }
 
+void write(Writer& out, const Place& place) {
+  out.varint(place.ticket);
+  out.varint(place.bytes);
+  out.varint(place.is_spent ? 1 : 0);
+}
+
+Place read_place(Reader& in) {
+  return {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), in.varint(UINT32_MAX), in.varint(1) == 1};
+}
+
 }  // namespace
 
 Bytes encode(const Heartbeat& heartbeat) {
@@ -54,6 +65,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   flags |= (static_cast<std::uint64_t>(report.intake_limit) & kIntakeLimitMask) << kIntakeLimitShift;
   if (heartbeat.follows) flags |= kFollows;
   if (report.overdue) flags |= kOverdue;
+  if (report.place) flags |= kHasPlace;
   flags |= (report.output_untried ? kOutputUntried : 0) | (report.intake_untried ? kIntakeUntried : 0);
   out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
   if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
@@ -62,6 +74,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   write(out, report.round_trip_farthest);
   write(out, report.lateness);
   if (report.is_hub()) write(out, *report.terms);
+  if (report.place) write(out, *report.place);
   write(out, heartbeat.planned);
   write(out, heartbeat.uplink_recalled);
   out.varint(heartbeat.held_end);
@@ -88,6 +101,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   report.round_trip_farthest = read_duration(in);
   report.lateness = read_duration(in);
   if ((flags & 1) != 0) report.terms = read_terms(in);
+  if ((flags & kHasPlace) != 0) report.place = read_place(in);
   heartbeat.planned = read_rate(in);
   heartbeat.uplink_recalled = read_rate(in);
   heartbeat.held_end = in.varint(kOffsetMax);

@@ -17,6 +17,15 @@ struct RelayTerms : plan::Seller {
 // Why a member takes in no more than it does. repair/downlink_budget.h explains each.
 enum class IntakeLimit : std::uint8_t { kLink, kHost, kBacklog, kCollapse };
 
+// An origin's place among those that have a large block to send. See planning/lineup.h.
+struct Place {
+  std::uint32_t ticket = 0;
+  std::size_t bytes = 0;
+  bool is_spent = false;  // it has waited for as long as it will
+
+  bool operator==(const Place&) const = default;
+};
+
 struct Report {
   // Whole IP packets, for people to read.
   Rate uplink, uplink_used, downlink, downlink_used;
@@ -26,6 +35,7 @@ struct Report {
   Duration round_trip_farthest{};
   Duration lateness{};              // how long a datagram may wait in its host
   std::optional<RelayTerms> terms;  // only from hubs
+  std::optional<Place> place;
 
   IntakeLimit intake_limit = IntakeLimit::kLink;
   bool catching_up = false;
