@@ -124,7 +124,7 @@ TEST_F(Unreadable, ForLongIsNoReasonToGiveUpWhatAConsumerHolds) {
   EXPECT_TRUE(network.run_until_read({2}, 0, {large}));
 }
 
-// m0 has waived m2, and has gone on without the block that only m2 holds.
+// m0 has waived m2, and has gone on without the block that only m2 holds. That block proves the fork.
 TEST_F(Unreadable, ForLongIsNoReasonToCutOffAnEnd) {
   network.start_all();
   network.save(0, 1, large);
@@ -136,14 +136,15 @@ TEST_F(Unreadable, ForLongIsNoReasonToCutOffAnEnd) {
     network.start(node);
     ASSERT_TRUE(network[node].waive({member_at(2)}, network.now).ok());
   }
-  ASSERT_TRUE(network.run_until_serving(0));
+  ASSERT_EQ(network.save(0, 2, "b").sequence, 1);
   network.isolate({2});
   network.start(2);
   fail_replicas_for_long(2);
   network.heal();
   network.run(30s);
   EXPECT_THAT(network.node(2).log, Not(HasSubstr("giving it up")));
-  EXPECT_EQ(network.status(2).streams[0].next_sequence, 2);
+  heal(2);
+  EXPECT_TRUE(network.run_until([&] { return network.status(2).streams[0].forked; }));
 }
 
 }  // namespace
