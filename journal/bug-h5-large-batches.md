@@ -39,5 +39,5 @@ Members that claim places falsely can make each large block wait for twice its t
 
 These changes made `Promises.HoldAsBeforeWhenUplinksThatFellFarAreBack` fail, which had passed by luck: with other seeds the old code stayed at 0.82 of the optimum too.
 When a relay's queue leaps, receivers ask the origin for all that is in it before they hear why. Ten such chunks, a tenth of a second's worth, had the relay shunned as a withholder, for 9, 36 and then 144 seconds.
-Complaints must now last for five round trips from the first such chunk. Three seeds of that network then carry 0.96, where they carried 0.83 to 0.96. A true withholder is found that much later.
+Complaints must now last for five round trips from the first such chunk. Three seeds of that network then carry 0.95 to 0.97, where they carried 0.83 to 0.96. A true withholder is found that much later.
 The test is `Audit.HoldsNothingAgainstARelayWhoseChunksWereAllLateForAMoment`.

@@ -181,10 +181,12 @@ TEST(AnOrigin, GoesOnServingWhileItsLargeBlockWaitsForItsTurn) {
   network.settings.custody.payload_bytes_max = kBytes;
   network.settings.multicast.block_bytes_max = network.settings.custody.block_bytes_max();
   network.settings.multicast.memory_bytes = 2 * kBytes;
-  network.settings.multicast.stream_rate_max = Rate::megabits(1);
+  narrow_links(network, Rate::megabits(2));
   network.start_all();
-  for (const std::size_t origin : members)
+  for (const std::size_t origin : members) {
     network.offer(origin, network.batch(origin, 1, std::string(kBytes, 'a')), 30s);
+    network.run(1s);
+  }
 
   EXPECT_FALSE(network.run_until([&] {
     return std::ranges::any_of(members, [&](std::size_t it) { return network.state(it) != State::kServing; });
