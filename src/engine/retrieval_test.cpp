@@ -83,6 +83,41 @@ TEST_F(ClosedAhead, ArrivesOnceDisksThatWereFullHaveRoomAgain) {
   EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, {payload}));
 }
 
+// The members have promised that start to take no more than it adopts, and it never adopted anything.
+TEST_F(ClosedAhead, ArrivesAlthoughItsOriginWasExpelledInTheMiddleOfAStart) {
+  network.start_all();
+  network.isolate({4});
+  network.save(4, 1, "a");
+  const ledger::Tip end = stream_at(4).tip;
+  network.kill(4);
+  network.node(4).slate.clear();
+  network.kill(3);
+  network.run(1s);
+  network.heal();
+  network.start(4);
+  network.run(1s);
+  close_at(end);
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 4, {"a"}));
+}
+
+TEST_F(ClosedAhead, DamageIsMendedFromTheExpelledMemberIfNoOtherHasThatPart) {
+  network.start_all();
+  const Payloads saved{std::string(3000, 'a'), std::string(3000, 'b'), std::string(3000, 'c')};
+  for (std::size_t index = 0; index < saved.size(); ++index) network.save(4, index + 1, saved[index]);
+  close_at(stream_at(4).tip);
+  ASSERT_TRUE(network.run_until_read_to_end(kHonest, 4, saved));
+  for (const std::size_t member : kHonest) {
+    network.kill(member);
+    for (const auto& [path, size] : network.node(member).disk.files()) {
+      if (path.starts_with("replicas") && path.ends_with(".segment"))
+        network.node(member).disk.lose_file(path);
+    }
+    network.start(member);
+    ASSERT_GT(stream_at(member).damaged_bytes, 0);
+  }
+  EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, saved));
+}
+
 TEST_F(ClosedAhead, NothingIsStoredThatDoesNotLeadToTheNamedBlock) {
   begin(24h);
   const History first = extend({}, {"pay m0"}), named = extend(first, {"b"});

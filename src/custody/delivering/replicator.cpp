@@ -49,6 +49,8 @@ void Replicator::on_candidates(std::vector<streams::Extract> candidates) {
 void Replicator::supply(std::vector<streams::Extract> candidates, Instant now) {
   const MemberId origin = candidates.front().origin;
   if (!idle(origin) || candidates.front().offset != taken(origin).offset) return;
+  Offset& limit = at(origin).gate.limit;
+  limit = std::max(limit, candidates.back().offset + candidates.back().bytes.size());
   restart(origin, now);
   on_candidates(std::move(candidates));
 }

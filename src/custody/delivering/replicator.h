@@ -40,7 +40,8 @@ class Replicator {
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
   void on_candidates(std::vector<streams::Extract> candidates);
-  // Candidates that have come by another way. They push aside the multicast's, if they go on from taken().
+  // Candidates that are proven to lead to the end of a closed stream, so that no fence holds them back. They
+  // push aside the multicast's, if they go on from taken().
   void supply(std::vector<streams::Extract> candidates, Instant now);
   // Takes what has been checked and need wait no longer.
   void take_checked(MemberId origin, Instant now);

@@ -19,8 +19,10 @@ void Retrieval::tick(Instant now) {
     if (is_open) feed_.set(entry.first, &Feed::Stream::incomplete, std::nullopt);
     return is_open;
   });
-  if (transfer_ && !(searches_.contains(transfer_->origin()) && transfer_->tick(now))) transfer_.reset();
+  if (transfer_ && !((!goal_ || searches_.contains(transfer_->origin())) && transfer_->tick(now)))
+    transfer_.reset();
   begin_transfer(now);
+  begin_mending(now);
 }
 
 void Retrieval::follow(MemberId origin, Instant now) {
@@ -77,8 +79,37 @@ void Retrieval::begin_transfer(Instant now) {
   auto& [origin, search] = *next;
   search.ask_at = now + context_.periods.lease();  // unless it gets somewhere
   goal_ = search.path.back();
-  const std::uint64_t bytes = std::min(kStretchBytes, goal_.offset - search.held.offset);
-  transfer_.emplace(context_, outbox_, origin, Range{goal_.offset - bytes, goal_.offset}, now);
+  const std::uint64_t bytes = std::min(kStretchBytes, goal_->offset - search.held.offset);
+  transfer_.emplace(context_, outbox_, origin, Range{goal_->offset - bytes, goal_->offset}, now);
+}
+
+// Usually a member has those bytes, and is quicker.
+void Retrieval::begin_mending(Instant now) {
+  if (transfer_ || is_proving_ || context_.roster->former_members.empty()) return;
+  for (const auto& [origin, range] : context_.archive.damage()) {
+    const ledger::StreamEnd* end = context_.end_of(origin);
+    if (origin == context_.self || end == nullptr || end->trimmed || range.begin >= end->tip.offset) continue;
+    Instant& due_at = mend_at_.try_emplace(origin, now + context_.periods.exchange()).first->second;
+    if (now < due_at) continue;
+    due_at = now + 2 * context_.periods.lease();  // unless it gets somewhere
+    goal_.reset();
+    const std::uint64_t bytes = std::min(kStretchBytes, range.size());
+    transfer_.emplace(context_, outbox_, origin, Range{range.end - bytes, range.end}, now);
+    return;
+  }
+}
+
+void Retrieval::mend(streams::Extract bytes) {
+  const MemberId origin = bytes.origin;
+  context_.run(
+      Executor::kReplicaUpkeep,
+      [&archive = context_.archive, bytes = std::move(bytes)] {
+        return archive.mend(bytes.origin, bytes.offset, bytes.bytes);
+      },
+      [this, origin](const absl::Status& status, Instant now) {
+        is_proving_ = false;
+        if (status.ok()) mend_at_[origin] = now;
+      });
 }
 
 void Retrieval::on_part(MemberId former, const TailPart& part, Instant now) {
@@ -87,12 +118,13 @@ void Retrieval::on_part(MemberId former, const TailPart& part, Instant now) {
   if (!bytes) return;
   transfer_.reset();
   is_proving_ = true;
+  if (!goal_) return mend(*std::move(bytes));
   context_.run(
       Executor::kBulk,
-      [roster = context_.roster, bytes = *std::move(bytes), goal = goal_] {
+      [roster = context_.roster, bytes = *std::move(bytes), goal = *goal_] {
         return prove(*roster, bytes, goal);
       },
-      std::bind_front(&Retrieval::on_proven, this, former, goal_));
+      std::bind_front(&Retrieval::on_proven, this, former, *goal_));
 }
 
 std::optional<Retrieval::Stretch> Retrieval::prove(const ledger::Roster& roster,

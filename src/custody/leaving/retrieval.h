@@ -6,6 +6,8 @@
 // to the replicator, which judges it like any other. The noted hashes then lead forwards again. So a node
 // holds one stretch at a time, and stores nothing that does not lead to the named block.
 //
+// Damage before that end is asked of the member too. The store takes only what its own hashes prove.
+//
 // If the end does not come, from that member or from any other, it tells the readers and the log.
 #pragma once
 
@@ -41,6 +43,8 @@ class Retrieval {
   void follow(MemberId origin, Instant now);
   std::optional<std::string> complaint(MemberId origin, const Search& search, Instant now) const;
   void begin_transfer(Instant now);
+  void begin_mending(Instant now);
+  void mend(streams::Extract bytes);
   static std::optional<Stretch> prove(const ledger::Roster& roster, const streams::Extract& bytes,
                                       const ledger::Tip& goal);
   void on_proven(MemberId origin, const ledger::Tip& goal, std::optional<Stretch> stretch, Instant now);
@@ -51,7 +55,8 @@ class Retrieval {
   Feed& feed_;
   std::map<MemberId, Search> searches_;
   std::optional<TailTransfer> transfer_;
-  ledger::Tip goal_;  // of the transfer
+  std::optional<ledger::Tip> goal_;  // of the transfer, unless that is for mending
+  std::map<MemberId, Instant> mend_at_;
   bool is_proving_ = false;
 };
 
