@@ -183,8 +183,14 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
       return end && is_astray(ledger::Position::at(end->tip),
                               world_.chronicle.find_block(told_of(fault.origin).tip));
     case Kind::kDisputed:
-      return world_.registry.retired_key_of(fault.origin) != nullptr &&
-             (stream.has_branches() || stream.has_stray_seal);
+      return std::ranges::any_of(
+          machine_.engine().roster()->find_present_or_former(fault.origin)->retired_keys,
+          [&](const ledger::RetiredKey& retired) {
+            return stream.has_branches() || stream.has_stray_seal ||
+                   std::ranges::any_of(stream.entries, [&](const Entry& entry) {
+                     return entry.height() > retired.last.height && entry.block.signed_by({&retired.key, 1});
+                   });
+          });
     case Kind::kInvalid:
       break;
   }

@@ -3,8 +3,6 @@
 namespace tallyrun::sim::fault {
 namespace {
 
-constexpr std::string_view kRetiredProof = "a fork that only a retired key proves";
-
 using Statuses = std::map<MemberId, custody::Status>;
 
 Statuses statuses_of_running(World& world) {
@@ -34,6 +32,19 @@ std::string lack_of_alarm(World& world, const Statuses& statuses, MemberId origi
   }
   world.trace.limit(true, "a fork, reported by all");
   return "";
+}
+
+// A retired key proves a fork to nobody else. So a ledger may go on, but no two on different histories.
+bool do_only_like_copies_go_on(World& world, const Statuses& statuses, MemberId origin) {
+  const Entry* longest = nullptr;
+  for (const auto& [member, status] : statuses) {
+    const custody::StreamStatus told = stream_in(status, origin);
+    const Entry* end = world.chronicle.find_block(told.tip);
+    if (told.forked || told.disputed || told.damaged_bytes > 0 || end == nullptr) continue;
+    if (longest == nullptr || end->descends_from(*longest)) longest = end;
+    if (!longest->descends_from(*end)) return false;
+  }
+  return world.trace.limit(true, "a fork that only a retired key proves");
 }
 
 bool has_branch_under_retired_key(World& world, MemberId origin) {
@@ -168,7 +179,7 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
     };
     const bool is_unprovable = !lack.empty() && has_branch_under_retired_key(world, origin) &&
                                std::ranges::any_of(statuses, has_complained);
-    return world.trace.unjudged(is_unprovable, kRetiredProof) ? "" : lack;
+    return is_unprovable && do_only_like_copies_go_on(world, statuses, origin) ? "" : lack;
   }
   for (const auto& told : statuses) {
     if (reports_fork(told) && world.chronicle.stream(origin).may_fork())
@@ -252,7 +263,7 @@ std::string lack_of_alarms(World& world) {
     const std::string lack = lack_of_alarm(world, statuses, origin);
     const bool is_unprovable = !lack.empty() && world.registry.retired_key_of(origin) != nullptr &&
                                std::ranges::any_of(statuses, reports_fork);
-    if (!lack.empty() && !world.trace.unjudged(is_unprovable, kRetiredProof)) return lack;
+    if (!lack.empty() && !(is_unprovable && do_only_like_copies_go_on(world, statuses, origin))) return lack;
   }
   return "";
 }
