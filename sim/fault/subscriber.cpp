@@ -299,13 +299,13 @@ bool Subscriber::may_come_late(const ledger::Cursor& cursor) const {
   const auto lies = [&](const Machine& other) { return !world_.oracle.record(other.id()).is_truthful(); };
   const bool inherits = own.joined_at >= 0s || own.may_doubt_cursors();
   if (own.has_lied || (inherits && std::ranges::any_of(world_.machines, lies))) return true;
+  const bool was_unheeded = own.may_doubt_cursors() || own.left_out_until >= 0s;
   const Moment ripe = world_.timeline.now() - scaled(world_.setup.retention, 0.99);
   return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
     const bool may_hurry = world_.oracle.record(origin.id()).hostile;
     return std::ranges::any_of(world_.chronicle.stream(origin.id()).entries, [&](const Entry& entry) {
       return entry.tip.next_sequence > cursor.of(origin.id()).next &&
-             (entry.trimmed ||
-              ((may_hurry || entry.sealed_at <= ripe) && (own.may_doubt_cursors() || !pins(entry))));
+             (entry.trimmed || ((may_hurry || entry.sealed_at <= ripe) && (was_unheeded || !pins(entry))));
     });
   });
 }

@@ -51,7 +51,9 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
                     (batch.producer == Registry::kSecondProducer && world_.registry.revocation_of(origin));
       break;
     default:
-      true_answer = stream.may_fork() || world_.machine(origin).engine().roster()->find(origin) == nullptr ||
+      true_answer = stream.may_fork() || !world_.registry.is_member(origin) ||
+                    record(origin).left_out_until >= world_.timeline.now() ||
+                    world_.machine(origin).engine().roster()->find(origin) == nullptr ||
                     (reason == Reason::kLeft && record(origin).was_leaving);
   }
   // A liar's node may have fetched blocks that were forged in its name.
