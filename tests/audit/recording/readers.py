@@ -26,7 +26,7 @@ class Reader:
     def __init__(self, node, random):
         self.node, self.random = node, random
         self.positions = {o: types_pb2.Position(origin=o, next_sequence=1) for o in node.origins}
-        self.closed = set()
+        self.closed, self.committed = set(), {}
         self._calls = itertools.count()
 
     def is_done(self):
@@ -43,6 +43,9 @@ class Reader:
                 if response.HasField("start"):
                     start = describe(response.start)
                     self.node.note("start", began=call["began"], start=start, **fields, **asked)
+                    if self.is_behind(start):
+                        responses.cancel()
+                        break
                     self.on_start(response.start)
                 for run in response.runs:
                     self.node.note_run(run, reader=self.name, call=fields["call"])
@@ -61,6 +64,9 @@ class Reader:
                 await asyncio.sleep(dawdle_s)
         await asyncio.sleep(0.1)
         return "FAULT" if faulted else call["code"]
+
+    def is_behind(self, start):
+        return False
 
     def on_start(self, cursor):
         self.positions.update({position.origin: position for position in cursor.positions})
@@ -82,7 +88,8 @@ class Reader:
     async def commit(self):
         await self.name_every_stream()
         request = delivery_pb2.CommitRequest(consumer=self.name, cursor=cursor_of(self.positions))
-        with self.node.call("commit", reader=self.name, cursor=describe(request.cursor)) as call:
+        self.committed = describe(request.cursor)
+        with self.node.call("commit", reader=self.name, cursor=self.committed) as call:
             await self.node.delivery.Commit(request, timeout=CALL_TIMEOUT_S)
         return call["code"] == "OK"
 
@@ -111,6 +118,10 @@ class Named(Reader):
 
     name = "named"
     _lost = False
+
+    def is_behind(self, start):
+        """Its own commit has overtaken the subscription. Going back behind that would take batches that it has let go."""
+        return any(start.get(origin, 1) < position for origin, position in self.committed.items())
 
     async def run(self):
         while not self.is_done():
