@@ -88,7 +88,7 @@ def expect_waits(record, expect, *causes):
 @promise(62, "After a power loss a node saves nothing until all have answered, and names them")
 def an_unclean_start_waits(record, expect):
     expect_signals(record, expect, "is awaited")
-    expect_waits(record, expect, "power_loss")
+    expect_waits(record, expect, "power_loss", "reboot")
 
 
 @promise(39, "A waiver lasts for one run, and `restart_needs_everyone` makes every start wait for all")

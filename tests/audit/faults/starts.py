@@ -18,28 +18,33 @@ def expect_a_wait(stage, member, absent, cause):
 
 
 def restart_gently_beside_the_dead(stage):
-    """A planned restart needs only a majority, even with a new boot."""
-    absent = stage.pick((len(stage.members) - 1) // 2)
-    member = stage.random.choice(stage.others(*absent))
-    with stage.down("kill", *absent):
-        stage.linger(LONGER_THAN_A_LEASE_S, 12)
-        with stage.down("stop", member, how=signal.SIGTERM):
-            stage.hosts[member].reboot()
-        stage.expect_progress(*absent)
-
-
-def restart_gently_while_others_die(stage):
-    """They were its witnesses. Half of those will do without a new boot, and over half with one."""
+    """A planned restart goes on with half of its peers, and with over half after a new boot. They die before the stop, or during it."""
     peers = len(stage.members) - 1
     for reboots, count in ((False, peers // 2), (True, (peers - 1) // 2)):
         member, *absent = stage.pick(1 + count)
         with contextlib.ExitStack() as deaths:
-            with stage.down("stop", member, how=signal.SIGTERM):
+            if dies_before := stage.random.random() < 0.5:
                 deaths.enter_context(stage.down("kill", *absent))
+                stage.linger(LONGER_THAN_A_LEASE_S, 12)
+            with stage.down("stop", member, how=signal.SIGTERM):
+                if not dies_before:
+                    deaths.enter_context(stage.down("kill", *absent))
                 if reboots:
                     stage.hosts[member].reboot()
             stage.expect_progress(*absent)
         stage.expect_progress()
+
+
+def reboot_with_half_of_its_peers(stage):
+    """The other half may have known a later run, which had waived these."""
+    member, *absent = stage.pick(1 + len(stage.members) // 2)
+    with stage.down("kill", *absent):
+        with stage.down("stop", member, how=signal.SIGTERM):
+            stage.hosts[member].reboot()
+        began = time.time()
+        stage.expect_signal(f"{absent[0]} is awaited", [member])
+        stage.linger(LONGER_THAN_A_LEASE_S, 12)
+        stage.note("wait", member=member, began=began, cause="reboot")
 
 
 def lose_power_beside_the_dead(stage):
@@ -83,6 +88,6 @@ def restart_needing_everyone(stage):
 
 
 ALL = (
-    *(restart_gently_beside_the_dead, restart_gently_while_others_die, lose_power_beside_the_dead),
+    *(restart_gently_beside_the_dead, reboot_with_half_of_its_peers, lose_power_beside_the_dead),
     *(waive_for_one_run, restart_needing_everyone),
 )
