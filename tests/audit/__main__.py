@@ -30,6 +30,8 @@ def run(options):
         print(f"Skipped: the audit needs user and network namespaces, tc and nft. ({reason})")
         return SKIPPED
     shuffled, last = (episodes.SHORT, ()) if options.short else (episodes.LONG, IN_ORDER)
+    part, parts = options.part
+    shuffled, last = shuffled[part - 1 :: parts], last[part - 1 :: parts]
     if options.only:
         by_name = {episode.__name__: episode for episode in episodes.LONG + IN_ORDER}
         shuffled, last = [by_name[name] for name in options.only], ()
@@ -97,6 +99,7 @@ def parse():
     add("--seed", type=int, default=1)
     add("--members", type=int, help="by default 5 to 8, by the seed")
     add("--short", action="store_true", help="play four episodes only")
+    add("--part", type=int, nargs=2, default=(1, 1), metavar=("I", "N"), help="play the I-th of N shares of the episodes")
     add("--only", nargs="+", metavar="EPISODE", help="play these, by their functions' names in faults/")
     add("--starve", type=int, metavar="CORE", help="the nodes share that one core with twelve busy loops")
     add("--keep", type=path, metavar="FOLDER", help="record there; by default only failures stay")
