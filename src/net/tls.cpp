@@ -10,7 +10,7 @@ namespace tallyrun::net {
 namespace {
 
 // The protocol versions that this build speaks, best first, as an ALPN list.
-constexpr std::string_view kVersions = "\x0atallyrun/6";
+constexpr std::string_view kVersions = "\x0atallyrun/7";
 constexpr std::string_view kExporterLabel = "EXPORTER-tallyrun-datagram-keys";
 constexpr long kCertificateBytesMax = 1024;
 // Several times what either side says in an exchange.

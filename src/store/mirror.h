@@ -6,7 +6,7 @@
 
 namespace tallyrun::store {
 
-inline constexpr std::uint32_t kFormatVersion = 4;
+inline constexpr std::uint32_t kFormatVersion = 5;
 
 // One small value in several files, NAME.0, NAME.1 and so on. They are overwritten in place, which is far
 // cheaper than a rename, and one at a time, so that a power loss can tear only one. One thread at a time.
