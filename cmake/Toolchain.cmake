@@ -17,6 +17,8 @@ if(MOLD)
   add_link_options(-fuse-ld=mold)
 endif()
 
+# Sanitizers find faults of memory and threads that tests pass over. They are off because they slow the program; neither
+# gain nor price was measured, and they have no entry in the journal. `make test-asan test-tsan` turns them on, as CI does.
 set(TALLYRUN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 if(TALLYRUN_SANITIZE)
   # Compiles a third faster than -O2, and hides less.

@@ -1,4 +1,6 @@
 # Every build compiles the targets. With TALLYRUN_FUZZ, which `make fuzz` sets, they become programs and tests.
+# They find inputs that crash a decoder or swell its memory; how many was not measured. It is off because it needs clang
+# and a build of its own. Turn it on after changing a decoder, as CI does. See journal/check-then-parse.md.
 set(TALLYRUN_FUZZ_SECONDS 10 CACHE STRING "How long each fuzzer runs")
 file(GLOB targets CONFIGURE_DEPENDS *.cpp)
 list(FILTER targets EXCLUDE REGEX "/main\\.cpp$")

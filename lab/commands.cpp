@@ -179,6 +179,8 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--patience", options.patience_s,
                      "Seconds of silence that end the drain, or mean a hang");
   command.add_option("--drain", options.drain_s_max, "Seconds after which the drain ends in any case");
+  // Shows that the lab catches a node that does not sync; there is no figure. Off, since every run then
+  // fails. For testing the lab itself: journal/lab-durability.md.
   command.add_flag("--ignore-syncs", options.ignore_syncs, "Plants a bug: the nodes' syncs do nothing");
 }
 

@@ -122,6 +122,8 @@ void add_common_options(CLI::App& command, Request& request) {
   command.add_option("--halved", request.halved_s, "From and until which second it has half of them");
   command.add_option("--threads", request.threads, "Changes the speed, never the result")
       ->check(CLI::PositiveNumber);
+  // Gains only a baseline. Off, since in the lab's `five-continents` the worst origin then had 0.16 of its
+  // share, and not 0.92 (docs/benchmarks.md). For judging what relays bring: journal/shallow-trees.md.
   command.add_flag("--direct", request.direct, "Turn relaying off");
   command.add_flag("--json", request.json, "Print JSON");
   command.add_flag("--trace", request.trace, "For a single run: a line for each second");

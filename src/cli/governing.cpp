@@ -228,6 +228,8 @@ void add_governing(Commands& commands, CLI::App& group) {
     command.add_option("--key", options.keys, "The signer's key file")->required();
     command.add_option("--digest", options.digest,
                        "Do not ask, but sign only if it still has the digest that `review` showed");
+    // Lets a script sign; nothing was measured. Off, so that a governor sees what it signs. For tests and
+    // drills; with real keys, prefer --digest. See journal/governing-the-roster.md.
     command.add_flag("--yes", options.yes, "Do not ask");
   }
   {
@@ -237,6 +239,8 @@ void add_governing(Commands& commands, CLI::App& group) {
   {
     auto [command, options] =
         offer("apply", "Give the signed proposal to one node, from where it spreads", apply);
+    // Needs no running node; nothing was measured. Off, since no node then checks or spreads the roster. For
+    // a file that goes to nodes which are down. See journal/governing-the-roster.md.
     command.add_flag("--offline", options.offline, "Only make it the roster file");
     command.footer("The proposal then becomes the roster file. Without a proposal, that file is given.");
     options.target.add_flags(command);

@@ -382,8 +382,12 @@ void add_roster(Commands& commands) {
   {
     auto [command, options] =
         offer_for_member("close", "End a removed member's stream where a node's copy ends", edit<close>);
+    // Frees the disks before the retention is over; by how much was not measured. Off, since a reader without
+    // a name may still want the stream. For a member that sent junk: journal/bug-h16-junk-stays.md.
     command.add_flag("--trim", options.trim,
                      "Let every node erase it once its named consumers have read it, whatever the retention");
+    // Lets readers end who would wait for ever; nothing was measured. Off, since it gives up saved batches.
+    // For a stream that is reported as incomplete, with no copy left: journal/bug-l15-expelled-tail.md.
     command.add_flag("--shorten", options.shorten,
                      "Give up what lies between there and an end that nobody can supply");
     options.target.add_flags(command);
@@ -426,6 +430,8 @@ void add_roster(Commands& commands) {
   {
     auto [command, options] = offer_for_member(
         "floor", "Give up a stream below a node's floor, when nobody can supply that part", edit<set_floor>);
+    // Lets a stream go on that has a gap above the node's floor; nothing was measured. Off, since it gives up
+    // more than the floor does. For a gap that nobody can supply: journal/bug-h10-growth-after-a-trim.md.
     command.add_flag("--at-end", options.at_end, "Take the end of the node's copy, even if it has a floor");
     options.target.add_flags(command);
   }

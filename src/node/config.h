@@ -29,15 +29,26 @@ struct Config {
   Rate downlink;
   std::optional<std::size_t> mtu;  // the largest that is tried; unset, that of the interfaces
   bool relaying = true;
+  // A cap keeps this member's stream below what the plan would allow; that gain was not measured. It is off,
+  // since the plan already shares the links fairly (journal/shallow-trees.md; the cap has no entry of its
+  // own). Set it where traffic is metered, or where the members have agreed on a rate.
   Rate stream_rate_max = kUnlimited;
 
   std::string api_listen = "127.0.0.1:7401";
+  // TLS lets clients on other hosts in, and roles then confine each to its own calls. Both are off, since
+  // they need the member's own certificates, and without them only local clients are allowed. Turn them on
+  // for a client that is remote, or not trusted with every call. Their price in speed was not measured. See
+  // journal/security-read.md.
   std::filesystem::path tls_certificate, tls_key, tls_client_ca;
   Names submitters, readers, operators;
-  std::string http_listen;  // empty: off
+  // Metrics, health and the status page. Off while empty, since whoever reaches the port may read them. Set
+  // it for a scraper or a probe, on a network that only those reach. There is no measured gain or price. See
+  // journal/security-read.md.
+  std::string http_listen;
 
   std::filesystem::path origin_log;
   std::filesystem::path replicas;
+  // Off by default. custody/interface/settings.h says what it gains, and when to turn it on.
   bool restart_needs_everyone = false;
 
   // Unset, they follow the declared links.

@@ -14,7 +14,10 @@ struct Settings {
   // A start reads at least this much of the log, if it is retained, to answer retries with their receipts.
   std::uint64_t replay_bytes = 256 << 20;
   // Every start waits for every member, also after a clean stop or a mere crash. It then relies on no
-  // voucher, but one absent member keeps a restarted node from saving.
+  // voucher, so an old disk cannot pass because the vouchers were rewound too, or lie. That gain is reasoned,
+  // not measured. It is off because one absent member then keeps a restarted node from saving. Turn it on
+  // where several members may be restored from snapshots together, or where a wait is better than that risk.
+  // See journal/short-rewinds.md and journal/bug-l1-old-disk.md.
   bool restart_needs_everyone = false;
 
   std::size_t block_bytes_max() const { return payload_bytes_max + 1024; }
