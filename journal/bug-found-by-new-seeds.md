@@ -1,5 +1,7 @@
 # Bugs that new seeds of the fault simulator found
 
+**Found by** the fault simulator.
+
 These were not on the list at 88358b7. Most came with the fixes of other bugs, and some showed only once the simulator drew void rosters, closed streams and retired keys.
 Each test was seen to fail without its fix. A seed replays only with the build that found it. [The sweeps](fault-simulator.md#sweeps-after-311cbd6) are listed elsewhere.
 

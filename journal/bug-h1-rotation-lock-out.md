@@ -1,5 +1,7 @@
 # H1: a key rotation locked its member out
 
+**Found by** the outside review of 88358b7.
+
 ## How it showed
 
 If the member was down for a second while the roster with its new key was applied, it stayed locked out. So it did if it was given that roster while

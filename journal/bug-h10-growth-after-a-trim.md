@@ -1,5 +1,7 @@
 # H10: growth after a trim stopped a stream
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A founder that had trimmed alone was given a second member. Its floor had one signature and now needed two, so the newcomer never
 took its stream, and not even its own ledger read on. And where a stream did wait for the governors, the log could fail to say so.
 

@@ -1,5 +1,7 @@
 # H11: a member withheld an honest stream
 
+**Found by** the outside review of 88358b7.
+
 | how it showed | the cause | the fix |
 | --- | --- | --- |
 | Four false bytes kept a node from a stream for good, and their sender was not named. | A false length made a block that never ended. Only an origin that had saved since its start could refute it, and a crumb a second passed for progress. | Any member's verified end inside the block **contests** its length. A contested block has a term, whatever comes of it meanwhile. Then its length is fetched verified, and its first sender is marked *strained*. |

@@ -1,5 +1,7 @@
 # H12: a member occupied another's threads
 
+**Found by** the outside review of 88358b7.
+
 | how it showed | the cause | the fix | afterwards |
 | --- | --- | --- | --- |
 | 10 kB/s of questions about a large block kept repairs and fork checks waiting, for longer and longer. | The ration counted questions, not their cost, and all shared one queue. | `engine/peer_jobs` gives a member one question at a time with the workers, so members take turns. Beyond 16 waiting, its questions are dropped. | A missed batch comes within 1 s, and a fork is reported in 3 s. |

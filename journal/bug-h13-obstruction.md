@@ -1,5 +1,7 @@
 # H13: a member held up a recovery in spite of waivers, and kept a restarted node unready
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A member named blocks that did not exist, once for each claim, and took that back. The recovery never ended, and status named the honest members.
 One that was silent whenever the operator looked undid five waivers in a row. One that said it had saved a batch, and never sent it, kept every restarted node at `/readyz` 503.
 

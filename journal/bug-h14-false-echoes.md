@@ -1,5 +1,7 @@
 # H14: one liar of five pinned every uplink
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A member answered each probe four times, and told of losses. Every honest uplink fell to 0.2 Mbit/s, and stayed there.
 
 **Cause.** Three probe peers should outvote one liar, but `UplinkGauge` counted echoes. A path forgets what it has echoed when its peer claims to have restarted,

@@ -1,5 +1,7 @@
 # H15: a hub interrupted saving, and chains of paths were not found
 
+**Found by** the outside review of 88358b7.
+
 Both concern networks that elect their hubs, as those above 96 members do.
 
 | how it showed | the cause | the fix |

@@ -1,5 +1,7 @@
 # H16: `close --trim` erased a stream at one node only
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A member sent junk, and gave each node another last block. The governors removed it, and closed its stream with `--trim`. Only the node
 that had been asked for the end erased it. The others kept all of it, and logged nothing.
 

@@ -1,5 +1,7 @@
 # H19: the audit killed its own client
 
+**Found by** the audit, with seed 807, and traced by the outside review of 88358b7.
+
 **How it showed.** Seed 807 ended without a verdict. A guest's node ran, but its client left no record, and three waits for it ran out.
 
 **Cause.** An episode admitted a guest, waited for its node, and two or three seconds later sent its recorder SIGUSR2 to start a flood.

@@ -1,5 +1,7 @@
 # H2: two slow DNS names stopped all key exchanges
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** Two of seven members were down, and so was the name server of their zone. A node that restarted a minute later could not get
 back. A hostile member with a slow name server did the same by calling each node a hundred times.
 

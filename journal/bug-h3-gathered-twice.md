@@ -1,5 +1,7 @@
 # H3: a large block was gathered, thrown away, and gathered again
 
+**Found by** the audit, with seed 802, and traced by the outside review of 88358b7.
+
 **How it showed.** An origin saved 16 MiB, restarted, saved a small batch, and restarted again. Every member gathered the large block twice, the second
 time from the origin's one uplink. The audit's seed 802 waited for over two minutes.
 

@@ -1,5 +1,7 @@
 # H4: nodes throttled themselves for other programs' CPU
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** Seven nodes shared one core with twelve busy loops. After one batch of 16 MiB, its origin saved nothing for over a minute. With twenty loops,
 [the checks of the promises](promise-checks.md) saw stalls of over two minutes.
 

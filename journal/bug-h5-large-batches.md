@@ -1,5 +1,7 @@
 # H5: large batches from many origins collapsed a healthy network
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** With no fault, eight members that offered batches of 16 MB carried a fifth of their optimum, and delivered after minutes.
 A member behind 0.3 Mbit/s never ended a block.
 

@@ -1,5 +1,7 @@
 # H6: uplinks that fell and came back stayed unused
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** Four of eight uplinks fell from 40 to 0.4 Mbit/s for 15 s. The network then carried 0.44 of its optimum for good.
 
 **Cause.** An estimate climbed only while its link was well used, and no origin gives work to a relay that is so slow. Each waited for the other.

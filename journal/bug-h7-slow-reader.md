@@ -1,5 +1,7 @@
 # H7: a slow reader never got past a large batch
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** Behind 20 Mbit/s, a subscriber was cancelled again and again at a batch of 16 MB. And SIGTERM did not stop a node while a reader's socket was full.
 
 **Cause.** That batch alone spent the subscribers' budget, and any write that then took a second counted as stalled: gRPC told us only when a whole message had left. Its shutdown waited for that too.

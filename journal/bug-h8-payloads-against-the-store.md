@@ -1,5 +1,7 @@
 # H8: a payload could keep its block from being mended, or slow the others' starts
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A damaged block with sixteen look-alikes of its own beginning was never mended. Payloads full of `TREC` made a restart take 15 s.
 
 **The cause.** Both were searches through payloads. Mending looked backwards for a block's beginning, and gave up after sixteen. A start made two reads at each `TREC`.

@@ -1,5 +1,7 @@
 # H9: full disks that never emptied, and one disk that stopped the other
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** An origin log that filled before its first trim was never trimmed, nor were full replicas on btrfs. A stalled replica disk stopped saving, and status blamed the origin log.
 
 **The cause.** Trimming must first write a floor and the manifest. No room was set aside for the origin's floor, and btrfs needs room even to overwrite. One executor did the upkeep of both stores.

@@ -1,5 +1,7 @@
 # L1: an old disk passed for the current one
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** Among three, a backup of any age and one peer down were enough: a batch that a majority had held was replaced, and two ledgers differed.
 At any size a fresh snapshot did it, while the holder of the tail was away. Newcomers counted as witnesses of a member that they had never heard.
 

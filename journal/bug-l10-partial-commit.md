@@ -1,5 +1,7 @@
 # L10: a commit of one stream hid the loss of the others
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A ledger had committed two streams, and its node lost its disk. The ledger then committed the one stream that had moved,
 as the API advises. Resumed by name, it was given the other stream again, with no error.
 

@@ -1,5 +1,7 @@
 # L11: a wiped node forgot its consumers in silence
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A machine was stolen, and its key retired. Its replacement knew no consumers, so a ledger that resumed by name was new, and
 was given its batches again. Trimming no longer waited for it. The same followed when the members that kept the node's attestation were wiped,
 waived or removed.

@@ -1,5 +1,7 @@
 # L12: a consumer skipped, repeated, or was trimmed past
 
+**Found by** the outside review of 88358b7.
+
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | Resumed with `--from new`, it skipped a newcomer's batches. | `start` placed every stream without a position, each time. | It counts only at creation. | `Delivery.AConsumerSkipsNoStreamThatItHasNotCommittedYet` |

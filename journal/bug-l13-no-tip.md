@@ -1,5 +1,7 @@
 # L13: no tip is not tip zero
 
+**Found by** the outside review of 88358b7.
+
 ## How it showed
 
 `roster remove` followed by `roster close --amend` ended the stream before its first batch, and hid it at every node. `member rotate-key` followed by

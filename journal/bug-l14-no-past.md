@@ -1,5 +1,7 @@
 # L14: members that had all lost their disks began again, unasked
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** Two members lost their disks, heard each other, and gave out sequence 1 a second time. So did a wiped founder whose roster file listed only itself.
 
 **Cause.** A recovery took "nobody shows anything" for "there was nothing", also when nobody could have remembered.

@@ -1,5 +1,7 @@
 # L15: an expelled member's last batches were lost
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A member saved batches while it was cut off, and was expelled meanwhile. It came back and had them, but nobody took them. If the governors named
 its true end, readers waited for ever, without a word.
 

@@ -1,5 +1,7 @@
 # L16: a void removal was not undone
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A node got a roster that removed a member and closed its stream, and then the replacement that voids it. Its readers were still told that the stream had ended.
 A replacement that was given to the removed member never reached the others.
 

@@ -1,5 +1,7 @@
 # L17: "not found" of a batch that the node had delivered
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A node delivered a batch, and came back without it on an image that was made after `member format`, or after a loss of power during its first start.
 While it caught up, `Fetch` said `NOT_FOUND`.
 

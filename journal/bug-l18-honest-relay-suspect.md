@@ -1,5 +1,7 @@
 # L18: an honest relay was called suspect
 
+**Found by** the audit, with seed 811, and traced by the outside review of 88358b7.
+
 **How it showed.** An origin lost its disk while its relays were paused. When they woke they passed on bytes of the lost history, which spoiled the
 origin's next block, and the others showed them as *suspect* for good. A hostile origin could bring that about with one false byte.
 

@@ -1,5 +1,7 @@
 # L19: status advised giving up intact batches
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** For one damaged block that no peer had, or for a lost record of floors, status said to move the whole origin log aside. The intact
 batches that only that log had went with it. `verify` passed a store whose record `custody` was zeroed.
 

@@ -1,5 +1,7 @@
 # L2: one passing read error lost saved batches
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** One `EIO`, in a start or in the scrub, and an intact block was never read again. After a burst of them the next start deleted
 the segment. Three on the manifest reset the origin log, and a sequence got two receipts.
 

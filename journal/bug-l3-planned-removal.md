@@ -1,5 +1,7 @@
 # L3: a planned removal lost a batch that a majority held
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** Among three, one member was leaving and another was down. A batch was "held by a majority": its origin and the leaver. The leaver was released, the
 origin's disk was lost, and the sequence was used again.
 

@@ -1,5 +1,7 @@
 # L4: receipts went on while no peer could store the stream
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** With the peers' replica disks full, an origin gave 45 receipts in 45 seconds, its status said that all were current, and one lost disk took them all.
 
 **Cause.** The lease asks that a majority stores a counter. That goes into a record whose room is set aside, on the other disk.

@@ -1,5 +1,7 @@
 # L5: a waived holder that returned in time still forked the stream
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A wiped node's operator waived the only holder of its batches. That member came back before the node had saved again, and
 the node used sequence 1 a second time all the same. Some such forks were then known to one member only, and the others' readers waited in silence.
 

@@ -1,5 +1,7 @@
 # L6: ledgers read what was not synced
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** Every ledger read a batch. Then the power failed, the origin's disk did not come back, and another batch got that sequence.
 
 **Cause.** A replica was offered as soon as it was appended, and synced up to a second later. The origin offered its own stream once a peer had

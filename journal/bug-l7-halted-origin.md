@@ -1,5 +1,7 @@
 # L7: a halted origin refused a saved batch
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A stream forked, and its origin restarted. The retry of a batch from before the fork, which every member had delivered, got
 `halted`, so its producer might have paid again. The node also showed its own stream as empty.
 

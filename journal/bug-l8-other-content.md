@@ -1,5 +1,7 @@
 # L8: `submit` saved other content than it was given
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** `tallyrun submit '[{"amount":"1,000"}]'` saved two batches, cut at the comma, and the text `status` was dropped. From a pipe that
 did not block, "pay B 1000" was saved as "pay B 10". The exit status was 0.
 

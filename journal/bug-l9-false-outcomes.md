@@ -1,5 +1,7 @@
 # L9: clients reported outcomes that were false
 
+**Found by** the outside review of 88358b7.
+
 Saved, refused and unknown are three answers. The clients had two, and guessed.
 
 | how it showed | cause | fix |

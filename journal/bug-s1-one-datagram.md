@@ -1,5 +1,7 @@
 # S1: one datagram ended any node that was reached over IPv6
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** A member, or a removed one, opened a session as `tallyrun doctor` does, and sent one datagram of 65,508 bytes
 over IPv6. The node took all the memory that it could get, and ended.
 

@@ -1,5 +1,7 @@
 # S10: one request froze the API
 
+**Found by** the outside review of 88358b7.
+
 **How it showed, and why.** Four ways to hold a thread that others need.
 
 | what | cause | fix | test |

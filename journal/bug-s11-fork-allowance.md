@@ -1,5 +1,7 @@
 # S11: a member used up the log's allowance for forks
 
+**Found by** the outside review of 88358b7.
+
 ## How it showed
 
 By reading. After a burst of twenty, the log takes one line of each event in ten seconds. A member that kept saying that it held more of a node's stream drew

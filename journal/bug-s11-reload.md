@@ -1,5 +1,7 @@
 # S11: a reload that applied nothing
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** It was read in the code, and a test confirms it. After SIGHUP the log said `reloaded`, but a client whose role had been taken away kept it, and so did the certificates of a replaced authority.
 
 **Cause.** The reload read only keys and the roster. gRPC's server had been given its credentials once.

@@ -1,5 +1,7 @@
 # S11: a cursor compared only eight bytes of a hash
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** It was read in the code. An origin can find two blocks whose hashes share eight bytes with about 2^32 tries. A ledger that had read
 one could then go on after the other, at another node, with no fault.
 

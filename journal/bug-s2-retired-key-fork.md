@@ -1,5 +1,7 @@
 # S2: a fork under a retired key
 
+**Found by** the outside review of 88358b7.
+
 ## How it showed
 
 A member had its old key retired, and then signed two histories with it, below the height at which it was retired. Two ledgers read different payments

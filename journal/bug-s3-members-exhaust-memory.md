@@ -1,5 +1,7 @@
 # S3: a member exhausted another's memory
 
+**Found by** the outside review of 88358b7.
+
 One rule mends all four ways: **whatever a peer makes a node hold or do is charged to it, at its true cost, until it is freed or done.**
 
 | how it showed | the cause | the fix | afterwards |

@@ -1,5 +1,7 @@
 # S4: a client exhausted a node's memory
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** In three ways, against a limit of 192 MB. Calls that were cancelled at once, which need no role, took the node to 1 GB in 4 s.
 A request with two payloads kept the room of the first, and was charged for the second. Readers that never read their sockets were cancelled and
 their charge was given back, but their connections kept the responses.

@@ -1,5 +1,7 @@
 # S5: idle connections ended the API
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** An outsider without a certificate opened connections until the node had no descriptors. The API then accepted nobody ever again, while `/livez` and
 `/readyz` said 200. The same moment failed a healthy store, and stopped trimming.
 

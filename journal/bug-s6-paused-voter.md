@@ -1,5 +1,7 @@
 # S6: one paused voter voided a revocation
 
+**Found by** the outside review of 88358b7.
+
 ## How it showed
 
 A node was paused while the others got a revocation. Forty seconds later it went on, took a thief's new payment, and vouched for it: all delivered it.

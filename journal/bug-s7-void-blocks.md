@@ -1,5 +1,7 @@
 # S7: a lost block that turned up again halted an honest stream for good
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** An origin lost its disk, heard every member, and rightly went on without a block that nobody had. Then a peer's backup brought that block back, and the stream halted everywhere.
 A hostile member needed no backup: an origin tells the seal of any synced block to whoever asks.
 

@@ -1,5 +1,7 @@
 # S8: one silent member kept a stolen key from being retired
 
+**Found by** the outside review of 88358b7.
+
 ## How it showed
 
 `roster retire-keys` and `roster close` refused while any member was silent. The machine of a stolen key usually is, and any hostile member can be.

@@ -1,5 +1,7 @@
 # S9: one unreadable page made every start fail
 
+**Found by** the outside review of 88358b7.
+
 **How it showed.** With one bad page under a copy of the manifest or of a record, or at the end of a segment, a node never started again, though all that it held had intact copies.
 
 **The cause.** It renewed the copy, or sealed the segment, by writing into that page. To change a part of a page the kernel must read it.
