@@ -216,6 +216,22 @@ TEST_F(Revocation, OfBatchesThatWereNotForwardedInTimeWaitsForTheGovernors) {
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
 }
 
+TEST_F(Revocation, IsNoLongerReportedOnceTheGovernorsHaveGivenThoseBatchesUp) {
+  network.start_all();
+  network.isolate({4});
+  network.save(4, 1, "a");
+  revoke();
+  network.run(kBound);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  ledger::Roster next = *network[0].roster();
+  next.members[4].floor = encode(network[4].checkpoint(kLiar, /*at_end=*/true).value());
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  ASSERT_TRUE(network.run_until_trimmed(0, 4, 2));
+  network.run(1s);
+  EXPECT_FALSE(stream_at(0).invalid);
+}
+
 TEST_F(Revocation, IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen) {
   begin(24h);
   revoke();

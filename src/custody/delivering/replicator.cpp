@@ -292,8 +292,10 @@ void Replicator::conclude(MemberId origin, Instant now) {
   if (stream.jump) return write_jump(origin, *std::exchange(stream.jump, std::nullopt));
 
   const Verdict verdict = std::exchange(stream.verdict, Verdict::kNone);
-  stream.taken = context_.archive.extent(origin).end;
+  const ledger::Tip before = std::exchange(stream.taken, context_.archive.extent(origin).end);
   stream.expected = stream.taken.offset;
+  // The flaw was that of a block which no longer comes next.
+  if (stream.taken != before || !stream.open) set_flaw(origin, std::nullopt);
   // Blocks that waited for the state would take the memory that mending its damage may need.
   stream.can_judge =
       stream.open && !is_complete(origin) && ends_.admits(origin) && states_.prepare(origin, stream.taken);
