@@ -162,6 +162,23 @@ void CutoffBook::tell_everybody() {
 }
 
 void CutoffBook::follow_roster(Instant now) {
+  forget_retired(now);
+  reopen_partial(now);
+}
+
+// A roster may have turned out void. A member that it left out was not asked, and may hold those blocks.
+void CutoffBook::reopen_partial(Instant now) {
+  for (const auto& [origin, known] : std::map{memory_.latest()}) {
+    for (const Certificate& it : parse_struct<Certificates>(certificates(origin)).value_or(Certificates{})) {
+      const auto found = known.is_final.find(it.cutoff);
+      if (found != known.is_final.end() && found->second && !it.is_whole(*context_.roster, origin))
+        memory_.change(now)[origin].is_final[it.cutoff] = false;
+    }
+  }
+}
+
+// A key that is retired may have been a thief's.
+void CutoffBook::forget_retired(Instant now) {
   for (const auto& [origin, known] : std::map{memory_.latest()}) {
     const ledger::Member* member = context_.roster->find_present_or_former(origin);
     if (member == nullptr || member->retired_keys.empty()) continue;

@@ -36,7 +36,6 @@ class CutoffBook {
   void publish(Certificate certificate, Instant now);
   void withdraw(ledger::Incarnation through, Instant now);
 
-  // Forgets what a key has signed that is retired now.
   void follow_roster(Instant now);
   void on_stored();
   void tick(Instant now);
@@ -54,6 +53,8 @@ class CutoffBook {
   void keep(MemberId origin, Certificate certificate, Instant now);
   void countersign(MemberId origin, ledger::Incarnation incarnation);
   void tell_everybody();
+  void forget_retired(Instant now);
+  void reopen_partial(Instant now);
 
   const Context& context_;
   Outbox& outbox_;

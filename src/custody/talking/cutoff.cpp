@@ -38,21 +38,33 @@ std::optional<std::uint64_t> Cutoffs::void_after(ledger::Incarnation author, std
   return lowest;
 }
 
-bool Certificate::is_valid(const ledger::Roster& roster, MemberId origin) const {
+std::optional<std::vector<MemberId>> Cutoff::parties(const ledger::Roster& roster) const {
   const ledger::Roster* named = &roster;
-  while (named != nullptr && named->version != cutoff.roster_version) named = named->parent.roster.get();
-  if (named == nullptr) return false;
-
-  const ledger::Digest digest = cutoff.digest_to_countersign(roster.network, origin);
-  const std::vector<MemberId> voters = roster.voters();
-  std::size_t votes = 0;
+  while (named != nullptr && named->version != roster_version) named = named->parent.roster.get();
+  if (named == nullptr) return std::nullopt;
+  std::vector<MemberId> members;
   for (const ledger::Member& member : named->members) {
-    if (roster.find(member.id) == nullptr) continue;
-    const auto found = countersignatures.find(member.id);
-    if (member.id != origin && (found == countersignatures.end() ||
-                                !ledger::verify(roster.keys_of(member.id), digest, found->second)))
+    if (roster.find(member.id) != nullptr) members.push_back(member.id);
+  }
+  return members;
+}
+
+bool Certificate::is_whole(const ledger::Roster& roster, MemberId origin) const {
+  const std::optional<std::vector<MemberId>> members = cutoff.parties(roster);
+  return members && std::ranges::all_of(*members, [&](MemberId member) {
+           return member == origin || countersignatures.contains(member);
+         });
+}
+
+bool Certificate::is_valid(const ledger::Roster& roster, MemberId origin) const {
+  if (!is_whole(roster, origin)) return false;
+  const ledger::Digest digest = cutoff.digest_to_countersign(roster.network, origin);
+  const std::vector<MemberId> voters = roster.voters(), members = cutoff.parties(roster).value();
+  std::size_t votes = 0;
+  for (const MemberId member : members) {
+    if (member != origin && !ledger::verify(roster.keys_of(member), digest, countersignatures.at(member)))
       return false;
-    votes += std::ranges::count(voters, member.id);
+    votes += std::ranges::count(voters, member);
   }
   return votes >= std::min(roster.weak_quorum(), roster.members.size());
 }

@@ -25,6 +25,8 @@ struct Cutoff {
   ledger::Digest digest(const ledger::NetworkId& network, MemberId origin) const;
   // It covers the signature, so that it lapses with the origin's key, as the members' promises do.
   ledger::Digest digest_to_countersign(const ledger::NetworkId& network, MemberId origin) const;
+  // The members of its roster who are still there. Nothing if that roster is not in this one's chain.
+  std::optional<std::vector<MemberId>> parties(const ledger::Roster& roster) const;
   auto operator<=>(const Cutoff&) const = default;
 };
 
@@ -64,8 +66,10 @@ struct Certificate {
   Cutoff cutoff;
   std::map<MemberId, ledger::Signature> countersignatures;
 
-  // It takes all members of the cutoff's roster who are still there. And with the origin they must make a
-  // weak quorum, or an origin could name a roster so old that only its friends are left of it.
+  // Whether it has a signature of each of the cutoff's parties, true or not.
+  bool is_whole(const ledger::Roster& roster, MemberId origin) const;
+  // With the origin they must make a weak quorum, or an origin could name a roster so old that only its
+  // friends are left of it.
   [[nodiscard]] bool is_valid(const ledger::Roster& roster, MemberId origin) const;
   bool operator==(const Certificate&) const = default;
 };
