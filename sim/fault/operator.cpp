@@ -174,7 +174,7 @@ const Entry* Operator::block_to_name(const custody::StreamStatus& told, const le
 }
 
 std::size_t Operator::count_holders(const Entry& entry) {
-  return std::ranges::count_if(world_.running(), [&](MemberId member) {
+  return std::ranges::count_if(suppliers_of(world_, entry.origin()), [&](MemberId member) {
     return !world_.saboteur.controls(member) && world_.machine(member).holds(entry);
   });
 }

@@ -90,19 +90,6 @@ const Entry* end_of(World& world, MemberId origin) {
   return end ? world.chronicle.find_block(end->tip) : world.chronicle.stream(origin).end();
 }
 
-// An expelled member hands over what leads to the end that the governors have named, if it has all of that.
-std::vector<MemberId> suppliers_of(World& world, MemberId origin) {
-  std::vector<MemberId> suppliers = world.running();
-  Machine& machine = world.machine(origin);
-  if (!machine.is_up() || !world.registry.roster()->find_present_or_former(origin)->end) return suppliers;
-  for (const Entry* entry = end_of(world, origin); entry != nullptr && !entry->trimmed;
-       entry = entry->parent) {
-    if (!machine.holds(*entry)) return suppliers;
-  }
-  suppliers.push_back(origin);
-  return suppliers;
-}
-
 std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId origin, ledger::Sequence end) {
   for (const Subscriber& subscriber : world.subscribers) {
     if (!statuses.contains(subscriber.home())) continue;
@@ -231,6 +218,18 @@ std::string lack_among(World& world, const Statuses& statuses, std::optional<Mem
 }
 
 }  // namespace
+
+std::vector<MemberId> suppliers_of(World& world, MemberId origin) {
+  std::vector<MemberId> suppliers = world.running();
+  Machine& machine = world.machine(origin);
+  if (!machine.is_up() || !world.registry.roster()->find_present_or_former(origin)->end) return suppliers;
+  for (const Entry* entry = end_of(world, origin); entry != nullptr && !entry->trimmed;
+       entry = entry->parent) {
+    if (!machine.holds(*entry)) return suppliers;
+  }
+  suppliers.push_back(origin);
+  return suppliers;
+}
 
 custody::StreamStatus stream_in(const custody::Status& status, MemberId origin) {
   const auto found =
