@@ -32,6 +32,10 @@ The `custody` record now keeps a few kilobytes of room, or a member whose disk i
 - *A member that is new or has lost its disk has promised nothing,* and can be given a void block while it knows of no cutoff. To the others that looks like a backup, so it is the one that must yield, loudly.
 - *Certificates lapse,* for those who have not checked them yet, when a signer's key is retired or too few signers are still voters. Otherwise a thief could make one. The fork is then reported, as before.
 
+A certificate also lapses, for everybody, if its roster turns out void: a member that was left out may hold the block. At first it stayed final for those who had checked it, so they went on
+while that member halted, or gave up batches that its ledger had read. The fault simulator found that (seeds 29001361, 29016160 and 29016873);
+the test is `VoidRemoval.LetsNoRecoveryHideTheForkWithWhatTheRemovedMemberHolds`.
+
 A start that finds no sign of an old disk has no cutoff either, though a copy from the last second may lack a block. It cannot be told from a loss of power, after which all members would canvass each other.
 
 **Tests.** `LostBlock.…`, `KeptSeal.…`, `FalseCutoff.…`, `LostFloor.…` and `Cutoffs.…` in `src/engine/void_block_test.cpp`. The fault simulator no longer lets a stream stay halted on a block whose origin can show that it is void.

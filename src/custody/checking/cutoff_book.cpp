@@ -129,7 +129,8 @@ void CutoffBook::on_fetched(MemberId origin, ByteView document) {
         }
         return std::move(offered);
       },
-      [this, origin](Certificates valid, Instant now) {
+      [this, origin, roster = context_.roster](Certificates valid, Instant now) {
+        if (roster != context_.roster) return;
         for (Certificate& certificate : valid) keep(origin, std::move(certificate), now);
       });
 }
