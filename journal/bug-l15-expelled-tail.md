@@ -12,7 +12,7 @@ A hash proves backwards, so `retrieval` goes backwards first, a megabyte at a ti
 to the replicator, and the others follow. So every byte is proven before it is stored, and is still judged for validity and revocations. Once one member has it, the multicast spreads it.
 
 If nothing comes for two leases, or the copy turns out to be of another history, readers get `INCOMPLETE`, status says so, and the log names `roster close --shorten`.
-Bytes that are arriving put that off, for at most twenty leases.
+Bytes that are arriving put that off, for twenty leases and one more for every 64 kB.
 
 Letting the member back into the multicast was not built: it would have had to be kept out of every part but repair. Nor was a forward trace, as for retired keys: a liar
 can lead that astray until its very last block.
@@ -20,5 +20,14 @@ can lead that astray until its very last block.
 **Tests.** `Removal.AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd`, the `ClosedAhead` stories, and `ExpelledMember` on real nodes.
 
 **Cost.** Two new messages, a new kind of fault and a field of the status. All but the first megabyte travels twice, 30 kB in a round trip, within the tenth of the
-expelled member's uplink that messages may use. A node holds one stretch at a time: a megabyte and a block. Streams take turns by the stretch, so a hostile
-member whose end the governors have named can slow another's handover, by sending only just enough.
+expelled member's uplink that messages may use. A node holds two stretches at a time, each of a megabyte and a block.
+
+## Faults in that fix
+
+**Found by** a second reader of the fix.
+
+- **A member that sent only just enough held up every other closed stream,** for hours, and their readers were told `INCOMPLETE`. There was one transfer, and it ended only in silence.
+  There are now two, so no one member delays another. If a third stream waits, a transfer that has outlasted what its bytes have bought gives way. Two hostile members can still
+  delay each stretch, by a lease for every 64 kB that they send. Tests: `ClosedAheadBesideTricklers`.
+- **`INCOMPLETE` was said of an end that was only slow to come,** and the log advised giving it up. Silence now counts from when the member was first asked, and not while most
+  peers say that they have more, or none is in reach. Tests: `ClosedAhead.AMemberThatMerelyLags…` and `ClosedAhead.ALargeBlockOnASlowPath…`.

@@ -183,6 +183,98 @@ TEST_F(ClosedAhead, ReadersAreToldIfTheirCopyHasMoreBytesThanTheEndButFewerBatch
   expect_told_that_it_is_incomplete(0, "is of another history");
 }
 
+// Every other member has the end. Only the multicast is slow to bring it.
+TEST_F(ClosedAhead, AMemberThatMerelyLagsDoesNotCallItIncomplete) {
+  network.start_all();
+  bool is_starved = true;
+  network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
+    return !is_starved || to != 0 || !carries_chunk(datagram);
+  };
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1, 2, 3}, 4, {"a"}));
+  network.kill(4);
+  close_at(stream_at(1).tip);
+  EXPECT_FALSE(network.run_until([&] { return stream_at(0).incomplete; }));
+  network.isolate({0});
+  EXPECT_FALSE(network.run_until([&] { return stream_at(0).incomplete; })) << "nor if it is cut off";
+  network.heal();
+  is_starved = false;
+  EXPECT_TRUE(network.run_until_read_to_end({0}, 4, {"a"}));
+}
+
+// The block takes over twenty leases to come, and a second to check.
+TEST_F(ClosedAhead, ALargeBlockOnASlowPathIsNotCalledIncomplete) {
+  network.start_all();
+  network.isolate({4});
+  const std::string payload(3'000'000, 'a');
+  network.save(4, 1, payload);
+  const ledger::Tip end = stream_at(4).tip;
+  close_at(end);
+  network.run(2s);
+  network.passes = [&, due = std::map<std::size_t, Instant>{}](std::size_t from, std::size_t to,
+                                                               ByteView datagram) mutable {
+    const auto asks = [](const custody::Message& it) {
+      return std::holds_alternative<custody::TailQuery>(it);
+    };
+    if (to != 4 || std::ranges::none_of(messages_in(datagram), asks)) return true;
+    if (network.now < due[from]) return false;
+    due[from] = network.now + 1500ms;
+    return true;
+  };
+  network.heal();
+  TestNetwork::Node& node = network.node(0);
+  node.slow_executor = custody::Executor::kBulk;
+  for (int second = 0; second < 300 && stream_at(0).tip != end; ++second) {
+    auto checked = std::exchange(node.hanging, {});
+    network.run(1s);
+    std::ranges::move(checked, std::back_inserter(node.completions));
+  }
+  EXPECT_EQ(stream_at(0).tip, end);
+  EXPECT_THAT(node.log, testing::Not(HasSubstr("--shorten")));
+}
+
+// The others that are expelled claim a huge last block, and send just enough of it not to seem gone.
+class ClosedAheadBesideTricklers : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(ClosedAheadBesideTricklers, AnHonestMemberHandsOverAndIsNeverCalledIncomplete) {
+  constexpr Offset kEnd = 16 << 20;
+  const std::size_t size = 4 + GetParam(), honest = size - 1;
+  TestNetwork network{size};
+  network.start_all();
+  network.isolate({honest});
+  network.save(honest, 1, "a");
+  network.run(1s);
+  ledger::Roster next = *network.roster;
+  next.former_members.assign(next.members.begin() + 3, next.members.end());
+  next.members.resize(3);
+  for (std::size_t trickler = 3; trickler < honest; ++trickler) {
+    next.former_members[trickler - 3].end = {{.offset = kEnd, .height = 9, .next_sequence = 9, .hash = {1}}};
+    multicast::Multicast& liar = network.turn_liar(trickler);
+    network.node(trickler).on_liar_polled = [&](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.messages) {
+        const custody::Message message = custody::parse_message(text).value();
+        if (const auto* query = std::get_if<custody::TailQuery>(&message))
+          liar.send_message(peer, encode(custody::TailPart{{0, kEnd, query->received}, Bytes(900)}));
+      }
+    };
+  }
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  network.run(10s);
+  next.former_members.back().end = {network.status(honest).streams.at(honest).tip};
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  network.heal();
+  const auto has_it = [&] { return network.status(0).streams.at(honest).next_sequence == 2; };
+  for (std::size_t minutes = 0; minutes < 4 * (GetParam() - 1) && !network.run_until(has_it);) ++minutes;
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, honest, {"a"}));
+  EXPECT_THAT(network.node(0).log, testing::Not(HasSubstr("close m" + std::to_string(honest))));
+
+  const auto is_told = [&] { return network.status(0).streams.at(3).incomplete; };
+  for (int minutes = 0; minutes < 4 && !network.run_until(is_told);) ++minutes;
+  EXPECT_TRUE(is_told());
+}
+
+INSTANTIATE_TEST_SUITE_P(Tricklers, ClosedAheadBesideTricklers, testing::Values(1, 2));
+
 TEST(ClosedAheadTwice, AMemberThatIsGoneDoesNotKeepAnotherFromHandingOver) {
   TestNetwork network{5};
   network.start_all();

@@ -5,8 +5,11 @@ namespace {
 
 // A stretch has this much, and the rest of the block that it begins in.
 constexpr std::uint64_t kStretchBytes = 1 << 20;
+// So that no one member can keep another waiting.
+constexpr std::size_t kTurnsMax = 2;
 // Until the readers are told. Bytes that are on their way prove nothing yet, so they buy only some time.
 constexpr int kLeasesOfSilence = 2, kLeasesOfArrivals = 20;
+constexpr std::size_t kBytesThatBuyALease = 64 << 10;
 
 }  // namespace
 
@@ -19,8 +22,12 @@ void Retrieval::tick(Instant now) {
     if (is_open) feed_.set(entry.first, &Feed::Stream::incomplete, std::nullopt);
     return is_open;
   });
-  if (transfer_ && !((!goal_ || searches_.contains(transfer_->origin())) && transfer_->tick(now)))
-    transfer_.reset();
+  for (auto next = turns_.begin(); next != turns_.end();) {
+    auto& [origin, turn] = *next;
+    const bool goes_on =
+        !turn.transfer || ((!turn.goal || searches_.contains(origin)) && turn.transfer->tick(now));
+    next = goes_on ? std::next(next) : turns_.erase(next);
+  }
   begin_transfer(now);
   begin_mending(now);
 }
@@ -36,14 +43,19 @@ void Retrieval::follow(MemberId origin, Instant now) {
   const bool is_new = search.path.empty() || search.path.front() != end;
   if (is_new) search.path = {end};
   if (std::exchange(search.held, held) != held || is_new) {
-    search.progressed_at = now;
+    search.asked_at.reset();
     search.is_astray = !end.may_follow(held);
     // Usually a member has the rest, and is quicker.
     search.ask_at = now + (search.path.size() > 1 ? 0s : context_.periods.exchange());
   }
   while (search.path.size() > 1 && search.path.back().offset <= held.offset) search.path.pop_back();
   // The node's own troubles are told elsewhere, and so are forks and invalid blocks.
-  if (!replicator_.could_take(origin) || replicator_.flaw(origin)) search.progressed_at = now;
+  if (!replicator_.could_take(origin) || replicator_.flaw(origin) || merely_lags(origin, search, now))
+    search.asked_at.reset();
+  const std::size_t arrived = turns_.contains(origin) ? turns_.at(origin).bytes : 0;
+  if ((arrived > 0 || replicator_.is_underway(origin, now)) && !feed_.stream(origin).incomplete &&
+      now - search.asked_at.value_or(now) < patience(arrived))
+    search.arriving_at = now;
 
   std::optional<std::string> text = complaint(origin, search, now);
   if (text == feed_.stream(origin).incomplete) return;
@@ -51,12 +63,31 @@ void Retrieval::follow(MemberId origin, Instant now) {
   feed_.set(origin, &Feed::Stream::incomplete, std::move(text));
 }
 
+Duration Retrieval::patience(std::size_t bytes_arrived) const {
+  return context_.periods.lease() *
+         (kLeasesOfArrivals + static_cast<int>(bytes_arrived / kBytesThatBuyALease));
+}
+
+// The fork detector asks peers at random about such a stream.
+void Retrieval::on_chain_reply(MemberId peer, const ChainReply& reply) {
+  if (const auto found = searches_.find(reply.query.origin); found != searches_.end())
+    found->second.peers_ends[peer] = reply.synced;
+}
+
+// If most peers have more, or none is in reach, the end is not known to be missing.
+bool Retrieval::merely_lags(MemberId origin, const Search& search, Instant now) const {
+  int heard = 0, ahead = 0;
+  for (const auto& [peer, end] : search.peers_ends) {
+    if (!context_.is_peer(peer) || !context_.carrier.is_live(peer, now)) continue;
+    ++heard;
+    if (end > search.held.offset) ++ahead;
+  }
+  return heard == 0 ? !context_.peers.empty() : 2 * ahead > heard && !replicator_.stuck(origin);
+}
+
 std::optional<std::string> Retrieval::complaint(MemberId origin, const Search& search, Instant now) const {
-  const bool is_arriving = replicator_.is_underway(origin, now) ||
-                           (transfer_ && transfer_->origin() == origin && transfer_->is_under_way());
-  const bool is_patient = is_arriving && !feed_.stream(origin).incomplete;
-  const Duration patience = context_.periods.lease() * (is_patient ? kLeasesOfArrivals : kLeasesOfSilence);
-  if (!search.is_astray && now - search.progressed_at < patience) return std::nullopt;
+  const Duration silence = now - std::max(search.asked_at.value_or(now), search.arriving_at);
+  if (!search.is_astray && silence < context_.periods.lease() * kLeasesOfSilence) return std::nullopt;
   return fmt::format(
       "the roster ends the stream of {0} before batch {1}, but this node's copy ends before batch {2}, and "
       "{3}; "
@@ -65,36 +96,50 @@ std::optional<std::string> Retrieval::complaint(MemberId origin, const Search& s
       search.is_astray ? "is of another history" : "neither that member nor another has supplied more");
 }
 
+// A turn that has outlasted what its bytes have bought gives way, but only if another stream wants one.
+bool Retrieval::begin_turn(MemberId origin, Range range, std::optional<ledger::Tip> goal, Instant now) {
+  if (turns_.size() == kTurnsMax) {
+    const auto overdue = std::ranges::find_if(turns_, [&](const auto& entry) {
+      const Turn& turn = entry.second;
+      return turn.transfer && now - turn.began_at > patience(turn.bytes);
+    });
+    if (overdue == turns_.end()) return false;
+    if (searches_.contains(overdue->first)) searches_.at(overdue->first).ask_at = now + patience(0);
+    turns_.erase(overdue);
+  }
+  turns_.emplace(origin, Turn{now, goal, TailTransfer{context_, outbox_, origin, range, now}});
+  return true;
+}
+
 // The streams take turns, stretch by stretch.
 void Retrieval::begin_transfer(Instant now) {
-  if (transfer_ || is_proving_) return;
   const auto due_at = [&](const auto& entry) {
     const auto& [origin, search] = entry;
     // Also after a write has failed: only the next can show that the disk has room again.
     const bool is_ready = replicator_.can_judge(origin) && replicator_.taken(origin) == search.held;
-    return is_ready && !search.is_astray ? search.ask_at : kNever;
+    return is_ready && !search.is_astray && !turns_.contains(origin) ? search.ask_at : kNever;
   };
   const auto next = std::ranges::min_element(searches_, {}, due_at);
   if (next == searches_.end() || due_at(*next) > now) return;
   auto& [origin, search] = *next;
+  const ledger::Tip& goal = search.path.back();
+  const std::uint64_t bytes = std::min(kStretchBytes, goal.offset - search.held.offset);
+  if (!begin_turn(origin, {goal.offset - bytes, goal.offset}, goal, now)) return;
   search.ask_at = now + context_.periods.lease();  // unless it gets somewhere
-  goal_ = search.path.back();
-  const std::uint64_t bytes = std::min(kStretchBytes, goal_->offset - search.held.offset);
-  transfer_.emplace(context_, outbox_, origin, Range{goal_->offset - bytes, goal_->offset}, now);
+  if (!search.asked_at) search.asked_at = now;
 }
 
 // Usually a member has those bytes, and is quicker.
 void Retrieval::begin_mending(Instant now) {
-  if (transfer_ || is_proving_ || context_.roster->former_members.empty()) return;
+  if (context_.roster->former_members.empty()) return;
   for (const auto& [origin, range] : context_.archive.damage()) {
     const ledger::StreamEnd* end = context_.end_of(origin);
     if (origin == context_.self || end == nullptr || end->trimmed || range.begin >= end->tip.offset) continue;
     Instant& due_at = mend_at_.try_emplace(origin, now + context_.periods.exchange()).first->second;
-    if (now < due_at) continue;
-    due_at = now + 2 * context_.periods.lease();  // unless it gets somewhere
-    goal_.reset();
+    if (now < due_at || turns_.contains(origin)) continue;
     const std::uint64_t bytes = std::min(kStretchBytes, range.size());
-    transfer_.emplace(context_, outbox_, origin, Range{range.end - bytes, range.end}, now);
+    if (begin_turn(origin, {range.end - bytes, range.end}, std::nullopt, now))
+      due_at = now + 2 * context_.periods.lease();  // unless it gets somewhere
     return;
   }
 }
@@ -107,24 +152,26 @@ void Retrieval::mend(streams::Extract bytes) {
         return archive.mend(bytes.origin, bytes.offset, bytes.bytes);
       },
       [this, origin](const absl::Status& status, Instant now) {
-        is_proving_ = false;
+        turns_.erase(origin);
         if (status.ok()) mend_at_[origin] = now;
       });
 }
 
 void Retrieval::on_part(MemberId former, const TailPart& part, Instant now) {
-  if (!transfer_ || transfer_->origin() != former) return;
-  std::optional<streams::Extract> bytes = transfer_->on_part(part, now);
+  const auto found = turns_.find(former);
+  if (found == turns_.end() || !found->second.transfer) return;
+  Turn& turn = found->second;
+  std::optional<streams::Extract> bytes = turn.transfer->on_part(part, now);
+  turn.bytes = bytes ? bytes->bytes.size() : turn.transfer->bytes_received();
   if (!bytes) return;
-  transfer_.reset();
-  is_proving_ = true;
-  if (!goal_) return mend(*std::move(bytes));
+  turn.transfer.reset();
+  if (!turn.goal) return mend(*std::move(bytes));
   context_.run(
       Executor::kBulk,
-      [roster = context_.roster, bytes = *std::move(bytes), goal = *goal_] {
+      [roster = context_.roster, bytes = *std::move(bytes), goal = *turn.goal] {
         return prove(*roster, bytes, goal);
       },
-      std::bind_front(&Retrieval::on_proven, this, former, *goal_));
+      std::bind_front(&Retrieval::on_proven, this, former, *turn.goal));
 }
 
 std::optional<Retrieval::Stretch> Retrieval::prove(const ledger::Roster& roster,
@@ -146,14 +193,15 @@ std::optional<Retrieval::Stretch> Retrieval::prove(const ledger::Roster& roster,
 
 void Retrieval::on_proven(MemberId origin, const ledger::Tip& goal, std::optional<Stretch> stretch,
                           Instant now) {
-  is_proving_ = false;
+  turns_.erase(origin);
   if (!stretch) ++outbox_.counters.blocks_rejected;
   const auto found = searches_.find(origin);
   if (!stretch || found == searches_.end() || found->second.path.back() != goal) return;
   Search& search = found->second;
   if (stretch->before.offset > search.held.offset) {
     search.path.push_back(stretch->before);
-    search.progressed_at = search.ask_at = now;
+    search.asked_at.reset();
+    search.ask_at = now;
     return begin_transfer(now);
   }
   std::vector<streams::Extract>& blocks = stretch->blocks;

@@ -4,7 +4,7 @@
 // prove backwards. The node fetches the stretch that ends with the named block, and notes the hash that this
 // stretch begins after; then the stretch before, and so on until one joins its own copy. Only that one goes
 // to the replicator, which judges it like any other. The noted hashes then lead forwards again. So a node
-// holds one stretch at a time, and stores nothing that does not lead to the named block.
+// holds one stretch of a stream at a time, and stores nothing that does not lead to the named block.
 //
 // Damage before that end is asked of the member too. The store takes only what its own hashes prove.
 //
@@ -24,6 +24,7 @@ class Retrieval {
       : context_{context}, outbox_{outbox}, replicator_{replicator}, feed_{feed} {}
 
   void on_part(MemberId former, const TailPart& part, Instant now);
+  void on_chain_reply(MemberId peer, const ChainReply& reply);
   void tick(Instant now);
 
  private:
@@ -31,8 +32,18 @@ class Retrieval {
   struct Search {
     std::vector<ledger::Tip> path;  // from the named end backwards: where proven stretches end
     ledger::Tip held;
-    Instant progressed_at, ask_at;
-    bool is_astray = false;  // what is held does not lead to the named end
+    Instant ask_at;
+    std::optional<Instant> asked_at;        // for the first time since the search last got somewhere
+    Instant arriving_at = kLongAgo;         // when bytes were last on their way
+    std::map<MemberId, Offset> peers_ends;  // by their own word
+    bool is_astray = false;                 // what is held does not lead to the named end
+  };
+  // A stretch that is being fetched or proven.
+  struct Turn {
+    Instant began_at;
+    std::optional<ledger::Tip> goal;       // unless it is for mending
+    std::optional<TailTransfer> transfer;  // until all has come
+    std::size_t bytes = 0;                 // that have
   };
   // Blocks that lead to a tip of the path.
   struct Stretch {
@@ -41,7 +52,10 @@ class Retrieval {
   };
 
   void follow(MemberId origin, Instant now);
+  Duration patience(std::size_t bytes_arrived) const;
+  bool merely_lags(MemberId origin, const Search& search, Instant now) const;
   std::optional<std::string> complaint(MemberId origin, const Search& search, Instant now) const;
+  [[nodiscard]] bool begin_turn(MemberId origin, Range range, std::optional<ledger::Tip> goal, Instant now);
   void begin_transfer(Instant now);
   void begin_mending(Instant now);
   void mend(streams::Extract bytes);
@@ -54,10 +68,8 @@ class Retrieval {
   Replicator& replicator_;
   Feed& feed_;
   std::map<MemberId, Search> searches_;
-  std::optional<TailTransfer> transfer_;
-  std::optional<ledger::Tip> goal_;  // of the transfer, unless that is for mending
+  std::map<MemberId, Turn> turns_;
   std::map<MemberId, Instant> mend_at_;
-  bool is_proving_ = false;
 };
 
 }  // namespace tallyrun::custody

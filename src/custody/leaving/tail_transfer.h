@@ -15,8 +15,7 @@ class TailTransfer {
   // Asks for the whole blocks that cover `wanted`, which ends where a block does.
   TailTransfer(const Context& context, Outbox& outbox, MemberId origin, Range wanted, Instant now);
 
-  MemberId origin() const { return origin_; }
-  bool is_under_way() const { return !bytes_.empty(); }
+  std::size_t bytes_received() const { return bytes_.size(); }
   // All the bytes, with the last part.
   std::optional<streams::Extract> on_part(const TailPart& part, Instant now);
   // Asks again for what is overdue. False if the last lease has brought next to nothing.
