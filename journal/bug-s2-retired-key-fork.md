@@ -50,3 +50,12 @@ The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHa
 - If the named block is lost, too few voters hold those before it, and none under the present key is near, the stream waits for the governors.
 - A ratification may now move to a lower block, since one that names a lost block lets nothing pass.
 - Moving the point of a retirement needs the member's signature, now also downwards.
+
+## Faults in that fix
+
+**Found by** a second reader of the fix.
+
+- **A thief could have a copy called `DISPUTED` that merely lagged** behind the named block. A node in doubt now asks the voters. If so many have its last block and more that a weak quorum
+  of them is honest, the copy will grow, and its readers are not told. That costs a question to each voter. Test: `Retirement.GivesAThiefNoWayToDisputeACopyThatMerelyLags`.
+- **A node's own block beyond a retirement was found only when a peer happened to ask for it,** and was forgotten in a restart. A node now looks at each start and each new roster, with one read
+  for each retired key. Test: `Retirement.TellsTheReadersOfABlockBeyondItThoughNoPeerAsks…`.

@@ -245,6 +245,41 @@ TEST_F(Retirement, GivesAThiefNoWayToHaltACopyNorToDisputeOneThatTheRosterNames)
   EXPECT_TRUE(network.run_until_read({0}, 4, {"a", "b"}));
 }
 
+// m0 has the beginning of the named history, and the rest is slow to come. m3 has stolen the retired key.
+TEST_F(Retirement, GivesAThiefNoWayToDisputeACopyThatMerelyLags) {
+  network.start_all();
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 0 || !carries_chunk(datagram);
+  };
+  network.save(4, 2, "b");
+  ASSERT_TRUE(network.run_until_read({1, 2}, 4, {"a", "b"}));
+  multicast::Multicast& thief = network.turn_liar(3);
+  retire_at(stream_at(1).tip);
+  const ledger::Seal forged = extend({}, {"c"}).blocks[0].seal();
+  for (int second = 0; second < 30; ++second, network.run(1s)) {
+    thief.send_message(member_at(0), encode(custody::ChainReply{.query = {kLiar}, .instead = forged}));
+    ASSERT_FALSE(stream_at(0).disputed) << second;
+  }
+  EXPECT_THAT(network.node(0).log, HasSubstr("contradicts this node's copy"));
+  EXPECT_EQ(read(0), Payloads{"a"});
+}
+
+TEST_F(Retirement, TellsTheReadersOfABlockBeyondItThoughNoPeerAsksAndAlsoAfterARestart) {
+  begin(24h);
+  const History named = extend({}, {"a"});
+  hand(kHonest, named);
+  network.isolate({0});
+  hand({0}, extend(named, {"pay m0"}));
+  retire_at(named.tip);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  EXPECT_TRUE(network.run_until([&] { return are_readers_told(0); }));
+  network.kill(0);
+  network.start(0);
+  EXPECT_TRUE(network.run_until([&] { return are_readers_told(0); }));
+}
+
 TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {
   TestNetwork network{2};
   network.start_all();

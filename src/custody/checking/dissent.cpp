@@ -58,7 +58,30 @@ void Dissent::doubt(MemberId origin) {
       });
 }
 
-// A copy that merely lags grows within a lease, and only by blocks that are proven.
+void Dissent::ask_who_is_ahead(MemberId origin, Doubt& doubt, Instant now) {
+  if (now - doubt.since > context_.periods.lease() || now - doubt.asked_at < context_.periods.exchange())
+    return;
+  doubt.asked_at = now;
+  for (const MemberId voter : context_.roster->voters()) {
+    if (voter != context_.self && !doubt.ahead.contains(voter))
+      outbox_.send(voter, ChainQuery{origin, Landmark::at(doubt.end)});
+  }
+}
+
+void Dissent::on_chain_reply(MemberId peer, const ChainReply& reply) {
+  const auto found = cases_.find(reply.query.origin);
+  if (found == cases_.end() || !found->second.doubt || !reply.agrees || !context_.is_voter(peer)) return;
+  Doubt& doubt = *found->second.doubt;
+  if (reply.query.landmark == Landmark::at(doubt.end) && reply.synced > doubt.end.offset)
+    doubt.ahead.insert(peer);
+}
+
+// Whoever of them lies, a weak quorum is left that will supply the next block, and vouch for it.
+bool Dissent::merely_lags(const Doubt& doubt) const {
+  return doubt.ahead.size() >= 2 * context_.roster->weak_quorum() - 1;
+}
+
+// A copy that lags usually grows within a lease, and only by blocks that are proven.
 std::optional<std::string> Dissent::complaint(MemberId origin, Instant now) {
   const Case& dispute = case_of(origin);
   const store::Extent held = context_.archive.extent(origin);
@@ -68,7 +91,7 @@ std::optional<std::string> Dissent::complaint(MemberId origin, Instant now) {
         "members may never deliver it",
         dispute.own_excess, context_.name_of(origin));
   }
-  if (!dispute.doubt || dispute.doubt->end != held.end ||
+  if (!dispute.doubt || dispute.doubt->end != held.end || merely_lags(*dispute.doubt) ||
       now - dispute.doubt->since < context_.periods.lease())
     return std::nullopt;
   return fmt::format(
@@ -78,7 +101,8 @@ std::optional<std::string> Dissent::complaint(MemberId origin, Instant now) {
 }
 
 void Dissent::tick(Instant now) {
-  for (const auto& [origin, dispute] : cases_) {
+  for (auto& [origin, dispute] : cases_) {
+    if (dispute.doubt) ask_who_is_ahead(origin, *dispute.doubt, now);
     std::optional<std::string> text = complaint(origin, now);
     if (text != feed_.stream(origin).disputed) feed_.set(origin, &Feed::Stream::disputed, std::move(text));
   }

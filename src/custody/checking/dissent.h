@@ -3,7 +3,8 @@
 //
 // Where that decides nothing, one member's word must not halt a stream. But it can make a node look at its
 // own copy: unless the roster or a present key stands behind that, the readers are told that it is disputed.
-// Of two copies that differ, at most one has that backing, or they would prove a fork.
+// Of two copies that differ, at most one has that backing, or they would prove a fork. Nor is a copy
+// disputed that merely lags behind two thirds of the voters: enough of those are honest for it to grow.
 #pragma once
 
 #include <map>
@@ -25,12 +26,15 @@ class Dissent {
   [[nodiscard]] bool proves(MemberId peer, const Fork& fork, Instant now);
   // That member, which may be this one, holds a block that a retired key has signed beyond its last.
   void report_excess(MemberId holder, const ledger::Seal& seal);
+  void on_chain_reply(MemberId peer, const ChainReply& reply);
   void tick(Instant now);
 
  private:
   struct Doubt {
     ledger::Tip end;  // of the copy: a retired key has signed that block, and the roster does not name it
     Instant since;
+    Instant asked_at = kLongAgo;
+    std::set<MemberId> ahead;  // the voters that say they have that block, and more
   };
   struct Case {
     std::map<MemberId, ledger::Seal> shown;  // the last by each peer
@@ -43,6 +47,8 @@ class Dissent {
 
   Case& case_of(MemberId origin);
   void doubt(MemberId origin);
+  bool merely_lags(const Doubt& doubt) const;
+  void ask_who_is_ahead(MemberId origin, Doubt& doubt, Instant now);
   std::optional<std::string> complaint(MemberId origin, Instant now);
   bool is_named(const ledger::Seal& seal) const;
   bool has_weak_quorum(const Case& dispute, const ledger::Seal& seal) const;

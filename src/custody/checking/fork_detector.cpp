@@ -11,6 +11,9 @@ void ForkDetector::tick(Instant now) {
   for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
   std::vector<MemberId> origins = context_.origins;
   origins.push_back(context_.self);
+  if (std::exchange(searched_under_, context_.roster->version) != context_.roster->version) {
+    for (const MemberId origin : origins) look_for_own_excess(origin);
+  }
   int inquiries = 0;
   for (std::size_t seen = 0; seen < origins.size() && inquiries < kInquiriesPerTick; ++seen) {
     const MemberId origin = origins[turn_++ % origins.size()];
@@ -101,6 +104,21 @@ void ForkDetector::answer(MemberId peer, const ChainReply& reply) {
   look_for_excess(context_.self, *reply.instead);
 }
 
+// On the executor that appends, so that it sees all that was taken under an earlier roster.
+void ForkDetector::look_for_own_excess(MemberId origin) {
+  for (const ledger::RetiredKey& retired : context_.roster->find_present_or_former(origin)->retired_keys) {
+    context_.run(
+        origin == context_.self ? Executor::kOriginLog : Executor::kReplicas,
+        [&context = context_, origin, last = retired.last.height] {
+          const std::uint64_t height = std::max(last, context.archive.extent(origin).begin.height) + 1;
+          return seal_at(context.archive, context.network, origin, height);
+        },
+        [this](const std::optional<ledger::Seal>& seal, Instant) {
+          if (seal) look_for_excess(context_.self, *seal);
+        });
+  }
+}
+
 void ForkDetector::look_for_excess(MemberId holder, const ledger::Seal& seal) {
   context_.run(
       Executor::kReads,
@@ -117,6 +135,7 @@ void ForkDetector::look_for_excess(MemberId holder, const ledger::Seal& seal) {
 
 void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
+  dissent_.on_chain_reply(peer, reply);
   if (reply.instead && reply.instead->origin == origin) {
     examine(*reply.instead);
     if (has_retired_keys(origin)) {

@@ -55,6 +55,7 @@ class ForkDetector {
   bool has_retired_keys(MemberId origin) const;
   void compare_ends(MemberId origin, MemberId peer);
   void answer(MemberId peer, const ChainReply& reply);
+  void look_for_own_excess(MemberId origin);
   void look_for_excess(MemberId holder, const ledger::Seal& seal);
   void hear_dissent(MemberId peer, const ledger::Seal& other);
   void act_on(MemberId origin, const Findings& findings, Instant now);
@@ -73,6 +74,7 @@ class ForkDetector {
   std::size_t turn_ = 0;        // among the origins
   std::set<MemberId> damaged_;  // streams, as of the last tick
   Instant audit_at_ = kLongAgo;
+  std::uint64_t searched_under_ = 0;  // the roster, for this node's own blocks beyond a retirement
 };
 
 }  // namespace tallyrun::custody
