@@ -29,3 +29,19 @@ and `roster overrule` then keeps its producer for that one version. A retry whos
 **Tests.** `RivalRosters.ThatGiveOneIdToTwoProducersLoseNoBatch`, and the `Overruling` tests.
 
 **Cost.** Both producers must be added anew. Their batches that come late need ratifying, like any revoked producer's. The roster has a new optional field; one without it is encoded as before.
+
+## Rival rosters that gave one id to two newcomers, or a member a new key
+
+**Found by** a second reader of the fix.
+
+**How it showed.** A newcomer saved batches under the roster that later lost, or was void. The winner knew only the other newcomer's key under that id, so no node that lacked
+those batches could verify them. If the loser was void, the others delivered them as the other newcomer's, without a word. A key that a member had got on the losing side was dropped alike.
+
+**Cause.** The fix above kept producers, and only those of a member that had one name on both sides.
+
+**Fix.** A node leaves its roster only for one that lists every key of it; and a void one, only for one that lists its newcomers' keys. `roster overrule` carries them over, with their producers.
+A void newcomer's key is carried as retired before the first block, so it gains nothing until the governors name its blocks. So is the key of a newcomer who has another id in the winner.
+
+**Tests.** `Overruling.KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned`, `Overruling.IsNotFollowedFromARosterWhoseKeyItDrops`, `Overruling.SettlesTwoNewcomers…`.
+
+**Cost.** The conflict lasts until `roster overrule`, also if the void roster was replaced by name. A retired key may be listed under two ids, though nobody can be given it anew.

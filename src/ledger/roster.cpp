@@ -239,8 +239,11 @@ std::optional<RosterFlaw> find_flaw_in_members(const Roster& roster) {
       if (!ids.insert(member.id).second) flaw = "has another member's id; give it one that was never used";
       if (list == &roster.members && !names.insert(member.name).second) flaw = "needs a name of its own";
       if (list == &roster.members && member.end) flaw = "cannot have an end before it is removed";
+      std::set<PublicKey> own;
       for (const PublicKey& key : member.keys_at(0)) {
-        if (!keys.insert(key).second) flaw = "has a key that is listed already; each member makes its own";
+        const bool is_retired = std::ranges::count(member.keys, key) == 0;
+        if (!own.insert(key).second || (!is_retired && !keys.insert(key).second))
+          flaw = "has a key that is listed already; each member makes its own";
       }
       if (flaw) return RosterFlaw{&member, fmt::format("member \"{}\" {}", member.name, *flaw)};
     }

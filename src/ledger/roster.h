@@ -72,6 +72,7 @@ struct Member {
   const PublicKey& key() const { return keys.front(); }
   // Those that may have signed the block of this height. A retired one does not prove that it is that block.
   std::vector<PublicKey> keys_at(std::uint64_t height) const;
+  bool has_had(const PublicKey& key) const { return std::ranges::count(keys_at(0), key) > 0; }
   const Producer* find(ProducerId producer) const;
   bool operator==(const Member&) const = default;
 };

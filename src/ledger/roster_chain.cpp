@@ -70,33 +70,55 @@ absl::Status check_link(const Roster& roster) {
       fmt::format("the roster has version {}; it needs {}", roster.version, least));
 }
 
-// An id names a stream, which a node that has followed `branch` may hold.
+// An id names a stream, which a node that has followed `branch` may hold. Each side may have given it to
+// another newcomer, and only that one's key verifies what it has saved.
 bool keeps_ids(const Roster& branch, const Roster& next) {
-  return std::ranges::all_of(branch.everybody(),
-                             [&](const Member* it) { return next.find_present_or_former(it->id); });
+  const Roster* const shared = common_ancestor(branch, next);
+  return std::ranges::all_of(branch.everybody(), [&](const Member* before) {
+    const Member* const after = next.find_present_or_former(before->id);
+    return after && ((shared && shared->find_present_or_former(before->id)) || after->has_had(before->key()));
+  });
 }
 
-// A node that has followed `branch` may have saved or delivered whatever that allowed. If each side gave a
-// member's id to another newcomer, nobody goes on with that stream.
-bool keeps_producers(const Roster& branch, const Roster& next) {
+// A node that has followed `branch` may have saved or delivered whatever that allowed.
+bool keeps_signers(const Roster& branch, const Roster& next) {
   return std::ranges::all_of(branch.everybody(), [&](const Member* before) {
     const Member& after = *next.find_present_or_former(before->id);
     const std::uint64_t version = version_to_name(branch, before->id);
-    return after.name != before->name || std::ranges::all_of(before->producers, [&](const Producer& was) {
+    return std::ranges::all_of(before->keys, [&](const PublicKey& key) { return after.has_had(key); }) &&
+           std::ranges::all_of(before->producers, [&](const Producer& was) {
              return covers(after.find(was.id), &was, version);
            });
   });
 }
 
+// A key that is retired under one id may go on under another, if rival rosters gave its owner both.
+absl::Status check_new_keys(const Roster& roster) {
+  std::set<PublicKey> retired;
+  for (const Member* member : roster.everybody()) {
+    for (const RetiredKey& it : member->retired_keys) retired.insert(it.key);
+  }
+  for (const Member* member : roster.everybody()) {
+    const Member* before =
+        roster.parent.roster ? roster.parent.roster->find_present_or_former(member->id) : nullptr;
+    for (const PublicKey& key : member->keys) {
+      if (!retired.contains(key) || (before && std::ranges::count(before->keys, key) > 0)) continue;
+      return absl::InvalidArgumentError(fmt::format(
+          "member \"{}\" has a key that is listed already; each member makes its own", member->name));
+    }
+  }
+  return absl::OkStatus();
+}
+
 // Whether a node may leave `loser`. What a void roster has revoked need not stay so.
 bool overrules(const Roster& winner, const Roster& loser) {
   return std::ranges::any_of(winner.chain(), [&](const Roster* step) {
-    if (!step->skips_versions() || step->version <= loser.version || !has_recovery_quorum_of(loser, *step))
+    if (!step->skips_versions() || step->version <= loser.version || !has_recovery_quorum_of(loser, *step) ||
+        !keeps_ids(loser, *step))
       return false;
-    return is_void(loser, *step)
-               ? keeps_ids(loser, *step) && check_keeps_revocations(*loser.parent.roster, *step).ok()
-               : step->overrules_all() && check_keeps_revocations(loser, *step).ok() &&
-                     keeps_producers(loser, *step);
+    return is_void(loser, *step) ? check_keeps_revocations(*loser.parent.roster, *step).ok()
+                                 : step->overrules_all() && check_keeps_revocations(loser, *step).ok() &&
+                                       keeps_signers(loser, *step);
   });
 }
 
@@ -122,7 +144,7 @@ absl::Status check_keeps_revocations(const Roster& branch, const Roster& next) {
                       "back it needs a new id",
                       before->name, index_of(before->id)));
     }
-    if (after->key() != before->key() && std::ranges::count(before->keys_at(0), after->key()) > 0)
+    if (after->key() != before->key() && before->has_had(after->key()))
       return absl::InvalidArgumentError(fmt::format("\"{}\" cannot go back to an older key", before->name));
     for (const Producer& was : before->producers) {
       const Producer* const is = after->find(was.id);
@@ -139,6 +161,7 @@ absl::Status check_keeps_revocations(const Roster& branch, const Roster& next) {
 absl::Status check_proposal(const Roster& roster) {
   TALLYRUN_TRY(check_contents(roster));
   TALLYRUN_TRY(check_link(roster));
+  TALLYRUN_TRY(check_new_keys(roster));
   const Roster* const parent = roster.parent.roster.get();
   if (!parent) return absl::OkStatus();
   TALLYRUN_TRY(check_keeps_revocations(*parent, roster));

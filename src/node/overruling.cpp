@@ -10,19 +10,22 @@ namespace {
 
 using ledger::Member;
 
-bool lists(const Member& member, const ledger::PublicKey& key) {
-  return std::ranges::count(member.keys_at(0), key) > 0;
-}
-
 void carry_keys(Member& ours, const Member& theirs) {
-  const bool they_rotated = theirs.key() != ours.key() && lists(theirs, ours.key());
+  const bool they_rotated = theirs.key() != ours.key() && theirs.has_had(ours.key());
   for (const ledger::PublicKey& key : theirs.keys) {
-    if (!lists(ours, key))
+    if (!ours.has_had(key))
       ours.keys.insert(they_rotated && key == theirs.key() ? ours.keys.begin() : ours.keys.end(), key);
   }
   for (const ledger::RetiredKey& retired : theirs.retired_keys) {
-    if (std::erase(ours.keys, retired.key) > 0 || !lists(ours, retired.key))
+    if (std::erase(ours.keys, retired.key) > 0 || !ours.has_had(retired.key))
       ours.retired_keys.push_back(retired);
+  }
+}
+
+// Their blocks then pass only once the governors name them, with `roster retire-keys`.
+void carry_keys_as_retired(Member& ours, const Member& theirs) {
+  for (const ledger::PublicKey& key : theirs.keys) {
+    if (!ours.has_had(key)) ours.retired_keys.push_back({.key = key});
   }
 }
 
@@ -48,12 +51,15 @@ void carry_producers(Member& ours, std::span<const ledger::Producer> theirs, std
 }
 
 // The member may have saved batches under the void roster, and those must stay valid. No more than that.
-void carry_void_producers(Member& ours, const Member& theirs, std::uint64_t void_version,
-                          std::uint64_t version) {
-  for (ledger::Producer their : theirs.producers) {
-    if (their.added_in != void_version) continue;
+void carry_void_signers(Member& ours, const ledger::Roster& rival, std::uint64_t version) {
+  const Member* const theirs = rival.find(ours.id);
+  if (theirs == nullptr) return;
+  const bool is_newcomer = rival.parent.roster->find_present_or_former(ours.id) == nullptr;
+  if (is_newcomer) carry_keys_as_retired(ours, *theirs);
+  for (ledger::Producer their : theirs->producers) {
+    if (!is_newcomer && their.added_in != rival.version) continue;
     const ledger::Producer* our = ours.find(their.id);
-    their.revoked_in = our && our->has_key(their.key) ? our->revoked_in : void_version + 1;
+    their.revoked_in = our && our->has_key(their.key) ? our->revoked_in : rival.version + 1;
     carry_producers(ours, {&their, 1}, version);
   }
 }
@@ -83,11 +89,7 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
     }
     draft.sort();
     for (auto* list : {&draft.members, &draft.former_members}) {
-      for (Member& ours : *list) {
-        const Member* theirs = rival.find(ours.id);
-        if (theirs && theirs->name == ours.name)
-          carry_void_producers(ours, *theirs, rival.version, draft.version);
-      }
+      for (Member& ours : *list) carry_void_signers(ours, rival, draft.version);
     }
     return absl::OkStatus();
   }
@@ -97,10 +99,14 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
   for (const Member& member : draft.former_members) former.insert(member.id);
   for (const Member* theirs : rival.everybody()) {
     Member& ours = all.try_emplace(theirs->id, *theirs).first->second;
-    // If each branch gave the id to another newcomer, it names two streams, and nobody can go on with it.
+    // If each branch gave the id to another newcomer, nobody can go on with it. What either has saved stays
+    // valid.
     const bool is_another = ours.name != theirs->name;
     if (is_another || !rival.find(theirs->id)) former.insert(theirs->id);
-    if (is_another) continue;
+    const auto has_its_key = [&](const Member* it) {
+      return it->id != ours.id && it->has_had(theirs->key());
+    };
+    if (std::ranges::any_of(draft.everybody(), has_its_key)) carry_keys_as_retired(ours, *theirs);
     carry_keys(ours, *theirs);
     carry_producers(ours, theirs->producers, draft.version);
     if (!ours.end) ours.end = theirs->end;

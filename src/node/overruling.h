@@ -15,7 +15,8 @@ void skip_past(ledger::Roster& draft, const ledger::Roster& rival);
 
 // Adds to such a draft what the nodes of a rival branch cannot give up: its removals and revocations, and
 // the members, keys and producers that may have signed blocks there. Of a void rival it takes only the
-// newcomers' ids. In all else the draft stays as it is.
+// newcomers' ids, and what keeps valid the batches that were saved under it. In all else the draft stays as
+// it is.
 absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival);
 
 // What the rival's branch has changed and the draft does not, in words.

@@ -105,6 +105,71 @@ TEST(Overruling, TakesNothingFromAVoidRosterButItsIds) {
   EXPECT_EQ(settled->members, founded->members);
 }
 
+// South may have saved batches under that id, and the members on its side have delivered them.
+TEST(Overruling, KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok());
+  const Shared founded = enact(first);
+  const Shared theirs = edited(founded, [](Roster& it) { return join(it, "south"); });
+  for (const bool is_void : {false, true}) {
+    SCOPED_TRACE(is_void);
+    const Shared ours = edited(founded, [&](Roster& it) {
+      if (is_void) replace(it, *theirs);
+      return join(it, "north");
+    });
+    EXPECT_EQ(ledger::standing_of(*ours, *theirs), ledger::Standing::kConflict);
+    const Shared careless =
+        edited(ours, [&](Roster& it) { return skip_past(it, *theirs), absl::OkStatus(); });
+    EXPECT_EQ(ledger::standing_of(*careless, *theirs), ledger::Standing::kConflict);
+
+    const Shared settled =
+        edited(ours, [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); });
+    EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
+    EXPECT_EQ(settled->find(MemberId{1}) != nullptr, is_void);
+    const ledger::Member& shared = *settled->find_present_or_former(MemberId{1});
+    for (const Shared& side : {ours, theirs}) {
+      const ledger::Member& was = side->members[1];
+      EXPECT_THAT(shared.keys_at(0), testing::Contains(was.key()));
+      EXPECT_TRUE(shared.producers[0].has_key(was.producers[0].key));
+      EXPECT_TRUE(shared.producers[0].may_sign_under(side->version));
+    }
+    EXPECT_EQ(shared.keys_at(1).size(), is_void ? 1 : 2)
+        << "a void roster's key passes only once it is named";
+  }
+}
+
+// The losing side has gone on since its roster was fetched, and east signs with its next key there.
+TEST(Overruling, IsNotFollowedFromARosterWhoseKeyItDrops) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok());
+  const Shared founded = enact(first);
+  const auto weigh = [](double weight) {
+    return [weight](Roster& it) { return change_member(it, "east", {.weight = weight}); };
+  };
+  const Shared ours = edited(edited(founded, weigh(2)), weigh(3)), fetched = edited(founded, weigh(4));
+  const Shared theirs = edited(
+      fetched, [](Roster& it) { return change_member(it, "east", {.key = key_of("next").public_key()}); });
+  const auto overrule = [&](const Shared& rival) {
+    return edited(ours, [&](Roster& it) { return skip_past(it, *rival), carry_over(it, *rival); });
+  };
+  EXPECT_EQ(ledger::standing_of(*overrule(fetched), *theirs), ledger::Standing::kConflict);
+  EXPECT_EQ(ledger::standing_of(*overrule(theirs), *theirs), ledger::Standing::kNewer);
+}
+
+TEST(Overruling, SettlesTwoNewcomersThatEachSideGaveTheOthersId) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok());
+  const Shared founded = enact(first);
+  const auto with = [&](const char* one, const char* other) {
+    return edited(founded,
+                  [&](Roster& it) { return join(it, one).ok() ? join(it, other) : absl::UnknownError(""); });
+  };
+  const Shared ours = with("north", "south"), theirs = with("south", "north");
+  const Shared settled =
+      edited(ours, [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); });
+  EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
+}
+
 TEST(Overruling, KeepsWhatAVoidRostersProducerHasSignedAndLetsItSignNoMore) {
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
   ASSERT_TRUE(join(first, "east").ok());
