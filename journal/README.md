@@ -129,6 +129,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H15](bug-h15-withholding-hub.md) | A hostile hub interrupted saving, and under cuts a chain of paths was not found. |
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. Rival rosters stopped a stream for good. |
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
+| [absent through rotations](bug-absent-through-rotations.md) | A member that was away while all its peers rotated their keys was locked out. |
+| [a moved member](bug-moved-member.md) | A new address that was applied at the moved member's own node never spread. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "ledger/roster_file.h"
 #include "net/free_ports.h"
@@ -277,6 +278,48 @@ class Rotation : public RosterChange {
 
 TEST_F(Rotation, ReachesItsMemberThoughThatWasDown) { rotate_while_away({1}, 0); }
 TEST_F(Rotation, ReachesTheOthersThoughTheyWereDown) { rotate_while_away({0, 2, 3}, 1); }
+
+// The parameter says whether the member that is away changes its own key too.
+class AbsentMember : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Rotating, AbsentMember, testing::Bool());
+
+TEST_P(AbsentMember, GetsTheRostersThoughItKnowsNoPeersKeyAnyMore) {
+  Network network{3};
+  ASSERT_TRUE(network.start_all());
+  network.stop(2, SIGTERM);
+  const std::uint64_t rotations = GetParam() ? 3 : 2;
+  for (std::size_t member = 0; member < rotations; ++member) {
+    const std::string config = network.member(member).config_file;
+    ASSERT_EQ(
+        tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code,
+        0);
+    ASSERT_EQ(network.enact_proposal().exit_code, 0);
+    ASSERT_TRUE(network.publish_roster(0));
+    if (member == 2) break;
+    ASSERT_TRUE(eventually([&] {
+      return tallyrun({"member", "finish-rotation", "--config", config}).exit_code == 0;
+    }));
+  }
+  network.start(2);
+  EXPECT_TRUE(eventually([&] {
+    const absl::StatusOr<v1::NodeStatus> status = network.api(2).status();
+    return status.ok() && status->roster_version() == 1 + rotations && status->ready();
+  }));
+}
+
+TEST(MovedMember, SpreadsItsNewAddressThoughNoPeerCanReachIt) {
+  Network network{3};
+  ASSERT_TRUE(network.start_all());
+  network.stop(2, SIGTERM);
+  const std::string address = free_address();
+  ASSERT_EQ(network.edit_roster({"set", "node2", "--address", address}).exit_code, 0);
+  node::Config config = network.member(2).config;
+  config.listen = address;
+  std::ofstream{network.member(2).config_file} << node::to_toml(config);
+  network.start(2);
+  ASSERT_TRUE(eventually([&] { return network.api(2).status().ok(); }));
+  EXPECT_TRUE(network.publish_roster(2));
+}
 
 // It should refuse: without the old key, the member reaches nobody until another is given that roster.
 TEST(OldKey, IsNotDestroyedUntilAMajorityAcceptsTheNext) {

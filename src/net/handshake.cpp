@@ -2,12 +2,15 @@
 
 #include <netinet/tcp.h>
 
+#include "base/codec.h"
+#include "net/briefing.h"
 #include "net/names.h"
 
 namespace tallyrun::net {
 namespace {
 
 using Tcp = asio::ip::tcp;
+using Purpose = TlsConnection::Purpose;
 
 // Enough for two lost SYNs. A fresh dial notices a healed path sooner than TCP's own back-off would.
 constexpr Duration kConnectTime = 3500ms;
@@ -26,17 +29,24 @@ Handshake::Handshake(Tcp::socket socket, std::shared_ptr<const TlsContext> conte
       observer_{std::move(observer)} {}
 
 void Handshake::dial(MemberId peer, std::uint8_t key_number) {
-  key_number_ = key_number;
-  allow(kExchangeTime);
-  locate(*context_->roster().find(peer),
-         [this, peer] { connect([this, peer] { start_tls(peer, [this] { offer_keys(); }); }); });
+  call(peer, Purpose::kKeys, [this, key_number] { offer_keys(key_number); });
+}
+
+void Handshake::brief(MemberId peer, std::shared_ptr<const ledger::Roster> roster) {
+  call(peer, Purpose::kBriefing, [this, roster = std::move(roster)] {
+    hear(kStandingBytes, [this, roster] {
+      Bytes briefing = briefing_for(heard_, *roster);
+      if (briefing.empty()) return end(absl::OkStatus());
+      say(std::move(briefing), [this] { end(absl::OkStatus()); });
+    });
+  });
 }
 
 void Handshake::answer(bool reaches_ipv6) {
-  start_tls(std::nullopt, [this, reaches_ipv6] {
-    repeat(
-        [this] { return tls_->read(key_number_); },
-        [this, reaches_ipv6] { locate(tls_->peer(), [this, reaches_ipv6] { accept_keys(reaches_ipv6); }); });
+  start_tls(std::nullopt, Purpose::kKeys, [this, reaches_ipv6] {
+    if (tls_->purpose() == Purpose::kBriefing) return accept_briefing();
+    hear(1,
+         [this, reaches_ipv6] { locate(tls_->peer(), [this, reaches_ipv6] { accept_keys(reaches_ipv6); }); });
   });
 }
 
@@ -96,28 +106,37 @@ void Handshake::connect(Then then) {
   });
 }
 
-void Handshake::start_tls(std::optional<MemberId> dialled, Then then) {
+void Handshake::call(MemberId peer, Purpose purpose, Then then) {
+  allow(kExchangeTime);
+  locate(*context_->roster().find(peer), [this, peer, purpose, then = std::move(then)] {
+    connect([this, peer, purpose, then] { start_tls(peer, purpose, then); });
+  });
+}
+
+void Handshake::start_tls(std::optional<MemberId> dialled, Purpose purpose, Then then) {
   asio::error_code error;
   socket_.set_option(Tcp::no_delay{true}, error);
   socket_.non_blocking(true, error);
   if (error) return end(absl::UnavailableError(error.message()));
   allow(kExchangeTime);
-  tls_.emplace(context_, socket_.native_handle(), dialled);
+  tls_.emplace(context_, socket_.native_handle(), dialled, purpose);
   repeat([this] { return tls_->negotiate(); }, std::move(then));
 }
 
-void Handshake::offer_keys() {
-  const std::shared_ptr<Session> session = tls_->export_session(key_number_, endpoints_.front());
+void Handshake::offer_keys(std::uint8_t key_number) {
+  const std::shared_ptr<Session> session = tls_->export_session(key_number, endpoints_.front());
   observer_.on_keys(session);
   // If the write fails, the peer has hung up, and the read finds its reason.
-  tls_->write(key_number_);
-  repeat([this] { return tls_->read(key_number_); },
-         [this, session] {
-           if (key_number_ != session->key_number)
-             return end(absl::InternalError("it confirmed another key"));
-           observer_.on_confirmed(*session);
-           end(absl::OkStatus());
-         });
+  tls_->write(Bytes{key_number});
+  hear(1 + sizeof(std::uint64_t), [this, session] {
+    Reader answer{heard_};
+    if (answer.fixed<std::uint8_t>() != session->key_number)
+      return end(absl::InternalError("it confirmed another key"));
+    observer_.on_confirmed(*session);
+    if (answer.fixed<std::uint64_t>() < context_->roster().version && observer_.on_outdated)
+      observer_.on_outdated(session->peer);
+    end(absl::OkStatus());
+  });
 }
 
 void Handshake::accept_keys(bool reaches_ipv6) {
@@ -132,17 +151,44 @@ void Handshake::accept_keys(bool reaches_ipv6) {
       *std::max_element(endpoints_.begin(), endpoints_.end(),
                         [&](const auto& a, const auto& b) { return promise(a) < promise(b); });
 
-  const std::shared_ptr<Session> session = tls_->export_session(key_number_, best);
+  const std::shared_ptr<Session> session = tls_->export_session(heard_.front(), best);
   observer_.on_keys(session);
   observer_.on_confirmed(*session);
-  repeat([this] { return tls_->write(key_number_); }, [this] { end(absl::OkStatus()); });
+  Writer{heard_}.fixed(context_->roster().version);
+  say(heard_, [this] { end(absl::OkStatus()); });
+}
+
+void Handshake::accept_briefing() {
+  Bytes standing = observer_.on_briefing();
+  if (standing.empty()) return end(absl::ResourceExhaustedError("it offers rosters too soon after another"));
+  say(std::move(standing), [this] {
+    hear(kLengthBytes, [this] {
+      hear(decode_length(heard_), [this] {
+        observer_.on_briefed(heard_);
+        end(absl::OkStatus());
+      });
+    });
+  });
+}
+
+void Handshake::say(Bytes bytes, Then then) {
+  said_ = std::move(bytes);
+  repeat([this] { return tls_->write(said_); }, std::move(then));
+}
+
+void Handshake::hear(std::size_t bytes, Then then) {
+  heard_.resize(bytes);
+  repeat([this, room = std::span{heard_}]() mutable { return tls_->read(room); }, std::move(then));
 }
 
 void Handshake::repeat(std::function<TlsConnection::Step()> step, Then then) {
   using Step = TlsConnection::Step;
   const Step result = step();
   if (result == Step::kDone) return then();
-  if (result == Step::kFailed) return end(absl::PermissionDeniedError(tls_->failure()));
+  if (result == Step::kFailed) {
+    return end(tls_->rosters_differ() ? absl::UnauthenticatedError(tls_->failure())
+                                      : absl::PermissionDeniedError(tls_->failure()));
+  }
   socket_.async_wait(
       result == Step::kWantsRead ? Tcp::socket::wait_read : Tcp::socket::wait_write,
       [self = shared_from_this(), step = std::move(step), then = std::move(then)](asio::error_code) {

@@ -4,10 +4,10 @@
 //      | ------- mutual TLS 1.3 ------- |
 //      | opens with the new keys        |
 //      | --------- key number --------> | opens and seals with them
-//      | <-------- key number --------- |
+//      | <-- key number, roster version |
 //      | seals with them                |
 //
-// So no datagram arrives before its key, and a renewal loses nothing.
+// So no datagram arrives before its key, and a renewal loses nothing. Or else one briefing: see briefing.h.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
@@ -23,12 +23,18 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   struct Observer {
     std::function<void(const std::shared_ptr<Session>&)> on_keys;  // open with them from now on
     std::function<void(const Session&)> on_confirmed;              // the peer has them too
-    std::function<void(const absl::Status&)> on_ended;             // always, once, and last
+    // Always, once, and last. UNAUTHENTICATED: the two rosters differ about a key.
+    std::function<void(const absl::Status&)> on_ended;
+    std::function<void(MemberId)> on_outdated;  // the listener has an older roster
+    // These two are for a listener. The first gives its standing, or nothing to turn the caller away.
+    std::function<Bytes()> on_briefing;
+    std::function<void(ByteView steps)> on_briefed;
   };
 
   Handshake(asio::ip::tcp::socket socket, std::shared_ptr<const TlsContext> context, Observer observer);
 
   void dial(MemberId peer, std::uint8_t key_number);
+  void brief(MemberId peer, std::shared_ptr<const ledger::Roster> roster);
   // The socket must be connected. `reaches_ipv6`: whether our datagrams can go to such an address.
   void answer(bool reaches_ipv6);
   void end(const absl::Status& outcome);
@@ -41,9 +47,13 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   void allow(Duration time);
   void locate(const ledger::Member& member, Then then);
   void connect(Then then);
-  void start_tls(std::optional<MemberId> dialled, Then then);
-  void offer_keys();
+  void call(MemberId peer, TlsConnection::Purpose purpose, Then then);
+  void start_tls(std::optional<MemberId> dialled, TlsConnection::Purpose purpose, Then then);
+  void offer_keys(std::uint8_t key_number);
   void accept_keys(bool reaches_ipv6);
+  void accept_briefing();
+  void say(Bytes bytes, Then then);
+  void hear(std::size_t bytes, Then then);  // into `heard_`
   void repeat(std::function<TlsConnection::Step()> step, Then then);
 
   asio::ip::tcp::socket socket_;
@@ -52,7 +62,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   const Observer observer_;
   std::optional<TlsConnection> tls_;
   std::vector<Endpoint> endpoints_;  // the peer's, most promising first
-  std::uint8_t key_number_ = 0;
+  Bytes said_, heard_;
   bool ended_ = false;
 };
 

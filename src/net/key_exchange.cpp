@@ -7,12 +7,16 @@
 #include <asio/post.hpp>
 #include <csignal>
 
+#include "net/briefing.h"
 #include "net/udp_socket.h"
 
 namespace tallyrun::net {
 namespace {
 
 using Tcp = asio::ip::tcp;
+
+// Anybody may offer a briefing, and it takes memory for as long as an exchange may last.
+constexpr Duration kBriefingPause = 5s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -41,12 +45,13 @@ std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& 
 }  // namespace
 
 KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain,
-                         HeldKeys held_keys)
+                         HeldKeys held_keys, OnBriefed on_briefed)
     : self_{self},
       keyring_{keyring},
       counters_{counters},
       complain_{std::move(complain)},
-      held_keys_{std::move(held_keys)} {}
+      held_keys_{std::move(held_keys)},
+      on_briefed_{std::move(on_briefed)} {}
 
 KeyExchange::~KeyExchange() { loop_.stop(); }
 
@@ -87,12 +92,17 @@ void KeyExchange::dial(MemberId peer) {
 }
 
 void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
-  roster = with_former_members(*roster, self_);
+  roster_ = std::move(roster);
+  roster = with_former_members(*roster_, self_);
   for (const ledger::Member& before : tls_ ? tls_->roster().members : std::span<const ledger::Member>{}) {
     const ledger::Member* const after = roster->find(before.id);
     if (after == nullptr) keyring_.dismiss(before.id);
     if (after != nullptr && after->key() != before.key()) keyring_.identity_changed(before.id, now());
-    if (after != nullptr && after->address != before.address) keyring_.address_changed(before.id);
+    if (after == nullptr || after->address == before.address) continue;
+    // If this member has moved, the peers cannot fetch the roster that says so. A new exchange tells them.
+    for (const ledger::Member& peer : roster->members) {
+      if (before.id == self_ || before.id == peer.id) keyring_.address_changed(peer.id);
+    }
   }
   for (const ledger::Member& member : roster->members) {
     if (member.id != self_) keyring_.admit(member.id);
@@ -125,12 +135,13 @@ void KeyExchange::start_dials() {
 
 void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
   --dials_;
-  if (refused_by_.erase(peer) == 0 && absl::IsPermissionDenied(outcome) && prepare_other_key())
-    refused_by_.insert(peer);
+  const bool was_refused = absl::IsPermissionDenied(outcome) || absl::IsUnauthenticated(outcome);
+  if (refused_by_.erase(peer) == 0 && was_refused && prepare_other_key()) refused_by_.insert(peer);
   keyring_.dial_ended(peer, outcome.ok(), now());
   asio::post(loop_, [this] { start_dials(); });
   const ledger::Member* const member = tls_->roster().find(peer);
   if (outcome.ok() || member == nullptr) return;
+  if (absl::IsUnauthenticated(outcome)) brief(peer);
   ++counters_.dials_failed;
   complain_("dial_failed",
             fmt::format("{} at {}: {}", member->name, member->address, std::string{outcome.message()}));
@@ -147,13 +158,34 @@ bool KeyExchange::prepare_other_key() {
   return false;
 }
 
+// Its roster may be so old that it knows neither the key nor the address of any member that has a newer one.
+void KeyExchange::brief(MemberId peer) {
+  constexpr std::size_t kBriefingsMax = 8;
+  if (roster_->parent.roster == nullptr || tls_->roster().find(peer) == nullptr) return;
+  if (being_briefed_.size() >= kBriefingsMax || !being_briefed_.insert(peer).second) return;
+  // It may have been turned away, or have been given only a part. If it is still silent, a dial will tell.
+  const auto on_ended = [this, peer](const absl::Status&) {
+    const auto pause = std::make_shared<asio::steady_timer>(loop_, kBriefingPause);
+    pause->async_wait([this, peer, pause](asio::error_code) {
+      being_briefed_.erase(peer);
+      keyring_.doubt(peer, now());
+    });
+  };
+  std::make_shared<Handshake>(Tcp::socket{loop_}, tls_, observer(on_ended))->brief(peer, roster_);
+}
+
+Bytes KeyExchange::admit_briefing() {
+  if (!on_briefed_ || now() - briefed_at_ < kBriefingPause) return {};
+  briefed_at_ = now();
+  return encode_standing(*roster_);
+}
+
 // A caller that refuses this member's key does so before it has said who it is. And this side may still have
 // an old session with it, and so no other reason to dial.
 void KeyExchange::call_back_the_silent() {
-  constexpr Duration kPause = 250ms;  // anybody can call, and the keys are read from files
+  constexpr Duration kPause = 250ms;  // anybody can call
   if (now() - called_back_at_ < kPause) return;
   called_back_at_ = now();
-  if (!prepare_other_key()) return;
   for (const ledger::Member& member : tls_->roster().members) keyring_.doubt(member.id, now());
 }
 
@@ -182,7 +214,7 @@ void KeyExchange::answer(Tcp::socket socket) {
     callers_.erase(caller);
     if (outcome.ok()) return;
     ++counters_.handshakes_refused;
-    if (absl::IsPermissionDenied(outcome)) call_back_the_silent();
+    if (absl::IsUnauthenticated(outcome)) call_back_the_silent();
     complain_("caller_refused", fmt::format("{}: {}", source.to_string(), std::string{outcome.message()}));
   };
   const auto handshake = std::make_shared<Handshake>(std::move(socket), tls_, observer(on_ended));
@@ -235,7 +267,13 @@ Handshake::Observer KeyExchange::observer(std::function<void(const absl::Status&
                 keyring_.confirm(session);
                 ++counters_.handshakes_completed;
               },
-          .on_ended = std::move(on_ended)};
+          .on_ended = std::move(on_ended),
+          .on_outdated = [this](MemberId peer) { brief(peer); },
+          .on_briefing = [this] { return admit_briefing(); },
+          .on_briefed =
+              [this](ByteView steps) {
+                if (auto newer = newer_roster_in(steps, roster_)) on_briefed_(std::move(newer));
+              }};
 }
 
 }  // namespace tallyrun::net

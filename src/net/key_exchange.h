@@ -22,9 +22,10 @@ class KeyExchange {
   static constexpr std::size_t kCallersMax = 128;
 
   using HeldKeys = std::function<std::vector<ledger::SigningKey>()>;
+  using OnBriefed = std::function<void(std::shared_ptr<const ledger::Roster> newer)>;
 
-  KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain,
-              HeldKeys held_keys = {});
+  KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain, HeldKeys held_keys,
+              OnBriefed on_briefed);
   ~KeyExchange();
 
   absl::Status start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
@@ -46,6 +47,8 @@ class KeyExchange {
   void start_dials();
   void on_dial_ended(MemberId peer, const absl::Status& outcome);
   bool prepare_other_key();
+  void brief(MemberId peer);
+  Bytes admit_briefing();
   void call_back_the_silent();
   void accept_next();
   void answer(asio::ip::tcp::socket socket);
@@ -58,16 +61,20 @@ class KeyExchange {
   Counters& counters_;
   const Complain complain_;
   const HeldKeys held_keys_;
+  const OnBriefed on_briefed_;
 
   asio::io_context loop_{1};
   asio::ip::tcp::acceptor acceptor_{loop_};
   asio::steady_timer accept_pause_{loop_};
   bool reaches_ipv6_ = false;
+  std::shared_ptr<const ledger::Roster> roster_;
   std::shared_ptr<const TlsContext> tls_;
   // During a rotation, a peer with another roster knows this member by its other key.
   std::shared_ptr<const TlsContext> other_tls_;
   std::set<MemberId> refused_by_;  // at the last dial, with the key in force
   Instant called_back_at_ = kLongAgo;
+  std::set<MemberId> being_briefed_;
+  Instant briefed_at_ = kLongAgo;
   std::deque<MemberId> waiting_;
   std::size_t dials_ = 0;
   std::atomic<double> dial_share_ = 1;

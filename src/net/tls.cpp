@@ -11,10 +11,17 @@ namespace {
 
 // The protocol versions that this build speaks, best first, as an ALPN list.
 constexpr std::string_view kVersions = "\x0atallyrun/7";
+constexpr std::string_view kBriefingVersions = "\x13tallyrun-briefing/1";
 constexpr std::string_view kExporterLabel = "EXPORTER-tallyrun-datagram-keys";
 constexpr long kCertificateBytesMax = 1024;
 // Several times what either side says in an exchange.
 constexpr std::uint64_t kHeardBytesMax = 8192;
+// In a briefing, a record that is being read and one that is read ahead come on top.
+constexpr std::uint64_t kRecordBytesMax = 17 << 10;
+
+ByteView versions_for(TlsConnection::Purpose purpose) {
+  return as_bytes(purpose == TlsConnection::Purpose::kKeys ? kVersions : kBriefingVersions);
+}
 
 void use_identity(SSL_CTX* context, const ledger::SigningKey& key) {
   ledger::Seed seed = key.seed();
@@ -66,8 +73,12 @@ struct TlsConnection::Callbacks {
 
   static int choose_version(SSL* ssl, const unsigned char** chosen, unsigned char* chosen_size,
                             const unsigned char* offered, unsigned offered_size, void*) {
-    if (SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, as_bytes(kVersions).data(),
-                              kVersions.size(), offered, offered_size) == OPENSSL_NPN_NEGOTIATED) {
+    for (const Purpose purpose : {Purpose::kKeys, Purpose::kBriefing}) {
+      const ByteView ours = versions_for(purpose);
+      if (SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, ours.data(), ours.size(),
+                                offered, offered_size) != OPENSSL_NPN_NEGOTIATED)
+        continue;
+      owner(ssl).purpose_ = purpose;
       return SSL_TLSEXT_ERR_OK;
     }
     owner(ssl).failure_ = "it speaks no protocol version that this node does; upgrade the older of the two";
@@ -78,9 +89,12 @@ struct TlsConnection::Callbacks {
   // would hold the one thread of all key exchanges, and their deadlines with it.
   static long limit_reading(BIO* socket, int operation, const char*, std::size_t, int, long, int result,
                             std::size_t*) {
-    if (operation != BIO_CB_READ || BIO_number_read(socket) <= kHeardBytesMax) return result;
-    reinterpret_cast<TlsConnection*>(BIO_get_callback_arg(socket))->failure_ =
-        "it says more than a key exchange takes";
+    TlsConnection& connection = *reinterpret_cast<TlsConnection*>(BIO_get_callback_arg(socket));
+    const std::uint64_t for_briefing = connection.bytes_read_ * 257 / 256 + 2 * kRecordBytesMax;
+    const std::uint64_t most =
+        kHeardBytesMax + (connection.purpose_ == Purpose::kBriefing ? for_briefing : 0);
+    if (operation != BIO_CB_READ || BIO_number_read(socket) <= most) return result;
+    connection.failure_ = "it says more than a key exchange takes";
     BIO_clear_retry_flags(socket);
     return -1;
   }
@@ -91,9 +105,12 @@ struct TlsConnection::Callbacks {
         owner(static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx())));
     const std::optional<ledger::PublicKey> key = key_in(X509_STORE_CTX_get0_cert(store));
     const ledger::Member* const member = key ? connection.context_->roster().find(*key) : nullptr;
+    const bool is_briefing = connection.purpose_ == Purpose::kBriefing;
+    if (is_briefing && !connection.dialled_) return 1;
     if (member == nullptr) {
       connection.failure_ = "its key is not in the roster";
-    } else if (member->key() != *key) {
+    } else if (member->key() != *key && !is_briefing) {
+      connection.rosters_differ_ = true;
       connection.failure_ = fmt::format("it shows a key that {} has given up", member->name);
     } else if (connection.dialled_ && member->id != *connection.dialled_) {
       connection.failure_ = fmt::format("{} answers there; correct the roster's address", member->name);
@@ -129,15 +146,18 @@ TlsContext::TlsContext(std::shared_ptr<const ledger::Roster> roster, const ledge
 }
 
 TlsConnection::TlsConnection(std::shared_ptr<const TlsContext> context, int descriptor,
-                             std::optional<MemberId> dialled)
-    : context_{std::move(context)}, dialled_{dialled}, ssl_{SSL_new(context_->context_.get()), SSL_free} {
+                             std::optional<MemberId> dialled, Purpose purpose)
+    : context_{std::move(context)},
+      dialled_{dialled},
+      ssl_{SSL_new(context_->context_.get()), SSL_free},
+      purpose_{purpose} {
   TALLYRUN_CHECK(ssl_ && SSL_set_fd(ssl_.get(), descriptor) && SSL_set_app_data(ssl_.get(), this));
   BIO_set_callback_ex(SSL_get_rbio(ssl_.get()), Callbacks::limit_reading);
   BIO_set_callback_arg(SSL_get_rbio(ssl_.get()), reinterpret_cast<char*>(this));
   if (dialled) {
     SSL_set_connect_state(ssl_.get());
     SSL_set_tlsext_host_name(ssl_.get(), context_->server_name_.c_str());
-    SSL_set_alpn_protos(ssl_.get(), as_bytes(kVersions).data(), kVersions.size());
+    SSL_set_alpn_protos(ssl_.get(), versions_for(purpose).data(), versions_for(purpose).size());
   } else {
     SSL_set_accept_state(ssl_.get());
   }
@@ -149,17 +169,23 @@ TlsConnection::Step TlsConnection::negotiate() {
   const unsigned char* version = nullptr;
   unsigned version_size = 0;
   SSL_get0_alpn_selected(ssl_.get(), &version, &version_size);
-  if (peer_ != nullptr && version_size > 0) return Step::kDone;
+  if ((peer_ != nullptr || purpose_ == Purpose::kBriefing) && version_size > 0) return Step::kDone;
   failure_ = "it named no protocol version";
   return Step::kFailed;
 }
 
-TlsConnection::Step TlsConnection::write(std::uint8_t byte) {
-  return step_for(SSL_write(ssl_.get(), &byte, 1));
+TlsConnection::Step TlsConnection::write(ByteView bytes) {
+  return step_for(SSL_write(ssl_.get(), bytes.data(), static_cast<int>(bytes.size())));
 }
 
-TlsConnection::Step TlsConnection::read(std::uint8_t& byte) {
-  return step_for(SSL_read(ssl_.get(), &byte, 1));
+TlsConnection::Step TlsConnection::read(std::span<std::uint8_t>& room) {
+  while (!room.empty()) {
+    const int count = SSL_read(ssl_.get(), room.data(), static_cast<int>(room.size()));
+    if (count <= 0) return step_for(count);
+    bytes_read_ += count;
+    room = room.subspan(count);
+  }
+  return Step::kDone;
 }
 
 std::shared_ptr<Session> TlsConnection::export_session(std::uint8_t key_number,
@@ -190,6 +216,7 @@ TlsConnection::Step TlsConnection::step_for(int result) {
   if (ERR_GET_REASON(code) == SSL_R_TLSV1_UNRECOGNIZED_NAME) {
     failure_ = "it belongs to another network";
   } else if (ERR_GET_REASON(code) == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE) {
+    rosters_differ_ = true;
     failure_ = "its roster does not have this member's key";
   } else {
     const char* const reason = ERR_reason_error_string(code);

@@ -37,21 +37,30 @@ class TlsContext {
 class TlsConnection {
  public:
   enum class Step { kDone, kWantsRead, kWantsWrite, kFailed };
+  // In a briefing the server accepts a stranger, and the client any key of the member that is not retired.
+  enum class Purpose { kKeys, kBriefing };
 
-  // With `dialled` it is the client and accepts only that member; without, the server and accepts any.
-  TlsConnection(std::shared_ptr<const TlsContext> context, int descriptor, std::optional<MemberId> dialled);
+  // With `dialled` it is the client and accepts only that member; without, the server and accepts any, for
+  // the purpose that the client names.
+  TlsConnection(std::shared_ptr<const TlsContext> context, int descriptor, std::optional<MemberId> dialled,
+                Purpose purpose = Purpose::kKeys);
   TlsConnection(const TlsConnection&) = delete;
 
   Step negotiate();
-  Step write(std::uint8_t byte);
-  Step read(std::uint8_t& byte);
+  Step write(ByteView bytes);
+  // Fills `room`, which shrinks as it does.
+  Step read(std::span<std::uint8_t>& room);
 
   // Whether the client has shown that it knows the network's id.
   bool named_network() const { return named_network_; }
   // After a failed step.
   const std::string& failure() const { return failure_; }
+  // Whether that is because the two sides' rosters differ about a key.
+  bool rosters_differ() const { return rosters_differ_; }
 
   // After negotiate.
+  Purpose purpose() const { return purpose_; }
+  // These two are only for an exchange of keys.
   const ledger::Member& peer() const { return *peer_; }
   std::shared_ptr<Session> export_session(std::uint8_t key_number, const Endpoint& endpoint) const;
 
@@ -64,7 +73,10 @@ class TlsConnection {
   const std::optional<MemberId> dialled_;
   const std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
   const ledger::Member* peer_ = nullptr;
+  Purpose purpose_;
+  std::uint64_t bytes_read_ = 0;  // of plain text
   bool named_network_ = false;
+  bool rosters_differ_ = false;
   std::string failure_;
 };
 

@@ -41,7 +41,8 @@ struct Transport::Parts {
       : complain{settings.complain},
         socket{std::move(bound)},
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
-        exchange{settings.self, keyring, counters, settings.complain, settings.held_keys},
+        exchange{settings.self,      keyring, counters, settings.complain, settings.held_keys,
+                 settings.on_briefed},
         sender{settings.self, *socket, counters, settings.complain},
         receiver{settings.wake, *socket, keyring, counters} {}
 

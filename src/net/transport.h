@@ -24,6 +24,8 @@ class Transport {
     // All of this member's keys, if given. The thread of the key exchanges calls it when a peer has refused
     // one.
     std::function<std::vector<ledger::SigningKey>()> held_keys;
+    // That thread calls this with a newer roster, checked, from a peer whose key this node does not know.
+    std::function<void(std::shared_ptr<const ledger::Roster>)> on_briefed;
   };
 
   struct Received {

@@ -119,7 +119,11 @@ absl::Status Daemon::open_transport() {
                           const std::string& text) { log_.write(LogLevel::kWarning, event, text); },
        // From the files, since the next key may have been made since the start.
        .held_keys = [config =
-                         config_] { return read_keys(config).value_or(std::vector<ledger::SigningKey>{}); }},
+                         config_] { return read_keys(config).value_or(std::vector<ledger::SigningKey>{}); },
+       .on_briefed =
+           [this](const std::shared_ptr<const ledger::Roster>& newer) {
+             mailbox_.post([this, newer](Instant now) { engine_->set_roster(newer, now).IgnoreError(); });
+           }},
       roster, *key);
   TALLYRUN_TRY(transport);
   transport_ = *std::move(transport);

@@ -1,0 +1,26 @@
+// What is said in a briefing: how rosters reach a member that has been away for so long that it knows none of
+// its peers' keys. Rosters prove themselves, so it can take them from a stranger.
+//
+//   dialler                                        listener
+//      | -- TLS 1.3; only the listener is known ----- |
+//      | <----- its roster's version:u64 digest ----- |
+//      | ------ length:u32 and the next steps ------> |
+#pragma once
+
+#include "ledger/roster.h"
+
+namespace tallyrun::net {
+
+inline constexpr std::size_t kStandingBytes = 8 + sizeof(ledger::Digest);
+inline constexpr std::size_t kLengthBytes = 4;
+
+Bytes encode_standing(const ledger::Roster& roster);
+// The answer to that, with its length. It is empty if `roster` is no newer.
+Bytes briefing_for(ByteView standing, const ledger::Roster& roster);
+// Zero also if it is more than any briefing has.
+std::size_t decode_length(ByteView length);
+// Null unless the steps are sound, and lead to a newer roster. A conflict is for members to report.
+std::shared_ptr<const ledger::Roster> newer_roster_in(ByteView steps,
+                                                      const std::shared_ptr<const ledger::Roster>& present);
+
+}  // namespace tallyrun::net

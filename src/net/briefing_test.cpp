@@ -1,0 +1,98 @@
+#include "net/briefing.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <future>
+
+#include "ledger/governance.h"
+#include "ledger/roster_chain.h"
+#include "net/free_ports.h"
+#include "net/key_exchange.h"
+
+namespace tallyrun::net {
+namespace {
+
+using ledger::Roster;
+using Shared = std::shared_ptr<const Roster>;
+
+ledger::SigningKey key_of(std::string_view name) {
+  return ledger::SigningKey{ledger::sha256(as_bytes(name))};
+}
+
+Shared signed_by(std::string_view signer, Roster roster) {
+  roster.sign(key_of(signer));
+  roster.sign(key_of("member"));
+  return std::make_shared<const Roster>(std::move(roster));
+}
+
+Shared founded(std::uint16_t port = 1) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  first.members = {{.name = "member",
+                    .address = "127.0.0.1:" + std::to_string(port),
+                    .keys = {key_of("member").public_key()}}};
+  return signed_by("governor", std::move(first));
+}
+
+Shared child(const Shared& parent, Duration retention = 1h, std::string_view signer = "governor") {
+  Roster next = ledger::child_of(parent);
+  next.retention = retention;
+  return signed_by(signer, std::move(next));
+}
+
+Shared briefed(const Shared& listener, const Shared& dialler) {
+  const Bytes briefing = briefing_for(encode_standing(*listener), *dialler);
+  return briefing.empty() ? nullptr : newer_roster_in(ByteView{briefing}.subspan(kLengthBytes), listener);
+}
+
+TEST(Briefing, CarriesALongChainInParts) {
+  Shared listener = founded(), dialler = listener;
+  while (dialler->version < 1000) dialler = child(dialler);
+  int briefings = 0;
+  for (; const Shared newer = briefed(listener, dialler); ++briefings) listener = newer;
+  EXPECT_EQ(listener->digest(), dialler->digest());
+  EXPECT_GT(briefings, 1);
+}
+
+TEST(Briefing, BringsNothingThatIsUnsignedOlderOrInConflict) {
+  const Shared first = founded(), second = child(first);
+  EXPECT_NE(briefed(first, second), nullptr);
+  EXPECT_EQ(briefed(first, child(first, 1h, "stranger")), nullptr);
+  EXPECT_EQ(briefed(second, first), nullptr);
+  EXPECT_EQ(briefed(second, child(child(first, 2h))), nullptr);
+}
+
+TEST(Briefing, OfAnyLengthTakesLittleMemory) { EXPECT_EQ(decode_length(Bytes(kLengthBytes, 0xff)), 0); }
+
+TEST(Briefing, IsTakenFromAStrangerWhoGetsNoKeys) {
+  std::signal(SIGPIPE, SIG_IGN);
+  const std::uint16_t port = find_free_ports(1)->front();
+  const Shared first = founded(port);
+  Shared last = first;
+  while (last->version < 500)
+    last = child(last);  // several records, and more than an exchange of keys may say
+
+  Counters counters;
+  Keyring keyring{MemberId{0}, [](MemberId) {}, 1};
+  std::promise<Shared> taken;
+  KeyExchange listener{MemberId{0}, keyring,
+                       counters,    [](std::string_view, const std::string&) {},
+                       {},          [&](Shared newer) { taken.set_value(std::move(newer)); }};
+  ASSERT_TRUE(listener.start({asio::ip::address_v4::loopback(), port}, first, key_of("member")).ok());
+
+  asio::io_context loop;
+  absl::Status outcome;
+  std::make_shared<Handshake>(asio::ip::tcp::socket{loop},
+                              std::make_shared<TlsContext>(last, key_of("stranger")),
+                              Handshake::Observer{.on_ended = [&](const absl::Status& it) { outcome = it; }})
+      ->brief(MemberId{0}, last);
+  loop.run();
+  ASSERT_EQ(outcome, absl::OkStatus());
+  std::future<Shared> newer = taken.get_future();
+  ASSERT_EQ(newer.wait_for(60s), std::future_status::ready);
+  EXPECT_EQ(newer.get()->digest(), last->digest());
+  EXPECT_EQ(counters.handshakes_completed, 0);
+}
+
+}  // namespace
+}  // namespace tallyrun::net
