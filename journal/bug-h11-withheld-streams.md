@@ -16,10 +16,14 @@ Mending a damaged disk chooses its suppliers by the same rule.
 
 A length is not contested while a live origin says that its stream reaches the block's end. A false block then ends, and is rejected.
 
+**A fault in this fix,** found by a second reader. An origin tells of a block only once it has sent all of it. Until then one member's word made every receiver throw
+the true block away after each term, and fetch it again. Now no length is contested while its origin is live and has published in this run, since that origin
+refutes a false one itself: `Withholding.ByContestingATrueLengthFailsWhileItsOriginIsSending`.
+
 **The tests.** `FalseLength.DoesNotWithholdTheStreamOfAnOriginThatHasJustRestarted`, `FalseLength.DoesNotWithholdAStreamThatOnlyAThirdMemberHas`,
 `Withholding.BySupplyingABlockSlowlyEndsWithTheTerm`, `Withholding.ByALongFalseBlockEndsWithTheFirstTrueOne`,
 `BusyNeighbour.IsNotAskedForEverThoughAllOthersAreFar` and `FlappingQueue.PutsOffRepairsForNoLongerThanTheLongestQueue`.
 On real nodes, the stream that came at 2 kB/s now comes at the 104 kB/s that are offered.
 
-**The cost.** While an origin is away, a liar can contest the true length of a block that takes over a term to come, which is then gathered again until the term is long enough.
+**The cost.** While an origin is away, or gathers its own stream again, a liar can contest the true length of a block that takes over a term to come, which is then gathered again until the term is long enough.
 A block that is fetched verified changes its supplier once in each term. No format changes.

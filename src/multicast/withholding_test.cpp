@@ -90,6 +90,17 @@ TEST_F(FalseLength, DoesNotWithholdAStreamThatOnlyAThirdMemberHas) {
   EXPECT_TRUE(is_outlived());
 }
 
+// Bob's heartbeats tell of a block only once he has sent all of it, which takes him five terms.
+TEST_F(Withholding, ByContestingATrueLengthFailsWhileItsOriginIsSending) {
+  save(1, 200'000);
+  ann.reports[index_of(kBob)].gathering = false;
+  holders.clear();
+  EXPECT_TRUE(arrives_within(20s, [&](Offset steps) {
+    give(kCarol, Leg::kFanOut, truth, {steps * 1000, (steps + 1) * 1000});
+    ann.hear(kDave, {Holdings{kBob, {500}}});
+  }));
+}
+
 TEST_F(Withholding, BySupplyingABlockSlowlyEndsWithTheTerm) {
   save(1, 1'000'000);
   let_bob_tell();

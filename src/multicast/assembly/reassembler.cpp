@@ -233,9 +233,11 @@ void Reassembler::on_claim(MemberId from, MemberId origin, Offset end, Instant n
 void Reassembler::contest_length(MemberId origin, Instant now) {
   const Inflow& inflow = stream(origin).inflow;
   const Peer& author = context_.peer(origin);
-  const bool will_end = context_.is_live(author, now) && author.report.stream_end >= inflow.head_end();
+  // An origin that is sending refutes a false length itself. One that is not may say that the block ends.
+  const bool origin_settles_it = context_.is_live(author, now) &&
+                                 (!author.report.gathering || author.report.stream_end >= inflow.head_end());
   SoleSupplier& sole = suppliers(origin).sole();
-  if (will_end || now - inflow.head_began() < sole.term(context_.timing)) return;
+  if (origin_settles_it || now - inflow.head_began() < sole.term(context_.timing)) return;
   sole.give_up(now);
   change(origin, now, [&](Inflow& contested) { contested.doubt_length(now); });
 }
