@@ -16,7 +16,10 @@ that one from a hostile one. A second copy can do no harm. It comes out of the r
 **The tests.** `WithholdingHub.DoesNotInterruptTheSavingOfAMemberThatHasOtherHubs`, `Forwarder.IsNotTheOnlyWayWhileEitherEndIsOverdue` and `ChainOfPaths.…`.
 The fault simulator has lost two excuses, a start to which no hub led and a network whose hubs were all liars, and now also cuts networks with elected hubs down to chains.
 
+**A fault in this fix,** found by a second reader. A member that falsely said it was overdue could make every member exchange keys with every other at once, which is
+what hubs are there to avoid. A forwarder now tries one new stranger in a heartbeat for each author: `Forwarder.TriesOneNewStrangerInAHeartbeatForAMemberThatSaysItIsOverdue`.
+
 **The cost.** Heartbeats have a new flag. An overdue node's forwarded control traffic doubles. A searcher exchanges keys with every member that it reaches, so when a long cut
-heals, each member of the minority does. A member that falsely says that it is overdue can make others exchange keys. We did not measure those among a thousand.
+heals, each member of the minority does. A member that falsely says that it is overdue can make others exchange keys, at that pace. We did not measure those among a thousand.
 
 **What is left.** A control message still crosses only one other member (But 7). In a network of over 250 members, one that has had no lease since its very first start is not counted as overdue, since all are founded at once.

@@ -171,10 +171,19 @@ std::optional<ControlRouter::Delivery> ControlRouter::on_message(MemberId from, 
 }
 
 // Even to a member that it has not met. But not for one that is stranded, which needs a bridge of hubs.
-bool ControlRouter::tries_for(const Peer& author, const Peer& addressee, Instant now) const {
+bool ControlRouter::tries_for(const Peer& author, const Peer& addressee, Instant now) {
   const auto is_in_need = [&](const Peer& it) { return it.report.overdue && !it.report.stranded; };
-  return context_.is_live(author, now) && context_.is_live(addressee, now) &&
-         (is_in_need(author) || is_in_need(addressee));
+  if (!context_.is_live(author, now) || !context_.is_live(addressee, now) ||
+      !(is_in_need(author) || is_in_need(addressee)))
+    return false;
+  // The first try costs an exchange of keys, and a liar could ask every member to try every other at once.
+  bool& is_tried = addresses_[index_of(addressee.id)].is_tried;
+  Instant& introduced_at = addresses_[index_of(author.id)].introduced_at;
+  if (!is_tried && now - introduced_at >= context_.timing.heartbeat) {
+    is_tried = true;
+    introduced_at = now;
+  }
+  return is_tried;
 }
 
 void ControlRouter::carry(MemberId author, const ControlMessage& message, Instant now) {

@@ -57,7 +57,9 @@ class ControlRouter {
     std::optional<PairKey> key;
     std::optional<MemberId> forwarder;  // who last brought us a message from there
     Instant overdue_at = kLongAgo;
-    std::vector<Held> held;  // that we carry there for others
+    bool is_tried = false;             // as a stranger, for another member
+    Instant introduced_at = kLongAgo;  // when we last tried a new stranger for it
+    std::vector<Held> held;            // that we carry there for others
     std::size_t held_bytes = 0;
     // Of the one-offs that go through forwarders.
     std::uint32_t sent = 0;
@@ -75,7 +77,7 @@ class ControlRouter {
   std::optional<MemberId> second_forwarder_to(MemberId to, std::optional<MemberId> first, Instant now);
   std::uint64_t tag(MemberId author, MemberId addressee, const ControlMessage& message);
   bool is_first_copy(const ControlMessage& message);
-  bool tries_for(const Peer& author, const Peer& addressee, Instant now) const;
+  bool tries_for(const Peer& author, const Peer& addressee, Instant now);
   void carry(MemberId author, const ControlMessage& message, Instant now);
   void hand_over(MemberId to);
 

@@ -125,6 +125,30 @@ TEST(Forwarder, IsNotTheOnlyWayWhileEitherEndIsOverdue) {
   EXPECT_EQ(copies(false, true), 2);
 }
 
+// Each stranger costs an exchange of keys, and a liar can ask every member to try every other.
+TEST(Forwarder, TriesOneNewStrangerInAHeartbeatForAMemberThatSaysItIsOverdue) {
+  Member bob{200, kBob};
+  TestContext& context = bob.context;
+  context.report.terms.reset();
+  const auto tried_for = [&](MemberId author, std::size_t first, Instant now) {
+    context.meet(author, now);
+    context.peer(author).report.overdue = true;
+    std::size_t tried = 0;
+    for (std::size_t index = first; index < 200; ++index) {
+      const MemberId to = member_at(index);
+      context.peer(to).reported = now;
+      context.peer(to).report.terms.reset();
+      bob.router.on_message(
+          author, {.route = ControlMessage::Route::kToForwarder, .far_end = to, .body = kText}, now);
+      tried += context.take<ControlMessage>(to).size();
+    }
+    return tried;
+  };
+  EXPECT_EQ(tried_for(kAnn, 100, kStart), 1);
+  EXPECT_EQ(tried_for(kCarol, 150, kStart), 1) << "another member has its own turn";
+  EXPECT_EQ(tried_for(kAnn, 100, kStart + context.timing.heartbeat), 3) << "those two again, and a new one";
+}
+
 TEST(Forwarder, CannotAlterTheText) {
   Forwarder network;
   ControlMessage message = network.carried();
