@@ -86,6 +86,10 @@ read a whole block that nobody counted. And a node that had grown threads never 
 
 We also tried to shrink the API's budgets whenever the resident size came near the limit. That did no better, since members fill their share after the clients have, and it let one slow reader stop all others.
 
+**A fault in this fix,** found by a second reader. A block is charged only once it has been read, so each thread that reads could hold one more. With a limit of 192 MB, readers of
+the largest batches took a node with 32 threads to 179 MB, and one with 128 to 568. A node now has at most one thread for each 32 MB of its queues' memory, whatever `threads` or its
+links ask for; the defaults are far below that. The test is `Flood.OfReadsOnManyThreadsStaysWithinTheLeastLimit`.
+
 **Tests.** `Flood.ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit` peaks at 172 to 175 MB. `Damaged.ScrubbingFindsItAnywhereInALargeBlock` guards the new scrub.
 
 **Cost.** A configuration with less than 192 MB no longer starts. Any other that sets `memory` has smaller queues than before, as if it had set 128 MB less. Below about 270 MB, one slow sender of a largest batch keeps other

@@ -19,6 +19,8 @@ constexpr std::size_t kFastMemoryBytes = 1 << 30;
 constexpr std::size_t kUnsharedBytes = 128'000'000;
 constexpr Rate kRateOfAThread = Rate::megabits(2500);
 constexpr double kThreadsMax = 32;
+// A block is charged only once it has been read, and a thread may be reading two of the largest.
+constexpr std::size_t kBytesOfAThread = 32'000'000;
 static_assert(kUnsharedBytes < kMemoryBytesMin);
 
 }  // namespace
@@ -30,8 +32,9 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
   const std::size_t total = config.memory_bytes.value_or(kUnsharedBytes + engine::default_queue_memory(link));
   const std::size_t shared = total - kUnsharedBytes;
   const auto percent = [&](std::size_t share) { return shared / 100 * share; };
-  const std::size_t threads = config.threads.value_or(
+  const std::size_t threads_wanted = config.threads.value_or(
       link < kRateOfAThread / 2 ? 0 : std::min(std::ceil(link / kRateOfAThread), kThreadsMax));
+  const std::size_t threads = std::min(threads_wanted, shared / kBytesOfAThread);
   // A hand-over costs more than sealing a slow uplink's few trains while they are in the cache.
   const auto for_uplink = static_cast<std::size_t>(uplink / kRateOfAThread);
   // Its own blocks reach a subscriber only once a peer has them, and reading them again would cost a core.

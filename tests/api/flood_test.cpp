@@ -421,6 +421,32 @@ TEST_F(SlowClient, MayReadItsLargeResponsesOneAfterTheOther) {
   }));
 }
 
+// A block is charged only once it has been read, and so every thread may be reading one.
+TEST_F(Flood, OfReadsOnManyThreadsStaysWithinTheLeastLimit) {
+  constexpr std::uint64_t kBatches = 3, kReaders = 64, kRounds = 10;
+  start_network(1, [](node::Config& config) {
+    config.memory_bytes = node::kMemoryBytesMin;
+    config.threads = 4 * kReaders;
+  });
+  for (std::uint64_t batch = 0; batch < kBatches; ++batch)
+    ASSERT_TRUE(producer(0)->save(std::string(kLargest, 'x')).ok());
+  v1::FetchRequest fetch;
+  fetch.set_origin(index_of(member(0).id));
+  fetch.set_sequence(1);
+  for (std::uint64_t round = 0; round < kRounds; ++round) {
+    std::deque<RawConnection> readers;
+    for (std::uint64_t count = 0; count < kReaders; ++count) {
+      readers.emplace_back(api()).send(Frame::call(kCheck).bytes() + Frame::only_request("").bytes());
+      readers.back().next_frame_of(1);
+    }
+    for (const RawConnection& reader : readers)
+      reader.send(Frame::call(kFetch, 3).bytes() + Frame::only_request(fetch.SerializeAsString(), 3).bytes());
+    std::this_thread::sleep_for(100ms);
+  }
+  expect_within_its_memory();
+  expect_serving();
+}
+
 // Each bound has room for one or two of the largest batches, and together they outgrow the least limit.
 TEST_F(Flood, ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit) {
   constexpr std::size_t kMembers = 5, kSenders = 3, kRounds = 1;
