@@ -55,8 +55,7 @@ void Faults::crash_in_a_write(MemberId member, bool loses_power, Duration length
 void Faults::pause(MemberId member, Duration length) {
   note(member, "is paused", length);
   disturb(member, length);
-  Moment& since = world_.oracle.record(member).state_since;
-  since = std::max(since, world_.timeline.now() + length);
+  world_.oracle.record(member).pauses.emplace(world_.timeline.now() + length, length);
   world_.machine(member).pause(length);
 }
 

@@ -76,7 +76,7 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
 // saving, or its own start, a peer may be gathering blocks that it has not synced yet.
 void Oracle::check_uptake(const Entry& entry) {
   const Record& origin = record(entry.origin());
-  const Moment since = entry.sealed_at - 2 * origin.lease_max;
+  const Moment since = origin.awake_since(entry.sealed_at, 2 * origin.lease_max);
   if (origin.state != custody::State::kServing || std::max(origin.state_since, origin.settled_at) > since)
     return;
   const Entry* old = entry.parent;

@@ -36,6 +36,7 @@ struct Record {
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
   Moment cut_off_until = kNone;
   std::multimap<Moment, Moment> disturbances;  // from when, and until when
+  std::multimap<Moment, Duration> pauses;      // until when, and for how long
   Moment left_out_until = kNone;               // by a void roster, which some node follows
   bool was_leaving = false;
   bool dead = false;                // for good
@@ -109,6 +110,12 @@ struct Record {
   bool was_disturbed(Moment from, Moment until) const {
     return std::any_of(disturbances.begin(), disturbances.upper_bound(until),
                        [&](const auto& span) { return span.second >= from; });
+  }
+  // From when it has been awake for that long.
+  Moment awake_since(Moment now, Duration length) const {
+    for (auto pause = pauses.rbegin(); pause != pauses.rend() && pause->first > now - length; ++pause)
+      length += pause->second;
+    return now - length;
   }
   bool is_truthful() const { return !has_lied && !has_babbled && !has_borrowed_words; }
   bool may_doubt_cursors() const { return harmed_at >= 0s || has_lacked_witnesses; }
