@@ -236,7 +236,6 @@ void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
     note(member, "may go on without the absent", 0s);
     // The dead cannot contradict it, so they are no excuse for a fork.
     Record& record = world_.oracle.record(member);
-    if (!record.is_recovering) record.vouched_for_at = world_.timeline.now();
     for (const multicast::MemberStatus& other : machine.status().multicast.members) {
       if (std::ranges::count(absent, other.id) == 0 || world_.oracle.record(other.id).dead) continue;
       record.waivers[other.id] = record.away_at[other.id] = world_.timeline.now();

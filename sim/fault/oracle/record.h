@@ -55,7 +55,7 @@ struct Record {
   bool is_stopping = false;      // in this run
   bool is_recovering = false;
   bool has_lacked_witnesses = false;  // at a start, so that it could not tell whether its disk was old
-  Moment vouched_for_at = kNone;      // by its operator, with a waiver in a start that was no recovery
+  Moment vouched_for_at = kNone;      // by its operator, whose waiver has let an old copy of its disk pass
   Moment recovered_in = kNone;        // the beginning of the run in which it last ended a recovery
   Moment settled_at = kNone;
   ledger::Incarnation incarnation = 0;    // in which it last settled

@@ -74,7 +74,11 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
   const bool has_heard_enough =
       needs_all ? own.heard.size() == members : 2 * own.heard.size() > members || text.ends_with(" more");
   world_.trace.expect(has_heard_enough, "a start hears enough", "{} says: {}", member, text);
-  own.has_lacked_witnesses |= lacks_witnesses(member);
+  // A start that goes on without somebody has proven that its disk is the last.
+  own.has_lacked_witnesses |=
+      own.key_retired_at >= 0s || (own.heard.size() == members && lacks_witnesses(member));
+  if (own.has_waived && !own.is_recovering && own.rewound_at > own.recovered_in)
+    own.vouched_for_at = own.settled_at;
   own.next_start = Record::Start::kMayNeedAll;  // until it has stored this
   if (own.is_recovering && !own.has_waived) {
     const ledger::Tip end = stream_in(world_.machine(member).status().custody, member).tip;

@@ -46,7 +46,7 @@ bool Oracle::lacks_witnesses(MemberId member) {
            (its.joined_at < 0s || other.id < member ||
             std::ranges::any_of(own.counters_synced[other.id], [](const auto& it) { return it.second > 0; }));
   };
-  return !own.is_truthful() || own.key_retired_at >= 0s ||
+  return !own.is_truthful() ||
          std::ranges::any_of(world_.machine(member).roster()->chain(), [&](const ledger::Roster* roster) {
            return roster->find(member) != nullptr &&
                   2 * std::ranges::count_if(roster->members, is_witness) < std::ssize(roster->members);
