@@ -99,7 +99,7 @@ class Oracle {
   void overhear(const Datagram& datagram, const multicast::ControlMessage& envelope);
   bool lacks_witnesses(MemberId member);
   std::uint64_t counter_of(const Deed& deed);
-  bool can_speak(MemberId witness, const Deed& deed, Moment knew_at);
+  bool can_speak(MemberId witness, const Deed& deed);
 
   void check_validity(MemberId member, const Entry& entry);
   void check_revocation(MemberId member, const Entry& entry);

@@ -14,10 +14,15 @@ const Record::Lapse* find_lapse(const Record& record, Moment from, Moment until)
   return found == record.lapses.end() ? nullptr : &*found;
 }
 
-bool was_rewound(const Record& record, Moment from, Moment until) {
+bool was_rewound_past(const Record& record, Moment moment) {
   return std::ranges::any_of(record.lapses, [&](const Record::Lapse& lapse) {
-    return lapse.at >= from && lapse.back_to <= until && lapse.back_to != Record::kNone;
+    return lapse.at >= moment && lapse.back_to <= moment && lapse.back_to != Record::kNone;
   });
+}
+
+// A run whose record is damaged may go on writing in vain, so it matters little what it has said since.
+bool was_emptied(const Record& record, Moment since) {
+  return find_lapse(record, since, Record::kNone) != nullptr;
 }
 
 const ledger::Roster& roster_at(const Record& record, Moment moment) {
@@ -79,14 +84,16 @@ bool Oracle::may_have_forgotten(const Deed& deed) {
   std::size_t false_ones = own.vouched_for_at > lapse->at ? 1 : 0, lost_ones = 0;
   for (const Machine& machine : world_.machines) {
     const MemberId witness = machine.id();
-    const Record::Counters& said = own.counters_synced[witness];
-    const auto knew = std::ranges::find_if(said, [&](const auto& it) {
-      return it.first >= deed.began && it.first <= lapse->at && it.second >= counter;
-    });
-    if (witness == deed.member || (knew == said.end() && record(witness).is_truthful())) continue;
-    if (!record(witness).is_truthful() || was_rewound(record(witness), deed.began, knew->first)) {
+    std::vector<Moment> knew_at;
+    for (const auto& [at, said] : own.counters_synced[witness]) {
+      if (at >= deed.began && at <= lapse->at && said >= counter) knew_at.push_back(at);
+    }
+    const Record& its = record(witness);
+    if (witness == deed.member || (knew_at.empty() && its.is_truthful())) continue;
+    if (!its.is_truthful() ||
+        std::ranges::all_of(knew_at, [&](Moment at) { return was_rewound_past(its, at); })) {
       ++false_ones;
-    } else if (can_speak(witness, deed, knew->first)) {
+    } else if (can_speak(witness, deed)) {
       return false;
     } else {
       ++lost_ones;
@@ -100,15 +107,15 @@ bool Oracle::may_have_forgotten(const Deed& deed) {
          world_.trace.limit(false_ones > 0 && is_misled, "all who knew of a commit were false or lost");
 }
 
-bool Oracle::can_speak(MemberId witness, const Deed& deed, Moment knew_at) {
+bool Oracle::can_speak(MemberId witness, const Deed& deed) {
   const Record &own = record(deed.member), &past = record(witness);
   const auto was_left_out = [&](const std::map<MemberId, Moment>& when) {
     return when.contains(witness) && when.at(witness) >= deed.began;
   };
   // What it keeps counts for nothing if the key has been retired, until it has heard the member again.
   const bool is_outdated = own.counters_synced.at(witness).rbegin()->first < own.key_retired_at;
-  return !past.dead && world_.registry.is_member(witness) && !find_lapse(past, deed.began, knew_at) &&
-         !is_outdated && !was_left_out(own.waived_at) &&
+  return !past.dead && world_.registry.is_member(witness) && !was_emptied(past, deed.began) && !is_outdated &&
+         !was_left_out(own.waived_at) &&
          !(was_left_out(own.unheard_at) && may_have_false_voucher(deed.member));
 }
 
