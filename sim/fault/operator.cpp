@@ -164,8 +164,10 @@ bool Operator::is_behind_its_chain(MemberId origin) {
 // The last block to which the members can lead a stream that has stopped. Null if the one that the governors
 // have named is on the way.
 const Entry* Operator::block_to_name(const custody::StreamStatus& told, const ledger::Tip& named) {
+  const auto& end = world_.registry.roster()->find_present_or_former(told.origin)->end;
   const Entry* last = nullptr;
   for (const Entry* entry : std::span{world_.chronicle.stream(told.origin).chain}.subspan(told.tip.height)) {
+    if (end && entry->height() > end->tip.height) break;
     if (last != nullptr && count_holders(*entry) == 0) break;  // the first has been offered
     if (entry->tip == named) return nullptr;
     last = entry;
