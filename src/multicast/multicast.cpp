@@ -118,9 +118,15 @@ void Multicast::on_admitted(std::size_t bytes, std::size_t batches, Instant now)
   parts_->gate.on_admitted(bytes, batches, now);
 }
 
-bool Multicast::has_room_to_publish(std::size_t bytes) const {
+bool Multicast::make_room_to_publish(std::size_t bytes, Instant now) {
   const std::size_t share = parts_->context.memory_for_sending();
-  return bytes <= share - std::min(share, parts_->dispatcher.memory()) + parts_->context.allowance_left();
+  const auto has_room = [&] {
+    return bytes <= share - std::min(share, parts_->dispatcher.memory()) + parts_->context.allowance_left();
+  };
+  if (has_room()) return true;
+  parts_->refetcher.make_way(now);
+  parts_->reassembler.make_way(now);
+  return has_room();
 }
 
 void Multicast::publish(Slice block, Instant now) {

@@ -48,7 +48,7 @@ class Multicast final : public streams::Carrier {
   Admission admission(std::size_t waiting_bytes, Instant now) override;
   void on_admitted(std::size_t bytes, std::size_t batches, Instant now) override;
   void publish(Slice block, Instant now) override;
-  bool has_room_to_publish(std::size_t bytes) const override;
+  bool make_room_to_publish(std::size_t bytes, Instant now) override;
   void send_message(MemberId peer, Bytes text) override;
   bool is_live(MemberId peer, Instant now) const override;
   Rate receiver_floor() const override;

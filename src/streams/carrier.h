@@ -76,8 +76,9 @@ class Carrier {
   // Forwards a block that is durable and acknowledged. It must begin where this node's own stream was
   // last sought to, accepted or published; from then on that stream is no longer gathered from peers.
   virtual void publish(Slice block, Instant now) = 0;
-  // Whether publishing a block of this size now keeps within the memory limit. If not, it soon will.
-  virtual bool has_room_to_publish(std::size_t bytes) const = 0;
+  // Whether publishing a block of this size now keeps within the memory limit. If not, it soon will, since
+  // whatever is fetched in vain must give way.
+  [[nodiscard]] virtual bool make_room_to_publish(std::size_t bytes, Instant now) = 0;
 
   // Talking to one peer, directly or through a third member.
 

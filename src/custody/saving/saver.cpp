@@ -54,7 +54,7 @@ Submission* Saver::find_saving(ledger::Number number) {
 void Saver::poll(Instant now) {
   while (!acknowledged_.empty() && acknowledged_.front().publish_at <= now) {
     Acknowledged& commit = acknowledged_.front();
-    for (; !commit.blocks.empty() && context_.carrier.has_room_to_publish(commit.blocks.front().size());
+    for (; !commit.blocks.empty() && context_.carrier.make_room_to_publish(commit.blocks.front().size(), now);
          commit.blocks.pop_front()) {
       context_.carrier.publish(std::move(commit.blocks.front()), now);
     }

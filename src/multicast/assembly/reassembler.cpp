@@ -343,6 +343,14 @@ void Reassembler::forget_hopeless(Instant now) {
   });
 }
 
+void Reassembler::make_way(Instant now) {
+  for (const MemberId origin : unfinished_) {
+    const Inflow& inflow = stream(origin).inflow;
+    if (now - std::max(inflow.progressed(), inflow.head_grew()) > context_.timing.settling())
+      drop(origin, left_of(memory_, context_.memory_for_receiving()), 0, now);
+  }
+}
+
 void Reassembler::ask_for_favour(MemberId origin, Instant now) {
   turns_.ask(origin);
   if (favoured_ && stream(*favoured_).inflow.accepted() == favoured_accepted_) {

@@ -44,6 +44,8 @@ class Reassembler {
   Inflow::Verdict accept(MemberId origin, Offset end, Instant now);
   void reject(MemberId origin, Instant now);
   void forget_hopeless(Instant now);
+  // Gives back what it has of the allowance, if the blocks in it have ceased to grow.
+  void make_way(Instant now);
   void judge_accused(Instant now);
   void uphold(const Dispute& dispute, Instant now);
 

@@ -47,13 +47,17 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
   });
 }
 
-bool Refetcher::poll(Instant now) {
-  if (waiting_.empty()) return false;
+void Refetcher::make_way(Instant now) {
   running_.remove_if([&](const Job& job) {
     const bool stuck = is_refused_by_all(job) || now - job.progressed > context_.timing.settling();
     if (stuck) waiting_.push_back({job.origin, job.range, Gaps{}});
     return stuck;
   });
+}
+
+bool Refetcher::poll(Instant now) {
+  if (waiting_.empty()) return false;
+  make_way(now);
   bool started = false;
   while (!waiting_.empty() && running_.size() < kRunningMax &&
          waiting_.front().range.size() <= context_.allowance_left()) {

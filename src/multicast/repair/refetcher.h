@@ -27,7 +27,9 @@ class Refetcher {
   void add(MemberId origin, Range range);
   void cancel(MemberId origin, Range range);
   void on_chunk(MemberId from, const Chunk& chunk, Instant now);
-  // Starts waiting jobs, and sends those that nobody can serve to the back of the line. True if any started.
+  // Sends the jobs that nobody can serve to the back of the line.
+  void make_way(Instant now);
+  // Starts waiting jobs. True if any started.
   bool poll(Instant now);
 
   std::list<Job>& running() { return running_; }
