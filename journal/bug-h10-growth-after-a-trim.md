@@ -14,6 +14,9 @@ batches that it had once delivered, and added its signature.
 signed, or says that it holds nothing of the stream; and it has never held any of it, nor lost a disk. So one honest elder, or one honest holder, prevents a false floor. Without either, no
 honest node can tell a false floor from a true one, and none has a batch to lose.
 
+That overlooked an expelled origin, which is no member but may still hand over what only it holds. One hostile elder could have those batches skipped (seed 29023389 of the fault simulator).
+A former member's floor now needs its own signature too.
+
 A roster that carries the floors was the other way. But they move while the governors sign, so the newcomers would often find them out of date.
 
 The warning was lost because each copy of a lower floor that counted made the node forget the higher one that did not. It no longer does.

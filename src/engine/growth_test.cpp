@@ -115,5 +115,38 @@ TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
   }
 }
 
+// m1 is expelled, and may yet hand over its batch. The only elder of the newcomers turns hostile.
+TEST(Growth, LetsNoLoneElderSignAwayWhatOnlyAnExpelledOriginHolds) {
+  for (const bool has_origin_signed : {false, true}) {
+    TestNetwork network{2};
+    network.start_all();
+    network.save(1, 1, "a");
+    ledger::Floor floor{network[1].checkpoint(member_at(1), false).value()};
+    network.kill(1);
+    network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+    ledger::Roster next = *network.roster;
+    while (next.members.size() < 5) next.members.push_back(test_member(next.members.size()));
+    next.former_members.push_back(next.members[1]);
+    next.members.erase(next.members.begin() + 1);
+    ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+    for (std::size_t joiner = 2; joiner < 5; ++joiner) {
+      network.add_node();
+      network.start(joiner);
+    }
+    ASSERT_TRUE(network.run_until_serving(2));
+
+    const ledger::Digest digest = floor.checkpoint.digest(network.roster->network);
+    floor.signatures[member_at(0)] = test_key(0).sign(digest);
+    floor.signatures[member_at(1)] = test_key(has_origin_signed ? 1 : 0).sign(digest);
+    offer_floor(network, 2, floor);
+    network.tell(0, 2, {});
+    network.run(2s);
+    network.node(0).liar->send_message(member_at(2),
+                                       encode(custody::ChainReply{.query = {member_at(1)}, .floor = 1}));
+    network.run(30s);
+    EXPECT_EQ(network.status(2).streams.at(1).floor.next_sequence, has_origin_signed ? 2 : 1);
+  }
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

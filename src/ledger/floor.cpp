@@ -18,6 +18,12 @@ void Floor::drop_invalid(const Roster& roster) {
   }
 }
 
+bool Floor::is_signed_by_origin(const Roster& roster) const {
+  const auto found = signatures.find(checkpoint.origin);
+  return found != signatures.end() &&
+         verify(roster.keys_of(checkpoint.origin), checkpoint.digest(roster.network), found->second);
+}
+
 Bytes encode(const Floor& floor) {
   Bytes bytes;
   Writer writer{bytes};

@@ -16,6 +16,8 @@ struct Floor {
   void drop_invalid(const Roster& roster);
   // Provided that its signatures are valid.
   bool counts(const Roster& roster) const { return signatures.size() >= roster.weak_quorum(); }
+  // Even if that has been removed since.
+  [[nodiscard]] bool is_signed_by_origin(const Roster& roster) const;
   bool operator==(const Floor&) const = default;
 };
 

@@ -23,21 +23,23 @@ void FloorFetcher::on_fetched(MemberId holder, MemberId origin, ByteView documen
 void FloorFetcher::check(MemberId holder, ledger::Floor floor) {
   context_.run(
       Executor::kBulk,
-      [roster = context_.roster, floor = std::move(floor)]() mutable -> std::optional<ledger::Floor> {
+      [roster = context_.roster, floor = std::move(floor)]() mutable -> std::optional<Checked> {
         // So that not even a weak quorum can invent a block.
         const ledger::Seal& seal = floor.checkpoint.seal;
         if (!seal.signed_by(roster->network,
                             roster->find_present_or_former(seal.origin)->keys_at(seal.height)))
           return std::nullopt;
+        const bool binds_origin = roster->find(seal.origin) != nullptr || floor.is_signed_by_origin(*roster);
         floor.drop_invalid(*roster);
-        return std::move(floor);
+        return Checked{std::move(floor), binds_origin};
       },
-      [this, roster = context_.roster, holder](std::optional<ledger::Floor> checked, Instant now) {
+      [this, roster = context_.roster, holder](std::optional<Checked> checked, Instant now) {
         if (checked && roster == context_.roster) on_checked(holder, *std::move(checked), now);
       });
 }
 
-void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now) {
+void FloorFetcher::on_checked(MemberId holder, Checked checked, Instant now) {
+  auto& [floor, binds_origin] = checked;
   const MemberId origin = floor.checkpoint.origin;
   if (floor.checkpoint.tip.height < floors_.height(origin)) return;
   const ledger::Digest digest = floor.checkpoint.digest(context_.network);
@@ -52,7 +54,7 @@ void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now)
       floor.signatures.emplace(voter, countersignature.signature);
   }
   if (!floor.counts(*context_.roster)) {
-    elders_word_.on_shown(floor);
+    if (binds_origin) elders_word_.on_shown(floor);
     unproven.is_shown = true;
     if (floor.checkpoint.tip.height > unproven.shown.height) unproven.shown = floor.checkpoint.tip;
     unproven.is_held |= holder == context_.self;

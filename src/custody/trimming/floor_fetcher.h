@@ -35,6 +35,10 @@ class FloorFetcher {
   }
 
  private:
+  struct Checked {
+    ledger::Floor floor;
+    bool binds_origin = false;  // that has signed it, or is a member and can still object
+  };
   struct Countersignature {
     ledger::Digest of{};
     ledger::Signature signature{};
@@ -48,7 +52,7 @@ class FloorFetcher {
   };
 
   void check(MemberId holder, ledger::Floor floor);
-  void on_checked(MemberId holder, ledger::Floor floor, Instant now);
+  void on_checked(MemberId holder, Checked checked, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
