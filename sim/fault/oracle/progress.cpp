@@ -90,6 +90,16 @@ const Entry* end_of(World& world, MemberId origin) {
   return end ? world.chronicle.find_block(end->tip) : world.chronicle.stream(origin).end();
 }
 
+// A node that recovers may have lost a consumer, so it erases nothing yet. Its reader has had all that is
+// left.
+bool spares_closed_stream(World& world, const custody::Status& status, MemberId origin,
+                          const ledger::Position& reader) {
+  const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
+  const custody::StreamStatus told = stream_in(status, origin);
+  return status.state == custody::State::kRecovering && end && end->trimmed && !told.retained.empty() &&
+         reader.next >= told.tip.next_sequence && reader.next < end->tip.next_sequence;
+}
+
 std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId origin, ledger::Sequence end) {
   for (const Subscriber& subscriber : world.subscribers) {
     if (!statuses.contains(subscriber.home())) continue;
@@ -97,6 +107,9 @@ std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId or
     const bool named = subscriber.kind() == Subscriber::Kind::kNamed;
     if (named && statuses.at(subscriber.home()).state != custody::State::kServing) continue;
     const ledger::Position position = subscriber.position(origin);
+    if (world.trace.limit(spares_closed_stream(world, statuses.at(subscriber.home()), origin, position),
+                          "a recovery put off the erasing of a closed stream"))
+      continue;
     // A ledger that has read a history which was then lost waits until the new one is as long.
     if (position.next > end ||
         (position.next == end && !is_astray(position, world.chronicle.stream(origin).end())))
