@@ -25,12 +25,28 @@ Three things follow from the promise.
 
 The `custody` record now keeps a few kilobytes of room, or a member whose disk is full could not have countersigned.
 
+## Found afterwards
+
+**Found by** a second reader of the fix. The first two showed on real nodes; the others were found by reading, and shown in tests.
+
+| what happened | cause | fix | test |
+| --- | --- | --- | --- |
+| **Every member erased a batch that it had delivered, took another in its place, and halted nothing.** | A hostile origin signed a cutoff with its present key, and withdrew it with an older one. When that key was retired, the members forgot the withdrawal, and it showed the cutoff again. | What an origin signs of its cutoffs covers its retired keys, so all of it lapses together. | `FalseCutoff.DoesNotComeBackWhenTheKeyThatWithdrewItIsRetired` |
+| **Among honest members, a restored peer halted a stream alone, for good.** | Another member had retired a key, so the certificate could not be checked, although all others knew it. | A weak quorum's word makes a cutoff final too. | `LostBlock.IsVoidThoughAKeyThatCountersignedIsRetired` |
+| A thief's forgery kept an origin from ever recovering, also after the key was retired. | The origin had withdrawn a cutoff of the highest incarnation under its present key, and had to outbid that. | As the first. | `Cutoffs.ThatAThiefHasSignedHoldUpNoRecoveryOnceItsKeyIsRetired` |
+| Members erased the end that the governors had named for an expelled origin. | No promise binds the governors, so the members took it. Then an accomplice showed the certificate. | A copy that reaches the named end stays. One that has not reached it yet is still cut, and its readers are told. | `FalseCutoff.TakesNoBlockBackThatTheGovernorsHaveNamed` |
+| A crash could make a delivered block void again. | The block was taken before its withdrawal was stored. | It waits for that. | `FalseCutoff.BindsUntilItsWithdrawalIsStored` |
+| Certificates lay outside the memory limit: 66 kB a recovery among a thousand, held twice. | Nothing bounded their sum. | A node keeps its own, and 2 MB of others'. For the rest it gives its word. | `Cutoffs.AreFinalAtAMemberThatHasNoRoomForTheirCertificates` |
+
+The first costs something: a lost block is no longer void once *any* key of its origin has been retired since. Ranking each statement by its key would avoid that, for a field in each and a second order to reason about.
+
 ## What cannot be mended
 
 - *After a waiver nothing is void.* Take a waived member that shows the lost block. In one run it is honest, has held the block all along, and its ledger has read it: all must be told.
   In the other it is hostile, or has the block from a hostile member. It says the same in both. Removing it instead of waiving it leaves a recovery that every member can countersign.
 - *A member that is new or has lost its disk has promised nothing,* and can be given a void block while it knows of no cutoff. To the others that looks like a backup, so it is the one that must yield, loudly.
-- *Certificates lapse,* for those who have not checked them yet, when a signer's key is retired or too few signers are still voters. Otherwise a thief could make one. The fork is then reported, as before.
+- *Certificates lapse,* for those who have not checked them yet, when a signer's key is retired or too few signers are still voters. Otherwise a thief could make one. If under a weak quorum
+  remember it too, the fork is reported, as before.
 
 A certificate also lapses, for everybody, if its roster turns out void: a member that was left out may hold the block. At first it stayed final for those who had checked it, so they went on
 while that member halted, or gave up batches that its ledger had read. The fault simulator found that (seeds 29001361, 29016160 and 29016873);

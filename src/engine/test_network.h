@@ -188,7 +188,7 @@ class TestNetwork {
       const auto* news = std::get_if<custody::CutoffNews>(&message);
       if (news == nullptr || news->proposed == 0) continue;
       const custody::Cutoff& cutoff = news->cutoffs.is_final.rbegin()->first;
-      const ledger::Digest digest = cutoff.digest_to_countersign(roster->network, origin);
+      const ledger::Digest digest = cutoff.digest_to_countersign(*roster, origin);
       node(liar).liar->send_message(
           origin, encode(custody::Message{custody::Countersignature{test_key(liar).sign(digest)}}));
     }

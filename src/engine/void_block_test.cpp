@@ -28,6 +28,29 @@ void expect_no_fork(TestNetwork& network, const Members& members) {
     EXPECT_THAT(network.node(index).log, Not(HasSubstr("two histories"))) << index;
 }
 
+// Gives the roster to m1, which passes it on.
+void enact(TestNetwork& network, const std::function<void(ledger::Roster&)>& edit) {
+  ledger::Roster next = *network.roster;
+  edit(next);
+  ASSERT_TRUE(network[1].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.run(3s);
+}
+
+void rotate_key(TestNetwork& network, std::size_t member) {
+  network.node(member).keys.push_back(test_key(member, kNextKey));
+  if (network.node(member).engine) network[member].add_key(test_key(member, kNextKey), network.now);
+  enact(network, [&](ledger::Roster& roster) {
+    roster.members[member].keys = {test_key(member, kNextKey).public_key(), test_key(member).public_key()};
+  });
+}
+
+void retire_first_key(TestNetwork& network, std::size_t member, const ledger::Tip& last = {}) {
+  enact(network, [&](ledger::Roster& roster) {
+    roster.members[member].keys.pop_back();
+    roster.members[member].retired_keys = {{test_key(member).public_key(), last}};
+  });
+}
+
 // Only m0 and m1 have had the batch "a", and both have lost their disks. There are backups of both.
 class LostBlock : public testing::Test {
  protected:
@@ -92,6 +115,16 @@ TEST_F(LostBlock, IsVoidInItsOriginsNextRecovery) {
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 3, "c");
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"b", "c"}));
+  expect_no_fork(network, {0, 1, 2});
+}
+
+// Nobody can check the certificate any more, but the others have.
+TEST_F(LostBlock, IsVoidThoughAKeyThatCountersignedIsRetired) {
+  replace_it();
+  rotate_key(network, 2);
+  retire_first_key(network, 2);
+  restore(1);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
   expect_no_fork(network, {0, 1, 2});
 }
 
@@ -186,6 +219,52 @@ TEST(Cutoffs, OfManyRecoveriesMakeRoomForTheNext) {
   }
 }
 
+TEST(Cutoffs, AreFinalAtAMemberThatHasNoRoomForTheirCertificates) {
+  TestNetwork network{3};
+  network.settings.custody.certificate_bytes = 0;
+  network.start_all();
+  network.wipe(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.run(2s);
+  multicast::Multicast& asker = network.turn_liar(2);
+  network.run(2s);
+  std::set<std::size_t> say_final, show_certificate;
+  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
+    for (const custody::Message& message : messages_in(datagram)) {
+      const auto* news = std::get_if<CutoffNews>(&message);
+      if (news && news->cutoffs.void_after(0, 1)) say_final.insert(from);
+      if (std::holds_alternative<custody::Fragment>(message)) show_certificate.insert(from);
+    }
+    return true;
+  };
+  const custody::Message request = custody::FragmentRequest{{custody::Subject::Kind::kCertificates, kOrigin}};
+  for (const std::size_t index : {0, 1}) asker.send_message(member_at(index), encode(request));
+  network.run(5s);
+  EXPECT_THAT(say_final, ElementsAre(0, 1));
+  EXPECT_THAT(show_certificate, ElementsAre(0));
+}
+
+// m3 has stolen m0's first key. m0 withdraws its forgery under the present one, and no start could outbid
+// that.
+TEST(Cutoffs, ThatAThiefHasSignedHoldUpNoRecoveryOnceItsKeyIsRetired) {
+  TestNetwork network{4};
+  network.start_all();
+  rotate_key(network, 0);
+  Cutoff forged{UINT64_MAX, 0, network.roster->version};
+  forged.signature = test_key(0).sign(forged.digest(*network.roster, kOrigin));
+  multicast::Multicast& thief = network.turn_liar(3);
+  network.run(2s);
+  thief.send_message(kOrigin,
+                     encode(custody::Message{CutoffNews{.cutoffs = {.is_final = {{forged, false}}}}}));
+  network.run(2s);
+  retire_first_key(network, 0);
+  network.kill(3);
+  network.wipe(0);
+  for (const std::size_t index : {0, 3}) network.start(index);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 // m3 answers, but does not countersign.
 TEST(Cutoffs, AreAwaitedUntilWhoeverWithholdsTheirSignatureIsWaived) {
   TestNetwork network{4};
@@ -257,22 +336,25 @@ class FalseCutoff : public testing::Test {
     network.start_all();
     network.turn_liar(0);
     network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
-    network.node(0).on_liar_polled = [this](const multicast::Actions& actions) {
-      for (const auto& [peer, text] : actions.messages) hear(peer, custody::parse_message(text).value());
-    };
+    network.node(0).on_liar_polled = [this](const multicast::Actions& actions) { listen(0, actions); };
     for (const std::size_t index : {1, 2, 3})
       network.tell(0, index, {.claim = custody::Claim{kOld, 0, true}});
     network.run(1s);
-    certificate.cutoff = {kNew, 0, network.roster->version};
-    certificate.cutoff.signature =
-        test_key(0).sign(certificate.cutoff.digest(network.roster->network, kOrigin));
+    sign_cutoff(test_key(0));
   }
-  void hear(MemberId peer, const custody::Message& message) {
+  void sign_cutoff(const ledger::SigningKey& key) {
+    certificate.cutoff = {kNew, 0, network.roster->version};
+    certificate.cutoff.signature = key.sign(certificate.cutoff.digest(*network.roster, kOrigin));
+  }
+  void listen(std::size_t liar, const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) hear(liar, peer, custody::parse_message(text).value());
+  }
+  void hear(std::size_t liar, MemberId peer, const custody::Message& message) {
     if (const auto* it = std::get_if<custody::Countersignature>(&message))
       certificate.countersignatures[peer] = it->signature;
     if (const auto* request = std::get_if<custody::FragmentRequest>(&message)) {
       const Bytes document = encode_struct(std::vector{certificate});
-      network.node(0).liar->send_message(
+      network.node(liar).liar->send_message(
           peer,
           encode(custody::Message{custody::Fragment{request->subject, 1, document.size(), 0, document}}));
     }
@@ -284,7 +366,15 @@ class FalseCutoff : public testing::Test {
   }
   void canvass() {
     say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, false}}}, .proposed = kNew});
+    show_certificate();
+  }
+  void show_certificate() {
     say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, true}}}});
+  }
+  void withdraw(const Members& members) {
+    custody::Withdrawal withdrawal{kNew};
+    withdrawal.signature = test_key(0).sign(withdrawal.digest(*network.roster, kOrigin));
+    say(members, CutoffNews{.cutoffs = {withdrawal}});
   }
   ledger::HashedBlock block(ledger::Incarnation incarnation) const {
     return ledger::seal_block({network.roster->network, kOrigin, incarnation}, {}, {}, test_key(0),
@@ -330,11 +420,69 @@ TEST_F(FalseCutoff, BindsWhoeverHasCountersignedIt) {
 
 TEST_F(FalseCutoff, ThatIsWithdrawnFromOneMemberIsWithdrawnFromAll) {
   canvass();
-  custody::Withdrawal withdrawal{kNew};
-  withdrawal.signature = test_key(0).sign(withdrawal.digest(network.roster->network, kOrigin));
-  say({1}, CutoffNews{.cutoffs = {withdrawal}});
+  withdraw({1});
   give(1, kOld);
   expect_all_to_halt();
+}
+
+TEST_F(FalseCutoff, DoesNotComeBackWhenTheKeyThatWithdrewItIsRetired) {
+  rotate_key(network, 0);
+  sign_cutoff(test_key(0, kNextKey));
+  canvass();
+  ASSERT_EQ(certificate.countersignatures.size(), 3);
+  withdraw({1, 2, 3});
+  give(1, kOld);
+  const ledger::Tip end = network.status(1).streams[0].tip;
+  ASSERT_EQ(end.height, 1);
+  retire_first_key(network, 0, end);
+  show_certificate();
+  network.run(10s);
+  EXPECT_EQ(network.status(1).streams[0].tip, end);
+}
+
+// m0 keeps the certificate back, and is expelled. Then its friend m3 shows it.
+TEST_F(FalseCutoff, TakesNoBlockBackThatTheGovernorsHaveNamed) {
+  say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, false}}}, .proposed = kNew});
+  ASSERT_EQ(certificate.countersignatures.size(), 3);
+  const ledger::HashedBlock named = block(kOld);
+  const ledger::Tip end = named.tip_after({});
+  network.node(0).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message part =
+          custody::TailPart{{0, end.offset}, {named.bytes.view().begin(), named.bytes.view().end()}};
+      if (std::holds_alternative<custody::TailQuery>(custody::parse_message(text).value()))
+        network.node(0).liar->send_message(peer, encode(part));
+    }
+  };
+  enact(network, [&](ledger::Roster& roster) {
+    roster.former_members = {roster.members.front()};
+    roster.members.erase(roster.members.begin());
+    roster.former_members[0].end = {end};
+  });
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip == end; }));
+
+  multicast::Multicast& accomplice = network.turn_liar(3);
+  network.node(3).on_liar_polled = [this](const multicast::Actions& actions) { listen(3, actions); };
+  network.run(2s);
+  accomplice.send_message(
+      member_at(1),
+      encode(custody::Message{CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, true}}}}}));
+  network.run(10s);
+  EXPECT_THAT(network.node(1).log, Not(HasSubstr("gives them up")));
+}
+
+// After a crash the block would be there, and the withdrawal gone.
+TEST_F(FalseCutoff, BindsUntilItsWithdrawalIsStored) {
+  canvass();
+  TestNetwork::Node& node = network.node(1);
+  node.slow_executor = custody::Executor::kSync;
+  withdraw({1});
+  give(1, kOld);
+  EXPECT_EQ(network.status(1).streams[0].tip.height, 0);
+  node.slow_executor.reset();
+  std::ranges::move(std::exchange(node.hanging, {}), std::back_inserter(node.completions));
+  give(1, kOld);
+  EXPECT_EQ(network.status(1).streams[0].tip.height, 1);
 }
 
 }  // namespace

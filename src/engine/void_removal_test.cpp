@@ -48,30 +48,41 @@ class VoidRemoval : public testing::Test {
     EXPECT_EQ(network[2].delivery().fetch(member_at(1), 2).status(), absl::OkStatus());
     EXPECT_EQ(network.read(2, 1).status(), absl::OkStatus());
   }
+  // m0 recovers without m1, which alone has its batch. That is no better than a waiver, so nothing is void.
+  void expect_a_recovery_to_hide_no_fork() {
+    network.isolate({2});
+    network.save(0, 1, "old");
+    ASSERT_TRUE(network.run_until_read({1}, 0, {"old"}));
+    network.wipe(0);
+    network.isolate({1});
+    remove(/*closes=*/false);
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+    network.save(0, 1, "new");
+    ASSERT_TRUE(network.run_until_read({2}, 0, {"new"}));
+    network.run(3s);
+
+    replace_at(1);
+    network.heal();
+    ASSERT_TRUE(all_follow_the_replacement());
+    for (const std::size_t member : {0, 1, 2})
+      EXPECT_TRUE(network.run_until([&] { return network.status(member).streams.at(0).forked; })) << member;
+  }
 
   TestNetwork network{3};
   ledger::Roster replacement = ledger::child_of(network.roster);
 };
 
-// m0 recovers without m1, which alone has its batch. That is no better than a waiver, so nothing is void.
 TEST_F(VoidRemoval, LetsNoRecoveryHideTheForkWithWhatTheRemovedMemberHolds) {
-  network.isolate({2});
-  network.save(0, 1, "old");
-  ASSERT_TRUE(network.run_until_read({1}, 0, {"old"}));
-  network.wipe(0);
-  network.isolate({1});
-  remove(/*closes=*/false);
-  network.start(0);
-  ASSERT_TRUE(network.run_until_serving(0));
-  network.save(0, 1, "new");
-  ASSERT_TRUE(network.run_until_read({2}, 0, {"new"}));
-  network.run(3s);
+  expect_a_recovery_to_hide_no_fork();
+}
 
-  replace_at(1);
-  network.heal();
-  ASSERT_TRUE(all_follow_the_replacement());
-  for (const std::size_t member : {0, 1, 2})
-    EXPECT_TRUE(network.run_until([&] { return network.status(member).streams.at(0).forked; })) << member;
+TEST_F(VoidRemoval, LetsNoRecoveryHideAForkFromAMemberThatKeptNoCertificate) {
+  network.settings.custody.certificate_bytes = 0;
+  network.kill(2);
+  network.start(2);
+  ASSERT_TRUE(network.run_until_serving(2));
+  expect_a_recovery_to_hide_no_fork();
 }
 
 // A removed node has no key that counts. What its peers keep of it must stay what it has signed.

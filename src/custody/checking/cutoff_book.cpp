@@ -36,6 +36,7 @@ void CutoffBook::on_news(MemberId peer, const CutoffNews& news, Instant now) {
   if (!context_.roster->find_present_or_former(origin) || news.cutoffs.is_final.size() > Cutoffs::kCountMax)
     return;
   merge(origin, news.cutoffs, now);
+  if (context_.is_voter(peer)) hear(peer, origin, news.cutoffs, now);
   if (news.wants_reply) outbox_.send(peer, CutoffNews{origin, of(origin)});
   if (peer == origin && news.proposed != 0) {
     owed_[origin] = news.proposed;
@@ -83,7 +84,7 @@ void CutoffBook::withdraw(ledger::Incarnation through, Instant now) {
   const ledger::SigningKey* key = context_.signing_key();
   if (key == nullptr || through <= of(context_.self).withdrawal.through) return;
   Withdrawal withdrawal{through};
-  withdrawal.signature = key->sign(withdrawal.digest(context_.network, context_.self));
+  withdrawal.signature = key->sign(withdrawal.digest(*context_.roster, context_.self));
   apply(context_.self, withdrawal, now);
   tell_everybody();
 }
@@ -104,12 +105,23 @@ void CutoffBook::countersign(MemberId origin, ledger::Incarnation incarnation) {
   if (found == of(origin).is_final.end() || key == nullptr) return;
   const Cutoff& cutoff = found->first;
   if (replicator_.taken(origin).height <= cutoff.height && context_.roster->version <= cutoff.roster_version)
-    outbox_.send(origin, Countersignature{key->sign(cutoff.digest_to_countersign(context_.network, origin))});
+    outbox_.send(origin, Countersignature{key->sign(cutoff.digest_to_countersign(*context_.roster, origin))});
 }
 
 bool CutoffBook::is_provisional(MemberId origin, const Cutoff& cutoff) const {
   const auto found = of(origin).is_final.find(cutoff);
   return found != of(origin).is_final.end() && !found->second;
+}
+
+void CutoffBook::hear(MemberId voter, MemberId origin, const Cutoffs& theirs, Instant now) {
+  std::map<Cutoff, std::set<MemberId>>& final_for = final_for_[origin];
+  std::erase_if(final_for, [&](const auto& entry) { return !is_provisional(origin, entry.first); });
+  for (const auto& [cutoff, final] : theirs.is_final) {
+    if (!final || !is_provisional(origin, cutoff) || !cutoff.has_unbroken_chain(*context_.roster)) continue;
+    final_for[cutoff].insert(voter);
+    if (final_for[cutoff].size() >= context_.roster->weak_quorum())
+      memory_.change(now)[origin].is_final[cutoff] = true;
+  }
 }
 
 ByteView CutoffBook::certificates(MemberId origin) const { return certificates_.of(origin); }
@@ -140,7 +152,7 @@ void CutoffBook::publish(Certificate certificate, Instant now) {
   tell_everybody();
 }
 
-// If the write fails, this node cannot show the certificate after its next start. Others can.
+// If there is no room for it, or the write fails, this node can only give its word. Others can show it.
 void CutoffBook::keep(MemberId origin, Certificate certificate, Instant now) {
   if (!is_provisional(origin, certificate.cutoff)) return;
   Certificates all = parse_struct<Certificates>(certificates(origin)).value_or(Certificates{});
@@ -149,7 +161,11 @@ void CutoffBook::keep(MemberId origin, Certificate certificate, Instant now) {
   });
   memory_.change(now)[origin].is_final[certificate.cutoff] = true;
   all.push_back(std::move(certificate));
-  certificates_[origin] = encode_struct(all);
+  Bytes encoded = encode_struct(all);
+  std::size_t total = encoded.size();
+  for (const auto& [other, kept] : certificates_) total += other == origin ? 0 : kept.size();
+  if (origin != context_.self && total > context_.settings.certificate_bytes) return;
+  certificates_[origin] = std::move(encoded);
   context_.run(
       Executor::kSync,
       [&archive = context_.archive, origin, record = certificates_[origin]] {
@@ -163,6 +179,7 @@ void CutoffBook::tell_everybody() {
 }
 
 void CutoffBook::follow_roster(Instant now) {
+  final_for_ = {};
   forget_retired(now);
   reopen_partial(now);
 }
@@ -170,15 +187,17 @@ void CutoffBook::follow_roster(Instant now) {
 // A roster may have turned out void. A member that it left out was not asked, and may hold those blocks.
 void CutoffBook::reopen_partial(Instant now) {
   for (const auto& [origin, known] : std::map{memory_.latest()}) {
-    for (const Certificate& it : parse_struct<Certificates>(certificates(origin)).value_or(Certificates{})) {
-      const auto found = known.is_final.find(it.cutoff);
-      if (found != known.is_final.end() && found->second && !it.is_whole(*context_.roster, origin))
-        memory_.change(now)[origin].is_final[it.cutoff] = false;
+    const Certificates kept = parse_struct<Certificates>(certificates(origin)).value_or(Certificates{});
+    for (const auto& [cutoff, final] : known.is_final) {
+      const auto found = std::ranges::find(kept, cutoff, &Certificate::cutoff);
+      const bool stands = found != kept.end() ? found->is_whole(*context_.roster, origin)
+                                              : cutoff.has_unbroken_chain(*context_.roster);
+      if (final && !stands) memory_.change(now)[origin].is_final[cutoff] = false;
     }
   }
 }
 
-// A key that is retired may have been a thief's.
+// A key that is retired may have been a thief's. All that its owner has said lapses with it.
 void CutoffBook::forget_retired(Instant now) {
   for (const auto& [origin, known] : std::map{memory_.latest()}) {
     const ledger::Member* member = context_.roster->find_present_or_former(origin);

@@ -1,7 +1,8 @@
 // Keeps every origin's cutoffs, countersigns them, and passes them on. talking/cutoff.h says what they are.
 //
-// A cutoff binds a node from when it sees the origin's signature. It counts as final only on the certificate,
-// which is fetched from whoever says that it has one.
+// A cutoff binds a node from when it sees the origin's signature. It counts as final on the certificate,
+// which is fetched from whoever says that it has one. A certificate lapses with any signer's key, so the word
+// of a weak quorum will also do: one of those has seen it in time.
 #pragma once
 
 #include "custody/delivering/replicator.h"
@@ -43,13 +44,14 @@ class CutoffBook {
  private:
   template <typename Statement>
   bool is_signed(MemberId origin, const Statement& statement) const {
-    return ledger::verify(context_.roster->keys_of(origin), statement.digest(context_.network, origin),
+    return ledger::verify(context_.roster->keys_of(origin), statement.digest(*context_.roster, origin),
                           statement.signature);
   }
   void merge(MemberId origin, const Cutoffs& theirs, Instant now);
   void add(MemberId origin, const Cutoff& cutoff, Instant now);
   void apply(MemberId origin, const Withdrawal& withdrawal, Instant now);
   bool is_provisional(MemberId origin, const Cutoff& cutoff) const;
+  void hear(MemberId voter, MemberId origin, const Cutoffs& theirs, Instant now);
   void keep(MemberId origin, Certificate certificate, Instant now);
   void countersign(MemberId origin, ledger::Incarnation incarnation);
   void tell_everybody();
@@ -66,6 +68,7 @@ class CutoffBook {
   MemberMap<Bytes> certificates_;                    // encoded, by origin
   std::map<MemberId, ledger::Incarnation> owed_;     // countersignatures that wait for the disk, by origin
   std::set<std::pair<MemberId, MemberId>> fetched_;  // origin and holder, lately: a check is dear
+  MemberMap<std::map<Cutoff, std::set<MemberId>>> final_for_;  // voters, by origin and provisional cutoff
   Instant gossip_at_ = kLongAgo, fetch_again_at_ = kLongAgo;
 };
 

@@ -86,6 +86,9 @@ void VoidBlocks::examine_replica(MemberId origin) {
 void VoidBlocks::give_up(MemberId origin, const ledger::Tip& after, Instant now) {
   const ledger::Tip end = context_.archive.extent(origin).end;
   if (after.offset >= end.offset) return;
+  // No promise kept this node from taking what the governors have named, so the certificate proves nothing.
+  if (const ledger::StreamEnd* closed = context_.end_of(origin); closed && closed->tip == end)
+    return streams_[origin].suspect.reset();
   outbox_.alarm("void",
                 fmt::format("this node holds batches {} to {} of {} that a recovery of that member has "
                             "gone on without, by the word of every member: it gives them up, and a "

@@ -56,11 +56,15 @@ void Replicator::supply(std::vector<streams::Extract> candidates, Instant now) {
 }
 
 // A cutoff that is not final is a promise to the origin. It binds neither the origin nor the governors.
+// A withdrawal must be stored first, or a crash would leave the block there, and void.
 bool Replicator::is_cut_off(const ledger::BlockHeader& block) const {
-  const Cutoffs& cutoffs = keeper_.latest().cutoffs_of(block.origin);
-  return block.origin == context_.self || context_.end_of(block.origin) != nullptr
-             ? cutoffs.void_after(block.incarnation, block.height).has_value()
-             : cutoffs.exclude(block.incarnation, block.height);
+  const auto is_cut_off_in = [&](const Memory& memory) {
+    const Cutoffs& cutoffs = memory.cutoffs_of(block.origin);
+    return block.origin == context_.self || context_.end_of(block.origin) != nullptr
+               ? cutoffs.void_after(block.incarnation, block.height).has_value()
+               : cutoffs.exclude(block.incarnation, block.height);
+  };
+  return is_cut_off_in(keeper_.latest()) || is_cut_off_in(keeper_.stored());
 }
 
 // One that its origin has signed, and that goes back to an older roster, is plainly flawed whatever the

@@ -14,7 +14,7 @@ bool Canvass::advance(ledger::Incarnation incarnation, std::uint64_t height, Ins
   Cutoff& cutoff = certificate_.cutoff;
   if (cutoff.incarnation != incarnation) {
     certificate_ = {{incarnation, height, context_.roster->version}};
-    cutoff.signature = key->sign(cutoff.digest(context_.network, context_.self));
+    cutoff.signature = key->sign(cutoff.digest(*context_.roster, context_.self));
     book_.propose(cutoff, now);
     ask_at_ = now;
   }
@@ -30,7 +30,7 @@ bool Canvass::advance(ledger::Incarnation incarnation, std::uint64_t height, Ins
 }
 
 void Canvass::on_countersignature(MemberId peer, const Countersignature& countersignature) {
-  const ledger::Digest digest = certificate_.cutoff.digest_to_countersign(context_.network, context_.self);
+  const ledger::Digest digest = certificate_.cutoff.digest_to_countersign(*context_.roster, context_.self);
   if (!certificate_.countersignatures.contains(peer) &&
       ledger::verify(context_.roster->keys_of(peer), digest, countersignature.signature))
     certificate_.countersignatures[peer] = countersignature.signature;

@@ -1,28 +1,37 @@
 #include "custody/talking/cutoff.h"
 
 namespace tallyrun::custody {
+namespace {
 
-ledger::Digest Cutoff::digest(const ledger::NetworkId& network, MemberId origin) const {
-  return ledger::Hasher{"tallyrun cutoff v1", network}
-      .fixed(static_cast<std::uint32_t>(origin))
+// A withdrawal under one key may take back a cutoff under another. So all that an origin has said lapses
+// together, when any of its keys is retired.
+ledger::Hasher begin_statement(std::string_view kind, const ledger::Roster& roster, MemberId origin) {
+  ledger::Hasher hasher{kind, roster.network};
+  hasher.fixed(static_cast<std::uint32_t>(origin));
+  for (const ledger::RetiredKey& retired : roster.find_present_or_former(origin)->retired_keys)
+    hasher.bytes(retired.key);
+  return hasher;
+}
+
+}  // namespace
+
+ledger::Digest Cutoff::digest(const ledger::Roster& roster, MemberId origin) const {
+  return begin_statement("tallyrun cutoff v1", roster, origin)
       .fixed(incarnation)
       .fixed(height)
       .fixed(roster_version)
       .finish();
 }
 
-ledger::Digest Cutoff::digest_to_countersign(const ledger::NetworkId& network, MemberId origin) const {
-  return ledger::Hasher{"tallyrun countersignature v1", network}
-      .bytes(digest(network, origin))
+ledger::Digest Cutoff::digest_to_countersign(const ledger::Roster& roster, MemberId origin) const {
+  return ledger::Hasher{"tallyrun countersignature v1", roster.network}
+      .bytes(digest(roster, origin))
       .bytes(signature)
       .finish();
 }
 
-ledger::Digest Withdrawal::digest(const ledger::NetworkId& network, MemberId origin) const {
-  return ledger::Hasher{"tallyrun withdrawal v1", network}
-      .fixed(static_cast<std::uint32_t>(origin))
-      .fixed(through)
-      .finish();
+ledger::Digest Withdrawal::digest(const ledger::Roster& roster, MemberId origin) const {
+  return begin_statement("tallyrun withdrawal v1", roster, origin).fixed(through).finish();
 }
 
 bool Cutoffs::exclude(ledger::Incarnation author, std::uint64_t height) const {
@@ -49,6 +58,13 @@ std::optional<std::vector<MemberId>> Cutoff::parties(const ledger::Roster& roste
   return members;
 }
 
+bool Cutoff::has_unbroken_chain(const ledger::Roster& roster) const {
+  const ledger::Roster* named = &roster;
+  while (named != nullptr && named->version > roster_version && !named->skips_versions())
+    named = named->parent.roster.get();
+  return named != nullptr && named->version == roster_version;
+}
+
 bool Certificate::is_whole(const ledger::Roster& roster, MemberId origin) const {
   const std::optional<std::vector<MemberId>> members = cutoff.parties(roster);
   return members && std::ranges::all_of(*members, [&](MemberId member) {
@@ -58,7 +74,7 @@ bool Certificate::is_whole(const ledger::Roster& roster, MemberId origin) const 
 
 bool Certificate::is_valid(const ledger::Roster& roster, MemberId origin) const {
   if (!is_whole(roster, origin)) return false;
-  const ledger::Digest digest = cutoff.digest_to_countersign(roster.network, origin);
+  const ledger::Digest digest = cutoff.digest_to_countersign(roster, origin);
   const std::vector<MemberId> voters = roster.voters(), members = cutoff.parties(roster).value();
   std::size_t votes = 0;
   for (const MemberId member : members) {

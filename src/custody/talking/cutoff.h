@@ -22,11 +22,13 @@ struct Cutoff {
   bool excludes(ledger::Incarnation author, std::uint64_t at) const {
     return author < incarnation && at > height;
   }
-  ledger::Digest digest(const ledger::NetworkId& network, MemberId origin) const;
+  ledger::Digest digest(const ledger::Roster& roster, MemberId origin) const;
   // It covers the signature, so that it lapses with the origin's key, as the members' promises do.
-  ledger::Digest digest_to_countersign(const ledger::NetworkId& network, MemberId origin) const;
+  ledger::Digest digest_to_countersign(const ledger::Roster& roster, MemberId origin) const;
   // The members of its roster who are still there. Nothing if that roster is not in this one's chain.
   std::optional<std::vector<MemberId>> parties(const ledger::Roster& roster) const;
+  // Whether its roster and all since have stood. Otherwise only the certificate can tell who was asked.
+  bool has_unbroken_chain(const ledger::Roster& roster) const;
   auto operator<=>(const Cutoff&) const = default;
 };
 
@@ -36,7 +38,7 @@ struct Withdrawal {
   ledger::Incarnation through = 0;
   ledger::Signature signature{};
 
-  ledger::Digest digest(const ledger::NetworkId& network, MemberId origin) const;
+  ledger::Digest digest(const ledger::Roster& roster, MemberId origin) const;
   bool operator==(const Withdrawal&) const = default;
 };
 
