@@ -258,6 +258,29 @@ TEST_F(Consumer, ThatWasInTimeAfterAWipeIsStillInTimeAfterACrash) {
   commit(0, at({{1, 1}}));
 }
 
+TEST_F(Consumer, IsConfirmedAfterAWipeOnlyOnceWhatIsInheritedIsStored) {
+  begin(3);
+  network->passes = [](std::size_t, std::size_t, ByteView datagram) {
+    return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+      return std::holds_alternative<custody::ReleasesReply>(message);
+    });
+  };
+  wipe(0);
+  std::optional<absl::Status> answer;
+  (*network)[0].commit(
+      "ledger", {}, [&](absl::Status status) { answer = std::move(status); }, network->now);
+  network->run(1s);
+  TestNetwork::Node& node = network->node(0);
+  node.slow_executor = custody::Executor::kSync;
+  network->passes = [](auto...) { return true; };
+  network->run(2s);
+  EXPECT_EQ(answer, std::nullopt);
+  node.slow_executor.reset();
+  std::ranges::move(std::exchange(node.hanging, {}), std::back_inserter(node.completions));
+  network->run(1s);
+  EXPECT_EQ(answer, absl::OkStatus());
+}
+
 // The batch is saved after the wipe, so the lost disk cannot have released it.
 TEST_F(Consumer, ThatWasCurrentIsNotLateBecauseItsNodeWasAwayForLong) {
   begin(3);

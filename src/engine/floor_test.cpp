@@ -148,10 +148,12 @@ TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernorsWhileAMemb
     roster.members[0].floor = encode((*network)[1].checkpoint(member_at(0), false).value());
   });
   network->save(0, 2, "b");
-  EXPECT_TRUE(network->run_until_read({6}, 0, {"b"}, {2}));
+  EXPECT_TRUE(network->run_until_read({4, 5, 6}, 0, {"b"}, {2}));
+  // Those who joined after m2 and m3 cannot vouch for them, so their first starts hear everybody.
+  EXPECT_THAT(network->status(2).waiting_for, testing::ElementsAre(member_at(7)));
   network->add_node();
   network->start(7);
-  EXPECT_TRUE(network->run_until_read({2}, 0, {"b"}, {2}));
+  EXPECT_TRUE(network->run_until_read({2, 3, 7}, 0, {"b"}, {2}));
 }
 
 TEST_F(Floor, IsNotTrimmedBeforeANodesOwnNewConsumerHasPassedIt) {

@@ -20,10 +20,10 @@ def expect_a_wait(stage, member, absent, cause):
 def restart_gently_beside_the_dead(stage):
     """A planned restart goes on with half of its peers, and with over half after a new boot. They die before the stop, or during it."""
     peers = len(stage.members) - 1
-    for reboots, count in ((False, peers // 2), (True, (peers - 1) // 2)):
-        member, *absent = stage.pick(1 + count)
+    for reboots, dies_before in ((False, False), (True, False), (True, True)):
+        member, *absent = stage.pick(1 + (peers - reboots) // 2)
         with contextlib.ExitStack() as deaths:
-            if dies_before := stage.random.random() < 0.5:
+            if dies_before:
                 deaths.enter_context(stage.down("kill", *absent))
                 stage.linger(LONGER_THAN_A_LEASE_S, 12)
             with stage.down("stop", member, how=signal.SIGTERM):
