@@ -31,3 +31,5 @@ expelled member's uplink that messages may use. A node holds two stretches at a 
   delay each stretch, by a lease for every 64 kB that they send. Tests: `ClosedAheadBesideTricklers`.
 - **`INCOMPLETE` was said of an end that was only slow to come,** and the log advised giving it up. Silence now counts from when the member was first asked, and not while most
   peers say that they have more, or none is in reach. Tests: `ClosedAhead.AMemberThatMerelyLags…` and `ClosedAhead.ALargeBlockOnASlowPath…`.
+- **`roster close` at an expelled node with an old or empty disk hid batches that all had delivered,** and readers were told that the stream had ended before them. No node can tell that its disk
+  is old. So the command now takes that node's word only to move an end on, and the stream is closed at a member first. Test: `ExpelledMemberWithoutItsDisk`.

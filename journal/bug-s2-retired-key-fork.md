@@ -59,3 +59,8 @@ The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHa
   of them is honest, the copy will grow, and its readers are not told. That costs a question to each voter. Test: `Retirement.GivesAThiefNoWayToDisputeACopyThatMerelyLags`.
 - **A node's own block beyond a retirement was found only when a peer happened to ask for it,** and was forgotten in a restart. A node now looks at each start and each new roster, with one read
   for each retired key. Test: `Retirement.TellsTheReadersOfABlockBeyondItThoughNoPeerAsks…`.
+- **A retirement that came too early lost a saved batch, among honest members.** An origin saved it under its old key and went down, and the key was retired at another node. Nobody took the block,
+  so the origin stopped saving; and `roster retire-keys`, which the log advised, refused its node for not being ready. To move a retirement on, any node that has more will now do.
+  Test: `Retirement.IsMovedOnAtANodeThatIsNotReadyButHasMore`, on real nodes.
+- **The other members' readers were not told** of that stop, nor of one at a block whose key only a void roster had listed. Such a block looks like a relay's garbage. After a lease `dead_ends` asks the origin for its
+  seal, and if no key stands for that, readers get `INVALID` and the log names the remedy. That costs a question in a lease for each stream that is stuck. Test: `Retirement.ThatComesTooEarly…`.

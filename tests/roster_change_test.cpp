@@ -139,7 +139,10 @@ class ExpelledMember : public testing::Test {
     ASSERT_TRUE(network_.publish_roster(0));
     ASSERT_EQ(stream().next_sequence(), 1);
     EXPECT_NE(network_.roster({"close", "node3", "--trim", "--node", api_of(3)}).exit_code, 0);
-    const Ran closed = network_.edit_roster({"close", "node3", "--node", api_of(3)});
+    ASSERT_TRUE(eventually([&] {
+      return network_.roster({"close", "node3", "--node", api_of(0)}).exit_code == 0;
+    }));
+    const Ran closed = network_.edit_roster({"close", "node3", "--amend", "--node", api_of(3)});
     ASSERT_EQ(closed.exit_code, 0) << closed.output;
   }
   std::string api_of(std::size_t member) const { return network_.member(member).config.api_listen; }
@@ -169,6 +172,57 @@ TEST_F(ExpelledMember, ThatIsGoneIsNamedInTheStatusUntilTheGovernorsShortenItsSt
   ASSERT_EQ(network_.enact_proposal().exit_code, 0);
   ASSERT_TRUE(network_.publish_roster(0));
   EXPECT_THAT(tail(), testing::HasSubstr("ended before batch 1"));
+}
+
+TEST(ExpelledMemberWithoutItsDisk, CannotEndItsStreamBeforeWhatWasDelivered) {
+  Network network{4};
+  ASSERT_TRUE(network.start_all());
+  const std::string node0 = network.member(0).config.api_listen, node3 = network.member(3).config.api_listen;
+  const std::string key = node::producer_key_file(network.directory() / "node3");
+  ASSERT_EQ(tallyrun({"submit", "--node", node3, "--key", key, "--wait", "all", "delivered"}).exit_code, 0);
+  network.stop(3, SIGKILL);
+  std::filesystem::remove_all(network.directory() / "node3" / "data");
+  ASSERT_EQ(network.edit_roster({"remove", "node3"}).exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+  network.configure(3, [&](node::Config& config) { config.roster = network.edited_roster(); });
+  network.start(3);
+  ASSERT_TRUE(eventually([&] { return network.api(3).status().ok(); }));
+
+  ASSERT_THAT(network.roster({"close", "node3", "--node", node3}).output,
+              testing::HasSubstr("at a member's node first"));
+  ASSERT_TRUE(eventually([&] { return network.roster({"close", "node3", "--node", node0}).exit_code == 0; }));
+  EXPECT_NE(network.roster({"close", "node3", "--amend", "--node", node3}).exit_code, 0);
+  EXPECT_NE(network.roster({"close", "node3", "--amend", "--shorten", "--node", node3}).exit_code, 0);
+}
+
+// An origin whose key was retired too early is not ready, since nobody stores its stream any more.
+TEST(Retirement, IsMovedOnAtANodeThatIsNotReadyButHasMore) {
+  Network network{3};
+  ASSERT_TRUE(network.start_all());
+  const std::string config = network.member(1).config_file, node1 = network.member(1).config.api_listen;
+  const auto retire_at = [&](std::size_t member) {
+    return network.roster({"retire-keys", "node1", "--node", network.member(member).config.api_listen});
+  };
+  ASSERT_EQ(
+      tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code, 0);
+  ASSERT_EQ(network.enact_proposal().exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+  ASSERT_TRUE(eventually([&] { return retire_at(0).exit_code == 0; }));
+  ASSERT_EQ(network.enact_proposal().exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+  network.stop(2, SIGKILL);
+  const std::string key = node::producer_key_file(network.directory() / "node1");
+  ASSERT_EQ(tallyrun({"submit", "--node", node1, "--key", key, "more"}).exit_code, 0);
+  network.stop(0, SIGKILL);
+  network.stop(1, SIGKILL);
+
+  network.start(2);
+  ASSERT_TRUE(eventually([&] { return network.api(2).status().ok(); }));
+  EXPECT_THAT(retire_at(2).output, testing::HasSubstr("must be ready"));
+  network.stop(2, SIGKILL);
+  network.start(1);
+  ASSERT_TRUE(eventually([&] { return network.api(1).status().ok(); }));
+  EXPECT_THAT(retire_at(1).output, testing::HasSubstr("signs nothing after batch 1"));
 }
 
 TEST(LostRoster, IsNoReasonToDenyAMemberOrAProducer) {

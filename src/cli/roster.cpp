@@ -150,6 +150,14 @@ absl::StatusOr<v1::MemberStatus> ask_about_end(const Roster& roster, const Optio
   if (options.trim)
     return absl::FailedPreconditionError(
         "--trim would erase what is not handed over yet; ask a member's node");
+  // Its disk may be old or empty, so its word can only add to what the members have.
+  const ledger::Member* const listed = roster.find_present_or_former(member_at(own->id()));
+  if (listed == nullptr || !listed->end || options.shorten) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} may have less than the members have delivered; close the stream at a member's node "
+                    "first, and then move the end on from here, with --amend",
+                    own->name()));
+  }
   fmt::print(
       "WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
       "to "
@@ -184,8 +192,22 @@ absl::Status release(Roster& roster, const Options& options) {
   return close_at(**stream, roster, options);
 }
 
+// To move a retirement on, any node will do that has more. If only the origin has, it is not ready, since
+// nobody stores its stream.
+absl::StatusOr<v1::MemberStatus> ask_about_retirement(const Roster& roster, const Options& options) {
+  const absl::StatusOr<v1::NodeStatus> status = ask_node(options);
+  TALLYRUN_TRY(status);
+  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
+  TALLYRUN_TRY(stream);
+  const ledger::Member* const member = roster.find_present_or_former(member_at((*stream)->id()));
+  const bool moves_on = member != nullptr && member->keys.size() == 1 && !member->retired_keys.empty() &&
+                        (*stream)->tip().height() > member->retired_keys.back().last.height;
+  if (moves_on) return **stream;
+  return ask_about_stream(roster, options);
+}
+
 absl::Status retire_keys(Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::MemberStatus> stream = ask_about_stream(roster, options);
+  const absl::StatusOr<v1::MemberStatus> stream = ask_about_retirement(roster, options);
   TALLYRUN_TRY(stream);
   const ledger::Member *const before = member_in_force(roster, *stream), *const after = roster.find(
                                                                              member_at(stream->id()));

@@ -110,6 +110,7 @@ void Coordinator::tick(Instant now) {
   parts_.vouching.tick(now);
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);
+  parts_.dead_ends.tick(now);
   parts_.cutoffs.tick(now);
   parts_.hearings.tick(now);
   lift_void_halts(now);

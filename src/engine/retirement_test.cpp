@@ -280,6 +280,25 @@ TEST_F(Retirement, TellsTheReadersOfABlockBeyondItThoughNoPeerAsksAndAlsoAfterAR
   EXPECT_TRUE(network.run_until([&] { return are_readers_told(0); }));
 }
 
+// m4 is honest, and was cut off when it saved its last batch under the old key.
+TEST_F(Retirement, ThatComesTooEarlyIsToldToTheReadersOfThoseWhoLackTheRest) {
+  network.start_all();
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  network.isolate({4});
+  network.save(4, 2, "b");
+  retire_at(stream_at(1).tip);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  EXPECT_THAT(network.read_all(0).faults,
+              testing::ElementsAre(
+                  testing::Field(&custody::StreamFault::kind, custody::StreamFault::Kind::kInvalid)));
+
+  retire_at(stream_at(4).tip);
+  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
+  EXPECT_THAT(network.read_all(0).faults, testing::IsEmpty());
+}
+
 TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {
   TestNetwork network{2};
   network.start_all();

@@ -49,6 +49,8 @@ class Replicator {
 
   void set_gate(MemberId origin, Gate gate, Instant now);
   void set_open(MemberId origin, bool open, Instant now);
+  // Of the next block. The readers are told, until one is taken.
+  void set_flaw(MemberId origin, ledger::BlockFlaw flaw);
   // Forgets the bytes that were gathered but not taken. Blocks that are held are judged again instead.
   void restart(MemberId origin, Instant now);
   // What the stream waited for has come. A closed one stays as it is: the node's own may be in service by
@@ -131,7 +133,6 @@ class Replicator {
                               Instant now);
   [[nodiscard]] bool hold(MemberId origin, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
-  void set_flaw(MemberId origin, ledger::BlockFlaw flaw);
   void append(MemberId origin, std::vector<ledger::HashedBlock> blocks, std::size_t charge);
   void on_written(MemberId origin, const absl::Status& status, Instant now);
   void interrupt(MemberId origin, Verdict verdict, Instant now);

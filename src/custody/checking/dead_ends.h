@@ -1,0 +1,36 @@
+// Finds the streams that go on with a block for which the roster has no key: that key was retired too early,
+// or only a void roster listed it. From a relay such a block looks like garbage, and is fetched again for
+// ever. So the origin is asked, whose word suffices, since it could as well stall its stream.
+#pragma once
+
+#include <map>
+
+#include "custody/delivering/replicator.h"
+
+namespace tallyrun::custody {
+
+class DeadEnds {
+ public:
+  DeadEnds(const Context& context, Outbox& outbox, Replicator& replicator)
+      : context_{context}, outbox_{outbox}, replicator_{replicator} {}
+
+  void on_chain_reply(MemberId peer, const ChainReply& reply);
+  void tick(Instant now);
+
+ private:
+  struct Stall {
+    std::uint64_t height = 0;  // of the block that does not come
+    Instant since;
+    bool is_asked = false;
+  };
+
+  bool is_stalled(MemberId origin) const { return replicator_.stuck(origin) && !replicator_.flaw(origin); }
+  std::uint64_t next_height(MemberId origin) const { return replicator_.taken(origin).height + 1; }
+
+  const Context& context_;
+  Outbox& outbox_;
+  Replicator& replicator_;
+  std::map<MemberId, Stall> stalls_;
+};
+
+}  // namespace tallyrun::custody
