@@ -33,3 +33,5 @@ expelled member's uplink that messages may use. A node holds two stretches at a 
   peers say that they have more, or none is in reach. Tests: `ClosedAhead.AMemberThatMerelyLags…` and `ClosedAhead.ALargeBlockOnASlowPath…`.
 - **`roster close` at an expelled node with an old or empty disk hid batches that all had delivered,** and readers were told that the stream had ended before them. No node can tell that its disk
   is old. So the command now takes that node's word only to move an end on, and the stream is closed at a member first. Test: `ExpelledMemberWithoutItsDisk`.
+- **A tail of over a megabyte never arrived if it was under a retired key, or its producer was revoked and ratified.** Such blocks pass only if they are known to lead to the named one. A trace finds that out
+  through the multicast, which the expelled member is not in. The way back now leaves the same marks, and is begun again when the roster names other blocks. Tests: `ClosedAheadOfManyStretches`.

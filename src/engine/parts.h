@@ -122,7 +122,7 @@ struct Parts {
                            retries,
                            std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread};
-  custody::Retrieval retrieval{context, outbox, replicator, feed};
+  custody::Retrieval retrieval{context, outbox, lineages, replicator, feed};
 
  private:
   void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);

@@ -65,6 +65,57 @@ TEST_F(ClosedAhead, ManyStretchesAndAHugeBlockComeOverALossyPathToTheOnlyMemberT
   for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).tip, end);
 }
 
+// No voter can vouch for those blocks, and none can supply them to a trace.
+class ClosedAheadOfManyStretches : public ClosedAhead {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.isolate({4});
+    for (std::size_t index = 0; index < saved.size(); ++index) {
+      network.save(4, index + 1, saved[index]);
+      tips.push_back(stream_at(4).tip);
+    }
+  }
+  void change(const std::function<void(ledger::Member&)>& edit) {
+    ledger::Roster next = *network.roster;
+    edit(next.former_members.empty() ? next.members.back() : next.former_members[0]);
+    ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  }
+  [[nodiscard]] bool run_for_minutes_until(const std::function<bool()>& holds) {
+    for (int minutes = 0; minutes < 5 && !network.run_until(holds);) ++minutes;
+    return holds();
+  }
+  void expect_handed_over() {
+    ASSERT_TRUE(run_for_minutes_until([&] { return stream_at(0).tip == tips.back(); }));
+    EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, saved));
+  }
+
+  const Payloads saved{6, std::string(600'000, 'a')};
+  std::vector<ledger::Tip> tips;
+};
+
+TEST_F(ClosedAheadOfManyStretches, ArrivesOnceItsRevokedProducerIsRatified) {
+  change([](ledger::Member& it) { it.producers[0].revoked_in = 2; });
+  network.run(30s);
+  close_at(tips.back());
+  network.heal();
+  ASSERT_TRUE(run_for_minutes_until([&] { return stream_at(0).invalid; }));
+  change([&](ledger::Member& it) { it.producers[0].ratified = tips.back(); });
+  expect_handed_over();
+}
+
+TEST_F(ClosedAheadOfManyStretches, ArrivesUnderARetiredKey) {
+  network.node(4).keys = {test_key(4, kNextKey)};
+  network[4].add_key(test_key(4, kNextKey), network.now);
+  change([&](ledger::Member& it) {
+    it.keys = {test_key(4, kNextKey).public_key()};
+    it.retired_keys = {{test_key(4).public_key(), tips.back()}};
+  });
+  close_at(tips.back());
+  network.heal();
+  expect_handed_over();
+}
+
 TEST_F(ClosedAhead, ArrivesOnceDisksThatWereFullHaveRoomAgain) {
   network.start_all();
   network.isolate({4});

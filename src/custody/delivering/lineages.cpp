@@ -55,11 +55,18 @@ Lineages::Lineage& Lineages::lineage_of(MemberId origin, const ledger::Tip& name
   return lineages_.try_emplace(named.hash, Lineage{origin, {{named.height, named}}}).first->second;
 }
 
+bool Lineages::is_ancestor(const ledger::Tip& named, const ledger::Tip& tip) const {
+  const ledger::Digest* hash = ancestor(named, tip.height);
+  return hash != nullptr && *hash == tip.hash;
+}
+
+void Lineages::mark(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain) {
+  if (std::ranges::any_of(chain, [&](const ledger::Tip& tip) { return is_ancestor(named, tip); }))
+    lineage_of(origin, named).ancestors.emplace(chain.front().height, chain.front());
+}
+
 bool Lineages::learn(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain) {
-  const auto is_known = [&](const ledger::Tip& tip) {
-    const ledger::Digest* hash = ancestor(named, tip.height);
-    return hash != nullptr && *hash == tip.hash;
-  };
+  const auto is_known = [&](const ledger::Tip& tip) { return is_ancestor(named, tip); };
   bool is_news = false;
   for (auto tip = std::find_if(chain.rbegin(), chain.rend(), is_known); tip != chain.rend(); ++tip)
     is_news |= lineage_of(origin, named).ancestors.emplace(tip->height, *tip).second;

@@ -23,6 +23,8 @@ class Lineages {
   const ledger::Digest* ancestor(const ledger::Tip& named, std::uint64_t height) const;
   // Takes the tips after the blocks of an unbroken chain. True if more of them are now known to be ancestors.
   bool learn(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain);
+  // Likewise, but it keeps only the first, as a mark.
+  void mark(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain);
   // From the nearest known ancestor back to there, unless a trace of that stream is under way.
   void trace(MemberId origin, const ledger::Tip& from, const ledger::Tip& named, Instant now);
   void on_refetched(const streams::Extract& extract);
@@ -41,6 +43,7 @@ class Lineages {
     bool is_checking = false;
   };
 
+  bool is_ancestor(const ledger::Tip& named, const ledger::Tip& tip) const;
   Lineage& lineage_of(MemberId origin, const ledger::Tip& named);
   void fetch(MemberId origin, Trace& trace, std::uint64_t bytes, Instant now);
   void on_step(MemberId origin, std::span<const ledger::Tip> tips, Instant now);

@@ -11,6 +11,14 @@ constexpr std::size_t kTurnsMax = 2;
 constexpr int kLeasesOfSilence = 2, kLeasesOfArrivals = 20;
 constexpr std::size_t kBytesThatBuyALease = 64 << 10;
 
+std::vector<ledger::Tip> named_blocks_of(const ledger::Member& member) {
+  std::vector<ledger::Tip> named;
+  for (const ledger::RetiredKey& retired : member.retired_keys) named.push_back(retired.last);
+  for (const ledger::Producer& producer : member.producers) named.push_back(producer.ratified);
+  std::erase(named, ledger::Tip{});
+  return named;
+}
+
 }  // namespace
 
 void Retrieval::tick(Instant now) {
@@ -40,7 +48,9 @@ void Retrieval::follow(MemberId origin, Instant now) {
     return;
   }
   Search& search = searches_[origin];
-  const bool is_new = search.path.empty() || search.path.front() != end;
+  const std::vector<ledger::Tip> named = named_blocks_of(*context_.roster->find_present_or_former(origin));
+  const bool is_new =
+      std::exchange(search.named, named) != named || search.path.empty() || search.path.front() != end;
   if (is_new) search.path = {end};
   if (std::exchange(search.held, held) != held || is_new) {
     search.asked_at.reset();
@@ -181,11 +191,11 @@ std::optional<Retrieval::Stretch> Retrieval::prove(const ledger::Roster& roster,
       verify_run(roster.network, *roster.find_present_or_former(bytes.origin), parts);
   if (blocks.empty()) return std::nullopt;
   const ledger::BlockHeader& first = blocks.front().header;
-  Stretch stretch{.before = {bytes.offset, first.height - 1, first.first_sequence, first.previous}};
-  ledger::Tip tip = stretch.before;
+  ledger::Tip tip{bytes.offset, first.height - 1, first.first_sequence, first.previous};
+  Stretch stretch{.tips = {tip}};
   for (const SignedBlock& block : blocks) {
     stretch.blocks.push_back({bytes.origin, tip.offset, block.bytes});
-    tip = block.tip_after(tip);
+    stretch.tips.push_back(tip = block.tip_after(tip));
   }
   tip.mark = goal.mark;  // which may be that of an earlier block
   return tip == goal ? std::optional{std::move(stretch)} : std::nullopt;
@@ -198,8 +208,9 @@ void Retrieval::on_proven(MemberId origin, const ledger::Tip& goal, std::optiona
   const auto found = searches_.find(origin);
   if (!stretch || found == searches_.end() || found->second.path.back() != goal) return;
   Search& search = found->second;
-  if (stretch->before.offset > search.held.offset) {
-    search.path.push_back(stretch->before);
+  if (const ledger::Tip& before = stretch->tips.front(); before.offset > search.held.offset) {
+    for (const ledger::Tip& named : search.named) lineages_.mark(origin, named, stretch->tips);
+    search.path.push_back(before);
     search.asked_at.reset();
     search.ask_at = now;
     return begin_transfer(now);

@@ -6,6 +6,9 @@
 // to the replicator, which judges it like any other. The noted hashes then lead forwards again. So a node
 // holds one stretch of a stream at a time, and stores nothing that does not lead to the named block.
 //
+// No trace can reach that member. So the way back also leaves the marks by which the blocks of a retired key
+// or a ratified producer pass: see lineages.h.
+//
 // Damage before that end is asked of the member too. The store takes only what its own hashes prove.
 //
 // If the end does not come, from that member or from any other, it tells the readers and the log.
@@ -20,8 +23,8 @@ namespace tallyrun::custody {
 
 class Retrieval {
  public:
-  Retrieval(const Context& context, Outbox& outbox, Replicator& replicator, Feed& feed)
-      : context_{context}, outbox_{outbox}, replicator_{replicator}, feed_{feed} {}
+  Retrieval(const Context& context, Outbox& outbox, Lineages& lineages, Replicator& replicator, Feed& feed)
+      : context_{context}, outbox_{outbox}, lineages_{lineages}, replicator_{replicator}, feed_{feed} {}
 
   void on_part(MemberId former, const TailPart& part, Instant now);
   void on_chain_reply(MemberId peer, const ChainReply& reply);
@@ -30,7 +33,8 @@ class Retrieval {
  private:
   // Of a stream that lacks its end.
   struct Search {
-    std::vector<ledger::Tip> path;  // from the named end backwards: where proven stretches end
+    std::vector<ledger::Tip> path;   // from the named end backwards: where proven stretches end
+    std::vector<ledger::Tip> named;  // in retiring and ratifying, when the path was begun
     ledger::Tip held;
     Instant ask_at;
     std::optional<Instant> asked_at;        // for the first time since the search last got somewhere
@@ -48,7 +52,7 @@ class Retrieval {
   // Blocks that lead to a tip of the path.
   struct Stretch {
     std::vector<streams::Extract> blocks;
-    ledger::Tip before;  // the first of them
+    std::vector<ledger::Tip> tips;  // before the first of them, and after each
   };
 
   void follow(MemberId origin, Instant now);
@@ -65,6 +69,7 @@ class Retrieval {
 
   const Context& context_;
   Outbox& outbox_;
+  Lineages& lineages_;
   Replicator& replicator_;
   Feed& feed_;
   std::map<MemberId, Search> searches_;
