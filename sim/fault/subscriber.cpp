@@ -188,7 +188,9 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
           [&](const ledger::RetiredKey& retired) {
             return stream.has_branches() || stream.has_stray_seal ||
                    std::ranges::any_of(stream.entries, [&](const Entry& entry) {
-                     return entry.height() > retired.last.height && entry.block.signed_by({&retired.key, 1});
+                     return entry.height() > retired.last.height &&
+                            (entry.stored_at.contains(home()) || entry.trimmed) &&
+                            entry.block.signed_by({&retired.key, 1});
                    });
           });
     case Kind::kInvalid:
@@ -208,7 +210,12 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   const auto is_retired = [&](const Entry& entry) {
     return !entry.block.signed_by(machine_.roster()->keys_of(fault.origin)) && may_lack_vouchers(entry);
   };
+  const auto has_no_key = [&](const Entry& entry) {
+    return !entry.block.signed_by(
+        machine_.roster()->find_present_or_former(fault.origin)->keys_at(entry.height()));
+  };
   return world_.oracle.record(fault.origin).has_lied ||
+         world_.trace.limit(is_next(has_no_key), "a key was retired before the next block") ||
          world_.trace.limit(is_next(is_retired), "too few could vouch for a block under a retired key") ||
          world_.trace.limit(is_next([&](const Entry& it) { return is_revoked(it) && may_lack_vouchers(it); }),
                             "too few could vouch for a revoked producer's block");
@@ -299,11 +306,11 @@ bool Subscriber::may_come_late(const ledger::Cursor& cursor) const {
   const auto lies = [&](const Machine& other) { return !world_.oracle.record(other.id()).is_truthful(); };
   const bool inherits = own.joined_at >= 0s || own.may_doubt_cursors();
   if (own.has_lied || (inherits && std::ranges::any_of(world_.machines, lies))) return true;
-  const bool was_unheeded = own.may_doubt_cursors() || own.left_out_until >= 0s;
   const Moment ripe = world_.timeline.now() - scaled(world_.setup.retention, 0.99);
   return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
     const bool may_hurry = world_.oracle.record(origin.id()).hostile;
     return std::ranges::any_of(world_.chronicle.stream(origin.id()).entries, [&](const Entry& entry) {
+      const bool was_unheeded = own.may_doubt_cursors() || own.left_out_until >= entry.sealed_at;
       return entry.tip.next_sequence > cursor.of(origin.id()).next &&
              (entry.trimmed || ((may_hurry || entry.sealed_at <= ripe) && (was_unheeded || !pins(entry))));
     });

@@ -5,6 +5,16 @@ namespace tallyrun::sim::fault {
 
 using custody::Reason;
 
+namespace {
+
+// A node that has just left a void roster, which removed it, still refuses until its next poll.
+bool was_just_readmitted(const Record& own, MemberId member, Moment now) {
+  return own.rosters.size() >= 2 && own.rosters.rbegin()->first >= now - own.lease_max &&
+         std::next(own.rosters.rbegin())->second->find(member) == nullptr;
+}
+
+}  // namespace
+
 void Oracle::on_receipt(MemberId origin, Submission& submission, const ledger::Receipt& receipt) {
   submission.may_be_saved = true;
   submission.receipt = receipt;
@@ -51,10 +61,10 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
                     (batch.producer == Registry::kSecondProducer && world_.registry.revocation_of(origin));
       break;
     default:
-      true_answer = stream.may_fork() || !world_.registry.is_member(origin) ||
-                    record(origin).left_out_until >= world_.timeline.now() ||
-                    world_.machine(origin).engine().roster()->find(origin) == nullptr ||
-                    (reason == Reason::kLeft && record(origin).was_leaving);
+      true_answer =
+          stream.may_fork() || world_.machine(origin).engine().roster()->find(origin) == nullptr ||
+          (reason == Reason::kLeft && (record(origin).was_leaving ||
+                                       was_just_readmitted(record(origin), origin, world_.timeline.now())));
   }
   // A liar's node may have fetched blocks that were forged in its name.
   true_answer |= record(origin).has_lied;
