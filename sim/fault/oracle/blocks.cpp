@@ -73,7 +73,8 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
 }
 
 // The second lease is for the notes and the disks, which may be seconds late. Just after a pause in the
-// saving, or its own start, a peer may be gathering blocks that it has not synced yet.
+// saving, or its own start, a peer may be gathering blocks that it has not synced yet. A liar can say that it
+// stores.
 void Oracle::check_uptake(const Entry& entry) {
   const Record& origin = record(entry.origin());
   const Moment since = origin.awake_since(entry.sealed_at, 2 * origin.lease_max);
@@ -84,7 +85,8 @@ void Oracle::check_uptake(const Entry& entry) {
   if (old == nullptr || old->trimmed) return;
   const auto stores = [&](const ledger::Member& member) {
     const auto& synced_at = record(member.id).synced_at;
-    return has_held(member.id, *old) || world_.machine(member.id).started_at() > since ||
+    return !record(member.id).is_truthful() || has_held(member.id, *old) ||
+           world_.machine(member.id).started_at() > since ||
            (synced_at.contains(entry.origin()) && synced_at.at(entry.origin()) > since);
   };
   const auto storing = std::ranges::count_if(entry.roster->members, stores);
