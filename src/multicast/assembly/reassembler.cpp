@@ -115,7 +115,12 @@ bool Reassembler::has_gathered(MemberId origin, Instant since) const {
   if (is_gathered(origin) && report.place &&
       stream(origin).inflow.gaps().first_missing() >= report.stream_end)
     return true;
-  return grows(origin) || (is_unfinished(origin) && favoured_ && grows(*favoured_));
+  if (grows(origin)) return true;
+  if (!is_unfinished(origin) || !favoured_ || !grows(*favoured_)) return false;
+  // It may be waiting for that stream's memory, unless its next bytes are being asked for in vain.
+  const Gaps& gaps = stream(origin).inflow.gaps();
+  return gaps.empty() || gaps.first().attempts < kAttemptsOfEveryKind ||
+         gaps.first().asked_at < since - context_.timing.settling();
 }
 
 void Reassembler::push_out_for(const Spliced& chunk, Instant now) {

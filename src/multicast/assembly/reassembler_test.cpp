@@ -40,6 +40,16 @@ class SmallReassembler : public testing::Test {
   const Bytes block = block_of(kBlockBytes);
 };
 
+// Or its origin would go on giving receipts for as long as others send large blocks.
+TEST_F(SmallReassembler, DoesNotSayThatAStreamWaitsForItsTurnIfNobodySuppliesIt) {
+  fetch(kBob, kBlockBytes / 2);
+  ASSERT_TRUE(reassembler.has_gathered(kCarol, now));
+  reassembler.gaps(kCarol).change({0, kChunkBytes}, [&](Gap& gap) {
+    gap = {gap.range, now, 9, kCarol, now};
+  });
+  EXPECT_FALSE(reassembler.has_gathered(kCarol, now));
+}
+
 TEST_F(SmallReassembler, FinishesABlockAlthoughAnotherStalledJustBeforeItsEnd) {
   fetch(kBob, kBlockBytes - kChunkBytes);
   now += 2 * context.timing.liveness();
