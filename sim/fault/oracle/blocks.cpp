@@ -81,7 +81,7 @@ void Oracle::check_uptake(const Entry& entry) {
   if (origin.state != custody::State::kServing || std::max(origin.state_since, origin.settled_at) > since)
     return;
   const Entry* old = entry.parent;
-  while (old != nullptr && (old->sealed_at > since || !old->forwarded)) old = old->parent;
+  while (old != nullptr && old->sent_at > since) old = old->parent;
   if (old == nullptr || old->trimmed) return;
   const auto stores = [&](const ledger::Member& member) {
     const auto& synced_at = record(member.id).synced_at;
@@ -195,8 +195,10 @@ void Oracle::on_sent(const Datagram& datagram) {
                         "{} vouches for bytes from {} that {} has not synced", datagram.from, chunk->offset,
                         chunk->origin);
     for (Entry* entry : stream.chain) {
-      if (!own || entry->forwarded || entry->range().within(chunk->range()).empty()) continue;
-      entry->forwarded = true;
+      if (!own || entry->range().within(chunk->range()).empty()) continue;
+      if (chunk->range().end >= entry->tip.offset)
+        entry->sent_at = std::min(entry->sent_at, world_.timeline.now());
+      if (std::exchange(entry->forwarded, true)) continue;
       const bool clients_left = entry->sealed_in_run != world_.machine(datagram.from).run();
       const bool answered = std::all_of(entry->submissions.begin(), entry->submissions.end(),
                                         [](const Submission* submission) { return submission->receipt; });
