@@ -131,6 +131,11 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
 | [absent through rotations](bug-absent-through-rotations.md) | A member that was away while all its peers rotated their keys was locked out. |
 | [a moved member](bug-moved-member.md) | A new address that was applied at the moved member's own node never spread. |
+| [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. |
+| [where reading begins](bug-where-reading-begins.md) | `oldest` and `new` meant sequence 1 on a new or wiped node, and were refused while a start waited. |
+| [a widened consumer](bug-widened-consumer.md) | After a wipe, a commit turned a consumer of some streams into one of all. |
+| [slow ends of a producer](bug-slow-ends.md) | A slow link or a slow reader of receipts made saved batches unknown, and the Python producer was slow to return. |
+| [the tools](bug-small-faults-of-tools.md) | `verify`, `doctor`, `consumer list` and some roster commands overlooked things. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

@@ -7,7 +7,8 @@ The same happened with a roster that replaced a lost key. That breaks P40 and P6
 
 **Cause.** Rosters were only pulled, and the peers sent their requests to the old address.
 
-**Fix.** The listener of a key exchange names its roster's version, and a dialler that has a newer one [briefs it](bug-absent-through-rotations.md). A node whose own address changes renews all its keys.
+**Fix.** The listener of a key exchange names its roster's version, and a dialler that has a newer one [briefs it](bug-absent-through-rotations.md). A node whose own address changes dials every peer that is silent five seconds later.
+Renewing all its keys at once, as we first did, cut off a member whose roster came before its move: the peers then send to the new address.
 
 **Test.** `MovedMember.SpreadsItsNewAddressThoughNoPeerCanReachIt`.
 

@@ -134,5 +134,13 @@ TEST(Doctor, PassesAHealthyNetworkAndNamesAPeerThatIsDown) {
               AllOf(ContainsRegex("ok +node1"), ContainsRegex("failed +node2 at [^\n]*start that node")));
 }
 
+TEST(Doctor, FindsStoresThatAreSwapped) {
+  Network network{1};
+  network.configure(0, [](node::Config& config) { std::swap(config.origin_log, config.replicas); });
+  const Ran ran = tallyrun({"doctor", "--config", network.member(0).config_file});
+  EXPECT_EQ(ran.exit_code, 1);
+  EXPECT_THAT(ran.output, HasSubstr("give each its own directory"));
+}
+
 }  // namespace
 }  // namespace tallyrun::tests

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "ledger/roster_file.h"
 #include "net/free_ports.h"
@@ -341,23 +340,27 @@ TEST_P(AbsentMember, GetsTheRostersThoughItKnowsNoPeersKeyAnyMore) {
   Network network{3};
   ASSERT_TRUE(network.start_all());
   network.stop(2, SIGTERM);
-  const std::uint64_t rotations = GetParam() ? 3 : 2;
-  for (std::size_t member = 0; member < rotations; ++member) {
+  // The others rewrite the file that all share.
+  network.configure(2, [&](node::Config& config) {
+    config.roster = network.directory() / "outdated.toml";
+    std::filesystem::copy_file(network.edited_roster(), config.roster);
+  });
+  const auto rotating = GetParam() ? std::vector<std::size_t>{2, 0, 1} : std::vector<std::size_t>{0, 1};
+  for (const std::size_t member : rotating) {
     const std::string config = network.member(member).config_file;
     ASSERT_EQ(
         tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code,
         0);
     ASSERT_EQ(network.enact_proposal().exit_code, 0);
     ASSERT_TRUE(network.publish_roster(0));
-    if (member == 2) break;
-    ASSERT_TRUE(eventually([&] {
-      return tallyrun({"member", "finish-rotation", "--config", config}).exit_code == 0;
-    }));
+    ASSERT_TRUE(member == 2 || eventually([&] {
+                  return tallyrun({"member", "finish-rotation", "--config", config}).exit_code == 0;
+                }));
   }
   network.start(2);
   EXPECT_TRUE(eventually([&] {
     const absl::StatusOr<v1::NodeStatus> status = network.api(2).status();
-    return status.ok() && status->roster_version() == 1 + rotations && status->ready();
+    return status.ok() && status->roster_version() == 1 + rotating.size() && status->ready();
   }));
 }
 
@@ -367,9 +370,7 @@ TEST(MovedMember, SpreadsItsNewAddressThoughNoPeerCanReachIt) {
   network.stop(2, SIGTERM);
   const std::string address = free_address();
   ASSERT_EQ(network.edit_roster({"set", "node2", "--address", address}).exit_code, 0);
-  node::Config config = network.member(2).config;
-  config.listen = address;
-  std::ofstream{network.member(2).config_file} << node::to_toml(config);
+  network.configure(2, [&](node::Config& config) { config.listen = address; });
   network.start(2);
   ASSERT_TRUE(eventually([&] { return network.api(2).status().ok(); }));
   EXPECT_TRUE(network.publish_roster(2));

@@ -100,12 +100,20 @@ absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant 
   const std::vector<MemberId>& origins = interest_.origins;
   if (start_ != v1::SubscribeRequest::START_BEGINNING) {
     const custody::Status status = engine.status(now).custody;
-    if (is_starting(status.state)) return absl::UnavailableError("the node is starting: " + status.detail);
-    const bool oldest = start_ == v1::SubscribeRequest::START_OLDEST;
+    if (status.state == custody::State::kRecovering)
+      return absl::UnavailableError("the node is starting: " + status.detail);
     for (const custody::StreamStatus& stream : status.streams) {
       if (!origins.empty() && !std::binary_search(origins.begin(), origins.end(), stream.origin)) continue;
-      interest_.cursor.positions.insert(
-          {stream.origin, {oldest ? stream.first_sequence : stream.next_offered}});
+      if (interest_.cursor.positions.contains(stream.origin)) continue;
+      // It may yet jump to a floor.
+      if (stream.tip.height == 0 && std::ranges::count(status.catching_up_on, stream.origin) > 0) {
+        return absl::UnavailableError("the node does not know yet where the stream of " +
+                                      engine.roster()->name_of(stream.origin) + " begins");
+      }
+      const ledger::Sequence next =
+          is_starting(status.state) ? stream.tip.next_sequence : stream.next_offered;
+      interest_.cursor.positions[stream.origin] = {
+          start_ == v1::SubscribeRequest::START_OLDEST ? stream.first_sequence : next};
     }
   }
   // A consumer of some streams holds back those that its cursor names.

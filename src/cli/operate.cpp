@@ -27,9 +27,10 @@ absl::Status run_waive(const Options& options) {
 
 std::uint64_t batches_unread(const ledger::Cursor& cursor, const v1::NodeStatus& status) {
   std::uint64_t unread = 0;
-  for (const v1::MemberStatus& member : status.members()) {
-    unread +=
-        member.next_sequence() - std::min(member.next_sequence(), cursor.of(member_at(member.id())).next);
+  for (const auto* members : {&status.members(), &status.former_members()}) {
+    for (const v1::MemberStatus& member : *members)
+      unread +=
+          member.next_sequence() - std::min(member.next_sequence(), cursor.of(member_at(member.id())).next);
   }
   return unread;
 }

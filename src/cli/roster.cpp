@@ -118,6 +118,8 @@ absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Op
   }
   const absl::StatusOr<const v1::MemberStatus*> member = find_member(*status, options.member);
   TALLYRUN_TRY(member);
+  if (std::ranges::count(status->catching_up_on(), (*member)->id()) > 0)
+    return absl::FailedPreconditionError("the node is catching up on that stream; try again");
   return **member;
 }
 
@@ -219,12 +221,21 @@ absl::Status retire_keys(Roster& roster, const Options& options) {
   }
   const absl::StatusOr<ledger::Tip> tip = tip_of(*stream);
   TALLYRUN_TRY(tip);
-  return node::retire_keys(roster, stream->name(), *tip);
+  return node::retire_keys(roster, member_at(stream->id()), *tip);
+}
+
+// Only its number names a former member whose name a newcomer has taken.
+const ledger::Member* find_in(const Roster& roster, const std::string& name) {
+  if (const ledger::Member* named = roster.find_present_or_former(name)) return named;
+  const std::vector<const ledger::Member*> all = roster.everybody();
+  const auto found =
+      std::ranges::find(all, name, [](const auto* it) { return std::to_string(index_of(it->id)); });
+  return found == all.end() ? nullptr : *found;
 }
 
 // The node need not be ready: the floor may be just what it waits for.
 absl::Status set_floor(Roster& roster, const Options& options) {
-  const ledger::Member* const member = roster.find_present_or_former(options.member);
+  const ledger::Member* const member = find_in(roster, options.member);
   if (member == nullptr) return absl::NotFoundError("the roster has no member " + options.member);
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
@@ -262,11 +273,11 @@ absl::Status ratify(Roster& roster, const Options& options) {
   TALLYRUN_TRY(stream);
   const absl::StatusOr<ledger::Tip> tip = tip_of(**stream);
   TALLYRUN_TRY(tip);
-  return node::ratify_producer(roster, (*stream)->name(), options.producer, *tip);
+  return node::ratify_producer(roster, member_at((*stream)->id()), options.producer, *tip);
 }
 
 absl::Status declare_key_lost(Roster& roster, const Options& options) {
-  const ledger::Member* const member = roster.find_present_or_former(options.member);
+  const ledger::Member* const member = find_in(roster, options.member);
   if (member == nullptr) return absl::NotFoundError("the roster has no member " + options.member);
   roster.lost_keys.insert(member->id);
   return absl::OkStatus();

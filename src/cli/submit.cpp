@@ -1,11 +1,13 @@
 #include <fmt/core.h>
 
+#include <csignal>
 #include <map>
 
 #include "base/try.h"
 #include "cli/exit_status.h"
 #include "cli/input.h"
 #include "cli/key_lock.h"
+#include "cli/printer.h"
 #include "cli/target.h"
 #include "clients/cpp/producer.h"
 #include "ledger/hex.h"
@@ -29,7 +31,8 @@ struct Options {
 // Prints the answers in the order of the input, since only its place says whose receipt a line is.
 class Answers {
  public:
-  Answers(std::string origin, bool json) : origin_{std::move(origin)}, json_{json} {}
+  Answers(Printer& printer, std::string origin, bool json)
+      : printer_{printer}, origin_{std::move(origin)}, json_{json} {}
 
   // A batch that is sent again is answered after later ones.
   void add(std::size_t index, const absl::StatusOr<ledger::Receipt>& answer) {
@@ -57,8 +60,7 @@ class Answers {
         json_ ? fmt::format(R"({{"origin":{},"incarnation":"{}","sequence":{},"digest":"{}"}})",
                             index_of(receipt.origin), receipt.incarnation, receipt.sequence, digest)
               : fmt::format("saved as batch {} of {}, digest {}", receipt.sequence, origin_, digest);
-    std::puts(line.c_str());
-    std::fflush(stdout);
+    printer_.print(stdout, line + '\n');
   }
 
   void tell(const absl::Status& failure) {
@@ -66,9 +68,10 @@ class Answers {
     ++(is_unknown ? unknown_ : refused_);
     const std::string line = fmt::format("input {}: {}: {}\n", told_, is_unknown ? "unknown" : "not saved",
                                          std::string{failure.message()});
-    std::fputs(line.c_str(), stderr);
+    printer_.print(stderr, line);
   }
 
+  Printer& printer_;
   const std::string origin_;
   const bool json_;
   std::map<std::size_t, absl::StatusOr<ledger::Receipt>> early_;
@@ -90,13 +93,18 @@ client::ProducerOptions within(Duration timeout) {
   return {.patience = timeout - for_the_answer, .patience_in_doubt = for_the_answer};
 }
 
-absl::Status save_all(const Input& input, client::Producer& producer, Answers answers) {
+absl::Status save_all(const Options& options, const std::string& origin, client::Producer& producer) {
+  constexpr std::size_t kUnprintedMax = 10'000;
+  Printer printer;
+  Answers answers{printer, origin, options.json};
   std::size_t count = 0;
-  const absl::Status read = input.for_each(producer.payload_bytes_max(), [&](std::string payload) {
+  const absl::Status read = options.input.for_each(producer.payload_bytes_max(), [&](std::string payload) {
+    printer.await_backlog(kUnprintedMax);
     producer.submit(std::move(payload),
                     [&, index = count++](const auto& answer) { answers.add(index, answer); });
   });
   producer.flush();
+  printer.await_backlog(0);
   if (read.ok()) return answers.verdict();
   const absl::Status unread =
       absl::InvalidArgumentError(fmt::format("{}; nothing is saved{}", std::string{read.message()},
@@ -132,7 +140,8 @@ absl::Status run_submit(const Options& options) {
   const auto producer = client::Producer::open(*node, *key, within(timeout));
   TALLYRUN_TRY(producer);
 
-  TALLYRUN_TRY(save_all(options.input, **producer, Answers{status->member_name(), options.json}));
+  std::signal(SIGPIPE, SIG_IGN);  // the exit status must say what was saved
+  TALLYRUN_TRY(save_all(options, status->member_name(), **producer));
   lock->reset();
   if (options.wait != "saved") {
     TALLYRUN_TRY(await_spread(

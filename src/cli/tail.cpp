@@ -100,6 +100,11 @@ absl::Status run_tail(const Options& options) {
   const absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
   TALLYRUN_TRY(request);
 
+  const bool needs_nodes_word = options.from != "beginning" || !options.consumer.empty();
+  if (needs_nodes_word && !status->ready() && !status->waiting_for().empty())
+    fmt::print(stderr, "tallyrun: this may have to wait, since the node is {}: {}\n", status->state(),
+               status->detail());
+
   absl::Status outcome;
   client::Subscriber subscriber{*node, *request, [&](const v1::StreamFault& fault) {
                                   print(options, *status, fault);

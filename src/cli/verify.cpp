@@ -40,11 +40,17 @@ bool is_part_of_store(const fs::path& file) {
 
 absl::StatusOr<std::set<std::string>> find_stores(const std::string& directory) {
   std::set<std::string> stores;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry{directory, error}, end; !error && entry != end;
-       entry.increment(error)) {
+  std::error_code error, ignored;
+  std::set<fs::path> entered{fs::canonical(directory, ignored)};
+  for (fs::recursive_directory_iterator
+           entry{directory, fs::directory_options::follow_directory_symlink, error},
+       end;
+       !error && entry != end; entry.increment(error)) {
     const fs::path& path = entry->path();
     if (is_part_of_store(path)) stores.insert(path.parent_path());
+    if (!entry->is_directory(ignored)) continue;
+    if (path.filename() == "lost+found" || !entered.insert(fs::canonical(path, ignored)).second)
+      entry.disable_recursion_pending();
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot search " + directory);
   if (stores.empty()) return absl::NotFoundError("no origin log or replica store in " + directory);

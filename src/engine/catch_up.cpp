@@ -8,21 +8,29 @@ std::vector<MemberId> CatchUp::streams(Instant now) const {
   return origins;
 }
 
-// The stream of an origin that is gone may never become current. It counts only while it still grows.
+// The stream of an origin that is gone may never become current. It counts only while it still grows, or
+// while the others have had no time to say what they hold of it.
 bool CatchUp::is_behind(MemberId origin, Instant now) const {
   const custody::Feed::Stream stream = parts_.feed.stream(origin);
   if (!stream.is_behind() || level_.contains(origin)) return false;
   const bool is_there =
       stream.announced ? !parts_.fences.is_silent(origin, now) : parts_.multicast.is_live(origin, now);
-  return is_there || now - parts_.replicator.grew_at(origin) < context_.periods.lease();
+  if (stream.end && stream.offered() == stream.end->next) return false;
+  const Instant since = std::max(parts_.replicator.grew_at(origin), heard_majority_at_.value_or(now));
+  return is_there || now - since < context_.periods.lease();
 }
 
 void CatchUp::tick(Instant now) {
   constexpr std::size_t kComparisonsMax = 4;  // as many questions as a peer answers in a tick
+  const auto is_live = [&](MemberId peer) { return parts_.multicast.is_live(peer, now); };
+  if (!heard_majority_at_ &&
+      std::cmp_greater_equal(std::ranges::count_if(context_.peers, is_live), context_.majority_peers()))
+    heard_majority_at_ = now;
   for (const auto& [origin, comparison] : comparisons_) {
     if (is_level(origin, comparison)) level_.insert(origin);
   }
   std::erase_if(comparisons_, [&](const auto& entry) { return !is_behind(entry.first, now); });
+  if (!heard_majority_at_) return;
   for (const MemberId origin : streams(now)) {
     if (comparisons_.size() < kComparisonsMax) comparisons_.try_emplace(origin, Comparison{now});
   }

@@ -31,6 +31,7 @@ class CatchUp {
   const custody::Context& context_;
   std::map<MemberId, Comparison> comparisons_;  // by origin
   std::set<MemberId> level_;
+  std::optional<Instant> heard_majority_at_;
 };
 
 }  // namespace tallyrun::engine

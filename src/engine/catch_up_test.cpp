@@ -50,5 +50,12 @@ TEST_F(OldDisk, CannotSayItOfADeadOriginsStreamButBecomesHealthy) {
   EXPECT_TRUE(absl::IsUnavailable(fetch(2))) << fetch(2);
 }
 
+TEST_F(OldDisk, IsNeverHealthyBeforeItHasADeadOriginsStream) {
+  network.kill(1);
+  network.start(0);
+  ASSERT_TRUE(network.run_until([&] { return !network[0].is_catching_up(network.now); }));
+  EXPECT_EQ(fetch(1), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -75,6 +75,19 @@ TEST_F(Consumer, ACommitOfOneStreamDoesNotHideTheLossOfTheOthers) {
   EXPECT_FALSE((*network)[2].consumers().at(0).rewound);
 }
 
+TEST_F(Consumer, OfOneStreamIsNotWidenedByItsFirstCommitAfterAWipe) {
+  begin(3);
+  ASSERT_TRUE((*network)[2].enrol("ledger", at({{0, 1}}), custody::Scope::kNamedStreams, network->now).ok());
+  commit(2, at({{0, 1}}));
+  wipe(2);
+  commit(2, at({{0, 1}}));
+  ASSERT_TRUE(network->resume(2, "ledger", {{member_at(0)}}).ok());
+  network->save(1, 1, "a");
+  EXPECT_EQ(oldest_after_a_while(1, 1), 1) << "it may have had that stream too";
+  remove_consumer(2, custody::kLostConsumers);
+  EXPECT_EQ(oldest_after_a_while(1, 1), 2);
+}
+
 TEST_F(Consumer, NorDoesOneThatComesWhileTheNodeRecoversFromAnOldDisk) {
   begin(3);
   commit(2, {});

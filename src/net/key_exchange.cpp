@@ -99,10 +99,10 @@ void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledg
     if (after == nullptr) keyring_.dismiss(before.id);
     if (after != nullptr && after->key() != before.key()) keyring_.identity_changed(before.id, now());
     if (after == nullptr || after->address == before.address) continue;
-    // If this member has moved, the peers cannot fetch the roster that says so. A new exchange tells them.
-    for (const ledger::Member& peer : roster->members) {
-      if (before.id == self_ || before.id == peer.id) keyring_.address_changed(peer.id);
-    }
+    keyring_.address_changed(before.id);
+    // If this member has moved already, the peers cannot fetch the roster that says so. If it has not, a new
+    // exchange would send their datagrams astray. Their silence tells which.
+    if (before.id == self_) after_a_pause([this] { dial_the_silent(); });
   }
   for (const ledger::Member& member : roster->members) {
     if (member.id != self_) keyring_.admit(member.id);
@@ -165,8 +165,7 @@ void KeyExchange::brief(MemberId peer) {
   if (being_briefed_.size() >= kBriefingsMax || !being_briefed_.insert(peer).second) return;
   // It may have been turned away, or have been given only a part. If it is still silent, a dial will tell.
   const auto on_ended = [this, peer](const absl::Status&) {
-    const auto pause = std::make_shared<asio::steady_timer>(loop_, kBriefingPause);
-    pause->async_wait([this, peer, pause](asio::error_code) {
+    after_a_pause([this, peer] {
       being_briefed_.erase(peer);
       keyring_.doubt(peer, now());
     });
@@ -186,7 +185,16 @@ void KeyExchange::call_back_the_silent() {
   constexpr Duration kPause = 250ms;  // anybody can call
   if (now() - called_back_at_ < kPause) return;
   called_back_at_ = now();
+  dial_the_silent();
+}
+
+void KeyExchange::dial_the_silent() {
   for (const ledger::Member& member : tls_->roster().members) keyring_.doubt(member.id, now());
+}
+
+void KeyExchange::after_a_pause(std::function<void()> then) {
+  const auto timer = std::make_shared<asio::steady_timer>(loop_, kBriefingPause);
+  timer->async_wait([timer, then = std::move(then)](asio::error_code) { then(); });
 }
 
 void KeyExchange::accept_next() {

@@ -50,6 +50,8 @@ class KeyExchange {
   void brief(MemberId peer);
   Bytes admit_briefing();
   void call_back_the_silent();
+  void dial_the_silent();
+  void after_a_pause(std::function<void()> then);
   void accept_next();
   void answer(asio::ip::tcp::socket socket);
   bool make_room_for(const Caller& newcomer);

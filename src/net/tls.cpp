@@ -12,6 +12,8 @@ namespace {
 // The protocol versions that this build speaks, best first, as an ALPN list.
 constexpr std::string_view kVersions = "\x0atallyrun/7";
 constexpr std::string_view kBriefingVersions = "\x13tallyrun-briefing/1";
+constexpr std::string_view kNoCommonVersion =
+    "it speaks no protocol version that this node does; upgrade the older of the two";
 constexpr std::string_view kExporterLabel = "EXPORTER-tallyrun-datagram-keys";
 constexpr long kCertificateBytesMax = 1024;
 // Several times what either side says in an exchange.
@@ -81,7 +83,7 @@ struct TlsConnection::Callbacks {
       owner(ssl).purpose_ = purpose;
       return SSL_TLSEXT_ERR_OK;
     }
-    owner(ssl).failure_ = "it speaks no protocol version that this node does; upgrade the older of the two";
+    owner(ssl).failure_ = kNoCommonVersion;
     return SSL_TLSEXT_ERR_ALERT_FATAL;
   }
 
@@ -215,6 +217,8 @@ TlsConnection::Step TlsConnection::step_for(int result) {
   if (!failure_.empty()) return Step::kFailed;
   if (ERR_GET_REASON(code) == SSL_R_TLSV1_UNRECOGNIZED_NAME) {
     failure_ = "it belongs to another network";
+  } else if (ERR_GET_REASON(code) == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL) {
+    failure_ = kNoCommonVersion;
   } else if (ERR_GET_REASON(code) == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE) {
     rosters_differ_ = true;
     failure_ = "its roster does not have this member's key";

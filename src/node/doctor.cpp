@@ -14,6 +14,7 @@
 #include "node/budget.h"
 #include "node/identity.h"
 #include "node/in_parallel.h"
+#include "store/opener.h"
 
 namespace tallyrun::node {
 namespace {
@@ -122,6 +123,15 @@ Finding examine_disk(const std::string& subject, Path directory, Rate intake, Du
   return {Verdict::kFine, subject, facts};
 }
 
+Finding examine_store(store::Store store, const Path& directory, Rate intake, const Identity& identity) {
+  const std::string subject = store == store::Store::kOrigin ? "origin log" : "replicas";
+  const absl::Status is_ours = store::check_directory(
+      store::posix_file_system(),
+      {.directory = directory, .owner = {identity.roster->network, identity.self}, .store = store});
+  return is_ours.ok() ? examine_disk(subject, directory, intake, identity.roster->retention)
+                      : failure(subject, is_ours);
+}
+
 Finding examine_socket_buffers(std::size_t wanted) {
   const auto socket = net::UdpSocket::bind(net::any_address(0), wanted);
   if (!socket.ok()) return failure("socket buffers", socket.status());
@@ -173,8 +183,8 @@ std::vector<Finding> examine(const Path& config_file) {
                    budget.threads)},
       examine_roster(*config, *identity),
       examine_key(*config, *identity),
-      examine_disk("origin log", config->origin_log, own_stream, identity->roster->retention),
-      examine_disk("replicas", config->replicas, config->downlink, identity->roster->retention),
+      examine_store(store::Store::kOrigin, config->origin_log, own_stream, *identity),
+      examine_store(store::Store::kReplicas, config->replicas, config->downlink, *identity),
       examine_socket_buffers(budget.transport.socket_buffer_bytes)};
   std::ranges::copy(find_other_keys(std::filesystem::absolute(config->key).parent_path(), *identity),
                     std::back_inserter(findings));

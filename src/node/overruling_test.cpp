@@ -58,7 +58,8 @@ TEST(Overruling, SettlesAConflictBetweenAnyTwoChangesAndKeepsWhatEitherRevoked) 
       [](Roster& it) { return join(it, "south"); },
       [&](Roster& it) { return rotate(it, "next"); },
       [&](Roster& it) {
-        return rotate(it, "other").ok() ? retire_keys(it, "east", {1000, 5, 6, {1}}) : absl::UnknownError("");
+        return rotate(it, "other").ok() ? retire_keys(it, MemberId{0}, {1000, 5, 6, {1}})
+                                        : absl::UnknownError("");
       }};
   for (std::size_t i = 0; i < edits.size(); ++i) {
     for (std::size_t j = 0; j < edits.size(); ++j) {

@@ -69,13 +69,14 @@ absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger:
   return absl::FailedPreconditionError("only a former member's stream can be closed; remove it first");
 }
 
-absl::Status retire_keys(ledger::Roster& roster, std::string_view name, const ledger::Tip& last) {
-  ledger::Member* const found = to_edit(roster.find_present_or_former(name));
-  if (!found) return absl::NotFoundError(fmt::format(R"(the roster has no member "{}")", name));
+absl::Status retire_keys(ledger::Roster& roster, MemberId member, const ledger::Tip& last) {
+  ledger::Member* const found = to_edit(roster.find_present_or_former(member));
+  if (!found) return absl::NotFoundError(fmt::format("the roster has no member {}", index_of(member)));
   std::vector<ledger::PublicKey>& keys = found->keys;
   std::vector<ledger::RetiredKey>& retired = found->retired_keys;
   for (; keys.size() > 1; keys.pop_back()) retired.push_back({keys.back(), last});
-  if (retired.empty()) return absl::FailedPreconditionError(fmt::format("{} has had no other key", name));
+  if (retired.empty())
+    return absl::FailedPreconditionError(fmt::format("{} has had no other key", found->name));
   const ledger::Tip before = retired.back().last;
   for (ledger::RetiredKey& key : retired) {
     if (key.last == before) key.last = last;
@@ -117,10 +118,10 @@ absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, st
   return absl::OkStatus();
 }
 
-absl::Status ratify_producer(ledger::Roster& roster, std::string_view member, std::string_view name,
+absl::Status ratify_producer(ledger::Roster& roster, MemberId member, std::string_view name,
                              const ledger::Tip& last) {
   ledger::Member* const found = to_edit(roster.find_present_or_former(member));
-  if (!found) return absl::NotFoundError(fmt::format(R"(the roster has no member "{}")", member));
+  if (!found) return absl::NotFoundError(fmt::format("the roster has no member {}", index_of(member)));
   const auto producer = find_named(found->producers, "producer", name);
   TALLYRUN_TRY(producer);
   if (!(*producer)->revoked_in)

@@ -14,7 +14,7 @@ absl::Status remove_member(ledger::Roster& roster, std::string_view name);
 absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end,
                           bool may_shorten);
 // All but its present key stand only for the blocks that lead to `last`. Again, to move that for the latest.
-absl::Status retire_keys(ledger::Roster& roster, std::string_view name, const ledger::Tip& last);
+absl::Status retire_keys(ledger::Roster& roster, MemberId member, const ledger::Tip& last);
 
 struct MemberChange {
   std::optional<std::string> address;
@@ -28,7 +28,7 @@ absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::
                           const ledger::PublicKey& key);
 absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, std::string_view name);
 // These two are for a former member as well.
-absl::Status ratify_producer(ledger::Roster& roster, std::string_view member, std::string_view name,
+absl::Status ratify_producer(ledger::Roster& roster, MemberId member, std::string_view name,
                              const ledger::Tip& last);
 absl::Status set_floor(ledger::Roster& roster, const ledger::Checkpoint& floor);
 

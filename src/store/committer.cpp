@@ -10,12 +10,16 @@ constexpr unsigned kManifestCopiesInEachSync = 2;
 
 }  // namespace
 
+Mirror manifest_file(FileSystem& files, const std::string& directory) {
+  return {files, directory, "manifest", kManifestCopies};
+}
+
 Committer::Committer(Directory& directory, Catalog& catalog, Appender& appender, Spares& spares)
     : directory_{directory},
       catalog_{catalog},
       appender_{appender},
       spares_{spares},
-      manifest_file_{directory.files, directory.options.directory, "manifest", kManifestCopies} {}
+      manifest_file_{manifest_file(directory.files, directory.options.directory)} {}
 
 absl::Status Committer::sync() {
   const std::lock_guard syncing{mutex_};

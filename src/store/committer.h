@@ -7,6 +7,8 @@
 
 namespace tallyrun::store {
 
+Mirror manifest_file(FileSystem& files, const std::string& directory);
+
 class Committer {
  public:
   Committer(Directory& directory, Catalog& catalog, Appender& appender, Spares& spares);

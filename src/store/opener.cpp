@@ -285,6 +285,13 @@ class Opener {
 
 }  // namespace
 
+absl::Status check_directory(FileSystem& files, const LogOptions& options) {
+  const absl::StatusOr<Mirror::Found> found = manifest_file(files, options.directory).read();
+  if (!found.ok()) return absl::IsFailedPrecondition(found.status()) ? found.status() : absl::OkStatus();
+  const absl::StatusOr<Manifest> manifest = parse_manifest(found->value);
+  return manifest.ok() ? check_owner(*manifest, options) : absl::OkStatus();
+}
+
 absl::StatusOr<Findings> open_log(Log& log) { return Opener{log}.run(); }
 
 }  // namespace tallyrun::store

@@ -138,5 +138,15 @@ TEST(RosterCommand, SyncsTheNewRosterBeforeItReplacesTheOld) {
   EXPECT_THAT(ran.output, testing::ContainsRegex("sync.*rename.*sync.*Version 2"));
 }
 
+TEST_F(Command, KnowAFormerMemberByItsNumberAndCountItsBatchesAsUnread) {
+  start_network(3);
+  ASSERT_EQ(command(2, "submit --wait all last").exit_code, 0);
+  ASSERT_TRUE(client(0).commit("audit", {}).ok());
+  ASSERT_EQ(network_->edit_roster({"remove", "node2"}).exit_code, 0);
+  ASSERT_TRUE(network_->publish_roster(0));
+  EXPECT_EQ(command(0, "consumer list").output, "audit: 1 batches unread\n");
+  EXPECT_EQ(network_->roster({"lost-key", "2"}).exit_code, 0);
+}
+
 }  // namespace
 }  // namespace tallyrun::tests

@@ -45,6 +45,17 @@ TEST_F(Delivery, WithThreadsGivesALongHistoryOfLargeBatchesInOrderAndThenGoesOn)
   EXPECT_THAT(read_payloads(subscriber, 1), ElementsAre("later"));
 }
 
+TEST_F(Delivery, FromTheOldestBatchDoesNotWaitForAnAbsentMember) {
+  start_network(3, [](node::Config& config) { config.restart_needs_everyone = true; });
+  save(1, {"b1"});
+  ASSERT_THAT(read(0, {}, 1), ElementsAre("b1"));
+  kill(2);
+  kill(0);
+  start(0);
+  ASSERT_TRUE(eventually([&] { return client(0).status().ok(); }));
+  EXPECT_THAT(command(0, "tail --count 1").output, testing::HasSubstr("b1"));
+}
+
 TEST_F(Delivery, GivesOnlyTheStreamsAskedFor) {
   start_network(3);
   save(0, {"a1"});

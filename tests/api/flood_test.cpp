@@ -345,6 +345,19 @@ TEST_F(SlowClient, GetsTheLargestBatchAndHoldsUpNoOtherReader) {
   EXPECT_EQ(read_payloads(other, 1).size(), 1U);
 }
 
+// Otherwise the keepalive of gRPC's clients ends the connection.
+TEST_F(SlowClient, HearsFromTheNodeWhileItsLargeRequestArrives) {
+  start_network(1);
+  const RawConnection slow{api()};
+  slow.call(kSubmit);
+  slow.data(kLargestPrefix);
+  slow.next_frame_of(1);
+  const std::jthread sender{[&](const std::stop_token& stop) {
+    while (!stop.stop_requested() && slow.data(std::string(1000, 'x'))) std::this_thread::sleep_for(50ms);
+  }};
+  for (int heard = 0; heard < 3; ++heard) ASSERT_TRUE(slow.next_frame());
+}
+
 TEST_F(SlowClient, WithAFullSocketDoesNotKeepTheNodeFromStopping) {
   start_network(1);
   const auto sender = producer(0);

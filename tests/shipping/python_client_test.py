@@ -5,7 +5,9 @@ import sys
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
+import grpc
 from nacl.signing import SigningKey
 from network import PATIENCE, PROGRAM, REPOSITORY, eventually, lay_out, run, scratch, start
 from tallyrun import AlreadySaved, CursorError, Error, Node, OutcomeUnknown, Position, Producer, Refused, Subscriber
@@ -116,6 +118,20 @@ class Saving(ClientTest):
         self.assertIsInstance(producer.submit(b"pay A", sequence=1).exception(PATIENCE), AlreadySaved)
         self.assertIsInstance(producer.submit(b"pay B", sequence=1).exception(PATIENCE), Refused)
 
+    def test_the_oldest_batch_of_a_wiped_node_lies_at_the_floor(self):
+        origin, wiped, _ = start(lay_out(self, 3, "--retention", "1 s"))
+        producer = self.producer(origin, patience=PATIENCE)
+        producer.submit(b"trimmed").result(PATIENCE)
+        eventually(lambda: origin.node.status().members[0].first_sequence > 1, "a trim")
+        wiped.stop()
+        shutil.rmtree(wiped.home / "data" / "replicas")
+        wiped.start()
+        call = Subscriber(wiped.node, start="oldest")
+        self.addCleanup(call.close)
+        threading.Thread(target=lambda: next(call, None), daemon=True).start()
+        eventually(lambda: call.cursor, "the subscription to begin")
+        self.assertEqual(call.cursor[0][0], 2)
+
     def test_waiting_outlasts_a_restart_and_finds_a_receipt_that_was_lost(self):
         origin, *_ = start(lay_out(self, 3))
         producer = self.producer(origin, patience=PATIENCE)
@@ -152,6 +168,18 @@ class Saving(ClientTest):
         member.send(signal.SIGCONT)
         receipt = self.producer(member).submit(b"in doubt", sequence=doubtful.exception().sequence).result(PATIENCE)
         self.assertEqual(receipt.sequence, 2)
+
+    def test_a_producer_drives_its_reconnection_and_takes_a_node_that_has_left_for_its_own(self):
+        class Left(grpc.RpcError):
+            code = staticmethod(lambda: grpc.StatusCode.FAILED_PRECONDITION)
+
+        (member,) = start(lay_out(self, 1))
+        producer = self.producer(member, patience=PATIENCE)
+        with mock.patch.object(member.node.submission, "Describe", side_effect=Left) as describe:
+            member.stop()
+            eventually(lambda: any(call.kwargs.get("wait_for_ready") for call in describe.mock_calls), "a call that waits")
+            member.start()
+            self.assertEqual(producer.submit(b"pay").result(PATIENCE).sequence, 1)
 
     def test_patience_with_an_absent_node_ends_in_a_refusal(self):
         (member,) = start(lay_out(self, 1))

@@ -64,6 +64,22 @@ class Input(SubmitTest):
         self.assertIn("Exit status", run(PROGRAM, "submit", "-h"))
         self.assertEqual(self.stream_of(self.member), [])
 
+    def test_batches_are_answered_while_nobody_reads_their_receipts(self):
+        process = self.begin(self.command(self.member, "--lines"))
+        for first in (0, 2000):  # the receipts of either half overfill the pipe
+            process.stdin.write("".join(f"{number}\n" for number in range(first, first + 2000)))
+            process.stdin.flush()
+            eventually(lambda: self.member.node.status().members[0].next_sequence > first + 2000, "them to be saved")
+        process.stdin.close()
+        self.assertEqual(len(process.stdout.readlines()), 4000)
+        self.assertEqual(process.wait(PATIENCE), 0)
+
+    def test_a_reader_that_goes_away_leaves_a_true_exit_status(self):
+        process = self.begin(self.command(self.member, "--lines"))
+        process.stdout.close()
+        print("pay", file=process.stdin)
+        self.assertEqual(self.end(process), SAVED_ONLY)
+
     def test_the_key_may_come_from_a_named_pipe(self):
         os.mkfifo(pipe := scratch(self) / "key")
         self.begin(["cp", self.member.key_file, pipe])

@@ -37,6 +37,15 @@ class Verify(unittest.TestCase):
         counts = {store: report["batches"] for store, report in self.verify(expect=0).items()}
         self.assertEqual(counts, {"origin": BATCHES, "replicas": 2 * BATCHES})
 
+    def test_a_store_that_is_linked_to_is_found_once_and_lost_and_found_is_left_alone(self):
+        self.member.stop()
+        moved = (self.data / "replicas").rename(self.member.home / "elsewhere")
+        (self.data / "replicas").symlink_to(moved)
+        (moved / "loop").symlink_to(self.data)
+        (moved / "lost+found").mkdir()
+        (moved / "lost+found" / "manifest.0").touch()
+        self.assertEqual(set(self.verify(expect=0)), {"origin", "replicas"})
+
     def test_a_flipped_bit_is_reported_left_alone_and_mended_by_the_node(self):
         self.member.stop(signal.SIGTERM)
         for store, other in (("origin", "replicas"), ("replicas", "origin")):

@@ -1,3 +1,4 @@
+import contextlib
 import threading
 import time
 from concurrent.futures import Future
@@ -91,6 +92,8 @@ class Producer:
                 self._converse()
                 self._give_up("unreachable", "the node is out of reach", _is_overdue)
                 time.sleep(RECONNECT_SECONDS)
+                if not self._closed:
+                    self._await_node()
         finally:
             self._closed = True
             self._give_up("closed", "the producer is closed", lambda entry: True)
@@ -108,11 +111,17 @@ class Producer:
                 self._sendable.notify_all()
             self._settle(settled)
 
+    def _await_node(self):
+        """A call that fails at once leaves nobody to drive the reconnection, which then takes seconds."""
+        with contextlib.suppress(grpc.RpcError):
+            self._node.submission.Describe(DescribeRequest(), timeout=0.5, wait_for_ready=True)
+
     def _node_answers(self) -> bool:
         try:
             identity = self._node.submission.Describe(DescribeRequest(), timeout=2)
-        except grpc.RpcError:
-            return False
+        except grpc.RpcError as failure:
+            # A node that has left the roster has no identity, but still answers retries.
+            return failure.code() == grpc.StatusCode.FAILED_PRECONDITION
         return (identity.network, identity.member) == (self._identity.network, self._identity.member)
 
     def _converse(self):

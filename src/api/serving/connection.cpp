@@ -78,6 +78,7 @@ struct Connection::Callbacks {
     if (self.data_before_settings_ && (*self.data_before_settings_ += size) > NGHTTP2_INITIAL_WINDOW_SIZE)
       return NGHTTP2_ERR_CALLBACK_FAILURE;
     nghttp2_session_consume_connection(session, size);
+    self.show_life();
     Call* const call = self.find(id);
     if (call == nullptr) return 0;
     if (call->inflow_.is_charged()) self.traffic_.arriving.on_moved(size);
@@ -215,6 +216,15 @@ void Connection::on_ready() {
   handle_calls();
   flush_posted_ = was_posted;
   flush();
+}
+
+// A client that hears nothing for some seconds sends a ping, which waits behind its own large request, and
+// then hangs up for want of an answer. Any frame keeps it from that.
+void Connection::show_life() {
+  const Instant now = Instant::clock::now();
+  if (now < show_life_at_) return;
+  show_life_at_ = now + 1s;
+  nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, nullptr);
 }
 
 bool Connection::read_for_a_turn() {

@@ -55,6 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void on_ready();
   bool read_for_a_turn();
+  void show_life();
   void open_call(std::int32_t id);
   void close_call(std::int32_t id);
   Call* find(std::int32_t id) const;
@@ -80,6 +81,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Budget::Charge excess_, large_frames_;
 
   Duration credit_{};
+  Instant show_life_at_ = Instant::clock::now() + 1s;
   std::size_t data_due_ = 0;  // of the frame that is coming in
   std::optional<std::size_t> data_before_settings_ = 0;
   Heading heading_;

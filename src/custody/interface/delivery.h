@@ -30,8 +30,9 @@ struct Reading {
 // Where a stream that the cursor does not name begins.
 enum class Start { kBeginning, kOldest };
 
-// Which streams a named consumer keeps from being trimmed: all, or those that its cursor names.
-enum class Scope { kAllStreams, kNamedStreams };
+// Which streams a named consumer keeps from being trimmed: all, or those that its cursor names. One whose
+// scope was lost with a disk holds all, until it subscribes.
+enum class Scope { kAllStreams, kNamedStreams, kForgotten };
 
 struct Interest {
   std::vector<MemberId> origins;  // empty: all, also those who join later

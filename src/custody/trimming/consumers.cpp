@@ -15,7 +15,7 @@ ConsumerTag tag_of(std::string_view name) {
 }
 
 bool is_in_scope(const NamedCursor& consumer, MemberId origin) {
-  return consumer.scope == Scope::kAllStreams || consumer.cursor.positions.contains(origin);
+  return consumer.scope != Scope::kNamedStreams || consumer.cursor.positions.contains(origin);
 }
 
 std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
@@ -113,6 +113,7 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
   if (was_lost) {
     consumer.in_doubt = all_streams();
     memory.lost.erase(tag_of(name));
+    if (scope == Scope::kAllStreams) consumer.scope = Scope::kForgotten;  // a commit says nothing of it
   }
   Recent& recent = recent_.try_emplace(name, Recent{.is_new = is_new && !was_lost}).first->second;
   recent.counter = next_counter();
@@ -177,6 +178,9 @@ void Consumers::resume(const std::string& name, const Interest& interest, OnResu
     const absl::Status status = enrol(name, restored, interest.scope(), now);
     if (!status.ok()) return on_resumed(status);
   }
+
+  if (memory_.latest().named.at(name).scope == Scope::kForgotten)
+    memory_.change(now).named.at(name).scope = interest.scope();
 
   // What is not confirmed yet, a crash could take back.
   const std::uint64_t counter = recent_.contains(name) ? recent_.at(name).counter : 1;
