@@ -121,3 +121,91 @@ They check parts of P27 (49), P30 (57), P58 (65) and P65 (61), with honest membe
 At `21de98a`, at a load of 27 to 44, 66 of 80 scripts showed nothing. Twelve showed bugs that are open: S7, H3 (two), H4, H5 (two), H9 on btrfs, H11 (three) and H13 (two).
 One showed that a member's notes could occupy a node, and no longer does at `f4a3e6a`. One, of an attack that was mended earlier, could not run, since a first start now waits for its elders.
 With a waiver added it shows nothing at `f4a3e6a`, and its control still works.
+
+## After all the fixes
+
+Every run here is of `e1f6ebb`. The second checker needed no further change.
+
+### The second checker
+
+| seed | members, round trip | load | receipts, faults | longest stall | P4: share of the optimum, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 29001 | 5, 160 ms | 47 to 152 | 125,098, 124 | **271 s** | kept: 0.93, 1.1 |
+| 29002 | 6, 2 ms | 47 to 103 | 77,550, 215 | **151 s** | not checked |
+| 29003 | 7, 80 ms | 124 to 128 | 79,990, 210 | **126 s** | **broken**: 0.86, 3.2 |
+| 29005 | 6, 160 ms | 122 to 113 | 70,238, 212 | 103 s | **broken**: 0.74, 1.6 |
+
+P4 says little at such loads. Seed 29004 was not played. The three whole runs, 29002, 29003 and 29005, agree on all other promises but two.
+
+| | promises |
+| --- | --- |
+| broken | P2 and P18, by the stalls of 29002 and 29003. Seed 29005 kept P18 |
+| broken, as no design can avoid | P1 (But 3). P2 and P5c (But 1): the receipts that went with one disk were all given within 4.8 s |
+| kept | P3, P5a, P5b, P6 to P17, P19 to P26, P28, P29, P31 to P35, P41, P50, P55, P56, P60 |
+| not checked | P27, P30, P36 to P40, P42 to P49, P51 to P54, P57 to P59, P61 to P67 |
+
+**A newcomer that is short of CPU falls behind a flood.** That was the longest wait of each whole run, and took 138 s in 29001. All nodes shared one core with twenty busy loops. In 29003 the newcomer took in
+1.0 MB/s while the others saved 1.5, and they did not slow down for it. It caught up once the loops had ended. The cause is not traced.
+
+**Seed 29001 was stopped by hand** after twenty minutes, in its fifteenth episode. In its second, two of five disks were wiped, so too few could say which consumers there had been. The checker has no operator
+who removes `(lost)`, so nothing was trimmed any more, and each later wipe had 650 MB or more to fetch. That went at the link's rate, and took up to 271 s.
+
+| | promises, by the record as far as it goes |
+| --- | --- |
+| broken | P2 and P18, by sixteen waits of over 120 s. P2 and P5c (But 1) |
+| kept | P1, P4, P5b, P6 to P11, P13 to P16, P19, P22 to P24, P26, P28, P29, P31 to P34, P50, P55, P56, P60 |
+| not checked | P3, P5a, P12, P21, P41 and the rest of P2 and P5c, for which the judge needs a run that has ended: it reports the batches that were under way at the stop. All others |
+
+Seed 29006 played `hidden_copy`, `recent_copy` and `old_copy` with `restart_needs_everyone`, among seven, at a load of 122 to 142. It kept **P37**, and P1, P3, P5a, P5b, P6 to P16, P18, P23 to P26,
+P28, P29, P31 to P35, P50, P55, P56 and P60. Three receipts went with a disk (P2 and P5c, But 1). The others were not checked.
+
+### The audit
+
+All 78 episodes were played once, in fourteen parts. They delivered 1,003,609 batches, and between them tried each of the 56 promises that the audit judges.
+
+| part | seed | members | load | outcome |
+| --- | --- | --- | --- | --- |
+| 1 | 29011 | 8 | 47 to 112 | kept |
+| 2 | 29012 | 5 | 47 to 140 | kept |
+| 3 | 29013 | 6 | 140 to 119 | kept |
+| 4 | 29014 | 7 | 112 to 150 | kept |
+| 5 | 29015 | 8 | 119 to 128 | kept |
+| 6 | 29016 | 5 | 150 to 117 | kept |
+| 7 | 29017 | 6 | 128 to 112 | kept |
+| 8 | 29018 | 7 | 117 to 124 | kept |
+| 9 | 29019 | 8 | 112 to 218 | kept |
+| 10 | 29020 | 5 | 124 to 154 | kept |
+| 11 | 29021 | 6 | 154 to 148 | kept |
+| 12 | 29022 | 7 | 218 to 141 | kept |
+| 13 | 29023 | 8 | 148 to 118 | kept |
+| 14 | 29024 | 5 | 141 to 78 | **15 broken** |
+
+- **15**: a guest was cut off while it fetched a closed stream. It told its reader `INCOMPLETE`, and its log advised `roster close --shorten`, although all the others had that stream.
+
+Of what the second checker leaves out, they show P36 (24), P37 (39), P38 and P39 (43, 49), P40 (27), P42 and P43 (32, 33, 44, 45), P44 (50), P48 (20, 31), P49 (70), P51 (72), P52 (47), P54 (18, 46), P58 (65, 67),
+P61 (48), P62 (40), P63 (66), P64 (34), P66 and P67 as kept. They check parts of P27 (49, 60), P30 (57), P45 (71), P53 (68), P57 (19) and P65 (61), with honest members.
+Neither checker tries P46, P47 or P59, nor the ten minutes of P9.
+
+### Disk faults, mixed
+
+A variant of the second checker drew failing, hanging and refused reads, writes and syncs, full disks, kills, reboots, power losses and cuts, with at most one lost, rewound or damaged disk in each round.
+Its judge was not made for those, so these runs are a search, and no verdict. The load was 88 to 190.
+
+| seed | members | receipts, faults | beyond Buts 1 and 3 |
+| --- | --- | --- | --- |
+| 29101 | 3 | 26,426, 238 | P22, twice: a node with a current disk told its consumer that the disk was lost, after a peer had lost or rewound its own. [custody.md](../docs/custody.md#a-start) admits that doubt |
+| 29102 | 4 | 15,712, 176 | nothing |
+| 29103 | 2 | | ended in an error of the checker |
+| 29104 | 5 | 15,407, 15 | nothing. It had only members that were far behind, on narrow links |
+| 29105 | 2 | 12,775, 139 | P22, as in 29101. P25: with both copies of a `certificates` record damaged, the node did not fetch it again, and `verify` failed |
+| 29106 | 5 | 17,422, 130 | nothing |
+
+### Found by reading
+
+Each was then shown on the shipped program, twice or more, and passed with its trigger left out. None loses a batch.
+
+| promises | what happens |
+| --- | --- |
+| P18 | Beside a dead member, a node is restarted three times. The peers hear the first of those starts, and not the second. The third finds no voucher, and waits for everyone. |
+| P19, P20, P29, P59 | A replica disk fills before the oldest point that the origin can propose. Nothing is trimmed from then on, even if the retention is shortened. |
+| P18, P54 | With 500 producers that leave gaps, and a member away for 80 s, the `custody` record outgrows 16 MiB. The node says `no_majority` until it is restarted. |
