@@ -37,6 +37,7 @@ The `custody` record now keeps a few kilobytes of room, or a member whose disk i
 | Members erased the end that the governors had named for an expelled origin. | No promise binds the governors, so the members took it. Then an accomplice showed the certificate. | A copy that reaches the named end stays. One that has not reached it yet is still cut, and its readers are told. | `FalseCutoff.TakesNoBlockBackThatTheGovernorsHaveNamed` |
 | A crash could make a delivered block void again. | The block was taken before its withdrawal was stored. | It waits for that. | `FalseCutoff.BindsUntilItsWithdrawalIsStored` |
 | Certificates lay outside the memory limit: 66 kB a recovery among a thousand, held twice. | Nothing bounded their sum. | A node keeps its own, and 2 MB of others'. For the rest it gives its word. | `Cutoffs.AreFinalAtAMemberThatHasNoRoomForTheirCertificates` |
+| A damaged record of certificates was never mended, so `verify` failed for good. (A tester of the core found this one.) | The node wanted only those of cutoffs that were not final. | It empties the record, and fetches them again. | `LostBlock.IsVoidOnACertificateThatWasDamagedAndFetchedAgain` |
 
 The first costs something: a lost block is no longer void once *any* key of its origin has been retired since. Ranking each statement by its key would avoid that, for a field in each and a second order to reason about.
 

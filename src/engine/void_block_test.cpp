@@ -118,6 +118,19 @@ TEST_F(LostBlock, IsVoidInItsOriginsNextRecovery) {
   expect_no_fork(network, {0, 1, 2});
 }
 
+// In the end m2 alone can show it, and one word is too little.
+TEST_F(LostBlock, IsVoidOnACertificateThatWasDamagedAndFetchedAgain) {
+  replace_it();
+  network.kill(2);
+  for (const char* path : {"origin/record-certificates-0.0", "origin/record-certificates-0.1"})
+    network.node(2).disk.truncate_file(path, 10);
+  network.start(2);
+  network.run(30s);
+  network.kill(0);
+  restore(1);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
+}
+
 // Nobody can check the certificate any more, but the others have.
 TEST_F(LostBlock, IsVoidThoughAKeyThatCountersignedIsRetired) {
   replace_it();

@@ -19,8 +19,11 @@ CutoffBook::CutoffBook(const Context& context, Outbox& outbox, Random& random, K
       downloads_{downloads},
       replicator_{replicator},
       floors_{floors} {
-  for (const auto& [origin, cutoffs] : memory_.latest())
-    certificates_[origin] = context_.archive.get(record_of(origin)).value_or(Bytes{});
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    const absl::StatusOr<Bytes> record = context_.archive.get(record_of(member->id));
+    if (record.ok()) certificates_[member->id] = *record;
+    if (absl::IsDataLoss(record.status())) damaged_.insert(member->id);
+  }
 }
 
 bool CutoffBook::dismisses(const Fork& fork) const {
@@ -43,7 +46,7 @@ void CutoffBook::on_news(MemberId peer, const CutoffNews& news, Instant now) {
     on_stored();
   }
   const auto has_more = [&](const auto& entry) {
-    return entry.second && is_provisional(origin, entry.first);
+    return entry.second && wants_certificate(origin, entry.first);
   };
   if (std::ranges::none_of(news.cutoffs.is_final, has_more) || fetched_.contains({origin, peer})) return;
   constexpr std::size_t kBytesPerMember = 32 + sizeof(ledger::Signature);
@@ -113,6 +116,10 @@ bool CutoffBook::is_provisional(MemberId origin, const Cutoff& cutoff) const {
   return found != of(origin).is_final.end() && !found->second;
 }
 
+bool CutoffBook::wants_certificate(MemberId origin, const Cutoff& cutoff) const {
+  return damaged_.contains(origin) ? of(origin).is_final.contains(cutoff) : is_provisional(origin, cutoff);
+}
+
 void CutoffBook::hear(MemberId voter, MemberId origin, const Cutoffs& theirs, Instant now) {
   std::map<Cutoff, std::set<MemberId>>& final_for = final_for_[origin];
   std::erase_if(final_for, [&](const auto& entry) { return !is_provisional(origin, entry.first); });
@@ -129,7 +136,7 @@ ByteView CutoffBook::certificates(MemberId origin) const { return certificates_.
 void CutoffBook::on_fetched(MemberId origin, ByteView document) {
   Certificates offered = parse_struct<Certificates>(document).value_or(Certificates{});
   if (offered.size() > Cutoffs::kCountMax) return;
-  std::erase_if(offered, [&](const Certificate& it) { return !is_provisional(origin, it.cutoff); });
+  std::erase_if(offered, [&](const Certificate& it) { return !wants_certificate(origin, it.cutoff); });
   context_.run(
       Executor::kBulk,
       [roster = context_.roster, origin, offered = std::move(offered)]() mutable {
@@ -144,6 +151,7 @@ void CutoffBook::on_fetched(MemberId origin, ByteView document) {
       [this, origin, roster = context_.roster](Certificates valid, Instant now) {
         if (roster != context_.roster) return;
         for (Certificate& certificate : valid) keep(origin, std::move(certificate), now);
+        if (!valid.empty()) damaged_.erase(origin);
       });
 }
 
@@ -154,7 +162,7 @@ void CutoffBook::publish(Certificate certificate, Instant now) {
 
 // If there is no room for it, or the write fails, this node can only give its word. Others can show it.
 void CutoffBook::keep(MemberId origin, Certificate certificate, Instant now) {
-  if (!is_provisional(origin, certificate.cutoff)) return;
+  if (!wants_certificate(origin, certificate.cutoff)) return;
   Certificates all = parse_struct<Certificates>(certificates(origin)).value_or(Certificates{});
   std::erase_if(all, [&](const Certificate& it) {
     return it.cutoff == certificate.cutoff || !of(origin).is_final.contains(it.cutoff);
@@ -165,7 +173,11 @@ void CutoffBook::keep(MemberId origin, Certificate certificate, Instant now) {
   std::size_t total = encoded.size();
   for (const auto& [other, kept] : certificates_) total += other == origin ? 0 : kept.size();
   if (origin != context_.self && total > context_.settings.certificate_bytes) return;
-  certificates_[origin] = std::move(encoded);
+  store(origin, std::move(encoded));
+}
+
+void CutoffBook::store(MemberId origin, Bytes certificates) {
+  certificates_[origin] = std::move(certificates);
   context_.run(
       Executor::kSync,
       [&archive = context_.archive, origin, record = certificates_[origin]] {
@@ -214,6 +226,10 @@ void CutoffBook::tick(Instant now) {
   if (now >= fetch_again_at_) {
     fetch_again_at_ = now + context_.periods.lease() / 2;
     fetched_.clear();
+  }
+  // The damage goes at once, since the certificates may have lapsed, or nobody else may have them.
+  for (const MemberId origin : damaged_) {
+    if (certificates(origin).empty()) store(origin, encode_struct(Certificates{}));
   }
   if (is_refuted(context_.self)) withdraw(of(context_.self).last_incarnation(), now);
   if (now < gossip_at_ || memory_.latest().empty()) return;

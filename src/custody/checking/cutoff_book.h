@@ -51,8 +51,10 @@ class CutoffBook {
   void add(MemberId origin, const Cutoff& cutoff, Instant now);
   void apply(MemberId origin, const Withdrawal& withdrawal, Instant now);
   bool is_provisional(MemberId origin, const Cutoff& cutoff) const;
+  bool wants_certificate(MemberId origin, const Cutoff& cutoff) const;
   void hear(MemberId voter, MemberId origin, const Cutoffs& theirs, Instant now);
   void keep(MemberId origin, Certificate certificate, Instant now);
+  void store(MemberId origin, Bytes certificates);
   void countersign(MemberId origin, ledger::Incarnation incarnation);
   void tell_everybody();
   void forget_retired(Instant now);
@@ -66,6 +68,7 @@ class CutoffBook {
   const Replicator& replicator_;
   const Floors& floors_;
   MemberMap<Bytes> certificates_;                    // encoded, by origin
+  std::set<MemberId> damaged_;                       // the origins whose certificates it has lost
   std::map<MemberId, ledger::Incarnation> owed_;     // countersignatures that wait for the disk, by origin
   std::set<std::pair<MemberId, MemberId>> fetched_;  // origin and holder, lately: a check is dear
   MemberMap<std::map<Cutoff, std::set<MemberId>>> final_for_;  // voters, by origin and provisional cutoff

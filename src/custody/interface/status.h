@@ -58,7 +58,7 @@ struct StreamStatus {
 struct Consumer {
   std::string name;
   ledger::Cursor cursor;
-  // The disk was lost or rewound, and it has not committed every stream since.
+  // The disk was lost or rewound, or may have been, and it has not committed every stream since.
   bool rewound = false;
 };
 

@@ -168,11 +168,12 @@ void Consumers::resume(const std::string& name, const Interest& interest, OnResu
     restored.positions.insert(*place);
   }
   if (!unknown.empty()) {
-    return on_resumed(absl::FailedPreconditionError(fmt::format(
-        "this node's disk was lost or rewound, so it cannot tell how far '{}' has read the streams of {}; "
-        "commit or bring a position for each, or have an operator remove '{}'",
-        name, context_.names_of(unknown),
-        was_lost && !memory_.latest().lost.contains(tag_of(name)) ? kLostConsumers : name)));
+    return on_resumed(absl::FailedPreconditionError(
+        fmt::format("this node's disk was lost or rewound, or may have been, so it cannot tell how far '{}' "
+                    "has read the streams of {}; "
+                    "commit or bring a position for each, or have an operator remove '{}'",
+                    name, context_.names_of(unknown),
+                    was_lost && !memory_.latest().lost.contains(tag_of(name)) ? kLostConsumers : name)));
   }
   if (!restored.positions.empty()) {
     const absl::Status status = enrol(name, restored, interest.scope(), now);
@@ -244,9 +245,10 @@ void Consumers::on_recovered(const std::set<ConsumerTag>& remembered, Instant no
       is_whole ? fmt::format("{} named consumers were lost with the disk; no member trims until they are "
                              "back, or the consumer '{}' is removed",
                              memory.lost.size(), kLostConsumers)
-               : fmt::format("too few members can say which named consumers were lost with the disk; no "
-                             "member trims, and no unknown name resumes, until the consumer '{}' is removed",
-                             kLostConsumers));
+               : fmt::format(
+                     "too few members can say whether this disk lacks named consumers or their commits; no "
+                     "member trims, and no unknown name resumes, until the consumer '{}' is removed",
+                     kLostConsumers));
 }
 
 std::vector<ConsumerTag> Consumers::tags() const {
