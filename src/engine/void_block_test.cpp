@@ -293,6 +293,30 @@ TEST(Cutoffs, AreAwaitedUntilWhoeverWithholdsTheirSignatureIsWaived) {
   EXPECT_EQ(network.save(0, 1, "a").sequence, 1);
 }
 
+// That is the remedy which status advises, since it leaves the lost blocks void.
+TEST(Cutoffs, BecomeFinalOnceWhoeverWithholdsTheirSignatureIsRemoved) {
+  TestNetwork network{4};
+  network.start_all();
+  bool is_final_at_m2 = false;
+  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
+    for (const custody::Message& message : messages_in(datagram)) {
+      const auto* news = std::get_if<CutoffNews>(&message);
+      is_final_at_m2 |= from == 2 && news && news->cutoffs.void_after(0, 1);
+    }
+    return from != 3 || !carries<custody::Countersignature>(datagram);
+  };
+  network.wipe(0);
+  network.start(0);
+  network.run(30s);
+  ASSERT_FALSE(is_final_at_m2);
+  enact(network, [](ledger::Roster& roster) {
+    roster.former_members = {roster.members.back()};
+    roster.members.pop_back();
+  });
+  EXPECT_TRUE(network.run_until_serving(0));
+  EXPECT_TRUE(network.run_until([&] { return is_final_at_m2; }));
+}
+
 // m3 asks m0 for the seal of a block that reaches nobody, and keeps it until m0 has replaced that block.
 TEST(KeptSeal, OfALostBlockHaltsNothing) {
   TestNetwork network{4};
