@@ -9,6 +9,7 @@ namespace {
 
 // A node that has just left a void roster, which removed it, still refuses until its next poll.
 bool was_just_readmitted(const Record& own, MemberId member, Moment now) {
+  if (own.rosters.rbegin()->second->find(member) == nullptr) return true;  // it has not polled since
   return own.rosters.size() >= 2 && own.rosters.rbegin()->first >= now - own.lease_max &&
          std::next(own.rosters.rbegin())->second->find(member) == nullptr;
 }
