@@ -111,8 +111,7 @@ std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId or
                           "a recovery put off the erasing of a closed stream"))
       continue;
     // A ledger that has read a history which was then lost waits until the new one is as long.
-    if (position.next > end ||
-        (position.next == end && !is_astray(position, world.chronicle.stream(origin).end())))
+    if (position.next > end || (position.next == end && !is_astray(position, end_of(world, origin))))
       continue;
     return fmt::format("a subscriber at {} is at batch {} of {}, and not at {}", subscriber.home(),
                        position.next, origin, end);
