@@ -90,6 +90,29 @@ TEST(Requester, GetsToABacklogBesideSmallRefetchesThatAreAlwaysRefused) {
   EXPECT_TRUE(has_asked);
 }
 
+// Bob is the only one to ask, and each request that he leaves unanswered counts against him.
+TEST(Requester, GetsToABacklogBesideAStreamWithManyGapsThatAreAlwaysRefused) {
+  ShortOfMemory node{3, TestNode::kLink};
+  auto& [context, reassembler, refetcher, requester] = node;
+  context.peer(kBob).report.uplink = TestNode::kLink;
+  const Bytes crumb(1);
+  for (Offset offset = 100; offset < 20'000; offset += 100)
+    reassembler.on_chunk(kBob, Chunk{Leg::kFanOut, kBob, offset, crumb}, kStart);
+
+  bool has_asked = false;
+  int requests = 0;
+  for (Instant now = kStart; now < kStart + 40s && !has_asked; now += 2ms) {
+    context.peer(kBob).heard = now;
+    if (now == kStart + 30s) reassembler.on_claim(kBob, kCarol, 50'000, now);
+    requester.poll(now);
+    for (const Request& request : context.take<Request>(kBob)) {
+      has_asked |= request.origin == kCarol;
+      if (++requests % 10 != 0) requester.on_lack(kBob, {request.origin, request.range}, now);
+    }
+  }
+  EXPECT_TRUE(has_asked);
+}
+
 // Once it kept its memory for many seconds, and damage that could be mended took that long for each block.
 TEST(Refetcher, ARangeThatAllHaveRefusedMakesWayAtOnce) {
   TestContext context{2, kAnn};
