@@ -131,6 +131,24 @@ TEST_F(Validity, AnInventedBatchStopsItsStreamUntilTheNodeIsRebuilt) {
   EXPECT_FALSE(network.status(0).streams[kStolen].invalid);
 }
 
+// A reader that stops at the fault would miss them.
+TEST_F(Validity, IsReportedToAReaderOnlyAfterTheBatchesBeforeIt) {
+  network.start_all();
+  network.isolate({0});
+  save(batch(1, "a"));
+  forge({batch(1, "again")});
+  network.node(0).slow_executor = custody::Executor::kReplicas;
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[kStolen].invalid; }));
+  ASSERT_THAT(network.read_all(0).runs, testing::IsEmpty());
+  EXPECT_THAT(network.read_all(0).faults, testing::IsEmpty());
+
+  network.node(0).slow_executor.reset();
+  network.node(0).completions = std::exchange(network.node(0).hanging, {});
+  ASSERT_TRUE(network.run_until([&] { return !network.read_all(0).runs.empty(); }));
+  EXPECT_EQ(network.read_all(0).faults.size(), 1);
+}
+
 TEST_F(Validity, AProducerThatTheRosterDoesNotList) {
   network.start_all();
   forge({second_producers(1, "a")});

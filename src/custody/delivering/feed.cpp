@@ -119,7 +119,8 @@ class Feed::Subscriber final : public Subscription {
     } else if (forked) {
       stop(origin, absl::DataLossError(fork_text()));
     } else if (stream.invalid) {
-      report({origin, Kind::kInvalid, *stream.invalid}, reading);
+      if (reader.position().next >= stream.invalid_from)
+        report({origin, Kind::kInvalid, *stream.invalid}, reading);
     } else if (stream.incomplete) {
       report({origin, Kind::kIncomplete, *stream.incomplete}, reading);
     }

@@ -25,6 +25,7 @@ class Feed final : public Delivery {
     bool forked = false;
     bool unmended = false;                  // the last attempt to mend damage has failed
     std::optional<std::string> invalid;     // what is wrong with the block after those that are offered
+    ledger::Sequence invalid_from = 0;      // what comes before that is on its way to the readers
     std::optional<std::string> incomplete;  // why the roster's end has not been reached
     std::optional<std::string> disputed;    // why other members may have another history
     std::optional<ledger::Position> end;    // by the roster

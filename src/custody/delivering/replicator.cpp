@@ -198,6 +198,8 @@ void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
       fmt::format("{} has signed a block that is not valid, and its stream stops before it: {}",
                   context_.name_of(origin), *at(origin).flaw);
   outbox_.alarm("invalid", origin, text);
+  // Of its own stream, a node that recovers offers nothing.
+  feed_.set(origin, &Feed::Stream::invalid_from, origin == context_.self ? 0 : taken(origin).next_sequence);
   feed_.set(origin, &Feed::Stream::invalid, text);
 }
 
