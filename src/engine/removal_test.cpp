@@ -116,6 +116,22 @@ TEST_F(Removal, AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd) {
   EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"}));
 }
 
+// The governors asked a member that was far behind.
+TEST_F(Removal, AStreamThatIsClosedBelowItsFloorJustEndsForAReaderOfTheOldest) {
+  const ledger::Tip early = network.status(0).streams.at(3).tip;
+  next.retention = 1s;
+  apply_at(0);
+  network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_trimmed(0, 3, 3));
+  remove();
+  next.former_members[0].end = {early};
+  apply_at(0);
+  network.run(1s);
+  const auto reader =
+      network[0].delivery().subscribe({.origins = {member_at(3)}, .start = custody::Start::kOldest}, [] {});
+  EXPECT_TRUE(absl::IsNotFound(reader->read(SIZE_MAX).status()));
+}
+
 TEST_F(Removal, APlannedOneLosesNoSavedBatch) {
   network.isolate({3});
   next.members.back().leaving = true;

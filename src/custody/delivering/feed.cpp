@@ -115,7 +115,7 @@ class Feed::Subscriber final : public Subscription {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
     } else if (stream.end && reader.position().next >= stream.end->next) {
-      reach_end(origin, reader.position(), *stream.end, reading);
+      reach_end(origin, reader, *stream.end, reading);
     } else if (forked) {
       stop(origin, absl::DataLossError(fork_text()));
     } else if (stream.invalid) {
@@ -136,10 +136,10 @@ class Feed::Subscriber final : public Subscription {
     return last.ok() && !last->empty() && position.may_be_after(last->front().hash);
   }
 
-  void reach_end(MemberId origin, ledger::Position position, ledger::Position end, Reading& reading) {
+  void reach_end(MemberId origin, const StreamReader& reader, ledger::Position end, Reading& reading) {
     const std::string fact =
         fmt::format("the stream of member {} ended before batch {}", index_of(origin), end.next);
-    if (!is_at(origin, position, end)) {
+    if (!reader.is_floating() && !is_at(origin, reader.position(), end)) {
       const std::string text = fact + "; the position comes from another history";
       report({origin, Kind::kOtherHistory, text}, reading);
       return stop(origin, absl::FailedPreconditionError(text));

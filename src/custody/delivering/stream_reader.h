@@ -19,6 +19,8 @@ class StreamReader {
   absl::StatusOr<std::size_t> read(store::Archive& archive, ledger::Sequence until, std::size_t bytes,
                                    std::vector<Run>& runs);
   ledger::Position position() const { return position_; }
+  // It was given no position, and has read nothing.
+  bool is_floating() const { return floating_; }
   // In this node's copy: a position that is merely ahead of it may be of any history.
   bool has_passed(ledger::Sequence sequence) const { return checked_ && position_.next > sequence; }
 
