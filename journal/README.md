@@ -136,6 +136,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a widened consumer](bug-widened-consumer.md) | After a wipe, a commit turned a consumer of some streams into one of all. |
 | [slow ends of a producer](bug-slow-ends.md) | A slow link or a slow reader of receipts made saved batches unknown, and the Python producer was slow to return. |
 | [the tools](bug-small-faults-of-tools.md) | `verify`, `doctor`, `consumer list` and some roster commands overlooked things. |
+| [full disks](bug-closing-at-full-disks.md) | A stream could not be closed where it had filled the disks, or was closed too early there. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

@@ -1,10 +1,12 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <csignal>
 
 #include "ledger/roster_file.h"
 #include "net/free_ports.h"
+#include "node/text_file.h"
 #include "rpc/convert.h"
 #include "tests/under_load.h"
 
@@ -192,6 +194,35 @@ TEST(ExpelledMemberWithoutItsDisk, CannotEndItsStreamBeforeWhatWasDelivered) {
   ASSERT_TRUE(eventually([&] { return network.roster({"close", "node3", "--node", node0}).exit_code == 0; }));
   EXPECT_NE(network.roster({"close", "node3", "--amend", "--node", node3}).exit_code, 0);
   EXPECT_NE(network.roster({"close", "node3", "--amend", "--shorten", "--node", node3}).exit_code, 0);
+}
+
+// Its stream has outgrown what the others can store, and only trimming it would make room.
+TEST(ExpelledMemberBesideFullDisks, HasItsStreamClosedOnlyOnTheWordThatTheRestIsGivenUp) {
+  Network network{4};
+  ASSERT_TRUE(network.start_all());
+  const auto submit = [&](std::size_t member, const std::string& file) {
+    return tallyrun({"submit", "--config", network.member(member).config_file, "--file", file}).exit_code ==
+           0;
+  };
+  const rlimit limit{1 << 20, 1 << 20};
+  for (const std::size_t member : {0, 1, 2})
+    ASSERT_EQ(prlimit(network.process(member).id(), RLIMIT_FSIZE, &limit, nullptr), 0);
+  const std::filesystem::path large = network.directory() / "large";
+  ASSERT_TRUE(node::write_text_file(large, std::string(2 << 20, 'a')).ok());
+  ASSERT_TRUE(submit(3, large));
+  for (const std::size_t member : {0, 1, 2})
+    ASSERT_TRUE(eventually([&] { return network.api(member).status()->replicas_unwritable(); }));
+  ASSERT_EQ(network.edit_roster({"remove", "node3"}).exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+  submit(0, network.edited_roster());
+  ASSERT_TRUE(eventually([&] { return network.api(0).status()->state() == "not_replicated"; }));
+
+  const std::string node0 = network.member(0).config.api_listen;
+  EXPECT_THAT(network.roster({"close", "node3", "--trim", "--node", node0}).output,
+              testing::HasSubstr("cannot store"));
+  EXPECT_TRUE(eventually([&] {
+    return network.roster({"close", "node3", "--trim", "--shorten", "--node", node0}).exit_code == 0;
+  }));
 }
 
 // An origin whose key was retired too early is not ready, since nobody stores its stream any more.

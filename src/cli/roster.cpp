@@ -83,15 +83,17 @@ absl::StatusOr<v1::NodeStatus> ask_node(const Options& options) {
   return status;
 }
 
-// Under an older roster, a stream might still grow unnoticed.
+// Under an older roster, a stream might still grow unnoticed. Full disks are no obstacle, since the proposal
+// may be what empties them.
 absl::StatusOr<v1::NodeStatus> ask_current_node(const Roster& roster, const Options& options) {
   absl::StatusOr<v1::NodeStatus> status = ask_node(options);
   TALLYRUN_TRY(status);
   const std::uint64_t version = roster.parent.roster ? roster.parent.roster->version : 0;
-  if (status->roster_version() != version || !status->ready()) {
+  if (status->roster_version() != version)
     return absl::FailedPreconditionError(
-        fmt::format("the node must be ready, and have roster {}; apply that first", version));
-  }
+        fmt::format("the node must have roster {}; apply that first", version));
+  if (!status->ready() && status->state() != "disk_full" && status->state() != "not_replicated")
+    return absl::FailedPreconditionError(fmt::format("the node must be ready, but is {}", status->state()));
   return status;
 }
 
@@ -147,8 +149,13 @@ absl::StatusOr<v1::MemberStatus> ask_about_end(const Roster& roster, const Optio
   TALLYRUN_TRY(status);
   const auto own = std::ranges::find(status->former_members(), status->member(), &v1::MemberStatus::id);
   const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
-  if (own == status->former_members().end() || stream.value_or(nullptr) != &*own)
-    return ask_about_stream(roster, options);
+  if (own == status->former_members().end() || stream.value_or(nullptr) != &*own) {
+    if (!status->replicas_unwritable() || options.shorten) return ask_about_stream(roster, options);
+    return absl::FailedPreconditionError(
+        "the node cannot store the others' streams, so it may lack batches that are delivered; ask another "
+        "or, "
+        "if none can, the one that has the most, with --shorten");
+  }
   if (options.trim)
     return absl::FailedPreconditionError(
         "--trim would erase what is not handed over yet; ask a member's node");
