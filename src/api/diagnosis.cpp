@@ -50,6 +50,9 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
     for (const v1::MemberStatus& it : *members) {
       if (it.disputed())
         add(answer, Concern::kAlarm, fmt::format("Our copy of the stream of {} is DISPUTED.", it.name()));
+      if (it.damaged_bytes() > 0)
+        add(answer, Concern::kWarning,
+            fmt::format("Part of our copy of the stream of {} cannot be read.", it.name()));
       if (it.incomplete())
         add(answer, Concern::kAlarm, fmt::format("Nobody supplies the end of the stream of {}.", it.name()));
     }

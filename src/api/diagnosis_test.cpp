@@ -44,6 +44,11 @@ TEST_F(Diagnosis, AMemberThatStoresNoMoreIsNotCurrent) {
   EXPECT_EQ(diagnose(status_)[0].concern, Concern::kAlarm);
 }
 
+TEST_F(Diagnosis, ACopyWithAHoleIsNotCurrent) {
+  member(2).set_damaged_bytes(200);
+  EXPECT_EQ(answer(0), "No. Part of our copy of the stream of lima cannot be read.");
+}
+
 TEST_F(Diagnosis, WhatArrivesBeyondTheOptimumIsBacklog) {
   v1::NodeStatus after = status_;
   after.set_uptime_seconds(2);

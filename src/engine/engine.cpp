@@ -1,6 +1,5 @@
 #include "engine/engine.h"
 
-#include "custody/talking/compare.h"
 #include "engine/coordinator.h"
 
 namespace tallyrun::engine {
@@ -151,13 +150,12 @@ absl::StatusOr<ledger::Checkpoint> Engine::checkpoint(MemberId origin, bool at_e
   if (end.height == 0) return absl::FailedPreconditionError("this node holds nothing of that stream");
   if (origin == context.self && coordinator_->service().has_begun()) return parts_.saver.checkpoint();
 
-  const std::optional<ledger::Seal> seal =
-      custody::seal_at(*parts_.archive, context.network, origin, end.height);
-  const ledger::StreamState* state = parts_.states.state_at(origin, end);
-  if (!seal || state == nullptr)
-    return absl::UnavailableError(
-        "this node cannot vouch for the end of that stream now; ask again, or ask another");
-  return ledger::Checkpoint{origin, end, state->numbers.encode(), *seal};
+  if (const auto checkpoint = parts_.states.checkpoint_at(origin, end)) return *checkpoint;
+  const bool is_damaged =
+      std::ranges::count(parts_.archive->proven_damage(), origin, &store::Damage::origin) > 0;
+  return absl::UnavailableError(
+      is_damaged ? "this node cannot tell which numbers the damaged batches used; ask another that holds them"
+                 : "this node cannot vouch for the end of that stream now; ask again, or ask another");
 }
 
 absl::Status Engine::set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now) {
@@ -183,10 +181,12 @@ void Engine::retire(Instant now) {
   coordinator_->service().retire();
   parts_.multicast.retire(now);
   parts_.keeper.hurry(now);
+  parts_.states.stop();
 }
 
 bool Engine::retired(Instant now) const {
-  return parts_.startup.is_stopped() && parts_.continuity.is_stored() && parts_.multicast.retired(now);
+  return parts_.startup.is_stopped() && parts_.continuity.is_stored() && parts_.states.is_stored() &&
+         parts_.multicast.retired(now);
 }
 
 bool Engine::is_catching_up(Instant now) const { return !coordinator_->catch_up().streams(now).empty(); }

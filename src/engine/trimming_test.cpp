@@ -361,5 +361,72 @@ TEST_F(Trimming, ACursorFromAnotherHistoryFailsOnceTheNodeHasCaughtUp) {
   EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 0, strange).status()));
 }
 
+// The only waypoint that is left lies further on than m2 has room for.
+TEST(AFullMember, GetsRoomByAFloorAtWhatAllHavePassed) {
+  TestNetwork network{3};
+  network.start_all();
+  store::MemoryFileSystem& disk = network.node(2).disk;
+  network.run(3s);
+  disk.set_capacity(disk.used_bytes() + 2'000'000);
+  for (std::uint64_t number = 1; number <= 30; ++number) network.save(0, number, std::string(100'000, 'a'));
+  network.run(10s);
+  ASSERT_TRUE(network.status(2).replicas_unwritable);
+  ASSERT_GT(network.status(2).streams[0].next_sequence, 1);
+
+  ledger::Roster next = *network.roster;
+  next.retention = 1s;
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  EXPECT_TRUE(network.run_until([&] { return network.status(2).streams[0].next_sequence == 31; }));
+}
+
+TEST_F(Trimming, GoesAsFarAsAConsumerHasReadThoughNoWaypointLiesThere) {
+  commit(2, 1);
+  network.run(5s);
+  for (std::uint64_t number = 1; number <= 6; ++number) network.save(0, number, "a");
+  for (const ledger::Sequence next : {3, 4, 5}) {
+    commit(2, next);
+    EXPECT_TRUE(network.run_until_trimmed(0, 0, next)) << next;
+  }
+  network.run(30s);
+  EXPECT_EQ(oldest(0), 5);
+}
+
+// Each gap in a producer's numbers makes every later checkpoint larger.
+TEST(Waypoints, OfManyProducersWithGapsDoNotSwellTheMemoryAndAreStillProposed) {
+  constexpr std::uint32_t kProducers = 12;
+  TestNetwork network{3};
+  ledger::Roster first = *network.roster;
+  first.retention = 10s;
+  for (std::uint32_t id = 1; id < kProducers; ++id) {
+    first.members[0].producers.push_back({.id = ledger::ProducerId{id},
+                                          .name = "p" + std::to_string(id),
+                                          .key = test_key(100 + id, kProducerKey).public_key()});
+  }
+  network.found(first);
+  network.start_all();
+  network.kill(2);
+  for (std::uint32_t id = 1; id < kProducers; ++id) {
+    for (std::uint64_t number = 1; number <= ledger::SavedNumbers::kRunsMax; ++number) {
+      const ledger::Batch batch{.producer = ledger::ProducerId{id},
+                                .producer_sequence = number << 55,
+                                .payload = Slice::adopt(std::string{"a"})};
+      network.offer(0,
+                    sign_batch(first.network, member_at(0), batch, test_key(100 + id, kProducerKey)).batch);
+    }
+    network.run(200ms);
+  }
+  ledger::Sequence last = 0;
+  for (std::uint64_t number = 1; number <= 20; ++number) {
+    last = network.save(0, number, "a").sequence;
+    network.run(4s);
+  }
+  ASSERT_GT(network[0].checkpoint(member_at(0), true).value().producers.size(), 25'000);
+  for (const auto& [path, size] : network.node(0).disk.files())
+    EXPECT_TRUE(!path.starts_with("origin/record-custody") || size < 400'000) << path << size;
+
+  network.start(2);
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, last + 1));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

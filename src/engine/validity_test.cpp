@@ -191,7 +191,6 @@ TEST_F(Validity, ABlockThatMisstatesItsNumbers) {
 }
 
 TEST_F(Validity, ARestartReadsOnlyTheBlocksAfterItsSnapshot) {
-  network.settings.custody.replay_bytes = 1000;
   network.start_all();
   for (std::uint64_t number = 1; number <= 3; ++number) save(batch(number, std::string(5000, 'a')));
   network.run(5s);

@@ -18,11 +18,12 @@ Digest Checkpoint::digest(const NetworkId& network) const {
 }
 
 bool Checkpoint::is_sound(const NetworkId& network) const {
-  return seal.origin == origin && seal.height == tip.height && tip.mark == mark_of(tip.hash) &&
-         state(network).has_value();
+  return tip.height > 0 && seal.origin == origin && seal.height == tip.height &&
+         tip.mark == mark_of(tip.hash) && state(network).has_value();
 }
 
 std::optional<StreamState> Checkpoint::state(const NetworkId& network) const {
+  if (tip == Tip{}) return StreamState{};
   std::optional<SavedNumbers> numbers = SavedNumbers::parse(producers);
   if (!numbers || numbers->encode() != producers || seal.hash(network) != tip.hash ||
       numbers->digest() != seal.terms.numbers)

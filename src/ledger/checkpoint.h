@@ -21,7 +21,8 @@ struct Checkpoint {
   // then read the very block that the stream goes on from. An honest origin saves no block without batches,
   // so it always does.
   [[nodiscard]] bool is_sound(const NetworkId& network) const;
-  // The state of the stream at `tip`. Nothing unless the tip's hash proves it, through the seal.
+  // The state of the stream at `tip`. Nothing unless that is the beginning, or its hash proves it, through
+  // the seal.
   std::optional<StreamState> state(const NetworkId& network) const;
   bool operator==(const Checkpoint&) const = default;
 };

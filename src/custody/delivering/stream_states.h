@@ -8,8 +8,9 @@ namespace tallyrun::custody {
 
 // The state of each stream at its end, against which the next block is judged.
 //
-// It follows from a floor and the blocks after it. That can be hours of traffic, so every few seconds a
-// snapshot is stored, and a start reads only what came after. A lost snapshot costs time and nothing else.
+// It follows from a floor and the blocks after it. That can be hours of traffic, and no walk crosses a block
+// of which no copy is intact. So a snapshot is stored about every second in which a stream has grown, and at
+// a stop.
 class StreamStates {
  public:
   using FloorOf = std::function<ledger::Checkpoint(MemberId origin)>;
@@ -21,43 +22,39 @@ class StreamStates {
   // rebuild it. Damage holds that up until it is mended.
   bool prepare(MemberId origin, const ledger::Tip& end);
   // Judges the block after a prepared end. The state then stands at `tip`, or is gone if there is a flaw.
-  ledger::BlockFlaw advance(const ledger::Block& block, const ledger::Tip& tip);
+  ledger::BlockFlaw advance(const ledger::HashedBlock& block, const ledger::Tip& tip);
   // Null unless it is prepared for that end.
   const ledger::StreamState* state_at(MemberId origin, const ledger::Tip& end) const;
+  // Likewise. It reads nothing, so damage does not matter.
+  std::optional<ledger::Checkpoint> checkpoint_at(MemberId origin, const ledger::Tip& end) const;
   void tick(Instant now);
+  // Stores the last snapshots.
+  void stop();
+  bool is_stored() const { return writes_ == 0; }
 
  private:
-  struct Snapshot {
-    ledger::Tip tip;
-    ledger::StreamState state;
-  };
-  struct Replayed {
-    Offset offset = 0;
-    ledger::StreamState state;
-  };
   struct Stream {
     std::optional<ledger::Tip> end;
     std::optional<ledger::StreamState> state;  // at `end`; nothing while it is being rebuilt
+    ledger::Seal seal;                         // of the block before `end`, if there is a state
     bool replaying = false;
-    // A snapshot is of use after a crash only if the blocks before it are on the disk.
-    std::optional<Snapshot> unsynced, synced;
+    // The oldest first. One is of use after a crash only if the blocks before it are on the disk, so it stays
+    // until that holds for a later one.
+    std::vector<ledger::Checkpoint> snapshots;
   };
 
-  std::vector<Snapshot> bases_of(MemberId origin) const;
-  void rebuild(MemberId origin, std::optional<Replayed> from);
-  static std::optional<Replayed> find_base(store::Archive& archive, MemberId origin,
-                                           std::vector<Snapshot> bases);
-  static std::optional<Replayed> replay(store::Archive& archive, MemberId origin, Replayed from, Offset end);
-  void take_snapshots();
-  void store_snapshots();
+  std::vector<ledger::Checkpoint> bases_of(MemberId origin) const;
+  void rebuild(MemberId origin, std::vector<ledger::Checkpoint> bases);
+  [[nodiscard]] bool take_snapshot(MemberId origin, Stream& stream);
+  std::size_t store_snapshots();
 
   const Context& context_;
   FloorOf floor_of_;
   OnRebuilt on_rebuilt_;
   MemberMap<Stream> streams_;
   Instant snapshot_at_ = kLongAgo;
-  std::uint64_t unstored_bytes_ = 0;  // of all streams, between the stored snapshots and the synced ones
-  bool storing_ = false;
+  int writes_ = 0;  // in progress
+  bool is_unstored_ = false, is_stopped_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -94,7 +94,7 @@ struct AgeMemory {
 
 // Points of the node's own stream.
 struct WaypointMemory {
-  std::vector<ledger::Checkpoint> to_propose;  // the oldest first
+  std::vector<ledger::Checkpoint> to_propose;  // the oldest first; large ones without `producers`
   ledger::Checkpoint replay_from;              // a start need not read the log before it
 
   bool operator==(const WaypointMemory&) const = default;

@@ -1,6 +1,17 @@
 #include "custody/trimming/proposer.h"
 
+#include "custody/delivering/walk.h"
+
 namespace tallyrun::custody {
+namespace {
+
+// The memory is written whole, every second, and a checkpoint grows with its producers' gaps. A waypoint that
+// finds no room does without its numbers, until it is proposed.
+constexpr std::size_t kWaypointBytesMax = 256 << 10;
+// Half of what a record can hold.
+constexpr std::size_t kReplayPointBytesMax = 8 << 20;
+
+}  // namespace
 
 void Proposer::tick(Instant now) {
   WaypointMemory& memory = memory_.change(kNever);
@@ -10,13 +21,16 @@ void Proposer::tick(Instant now) {
   shorten_replay(memory, now);
   follow_roster();
   if (proposal_ && proposal_->checkpoint.tip.height < floor) proposal_.reset();
-  if (!proposal_ || proposal_->checkpoint.tip.height == floor) propose_waypoint(memory.to_propose);
+  if (!proposal_ || proposal_->checkpoint.tip.height == floor) propose_waypoint(memory.to_propose, now);
+  step_back(now);
 }
 
 void Proposer::on_recovered(Instant now) {
   memory_.change(now) = {};
   proposal_.reset();
   next_replay_from_.reset();
+  walked_to_ = 0;
+  ++recoveries_;
 }
 
 void Proposer::add_waypoint(std::vector<ledger::Checkpoint>& waypoints, Instant now) {
@@ -31,6 +45,9 @@ void Proposer::add_waypoint(std::vector<ledger::Checkpoint>& waypoints, Instant 
   if (now - *added_at_ < period) return;
   added_at_ = now;
   waypoints.push_back(saver_.checkpoint());
+  std::size_t bytes = 0;
+  for (const ledger::Checkpoint& waypoint : waypoints) bytes += waypoint.producers.size();
+  if (bytes > kWaypointBytesMax) waypoints.back().producers = Bytes{};
   // While a member is away they pile up. Doing without one only makes a step of trimming larger.
   if (waypoints.size() > kWaypointsMax)
     waypoints.erase(waypoints.begin() + 1 + static_cast<std::ptrdiff_t>(random_.below(kWaypointsMax - 1)));
@@ -43,21 +60,69 @@ void Proposer::shorten_replay(WaypointMemory& memory, Instant now) {
     if (saver_.saved().offset - checkpoint.tip.offset < context_.settings.replay_bytes ||
         now - since < context_.periods.lease())
       return;
-    memory.replay_from = checkpoint;
+    if (checkpoint.producers.size() <= kReplayPointBytesMax) memory.replay_from = checkpoint;
   }
   next_replay_from_ = {saver_.checkpoint(), now};
 }
 
-// The newest that every member has passed. Failing that the oldest, so that the voters can say who has not.
-void Proposer::propose_waypoint(const std::vector<ledger::Checkpoint>& waypoints) {
+ledger::Sequence Proposer::passed_by_all() const {
   ledger::Sequence passed = consumers_.passed(context_.self);
   for (const MemberId peer : context_.peers) passed = std::min(passed, spread_.of(peer).consumed);
+  return passed;
+}
+
+// The newest that every member has passed. Failing that the oldest, so that the voters can say who has not.
+void Proposer::propose_waypoint(const std::vector<ledger::Checkpoint>& waypoints, Instant now) {
+  const ledger::Sequence passed = passed_by_all();
   const ledger::Checkpoint* chosen = nullptr;
   for (const ledger::Checkpoint& waypoint : waypoints) {
     if (waypoint.tip.height > ages_.height_past_retention(context_.self)) break;
     if (chosen == nullptr || waypoint.tip.next_sequence <= passed) chosen = &waypoint;
   }
-  if (chosen != nullptr) proposal_ = {*chosen};
+  if (chosen == nullptr) return;
+  if (chosen->producers.empty()) return propose_by_walk(chosen->tip.next_sequence, now);
+  proposal_ = {*chosen};
+}
+
+// What lies before a proposal is past the retention too.
+void Proposer::step_back(Instant now) {
+  const ledger::Sequence passed = passed_by_all();
+  const bool is_out_of_reach = proposal_ && proposal_->checkpoint.tip.next_sequence > passed;
+  out_of_reach_since_ = is_out_of_reach ? std::min(out_of_reach_since_, now) : kNever;
+  if (out_of_reach_since_ < now - patience() &&
+      passed > floors_.known(context_.self).checkpoint.tip.next_sequence)
+    propose_by_walk(passed, now);
+}
+
+// A member that is merely late gets a lease, and one that stays late causes no more floors than are
+// affordable.
+Duration Proposer::patience() const {
+  return std::max(context_.periods.lease(), context_.periods.checkpoint({}, context_.roster->members.size()));
+}
+
+void Proposer::propose_by_walk(ledger::Sequence goal, Instant now) {
+  if (now < walk_at_ || goal == walked_to_) return;
+  walk_at_ = kNever;
+  ledger::Checkpoint floor = floors_.known(context_.self).checkpoint;
+  floor.origin = context_.self;
+  walk_on(std::move(floor), goal);
+}
+
+void Proposer::walk_on(ledger::Checkpoint from, ledger::Sequence goal) {
+  const std::uint64_t height = from.tip.height;
+  context_.run(
+      Executor::kReads,
+      [&context = context_, from = std::move(from), goal] {
+        return walk(context.archive, context.network, from, {.next_sequence = goal});
+      },
+      [this, height, goal, recoveries = recoveries_](absl::StatusOr<ledger::Checkpoint> reached,
+                                                     Instant now) {
+        const bool counts = reached.ok() && recoveries == recoveries_;
+        if (counts && reached->tip.height > height) return walk_on(*std::move(reached), goal);
+        walk_at_ = counts ? now : now + patience();
+        walked_to_ = counts && height <= floors_.height(context_.self) ? goal : 0;
+        if (counts && walked_to_ == 0) proposal_ = {*std::move(reached)};
+      });
 }
 
 // A floor that no longer counts is proposed again, for the members that have not stored it yet.

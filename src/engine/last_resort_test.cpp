@@ -1,0 +1,93 @@
+// No copy of a recent block of m0 is intact. m2 was away, and m1 has restarted since it took that block.
+#include <gmock/gmock.h>
+
+#include "base/known_issue.h"
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+class LastResort : public testing::Test {
+ protected:
+  void save(const Payloads& payloads) {
+    network.start_all();
+    network.kill(2);
+    for (std::size_t index = 0; index < payloads.size(); ++index) network.save(0, index + 1, payloads[index]);
+    ASSERT_TRUE(network.run_until_read({0, 1}, 0, payloads));
+  }
+  void spoil(std::size_t index) {
+    store::MemoryFileSystem& disk = network.node(index).disk;
+    for (const auto& [path, size] : disk.files()) {
+      Bytes bytes(size);
+      ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
+      if (const std::size_t at = as_text(bytes).find(kDoomed); at != std::string_view::npos)
+        disk.flip_bit(path, 8 * at);
+    }
+  }
+  absl::StatusOr<ledger::Checkpoint> spoil_and_ask_for_a_floor() {
+    network.kill(0);
+    for (const std::size_t index : {0, 1}) spoil(index);
+    for (const std::size_t index : {0, 1, 2}) network.start(index);
+    network.run(15s);
+    return network[1].checkpoint(member_at(0), /*at_end=*/true);
+  }
+  void expect_floor_to_help() {
+    const absl::StatusOr<ledger::Checkpoint> floor = spoil_and_ask_for_a_floor();
+    ASSERT_TRUE(floor.ok()) << floor.status();
+    ledger::Roster next = *network.roster;
+    next.members[0].floor = encode(*floor);
+    ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+    ASSERT_TRUE(network.run_until_serving(0));
+    EXPECT_TRUE(network.refusal(0, network.batch(0, 2, "again")).has_value());
+    EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"z"}, {network.save(0, 9, "z").sequence}));
+  }
+
+  static constexpr const char* kDoomed = "this batch is doomed";
+  TestNetwork network{3};
+};
+
+TEST_F(LastResort, HelpsAfterAStop) {
+  save({"a", kDoomed, "c"});
+  network.stop(1);
+  expect_floor_to_help();
+}
+
+TEST_F(LastResort, HelpsAfterACrash) {
+  save({"a", kDoomed, "c"});
+  network.run(2s);
+  network.kill(1);
+  expect_floor_to_help();
+}
+
+TEST_F(LastResort, HelpsIfTheDamagedBlockIsTheLast) {
+  save({"a", kDoomed});
+  network.stop(1);
+  expect_floor_to_help();
+}
+
+// Only the damaged block says which numbers it used, and m1 dies before its next snapshot.
+class KnownIssueOfTheLastResort : public LastResort {};
+
+TEST_F(KnownIssueOfTheLastResort, HelpsAfterACrashThatFollowsTheBlockAtOnce) {
+  network.start_all();
+  network.kill(2);
+  network.node(1).slow_executor = custody::Executor::kReplicaUpkeep;
+  network.save(0, 1, "a");
+  network.run(2s);
+  network.save(0, 2, kDoomed);
+  network.save(0, 3, "c");
+  ASSERT_TRUE(network.run_until_read({0, 1}, 0, {"a", kDoomed, "c"}));
+  network.kill(1);
+  network.node(1).slow_executor.reset();
+  const absl::StatusOr<ledger::Checkpoint> floor = spoil_and_ask_for_a_floor();
+  EXPECTED_TO_FAIL(EXPECT_TRUE(floor.ok()));
+
+  // The way out that the README names.
+  network.wipe(0);
+  network.wipe(1);
+  for (const std::size_t index : {0, 1}) network.start(index);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
