@@ -1,11 +1,25 @@
 #include "api/serving/router.h"
 
+#include <google/protobuf/descriptor.h>
+#include <google/protobuf/message.h>
+
 #include "base/try.h"
 
 namespace tallyrun::api {
+namespace {
+
+// Protobuf would do this in the first call, on whichever thread, under locks that ThreadSanitizer cannot see.
+void build_descriptions(const google::protobuf::FileDescriptor& file) {
+  for (int index = 0; index < file.message_type_count(); ++index)
+    google::protobuf::MessageFactory::generated_factory()->GetPrototype(file.message_type(index));
+  for (int index = 0; index < file.dependency_count(); ++index) build_descriptions(*file.dependency(index));
+}
+
+}  // namespace
 
 void Router::add(const Route& route, Handler handler) {
-  services_.insert(route.service);
+  const auto* service = google::protobuf::DescriptorPool::generated_pool()->FindServiceByName(route.service);
+  if (services_.insert(route.service).second && service != nullptr) build_descriptions(*service->file());
   entries_.emplace("/" + route.service + "/" + route.method, Entry{route, std::move(handler)});
 }
 
