@@ -73,10 +73,15 @@ void Disk::synced(const std::string& path, store::File& file, bool succeeded) {
   }
 }
 
+// A block that was written again, because it could not be read for a while, is looked for only in its new
+// place.
 bool Disk::holds(const Entry& entry) {
-  return std::any_of(copies_.begin(), copies_.end(), [&](const Copy& copy) {
-    return copy.entry == &entry && !copy.damaged && !copy.torn && is_intact(copy);
-  });
+  for (auto copy = copies_.rbegin(); copy != copies_.rend(); ++copy) {
+    if (copy->entry != &entry) continue;
+    if (copy->damaged) return false;
+    if (!copy->torn && is_intact(*copy)) return true;
+  }
+  return false;
 }
 
 bool Disk::has_bytes_of(const Entry& entry) {
