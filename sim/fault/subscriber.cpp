@@ -196,11 +196,13 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kInvalid:
       break;
   }
-  const bool cannot_store = own.disturbed_until >= world_.timeline.now() - own.lease_max;
+  // What lies before the block may not be stored yet. A reader must have had that, unless the stream is the
+  // node's own.
   const auto is_next = [&](const auto& is_so) {
     return std::ranges::any_of(
         stream.entries, [&, height = told_of(fault.origin).tip.height + 1](const Entry& entry) {
-          return (entry.height() == height || (entry.height() > height && cannot_store)) && is_so(entry);
+          const bool is_reached = fault.origin == home() || at.next >= entry.block.header.first_sequence;
+          return (entry.height() == height || (entry.height() > height && is_reached)) && is_so(entry);
         });
   };
   const auto is_revoked = [&](const Entry& entry) {
