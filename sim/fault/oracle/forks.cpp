@@ -119,7 +119,8 @@ void Oracle::on_received(const Datagram& datagram) {
 void Oracle::check_history(MemberId member, Entry& entry) {
   const Stream& stream = world_.chronicle.stream(entry.origin());
   const bool is_lost = have_all_forgotten(entry) && (!stream.has(entry) || holders_of(entry).empty());
-  if ((is_lost && passes_for_new(entry)) || (!stream.has(entry) && passes_its_fence(member, entry)))
+  if ((is_lost && passes_for_new(entry)) ||
+      (!stream.has(entry) && (passes_its_fence(member, entry) || was_never_fenced(member, entry))))
     bring_back(entry);
   Trace& trace = world_.trace;
   // It may have the block from another that has left.
@@ -163,6 +164,15 @@ bool Oracle::passes_its_fence(MemberId member, const Entry& entry) {
                             std::ranges::any_of(stream.chain, is_adopted_in_its_place);
   return has_no_fence && cannot_ask_origin(member, entry) &&
          world_.saboteur.has_just_replayed(entry.block.signature, member);
+}
+
+// A member that was waived, and has not heard the origin since, takes a late datagram for news.
+bool Oracle::was_never_fenced(MemberId member, const Entry& entry) {
+  const Record& origin = record(entry.origin());
+  const auto waived = origin.waived_at.find(member), counted = origin.counted_at.find(member);
+  return waived != origin.waived_at.end() && waived->second >= entry.sealed_at &&
+         (counted == origin.counted_at.end() || counted->second <= waived->second) &&
+         cannot_ask_origin(member, entry);
 }
 
 // The stream has forked if the origin has replaced the block, and will if it has been answered without it.

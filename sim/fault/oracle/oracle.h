@@ -94,6 +94,7 @@ class Oracle {
   bool is_void(const Entry& entry);
   bool cannot_ask_origin(MemberId member, const Entry& entry);
   bool passes_its_fence(MemberId member, const Entry& entry);
+  bool was_never_fenced(MemberId member, const Entry& entry);
   void bring_back(Entry& entry);
 
   void overhear(const Datagram& datagram, const multicast::ControlMessage& envelope);
