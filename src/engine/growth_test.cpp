@@ -115,6 +115,29 @@ TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
   }
 }
 
+// The only founder is hostile, and nobody has got the newcomer's batch yet.
+TEST(Growth, LetsNoElderMakeANewcomerEraseItsOwnStream) {
+  TestNetwork network{1};
+  network.start_all();
+  ledger::Roster next = *network.roster;
+  while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  for (std::size_t joiner = 1; joiner < 4; ++joiner) {
+    network.add_node();
+    network.start(joiner);
+  }
+  ASSERT_TRUE(network.run_until_serving(1));
+  network.save(1, 1, "a");
+
+  ledger::Floor floor{network[1].checkpoint(member_at(1), false).value()};
+  floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
+  offer_floor(network, 1, floor);
+  network.tell(0, 1, {.floor_held = floor.checkpoint.tip.height});
+  network.run(30s);
+  EXPECT_EQ(network.status(1).streams[1].floor.next_sequence, 1);
+}
+
 // m1 is expelled, and may yet hand over its batch. The only elder of the newcomers turns hostile.
 TEST(Growth, LetsNoLoneElderSignAwayWhatOnlyAnExpelledOriginHolds) {
   for (const bool has_origin_signed : {false, true}) {

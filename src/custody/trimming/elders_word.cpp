@@ -11,6 +11,7 @@ bool EldersWord::is_signed_by_all_elders(const ledger::Floor& floor) const {
 
 void EldersWord::on_shown(const ledger::Floor& floor) {
   if (context_.is_founder() || !context_.is_voter(context_.self) || !is_signed_by_all_elders(floor)) return;
+  if (floor.checkpoint.origin == context_.self) return;  // of which it knows best
   ledger::Floor& known = candidates_[floor.checkpoint.origin].floor;
   if (floor.checkpoint.tip.height > known.checkpoint.tip.height) known = floor;
   if (floor.checkpoint == known.checkpoint)

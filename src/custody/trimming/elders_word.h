@@ -12,7 +12,7 @@ namespace tallyrun::custody {
 //   - every voter that was there before it has signed the floor;
 //   - every other member has signed it, or says that it holds nothing of the stream;
 //   - a removed origin has signed it, since it may be the only one to hold the stream;
-//   - it has never held any of the stream itself, and has lost no disk that may have.
+//   - the stream is not its own, it has never held any of it, and has lost no disk that may have.
 class EldersWord {
  public:
   EldersWord(const Context& context, const Ages& ages, Floors& floors)
