@@ -48,6 +48,7 @@ void Coordinator::follow_roster(Instant now) {
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
   parts_.cutoffs.follow_roster(now);
+  parts_.fork_detector.follow_roster(now);
   // A roster that removed a member may have turned out void.
   for (const ledger::Member* member : context_.roster->everybody()) follow_end(*member, now);
 }

@@ -280,6 +280,19 @@ TEST_F(Retirement, TellsTheReadersOfABlockBeyondItThoughNoPeerAsksAndAlsoAfterAR
   EXPECT_TRUE(network.run_until([&] { return are_readers_told(0); }));
 }
 
+TEST_F(Retirement, ThatIsMovedPastADisputedBlockEndsTheDisputeAtOnce) {
+  begin(24h);
+  const History longer = extend({}, {"a"});
+  network.isolate({0});
+  hand({0}, longer);
+  retire_at({});
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).disputed; }));
+  retire_at(longer.tip);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  EXPECT_FALSE(stream_at(0).disputed);
+}
+
 // m4 is honest, and was cut off when it saved its last batch under the old key.
 TEST_F(Retirement, ThatComesTooEarlyIsToldToTheReadersOfThoseWhoLackTheRest) {
   network.start_all();

@@ -43,6 +43,7 @@ class ForkDetector {
   // False if one is known already.
   bool record(const Fork& fork, Instant now);
   void forget(MemberId origin, Instant now) { memory_.change(now).erase(origin); }
+  void follow_roster(Instant now) { dissent_.tick(now); }
   void tick(Instant now);
 
  private:
