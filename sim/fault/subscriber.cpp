@@ -189,7 +189,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
             return stream.has_branches() || stream.has_stray_seal ||
                    std::ranges::any_of(stream.entries, [&](const Entry& entry) {
                      return entry.height() > retired.last.height &&
-                            (entry.stored_at.contains(home()) || entry.trimmed) &&
+                            (fault.origin == home() || entry.stored_at.contains(home()) || entry.trimmed) &&
                             entry.block.signed_by({&retired.key, 1});
                    });
           });
