@@ -35,7 +35,7 @@ and `roster overrule` then keeps its producer for that one version. A retry whos
 **Found by** a second reader of the fix.
 
 **How it showed.** A newcomer saved batches under the roster that later lost, or was void. The winner knew only the other newcomer's key under that id, so no node that lacked
-those batches could verify them. If the loser was void, the others delivered them as the other newcomer's, without a word. A key that a member had got on the losing side was dropped alike.
+those batches could verify them. If the loser was void, the others delivered them as the other newcomer's, without a word. If each side gave a member another key, the loser's could be dropped alike.
 
 **Cause.** The fix above kept producers, and only those of a member that had one name on both sides.
 

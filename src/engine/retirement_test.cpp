@@ -184,7 +184,7 @@ TEST_F(Retirement, GivesAThiefNoWayToMakeARecoveringOriginDropItsLog) {
   };
   network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
     const ledger::Signature second = network.batch(4, 2, "b").signature;
-    return to != 4 || std::ranges::search(datagram, second).empty();
+    return to != 4 || as_text(datagram).find(as_text(second)) == std::string_view::npos;
   };
   network.rewind(4, *backup);
   network.start(4);

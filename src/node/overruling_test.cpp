@@ -144,12 +144,12 @@ TEST(Overruling, IsNotFollowedFromARosterWhoseKeyItDrops) {
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
   ASSERT_TRUE(join(first, "east").ok());
   const Shared founded = enact(first);
-  const auto weigh = [](double weight) {
-    return [weight](Roster& it) { return change_member(it, "east", {.weight = weight}); };
+  const auto change = [](const Shared& parent, const MemberChange& what) {
+    return edited(parent, [&](Roster& it) { return change_member(it, "east", what); });
   };
-  const Shared ours = edited(edited(founded, weigh(2)), weigh(3)), fetched = edited(founded, weigh(4));
-  const Shared theirs = edited(
-      fetched, [](Roster& it) { return change_member(it, "east", {.key = key_of("next").public_key()}); });
+  const Shared ours = change(change(founded, {.weight = 2}), {.key = key_of("other").public_key()});
+  const Shared fetched = change(founded, {.weight = 3});
+  const Shared theirs = change(fetched, {.key = key_of("next").public_key()});
   const auto overrule = [&](const Shared& rival) {
     return edited(ours, [&](Roster& it) { return skip_past(it, *rival), carry_over(it, *rival); });
   };
