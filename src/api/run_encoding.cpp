@@ -8,6 +8,8 @@ namespace {
 
 // Below this, a copy costs less than sharing does.
 constexpr std::size_t kSharedBytesMin = 4096;
+// Copies are gathered in pieces, since a buffer that grows takes up to three times what it holds.
+constexpr std::size_t kPieceBytes = 256 << 10;
 
 // Protobuf's wire format, for fields numbered below 16: their tags are one byte.
 class Encoder {
@@ -27,6 +29,7 @@ class Encoder {
   void copy(int field, ByteView bytes) {
     nested(field, bytes.size());
     writer_.bytes(bytes);
+    if (copied_.size() >= kPieceBytes) cut();
   }
   void share(int field, const Slice& bytes) {
     nested(field, bytes.size());

@@ -24,7 +24,7 @@ BlockHeader read_header(Reader& reader) {
           .incarnation = reader.varint(),
           .height = reader.varint(INT64_MAX),
           .first_sequence = reader.varint(INT64_MAX),
-          .batch_count = reader.varint(UINT32_MAX),
+          .batch_count = reader.varint(kBlockBatchesMax),
           .previous = reader.array<sizeof(Digest)>(),
           .terms = {reader.varint(INT64_MAX), reader.array<sizeof(Digest)>()}};
 }

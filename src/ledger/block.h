@@ -14,6 +14,9 @@ namespace tallyrun::ledger {
 
 // The most that a block adds to its batches. Usually it is 143.
 inline constexpr std::size_t kBlockOverheadMax = 192;
+// A batch takes more memory parsed than stored, and a node parses a block for every reader and question. An
+// honest origin closes a block at a megabyte, which holds fewer.
+inline constexpr std::size_t kBlockBatchesMax = 16'384;
 
 // What this batch adds to a block, payload included.
 std::size_t encoded_size(const Batch& batch);

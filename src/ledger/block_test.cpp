@@ -70,6 +70,22 @@ TEST(Block, StaysWithinItsOverhead) {
       kBlockOverheadMax);
 }
 
+TEST(Block, IsMalformedWithMoreBatchesThanANodeCanAffordToParse) {
+  const auto parses_with = [](std::size_t batches) {
+    Bytes body;
+    Writer writer{body};
+    writer.varints({0, 0, 1, 1, batches});
+    // All else is zero: two digests and a roster's version, empty batches, and a signature.
+    writer.bytes(Bytes(2 * sizeof(Digest) + 1 + batches * encoded_size({}) + sizeof(Signature)));
+    Bytes block;
+    Writer{block}.fixed(static_cast<std::uint32_t>(sizeof(std::uint32_t) + body.size()));
+    Writer{block}.bytes(body);
+    return parse_block(Slice::adopt(std::move(block))).ok();
+  };
+  EXPECT_TRUE(parses_with(kBlockBatchesMax));
+  EXPECT_FALSE(parses_with(kBlockBatchesMax + 1));
+}
+
 TEST(Seal, ProvesItsHeightWithoutTheBlock) {
   Bytes bytes;
   Writer writer{bytes};

@@ -97,7 +97,7 @@ Instant Drafter::draft_at(const streams::Admission& admission) {
 
 void Drafter::draft(std::size_t block_bytes, Instant now) {
   std::size_t bytes = 0, batches = 0;
-  while (!room_.empty() && (bytes == 0 || bytes < block_bytes)) {
+  while (!room_.empty() && (bytes == 0 || bytes < block_bytes) && batches < ledger::kBlockBatchesMax) {
     const Submission& first = *room_.find(room_.first());
     const std::size_t size = ledger::encoded_size(first.batch);
     if (!first.digest || (bytes > 0 && bytes + size > context_.settings.payload_bytes_max)) break;
