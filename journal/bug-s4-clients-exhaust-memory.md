@@ -86,11 +86,15 @@ read a whole block that nobody counted. And a node that had grown threads never 
 
 We also tried to shrink the API's budgets whenever the resident size came near the limit. That did no better, since members fill their share after the clients have, and it let one slow reader stop all others.
 
-**A fault in this fix,** found by a second reader. A block is charged only once it has been read, so each thread that reads could hold one more. With a limit of 192 MB, readers of
-the largest batches took a node with 32 threads to 179 MB, and one with 128 to 568. A node now has at most one thread for each 32 MB of its queues' memory, whatever `threads` or its
-links ask for; the defaults are far below that. The test is `Flood.OfReadsOnManyThreadsStaysWithinTheLeastLimit`.
-
 **Tests.** `Flood.ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit` peaks at 172 to 175 MB. `Damaged.ScrubbingFindsItAnywhereInALargeBlock` guards the new scrub.
 
-**Cost.** A configuration with less than 192 MB no longer starts. Any other that sets `memory` has smaller queues than before, as if it had set 128 MB less. Below about 270 MB, one slow sender of a largest batch keeps other
+**Two faults in this fix,** found by a second reader.
+
+- A block is charged only once it has been read, so each thread that reads could hold one more. With a limit of 192 MB, readers of
+the largest batches took a node with 32 threads to 179 MB, and one with 128 to 568. A node now has at most one thread for each 32 MB of its queues' memory, whatever `threads` or its
+links ask for; the defaults are far below that. The test is `Flood.OfReadsOnManyThreadsStaysWithinTheLeastLimit`.
+- 128 MB were too few. A largest batch can be in some nine places at once: arriving, sealed, in each store's cache, gathered, joined, read for a client, copied for it, and read for
+  a member. The test above came to between 141 and 178 MB, and with a member's questions and two threads a node took 214 and 220 MB of 192. Now 192 MB are set aside, and the least limit is 256 MB, with the same queues. That node then took 210 and 217 MB.
+
+**Cost.** A configuration with less than 256 MB no longer starts. Any other that sets `memory` has smaller queues than before, as if it had set 192 MB less. Below about 330 MB, one slow sender of a largest batch keeps other
 large batches waiting, and one slow reader of such a batch all other readers.

@@ -15,8 +15,9 @@ constexpr Duration kSocketTime = 150ms;
 constexpr Duration kWorkingTime = 1s, kFastWorkingTime = 1800ms;
 // From here on the API has plenty with a smaller part.
 constexpr std::size_t kFastMemoryBytes = 1 << 30;
-// For the program itself, and for the largest batches: one fits into any queue, however small its share.
-constexpr std::size_t kUnsharedBytes = 128'000'000;
+// For the program itself, and for nine of the largest batches: one fits into any queue, cache or read,
+// however small its share.
+constexpr std::size_t kUnsharedBytes = 192'000'000;
 constexpr Rate kRateOfAThread = Rate::megabits(2500);
 constexpr double kThreadsMax = 32;
 // A block is charged only once it has been read, and a thread may be reading two of the largest.

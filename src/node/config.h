@@ -15,8 +15,8 @@ namespace tallyrun::node {
 enum class LogLevel { kDebug, kInfo, kWarning, kError };
 std::string_view name_of(LogLevel level);
 
-// The program and the few largest batches that must be in it at once leave a third of this to the queues.
-inline constexpr std::size_t kMemoryBytesMin = 192'000'000;
+// The program and the few largest batches that must be in it at once leave a quarter of this to the queues.
+inline constexpr std::size_t kMemoryBytesMin = 256'000'000;
 
 using Names = std::set<std::string, std::less<>>;
 

@@ -141,7 +141,7 @@ std::span<const ConfigField> config_fields() {
       field<PathKind>("storage", "replicas", &Config::replicas, kDirectory),
       field<FlagKind>("storage", "restart_needs_everyone", &Config::restart_needs_everyone, "true or false"),
       field<MemoryKind>("resources", "memory", &Config::memory_bytes,
-                        R"(a size with its unit, from "192 MB" up)"),
+                        R"(a size with its unit, from "256 MB" up)"),
       field<CountKind<0, 256>>("resources", "threads", &Config::threads, "a whole number from 0 to 256"),
       field<LevelKind>("log", "level", &Config::log_level, R"("debug", "info", "warning" or "error")"),
   };

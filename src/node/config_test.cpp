@@ -45,7 +45,7 @@ TEST(Config, AnErrorNamesTheFileTheLineAndTheRemedy) {
       {"[network]\nmtu = 100", "from 1280 to 65535"},
       {"[network]\nlisten = \"::1:7400\"", "[::]:7400"},
       {"[network]\nrelaying = yes", "correct the TOML syntax"},
-      {"[resources]\nmemory = \"191 MB\"", R"(from "192 MB" up)"},
+      {"[resources]\nmemory = \"255 MB\"", R"(from "256 MB" up)"},
       {"[api]\nlisten = \"0.0.0.0:7401\"", "set tls_certificate"},
       {"\n[api]\ntls_key = \"api.key\"", R"("tls_certificate" is missing)"},
       {"\n[api]\nreaders = [\"ledger\"]", R"("tls_certificate" is missing)"},
@@ -63,15 +63,15 @@ TEST(Budget, GrowsWithLinksThatWereNotDeclaredButOnlyWithinWhatIsSet) {
   const Budget declared = budget_for({.uplink = fast, .downlink = fast}), grown = budget_for({}, fast, fast);
   EXPECT_EQ(grown.engine, declared.engine);
   EXPECT_EQ(grown.transport, declared.transport);
-  EXPECT_EQ(budget_for({.memory_bytes = 200'000'000}, fast, fast).total_bytes, 200'000'000U);
+  EXPECT_EQ(budget_for({.memory_bytes = 300'000'000}, fast, fast).total_bytes, 300'000'000U);
   EXPECT_EQ(budget_for({.threads = 0}, fast, fast).transport.sealing_threads, 0U);
 }
 
 TEST(Budget, FollowsTheLinksAndStaysWithinTheLimit) {
   EXPECT_EQ(budget_for({}).threads, 0U);
-  EXPECT_EQ(budget_for({.downlink = Rate::megabits(200)}).total_bytes, 320'000'000U);
+  EXPECT_EQ(budget_for({.downlink = Rate::megabits(200)}).total_bytes, 384'000'000U);
   const Budget large = budget_for({.uplink = Rate::megabits(10'000)});
-  EXPECT_NEAR(large.total_bytes, 3.878e9, 1e3);
+  EXPECT_NEAR(large.total_bytes, 3.942e9, 1e3);
   EXPECT_EQ(large.threads, 4U);
   EXPECT_LT(large.engine.multicast_bytes + large.engine.custody_bytes + large.engine.cache_bytes +
                 large.api_bytes + 2 * large.transport.queue_bytes,

@@ -14,8 +14,8 @@ namespace {
 
 // A largest batch takes about as long to come in.
 constexpr Duration kPeriod = 10ms;
-// More than a node takes up within a period.
-constexpr std::size_t kNearBytes = 128'000'000;
+// What the limit sets aside beyond the queues, which is more than a node takes up within a period.
+constexpr std::size_t kNearBytes = 192'000'000;
 
 }  // namespace
 

@@ -32,9 +32,9 @@ class Flood : public Nodes {
     const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process(0).id()));
     return std::stol(peak.output) * 1024;
   }
-  void expect_within_its_memory() {
+  void expect_within_its_memory([[maybe_unused]] long bytes = 192'000'000) {
 #ifndef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory
-    EXPECT_LT(peak_memory(), 192'000'000);
+    EXPECT_LT(peak_memory(), bytes);
 #endif
   }
   void expect_serving() { EXPECT_EQ(producer(0)->save("still here").status(), absl::OkStatus()); }
@@ -504,7 +504,7 @@ TEST_F(Flood, ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit) {
     ASSERT_GT(more, 0U);
     read += more;
   }
-  expect_within_its_memory();
+  expect_within_its_memory(node::kMemoryBytesMin);
 }
 
 }  // namespace

@@ -20,8 +20,8 @@ using multicast::Leg;
 
 constexpr std::size_t kHonest = 3;
 constexpr MemberId kVictim{0}, kBystander{1}, kRogue{3};
-// Of the least limit. Over half of that is set aside for batches of the largest size, and none is sent here.
-constexpr std::size_t kMemoryBytes = node::kMemoryBytesMin / 2;
+// Most of the least limit is set aside for batches of the largest size, and none is sent here.
+constexpr std::size_t kMemoryBytes = 96'000'000;
 #ifdef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory
 constexpr bool kJudgesMemory = false;
 #else

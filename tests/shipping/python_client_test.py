@@ -110,7 +110,7 @@ class Saving(ClientTest):
 
     def test_already_saved_is_said_only_of_that_very_batch(self):
         (member,) = lay_out(self, 1)
-        member.config.write_text(member.config.read_text() + '[resources]\nmemory = "192 MB"\n')
+        member.config.write_text(member.config.read_text() + '[resources]\nmemory = "256 MB"\n')
         start([member])
         producer = self.producer(member, patience=PATIENCE)
         producer.submit(b"pay A", sequence=1).result(PATIENCE)
@@ -215,7 +215,7 @@ class Overload(ClientTest):
 
     def test_refused_batches_are_offered_again_until_all_are_saved(self):
         self.origin.configure("network", 'stream_rate_max = "10 MB/s"')
-        self.origin.config.write_text(self.origin.config.read_text() + '[resources]\nmemory = "192 MB"\n')
+        self.origin.config.write_text(self.origin.config.read_text() + '[resources]\nmemory = "256 MB"\n')
         start([self.origin, self.peer])
         producer, payloads = self.producer(self.origin, patience=PATIENCE), [os.urandom(100_000) for _ in range(300)]
         self.assert_stream_is(self.peer, payloads, [producer.submit(payload) for payload in payloads])

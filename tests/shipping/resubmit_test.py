@@ -56,7 +56,7 @@ class Resubmit(unittest.TestCase):
 
     def test_a_batch_does_not_pass_for_saved_because_its_number_is(self):
         origin, peer = members = lay_out(self, 2)
-        origin.config.write_text(origin.config.read_text() + '[resources]\nmemory = "192 MB"\n')
+        origin.config.write_text(origin.config.read_text() + '[resources]\nmemory = "256 MB"\n')
         start(members)
         with Producer(origin.node, origin.key) as producer:
             for payload in (b"its number is taken", b"saved again"):
