@@ -40,7 +40,12 @@ An append of over 4 GB, which aborted, now goes in steps (`Appending.MoreThanASe
 | anything, after its removal | four messages a turn | only a request for rosters is heard, and answered at 64 kB/s |
 
 Not counted: what a running job reads, which is two blocks at most for each thread; and the part of an answer that has left, until its
-last byte has, which is under 1 MiB for each member. A run that is checked although the pool is full may take 40 MB more than its 16.
+last byte has, which is under 1 MiB for each member. A run that is checked although the pool is full may take 5 MB more than its 16.
+
+**A fifth way,** found by a second reader. A valid block of 16 MB could hold 239,000 batches, and is three times as large once parsed: for its check, for each question
+about it, and for each subscriber, whose response then copied it twice more. Among honest large batches, it took a node from 134 to 273 MB, of 192. A block now has at most 16,384
+batches, which is more than fit into the megabyte at which an honest origin closes one, and a response is copied in pieces. That left 173 MB. The test is
+`Block.IsMalformedWithMoreBatchesThanANodeCanAffordToParse`. It narrows the format of blocks, but no honest node has written one that it refuses.
 
 **The tests.** `GreedyMember.…`, `Answers.…`, `Archives.HandOutBytesThatDoNotKeepTheirBlockAlive`,
 `HostilePeer.CannotHandOverAMessageThatNoHonestOneCouldSend`, `SmallReassembler.CountsTheListOfABlocksSendersAsMemory` and
@@ -48,7 +53,7 @@ last byte has, which is under 1 MiB for each member. A run that is checked altho
 
 **On real nodes.** `tests/hostile` takes a member's place, with a true session, and sends to a node as fast as that reads. It draws every kind of frame, message,
 heartbeat and note from its declaration, so that a new kind is sent too, and adds the floods above, false bytes where honest streams go on, and an outsider's garbage, altered datagrams and replays. The node
-has the least memory limit, 192 MB, and its peak resident size must stay under half of that. Three honest streams must flow during each flood, and be read exactly as saved.
+has the least memory limit, and its peak resident size must stay under 96 MB. Three honest streams must flow during each flood, and be read exactly as saved.
 `HostileFlood.…` fails without the reassembler's limit, the relay's, the repair server's, the copy of an answer, the bound on checks, the ration of messages, or the replay window.
 
 **The cost.** A repair's bytes are copied once more. A member that catches up has eight reads under way at a holder, and no longer any number.
