@@ -406,9 +406,11 @@ TEST_F(SlowClient, MaySendItsLargeRequestsOneAfterTheOther) {
       send_filler(sender, 1, 1 << 20);
       std::this_thread::sleep_for(250ms);
     }
-    // Nothing has ended the second if the answer to a later call is the next thing that comes.
+    // Nothing has ended the second if the answer to a later call is the next thing that comes on any stream.
     sender.send(Frame::call("/", 5).bytes());
-    return sender.next_frame().value_or(Frame{}).stream == 5;
+    std::optional<Frame> next;
+    while ((next = sender.next_frame()) && next->stream == 0) continue;
+    return next && next->stream == 5;
   }));
 }
 
