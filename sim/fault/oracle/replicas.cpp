@@ -82,7 +82,10 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
       (end || told.damaged_bytes == 0)) {
     const Entry* last = end;
     while (last != nullptr && last->tip.offset > told.retained.begin) last = last->parent;
-    world_.trace.expect(told.retained.begin == 0 ||
+    // Where its copy is damaged, it cannot see that the floor is another history's.
+    const bool is_blind =
+        told.damaged_bytes > 0 && floor != nullptr && floor->tip.offset == told.retained.begin;
+    world_.trace.expect(told.retained.begin == 0 || is_blind ||
                             (last != nullptr && last->tip.offset == told.retained.begin && last->trimmed),
                         "no early trim", "{} begins the stream of {} at byte {}, without a floor", member,
                         told.origin, told.retained.begin);
