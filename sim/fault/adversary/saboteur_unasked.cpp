@@ -21,6 +21,8 @@ Bytes encode(const Frame& frame) {
 }  // namespace
 
 void Saboteur::send(MemberId from, MemberId to, Bytes bytes) {
+  // A lie in an envelope may have named a member that does not exist.
+  if (index_of(to) >= world_.machines.size()) return;
   if (bytes.empty() || from == to || !world_.machine(from).is_awake()) return;
   if (world_.trace.shows(Detail::kDatagrams))
     world_.trace.say(Detail::kDatagrams, "{} > {}, unasked:{}", from, to, frames_as_text(bytes));
