@@ -130,6 +130,23 @@ TEST_F(Departure, AWipedMemberGoesOnFromTheLastCheckpoint) {
   EXPECT_TRUE(absl::IsOutOfRange(network.read(1, 3).status()));
 }
 
+TEST_F(Departure, DamageIsMendedUpToTheEndThoughNobodyHasWhatLayBeyond) {
+  network.kill(0);
+  network.kill(2);
+  save(2, "b", {1});
+  network.run(2s);
+  network.kill(1);
+  for (const auto& [path, size] : network.node(1).disk.files()) {
+    if (path.starts_with("replicas") && path.ends_with(".segment")) network.node(1).disk.lose_file(path);
+  }
+  network.kill(3);
+  for (const std::size_t member : {0, 1, 2}) network.start(member);
+  remove();
+  close_at(0);
+  ASSERT_GT(network.status(1).streams.at(3).damaged_bytes, 0);
+  EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a"}));
+}
+
 TEST_F(Departure, DamageIsStillMended) {
   remove();
   network.kill(1);

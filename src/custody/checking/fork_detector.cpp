@@ -8,7 +8,14 @@ void ForkDetector::tick(Instant now) {
   constexpr int kInquiriesPerTick = 16;
   dissent_.tick(now);
   damaged_.clear();
-  for (const store::Damage& damage : context_.archive.damage()) damaged_.insert(damage.origin);
+  for (const auto& [origin, range] : context_.archive.damage()) {
+    damaged_.insert(origin);
+    // Damage is mended from its end, which nobody need have if the stream was closed before that.
+    const ledger::StreamEnd* end = context_.end_of(origin);
+    if (end != nullptr && range.begin < end->tip.offset && end->tip.offset < range.end &&
+        feed_.stream(origin).unmended)
+      give_up_damaged_end(origin);
+  }
   std::vector<MemberId> origins = context_.origins;
   origins.push_back(context_.self);
   if (std::exchange(searched_under_, context_.roster->version) != context_.roster->version) {
@@ -148,6 +155,10 @@ void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   if (!is_disowned || !damaged_.contains(origin)) return;
   // The origin has settled without the damaged end, and has no block at that height yet that would stand
   // against it. Nobody can mend it, and the origin's next start would wait for it.
+  give_up_damaged_end(origin);
+}
+
+void ForkDetector::give_up_damaged_end(MemberId origin) {
   context_.run(
       Executor::kReads,
       [&archive = context_.archive, origin] {

@@ -28,6 +28,7 @@ class ForkDetector {
         floors_{floors},
         fetcher_{fetcher},
         on_contradiction_{std::move(on_contradiction)},
+        feed_{feed},
         dissent_{context, outbox, feed} {}
 
   // Asks about the end of the stream, or for the peer's seal at `height`.
@@ -58,6 +59,7 @@ class ForkDetector {
   void answer(MemberId peer, const ChainReply& reply);
   void look_for_own_excess(MemberId origin);
   void look_for_excess(MemberId holder, const ledger::Seal& seal);
+  void give_up_damaged_end(MemberId origin);
   void hear_dissent(MemberId peer, const ledger::Seal& other);
   void act_on(MemberId origin, const Findings& findings, Instant now);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
@@ -71,6 +73,7 @@ class ForkDetector {
   const Floors& floors_;
   const FloorFetcher& fetcher_;
   const OnContradiction on_contradiction_;
+  const Feed& feed_;
   Dissent dissent_;
   std::size_t turn_ = 0;        // among the origins
   std::set<MemberId> damaged_;  // streams, as of the last tick
