@@ -23,6 +23,7 @@ struct Request {
   double load = 1;
   double cores = Options{}.cores;
   std::pair<double, double> halved_s;
+  double crowded_ms = 0;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, json = false, trace = false, sites = false, print = false;
   std::vector<std::size_t> traced_sites;
@@ -40,7 +41,8 @@ Options options_of(const Request& request, std::size_t threads) {
           .relaying = !request.direct,
           .cores = request.cores,
           .halved_from = from_seconds(request.halved_s.first),
-          .halved_until = from_seconds(request.halved_s.second)};
+          .halved_until = from_seconds(request.halved_s.second),
+          .crowded = from_seconds(request.crowded_ms / 1000)};
 }
 
 int play_one(const scenario::Scenario& scenario, const Request& request) {
@@ -120,6 +122,9 @@ void add_common_options(CLI::App& command, Request& request) {
   command.add_option("--cores", request.cores, "Let all nodes share a machine of so many cores")
       ->check(CLI::PositiveNumber);
   command.add_option("--halved", request.halved_s, "From and until which second it has half of them");
+  command
+      .add_option("--crowded", request.crowded_ms, "The mean wait for a core, in ms, due to other programs")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--threads", request.threads, "Changes the speed, never the result")
       ->check(CLI::PositiveNumber);
   // Gains only a baseline. Off, since in the lab's `five-continents` the worst origin then had 0.16 of its

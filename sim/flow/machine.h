@@ -27,16 +27,20 @@ struct Work {
 
 class Machine {
  public:
+  // `crowded`: what other programs add to the queue, whatever the nodes do.
+  explicit Machine(Duration crowded) : crowded_{crowded} {}
+
   // Between windows. `used`: by all nodes, in the one that has ended.
   void end_window(Duration window, Duration used, double cores) {
     queue_ = std::max<Duration>(queue_ + scaled(used, 1 / cores) - window, 0s);
   }
   Duration wait_for_core(Random& random) const {
-    return queue_ == 0s ? 0s : scaled(queue_, -std::log1p(-random.fraction()));
+    const Duration mean = queue_ + crowded_;
+    return mean == 0s ? 0s : scaled(mean, -std::log1p(-random.fraction()));
   }
 
  private:
-  Duration queue_{};
+  Duration crowded_, queue_{};
 };
 
 }  // namespace tallyrun::sim::flow

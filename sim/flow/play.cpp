@@ -35,8 +35,12 @@ bool drained(const World& world, const std::deque<Host>& hosts) {
 Record play(const scenario::Scenario& scenario, const Options& options) {
   const std::size_t sites = scenario.sites.size();
   const std::size_t workers = std::clamp<std::size_t>(options.threads, 1, sites);
-  World world{scenario, options.relaying, scenario.turning_points(), sample_times_of(scenario),
-              Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)}};
+  World world{scenario,
+              options.relaying,
+              scenario.turning_points(),
+              sample_times_of(scenario),
+              Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)},
+              Machine{options.crowded}};
   for (std::size_t site = 0; site < sites; ++site) world.streams.emplace_back(scenario, site);
   Random seeds{~scenario.seed};
   std::deque<Host> hosts;

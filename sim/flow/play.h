@@ -12,6 +12,7 @@ struct Options {
   bool relaying = true;
   double cores = std::numeric_limits<double>::infinity();  // that all nodes share
   Duration halved_from{}, halved_until{};                  // when they get only half of those
+  Duration crowded{};  // the mean wait for a core that other programs cause
   Duration drain_max = 30s;
 };
 
