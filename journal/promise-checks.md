@@ -145,7 +145,7 @@ P4 says little at such loads. Seed 29004 was not played. The three whole runs, 2
 | not checked | P27, P30, P36 to P40, P42 to P49, P51 to P54, P57 to P59, P61 to P67 |
 
 **A newcomer that is short of CPU falls behind a flood.** That was the longest wait of each whole run, and took 138 s in 29001. All nodes shared one core with twenty busy loops. In 29003 the newcomer took in
-1.0 MB/s while the others saved 1.5, and they did not slow down for it. It caught up once the loops had ended. The cause is not traced.
+1.0 MB/s while the others saved 1.5, and they did not slow down for it. It caught up once the loops had ended. [It was traced later](bug-starved-repair.md).
 
 **Seed 29001 was stopped by hand** after twenty minutes, in its fifteenth episode. In its second, two of five disks were wiped, so too few could say which consumers there had been. The checker has no operator
 who removes `(lost)`, so nothing was trimmed any more, and each later wipe had 650 MB or more to fetch. That went at the link's rate, and took up to 271 s.

@@ -44,5 +44,32 @@ TEST(ALargeNetwork, ThatLosesHalfOfItsCoresDoesNoMoreWorkForThatAndRecovers) {
   EXPECT_LT(slowest_ms, to_milliseconds(2 * record.scenario.round_trip_max()));
 }
 
+// Other programs make every turn late. The last member misses 30 s of a flood.
+TEST(ACrowdedMachine, LetsAMemberThatIsFarBehindCatchUpWithAFlood) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "this takes many seconds even without a sanitizer";
+#endif
+  const auto network = scenario::parse(R"(
+      name = "crowded"
+      seed = 1
+      warmup_s = 5
+      measure_s = 100
+      network = { regions = ["a"], rtt_ms = [[60]] }
+      load = { batch_bytes = [30000, 30000] }
+      sites = [{ count = 4, region = "a", uplink_mbit = 40, downlink_mbit = 80, offered_mb_s = 2 },
+               { count = 4, region = "a", uplink_mbit = 40, downlink_mbit = 80, offered_mb_s = 0.02 }]
+      events = [{ at_s = 1, do = "kill", sites = [7], for_s = 30 }])");
+  const Record record = play(network.value(), {.threads = 2, .crowded = 20ms});
+  EXPECT_EQ(score(record)["violations"], 0);
+
+  // While the flood still lasts, it is less than five seconds behind.
+  for (std::size_t origin = 0; origin < 4; ++origin) {
+    const std::vector<Block>& blocks = record.sites[origin].blocks;
+    const auto saved = std::ranges::lower_bound(blocks, Duration{95s}, {}, &Block::saved_at) - blocks.begin();
+    const std::vector<Duration>& accepted_at = record.sites.back().accepted_at[origin];
+    EXPECT_GE(std::ranges::lower_bound(accepted_at, Duration{100s}) - accepted_at.begin(), saved);
+  }
+}
+
 }  // namespace
 }  // namespace tallyrun::sim::flow

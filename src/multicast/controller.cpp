@@ -151,8 +151,10 @@ void Controller::follow_host(Instant now) {
   RetryBudget& retries = parts_.outbox.retries;
   retries.set_rate(parts_.host.retry_rate(), now);
   const std::uint64_t duplicates = parts_.outbox.counters.duplicate_bytes;
-  const auto wasted = static_cast<double>(duplicates - std::exchange(duplicate_bytes_, duplicates));
-  retries.settle(wasted / context_.datagram_payload(), now);
+  const double wasted = static_cast<double>(duplicates - std::exchange(duplicate_bytes_, duplicates)) /
+                        context_.datagram_payload();
+  retries.settle(wasted, now);
+  parts_.requester.set_host(parts_.host.retry_rate(), wasted, now);
 }
 
 // The host's limit spares our own stream, whose fair rate is for the plan to lower. Nor may it make one

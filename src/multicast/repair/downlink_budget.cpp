@@ -32,21 +32,22 @@ void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate intake, const Ti
   const bool will_overflow = fitting_part(static_cast<double>(backlog.room_bytes), backlog.bytes) < kLiveMin;
   muted_ = backlog.below_floor || (backlog.outgrows_memory && (muted_ || overflows || will_overflow));
 
-  if (!backlog.reaches_few) supply_limit_ = kUnlimited;
+  if (!fetches_all()) supply_limit_ = kUnlimited;
   const double tolerated = std::min(intake, supply_limit_).bytes_in(timing.backlog_tolerated(behind_));
   judge_holders(intake, std::exchange(behind_, static_cast<double>(backlog.bytes) > tolerated), timing, now);
   judged_at_ = now;
 }
 
-// A node that reaches only one or two others gets no more than those can spare, whatever its link. If its
-// backlog does not shrink, the origins must slow down to below what it has really been receiving.
+// A node that must fetch everything gets no more than it can ask for and its holders can spare, whatever its
+// link. If its backlog does not shrink, the origins must slow down to below what it has really been
+// receiving.
 void DownlinkBudget::judge_holders(Rate intake, bool was_behind, const Timing& timing, Instant now) {
   constexpr double kGrowthPerSecond = 0.2;  // once it has caught up
   constexpr double kGainMin = 0.1;          // of what it receives
   constexpr double kSupplyMin = 0.01;       // of the intake
   const double growth = 1 + kGrowthPerSecond * to_seconds(std::min<Duration>(now - judged_at_, 1s));
   if (!behind_) supply_limit_ = supply_limit_ < intake ? supply_limit_ * growth : kUnlimited;
-  if (!was_behind || !backlog_.reaches_few) {
+  if (!was_behind || !fetches_all()) {
     mark_ = {};
     marked_at_ = now + timing.backlog_discovery();
   }

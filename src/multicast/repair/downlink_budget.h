@@ -61,6 +61,7 @@ class DownlinkBudget {
     Instant at;
   };
 
+  bool fetches_all() const { return muted_ || backlog_.reaches_few; }
   void judge_holders(Rate intake, bool was_behind, const Timing& timing, Instant now);
   Rate live_beside_backlog(Rate intake, Rate asking, const Timing& timing) const;
   Rate live_expected(const Inputs& inputs, const Timing& timing, Instant now);
@@ -70,7 +71,7 @@ class DownlinkBudget {
   Backlog backlog_;
   Instant judged_at_ = kLongAgo;
   bool behind_ = false, muted_ = false;
-  // What the few holders that it reaches can supply, as measured since the mark.
+  // What it really gets while it fetches all, as measured since the mark.
   Rate supply_limit_ = kUnlimited;
   Backlog mark_;
   Instant marked_at_;

@@ -123,6 +123,19 @@ TEST_F(Budget, ReportsWhatFewHoldersReallySupplyIfTheBacklogDoesNotShrink) {
   EXPECT_GT(pass(100ms).live / kLink, 0.35);
 }
 
+// As on a starved host, whose link has room.
+TEST_F(Budget, ReportsWhatItReallyFetchesIfItIsMutedAndFallsFurtherBehind) {
+  backlog.bytes = 3 * backlog.room_bytes;
+  backlog.outgrows_memory = true;
+  for (int step = 0; step < 60; ++step, pass(100ms)) {
+    backlog.received_bytes += bytes_in(100ms) / 10;
+    backlog.bytes += bytes_in(100ms) / 20;
+  }
+  EXPECT_NEAR(budget.decision().live / kLink, 0.07, 0.01);
+  backlog.outgrows_memory = false;
+  EXPECT_GE(pass(100ms).live / kLink, 0.35);
+}
+
 TEST_F(Budget, AfterACollapseAsksForRepairsOnlyOnceTheRelaysHaveHeard) {
   pass(1s, kLink);
   inputs.collapsed = now;

@@ -50,7 +50,8 @@ void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
       now - gap->asked_at < holder.path.round_trip())
     return;
   holders_.on_answer(from, gap->asked_at);
-  settle(-kAnswerGain, now);
+  budget_.settle(-kAnswerGain, now);
+  if (waits_for_credit_) due_ = std::min(due_, credit_due());
   if (now - holder.missed < context_.timing.round_trip_max)
     due_ = std::min(due_, scanned_ + context_.timing.rescan());
 }
@@ -116,7 +117,8 @@ void Requester::poll(Instant now) {
   backlog_bytes_ = 0;
 
   const Rate datagrams = context_.report.downlink_used / static_cast<double>(context_.datagram_bytes);
-  vain_.set_rate(datagrams * kVainPerDatagram + kVainOfAll / static_cast<double>(context_.peers.size()), now);
+  const Rate in_vain = datagrams * kVainPerDatagram + kVainOfAll / static_cast<double>(context_.peers.size());
+  budget_.set_rate(std::min(in_vain, affordable_), now);
   std::vector<Want> large = wants(now);
   const std::size_t streams_beyond = large.size() - std::min(large.size(), kStreamsFew);
   const std::size_t visits_each =
@@ -128,20 +130,17 @@ void Requester::poll(Instant now) {
   std::erase_if(large, [&](Want& want) { return !survey(want, visits_each, now); });
   ask_large(large, now);
   turn_ = random_.below(UINT16_MAX);
-  if (!large.empty())
-    due_ = std::min(due_, std::max({pacer_.clear_at(), outbox_.retries.affords_at(kRequestCost),
-                                    vain_.affords_at(kRequestCost)}));
+  waits_for_credit_ = !large.empty();
+  if (waits_for_credit_) due_ = std::min(due_, credit_due());
   due_ = std::max(due_, now + scan_spacing_);
 }
 
 bool Requester::has_credit_for(double debt, Instant now) const {
-  return pacer_.debt(now) <= debt && outbox_.retries.affords(kRequestCost, now) &&
-         vain_.affords(kRequestCost, now);
+  return pacer_.debt(now) <= debt && budget_.affords(kRequestCost, now);
 }
 
-void Requester::settle(double cost, Instant now) {
-  outbox_.retries.settle(cost, now);
-  vain_.settle(cost, now);
+Instant Requester::credit_due() const {
+  return std::max(pacer_.clear_at(), budget_.affords_at(kRequestCost));
 }
 
 void Requester::ask_large(std::vector<Want>& wants, Instant now) {
@@ -241,7 +240,7 @@ void Requester::send_request(MemberId holder, const Holders::Need& need, Range r
   // A tiny request costs a whole datagram, even if it is refused, so that their number is bounded too.
   pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
   asked_.add(bytes, now);
-  settle(kRequestCost, now);
+  budget_.settle(kRequestCost, now);
   outbox_.send(holder,
                Request{need.origin, range, need.verified_only || need.suppliers->must_verify(holder, now)});
   ++outbox_.counters.repair_requests;

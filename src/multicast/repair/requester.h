@@ -25,8 +25,13 @@ class Requester {
   void on_group() { holders_.on_group(); }
   // Answers are late by the queue on our downlink.
   void set_downlink(Rate for_repairs, Duration queue, Instant now) {
-    pacer_.set_rate(for_repairs, context_.timing.request_burst(), now);
+    pacer_.set_rate(for_repairs, context_.timing.request_credit(), now);
     downlink_queue_ = queue;
+  }
+  // What a late host can afford, and what has lately come twice, both in datagrams.
+  void set_host(Rate affordable, double wasted, Instant now) {
+    affordable_ = affordable;
+    budget_.settle(wasted, now);
   }
   void on_answer(MemberId from, const Spliced& chunk, Instant now);
   void on_lack(MemberId from, const Lack& lack, Instant now);
@@ -54,7 +59,7 @@ class Requester {
   // Asks for the small gaps that are due. True if large ones are due too.
   bool survey(Want& want, std::size_t visits_max, Instant now);
   bool has_credit_for(double debt, Instant now) const;
-  void settle(double cost, Instant now);
+  Instant credit_due() const;
   // The streams take turns. Leaves those that are still waiting when the pacer's credit ends.
   void ask_large(std::vector<Want>& wants, Instant now);
   bool ask_next_large(Want& want, Instant now);
@@ -75,12 +80,15 @@ class Requester {
   Refetcher& refetcher_;
   Holders holders_;
   Pacer pacer_;
-  RetryBudget vain_;
+  // Not the one that hedges and announcements draw on, or they would spend what the answers have earned.
+  RetryBudget budget_;
+  Rate affordable_ = kUnlimited;
   Duration scan_spacing_{};
   measure::Meter asked_{200ms};
   Duration downlink_queue_{};
   Instant due_ = kNever;
   Instant scanned_ = kLongAgo;
+  bool waits_for_credit_ = false;
   std::size_t turn_ = 0;
   std::uint64_t backlog_bytes_ = 0;
 };

@@ -71,6 +71,57 @@ TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
   EXPECT_LT(context.outbox.counters.repair_requests, 150U);
 }
 
+// Ann lacks much of Bob's stream, and he answers in full.
+class LateRequester : public testing::Test {
+ protected:
+  LateRequester() {
+    ann.context.peer(kBob).report.uplink = TestNode::kLink * 10;
+    ann.reassembler.on_claim(kBob, kBob, 1'000'000'000, kStart);
+  }
+
+  // Returns how many bytes she asks for in a turn that comes after this wait.
+  std::uint64_t turn(Duration wait) {
+    ann.context.peer(kBob).heard = now += wait;
+    for (const Request& request : std::exchange(open, {}))
+      ann.requester.on_answer(kBob, Chunk{Leg::kRepair, kBob, request.range.begin, byte}, now);
+    ann.requester.poll(now);
+    open = ann.context.take<Request>(kBob);
+    std::uint64_t bytes = 0;
+    for (const Request& request : open) bytes += request.range.size();
+    return bytes;
+  }
+
+  ShortOfMemory ann{2, TestNode::kLink};
+  const Bytes byte{0};
+  std::vector<Request> open;
+  Instant now = kStart + 1s;
+};
+
+// The last megabyte of a large block once took a starved node a minute.
+TEST_F(LateRequester, GoesOnAtOnceWithWhatAnswersEarnWhateverElseDrawsOnTheHost) {
+  constexpr Rate kLeast{2};
+  ann.context.outbox.retries.set_rate(kLeast, now);
+  ann.requester.set_host(kLeast, 0, now);
+  turn(0s);
+  open.clear();
+  ann.requester.set_host(kLeast, /*wasted=*/1000, now);
+  EXPECT_EQ(turn(100ms), 0U);
+  turn(450ms);
+  ASSERT_EQ(open.size(), 1U);
+  for (int turns = 0; turns < 10; ++turns) {
+    while (ann.context.outbox.retries.spend(1, now)) continue;
+    ASSERT_GT(turn(50ms), 0U) << turns;
+  }
+}
+
+TEST_F(LateRequester, MakesUpForALateTurnAsFarAsTheUplinkWould) {
+  Leeway& host = ann.context.timing.host;
+  host = {.lateness = 50ms, .turn = 12ms, .uplink_slack = 9ms};
+  ann.requester.set_downlink(TestNode::kLink, 0s, kStart);
+  EXPECT_GE(turn(50ms), TestNode::kLink.bytes_in(host.turn + host.uplink_slack));
+  EXPECT_LT(turn(50ms), TestNode::kLink.bytes_in(30ms));
+}
+
 // Damage that nobody can mend is asked for again and again, and each time as if it were the first.
 TEST(Requester, GetsToABacklogBesideSmallRefetchesThatAreAlwaysRefused) {
   ShortOfMemory node{4, Rate{10'000}};
