@@ -140,6 +140,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [full for good](bug-full-for-good.md) | A full replica disk was never trimmed, since no waypoint lay within it. Waypoints outgrew their record. |
 | [no floor past damage](bug-no-floor-past-damage.md) | After a restart, no node could make the governors' floor above a recent damaged block. |
 | [starved repair](bug-starved-repair.md) | A host that was short of CPU hardly fetched, and the origins did not slow down for it. |
+| [own stream unoffered](bug-own-stream-unoffered.md) | A node that restarted alone offered none of its own stream. A removed one answered no retry. |
+| [revoked, then refetched](bug-revoked-then-refetched.md) | A member that had lost its replicas called an honest origin's old block invalid. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

@@ -32,6 +32,11 @@ used to get a new lease too, once its counter had caught up. Now a peer hands ba
   Now over half of *all* peers must vouch, or half and the mark, and one of those knows every run that has saved (`OldCopy.…ThoughAWaivedMemberVouchesForIt`). Nothing is named or stored any more.
   A start that waits likewise spreads its log only once half of its peers know of no later run, and not on one word (`OldCopyOfALostBlock.…`).
 
+**One unheard start broke the chain.** Found by a tester of the core. A claim named only the start before it. So if a start was heard, and the next died unheard, no peer vouched for the third,
+and beside a dead member the node saved nothing more. A claim now names the last five starts since the run, and the last that a peer vouched for, which the disk learns 31 ms after the answer.
+`model/vouchers.pml` shows that this vouches for no start that the rule does not allow, and finds the old bug. The tests are `CrashLoop.…`. It changes the note and the memory,
+and costs a start that waits one more write. A peer still ceases to vouch if it misses five starts in a row, and the one that it heard last is not the last that the disk knows to be vouched for.
+
 ## What cannot be mended
 
 Take three members, and a node m0 whose process has died on machine A.

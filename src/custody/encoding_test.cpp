@@ -28,7 +28,7 @@ TEST(Note, SurvivesEncoding) {
             3,
             4,
             true,
-            Claim{5, 6, true, 3, 4},
+            Claim{5, 6, true, 2, {3, 4}},
             7,
             true,
             true,
@@ -112,7 +112,8 @@ TEST(Message, OfCutoffsFitsWithAllOfThem) {
 TEST(Memory, SurvivesEncoding) {
   const ledger::Checkpoint waypoint{kOrigin, {12, 13, 14}, {15}};
   Memory memory{.own = {1, 2, true}, .log_end = 3};
-  memory.continuity = {1, true, true};
+  memory.continuity = {1, true, true, {2, 3}, 2, 4};
+  memory.once_held[kOrigin] = waypoint.tip;
   memory.cutoffs[kOrigin] = kCutoffs;
   memory.peers = {{4, 5, true, true, true, kAttestation}, {.claimed = kAttestation}};
   memory.forks[kOrigin] = kFork;
@@ -123,7 +124,7 @@ TEST(Memory, SurvivesEncoding) {
   memory.consumers.lost = {10};
   memory.releases = {{{kOrigin, 20}}, ReleaseMemory::Sequences{{kOrigin, 21}}};
   expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 4698851709684248636U)
+  EXPECT_EQ(fingerprint(encode(memory)), 5302691912188787093U)
       << "the format has changed, and so must the disk's version";
 }
 

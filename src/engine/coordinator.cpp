@@ -80,20 +80,26 @@ void Coordinator::advance(Instant now) {
   parts_.triage.set_door(service_.door(now));
   parts_.drafter.poll(now);
   parts_.saver.poll(now);
+  if (service_.knows_log()) offer_own_stream();  // before anybody is told that all hold a batch
   parts_.spread.poll(now);
   parts_.keeper.poll(now);
   parts_.floors.poll(now);
   parts_.syncer.poll(now);
   parts_.disks.poll(now);
   notes_.poll(now);
-  // Were it read here and then lost with the disk, its sequence would be used again.
-  if (service_.knows_log())
-    parts_.feed.offer(context_.self, std::min(parts_.saver.published(), parts_.spread.held_by_any()));
+}
+
+// Were it read here and then lost with the disk, its sequence would be used again.
+void Coordinator::offer_own_stream() {
+  const ledger::Sequence published = parts_.saver.published();
+  parts_.continuity.on_shared(std::min(published, parts_.spread.held_by_any()));
+  parts_.continuity.update_mark();
+  parts_.feed.offer(context_.self, std::min(published, parts_.continuity.shared()));
 }
 
 // A start may wait for long, and its own ledger need not: what a peer has synced of the log stands.
 void Coordinator::offer_own_stream_while_waiting() {
-  const ledger::Sequence held = parts_.startup.held_by_vouchers();
+  const ledger::Sequence held = parts_.startup.shared();
   const ledger::Sequence end = parts_.archive->extent(context_.self).durable.next_sequence;
   if (held > 0) parts_.feed.offer(context_.self, std::min(held, end));
 }

@@ -224,19 +224,20 @@ TEST(ANote, OfTheLargestSizeFitsTheDatagramThatEveryPathCarries) {
   const custody::Attestation full{kAny, kAny, std::vector(custody::kConsumersMax, UINT32_MAX), kAny};
   custody::Attestation own = full;
   std::ranges::fill(own.consumers, (1 << 28) - 1);
-  const Bytes note = encode(custody::Note{.roster_version = kAny,
-                                          .floor = kAny,
-                                          .proposal = kAny,
-                                          .saved = kAny,
-                                          .claim = custody::Claim{kAny, kAny, true, kAny, kAny},
-                                          .previous = kAny,
-                                          .attestation = own,
-                                          .promised = kAny,
-                                          .counter_synced = kAny,
-                                          .held = {kAny},
-                                          .floor_held = kAny,
-                                          .answer = custody::Answer{kAny, {kAny}},
-                                          .kept = full});
+  const Bytes note = encode(custody::Note{
+      .roster_version = kAny,
+      .floor = kAny,
+      .proposal = kAny,
+      .saved = kAny,
+      .claim = custody::Claim{kAny, kAny, true, kAny, std::vector(custody::Claim::kAttemptsMax, kAny)},
+      .previous = kAny,
+      .attestation = own,
+      .promised = kAny,
+      .counter_synced = kAny,
+      .held = {kAny},
+      .floor_held = kAny,
+      .answer = custody::Answer{kAny, {kAny}},
+      .kept = full});
   multicast::Heartbeat heartbeat{.serial = kAny, .note = note};
   heartbeat.serial_awaited = heartbeat.held_end = heartbeat.report.stream_end = kAny;
   heartbeat.report.terms.emplace();

@@ -366,5 +366,86 @@ TEST_P(MinorityAbsent, AfterALossOfPowerOnlySavingWaits) {
   EXPECT_EQ(network.save(0, 3, "d").sequence, 3);
 }
 
+// m4 is dead, so each start of m0 waits a moment for it. The first is heard, and the next ones are not.
+class CrashLoop : public testing::Test {
+ protected:
+  void run(int unheard) {
+    network.start_all();
+    network.kill(4);
+    network.run(10s);
+    network.kill(0);
+    network.start(0);
+    network.run(150ms);
+    ASSERT_THAT(network.status(0).waiting_for, ElementsAre(member_at(4)));
+    network.isolate({0});
+    for (; unheard > 0; --unheard) {
+      network.kill(0);
+      network.start(0);
+      network.run(100ms);
+    }
+    network.kill(0);
+    network.heal();
+    network.start(0);
+  }
+
+  TestNetwork network{5};
+};
+
+TEST_F(CrashLoop, WithAnUnheardStartNeedsOnlyAMajority) {
+  run(1);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+TEST_F(CrashLoop, WithMoreUnheardStartsThanAClaimNamesNeedsOnlyAMajority) {
+  run(40);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
+// m0 has a batch that all hold, and one that has not left it.
+class AllPeersDown : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    bool is_held = false;
+    const auto on_done = [&](const absl::Status& status) { is_held = status.ok(); };
+    const ledger::Receipt receipt = network.save(0, 1, "a");
+    network[0].await(receipt, custody::Level::kDeliveredToAll, network.now + 10s, on_done, network.now);
+    ASSERT_TRUE(network.run_until([&] { return is_held; }));
+    for (const std::size_t index : {1, 2}) network.kill(index);
+    network.save(0, 2, "b");
+  }
+  void expect_only_the_first() {
+    network.start(0);
+    network.run(20s);
+    EXPECT_EQ(network.read(0, 0).value(), Payloads{"a"});
+  }
+
+  TestNetwork network{3};
+};
+
+TEST_F(AllPeersDown, ANodeOffersWhatItHadOfferedBeforeItCrashed) {
+  network.kill(0);
+  expect_only_the_first();
+}
+
+TEST_F(AllPeersDown, ANodeOffersWhatItHadOfferedASecondBeforeItLostPower) {
+  network.run(1100ms);
+  lose_power(network, 0);
+  expect_only_the_first();
+}
+
+TEST(AwaitingAll, EndsOnlyOnceTheOriginOffersTheBatchToo) {
+  TestNetwork network{2};
+  network.start_all();
+  std::optional<absl::Status> fetched;
+  const auto on_done = [&](const absl::Status&) {
+    fetched = network[0].delivery().fetch(member_at(0), 1).status();
+  };
+  const ledger::Receipt receipt = network.save(0, 1, "a");
+  network[0].await(receipt, custody::Level::kDeliveredToAll, network.now + 10s, on_done, network.now);
+  ASSERT_TRUE(network.run_until([&] { return fetched.has_value(); }));
+  EXPECT_EQ(fetched, absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -64,6 +64,7 @@ void Parts::on_settling(custody::Startup::Verdict verdict, Instant now) {
     doubt_holds({custody::kAnyConsumer}, now);
   if (verdict != kOld) return;
   doubt_holds(recollection.consumers(), now);
+  continuity.on_recovered();
   ages.on_recovered(now);
   proposer.on_recovered(now);
 }

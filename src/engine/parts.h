@@ -69,8 +69,9 @@ struct Parts {
                                             std::bind_front(&custody::Replicator::wake, &replicator)};
   custody::Lineages lineages{context, std::bind_front(&custody::Revocations::on_traced, &revocations)};
   custody::Vouching vouching{context};
-  custody::Revocations revocations{context, outbox, vouching, lineages,
-                                   std::bind_front(&custody::Replicator::take_checked, &replicator)};
+  custody::Revocations revocations{
+      context,  outbox,   keeper,
+      vouching, lineages, std::bind_front(&custody::Replicator::take_checked, &replicator)};
   custody::Replicator replicator{context,     outbox,   keeper, states,          incarnation_ends,
                                  revocations, vouching, feed,   events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};

@@ -66,11 +66,33 @@ TEST_F(Removal, ReachesAMemberThatRestartsWithItsOldRoster) {
   EXPECT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
 }
 
+TEST_F(Removal, AMemberThatRestartsAnswersRetriesAndRefusesOnlyWhatItsStreamIsKnownToLack) {
+  const auto image = network.node(3).disk.snapshot();
+  const ledger::Receipt receipt = network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_read({0}, 3, {"a", "b"}));
+  remove();
+  close_at(0);
+  apply_at(0);
+  ASSERT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
+  network.kill(3);
+  network.start(3);
+  network.run(2s);
+  EXPECT_EQ(network.save(3, 2, "b"), receipt);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 3, "c")), Reason::kLeft);
+
+  network.rewind(3, *image);
+  network.start(3);
+  network.run(10s);
+  ASSERT_EQ(network.state(3), State::kRemoved);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kRecovering);
+}
+
 TEST_F(Removal, AMemberThatHasNotReadItsLogYetDoesNotRefuseASavedBatch) {
   network.kill(3);
   remove();
   apply_at(0);
   network.run(2s);
+  network.node(3).slow_executor = custody::Executor::kOriginLog;
   network.start(3);
   ASSERT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
   EXPECT_EQ(network.refusal(3, network.batch(3, 1, "a")), Reason::kRecovering);

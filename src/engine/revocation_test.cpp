@@ -346,5 +346,31 @@ TEST_F(Revocation, AsksTheVotersAgainIfTheirRepliesAreLostAmidTheBlocks) {
   EXPECT_TRUE(network.run_until_read({1}, 4, {payload}));
 }
 
+// The origin's word alone is not enough, and m2 is down. The stream is longer than what waits to be taken.
+TEST(LostReplicas, AreFetchedAgainThoughAProducerWasRevokedAndOnlyTheOriginIsThere) {
+  TestNetwork network{3};
+  ledger::Roster next = *network.roster;
+  const ledger::SigningKey key = test_key(9, kProducerKey);
+  next.members[0].producers.push_back({.id = ledger::ProducerId{1}, .name = "old", .key = key.public_key()});
+  network.found(next);
+  network.start_all();
+  const ledger::Batch batch{
+      .producer = ledger::ProducerId{1}, .producer_sequence = 1, .payload = Slice::adopt(std::string{"a"})};
+  network.submit(0, sign_batch(next.network, member_at(0), batch, key).batch);
+  next.members[0].producers[1].revoked_in = 2;
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  for (std::uint64_t number = 1; number <= 20; ++number) network.save(0, number, std::string(500'000, 'b'));
+  network.run(25s);
+
+  for (const std::size_t index : {1, 2}) network.kill(index);
+  for (const auto& [path, size] : network.node(1).disk.files()) {
+    if (path.starts_with("replicas")) network.node(1).disk.lose_file(path);
+  }
+  network.start(1);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].next_sequence == 22; }));
+  EXPECT_THAT(network.node(1).log, testing::Not(testing::HasSubstr("not valid")));
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -12,8 +12,10 @@ void Service::poll(Instant now) {
     parts_.feed.set_recovered(false);
     parts_.consumers.on_start_repeated();
   }
-  // Where the stream has forked, a start may never settle. What it has saved must not wait for that.
-  const bool rests = !term_ && parts_.keeper.has_forked(context_.self) && parts_.startup.has_read_log();
+  // Where the stream has forked, or the member is removed, a start may never settle. What it has saved must
+  // not wait for that.
+  const bool is_over = parts_.keeper.has_forked(context_.self) || is_removed();
+  const bool rests = !term_ && is_over && parts_.startup.has_read_log();
   if (!std::exchange(rests_, rests) && rests) take_up_log();
   if (retiring_ && parts_.saver.idle() && !parts_.startup.is_stopped()) stop(now);
   if (!parts_.startup.settled() || parts_.startup.is_stopped()) return;
@@ -107,6 +109,14 @@ State Service::state(Instant now) const {
   return term_->was_leased ? State::kNoMajority : State::kStarting;
 }
 
+// A log that may be old can show that a batch is saved, but not that it is not. No peer tells a removed
+// member whether its disk is old; only the end of its stream can.
+bool Service::may_lack_batches() const {
+  if (parts_.keeper.latest().own.recovering) return true;
+  const ledger::StreamEnd* closed = context_.end_of(context_.self);
+  return is_removed() && (closed == nullptr || closed->tip != parts_.archive->extent(context_.self).end);
+}
+
 custody::Triage::Door Service::door(Instant now) const {
   static const std::map<State, std::optional<Reason>> kClosedFor{
       {State::kServing, std::nullopt},           {State::kStarting, Reason::kRecovering},
@@ -115,10 +125,8 @@ custody::Triage::Door Service::door(Instant now) const {
       {State::kDiskFailed, Reason::kDiskFailed}, {State::kStopping, Reason::kStopping},
       {State::kLeaving, Reason::kLeft},          {State::kRemoved, Reason::kLeft},
       {State::kHalted, Reason::kHalted},         {State::kNotReplicated, Reason::kNotReplicated}};
-  // A log that may be old can show that a batch is saved, but not that it is not.
-  const bool may_lack = rests_ && parts_.keeper.latest().own.recovering;
   return {.recovered = knows_log() && !lacks_own_roster(),
-          .closed = may_lack ? Reason::kRecovering : kClosedFor.at(state(now)),
+          .closed = rests_ && may_lack_batches() ? Reason::kRecovering : kClosedFor.at(state(now)),
           .forked = parts_.keeper.has_forked(context_.self)};
 }
 

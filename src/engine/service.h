@@ -20,7 +20,7 @@ class Service {
   void retire() { retiring_ = true; }
 
   bool has_begun() const { return term_ && parts_.startup.settled(); }
-  // It can say what it has saved: in service, or halted for good with its log read.
+  // It can say what it has saved: in service, or halted or removed, with its log read.
   bool knows_log() const { return has_begun() || rests_; }
   bool was_leased() const { return term_ && term_->was_leased; }
   custody::Lease::Rise renewal() const { return lease_.renewal(context_.majority_peers()); }
@@ -38,6 +38,8 @@ class Service {
     bool was_leased = false;
   };
 
+  bool is_removed() const { return context_.roster->find(context_.self) == nullptr; }
+  bool may_lack_batches() const;
   void take_up_log();
   void stop(Instant now);
   // In this term.

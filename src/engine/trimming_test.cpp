@@ -422,7 +422,7 @@ TEST(Waypoints, OfManyProducersWithGapsDoNotSwellTheMemoryAndAreStillProposed) {
   }
   ASSERT_GT(network[0].checkpoint(member_at(0), true).value().producers.size(), 25'000);
   for (const auto& [path, size] : network.node(0).disk.files())
-    EXPECT_TRUE(!path.starts_with("origin/record-custody") || size < 400'000) << path << size;
+    EXPECT_TRUE(!path.starts_with("origin/record-custody") || size <= 512 << 10) << path << size;
 
   network.start(2);
   EXPECT_TRUE(network.run_until_trimmed(0, 0, last + 1));

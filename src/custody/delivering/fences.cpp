@@ -53,7 +53,8 @@ void Fences::keep(MemberId peer, const Attestation& attestation, bool in_service
 }
 
 bool Fences::hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, Instant now) {
-  const bool vouches = memory.promised == claim.run || (memory.vouches && memory.promised == claim.attempt);
+  const bool vouches = memory.promised == claim.run ||
+                       (memory.vouches && std::ranges::count(claim.attempts, memory.promised) > 0);
   // The peer believes only its own signature, so it could not outbid a promise that lacks it.
   const std::optional<Attestation>& proof = memory.proof_of_promise();
   if (claim.incarnation < memory.promised &&

@@ -28,7 +28,12 @@ std::optional<Revocations::Bar> Revocations::bars(const SignedBlock& block, Inst
     const ledger::Producer* producer = origin.find(batch.producer);
     if (producer == nullptr || !producer->revoked_in || leads_to(producer->ratified, block)) continue;
     const auto binding = binds_from_.lower_bound(*producer->revoked_in);
-    if (binding != binds_from_.end() && now >= binding->second) return Bar{producer, producer->ratified};
+    if (binding == binds_from_.end() || now < binding->second) continue;
+    const ledger::Tip held = once_held(block.header.origin);
+    if (leads_to(held, block)) break;
+    const bool may_have_held = block.header.height <= held.height;
+    return Bar{producer,
+               may_have_held && block.header.height > producer->ratified.height ? held : producer->ratified};
   }
   return std::nullopt;
 }
@@ -121,9 +126,27 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
   on_verdict_(origin, now);
 }
 
+ledger::Tip Revocations::once_held(MemberId origin) const {
+  const auto found = memory_.latest().find(origin);
+  return found == memory_.latest().end() ? ledger::Tip{} : found->second;
+}
+
+// On the other disk, and only what it would vouch for.
+void Revocations::remember_what_is_held() {
+  const auto is_revoked = [](const ledger::Producer& it) { return it.revoked_in.has_value(); };
+  for (const MemberId origin : context_.origins) {
+    if (std::ranges::none_of(context_.roster->find_present_or_former(origin)->producers, is_revoked))
+      continue;
+    const ledger::Tip held = context_.archive.extent(origin).durable;
+    if (held.height > once_held(origin).height && vouching_.reservation(origin, held.height) == 0)
+      memory_.change(kNever)[origin] = held;
+  }
+}
+
 // It asks at each tick: the first replies come amid the very blocks that were fetched, and may find the link
 // full.
 void Revocations::tick(Instant now) {
+  remember_what_is_held();
   for (auto& [origin, appeal] : appeals_) {
     if (appeal.ends_at == kNever) continue;
     if (now < appeal.ends_at) {

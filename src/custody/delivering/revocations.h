@@ -6,6 +6,7 @@
 //   - a weak quorum of voters vouches for that very block or one built on it, so that an honest one took it
 //   in
 //     time;
+//   - for a producer: it leads to a block that this node has held itself, on a disk that it has lost since;
 //   - for a producer: an honest origin could still be saving such blocks, since a majority has only just had
 //     that roster; or
 //   - for a member's key: a block under a present key is built on it.
@@ -16,6 +17,7 @@
 #include "custody/delivering/lineages.h"
 #include "custody/delivering/verify.h"
 #include "custody/delivering/vouching.h"
+#include "custody/keeping/keeper.h"
 #include "custody/talking/outbox.h"
 
 namespace tallyrun::custody {
@@ -30,10 +32,11 @@ class Revocations {
     ledger::Tip named;                           // what leads there is exempt
   };
 
-  Revocations(const Context& context, Outbox& outbox, const Vouching& vouching, Lineages& lineages,
-              OnVerdict on_verdict)
+  Revocations(const Context& context, Outbox& outbox, Kept<&Memory::once_held> memory,
+              const Vouching& vouching, Lineages& lineages, OnVerdict on_verdict)
       : context_{context},
         outbox_{outbox},
+        memory_{memory},
         vouching_{vouching},
         lineages_{lineages},
         on_verdict_{std::move(on_verdict)} {}
@@ -69,9 +72,12 @@ class Revocations {
   bool hangs_on_retired_key(const SignedBlock& block) const;
   bool leads_to(const ledger::Tip& named, const SignedBlock& block) const;
   void ask(MemberId origin, Appeal& appeal);
+  ledger::Tip once_held(MemberId origin) const;
+  void remember_what_is_held();
 
   const Context& context_;
   Outbox& outbox_;
+  Kept<&Memory::once_held> memory_;
   const Vouching& vouching_;
   Lineages& lineages_;
   const OnVerdict on_verdict_;

@@ -27,6 +27,10 @@ struct ContinuityMemory {
   ledger::Incarnation run = 0;  // the last that has settled
   bool has_stopped = false;     // cleanly, since that run: so a copy of the disk may have had that proof too
   bool stopped = false;         // the last process has written all that it ever will
+  // Of the starts since that run: the latest, and the last that a peer has vouched for.
+  std::vector<ledger::Incarnation> attempts;
+  ledger::Incarnation vouched_for = 0;
+  ledger::Sequence shared = 0;  // a peer had synced the log up to here, so it was offered
 
   bool operator==(const ContinuityMemory&) const = default;
 };
@@ -113,6 +117,7 @@ struct Memory {
   AgeMemory ages;                                // Ages
   WaypointMemory waypoints;                      // Proposer
   std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
+  std::map<MemberId, ledger::Tip> once_held;     // Revocations: of streams that have a revoked producer
   Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail
 
   const PeerMemory& peer(MemberId member) const {

@@ -1,5 +1,7 @@
 #include "custody/starting/continuity.h"
 
+#include "custody/talking/note.h"
+
 namespace tallyrun::custody {
 
 Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate)
@@ -9,7 +11,9 @@ Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory,
   if (!mark) return;
   // A later start on this machine shows that the disk is old, though those whom it waived cannot know.
   if (mark->incarnation > memory_.keeper().stored().own.incarnation) proof_ = Proof::kNone;
-  if (fits(*mark)) proof_ = mark->proof;
+  if (!fits(*mark)) return;
+  proof_ = mark->proof;
+  shared_ = std::max(shared_, mark->shared);
 }
 
 bool Continuity::fits(const Mark& mark) const {
@@ -33,12 +37,40 @@ bool Continuity::is_last(std::span<const MemberId> vouchers) const {
          (run() > 0 || prevails_among(context_.elders()));
 }
 
+std::vector<ledger::Incarnation> Continuity::attempts() const {
+  const ContinuityMemory& disk = memory_.latest();
+  std::vector<ledger::Incarnation> attempts = disk.attempts;
+  if (disk.vouched_for != 0 && std::ranges::count(attempts, disk.vouched_for) == 0)
+    attempts.push_back(disk.vouched_for);
+  return attempts;
+}
+
+void Continuity::on_superseded(ledger::Incarnation incarnation) {
+  if (incarnation == run()) return;
+  std::vector<ledger::Incarnation>& attempts = memory_.change(kNever).attempts;
+  attempts.push_back(incarnation);
+  if (attempts.size() == Claim::kAttemptsMax) attempts.erase(attempts.begin());
+}
+
+// A start that settles at once needs no write for this.
+void Continuity::on_vouched_for(ledger::Incarnation incarnation, Instant now) {
+  if (is_stopping_ || memory_.latest().vouched_for == incarnation) return;
+  memory_.change(now + context_.periods.hurried()).vouched_for = incarnation;
+}
+
 void Continuity::on_settled(ledger::Incarnation incarnation, Instant now) {
-  memory_.change(now) = {.run = incarnation};
+  shared_ = std::min(shared_, context_.archive.extent(context_.self).end.next_sequence);
+  memory_.change(now) = {.run = incarnation, .shared = shared_};
   is_settling_ = true;
 }
 
+void Continuity::on_shared(ledger::Sequence next) {
+  shared_ = std::max(shared_, next);
+  if (!is_stopping_) memory_.change(kNever).shared = shared_;
+}
+
 void Continuity::on_stop(Instant now) {
+  is_stopping_ = true;
   ContinuityMemory& disk = memory_.change(now);
   disk.stopped = has_ended_here() || is_settling_;
   disk.has_stopped |= disk.stopped;
@@ -51,9 +83,12 @@ void Continuity::update_mark() {
   }
   const OwnMemory &stored = memory_.keeper().stored().own, &latest = memory_.keeper().latest().own;
   // Once a stop may be on the disk, and so on its way to another machine, an earlier state must not pass.
-  const Mark mark{stored.incarnation, latest.incarnation,
+  const Mark mark{stored.incarnation,
+                  latest.incarnation,
                   (memory_.latest().stopped ? latest : stored).counter,
-                  context_.archive.extent(context_.self).durable.offset, proof_};
+                  context_.archive.extent(context_.self).durable.offset,
+                  proof_,
+                  shared_};
   if (std::exchange(written_, mark) != mark) slate_.write(encode_struct(mark));
 }
 

@@ -17,6 +17,11 @@ class Continuity {
 
   // The last incarnation that has settled, or zero.
   ledger::Incarnation run() const { return memory_.latest().run; }
+  // The starts of this disk since then that a peer may have heard last. Any number may have gone unheard.
+  std::vector<ledger::Incarnation> attempts() const;
+  // The first sequence of its own stream that the node has never offered, as far as the disk and the mark
+  // say.
+  ledger::Sequence shared() const { return shared_; }
   // Whether the word of some peers could show that the disk is the last.
   bool has_ended_here() const { return proof_ != Proof::kNone; }
   // Whether that of these does.
@@ -27,7 +32,13 @@ class Continuity {
     proof_ = Proof::kNone;
     is_settling_ = false;
   }
+  // That start gives way to the next, which is stored together with this.
+  void on_superseded(ledger::Incarnation incarnation);
+  void on_vouched_for(ledger::Incarnation incarnation, Instant now);
+  // The log may be of another history than the one that was offered.
+  void on_recovered() { shared_ = 0; }
   void on_settled(ledger::Incarnation incarnation, Instant now);
+  void on_shared(ledger::Sequence next);
   // The node will save and confirm no more.
   void on_stop(Instant now);
   bool is_stored() const { return memory_.stored() == memory_.latest(); }
@@ -43,6 +54,7 @@ class Continuity {
     std::uint64_t counter = 0;
     Offset log_end = 0;
     Proof proof = Proof::kNone;
+    ledger::Sequence shared = 0;
 
     bool operator==(const Mark&) const = default;
   };
@@ -53,7 +65,8 @@ class Continuity {
   Kept<&Memory::continuity> memory_;
   Slate slate_;
   Proof proof_ = Proof::kNone;
-  bool is_settling_ = false;
+  ledger::Sequence shared_ = memory_.latest().shared;
+  bool is_settling_ = false, is_stopping_ = false;
   std::optional<Mark> written_;
 };
 

@@ -25,7 +25,8 @@ void Startup::begin(Instant now) {
 void Startup::bid_above(ledger::Incarnation known, Instant now) {
   const std::uint64_t starts = (std::max(known, incarnation()) >> kRandomBits) + (recovering() ? kLeap : 1);
   run_ = continuity_.run();
-  attempt_ = incarnation();
+  continuity_.on_superseded(incarnation());
+  attempts_ = continuity_.attempts();
   memory_.change(now).incarnation = starts << kRandomBits | random_.below(1 << kRandomBits);
   bids_.insert(incarnation());
   survey_.forget();
@@ -36,7 +37,7 @@ void Startup::bid_above(ledger::Incarnation known, Instant now) {
 
 std::optional<Claim> Startup::claim() const {
   if (memory_.stored().incarnation != incarnation()) return std::nullopt;
-  return Claim{incarnation(), adopted_, settled(), run_, attempt_};
+  return Claim{incarnation(), adopted_, settled(), run_, attempts_};
 }
 
 // Once it has saved, the stream has gone on, and what contradicts that is a fork.
@@ -71,6 +72,7 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   // Nor is one that has known a later run, though this disk's counter is the higher.
   answer.intact &= !shows_past || note.kept->incarnation <= continuity_.run();
   survey_.add(peer, answer, note, now);
+  if (answer.vouches) continuity_.on_vouched_for(incarnation(), now);
 }
 
 // A start that begins again is handed back what it has attested a moment ago, which says nothing of its disk.
@@ -188,7 +190,7 @@ void Startup::survey(Instant now) {
                           has_roster_spread(tally, now) && claim();
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
-  held_ = overdue && !recovering() ? tally.held : 0;
+  held_ = overdue && !recovering() ? std::max(tally.held, continuity_.shared()) : 0;
   if (overdue) adopted_ = std::max(adopted_, held_by_peers(tally));
   vouched_ = recovering() && !may_settle ? tally.end_counted : adopted_;
   if (!replicator_.idle(context_.self)) return;

@@ -90,9 +90,9 @@ class Startup {
   bool has_read_log() const { return replay_.has_reached(end().offset); }
   // An old disk may end in blocks that were replaced since, so no more than this is handed to others.
   Offset vouches_until() const { return settled() ? UINT64_MAX : vouched_; }
-  // While it waits: the first sequence that no member has synced who vouches for the disk, and whose copy
-  // lies on the log. Zero if there is none.
-  ledger::Sequence held_by_vouchers() const { return held_; }
+  // While it waits: how far the log is known to have reached a peer's disk, from an earlier run or by the
+  // word of a member who vouches for this disk. Zero if it is not.
+  ledger::Sequence shared() const { return held_; }
   // Of the last block that it has adopted.
   const ledger::Seal& seal() const { return replay_.seal(); }
   bool awaits(MemberId peer) const { return phase_ == Phase::kSurveying && !survey_.has_heard(peer); }
@@ -153,7 +153,8 @@ class Startup {
   std::set<MemberId> overruled_;
   std::set<MemberId> late_witnesses_;  // each may make the node begin again only once
   Phase phase_ = Phase::kSurveying;
-  ledger::Incarnation run_ = 0, attempt_ = 0;  // before the present one
+  ledger::Incarnation run_ = 0;                // before the present one
+  std::vector<ledger::Incarnation> attempts_;  // between the two
   Offset adopted_ = 0, vouched_ = 0;
   std::uint64_t first_counter_ = 0;  // of this run
   std::uint64_t floor_seen_ = 0;

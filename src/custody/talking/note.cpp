@@ -1,7 +1,7 @@
 // note   = flags roster_version floor proposal promised counter_synced
 //          held mark:8 (held - consumed) floor_held
 //          [saved] [claim] [previous] [answer] [kept] [attestation]
-// claim  = incarnation adopted run attempt
+// claim  = incarnation adopted run count attempt*
 // Fields without a size are varints, and the last three are as declared.
 #include "custody/talking/note.h"
 
@@ -44,8 +44,10 @@ Bytes encode(const Note& note) {
   writer.fixed(note.held.mark);
   writer.varints({held - note.consumed, note.floor_held});
   if (note.saved) writer.varint(*note.saved);
-  if (note.claim)
-    writer.varints({note.claim->incarnation, note.claim->adopted, note.claim->run, note.claim->attempt});
+  if (note.claim) {
+    writer.varints({note.claim->incarnation, note.claim->adopted, note.claim->run});
+    write_struct(writer, note.claim->attempts);
+  }
   if (note.tells_previous()) writer.varint(note.previous);
   if (note.answer) write_struct(writer, *note.answer);
   if (note.kept) write_struct(writer, *note.kept);
@@ -69,8 +71,11 @@ std::optional<Note> parse_note(ByteView bytes) {
   note.underway = has(kUnderway);
   note.floor_held = reader.varint();
   if (has(kSaved)) note.saved = reader.varint();
-  if (has(kClaim))
-    note.claim = Claim{reader.varint(), reader.varint(), has(kSettled), reader.varint(), reader.varint()};
+  if (has(kClaim)) {
+    note.claim = Claim{reader.varint(), reader.varint(), has(kSettled), reader.varint()};
+    note.claim->attempts.resize(reader.varint(Claim::kAttemptsMax));
+    for (ledger::Incarnation& attempt : note.claim->attempts) attempt = reader.varint();
+  }
   if (note.tells_previous()) note.previous = reader.varint();
   if (has(kAnswer)) note.answer = read_struct<Answer>(reader);
   if (has(kKept)) note.kept = read_struct<Attestation>(reader);

@@ -23,8 +23,11 @@ struct Claim {
   // How much of the earlier incarnations' blocks is adopted: so far or, once settled, for good.
   Offset adopted = 0;
   bool settled = false;
-  // By its disk: the last incarnation that had settled before this one, and the last that had been claimed.
-  ledger::Incarnation run = 0, attempt = 0;
+  // By its disk: the last incarnation that had settled before this one, and some that were claimed since.
+  ledger::Incarnation run = 0;
+  std::vector<ledger::Incarnation> attempts;
+
+  static constexpr std::size_t kAttemptsMax = 6;  // all that the largest note has room for
 
   bool operator==(const Claim&) const = default;
 };

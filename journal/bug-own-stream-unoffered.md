@@ -1,0 +1,17 @@
+# A node that restarted alone offered none of its own stream
+
+**Found by** a tester of the clients.
+
+**How it showed.** A node was restarted while all its peers were down. It offered their streams, but not its own, not even batches that all were known to hold.
+A few times in a thousand, `Await` for all returned just before the origin itself offered the batch. And a removed node that was restarted never answered a retry.
+
+**Cause.** A node offers its own stream [as far as a peer has synced it](bug-l6-unsynced-deliveries.md), and it forgot at each start how far that was. Within one turn of its loop it answered the
+waiters first, and offered last. A removed node's start never settles, and only a halted one took up its log without that.
+
+**Fix.** The mark and the memory both say how much was offered. A start that has waited for a lease offers that much, unless it knows its disk to be old. The node offers, and
+writes its mark, before it answers a waiter. A removed node answers retries once it has read its log. It refuses a batch as `left` only if its log ends where the roster ends the stream,
+since nothing else tells it that its disk is not an old one.
+
+**Tests.** `AllPeersDown.…`, `AwaitingAll.EndsOnlyOnceTheOriginOffersTheBatchToo` and `Removal.AMemberThatRestartsAnswersRetries…`.
+
+**Cost.** A field in the memory and in the mark, which is now also written when a peer has synced more. After a loss of power, what was first offered in the last second waits for a peer.

@@ -1,0 +1,17 @@
+# An old block of a revoked producer could not be fetched again
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A batch was delivered to all three members, and its producer was revoked afterwards. Later one member was down, and another lost its replicas.
+That one called the block invalid, and the origin saved nothing until the third was back.
+
+**Cause.** Such a block needs the word of a weak quorum, and the origin's was the only one to be had. The member had forgotten that it had held the block itself.
+
+**Fix.** For each stream with a revoked producer, the memory, which is on the other disk, has the last block that the node has synced and would vouch for. What leads to that
+block passes, as if the governors had named it.
+
+**Test.** `LostReplicas.AreFetchedAgainThoughAProducerWasRevokedAndOnlyTheOriginIsThere`.
+
+**Cost.** A tip in the memory for each such stream. Where the voters do not answer, the stream is first traced back from there, and so fetched twice.
+
+**What cannot be mended.** A member that is new, or has lost both stores, has only the origin's word. A thief with both keys would show it just the same, so it must wait for a voter.
