@@ -47,7 +47,10 @@ bool Oracle::lacks_witnesses(MemberId member) {
   Record& own = record(member);
   const auto is_witness = [&](const ledger::Member& other) {
     const Record& its = record(other.id);
-    return other.id != member && own.heard.contains(other.id) && its.harmed_at < 0s && its.is_truthful() &&
+    // A roster that brings it back may have come in the very poll that ended the start.
+    const bool was_heard = other.id != member && own.heard.contains(other.id) &&
+                           roster_at(own, own.settled_at - 1ns).find(other.id) != nullptr;
+    return was_heard && its.harmed_at < 0s && its.is_truthful() &&
            (its.joined_at < 0s || other.id < member ||
             std::ranges::any_of(own.counters_synced[other.id], [](const auto& it) { return it.second > 0; }));
   };
