@@ -75,7 +75,16 @@ bool Oracle::is_void(const Entry& entry) {
 bool Oracle::may_stay_forked(MemberId origin) {
   const Stream& stream = world_.chronicle.stream(origin);
   const auto is_shown = [&](const Entry& entry) { return entry.may_be_shown && !stream.has(entry); };
-  const auto stands = [&](const Entry& entry) { return is_shown(entry) && !is_void(entry); };
+  // No recovery makes up for two blocks that one incarnation has signed.
+  const auto has_twin = [&](const Entry& entry) {
+    return std::ranges::any_of(stream.entries, [&](const Entry& other) {
+      return &other != &entry && other.height() == entry.height() &&
+             other.block.header.incarnation == entry.block.header.incarnation;
+    });
+  };
+  const auto stands = [&](const Entry& entry) {
+    return is_shown(entry) && (!is_void(entry) || (record(origin).hostile && has_twin(entry)));
+  };
   if (std::ranges::any_of(stream.entries, stands)) return true;
   if (std::ranges::none_of(stream.entries, is_shown)) return stream.may_fork();
   world_.trace.count("repair: a lost block is void");
