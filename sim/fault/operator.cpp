@@ -45,8 +45,9 @@ void Operator::dismiss_stand_in(MemberId member, const custody::Status& status) 
   const auto is_missing = [&](const Subscriber& it) {
     return it.home() == member && it.kind() == Subscriber::Kind::kNamed && !it.is_known();
   };
-  const bool has_started =
-      status.state == custody::State::kServing || status.state == custody::State::kNotReplicated;
+  const bool has_started = status.state == custody::State::kServing ||
+                           status.state == custody::State::kNotReplicated ||
+                           status.state == custody::State::kHalted;
   if (!has_started || std::ranges::any_of(world_.subscribers, is_missing) ||
       std::ranges::count(machine.engine().consumers(), name, &custody::Consumer::name) == 0)
     return;
