@@ -5,17 +5,24 @@
 ## Availability
 
 - After a loss of power, or on a copied disk, a node saves only once every member has answered or is waived ([L1](bug-l1-old-disk.md)).
+- After a planned stop and a reboot, a node of a network of odd size needs one peer more than a majority, or a waiver. P18 promised that a majority would do ([L1](bug-l1-old-disk.md)).
+- A recovery waits for every member's countersignature, or a waiver ([S7](bug-s7-void-blocks.md)).
+- Beside a dead member, a node is healthy up to a lease later, though it saves as soon ([healthy too soon](bug-healthy-too-soon.md)).
+- A memory limit below 256 MB is refused, where it was 64, and the default is 384 MB. The limit also caps the threads ([S4](bug-s4-clients-exhaust-memory.md)).
+- A large block may wait at its origin, on one disk, for its turn ([H5](bug-h5-large-batches.md)).
+- Trimming pauses after any start, and while two members cannot hear each other ([L12](bug-l12-consumer-skips.md)).
 - An origin refuses once a majority has ceased to store its stream ([L4](bug-l4-receipts-without-replicas.md)).
 - After a lost disk, trimming may wait for an operator to remove `(lost)` ([L10](bug-l10-partial-commit.md), [L11](bug-l11-forgotten-consumers.md)).
 - A node takes at most 511 clients' connections ([S5](bug-s5-idle-connections.md)), and runs of `submit` with one key take turns ([L9](bug-l9-false-outcomes.md)).
 
 ## Formats
 
-The wire is at version 6, and the disk and the roster at 4. Older ones are refused, and nothing converts them. In the API a cursor's `mark` has become its `hash`.
+The wire is at version 7, the disk at 5 and the roster at 4. Older ones are refused, and nothing converts them. A block has at most 16,384 batches. In the API a cursor's `mark` has become its `hash`.
 
 ## Speed
 
 A save takes three syncs in place of two ([L2](bug-l2-read-errors.md)), and delivery waits for the replica's sync ([L6](bug-l6-delivered-unsynced.md)).
+A node that receives anything writes one more record a second ([the last resort](bug-no-floor-past-damage.md)).
 Each disk has its own upkeep, which goes round a disk at rest every two seconds in place of one, so an idle node hands over no more jobs than before.
 
 All runs are `tallyrun-lab run scenarios/NAME.toml` with seed 1. None had a violation, and the lab was valid in all. Dots part the runs.
