@@ -384,6 +384,7 @@ class CrashLoop : public testing::Test {
       network.run(100ms);
     }
     network.kill(0);
+    network.run(100ms);  // for what is still on its way
     network.heal();
     network.start(0);
   }

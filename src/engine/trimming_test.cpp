@@ -416,7 +416,7 @@ TEST(Waypoints, OfManyProducersWithGapsDoNotSwellTheMemoryAndAreStillProposed) {
     network.run(200ms);
   }
   ledger::Sequence last = 0;
-  for (std::uint64_t number = 1; number <= 20; ++number) {
+  for (std::uint64_t number = 1; number <= 35; ++number) {
     last = network.save(0, number, "a").sequence;
     network.run(4s);
   }
