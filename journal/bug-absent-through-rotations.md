@@ -10,7 +10,19 @@ while status advised waiving both peers. That breaks P40 and P20. Peers that hav
 **Fix.** Rosters prove themselves, so they need no known sender. A node whose key is refused [briefs](../docs/wire-format.md#briefings) that peer on a second connection, and the peer checks the steps as it would any member's.
 The side with the newer roster calls, since only it knows where the other is. Keeping old keys until everyone has the new one would have let one absent member stop a rotation.
 
-**Tests.** `Rotating/AbsentMember.GetsTheRostersThoughItKnowsNoPeersKeyAnyMore`, and `Briefing.…`.
+**Tests.** `Rotating/AbsentMember.GetsTheRostersThoughItKnowsNoPeersKeyAnyMore`, and `Briefing.…` and `Listener.…`.
 
-**Cost.** A new exchange on the port for keys. Whoever knows the network's id can learn a node's roster version and digest, and make it hold and check up to 4 MiB every five seconds.
-By taking every turn, such a caller can delay a briefing for as long as it goes on; the roster's file and a SIGHUP then still help.
+**Cost.** A new exchange on the port for keys. Whoever knows the network's id can learn a node's roster version and digest, and make it hold and check 32 KiB in each call, and 4 MiB every five seconds.
+
+## A fault in the fix
+
+**Found by** a second reader of the fix, on real processes.
+
+At first every briefing took a turn, one in five seconds. A stranger who kept calling took them all, and the member was still locked out after 90 s.
+Now a briefing of up to 32 KiB needs no turn, and a long chain comes in such parts. The test is `Listener.TakesAShortBriefingThoughAnotherCallerHasJustHadItsTurn`.
+A stranger can still delay a single step that is longer, and a long chain for a member on an overruled branch.
+
+## What is left
+
+The absent member shows the key of its own roster. If it went away before its own rotation reached it, and that key has been retired since, no peer briefs it:
+a thief of the key would look the same. It matters only if every peer's key has changed too. The newest roster file and a SIGHUP end it.

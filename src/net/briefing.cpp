@@ -8,8 +8,6 @@ namespace tallyrun::net {
 namespace {
 
 constexpr std::size_t kBytesMax = 4 << 20;
-// A narrow link must carry it within the time of an exchange. The next briefing goes on from there.
-constexpr std::size_t kBytesEnough = 128 << 10;
 
 }  // namespace
 
@@ -31,7 +29,10 @@ Bytes briefing_for(ByteView standing, const ledger::Roster& roster) {
   const bool diverges = next == chain.end();
   Bytes steps;
   for (auto step = diverges ? chain.begin() : next; step != chain.end(); ++step) {
-    if (diverges || steps.size() < kBytesEnough) Writer{steps}.bytes(ledger::encode_step(**step));
+    const Bytes encoded = ledger::encode_step(**step);
+    // The next briefing goes on from there.
+    if (!diverges && !steps.empty() && steps.size() + encoded.size() > kShortBriefingBytes) break;
+    Writer{steps}.bytes(encoded);
   }
   Bytes briefing;
   Writer writer{briefing};

@@ -13,6 +13,8 @@ namespace tallyrun::net {
 
 inline constexpr std::size_t kStandingBytes = 8 + sizeof(ledger::Digest);
 inline constexpr std::size_t kLengthBytes = 4;
+// Every caller may offer so much. Longer briefings take turns, and a stranger could take them all.
+inline constexpr std::size_t kShortBriefingBytes = 32 << 10;
 
 Bytes encode_standing(const ledger::Roster& roster);
 // The answer to that, with its length. It is empty if `roster` is no newer.

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/known_issue.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "net/free_ports.h"
@@ -64,34 +65,73 @@ TEST(Briefing, BringsNothingThatIsUnsignedOlderOrInConflict) {
 
 TEST(Briefing, OfAnyLengthTakesLittleMemory) { EXPECT_EQ(decode_length(Bytes(kLengthBytes, 0xff)), 0); }
 
-TEST(Briefing, IsTakenFromAStrangerWhoGetsNoKeys) {
-  std::signal(SIGPIPE, SIG_IGN);
+class Listener : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::signal(SIGPIPE, SIG_IGN);
+    ASSERT_TRUE(listener.start({asio::ip::address_v4::loopback(), port}, first, key_of("member")).ok());
+  }
+  absl::Status brief_as_a_stranger(const Shared& roster) {
+    absl::Status outcome;
+    asio::io_context loop;
+    std::make_shared<Handshake>(
+        asio::ip::tcp::socket{loop}, std::make_shared<TlsContext>(roster, key_of("stranger")),
+        Handshake::Observer{.on_ended = [&](const absl::Status& it) { outcome = it; }})
+        ->brief(MemberId{0}, roster);
+    loop.run();
+    return outcome;
+  }
+  void expect_it_to_take(const Shared& roster) {
+    std::future<Shared> newer = taken.get_future();
+    ASSERT_EQ(newer.wait_for(60s), std::future_status::ready);
+    EXPECT_EQ(newer.get()->digest(), roster->digest());
+  }
+  // One step of several records, and of more than a short briefing has.
+  Shared long_step(std::string_view signer) const {
+    Roster next = ledger::child_of(first);
+    for (std::uint32_t id = 0; id < 1000; ++id)
+      next.members[0].producers.push_back({ledger::ProducerId{id}, "p", key_of("p").public_key(), 2});
+    return signed_by(signer, std::move(next));
+  }
+
   const std::uint16_t port = find_free_ports(1)->front();
   const Shared first = founded(port);
-  Shared last = first;
-  while (last->version < 500)
-    last = child(last);  // several records, and more than an exchange of keys may say
-
   Counters counters;
   Keyring keyring{MemberId{0}, [](MemberId) {}, 1};
   std::promise<Shared> taken;
-  KeyExchange listener{MemberId{0}, keyring,
-                       counters,    [](std::string_view, const std::string&) {},
-                       {},          [&](Shared newer) { taken.set_value(std::move(newer)); }};
-  ASSERT_TRUE(listener.start({asio::ip::address_v4::loopback(), port}, first, key_of("member")).ok());
+  KeyExchange listener{MemberId{0},
+                       keyring,
+                       counters,
+                       [](std::string_view, const std::string&) {},
+                       [] {
+                         return std::vector{key_of("member"), key_of("next")};
+                       },
+                       [&](Shared newer) { taken.set_value(std::move(newer)); }};
+};
 
-  asio::io_context loop;
-  absl::Status outcome;
-  std::make_shared<Handshake>(asio::ip::tcp::socket{loop},
-                              std::make_shared<TlsContext>(last, key_of("stranger")),
-                              Handshake::Observer{.on_ended = [&](const absl::Status& it) { outcome = it; }})
-      ->brief(MemberId{0}, last);
-  loop.run();
-  ASSERT_EQ(outcome, absl::OkStatus());
-  std::future<Shared> newer = taken.get_future();
-  ASSERT_EQ(newer.wait_for(60s), std::future_status::ready);
-  EXPECT_EQ(newer.get()->digest(), last->digest());
+TEST_F(Listener, TakesABriefingFromAStrangerWhoGetsNoKeys) {
+  const Shared next = long_step("governor");
+  ASSERT_EQ(brief_as_a_stranger(next), absl::OkStatus());
+  expect_it_to_take(next);
   EXPECT_EQ(counters.handshakes_completed, 0);
+}
+
+TEST_F(Listener, TakesAShortBriefingThoughAnotherCallerHasJustHadItsTurn) {
+  const Shared junk = long_step("stranger"), next = child(first);
+  ASSERT_EQ(brief_as_a_stranger(junk), absl::OkStatus());
+  ASSERT_EQ(brief_as_a_stranger(next), absl::OkStatus());
+  expect_it_to_take(next);
+}
+
+using KnownIssueOfAListener = Listener;
+
+TEST_F(KnownIssueOfAListener, IsBriefedThoughTheKeyOfItsOwnRosterIsRetired) {
+  Roster rotated = ledger::child_of(first);
+  rotated.members[0].keys = {key_of("next").public_key()};
+  rotated.members[0].retired_keys = {{key_of("member").public_key(), {}}};
+  const Shared next = signed_by("governor", std::move(rotated));
+  ASSERT_EQ(ledger::check_step(*next), absl::OkStatus());
+  EXPECTED_TO_FAIL(EXPECT_EQ(brief_as_a_stranger(next), absl::OkStatus()));
 }
 
 }  // namespace

@@ -159,11 +159,12 @@ void Handshake::accept_keys(bool reaches_ipv6) {
 }
 
 void Handshake::accept_briefing() {
-  Bytes standing = observer_.on_briefing();
-  if (standing.empty()) return end(absl::ResourceExhaustedError("it offers rosters too soon after another"));
-  say(std::move(standing), [this] {
+  say(observer_.on_briefing(), [this] {
     hear(kLengthBytes, [this] {
-      hear(decode_length(heard_), [this] {
+      const std::size_t bytes = decode_length(heard_);
+      if (!observer_.on_offered(bytes))
+        return end(absl::ResourceExhaustedError("it offers many rosters too soon after another"));
+      hear(bytes, [this] {
         observer_.on_briefed(heard_);
         end(absl::OkStatus());
       });

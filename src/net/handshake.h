@@ -26,8 +26,9 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
     // Always, once, and last. UNAUTHENTICATED: the two rosters differ about a key.
     std::function<void(const absl::Status&)> on_ended;
     std::function<void(MemberId)> on_outdated;  // the listener has an older roster
-    // These two are for a listener. The first gives its standing, or nothing to turn the caller away.
+    // The rest is for a listener: its standing, whether it will hear so much, and what it has heard.
     std::function<Bytes()> on_briefing;
+    std::function<bool(std::size_t bytes)> on_offered;
     std::function<void(ByteView steps)> on_briefed;
   };
 

@@ -15,7 +15,7 @@ namespace {
 
 using Tcp = asio::ip::tcp;
 
-// Anybody may offer a briefing, and it takes memory for as long as an exchange may last.
+// Anybody may offer a long briefing, and it takes memory for as long as an exchange may last.
 constexpr Duration kBriefingPause = 5s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
@@ -173,10 +173,11 @@ void KeyExchange::brief(MemberId peer) {
   std::make_shared<Handshake>(Tcp::socket{loop_}, tls_, observer(on_ended))->brief(peer, roster_);
 }
 
-Bytes KeyExchange::admit_briefing() {
-  if (!on_briefed_ || now() - briefed_at_ < kBriefingPause) return {};
-  briefed_at_ = now();
-  return encode_standing(*roster_);
+bool KeyExchange::admit_briefing(std::size_t bytes) {
+  if (bytes <= kShortBriefingBytes) return true;
+  if (now() - long_briefing_at_ < kBriefingPause) return false;
+  long_briefing_at_ = now();
+  return true;
 }
 
 // A caller that refuses this member's key does so before it has said who it is. And this side may still have
@@ -277,10 +278,12 @@ Handshake::Observer KeyExchange::observer(std::function<void(const absl::Status&
               },
           .on_ended = std::move(on_ended),
           .on_outdated = [this](MemberId peer) { brief(peer); },
-          .on_briefing = [this] { return admit_briefing(); },
+          .on_briefing = [this] { return encode_standing(*roster_); },
+          .on_offered = [this](std::size_t bytes) { return admit_briefing(bytes); },
           .on_briefed =
               [this](ByteView steps) {
-                if (auto newer = newer_roster_in(steps, roster_)) on_briefed_(std::move(newer));
+                if (auto newer = newer_roster_in(steps, roster_); newer && on_briefed_)
+                  on_briefed_(std::move(newer));
               }};
 }
 

@@ -48,7 +48,7 @@ class KeyExchange {
   void on_dial_ended(MemberId peer, const absl::Status& outcome);
   bool prepare_other_key();
   void brief(MemberId peer);
-  Bytes admit_briefing();
+  bool admit_briefing(std::size_t bytes);
   void call_back_the_silent();
   void dial_the_silent();
   void after_a_pause(std::function<void()> then);
@@ -76,7 +76,7 @@ class KeyExchange {
   std::set<MemberId> refused_by_;  // at the last dial, with the key in force
   Instant called_back_at_ = kLongAgo;
   std::set<MemberId> being_briefed_;
-  Instant briefed_at_ = kLongAgo;
+  Instant long_briefing_at_ = kLongAgo;
   std::deque<MemberId> waiting_;
   std::size_t dials_ = 0;
   std::atomic<double> dial_share_ = 1;
