@@ -25,10 +25,12 @@ void offer_roster(Backend& backend, Call& call, std::string_view text,
   if (!parsed.ok()) return call.finish(parsed.status());
   const auto roster = std::make_shared<const ledger::Roster>(*std::move(parsed));
   backend.ask([roster, reply = Reply{call}](engine::Engine& engine, Instant now) {
-    if (const absl::Status status = engine.set_roster(roster, now); !status.ok()) return reply(status);
     v1::ApplyRosterResponse response;
     response.set_version(roster->version);
-    reply(response);
+    const auto on_done = [reply, response](const absl::Status& status) {
+      status.ok() ? reply(response) : reply(status);
+    };
+    engine.apply_roster(roster, on_done, now);
   });
 }
 

@@ -162,6 +162,12 @@ absl::Status Engine::set_roster(std::shared_ptr<const ledger::Roster> roster, In
   return parts_.rosters.adopt(std::move(roster), now);
 }
 
+void Engine::apply_roster(std::shared_ptr<const ledger::Roster> roster, custody::OnDone on_done,
+                          Instant now) {
+  const absl::Status status = set_roster(std::move(roster), now);
+  status.ok() ? parts_.rosters.await_storing(std::move(on_done)) : on_done(status);
+}
+
 std::shared_ptr<const ledger::Roster> Engine::roster() const { return parts_.context.roster; }
 
 std::shared_ptr<const ledger::Roster> Engine::rival_roster() const { return parts_.rosters.rival(); }

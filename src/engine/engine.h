@@ -113,6 +113,8 @@ class Engine {
   // Checks every step up to a newer roster, stores it and spreads it. FAILED_PRECONDITION: it is outdated.
   // ABORTED: it conflicts with the one in force.
   absl::Status set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now);
+  // The same, but done only once a disk has it. UNAVAILABLE: it is in force, but neither disk takes it.
+  void apply_roster(std::shared_ptr<const ledger::Roster> roster, custody::OnDone on_done, Instant now);
   std::shared_ptr<const ledger::Roster> roster() const;
   // One that conflicts with it, until either is overruled; otherwise null.
   std::shared_ptr<const ledger::Roster> rival_roster() const;

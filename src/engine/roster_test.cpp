@@ -35,6 +35,22 @@ TEST_F(RosterChange, SpreadsInManyMessagesAlsoToAMemberThatWasAwayAndIsStored) {
   EXPECT_EQ(*network[2].roster(), next);
 }
 
+TEST_F(RosterChange, IsConfirmedOnlyIfADiskHasIt) {
+  const auto roster = network.enact(next);
+  const auto apply = [&](std::size_t node) {
+    std::optional<absl::Status> answer;
+    network[node].apply_roster(
+        roster, [&](absl::Status status) { answer = std::move(status); }, network.now);
+    EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
+    return answer.value_or(absl::UnknownError(""));
+  };
+  network.node(0).disk.fail_syncs(true);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_TRUE(absl::IsUnavailable(apply(0)));
+    EXPECT_EQ(apply(1), absl::OkStatus());
+  }
+}
+
 TEST_F(RosterChange, NeedsTheGovernorsSignature) {
   ledger::Roster forged = ledger::child_of(network.roster);
   forged.governance.governors[0].key = test_key(1, kGovernorKey).public_key();

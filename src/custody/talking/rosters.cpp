@@ -59,6 +59,7 @@ void Rosters::begin(const Shared& configured) {
   encode_chain();
   for (std::size_t i = 0; i < kStores.size(); ++i) {
     if (records[i] != chain_) unstored_.insert(kStores[i]);
+    if (records[i] == chain_) last_writes_[kStores[i]] = absl::OkStatus();
   }
   store_chain();
 }
@@ -182,6 +183,7 @@ void Rosters::encode_chain() {
   digest_ = context_.roster->digest();
   chain_.clear();
   step_offsets_.clear();
+  last_writes_.clear();
   for (const ledger::Roster* step : context_.roster->chain()) {
     step_offsets_[step->version] = chain_.size();
     Writer{chain_}.bytes(ledger::encode_step(*step));
@@ -195,9 +197,28 @@ void Rosters::store_chain() {
     context_.run(
         store == store::Store::kOrigin ? Executor::kOriginLog : Executor::kReplicas,
         [&archive = context_.archive, chain = chain_, store] { return archive.put(kRecord, chain, store); },
-        [this, store](const absl::Status& status, Instant) {
+        [this, store, digest = digest_](const absl::Status& status, Instant) {
           if (absl::IsResourceExhausted(status)) unstored_.insert(store);
+          if (digest == digest_) last_writes_[store] = status;
+          answer_the_waiting();
         });
+  }
+}
+
+void Rosters::await_storing(OnDone on_done) {
+  awaiting_.push_back(std::move(on_done));
+  answer_the_waiting();
+}
+
+void Rosters::answer_the_waiting() {
+  const bool is_stored = std::ranges::any_of(last_writes_, [](const auto& it) { return it.second.ok(); });
+  if (!is_stored && last_writes_.size() < kStores.size()) return;
+  for (OnDone& on_done : std::exchange(awaiting_, {})) {
+    on_done(is_stored ? absl::OkStatus()
+                      : absl::UnavailableError(fmt::format(
+                            "roster {} is in force and is passed on, but this node cannot store it ({}); "
+                            "apply it at another node too",
+                            context_.roster->version, std::string{last_writes_.begin()->second.message()})));
   }
 }
 

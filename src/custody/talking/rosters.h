@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "custody/interface/outcome.h"
 #include "custody/talking/downloads.h"
 
 namespace tallyrun::custody {
@@ -35,6 +36,8 @@ class Rosters {
   void begin(const Shared& configured);
   // Offering the present roster again is no error. FAILED_PRECONDITION: it is outdated. ABORTED: a conflict.
   absl::Status adopt(Shared roster, Instant now);
+  // Until either store has the roster in force. UNAVAILABLE: neither takes it.
+  void await_storing(OnDone on_done);
   // A validly signed roster that contradicts the one in force, until one of them is overruled. Else null.
   const Shared& rival() const { return rival_; }
   // The highest that it has seen, on either side of a conflict.
@@ -62,6 +65,7 @@ class Rosters {
   absl::Status report_conflict(Shared rival);
   void encode_chain();
   void store_chain();
+  void answer_the_waiting();
 
   const Context& context_;
   Outbox& outbox_;
@@ -72,12 +76,14 @@ class Rosters {
   std::map<MemberId, Holder> holders_;
   std::map<MemberId, Instant> former_told_at_;
   Instant tell_at_ = kLongAgo;
+  std::vector<OnDone> awaiting_;
 
   // Of the roster in force.
   ledger::Digest digest_{};
   Bytes chain_;
   std::map<std::uint64_t, std::size_t> step_offsets_;  // by version
   std::set<store::Store> unstored_;
+  std::map<store::Store, absl::Status> last_writes_;
 };
 
 }  // namespace tallyrun::custody
