@@ -88,6 +88,43 @@ TEST_F(Consumer, OfOneStreamIsNotWidenedByItsFirstCommitAfterAWipe) {
   EXPECT_EQ(oldest_after_a_while(1, 1), 2);
 }
 
+// After a wipe, a consumer of all streams comes back one stream at a time. Then a member joins.
+class ReturningConsumer : public Consumer {
+ protected:
+  void SetUp() override {
+    begin(3);
+    commit(2, {});
+    wipe(2);
+  }
+  void read_one_stream(std::size_t origin) {
+    ASSERT_TRUE(network->resume(2, "ledger", {{member_at(origin)}, at({{origin, 1}})}).ok());
+  }
+  bool holds_a_newcomers_stream() {
+    enact([](ledger::Roster& roster) { roster.members.push_back(test_member(3)); });
+    network->add_node();
+    network->start(3);
+    EXPECT_TRUE(network->run_until_serving(3));
+    network->save(3, 1, "unread");
+    return oldest_after_a_while(2, 3) == 1;
+  }
+};
+
+TEST_F(ReturningConsumer, ThatHasCommittedEveryStreamIsNotNarrowedByAReaderOfOne) {
+  commit(2, at({{0, 1}, {1, 1}, {2, 1}}));
+  read_one_stream(0);
+  EXPECT_TRUE(holds_a_newcomers_stream());
+}
+
+TEST_F(ReturningConsumer, ThatHasAReaderForEachStreamIsOneOfAllAgain) {
+  for (const std::size_t origin : {0, 1, 2}) read_one_stream(origin);
+  EXPECT_TRUE(holds_a_newcomers_stream());
+}
+
+TEST_F(ReturningConsumer, MayBeOneOfAllForAsLongAsItHasAStandIn) {
+  read_one_stream(0);
+  EXPECT_TRUE(holds_a_newcomers_stream());
+}
+
 TEST_F(Consumer, NorDoesOneThatComesWhileTheNodeRecoversFromAnOldDisk) {
   begin(3);
   commit(2, {});

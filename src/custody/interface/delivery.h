@@ -31,7 +31,7 @@ struct Reading {
 enum class Start { kBeginning, kOldest };
 
 // Which streams a named consumer keeps from being trimmed: all, or those that its cursor names. One whose
-// scope was lost with a disk holds all, until it subscribes.
+// scope was lost with a disk holds all, until it subscribes or has named every stream again.
 enum class Scope { kAllStreams, kNamedStreams, kForgotten };
 
 struct Interest {

@@ -18,19 +18,21 @@ bool is_in_scope(const NamedCursor& consumer, MemberId origin) {
   return consumer.scope != Scope::kNamedStreams || consumer.cursor.positions.contains(origin);
 }
 
-std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
-  if (consumer.in_doubt.contains(origin)) return ledger::kFirstSequence;
-  if (!is_in_scope(consumer, origin)) return std::nullopt;
-  return consumer.cursor.of(origin).next;
+// A consumer of some streams may have had more of them than it has shown since, or all. The stand-in holds
+// those, and the streams of newcomers.
+bool may_have_had_more(const NamedCursor& consumer) {
+  return !std::ranges::all_of(consumer.in_doubt, std::bind_front(is_in_scope, std::cref(consumer)));
 }
 
-// A consumer of some streams may have had more of them than it has shown since. The stand-in holds those.
 bool needs_stand_in(const ConsumerMemory& memory) {
-  const auto may_have_had_more = [](const auto& entry) {
-    const NamedCursor& consumer = entry.second;
-    return !std::ranges::all_of(consumer.in_doubt, std::bind_front(is_in_scope, std::cref(consumer)));
-  };
-  return !memory.lost.empty() || std::ranges::any_of(memory.named, may_have_had_more);
+  return !memory.lost.empty() ||
+         std::ranges::any_of(memory.named, [](const auto& entry) { return may_have_had_more(entry.second); });
+}
+
+std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
+  if (consumer.in_doubt.contains(origin)) return ledger::kFirstSequence;
+  if (!is_in_scope(consumer, origin) && !may_have_had_more(consumer)) return std::nullopt;
+  return consumer.cursor.of(origin).next;
 }
 
 void dismiss_stand_in(ConsumerMemory& memory) {
@@ -117,11 +119,13 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
   }
   Recent& recent = recent_.try_emplace(name, Recent{.is_new = is_new && !was_lost}).first->second;
   recent.counter = next_counter();
+  const bool may_have_had_all = consumer.scope == Scope::kForgotten || may_have_had_more(consumer);
   for (const auto& [origin, position] : cursor.positions) {
     consumer.cursor.positions[origin] = position;
     consumer.in_doubt.erase(origin);
     recent.committed.insert(origin);
   }
+  if (may_have_had_all && consumer.in_doubt.empty()) consumer.scope = Scope::kAllStreams;
   return absl::OkStatus();
 }
 
