@@ -105,8 +105,7 @@ absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant 
     for (const custody::StreamStatus& stream : status.streams) {
       if (!origins.empty() && !std::binary_search(origins.begin(), origins.end(), stream.origin)) continue;
       if (interest_.cursor.positions.contains(stream.origin)) continue;
-      // It may yet jump to a floor.
-      if (stream.tip.height == 0 && std::ranges::count(status.catching_up_on, stream.origin) > 0) {
+      if (stream.may_jump) {
         return absl::UnavailableError("the node does not know yet where the stream of " +
                                       engine.roster()->name_of(stream.origin) + " begins");
       }

@@ -20,8 +20,17 @@ bool CatchUp::is_behind(MemberId origin, Instant now) const {
   return is_there || now - since < context_.periods.lease();
 }
 
+// Readers of all streams wait for this, so no one stream may keep it true, nor may the lack of a majority.
+bool CatchUp::may_jump(MemberId origin, Instant now) const {
+  const Duration lease = context_.periods.lease();
+  const Instant known_by =
+      heard_majority_at_ ? *heard_majority_at_ + 3 * lease : started_at_.value_or(now) + lease;
+  return now < known_by && parts_.replicator.grew_at(origin) == kLongAgo && is_behind(origin, now);
+}
+
 void CatchUp::tick(Instant now) {
   constexpr std::size_t kComparisonsMax = 4;  // as many questions as a peer answers in a tick
+  if (!started_at_) started_at_ = now;
   const auto is_live = [&](MemberId peer) { return parts_.multicast.is_live(peer, now); };
   if (!heard_majority_at_ &&
       std::cmp_greater_equal(std::ranges::count_if(context_.peers, is_live), context_.majority_peers()))

@@ -13,6 +13,8 @@ class CatchUp {
   explicit CatchUp(Parts& parts) : parts_{parts}, context_{parts.context} {}
 
   std::vector<MemberId> streams(Instant now) const;
+  // Whether this node's copy, empty or old, may lie below a floor that it has had no time to fetch.
+  bool may_jump(MemberId origin, Instant now) const;
   void tick(Instant now);
   void on_chain_reply(MemberId peer, const custody::ChainReply& reply);
 
@@ -31,7 +33,7 @@ class CatchUp {
   const custody::Context& context_;
   std::map<MemberId, Comparison> comparisons_;  // by origin
   std::set<MemberId> level_;
-  std::optional<Instant> heard_majority_at_;
+  std::optional<Instant> started_at_, heard_majority_at_;
 };
 
 }  // namespace tallyrun::engine

@@ -57,5 +57,21 @@ TEST_F(OldDisk, IsNeverHealthyBeforeItHasADeadOriginsStream) {
   EXPECT_EQ(fetch(1), absl::OkStatus());
 }
 
+TEST(Newcomer, ThatCannotSaveYetKeepsNobodyFromKnowingWhereItsStreamBegins) {
+  TestNetwork network{4};
+  network.start_all();
+  network.run(60s);
+  network.kill(3);
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(4));
+  network.roster = network.enact(next);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  network.add_node();
+  network.wipe(4);
+  network.start(4);
+  ASSERT_TRUE(network.run_until([&] { return network[0].is_catching_up(network.now); }));
+  EXPECT_FALSE(network.status(0).streams[4].may_jump);
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

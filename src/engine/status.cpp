@@ -133,6 +133,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
     damaged_bytes[damage.origin] += damage.range.size();
   for (const MemberId origin : origins) {
     status.streams.push_back(stream_status(parts, service, notes, origin, now));
+    status.streams.back().may_jump = catch_up.may_jump(origin, now);
     if (damaged_bytes.contains(origin)) status.streams.back().damaged_bytes = damaged_bytes[origin];
   }
   return status;

@@ -40,6 +40,7 @@ struct StreamStatus {
   ledger::Tip tip;    // after what is retained
   ledger::Tip floor;  // the one that is stored
   Offset synced = 0;
+  bool may_jump = false;        // to a floor that the node has had no time to fetch since its start
   bool floor_unproven = false;  // a member has shown a higher floor, which too few voters have signed
   bool fenced = false;          // its origin has restarted, and not yet said where it goes on
   bool forked = false;
