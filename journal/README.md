@@ -142,6 +142,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [starved repair](bug-starved-repair.md) | A host that was short of CPU hardly fetched, and the origins did not slow down for it. |
 | [own stream unoffered](bug-own-stream-unoffered.md) | A node that restarted alone offered none of its own stream. A removed one answered no retry. |
 | [revoked, then refetched](bug-revoked-then-refetched.md) | A member that had lost its replicas called an honest origin's old block invalid. |
+| [a roster confirmed early](bug-roster-confirmed-early.md) | `roster apply` answered before the roster was on a disk. |
+| [calls that failed](bug-calls-that-failed.md) | Python's first call after a restart failed, and clients without a role could take all slots. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

@@ -11,3 +11,10 @@
 | It never answered a batch in doubt once its member was removed (P13). | It took a node without an identity for an absent one. | It asks that node, as the C++ producer does. | the same |
 
 **Cost.** A ping a second on a busy connection, and one thread in `submit`.
+
+## A fault in the fix
+
+**Found by** a second reader of the fix, on real processes.
+
+Without SIGPIPE, `yes | tallyrun submit --lines | head -1` never ended: it saved 250,000 batches in 15 s, whose receipts nobody had.
+Now `--lines` takes no more input once a receipt cannot be printed, and says from which line on. The test is `test_no_more_lines_are_taken_once…`.

@@ -5,6 +5,7 @@
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | `verify` passed over a damaged store that was linked to, and failed at a `lost+found` (P57). | Its search followed no links, and entered everything. | It follows each once, and skips that name. | `test_a_store_that_is_linked_to…` |
+| It still passed over a link that led nowhere, as a second reader of that fix found. | | That is an error. | `test_a_link_that_leads_nowhere…` |
 | `doctor` passed stores that were swapped, or of another format (P57). | It read no manifest. | It makes the node's own check. | `Doctor.FindsStoresThatAreSwapped` |
 | `consumer list` showed nothing unread of a removed member's batches. | It counted only present members. | It counts all. | `…KnowAFormerMemberByItsNumber…` |
 | `retire-keys` and `ratify`, given a former member's number, changed the newcomer that had its name. `floor` and `lost-key` took no number. | They found the stream by number, and the member by name. | Edits go by id. | the same, for the number; the types rule out the rest |

@@ -11,3 +11,14 @@
 **Test.** `Consumer.OfOneStreamIsNotWidenedByItsFirstCommitAfterAWipe`.
 
 **Cost.** A third value of the scope in the `custody` record.
+
+## A fault in the fix, and a sibling
+
+**Found by** a second reader of the fix, on real processes.
+
+A consumer of all streams committed them all after a wipe. One `tail --consumer --origin` then narrowed it, without a `(lost)` to show that, and a newcomer's batches were trimmed before it had read them (P28).
+The same befell one that came back through a reader for each stream. Now a consumer that has named every stream again is one of all, and `(lost)` holds newcomers' streams too.
+So one that had listed every member by name holds a newcomer's stream after a wipe. The tests are `ReturningConsumer.…`.
+
+A running `tail --origin` also brought back a consumer that had been removed, as one of all streams, and the others were never trimmed.
+`CommitRequest` has a new field for that, `only_these_streams`. The test is `test_a_tail_of_one_stream_brings_its_removed_consumer_back…`.

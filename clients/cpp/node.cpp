@@ -100,8 +100,10 @@ absl::StatusOr<v1::Run> Node::fetch(MemberId origin, ledger::Sequence sequence) 
   return call(channel_, timeout_, &v1::Delivery::Stub::Fetch, request);
 }
 
-absl::Status Node::commit(const std::string& consumer, const ledger::Cursor& cursor) const {
+absl::Status Node::commit(const std::string& consumer, const ledger::Cursor& cursor,
+                          bool only_these_streams) const {
   v1::CommitRequest request;
+  request.set_only_these_streams(only_these_streams);
   request.set_consumer(consumer);
   *request.mutable_cursor() = rpc::to_message(cursor);
   return call(channel_, timeout_, &v1::Delivery::Stub::Commit, request).status();

@@ -34,8 +34,10 @@ class Node {
   absl::Status await(const ledger::Receipt& receipt, v1::Level level, Instant deadline) const;
 
   absl::StatusOr<v1::Run> fetch(MemberId origin, ledger::Sequence sequence) const;
-  // Changes only the streams that `cursor` names.
-  absl::Status commit(const std::string& consumer, const ledger::Cursor& cursor) const;
+  // Changes only the streams that `cursor` names. If it creates the consumer, that holds back all streams, or
+  // `only_these_streams`.
+  absl::Status commit(const std::string& consumer, const ledger::Cursor& cursor,
+                      bool only_these_streams = false) const;
   absl::StatusOr<std::map<std::string, ledger::Cursor>> consumers() const;
   absl::Status remove_consumer(const std::string& consumer) const;
 

@@ -78,8 +78,11 @@ void commit(Backend& backend, const Budget& cursors, Call& call, const v1::Commi
   if (absl::Status name = check_consumer_name(request.consumer()); !name.ok()) return call.finish(name);
   absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(request.cursor());
   if (!cursor.ok()) return call.finish(cursor.status());
-  backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), unpacked, reply = Reply{call}](
-                  engine::Engine& engine, Instant now) { engine.commit(consumer, cursor, reply, now); });
+  const auto scope =
+      request.only_these_streams() ? custody::Scope::kNamedStreams : custody::Scope::kAllStreams;
+  backend.ask(
+      [consumer = request.consumer(), cursor = *std::move(cursor), scope, unpacked, reply = Reply{call}](
+          engine::Engine& engine, Instant now) { engine.commit(consumer, cursor, reply, now, scope); });
 }
 
 v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {

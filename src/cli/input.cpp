@@ -29,7 +29,7 @@ absl::StatusOr<std::vector<std::string>> read_payloads(const Input& input, std::
   return payloads;
 }
 
-absl::Status for_each_line(std::size_t bytes_max, const std::function<void(std::string)>& use) {
+absl::Status for_each_line(std::size_t bytes_max, const Input::Use& use) {
   std::string line;
   for (bool open = true; open;) {
     std::string piece;
@@ -42,7 +42,7 @@ absl::Status for_each_line(std::size_t bytes_max, const std::function<void(std::
         line += letter;
         if (line.size() > bytes_max) return check_size(line.size(), bytes_max, "a line");
       } else if (!line.empty()) {
-        use(std::exchange(line, {}));
+        TALLYRUN_TRY(use(std::exchange(line, {})));
       }
     }
   }
@@ -51,11 +51,11 @@ absl::Status for_each_line(std::size_t bytes_max, const std::function<void(std::
 
 }  // namespace
 
-absl::Status Input::for_each(std::size_t bytes_max, const std::function<void(std::string)>& use) const {
+absl::Status Input::for_each(std::size_t bytes_max, const Use& use) const {
   if (lines) return for_each_line(bytes_max, use);
   absl::StatusOr<std::vector<std::string>> payloads = read_payloads(*this, bytes_max);
   TALLYRUN_TRY(payloads);
-  for (std::string& payload : *payloads) use(std::move(payload));
+  for (std::string& payload : *payloads) TALLYRUN_TRY(use(std::move(payload)));
   return absl::OkStatus();
 }
 

@@ -12,13 +12,15 @@ namespace tallyrun::cli {
 
 // One of the three, or else all of standard input.
 struct Input {
+  using Use = std::function<absl::Status(std::string payload)>;
+
   std::vector<std::string> texts;
   std::vector<std::filesystem::path> files;
   bool lines = false;
 
   // Lines are used as they come, up to the first that is at fault. Of other input, none is used unless all
-  // can be.
-  absl::Status for_each(std::size_t bytes_max, const std::function<void(std::string)>& use) const;
+  // can be. An error of `use` ends it.
+  absl::Status for_each(std::size_t bytes_max, const Use& use) const;
 };
 
 }  // namespace tallyrun::cli

@@ -13,6 +13,11 @@ void Printer::await_backlog(std::size_t most) {
   changed_.wait(lock, [&] { return backlog_.size() <= most; });
 }
 
+bool Printer::has_failed(std::FILE* stream) {
+  const std::lock_guard lock{mutex_};
+  return failed_.contains(stream);
+}
+
 void Printer::run(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
   while (changed_.wait(lock, stop, [&] { return !backlog_.empty(); })) {
@@ -20,7 +25,9 @@ void Printer::run(const std::stop_token& stop) {
     lock.unlock();
     std::fputs(text.c_str(), stream);
     std::fflush(stream);
+    const bool has_failed = std::ferror(stream) != 0;
     lock.lock();
+    if (has_failed) failed_.insert(stream);
     backlog_.pop_front();
     changed_.notify_all();
   }

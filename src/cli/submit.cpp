@@ -100,8 +100,12 @@ absl::Status save_all(const Options& options, const std::string& origin, client:
   std::size_t count = 0;
   const absl::Status read = options.input.for_each(producer.payload_bytes_max(), [&](std::string payload) {
     printer.await_backlog(kUnprintedMax);
+    // Lines may come for ever.
+    if (options.input.lines && printer.has_failed(stdout))
+      return absl::AbortedError("the receipts cannot be printed");
     producer.submit(std::move(payload),
                     [&, index = count++](const auto& answer) { answers.add(index, answer); });
+    return absl::OkStatus();
   });
   producer.flush();
   printer.await_backlog(0);

@@ -121,7 +121,7 @@ absl::Status run_tail(const Options& options) {
     if (!options.consumer.empty()) {
       // Every stream, since the node may have lost those that have not moved.
       printed.positions.insert(subscriber.start().positions.begin(), subscriber.start().positions.end());
-      const absl::Status committed = node->commit(options.consumer, printed);
+      const absl::Status committed = node->commit(options.consumer, printed, !options.origins.empty());
       const bool is_late = absl::IsOutOfRange(committed);
       if (is_late && !std::exchange(has_warned, true))
         fmt::print(stderr, "tallyrun: {}\n", std::string{committed.message()});

@@ -48,6 +48,8 @@ absl::StatusOr<std::set<std::string>> find_stores(const std::string& directory) 
        !error && entry != end; entry.increment(error)) {
     const fs::path& path = entry->path();
     if (is_part_of_store(path)) stores.insert(path.parent_path());
+    if (entry->is_symlink(ignored) && !entry->exists(ignored))
+      return absl::NotFoundError(path.string() + " leads nowhere; is its disk mounted?");
     if (!entry->is_directory(ignored)) continue;
     if (path.filename() == "lost+found" || !entered.insert(fs::canonical(path, ignored)).second)
       entry.disable_recursion_pending();

@@ -160,6 +160,25 @@ TEST_F(Access, AClientThatTakesAllItsSlotsLeavesSomeToOthers) {
   EXPECT_TRUE(watches.emplace_back(other.Watch(&contexts.emplace_back(), {}))->Read(&response));
 }
 
+TEST_F(Access, ClientsWithoutARoleLeaveSomeSlotsToThoseWithOne) {
+  start_with_tls([](node::Config& config) { config.readers = {"ledger"}; });
+  certify("visitor", "authority");
+  std::deque<grpc::health::v1::Health::Stub> stubs;
+  std::deque<grpc::ClientContext> contexts;
+  std::vector<std::unique_ptr<grpc::ClientReader<grpc::health::v1::HealthCheckResponse>>> watches;
+  const auto watch = [&] {
+    grpc::health::v1::HealthCheckResponse response;
+    return watches.emplace_back(stubs.back().Watch(&contexts.emplace_back(), {}))->Read(&response);
+  };
+  for (const char* name : {"guest", "visitor"}) {
+    stubs.emplace_back(client_named(name).channel());
+    ASSERT_TRUE(watch());
+    while (watch()) continue;
+  }
+  stubs.emplace_back(client_named("ledger").channel());
+  EXPECT_TRUE(watch());
+}
+
 TEST_F(Access, AReloadGivesAndTakesRolesAlsoOfOpenCalls) {
   start_with_tls([](node::Config& config) { config.readers = {"ledger"}; });
   grpc::ClientContext context;

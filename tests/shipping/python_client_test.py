@@ -9,7 +9,7 @@ from unittest import mock
 
 import grpc
 from nacl.signing import SigningKey
-from network import PATIENCE, PROGRAM, REPOSITORY, eventually, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, REPOSITORY, Process, eventually, lay_out, run, scratch, start
 from tallyrun import AlreadySaved, CursorError, Error, Node, OutcomeUnknown, Position, Producer, Refused, Subscriber
 from tallyrun.outbox import Entry, Outbox
 from tallyrun.v1.submission_pb2 import Identity, Outcome, Refusal
@@ -126,11 +126,56 @@ class Saving(ClientTest):
         wiped.stop()
         shutil.rmtree(wiped.home / "data" / "replicas")
         wiped.start()
-        call = Subscriber(wiped.node, start="oldest")
-        self.addCleanup(call.close)
+        self.assertEqual(self.start_of_reading(wiped, start="oldest")[0][0], 2)
+
+    def start_of_reading(self, member, **options):
+        call = self.subscriber(member, **options)
         threading.Thread(target=lambda: next(call, None), daemon=True).start()
         eventually(lambda: call.cursor, "the subscription to begin")
-        self.assertEqual(call.cursor[0][0], 2)
+        return call.cursor
+
+    def test_the_oldest_batch_on_an_old_disk_lies_at_the_floor(self):
+        origin, rewound, _ = members = start(lay_out(self, 3, "--retention", "1 s"))
+        producer = self.producer(origin, patience=PATIENCE)
+        origin.node.wait_for(producer.submit(b"on the old disk").result(PATIENCE), "all")
+        rewound.stop(signal.SIGTERM)
+        old = shutil.copytree(rewound.home / "data", rewound.home / "old")
+        start([rewound])
+        producer.submit(b"trimmed").result(PATIENCE)
+        eventually(lambda: all(it.node.status().members[0].first_sequence > 2 for it in members), "a trim")
+        rewound.stop()
+        shutil.rmtree(rewound.home / "data")
+        old.rename(rewound.home / "data")
+        rewound.start()
+        self.assertEqual(self.start_of_reading(rewound, origins=[0], start="oldest")[0][0], 3)
+
+    def test_a_tail_of_one_stream_brings_its_removed_consumer_back_for_that_stream_alone(self):
+        read, other = start(lay_out(self, 2, "--retention", "1 s"))
+        consumer = (PROGRAM, "consumer", "list", "--config", read.config)
+        tail = (PROGRAM, "tail", "--origin", "0", "--consumer", "audit", "--config", read.config)
+        Process(self, read.home / "tail.log", *tail).start()
+        producer = self.producer(read, patience=PATIENCE)
+        producer.submit(b"before").result(PATIENCE)
+        eventually(lambda: read.node.status().members[0].first_sequence > 1, "a trim")
+        eventually(lambda: "audit" in run(*consumer), "the consumer")
+        run(PROGRAM, "consumer", "remove", "audit", "--config", read.config)
+        producer.submit(b"after").result(PATIENCE)
+        eventually(lambda: "audit" in run(*consumer), "its return")
+        self.producer(other, patience=PATIENCE).submit(b"not for the audit").result(PATIENCE)
+        eventually(lambda: other.node.status().members[1].first_sequence > 1, "a trim of the other stream")
+
+    def test_reading_begins_without_a_majority_though_a_stream_is_empty(self):
+        member, *_ = lay_out(self, 3)
+        member.start()
+        self.assertEqual(self.start_of_reading(member, start="oldest")[1][0], 1)
+
+    def test_the_first_call_after_a_restart_finds_the_node(self):
+        (member,) = start(lay_out(self, 1))
+        for _ in range(3):
+            member.stop()
+            member.start()
+            run(PROGRAM, "status", "--wait", PATIENCE, "--config", member.config)
+            self.assertTrue(member.node.status().ready)
 
     def test_waiting_outlasts_a_restart_and_finds_a_receipt_that_was_lost(self):
         origin, *_ = start(lay_out(self, 3))

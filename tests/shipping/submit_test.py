@@ -80,6 +80,12 @@ class Input(SubmitTest):
         print("pay", file=process.stdin)
         self.assertEqual(self.end(process), SAVED_ONLY)
 
+    def test_no_more_lines_are_taken_once_their_receipts_have_no_reader(self):
+        lines = self.begin(["yes"])
+        process = self.begin(self.command(self.member, "--lines"), stdin=lines.stdout)
+        process.stdout.close()
+        self.assertEqual(process.wait(PATIENCE), UNKNOWN)
+
     def test_the_key_may_come_from_a_named_pipe(self):
         os.mkfifo(pipe := scratch(self) / "key")
         self.begin(["cp", self.member.key_file, pipe])

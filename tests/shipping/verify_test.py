@@ -46,6 +46,12 @@ class Verify(unittest.TestCase):
         (moved / "lost+found" / "manifest.0").touch()
         self.assertEqual(set(self.verify(expect=0)), {"origin", "replicas"})
 
+    def test_a_link_that_leads_nowhere_is_not_passed_over(self):
+        self.member.stop()
+        (self.data / "replicas").rename(self.member.home / "elsewhere")
+        (self.data / "replicas").symlink_to(self.member.home / "not-mounted")
+        self.assertIn("replicas", run(PROGRAM, "verify", self.data, expect=1))
+
     def test_a_flipped_bit_is_reported_left_alone_and_mended_by_the_node(self):
         self.member.stop(signal.SIGTERM)
         for store, other in (("origin", "replicas"), ("replicas", "origin")):

@@ -93,12 +93,15 @@ class Node:
         for _, receipt in sorted(last.items()):
             self._await(submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]), deadline)
 
-    def commit(self, consumer: str, cursor: Cursor):
+    def commit(self, consumer: str, cursor: Cursor, *, only_these_streams=False):
         """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are.
 
+        If this creates the consumer, that holds back all streams, or `only_these_streams`.
         The error "out_of_range" means that the positions are stored, but lie where the network may trim already.
         """
-        request = delivery_pb2.CommitRequest(consumer=consumer, cursor=cursor_to_message(cursor))
+        request = delivery_pb2.CommitRequest(
+            consumer=consumer, cursor=cursor_to_message(cursor), only_these_streams=only_these_streams
+        )
         self._call(self.delivery.Commit, request)
 
     def close(self):
@@ -122,7 +125,11 @@ class Node:
         raise Error("deadline_exceeded", f"batch {request.receipt.sequence} is not known to have spread so far")
 
     def _call(self, method, request, timeout: Optional[float] = None):
-        try:
-            return method(request, timeout=timeout or self.timeout, wait_for_ready=True)
-        except grpc.RpcError as failure:
-            raise Error(failure.code().name.lower(), failure.details()) from None
+        """An idle channel learns only from a call that its connection is gone. All these calls may be repeated."""
+        deadline = time.monotonic() + (timeout or self.timeout)
+        for is_repeat in (False, True):
+            try:
+                return method(request, timeout=deadline - time.monotonic(), wait_for_ready=True)
+            except grpc.RpcError as failure:
+                if is_repeat or failure.code() != grpc.StatusCode.UNAVAILABLE:
+                    raise Error(failure.code().name.lower(), failure.details()) from None

@@ -22,6 +22,10 @@ absl::Status Roles::check(std::string_view client, Role role) const {
   return absl::OkStatus();
 }
 
+bool Roles::gives_any(std::string_view client) const {
+  return empty() || submitters.contains(client) || readers.contains(client) || operators.contains(client);
+}
+
 bool Roles::gives_less(std::string_view client, const Roles& than) const {
   for (const Role role : {Role::kSubmitter, Role::kReader, Role::kOperator}) {
     if (than.check(client, role).ok() && !check(client, role).ok()) return true;

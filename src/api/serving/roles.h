@@ -17,6 +17,7 @@ struct Roles {
 
   bool empty() const { return submitters.empty() && readers.empty() && operators.empty(); }
   absl::Status check(std::string_view client, Role role) const;
+  bool gives_any(std::string_view client) const;
   bool gives_less(std::string_view client, const Roles& than) const;
 };
 

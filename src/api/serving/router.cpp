@@ -32,20 +32,19 @@ absl::StatusOr<Router::Admission> Router::admit(std::string_view path, const std
   const auto found = entries_.find(path);
   if (found == entries_.end()) return absl::UnimplementedError("no such method");
   const Entry& entry = found->second;
-  {
-    const std::lock_guard lock{roles_mutex_};
-    TALLYRUN_TRY(roles_.check(client, entry.route.role));
-  }
-  Budget::Charge slot = take_slot(entry, client);
+  const std::lock_guard lock{roles_mutex_};
+  TALLYRUN_TRY(roles_.check(client, entry.route.role));
+  Budget::Charge slot = take_slot(entry, client, roles_.gives_any(client));
   if (!slot) return absl::UnavailableError("too many calls of " + found->first);
   return Admission{entry.route, entry.handler, std::move(slot)};
 }
 
-Budget::Charge Router::take_slot(const Entry& entry, const std::string& client) {
+Budget::Charge Router::take_slot(const Entry& entry, const std::string& client, bool has_role) {
   const std::lock_guard lock{slots_->mutex};
   const std::size_t calls_max = entry.route.calls_max;
   std::size_t& of_all = slots_->of_all[&entry];
-  if (of_all >= calls_max + calls_max / 4) return nullptr;
+  // Those who submit or read ask for the status first, so the last slots are theirs.
+  if (of_all >= calls_max + calls_max / (has_role ? 4 : 8)) return nullptr;
   const auto own = slots_->of_each.try_emplace({&entry, client}).first;
   if (own->second >= calls_max) return nullptr;
   ++of_all;

@@ -49,7 +49,7 @@ class Router {
     std::map<std::pair<const Entry*, std::string>, std::size_t> of_each;
   };
 
-  Budget::Charge take_slot(const Entry& entry, const std::string& client);
+  Budget::Charge take_slot(const Entry& entry, const std::string& client, bool has_role);
 
   std::map<std::string, Entry, std::less<>> entries_;
   std::set<std::string> services_;
