@@ -5,7 +5,7 @@
 **How it showed.** A node was restarted while all its peers were down. It offered their streams, but not its own, not even batches that all were known to hold.
 A few times in a thousand, `Await` for all returned just before the origin itself offered the batch. And a removed node that was restarted never answered a retry.
 
-**Cause.** A node offers its own stream [as far as a peer has synced it](bug-l6-unsynced-deliveries.md), and it forgot at each start how far that was. Within one turn of its loop it answered the
+**Cause.** A node offers its own stream [as far as a peer has synced it](bug-l6-delivered-unsynced.md), and it forgot at each start how far that was. Within one turn of its loop it answered the
 waiters first, and offered last. A removed node's start never settles, and only a halted one took up its log without that.
 
 **Fix.** The mark and the memory both say how much was offered. A start that has waited for a lease offers that much, unless it knows its disk to be old. The node offers, and
