@@ -200,6 +200,16 @@ TEST(Saving, AFullDiskRefusesUntilThereIsRoom) {
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"b"}));
 }
 
+// `roster close` would name it, and after a loss of power all readers would wait for a block that nobody has.
+TEST(Saving, ABlockWhoseSyncHasFailedIsNotTheTipInStatus) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(0, 1, "a");
+  network.node(0).disk.fail_syncs(true);
+  ASSERT_EQ(network.refusal(0, network.batch(0, 2, "b")), Reason::kDiskFailed);
+  EXPECT_EQ(network.status(0).streams[0].tip.next_sequence, 2);
+}
+
 TEST(Saving, AFailedSyncGivesNoReceiptAndForwardsNothing) {
   TestNetwork network{3};
   network.start_all();

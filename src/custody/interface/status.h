@@ -37,7 +37,8 @@ struct StreamStatus {
   ledger::Sequence next_sequence = 0;   // the first that is not here
   ledger::Sequence next_offered = 0;    // the first that subscribers cannot have yet
   Range retained;
-  ledger::Tip tip;    // after what is retained
+  ledger::Tip
+      tip;  // after what is retained; of its own stream, after what is synced, since governors name it
   ledger::Tip floor;  // the one that is stored
   Offset synced = 0;
   bool may_jump = false;        // to a floor that the node has had no time to fetch since its start
