@@ -30,6 +30,7 @@ void Respread::on_plan(Offset own_end, Instant now) {
 
 void Respread::begin(Range tail) {
   left_ = round_ = tail;
+  gone_before_ = gone_round_;
   first_asker_.reset();
 }
 
@@ -73,8 +74,10 @@ std::optional<Read> Respread::poll() {
 
 void Respread::on_read(Slice bytes) {
   if (std::exchange(reading_, std::nullopt) != left_.begin || !running()) return;
+  // An origin that has just restarted hands out nothing yet, so such a round must be able to begin again.
   if (bytes.empty() || bytes.size() > left_.size()) {
     left_ = round_ = {};
+    gone_round_ = gone_before_;
     return;
   }
   const Offset offset = std::exchange(left_.begin, left_.begin + bytes.size());

@@ -41,6 +41,7 @@ class Respread {
   std::map<MemberId, Range> asked_;  // by each member's last requests, without a gap
   std::optional<MemberId> first_asker_;
   Range gone_round_;    // no request makes a byte go round a third time
+  Range gone_before_;   // this round, which counts only if it can be read
   Range round_, left_;  // all that goes round now, and what of it is not read yet
   std::optional<Offset> reading_;
 };

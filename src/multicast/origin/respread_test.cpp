@@ -15,6 +15,14 @@ class Respreading : public testing::Test {
   }
 
   bool ask(MemberId from, Instant now = kStart) { return respread.on_request(from, kHead, kOwnEnd, now); }
+  void finish_round() {
+    plan.rate = plan.allowance = plan.ceiling = plan.relay_capacity = TestNode::kLink;
+    dispatcher.on_plan(sent_at);
+    while (const std::optional<Read> read = respread.poll()) {
+      respread.on_read(Slice::adopt(Bytes(read->range.size())));
+      while (dispatcher.bytes_waiting() > 0) dispatcher.next_train(sent_at += 1ms);
+    }
+  }
 
   TestContext context{4, kAnn};
   Plan plan;
@@ -22,6 +30,7 @@ class Respreading : public testing::Test {
   RelayPlan relays;
   Dispatcher dispatcher{context, plan, relays, relay, context.outbox, context.conduct, context.random};
   Respread respread{context, dispatcher};
+  Instant sent_at = kStart;
 };
 
 TEST_F(Respreading, BeginsWhenASecondMemberAsksForATailThatNobodyHolds) {
@@ -66,7 +75,7 @@ TEST_F(Respreading, AlsoSendsWhatLiesBeforeARoundThatBeganFartherOn) {
   const auto bytes_sent_for = [&](Range range) {
     for (const MemberId from : {kBob, kCarol}) respread.on_request(from, range, kLate.end, kStart);
     const std::uint64_t bytes = respread.bytes_left();
-    if (respread.poll()) respread.on_read({});
+    finish_round();
     return bytes;
   };
   EXPECT_EQ(bytes_sent_for(kLate), kLate.size());
@@ -85,11 +94,18 @@ TEST_F(Respreading, BeginsAgainIfTheStreamWasSoughtMeanwhile) {
   EXPECT_EQ(respread.bytes_left(), kOwnEnd);
 }
 
-TEST_F(Respreading, EndsOnAFailedReadAndIsNotRepeated) {
+// As at an origin that has restarted, and has not yet heard enough members to hand out its tail.
+TEST_F(Respreading, EndsOnAFailedReadAndThenGoesRoundOnce) {
   ask(kBob);
   ASSERT_TRUE(ask(kCarol));
   ASSERT_TRUE(respread.poll());
   respread.on_read({});
+  EXPECT_FALSE(respread.running());
+
+  ask(kBob);
+  ASSERT_TRUE(ask(kCarol));
+  EXPECT_EQ(respread.bytes_left(), kOwnEnd);
+  finish_round();
 
   EXPECT_FALSE(ask(kBob));
   EXPECT_FALSE(ask(kCarol));
