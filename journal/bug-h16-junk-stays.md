@@ -45,3 +45,16 @@ A void newcomer's key is carried as retired before the first block, so it gains 
 **Tests.** `Overruling.KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned`, `Overruling.IsNotFollowedFromARosterWhoseKeyItDrops`, `Overruling.SettlesTwoNewcomers…`.
 
 **Cost.** The conflict lasts until `roster overrule`, also if the void roster was replaced by name. A retired key may be listed under two ids, though nobody can be given it anew.
+
+## Rival rosters that named different blocks, or gave one newcomer two ids
+
+**Found by** a second reader of the fix.
+
+**How it showed.** Both sides closed a stream, and the loser further on. After `roster overrule`, nodes hid batches that they had delivered, and said that the stream had ended before them.
+And a roster that added a newcomer could not overrule one that gave it a further id, since its key would have been listed twice.
+
+**Fix.** `overrule` keeps the later of two ends or retirements, unless the loser has only inherited it. The further id is removed, with the newcomer's key as retired, and in its place one that nobody has.
+
+**Tests.** `Overruling.KeepsTheLaterOfTwoNamedBlocks…`, `Overruling.SettlesANewcomerThatTheLoserGaveAFurtherId`.
+
+**Cost.** To keep the earlier end, the governors must close the stream again, with `--shorten`.

@@ -29,6 +29,33 @@ void carry_keys_as_retired(Member& ours, const Member& theirs) {
   }
 }
 
+// A key stands for one member, and a member needs a key. So it is left with one that nobody has.
+void disown_keys(Member& member, const ledger::NetworkId& network) {
+  const Member was = member;
+  ledger::Hasher hasher{"tallyrun no key v1", network};
+  member.keys = {{hasher.fixed(static_cast<std::uint32_t>(member.id)).finish()}};
+  carry_keys_as_retired(member, was);
+}
+
+bool has_key_of_another(const Member& member, const ledger::Roster& draft) {
+  return std::ranges::any_of(
+      draft.everybody(), [&](const Member* it) { return it->id != member.id && it->has_had(member.key()); });
+}
+
+// The other side may have delivered all that it has named since they parted.
+void carry_later_blocks(Member& ours, const Member& theirs, const Member& shared) {
+  if (theirs.end && theirs.end != shared.end && ours.end && theirs.end->tip.offset > ours.end->tip.offset) {
+    const bool was_trimmed = ours.end->trimmed;
+    ours.end = theirs.end;
+    ours.end->trimmed |= was_trimmed;
+  }
+  for (const ledger::RetiredKey& their : theirs.retired_keys) {
+    const auto our = std::ranges::find(ours.retired_keys, their.key, &ledger::RetiredKey::key);
+    if (their.last.height > our->last.height && std::ranges::count(shared.retired_keys, their) == 0)
+      our->last = their.last;
+  }
+}
+
 // What either side took for valid stays so. What either side revoked signs nothing from `version` on, and nor
 // does an id that they gave to different keys.
 void carry_producers(Member& ours, std::span<const ledger::Producer> theirs, std::uint64_t version) {
@@ -85,7 +112,9 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
   if (ledger::is_void(rival, draft)) {
     TALLYRUN_TRY(carry_over(draft, *rival.parent.roster));
     for (const Member* theirs : rival.everybody()) {
-      if (!draft.find_present_or_former(theirs->id)) draft.former_members.push_back(*theirs);
+      if (draft.find_present_or_former(theirs->id)) continue;
+      Member& ours = draft.former_members.emplace_back(*theirs);
+      if (has_key_of_another(ours, draft)) disown_keys(ours, draft.network);
     }
     draft.sort();
     for (auto* list : {&draft.members, &draft.former_members}) {
@@ -97,18 +126,24 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
   std::set<MemberId> former;
   for (const Member* member : draft.everybody()) all[member->id] = *member;
   for (const Member& member : draft.former_members) former.insert(member.id);
+  const ledger::Roster& shared = *ledger::common_ancestor(rival, draft);
   for (const Member* theirs : rival.everybody()) {
     Member& ours = all.try_emplace(theirs->id, *theirs).first->second;
     // If each branch gave the id to another newcomer, nobody can go on with it. What either has saved stays
     // valid.
     const bool is_another = ours.name != theirs->name;
     if (is_another || !rival.find(theirs->id)) former.insert(theirs->id);
-    const auto has_its_key = [&](const Member* it) {
-      return it->id != ours.id && it->has_had(theirs->key());
-    };
-    if (std::ranges::any_of(draft.everybody(), has_its_key)) carry_keys_as_retired(ours, *theirs);
+    if (has_key_of_another(*theirs, draft)) {
+      if (!draft.find_present_or_former(ours.id)) {
+        former.insert(ours.id);
+        disown_keys(ours, draft.network);
+      }
+      carry_keys_as_retired(ours, *theirs);
+    }
     carry_keys(ours, *theirs);
     carry_producers(ours, theirs->producers, draft.version);
+    const Member* const before = shared.find_present_or_former(ours.id);
+    carry_later_blocks(ours, *theirs, before != nullptr ? *before : Member{});
     if (!ours.end) ours.end = theirs->end;
     if (ours.floor.empty()) ours.floor = theirs->floor;
   }

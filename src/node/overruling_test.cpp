@@ -171,6 +171,59 @@ TEST(Overruling, SettlesTwoNewcomersThatEachSideGaveTheOthersId) {
   EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
 }
 
+TEST(Overruling, SettlesANewcomerThatTheLoserGaveAFurtherId) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok());
+  const Shared founded = enact(first);
+  const Shared theirs = edited(founded, [](Roster& it) {
+    return join(it, "south").ok() ? join(it, "north") : absl::UnknownError("");
+  });
+  for (const bool is_void : {false, true}) {
+    SCOPED_TRACE(is_void);
+    const Shared ours = edited(founded, [&](Roster& it) {
+      if (is_void) replace(it, *theirs);
+      return join(it, "north");
+    });
+    const Shared settled = edited(ours, [&](Roster& it) {
+      it.lost_keys = {MemberId{1}};  // its name is no longer enough to find it
+      return skip_past(it, *theirs), carry_over(it, *theirs);
+    });
+    EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
+    EXPECT_EQ(settled->find(MemberId{2}), nullptr);
+    EXPECT_TRUE(settled->find_present_or_former(MemberId{2})->has_had(key_of("north").public_key()));
+  }
+}
+
+// Both sides have retired west's key and closed its stream, each at its own copy.
+TEST(Overruling, KeepsTheLaterOfTwoNamedBlocksUnlessOnlyTheWinnerHasMovedOne) {
+  constexpr MemberId kWest{1};
+  constexpr ledger::Tip kEarly{100, 1, 2, {1}}, kLate{200, 2, 3, {2}};
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+  const Shared rotated = edited(enact(first), [](Roster& it) {
+    return change_member(it, "west", {.key = key_of("next").public_key()});
+  });
+  const Shared removed = edited(rotated, [](Roster& it) { return remove_member(it, "west"); });
+  const auto named_at = [&](const Shared& parent, const ledger::Tip& tip) {
+    return edited(parent, [&](Roster& it) {
+      return retire_keys(it, kWest, tip).ok() ? close_stream(it, kWest, {tip}, /*may_shorten=*/true)
+                                              : absl::UnknownError("");
+    });
+  };
+  const auto expect_settled_at = [&](const Shared& ours, const Shared& theirs, const ledger::Tip& tip) {
+    const Shared settled =
+        edited(ours, [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); });
+    EXPECT_EQ(settled->former_members[0].end->tip, tip);
+    EXPECT_EQ(settled->former_members[0].retired_keys[0].last, tip);
+  };
+  const Shared early = named_at(removed, kEarly), late = named_at(removed, kLate);
+  expect_settled_at(early, late, kLate);
+  expect_settled_at(late, early, kLate);
+  expect_settled_at(named_at(late, kEarly),
+                    edited(late, [](Roster& it) { return change_member(it, "east", {.weight = 2}); }),
+                    kEarly);
+}
+
 TEST(Overruling, KeepsWhatAVoidRostersProducerHasSignedAndLetsItSignNoMore) {
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
   ASSERT_TRUE(join(first, "east").ok());
