@@ -74,13 +74,13 @@ absl::Status retire_keys(ledger::Roster& roster, MemberId member, const ledger::
   if (!found) return absl::NotFoundError(fmt::format("the roster has no member {}", index_of(member)));
   std::vector<ledger::PublicKey>& keys = found->keys;
   std::vector<ledger::RetiredKey>& retired = found->retired_keys;
-  for (; keys.size() > 1; keys.pop_back()) retired.push_back({keys.back(), last});
-  if (retired.empty())
+  if (keys.size() == 1 && retired.empty())
     return absl::FailedPreconditionError(fmt::format("{} has had no other key", found->name));
-  const ledger::Tip before = retired.back().last;
-  for (ledger::RetiredKey& key : retired) {
-    if (key.last == before) key.last = last;
+  // Nobody can tell which of them has signed the block that waits.
+  if (keys.size() == 1) {
+    for (ledger::RetiredKey& key : retired) key.last = last;
   }
+  for (; keys.size() > 1; keys.pop_back()) retired.push_back({keys.back(), last});
   return absl::OkStatus();
 }
 

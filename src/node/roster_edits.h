@@ -13,7 +13,7 @@ absl::Status remove_member(ledger::Roster& roster, std::string_view name);
 // Again, to move the end or to trim.
 absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end,
                           bool may_shorten);
-// All but its present key stand only for the blocks that lead to `last`. Again, to move that for the latest.
+// All but its present key stand only for the blocks that lead to `last`. Again, to move that for them all.
 absl::Status retire_keys(ledger::Roster& roster, MemberId member, const ledger::Tip& last);
 
 struct MemberChange {
