@@ -13,3 +13,10 @@ by which the governors give up whatever lies beyond.
 **Test.** `ExpelledMemberBesideFullDisks`, on real nodes.
 
 **Cost.** If all disks are full, the operator must find the node that has the most.
+
+## Retiring a key there
+
+**Found by** a second reader of the fix.
+
+`roster retire-keys` still believed such a node, and retired the key before batches that a majority held. Their readers got `DISPUTED`, and a member that lacked them `INVALID`.
+It now needs `--shorten` there too. Test: `Retirement.IsNotNamedByANodeThatCannotStoreTheStream…`.

@@ -35,3 +35,7 @@ expelled member's uplink that messages may use. A node holds two stretches at a 
   is old. So the command now takes that node's word only to move an end on, and the stream is closed at a member first. Test: `ExpelledMemberWithoutItsDisk`.
 - **A tail of over a megabyte never arrived if it was under a retired key, or its producer was revoked and ratified.** Such blocks pass only if they are known to lead to the named one. A trace finds that out
   through the multicast, which the expelled member is not in. The way back now leaves the same marks, and is begun again when the roster names other blocks. Tests: `ClosedAheadOfManyStretches`.
+- **An old disk could still move the end to another history,** if it ended in longer blocks that were lost and replaced since. Every reader of what was delivered then got `OTHER_HISTORY`.
+  The command now asks whether that copy leads through the end that is named, and so does `retire-keys` at a node that is not ready. For that it needs the operator's role. Test: `ExpelledMemberOnAnOldDisk`.
+- **A tail beyond its key's retirement was called missing,** and the log advised only to give it up. It now says that what came does not verify, and names `retire-keys`.
+  Test: `ClosedAheadOfManyStretches.IsNotJustGivenUp…`.

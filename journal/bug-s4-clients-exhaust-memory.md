@@ -34,6 +34,7 @@ spoke gRPC through nghttp2. **Chosen:** `api/serving` does the same for the node
 | `Commit`, `RemoveConsumer` | Its slot until the change is confirmed; a large cursor, to the cursors' budget. |
 | `Describe`, `ListConsumers`, `WaiveMembers`, `GetRoster`, `GetCheckpoint`, health's `Check` | One job of the engine, under its slot. |
 | `ApplyRoster` | The same, and one parse at a time of at most 80,000 values. |
+| `GetPosition` | One block, while an API thread reads it. Only for operators. |
 | `GetStatus` | A share of one job, after which the engine rests. |
 | health's `Watch` | Four jobs a second, under its slot. |
 | reflection | One request of 512 bytes at a time. |

@@ -196,6 +196,38 @@ TEST(ExpelledMemberWithoutItsDisk, CannotEndItsStreamBeforeWhatWasDelivered) {
   EXPECT_NE(network.roster({"close", "node3", "--amend", "--shorten", "--node", node3}).exit_code, 0);
 }
 
+// Its backup ends in a long batch that all have lost, and a short one was delivered in that place.
+TEST(ExpelledMemberOnAnOldDisk, CannotMoveItsEndToAnotherHistory) {
+  Network network{4};
+  ASSERT_TRUE(network.start_all());
+  const std::string node0 = network.member(0).config.api_listen, node3 = network.member(3).config.api_listen;
+  const auto submit = [&](const std::string& payload) {
+    return tallyrun({"submit", "--config", network.member(3).config_file, "--wait", "all", payload})
+        .exit_code;
+  };
+  const auto data_of = [&](std::size_t member) {
+    return network.directory() / fmt::format("node{}", member) / "data";
+  };
+  ASSERT_EQ(submit("lost with every disk"), 0);
+  for (const std::size_t member : {0, 1, 2, 3}) network.stop(member, SIGKILL);
+  for (const std::size_t member : {0, 1, 2}) std::filesystem::remove_all(data_of(member) / "replicas");
+  std::filesystem::rename(data_of(3), network.directory() / "backup");
+  ASSERT_TRUE(network.start_all());
+  ASSERT_EQ(submit("kept"), 0);
+  network.stop(3, SIGKILL);
+  std::filesystem::remove_all(data_of(3));
+  std::filesystem::rename(network.directory() / "backup", data_of(3));
+  ASSERT_EQ(network.edit_roster({"remove", "node3"}).exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+  network.configure(3, [&](node::Config& config) { config.roster = network.edited_roster(); });
+  network.start(3);
+  ASSERT_TRUE(eventually([&] { return network.api(3).status().ok(); }));
+
+  ASSERT_TRUE(eventually([&] { return network.roster({"close", "node3", "--node", node0}).exit_code == 0; }));
+  EXPECT_THAT(network.roster({"close", "node3", "--amend", "--node", node3}).output,
+              testing::HasSubstr("it is of another history"));
+}
+
 // Its stream has outgrown what the others can store, and only trimming it would make room.
 TEST(ExpelledMemberBesideFullDisks, HasItsStreamClosedOnlyOnTheWordThatTheRestIsGivenUp) {
   Network network{4};
@@ -222,6 +254,32 @@ TEST(ExpelledMemberBesideFullDisks, HasItsStreamClosedOnlyOnTheWordThatTheRestIs
               testing::HasSubstr("cannot store"));
   EXPECT_TRUE(eventually([&] {
     return network.roster({"close", "node3", "--trim", "--shorten", "--node", node0}).exit_code == 0;
+  }));
+}
+
+TEST(Retirement, IsNotNamedByANodeThatCannotStoreTheStreamUnlessTheGovernorsInsist) {
+  Network network{3};
+  ASSERT_TRUE(network.start_all());
+  const std::string config = network.member(1).config_file, node0 = network.member(0).config.api_listen;
+  ASSERT_EQ(
+      tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code, 0);
+  ASSERT_EQ(network.enact_proposal().exit_code, 0);
+  const rlimit limit{1 << 20, 1 << 20};
+  ASSERT_EQ(prlimit(network.process(0).id(), RLIMIT_FSIZE, &limit, nullptr), 0);
+  const std::filesystem::path large = network.directory() / "large";
+  ASSERT_TRUE(node::write_text_file(large, std::string(2 << 20, 'a')).ok());
+  ASSERT_EQ(tallyrun({"submit", "--config", config, "--wait", "majority", "--file", large}).exit_code, 0);
+  ASSERT_TRUE(eventually([&] { return network.api(0).status()->replicas_unwritable(); }));
+  ASSERT_TRUE(network.publish_roster(1));
+
+  Ran ran;
+  ASSERT_TRUE(eventually([&] {
+    ran = network.roster({"retire-keys", "node1", "--node", node0});
+    return ran.exit_code == 0 || ran.output.find("cannot store") != std::string::npos;
+  }));
+  EXPECT_NE(ran.exit_code, 0);
+  EXPECT_TRUE(eventually([&] {
+    return network.roster({"retire-keys", "node1", "--shorten", "--node", node0}).exit_code == 0;
   }));
 }
 

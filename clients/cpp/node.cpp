@@ -152,4 +152,15 @@ absl::StatusOr<v1::GetCheckpointResponse> Node::checkpoint(MemberId origin, bool
   return call(channel_, timeout_, &v1::Operation::Stub::GetCheckpoint, request);
 }
 
+absl::StatusOr<ledger::Position> Node::position_before(MemberId origin, ledger::Sequence next) const {
+  v1::GetPositionRequest request;
+  request.set_origin(index_of(origin));
+  request.set_next_sequence(next);
+  const auto response = call(channel_, timeout_, &v1::Operation::Stub::GetPosition, request);
+  TALLYRUN_TRY(response);
+  ledger::Position position{next};
+  if (response->hash().empty() || rpc::copy_exactly(response->hash(), position.hash)) return position;
+  return absl::DataLossError("the node's answer has a malformed hash");
+}
+
 }  // namespace tallyrun::client

@@ -46,6 +46,7 @@ class Node {
   absl::StatusOr<std::uint64_t> apply_roster(const std::string& roster_toml) const;
   absl::StatusOr<v1::GetRosterResponse> roster() const;
   absl::StatusOr<v1::GetCheckpointResponse> checkpoint(MemberId origin, bool at_end) const;
+  absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) const;
 
   Duration timeout() const { return timeout_; }
   // For the generated stubs. It takes the largest batches, and reconnects within a quarter of a second.

@@ -49,6 +49,7 @@ class Storm {
   void change_roster(MemberId member);
   void dismiss(MemberId member);
   void expel(MemberId member);
+  ledger::StreamEnd end_at(const ledger::Tip& tip, bool trims) const;
   void close(MemberId former, Moment deadline);
   void remove_in_vain(MemberId member);
   void leave(MemberId member);

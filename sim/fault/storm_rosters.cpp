@@ -41,6 +41,14 @@ void Storm::expel(MemberId member) {
   faults_.later(dice_.spread(100ms, 8s), [=, this] { close(member, world_.timeline.now() + 10s); });
 }
 
+ledger::StreamEnd Storm::end_at(const ledger::Tip& tip, bool trims) const {
+  ledger::StreamEnd end{tip, trims};
+  for (const Entry* last = world_.chronicle.find_block(tip); last != nullptr && last->block.batches.empty();
+       last = last->parent)
+    end.last_read = last->block.header.previous;
+  return end;
+}
+
 // As `roster close` does, at a member or at the expelled node. It may be done again, to move the end or to
 // trim.
 void Storm::close(MemberId former, Moment deadline) {
@@ -62,7 +70,7 @@ void Storm::close(MemberId former, Moment deadline) {
                      : asked.id() == former ? "roster: a stream is closed at its expelled node"
                                             : "roster: a stream is closed at a member");
   if (trims) world_.oracle.on_decreed(*last);
-  world_.registry.close(former, {tip, trims});
+  world_.registry.close(former, end_at(tip, trims));
   faults_.spread_roster();
   if (!trims && dice_.chance(0.4))
     faults_.later(dice_.spread(100ms, 8s), [=, this] { close(former, deadline); });
@@ -74,7 +82,7 @@ void Storm::remove_in_vain(MemberId member) {
   Machine& misled = world_.machine(anybody());
   if (!can_bear(world_, {}, {member}) || !misled.is_up()) return;
   std::optional<ledger::StreamEnd> end;
-  if (dice_.chance(0.5)) end = {stream_in(misled.status().custody, member).tip};
+  if (dice_.chance(0.5)) end = end_at(stream_in(misled.status().custody, member).tip, /*trims=*/false);
   world_.trace.say(Detail::kFaults, "*** {} is given a void roster that removes {}{}", misled.id(), member,
                    end ? " and closes its stream" : "");
   world_.trace.count("roster: a removal is void");

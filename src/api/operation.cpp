@@ -77,6 +77,15 @@ void get_checkpoint(Backend& backend, Call& call, const v1::GetCheckpointRequest
       });
 }
 
+void get_position(Backend& backend, Call& call, const v1::GetPositionRequest& request) {
+  const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
+  if (!origin.ok()) return call.finish(origin.status());
+  const absl::StatusOr<ledger::Position> position =
+      backend.delivery().position_before(*origin, std::max(request.next_sequence(), ledger::kFirstSequence));
+  if (!position.ok()) return call.finish(position.status());
+  Reply{call}(rpc::to_message(ledger::Cursor{{{*origin, *position}}}).positions(0));
+}
+
 }  // namespace
 
 void add_operation(Router& router, Backend& backend) {
@@ -92,6 +101,9 @@ void add_operation(Router& router, Backend& backend) {
   router.add<v1::GetCheckpointRequest>(
       {service, "GetCheckpoint", Role::kOperator, ThreadGroup::kCalls, 4},
       [&](Call& call, const auto& request) { get_checkpoint(backend, call, request); });
+  router.add<v1::GetPositionRequest>(
+      {service, "GetPosition", Role::kOperator, ThreadGroup::kDelivery, 4},
+      [&](Call& call, const auto& request) { get_position(backend, call, request); });
 }
 
 }  // namespace tallyrun::api

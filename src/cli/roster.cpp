@@ -122,6 +122,11 @@ absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Op
   TALLYRUN_TRY(member);
   if (std::ranges::count(status->catching_up_on(), (*member)->id()) > 0)
     return absl::FailedPreconditionError("the node is catching up on that stream; try again");
+  if (status->replicas_unwritable() && (*member)->id() != status->member() && !options.shorten) {
+    return absl::FailedPreconditionError(
+        "the node cannot store the others' streams, so it may lack batches that are delivered; ask another "
+        "or, if none can, the one that has the most, with --shorten");
+  }
   return **member;
 }
 
@@ -132,10 +137,33 @@ absl::StatusOr<ledger::Tip> tip_of(const v1::MemberStatus& stream) {
       fmt::format("the node does not say where its copy of the stream of {} ends", stream.name()));
 }
 
+absl::StatusOr<ledger::Position> ask_for_position(const v1::MemberStatus& stream, ledger::Sequence next,
+                                                  const Options& options) {
+  const absl::StatusOr<client::Node> node = options.target.connect();
+  TALLYRUN_TRY(node);
+  return node->position_before(member_at(stream.id()), next);
+}
+
+// That a copy is longer is not enough: an old disk may end in blocks that were lost, and replaced since.
+absl::Status check_leads_through(const v1::MemberStatus& stream, ledger::Position named,
+                                 const Options& options) {
+  const absl::StatusOr<ledger::Position> held = ask_for_position(stream, named.next, options);
+  if (held.ok() && *held == named) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "the node's copy does not go on from batch {} of {} as the roster names it: {}", named.next - 1,
+      stream.name(), held.ok() ? "it is of another history" : std::string{held.status().message()}));
+}
+
 absl::Status close_at(const v1::MemberStatus& stream, Roster& roster, const Options& options) {
   const absl::StatusOr<ledger::Tip> tip = tip_of(stream);
   TALLYRUN_TRY(tip);
-  return node::close_stream(roster, member_at(stream.id()), {*tip, options.trim}, options.shorten);
+  ledger::StreamEnd end{*tip, options.trim};
+  if (tip->mark != ledger::mark_of(tip->hash)) {
+    const absl::StatusOr<ledger::Position> last = ask_for_position(stream, tip->next_sequence, options);
+    TALLYRUN_TRY(last);
+    end.last_read = last->hash;
+  }
+  return node::close_stream(roster, member_at(stream.id()), end, options.shorten);
 }
 
 // Null unless the roster in force lists it as a present member.
@@ -149,13 +177,8 @@ absl::StatusOr<v1::MemberStatus> ask_about_end(const Roster& roster, const Optio
   TALLYRUN_TRY(status);
   const auto own = std::ranges::find(status->former_members(), status->member(), &v1::MemberStatus::id);
   const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
-  if (own == status->former_members().end() || stream.value_or(nullptr) != &*own) {
-    if (!status->replicas_unwritable() || options.shorten) return ask_about_stream(roster, options);
-    return absl::FailedPreconditionError(
-        "the node cannot store the others' streams, so it may lack batches that are delivered; ask another "
-        "or, "
-        "if none can, the one that has the most, with --shorten");
-  }
+  if (own == status->former_members().end() || stream.value_or(nullptr) != &*own)
+    return ask_about_stream(roster, options);
   if (options.trim)
     return absl::FailedPreconditionError(
         "--trim would erase what is not handed over yet; ask a member's node");
@@ -167,6 +190,7 @@ absl::StatusOr<v1::MemberStatus> ask_about_end(const Roster& roster, const Optio
                     "first, and then move the end on from here, with --amend",
                     own->name()));
   }
+  TALLYRUN_TRY(check_leads_through(*own, listed->end->position(), options));
   fmt::print(
       "WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
       "to "
@@ -209,9 +233,14 @@ absl::StatusOr<v1::MemberStatus> ask_about_retirement(const Roster& roster, cons
   const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
   TALLYRUN_TRY(stream);
   const ledger::Member* const member = roster.find_present_or_former(member_at((*stream)->id()));
-  const bool moves_on = member != nullptr && member->keys.size() == 1 && !member->retired_keys.empty() &&
-                        (*stream)->tip().height() > member->retired_keys.back().last.height;
-  if (moves_on) return **stream;
+  const auto has_more = [&](const ledger::RetiredKey& it) {
+    return (*stream)->tip().height() > it.last.height;
+  };
+  if (member != nullptr && member->keys.size() == 1 && std::ranges::any_of(member->retired_keys, has_more)) {
+    const ledger::Tip furthest =
+        std::ranges::max(member->retired_keys, {}, [](const auto& it) { return it.last.height; }).last;
+    if (check_leads_through(**stream, ledger::Position::at(furthest), options).ok()) return **stream;
+  }
   return ask_about_stream(roster, options);
 }
 
@@ -435,6 +464,9 @@ void add_roster(Commands& commands) {
   {
     auto [command, options] = offer_for_member(
         "retire-keys", "Let a member's older keys stand only for a node's copy", edit<retire_keys>);
+    // Lets a stolen key be retired when every disk is full; nothing was measured. Off, since the batches
+    // beyond that node's copy then wait for the governors: journal/bug-closing-at-full-disks.md.
+    command.add_flag("--shorten", options.shorten, "Take the word of a node whose replicas are full");
     options.target.add_flags(command);
   }
   {

@@ -6,12 +6,12 @@ namespace {
 
 class ClosedJunk : public HostileOrigin {
  protected:
-  void close_at(const History& history, bool trimmed) {
+  void close_at(const History& history, bool trimmed, std::optional<ledger::Digest> last_read = {}) {
     network.kill(4);
     ledger::Roster next = *network.roster;
     next.former_members.push_back(next.members.back());
     next.members.pop_back();
-    next.former_members[0].end = {history.tip, trimmed};
+    next.former_members[0].end = {history.tip, trimmed, last_read};
     ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   }
 };
@@ -51,11 +51,24 @@ TEST_F(ClosedJunk, ThatEndsInABlockWithoutBatchesIsNotCalledAnotherHistory) {
   begin(1h);
   const History read = extend({}, {"junk"}), whole = extend(read, {""});
   hand(kHonest, whole);
-  close_at(whole, /*trimmed=*/false);
+  close_at(whole, /*trimmed=*/false, read.tip.hash);
   network.run(5s);
   ledger::Position end = ledger::Position::at(read.tip);
   EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
   EXPECT_TRUE(absl::IsNotFound(network.read(1, 4, end).status()));
+  end.hash.back() ^= 1;
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 4, end).status()));
+}
+
+TEST_F(ClosedJunk, ThatEndsInABlockWithoutBatchesIsNotCalledAnotherHistoryWhereNoCopyShowsThat) {
+  begin(1h);
+  const History read = extend({}, {"junk"}), whole = extend(read, {""});
+  hand(kHonest, whole);
+  close_at(whole, /*trimmed=*/true, read.tip.hash);
+  ASSERT_TRUE(network.run_until_trimmed(1, 4, 2));
+  ledger::Position end = ledger::Position::at(read.tip);
+  EXPECT_TRUE(absl::IsNotFound(network.read(1, 4, end).status()));
+  EXPECT_EQ(network[1].delivery().position_before(kLiar, end.next).value(), end);
   end.hash.back() ^= 1;
   EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 4, end).status()));
 }

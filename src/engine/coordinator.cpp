@@ -56,7 +56,7 @@ void Coordinator::follow_roster(Instant now) {
 // What lies past the end stays on the disk, so that the governors can still move the end.
 void Coordinator::follow_end(const ledger::Member& member, Instant now) {
   parts_.feed.set(member.id, &custody::Feed::Stream::end,
-                  member.end ? std::optional{ledger::Position::at(member.end->tip)} : std::nullopt);
+                  member.end ? std::optional{member.end->position()} : std::nullopt);
   if (!member.end) return;
   if (member.id == context_.self) {
     if (parts_.handover.beyond_end()) outbox_.alarm("roster", status({}, now).detail);

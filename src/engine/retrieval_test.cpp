@@ -116,6 +116,22 @@ TEST_F(ClosedAheadOfManyStretches, ArrivesUnderARetiredKey) {
   expect_handed_over();
 }
 
+TEST_F(ClosedAheadOfManyStretches, IsNotJustGivenUpIfItsKeyWasRetiredTooEarly) {
+  network.node(4).keys = {test_key(4, kNextKey)};
+  network[4].add_key(test_key(4, kNextKey), network.now);
+  change([&](ledger::Member& it) {
+    it.keys = {test_key(4, kNextKey).public_key()};
+    it.retired_keys = {{test_key(4).public_key(), {}}};
+  });
+  close_at(tips.back());
+  network.heal();
+  EXPECT_TRUE(run_for_minutes_until([&] {
+    return network.node(0).log.find("`tallyrun roster retire-keys m4` at its node") != std::string::npos;
+  }));
+  change([&](ledger::Member& it) { it.retired_keys[0].last = tips.back(); });
+  expect_handed_over();
+}
+
 TEST_F(ClosedAhead, ArrivesOnceDisksThatWereFullHaveRoomAgain) {
   network.start_all();
   network.isolate({4});

@@ -10,7 +10,7 @@
 #include "base/rate.h"
 #include "base/try.h"
 #include "ledger/batch.h"
-#include "ledger/tip.h"
+#include "ledger/cursor.h"
 
 namespace tallyrun::ledger {
 
@@ -50,7 +50,11 @@ struct RetiredKey {
 struct StreamEnd {
   Tip tip;
   bool trimmed = false;  // it also serves as the last checkpoint, which the member can no longer sign
+  // The hash of the last block that has batches, if a hostile origin has signed blocks without any after it.
+  std::optional<Digest> last_read;
 
+  // Of a reader that has had the whole stream.
+  Position position() const { return {tip.next_sequence, last_read.value_or(tip.hash)}; }
   bool operator==(const StreamEnd&) const = default;
 };
 

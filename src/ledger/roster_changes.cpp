@@ -104,8 +104,9 @@ void compare_keys(Lines& lines, const Member& before, const Member& after) {
 
 void compare_end(Lines& lines, const std::string& name, const std::optional<StreamEnd>& end) {
   if (!end) return say(lines, "{}'s stream no longer has an end", name);
-  const auto& [tip, trimmed] = *end;
+  const auto& [tip, trimmed, last_read] = *end;
   say(lines, "{}'s stream ends {}", name, text_of(tip));
+  if (last_read) say(lines, "{}'s last batch is in the block with hash {}", name, to_hex(*last_read));
   if (trimmed)
     say(lines, "WARNING: every node erases all of {}'s stream, WITHOUT WAITING FOR THE RETENTION", name);
 }

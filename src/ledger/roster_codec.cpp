@@ -5,7 +5,8 @@
 //                count lost_key_id* count replaced_digest:32* count member*
 //   governance = 0 | count (name key:32)* quorum recovery_quorum
 //   member     = id former name address weight:f64 leaving count key:32* count producer*
-//                count (retired_key:32 tip)* voter floor (0 | 1 tip trimmed)
+//                count (retired_key:32 tip)* voter floor (0 | 1 end)
+//   end        = tip flags (1: trimmed) (2: last_read:32)
 //   producer   = id name key:32 added_in (0 | revoked_in) flags (1: ratified_tip) (2: count rival_key:32*)
 // A step leaves out the governance and the members that are as in its parent.
 #include "ledger/roster_codec.h"
@@ -24,6 +25,7 @@ namespace {
 using Shared = std::shared_ptr<const Roster>;
 
 constexpr std::uint64_t kRatified = 1, kHasRivals = 2;
+constexpr std::uint64_t kTrimmed = 1, kHasLastRead = 2;
 
 // Each entry holds a key, which bounds what a false count can make us allocate.
 std::size_t read_count(Reader& reader) { return reader.varint(reader.left() / sizeof(PublicKey)); }
@@ -89,7 +91,16 @@ void write_member(Writer& writer, const Member& member) {
   writer.varint(member.end.has_value());
   if (!member.end) return;
   write_tip(writer, member.end->tip);
-  writer.varint(member.end->trimmed);
+  writer.varint((member.end->trimmed ? kTrimmed : 0) | (member.end->last_read ? kHasLastRead : 0));
+  if (member.end->last_read) writer.bytes(*member.end->last_read);
+}
+
+StreamEnd read_end(Reader& reader) {
+  StreamEnd end{read_tip(reader)};
+  const std::uint64_t flags = reader.varint(kTrimmed | kHasLastRead);
+  end.trimmed = (flags & kTrimmed) != 0;
+  if ((flags & kHasLastRead) != 0) end.last_read = Digest{reader.array<sizeof(Digest)>()};
+  return end;
 }
 
 Member read_member(Reader& reader, MemberId id) {
@@ -115,7 +126,7 @@ Member read_member(Reader& reader, MemberId id) {
   member.voter = reader.varint(1) == 1;
   const ByteView floor = reader.sized_bytes();
   member.floor.assign(floor.begin(), floor.end());
-  if (reader.varint(1) == 1) member.end = StreamEnd{read_tip(reader), reader.varint(1) == 1};
+  if (reader.varint(1) == 1) member.end = read_end(reader);
   return member;
 }
 

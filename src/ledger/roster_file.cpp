@@ -54,8 +54,9 @@ std::string to_toml(const Member& member, std::string_view heading) {
                         to_toml(retired.last));
   }
   if (!member.end) return text;
-  return text +
-         fmt::format("\n[{}.end]\n{}trimmed = {}\n", heading, to_toml(member.end->tip), member.end->trimmed);
+  const auto& [tip, trimmed, last_read] = *member.end;
+  text += fmt::format("\n[{}.end]\n{}trimmed = {}\n", heading, to_toml(tip), trimmed);
+  return last_read ? text + fmt::format("last_read = \"{}\"\n", to_hex(*last_read)) : text;
 }
 
 std::string settings_to_toml(const Roster& roster) {
@@ -86,8 +87,11 @@ RetiredKey read_retired_key(const toml::table& table, absl::Status& status) {
 }
 
 StreamEnd read_end(const toml::table& table, absl::Status& status) {
-  TomlFields fields{table, {"bytes", "height", "next_sequence", "hash", "mark", "trimmed"}, status};
-  return {read_tip(fields), fields.flag("trimmed")};
+  TomlFields fields{
+      table, {"bytes", "height", "next_sequence", "hash", "mark", "trimmed", "last_read"}, status};
+  StreamEnd end{read_tip(fields), fields.flag("trimmed")};
+  if (fields.has("last_read")) end.last_read = fields.hex<Digest>("last_read");
+  return end;
 }
 
 Tip read_ratified(const toml::table* table, absl::Status& status) {

@@ -84,7 +84,7 @@ TEST(Roster, SignsAndKeepsWhereKeysAndStreamsEnd) {
   Roster roster = roster_of(3);
   roster.members[0].retired_keys = {{key_for("older"), {9000, 70, 80, {1}, 2}},
                                     {key_for("oldest"), {900, 7, 8, {3}, 4}}};
-  roster.members[2].end = {{1000, 5, 9, sha256(as_bytes("block")), UINT64_MAX - 1}, true};
+  roster.members[2].end = {{1000, 5, 9, sha256(as_bytes("block")), UINT64_MAX - 1}, true, Digest{{5}}};
   EXPECT_FALSE(check_contents(roster).ok());
   roster.former_members.push_back(roster.members.back());
   roster.members.pop_back();

@@ -104,7 +104,8 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
                                                    {"Operation/WaiveMembers", "operator"},
                                                    {"Operation/ApplyRoster", "operator"},
                                                    {"Operation/GetRoster", "operator"},
-                                                   {"Operation/GetCheckpoint", "operator"}};
+                                                   {"Operation/GetCheckpoint", "operator"},
+                                                   {"Operation/GetPosition", "operator"}};
   for (const std::string name : {"submitter", "reader", "operator", "guest"}) {
     const client::Node node = client_named(name);
     for (const auto& [method, role] : role_of) {

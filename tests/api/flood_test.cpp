@@ -124,7 +124,7 @@ TEST_F(Flood, OfCancelledCallsOfEveryKindTakesNoMemory) {
         "/tallyrun.v1.Delivery/Commit", "/tallyrun.v1.Delivery/ListConsumers",
         "/tallyrun.v1.Delivery/RemoveConsumer", "/tallyrun.v1.Operation/WaiveMembers",
         "/tallyrun.v1.Operation/ApplyRoster", "/tallyrun.v1.Operation/GetRoster",
-        "/tallyrun.v1.Operation/GetCheckpoint", "/no.Such/Method"}) {
+        "/tallyrun.v1.Operation/GetCheckpoint", "/tallyrun.v1.Operation/GetPosition", "/no.Such/Method"}) {
     const RawConnection connection{api()};
     const std::uint32_t streams = path.ends_with("GetStatus") ? 400'000 : 20'000;
     for (std::uint32_t stream = 1; stream < streams;) {

@@ -12,6 +12,14 @@ namespace tallyrun::custody {
 
 using Kind = StreamFault::Kind;
 
+namespace {
+
+bool is_at(ledger::Position position, ledger::Position end) {
+  return position.next == end.next && position.may_be_after(end.hash);
+}
+
+}  // namespace
+
 class Feed::Subscriber final : public Subscription {
  public:
   Subscriber(Feed& feed, const Interest& interest, std::function<void()> wake)
@@ -92,8 +100,10 @@ class Feed::Subscriber final : public Subscription {
       return 0;
     }
     if (!follows_all_) unended_.insert(origin);
-    // Whoever has read a closed stream to the roster's end has nothing to fear from another history.
-    const bool forked = stream.forked && !(stream.end && is_at(origin, reader.position(), *stream.end));
+    // Whoever has read a closed stream to the roster's end has nothing to fear from another history, whatever
+    // is left of the node's copy.
+    const bool is_through = stream.end && is_at(reader.position(), *stream.end);
+    const bool forked = stream.forked && !is_through;
     const auto fork_text = [&] {
       return fmt::format("member {} has signed two histories", index_of(origin));
     };
@@ -102,7 +112,7 @@ class Feed::Subscriber final : public Subscription {
     if (!stream.disputed) reported_.erase({origin, Kind::kDisputed});
 
     const absl::StatusOr<std::size_t> bytes_read =
-        reader.read(feed_.archive_, stream.offered(), bytes, reading.runs);
+        is_through ? 0 : reader.read(feed_.archive_, stream.offered(), bytes, reading.runs);
     if (!bytes_read.ok()) {
       on_error(origin, stream, bytes_read.status(), reading);
       return 0;
@@ -127,19 +137,10 @@ class Feed::Subscriber final : public Subscription {
     return *bytes_read;
   }
 
-  bool is_at(MemberId origin, ledger::Position position, ledger::Position end) const {
-    if (position.next != end.next) return false;
-    if (position.may_be_after(end.hash)) return true;
-    // A hostile origin may have ended with blocks that have no batches. Only a copy of them links the two.
-    if (feed_.archive_.extent(origin).end.hash != end.hash) return false;
-    const auto last = feed_.archive_.read_batches(origin, end.next - 1, 1);
-    return last.ok() && !last->empty() && position.may_be_after(last->front().hash);
-  }
-
   void reach_end(MemberId origin, const StreamReader& reader, ledger::Position end, Reading& reading) {
     const std::string fact =
         fmt::format("the stream of member {} ended before batch {}", index_of(origin), end.next);
-    if (!reader.is_floating() && !is_at(origin, reader.position(), end)) {
+    if (!reader.is_floating() && !is_at(reader.position(), end)) {
       const std::string text = fact + "; the position comes from another history";
       report({origin, Kind::kOtherHistory, text}, reading);
       return stop(origin, absl::FailedPreconditionError(text));
@@ -217,6 +218,12 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
   if (absl::IsOutOfRange(blocks.status())) return absl::OutOfRangeError(batch + " is trimmed");
   if (!blocks.ok() || blocks->empty()) return absl::UnavailableError(batch + " cannot be read just now");
   return run_of(std::move(blocks->front()), sequence, sequence + 1);
+}
+
+absl::StatusOr<ledger::Position> Feed::position_before(MemberId origin, ledger::Sequence next) {
+  const std::optional<ledger::Position> end = stream(origin).end;
+  if (end && end->next == next && archive_.extent(origin).begin.next_sequence == next) return *end;
+  return custody::position_before(archive_, origin, next);
 }
 
 void Feed::offer(MemberId origin, ledger::Sequence next) {

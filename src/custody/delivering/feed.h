@@ -38,6 +38,7 @@ class Feed final : public Delivery {
 
   std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) override;
   absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) override;
+  absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) override;
 
   void offer(MemberId origin, ledger::Sequence next);
   // The batches from there on are void. Whoever has read one is told.

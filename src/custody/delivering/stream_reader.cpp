@@ -24,6 +24,21 @@ Run run_of(store::StoredBlock block, ledger::Sequence from, ledger::Sequence unt
   return {std::move(shared), batches, from, hash};
 }
 
+absl::StatusOr<ledger::Position> position_before(store::Archive& archive, MemberId origin,
+                                                 ledger::Sequence next) {
+  const ledger::Tip begin = archive.extent(origin).begin;
+  if (next < begin.next_sequence) {
+    return absl::OutOfRangeError(fmt::format("batch {} of member {} is trimmed; the oldest retained is {}",
+                                             next, index_of(origin), begin.next_sequence));
+  }
+  if (next == begin.next_sequence) return ledger::Position::at(begin);
+  const auto blocks = archive.read_batches(origin, next - 1, 1);
+  if (absl::IsOutOfRange(blocks.status())) return position_before(archive, origin, next);
+  if (!blocks.ok()) return blocks.status();
+  if (blocks->empty()) return absl::DataLossError("the node's copy does not reach that far");
+  return ledger::Position{next, blocks->front().hash};
+}
+
 absl::StatusOr<std::size_t> StreamReader::read(store::Archive& archive, ledger::Sequence until,
                                                std::size_t bytes, std::vector<Run>& runs) {
   if (floating_) position_ = ledger::Position::at(archive.extent(origin_).begin);
@@ -52,21 +67,10 @@ absl::StatusOr<std::size_t> StreamReader::read(store::Archive& archive, ledger::
 }
 
 absl::Status StreamReader::check_position(store::Archive& archive) {
-  const ledger::Tip begin = archive.extent(origin_).begin;
-  if (position_.next < begin.next_sequence) {
-    return absl::OutOfRangeError(fmt::format("batch {} of member {} is trimmed; the oldest retained is {}",
-                                             position_.next, index_of(origin_), begin.next_sequence));
-  }
-  if (!position_.has_hash()) return absl::OkStatus();
-  ledger::Digest hash = begin.hash;
-  if (position_.next > begin.next_sequence) {
-    const auto blocks = archive.read_batches(origin_, position_.next - 1, 1);
-    if (absl::IsOutOfRange(blocks.status())) return check_position(archive);
-    if (!blocks.ok()) return blocks.status();
-    if (blocks->empty()) return absl::DataLossError("the stream is being fetched again");
-    hash = blocks->front().hash;
-  }
-  if (hash == position_.hash) return absl::OkStatus();
+  if (!position_.has_hash() && position_.next >= archive.extent(origin_).begin.next_sequence)
+    return absl::OkStatus();
+  const absl::StatusOr<ledger::Position> held = position_before(archive, origin_, position_.next);
+  if (!held.ok() || *held == position_) return held.status();
   return absl::FailedPreconditionError(
       fmt::format("the position before batch {} of member {} comes from another history", position_.next,
                   index_of(origin_)));

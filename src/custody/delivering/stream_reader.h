@@ -8,6 +8,10 @@ namespace tallyrun::custody {
 // The batches of a block from `from` up to, but without, `until`.
 Run run_of(store::StoredBlock block, ledger::Sequence from, ledger::Sequence until);
 
+// As Delivery::position_before, but by the archive alone.
+absl::StatusOr<ledger::Position> position_before(store::Archive& archive, MemberId origin,
+                                                 ledger::Sequence next);
+
 // One subscriber's way through one stream. It never skips, and never goes on from another history.
 class StreamReader {
  public:

@@ -71,6 +71,9 @@ class Delivery {
   // A run of one. NOT_FOUND: not here yet. OUT_OF_RANGE: trimmed. UNAVAILABLE: the node is recovering or
   // mending it, or it is not on two disks yet.
   virtual absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) = 0;
+  // Where a reader of this node's copy would stand before that batch, whether or not that much is offered.
+  // OUT_OF_RANGE: trimmed. DATA_LOSS: the batch before is missing or damaged.
+  virtual absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) = 0;
 };
 
 }  // namespace tallyrun::custody

@@ -41,9 +41,10 @@ void Retrieval::tick(Instant now) {
 }
 
 void Retrieval::follow(MemberId origin, Instant now) {
-  const auto& [end, is_trimmed] = *context_.end_of(origin);
+  const ledger::StreamEnd& closed = *context_.end_of(origin);
+  const ledger::Tip& end = closed.tip;
   const ledger::Tip held = context_.archive.extent(origin).end;
-  if (is_trimmed || (held.offset >= end.offset && held.next_sequence >= end.next_sequence)) {
+  if (closed.trimmed || (held.offset >= end.offset && held.next_sequence >= end.next_sequence)) {
     if (searches_.erase(origin) > 0) feed_.set(origin, &Feed::Stream::incomplete, std::nullopt);
     return;
   }
@@ -98,12 +99,20 @@ bool Retrieval::merely_lags(MemberId origin, const Search& search, Instant now) 
 std::optional<std::string> Retrieval::complaint(MemberId origin, const Search& search, Instant now) const {
   const Duration silence = now - std::max(search.asked_at.value_or(now), search.arriving_at);
   if (!search.is_astray && silence < context_.periods.lease() * kLeasesOfSilence) return std::nullopt;
+  const std::string name = context_.name_of(origin);
+  std::string cause = "neither that member nor another has supplied more";
+  if (search.is_astray) {
+    cause = "is of another history";
+  } else if (search.is_unproven && !context_.roster->find_present_or_former(origin)->retired_keys.empty()) {
+    cause = fmt::format(
+        "what that member supplies does not verify, perhaps because a key was retired too early, which "
+        "`tallyrun roster retire-keys {}` at its node would mend",
+        name);
+  }
   return fmt::format(
       "the roster ends the stream of {0} before batch {1}, but this node's copy ends before batch {2}, and "
-      "{3}; "
-      "the governors can give up the rest with `tallyrun roster close {0} --shorten`",
-      context_.name_of(origin), search.path.front().next_sequence, search.held.next_sequence,
-      search.is_astray ? "is of another history" : "neither that member nor another has supplied more");
+      "{3}; the governors can give up the rest with `tallyrun roster close {0} --shorten`",
+      name, search.path.front().next_sequence, search.held.next_sequence, cause);
 }
 
 // A turn that has outlasted what its bytes have bought gives way, but only if another stream wants one.
@@ -206,8 +215,10 @@ void Retrieval::on_proven(MemberId origin, const ledger::Tip& goal, std::optiona
   turns_.erase(origin);
   if (!stretch) ++outbox_.counters.blocks_rejected;
   const auto found = searches_.find(origin);
-  if (!stretch || found == searches_.end() || found->second.path.back() != goal) return;
+  if (found == searches_.end() || found->second.path.back() != goal) return;
   Search& search = found->second;
+  search.is_unproven = !stretch;
+  if (!stretch) return;
   if (const ledger::Tip& before = stretch->tips.front(); before.offset > search.held.offset) {
     for (const ledger::Tip& named : search.named) lineages_.mark(origin, named, stretch->tips);
     search.path.push_back(before);

@@ -41,6 +41,7 @@ class Retrieval {
     Instant arriving_at = kLongAgo;         // when bytes were last on their way
     std::map<MemberId, Offset> peers_ends;  // by their own word
     bool is_astray = false;                 // what is held does not lead to the named end
+    bool is_unproven = false;               // the last stretch that came
   };
   // A stretch that is being fetched or proven.
   struct Turn {

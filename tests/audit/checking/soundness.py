@@ -15,7 +15,8 @@ REQUEST_BYTES_MAX = {  # And the codes of a request that is all padding, within 
 CALLS_OF = {
     "submitter": {"GetStatus", "Describe", "Submit", "SubmitStream", "Await"},
     "reader": {"GetStatus", "Subscribe", "Fetch", "Commit", "ListConsumers"},
-    "operator": {"GetStatus", "WaiveMembers", "ApplyRoster", "GetRoster", "GetCheckpoint", "RemoveConsumer"},
+    "operator": {"GetStatus", "WaiveMembers", "ApplyRoster", "GetRoster", "GetCheckpoint", "GetPosition",
+                 "RemoveConsumer"},
     "nobody": {"GetStatus"},
 }
 

@@ -23,6 +23,7 @@ REQUESTS = {
     "Operation/ApplyRoster": operation_pb2.ApplyRosterRequest(roster_toml="no roster"),
     "Operation/GetRoster": operation_pb2.GetRosterRequest(),
     "Operation/GetCheckpoint": operation_pb2.GetCheckpointRequest(),
+    "Operation/GetPosition": operation_pb2.GetPositionRequest(),
 }
 
 
