@@ -213,8 +213,11 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     return !entry.block.signed_by(machine_.roster()->keys_of(fault.origin)) && may_lack_vouchers(entry);
   };
   const auto has_no_key = [&](const Entry& entry) {
-    return !entry.block.signed_by(
-        machine_.roster()->find_present_or_former(fault.origin)->keys_at(entry.height()));
+    return std::ranges::any_of(
+        machine_.roster()->find_present_or_former(fault.origin)->retired_keys,
+        [&](const ledger::RetiredKey& it) {
+          return entry.height() > it.last.height && entry.block.signed_by({&it.key, 1});
+        });
   };
   return world_.oracle.record(fault.origin).has_lied ||
          world_.trace.limit(is_next(has_no_key), "a key was retired before the next block") ||
