@@ -60,6 +60,17 @@ TEST(RunEncoding, AgreesWithTheGeneratedCode) {
   }
 }
 
+// One buffer for all would take up to three times their size while it grows.
+TEST(RunEncoding, CopiesManySmallPayloadsInPieces) {
+  Random random{3};
+  const custody::Run run = run_with(std::vector<std::size_t>(ledger::kBlockBatchesMax, 900), random);
+  const Encoded encoded = encode_run(run);
+  for (const Slice& piece : encoded.pieces) EXPECT_LT(piece.size(), 1U << 20);
+  EXPECT_EQ(encoded.bytes_kept, encoded.size());
+  EXPECT_TRUE(parse<v1::Run>(encoded).SerializeAsString() ==
+              as_generated_code_has_it(run).SerializeAsString());
+}
+
 TEST(RunEncoding, SharesALargePayloadAndKeepsItAlive) {
   Random random{2};
   std::optional<custody::Run> run = run_with({1 << 20}, random);
