@@ -87,7 +87,8 @@ read a whole block that nobody counted. And a node that had grown threads never 
 
 We also tried to shrink the API's budgets whenever the resident size came near the limit. That did no better, since members fill their share after the clients have, and it let one slow reader stop all others.
 
-**Tests.** `Flood.ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit` peaks at 172 to 175 MB. `Damaged.ScrubbingFindsItAnywhereInALargeBlock` guards the new scrub.
+**Tests.** `Flood.ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit` allows 192 MB of the least limit, and peaked at 147 to 165 in six runs. Without the purger it took 212, and with the queues sharing the whole limit too and the other remedies off, 250 and 255.
+`Damaged.ScrubbingFindsItAnywhereInALargeBlock` guards the new scrub.
 
 **Two faults in this fix,** found by a second reader.
 
@@ -96,6 +97,7 @@ the largest batches took a node with 32 threads to 179 MB, and one with 128 to 5
 links ask for; the defaults are far below that. The test is `Flood.OfReadsOnManyThreadsStaysWithinTheLeastLimit`.
 - 128 MB were too few. A largest batch can be in some nine places at once: arriving, sealed, in each store's cache, gathered, joined, read for a client, copied for it, and read for
   a member. The test above came to between 141 and 178 MB, and with a member's questions and two threads a node took 214 and 220 MB of 192. Now 192 MB are set aside, and the least limit is 256 MB, with the same queues. That node then took 210 and 217 MB.
+  With 440 clients' connections and a flood from outsiders as well, it took 224 MB among five members and 230 among ten; at a limit of 384 MB, 307 among eight.
 
 **Cost.** A configuration with less than 256 MB no longer starts. Any other that sets `memory` has smaller queues than before, as if it had set 192 MB less. Below about 330 MB, one slow sender of a largest batch keeps other
 large batches waiting, and one slow reader of such a batch all other readers.

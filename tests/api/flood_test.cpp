@@ -32,9 +32,10 @@ class Flood : public Nodes {
     const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process(0).id()));
     return std::stol(peak.output) * 1024;
   }
-  void expect_within_its_memory([[maybe_unused]] long bytes = 192'000'000) {
+  // The rest of the least limit is for what a hostile member can add, and none does here.
+  void expect_within_its_memory() {
 #ifndef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory
-    EXPECT_LT(peak_memory(), bytes);
+    EXPECT_LT(peak_memory(), 192'000'000);
 #endif
   }
   void expect_serving() { EXPECT_EQ(producer(0)->save("still here").status(), absl::OkStatus()); }
@@ -506,7 +507,7 @@ TEST_F(Flood, ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit) {
     ASSERT_GT(more, 0U);
     read += more;
   }
-  expect_within_its_memory(node::kMemoryBytesMin);
+  expect_within_its_memory();
 }
 
 }  // namespace
