@@ -1,5 +1,9 @@
 #include "multicast/planning/lineup.h"
 
+#include <numeric>
+
+#include "multicast/planning/receiver_floor.h"
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -40,7 +44,9 @@ void Lineup::take_place(Range range, Instant now) {
   const std::uint32_t last = others.empty() ? 0 : place_of(others.back())->ticket;
   own_ = Place{.ticket = is_for_tail() ? 0 : std::max(last, last + 1),
                .bytes = std::min<std::size_t>(range.size(), context_.settings.block_bytes_max)};
-  patience_bytes_ = kPatience * static_cast<double>(own_->bytes);
+  const auto bytes = static_cast<double>(own_->bytes);
+  patience_bytes_ = kPatience * bytes;
+  lead_bytes_ = std::clamp(lead_bytes_, -bytes, patience_bytes_) + bytes;
 }
 
 Turn Lineup::turn() const {
@@ -70,17 +76,25 @@ std::vector<MemberId> Lineup::find_waiting(std::span<const MemberId> line) const
   return waiting;
 }
 
-void Lineup::spend_patience(std::vector<plan::Site> sites, Duration span) {
+// Among honest members a block makes up for its wait with the shares that it is lent, and so keeps its lead.
+void Lineup::spend_patience(std::vector<plan::Site> sites, Rate floor, Duration span) {
   sites.front().demand = sites.front().uplink;
-  patience_bytes_ -= plan::guarded_rates(sites).front().bytes_in(span);
-  own_->is_spent = patience_bytes_ <= 0;
+  const std::vector<Rate> fair = plan::guarded_rates(sites);
+  const Rate total = std::accumulate(fair.begin(), fair.end(), Rate{});
+  const Rate least = std::min(fair.front() * (total > floor ? floor / total : 1),
+                              context_.settings.stream_rate_max * ReceiverFloor::kPart);
+  lead_bytes_ -= least.bytes_in(span);
+  if (!waits(context_.self()) && !is_for_tail()) return;
+  patience_bytes_ -= fair.front().bytes_in(span);
+  own_->is_spent = patience_bytes_ <= 0 || (lead_bytes_ <= 0 && !is_for_tail());
   if (own_->is_spent && is_for_tail()) given_up_ = subject_;
 }
 
-void Lineup::apply(std::span<const MemberId> members, std::vector<plan::Site>& sites, Instant now) {
+void Lineup::apply(std::span<const MemberId> members, std::vector<plan::Site>& sites, Rate floor,
+                   Instant now) {
   room_ = room_at_receivers(context_, sites);
   const Duration span = now - std::exchange(applied_at_, now);
-  if (own_ && (waits(context_.self()) || is_for_tail())) spend_patience(sites, span);
+  if (own_) spend_patience(sites, floor, span);
   const std::vector<MemberId> line = this->line(now);
   size_ = line.size();
   waiting_ = find_waiting(line);

@@ -6,10 +6,11 @@
 // A tail that a fault has left with nobody takes receivers' memory too. It goes to the front, and its
 // origin's next large block waits for it.
 //
-// Nobody can check another's place. So a place is good only for a time, and a receiver still guards its own
-// memory (assembly/reassembler.h).
+// Nobody can check another's place. So a place is good only for a time, waiting never takes an origin below
+// its part of the receiver floor, and a receiver still guards its own memory (assembly/reassembler.h).
 #pragma once
 
+#include <cmath>
 #include <span>
 
 #include "multicast/state/context.h"
@@ -34,7 +35,8 @@ class Lineup {
   const std::optional<Place>& own_place() const { return own_; }
 
   // Moves the shares of those who wait to those who send. `sites` are those of `members`, this node first.
-  void apply(std::span<const MemberId> members, std::vector<plan::Site>& sites, Instant now);
+  // `floor` is what liars must leave to all origins together.
+  void apply(std::span<const MemberId> members, std::vector<plan::Site>& sites, Rate floor, Instant now);
   // As of then.
   std::size_t size() const { return size_; }
   bool anyone_waits() const { return !waiting_.empty(); }
@@ -57,7 +59,7 @@ class Lineup {
   std::vector<MemberId> line(Instant now) const;
   std::vector<MemberId> find_waiting(std::span<const MemberId> line) const;
   void take_place(Range range, Instant now);
-  void spend_patience(std::vector<plan::Site> sites, Duration span);
+  void spend_patience(std::vector<plan::Site> sites, Rate floor, Duration span);
 
   const Context& context_;
   std::size_t room_ = SIZE_MAX;  // for large blocks, at any receiver
@@ -68,7 +70,8 @@ class Lineup {
   std::optional<Offset> large_end_;  // of our next block, if that is large
   std::optional<Subject> subject_, given_up_;
   std::optional<Place> own_;
-  double patience_bytes_ = 0;  // that our fair rate may still forgo
+  double patience_bytes_ = 0;     // that our fair rate may still forgo
+  double lead_bytes_ = HUGE_VAL;  // of our large blocks over our part of the floor
 };
 
 }  // namespace tallyrun::multicast

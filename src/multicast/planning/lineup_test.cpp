@@ -21,7 +21,7 @@ class LiningUp : public testing::Test {
   Turn plan() {
     for (const MemberId peer : {kBob, kCarol, kDave}) context.peer(peer).reported = now;
     sites.assign(members.size(), {kLink, kLink, kLink});
-    lineup.apply(members, sites, now);
+    lineup.apply(members, sites, floor, now);
     return lineup.turn();
   }
   Duration time_until_turn(Range tail, Range next) {
@@ -35,6 +35,7 @@ class LiningUp : public testing::Test {
   std::vector<plan::Site> sites;
   Lineup lineup{context};
   Instant now = kStart;
+  Rate floor = kLink * 4 / 3 / 10;  // a tenth of what the links carry
   const Duration at_fair_rate = (kLink / 3).time_for(kBlockBytes);
 };
 
@@ -79,6 +80,36 @@ TEST_F(LiningUp, WaitsForLiarsOnlyTwiceAsLongAsTheBlockWouldTake) {
   stand(kCarol, 0);
   stand(kDave, UINT32_MAX);
   EXPECT_NEAR(ratio(time_until_turn({}, kFirst), at_fair_rate), 2, 0.1);
+}
+
+// Another liar holds the network to the floor, and so no time is left to wait in vain.
+TEST_F(LiningUp, WaitsForLiarsOnlyWhileItsBlocksKeepTheirPartOfTheFloor) {
+  constexpr Offset kBlocks = 50;
+  floor = floor * 10;
+  stand(kBob, 0);
+  stand(kCarol, 0);
+  for (Offset block = 0; block < kBlocks; ++block) {
+    time_until_turn({}, {block * kBlockBytes, (block + 1) * kBlockBytes});
+    now += at_fair_rate;
+    plan();
+  }
+  EXPECT_NEAR(ratio(now - kStart, at_fair_rate) / kBlocks, 1, 0.1);
+}
+
+TEST_F(LiningUp, KeepsItsTurnAtTheFloorIfItMakesUpForEachWait) {
+  floor = floor * 10;
+  for (Offset block = 0; block < 50; ++block) {
+    stand(kBob, 0);
+    stand(kCarol, 0);
+    follow({}, {block * kBlockBytes, (block + 1) * kBlockBytes});
+    plan();
+    now += at_fair_rate / 2;
+    ASSERT_FALSE(plan().for_next_block);
+    context.peer(kBob).report.place.reset();
+    ASSERT_TRUE(plan().for_next_block);
+    now += at_fair_rate / 2;
+    plan();
+  }
 }
 
 TEST_F(LiningUp, PutsATailThatNobodyHoldsFirstButNotForEver) {

@@ -47,7 +47,8 @@ void Planner::solve(Instant now) {
 
   apply_floor(network, now);
   plan_.unhindered = floor_.unhindered();
-  lineup_.apply(network.members, network.sites, now);
+  const Rate floor = std::min(floor_.rate(), plan_.unhindered * ReceiverFloor::kPart);
+  lineup_.apply(network.members, network.sites, floor, now);
   plan_.turn = lineup_.turn();
   plan_.large_blocks = lineup_.size();
   const Rate own_max = restrain_hampered(network);
