@@ -37,6 +37,22 @@ Each store's cache keeps its newest block, however large. Verifying and appendin
 **Cost.** A heartbeat has a new flag, and five to nine more bytes while its author has a large block. A saved block may wait at its origin, on one disk, while others are sent; it would have been incomplete everywhere for as long.
 Members that claim places falsely can make each large block wait for twice its time at its fair rate.
 
+## Two ways for a liar to use the turns
+
+**Found by** a second reader of the fix, on real nodes with the least memory limit. An origin offered 10 MB/s.
+
+| what one member did | what the origin got | the cause | the fix | then |
+| --- | --- | --- | --- | --- |
+| It sent a largest block of its own at 100 or 200 kB/s. | Nothing, with batches of 16 MB. It gave receipts for 672 MB that no peer had. | With so little memory only the favoured block can end, and a 256th in each span of liveness kept that turn. | A turn that others wait for has a term, which doubles, and a rest follows (`assembly/turns.h`). | 7.7 and 6.4 MB/s |
+| It claimed an intake just above the floor, and a place that it never used. | 0.4 MB/s, with batches of 4 MB, where a tenth is promised. | The floor left a tenth, and the wait a third of that. | An origin counts its large blocks' lead over its part of the floor, and waits no longer once that is gone. | 0.93 MB/s over two minutes |
+
+The tests are `DrippedBlock.…` and `LiningUp.WaitsForLiarsOnlyWhileItsBlocksKeepTheirPartOfTheFloor`.
+
+**Cost.** A receiver that is short of memory may fetch part of a slow honest block again. Near the floor, large blocks keep their order less strictly.
+
+**What is left.** Both bounds hold on average. The lead begins at two blocks, so the first five batches of 16 MB came at 0.67 MB/s. A liar that has sat out its rests earns
+longer terms, up to the minutes that it had before. We did not measure a false demand on top of these lies.
+
 ## Honest relays were shunned
 
 These changes made `Promises.HoldAsBeforeWhenUplinksThatFellFarAreBack` fail, which had passed by luck: with other seeds the old code stayed at 0.82 of the optimum too.

@@ -17,6 +17,8 @@ constexpr std::size_t left_of(std::size_t bytes, std::size_t used) { return byte
 // The favoured stream keeps its turn while it gains one part in this many of its block in each span of
 // liveness, or this part of what the downlink carries meanwhile.
 constexpr double kFavouredSteps = 256, kFavouredPartOfLink = 1.0 / 16;
+// While others wait, its first term is as long as the largest block takes on this part of the downlink.
+constexpr double kTermPartOfLink = 1.0 / 8;
 // By then neighbours, the origin, a claimant and a stranger have all been asked.
 constexpr int kAttemptsOfEveryKind = 6;
 
@@ -271,6 +273,7 @@ Inflow::Verdict Reassembler::accept(MemberId origin, Offset end, Instant now) {
   bool known = true;
   change(origin, now, [&](Inflow& inflow) { known = inflow.accept(end, verdict, now); });
   suppliers(origin).sole() = {};
+  turns_.on_block_ended(origin);
   // Just after a fence, honest members may still have been passing on the history that it cut off.
   if (now - stream(origin).sought > context_.timing.liveness()) {
     for (const Source& source : verdict.wrong) blame(origin, source, now);
@@ -356,13 +359,32 @@ void Reassembler::make_way(Instant now) {
   }
 }
 
+// If it does not, and has ended no block, it is put back.
+bool Reassembler::keeps_favour(Instant now) {
+  const Inflow& inflow = stream(*favoured_).inflow;
+  if (inflow.accepted() != favoured_accepted_) return false;
+  const Duration span = context_.timing.liveness();
+  const auto streams = static_cast<Duration::rep>(unfinished_.size());
+  if (inflow.is_whole() || now - favoured_since_ > span) {
+    turns_.put_back(*favoured_, now + span * streams);
+    return false;
+  }
+
+  const Duration waited = now - std::min(now, favour_wanted_since_);
+  if (turns_.is_resting(*favoured_, now)) return waited <= span;
+  const Duration each = waited / turns_.terms_of(*favoured_);
+  const double carried = context_.report.downlink.bytes_in(each) * kTermPartOfLink;
+  if (each <= context_.timing.settling() || carried <= static_cast<double>(context_.settings.block_bytes_max))
+    return true;
+  turns_.on_overstayed(*favoured_, now + waited * streams);
+  return false;
+}
+
 void Reassembler::ask_for_favour(MemberId origin, Instant now) {
   turns_.ask(origin);
-  if (favoured_ && stream(*favoured_).inflow.accepted() == favoured_accepted_) {
-    const Duration span = context_.timing.liveness();
-    if (!stream(*favoured_).inflow.is_whole() && now - favoured_since_ <= span) return;
-    turns_.put_back(*favoured_, now + span * static_cast<Duration::rep>(unfinished_.size()));
-  }
+  if (origin != favoured_) favour_wanted_since_ = std::min(favour_wanted_since_, now);
+  if (favoured_ && keeps_favour(now)) return;
+  favour_wanted_since_ = kNever;
   favoured_ = turns_.give(now);
   favoured_accepted_ = stream(*favoured_).inflow.accepted();
   favoured_since_ = now;

@@ -87,6 +87,7 @@ class Reassembler {
   void push_out_for(const Spliced& chunk, Instant now);
   void drop(MemberId origin, std::size_t bytes, Offset kept_end, Instant now);
   void ask_for_favour(MemberId origin, Instant now);
+  bool keeps_favour(Instant now);
   void on_favoured(const Inflow::Taken& taken, Instant now);
   void contest_length(MemberId origin, Instant now);
   void blame(MemberId origin, const Source& source, Instant now);
@@ -109,7 +110,8 @@ class Reassembler {
   Turns turns_;
   Offset favoured_accepted_ = 0;
   Instant favoured_since_;
-  std::size_t favoured_bytes_ = 0;  // taken since then
+  std::size_t favoured_bytes_ = 0;        // taken since then
+  Instant favour_wanted_since_ = kNever;  // by another stream
 };
 
 }  // namespace tallyrun::multicast

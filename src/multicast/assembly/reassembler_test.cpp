@@ -76,6 +76,52 @@ TEST_F(SmallReassembler, KeepsTheTurnWithABlockThatComesAsFastAsANarrowLinkAllow
   EXPECT_EQ(context.outbox.counters.bytes_dropped_for_memory, 0);
 }
 
+// Bob's block comes just fast enough to keep a turn. The test's own steps stand in for the link.
+class DrippedBlock : public SmallReassembler {
+ protected:
+  DrippedBlock() { context.report.downlink = Rate::megabits(1000); }
+
+  // In each span of liveness, Carol's next block comes if it finds room.
+  void play(int spans) {
+    for (; spans > 0; --spans) {
+      for (int step = 0; step < 4; ++step, now += context.timing.liveness() / 4) {
+        give(kBob, 2 * kChunkBytes);
+        give(kCarol, kBlockBytes / 4);
+      }
+    }
+  }
+  Offset blocks_of(MemberId origin) const {
+    return reassembler.stream(origin).inflow.accepted() / kBlockBytes;
+  }
+
+ private:
+  void give(MemberId origin, std::size_t bytes) {
+    const Inflow& inflow = reassembler.stream(origin).inflow;
+    const Offset end = inflow.accepted() + kBlockBytes;
+    reassembler.on_claim(origin, origin, end, now);
+    for (; bytes > 0 && inflow.gaps().first_missing() < std::min(end, reassembler.room_end(origin, now));
+         bytes -= kChunkBytes) {
+      const Range range{inflow.gaps().first_missing(), inflow.gaps().first_missing() + kChunkBytes};
+      reassembler.gaps(origin).change(range, [&](Gap& gap) { gap = {gap.range, now, 1, origin}; });
+      const ByteView chunk = ByteView{block}.subspan(range.begin % kBlockBytes, kChunkBytes);
+      reassembler.on_chunk(origin, {Leg::kRepair, origin, range.begin, chunk}, now);
+    }
+    if (!std::exchange(context.outbox.actions.candidates, {}).empty()) reassembler.accept(origin, end, now);
+  }
+};
+
+TEST_F(DrippedBlock, LeavesMostOfTheTimeToBlocksThatEnd) {
+  fetch(kBob, kChunkBytes);
+  play(100);
+  EXPECT_GT(blocks_of(kCarol), 25);
+}
+
+TEST_F(DrippedBlock, EndsToo) {
+  fetch(kBob, kChunkBytes);
+  play(1000);
+  EXPECT_GT(blocks_of(kBob), 0);
+}
+
 TEST_F(SmallReassembler, ForgetsAPartOfABlockOnlyOnceItsOriginIsSilent) {
   fetch(kBob, kBlockBytes / 2);
   reassembler.gaps(kBob).change({0, kBlockBytes}, [](Gap& gap) { gap.attempts = 100; });
