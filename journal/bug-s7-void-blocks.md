@@ -38,8 +38,10 @@ The `custody` record now keeps a few kilobytes of room, or a member whose disk i
 | A crash could make a delivered block void again. | The block was taken before its withdrawal was stored. | It waits for that. | `FalseCutoff.BindsUntilItsWithdrawalIsStored` |
 | Certificates lay outside the memory limit: 66 kB a recovery among a thousand, held twice. | Nothing bounded their sum. | A node keeps its own, and 2 MB of others'. For the rest it gives its word. | `Cutoffs.AreFinalAtAMemberThatHasNoRoomForTheirCertificates` |
 | A damaged record of certificates was never mended, so `verify` failed for good. (A tester of the core found this one.) | The node wanted only those of cutoffs that were not final. | It empties the record, and fetches them again. | `LostBlock.IsVoidOnACertificateThatWasDamagedAndFetchedAgain` |
+| **The first came back through a void roster.** (A second reader of that fix, on real nodes.) | It retired the origin's older key, so the members forgot the withdrawal. Its replacement did not, so the certificate counted again. | No cutoff is final once a roster has been set aside since. A countersignature covers each such change that its signer knows, or an origin could name the replacement beforehand. | `ForgottenCutoff.…` |
 
 The first costs something: a lost block is no longer void once *any* key of its origin has been retired since. Ranking each statement by its key would avoid that, for a field in each and a second order to reason about.
+The last costs the same after any `roster replace` or `overrule`, and a recovery waits for a member that has not got that roster.
 
 ## What cannot be mended
 
@@ -49,7 +51,7 @@ The first costs something: a lost block is no longer void once *any* key of its 
 - *Certificates lapse,* for those who have not checked them yet, when a signer's key is retired or too few signers are still voters. Otherwise a thief could make one. If under a weak quorum
   remember it too, the fork is reported, as before.
 
-A certificate also lapses, for everybody, if its roster turns out void: a member that was left out may hold the block. At first it stayed final for those who had checked it, so they went on
+A certificate also lapses, for everybody, if its roster or a later one turns out void: a member that was left out may hold the block. At first it stayed final for those who had checked it, so they went on
 while that member halted, or gave up batches that its ledger had read. The fault simulator found that (seeds 29001361, 29016160 and 29016873);
 the test is `VoidRemoval.LetsNoRecoveryHideTheForkWithWhatTheRemovedMemberHolds`.
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "engine/test_network.h"
+#include "ledger/roster_chain.h"
 #include "multicast/wire/train_builder.h"
 
 namespace tallyrun::engine {
@@ -521,6 +522,35 @@ TEST_F(FalseCutoff, BindsUntilItsWithdrawalIsStored) {
   give(1, kOld);
   EXPECT_EQ(network.status(1).streams[0].tip.height, 1);
 }
+
+// Under a void roster that retires m0's older key, the members forget its withdrawal.
+class ForgottenCutoff : public FalseCutoff {
+ protected:
+  void expect_the_block_to_stay(std::uint64_t versions_ahead) {
+    rotate_key(network, 0);
+    certificate.cutoff = {kNew, 0, network.roster->version + versions_ahead};
+    certificate.cutoff.signature =
+        test_key(0, kNextKey).sign(certificate.cutoff.digest(*network.roster, kOrigin));
+    canvass();
+    withdraw({1, 2, 3});
+    give(1, kOld);
+    const ledger::Tip end = network.status(1).streams[0].tip;
+    ASSERT_EQ(end.height, 1);
+    ledger::Roster replacement = ledger::child_of(network.roster);
+    retire_first_key(network, 0, end);
+    ++replacement.version;
+    replacement.replaces = {network.roster->digest()};
+    replacement.sign(test_key(0, kGovernorKey));
+    ASSERT_TRUE(network[1].set_roster(std::make_shared<ledger::Roster>(replacement), network.now).ok());
+    network.run(10s);
+    show_certificate();
+    network.run(10s);
+    EXPECT_EQ(network.status(1).streams[0].tip, end);
+  }
+};
+
+TEST_F(ForgottenCutoff, DoesNotComeBackWithTheReplacement) { expect_the_block_to_stay(0); }
+TEST_F(ForgottenCutoff, DoesNotComeBackThoughItNamesTheReplacement) { expect_the_block_to_stay(2); }
 
 }  // namespace
 }  // namespace tallyrun::engine

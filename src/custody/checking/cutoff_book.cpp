@@ -124,7 +124,7 @@ void CutoffBook::hear(MemberId voter, MemberId origin, const Cutoffs& theirs, In
   std::map<Cutoff, std::set<MemberId>>& final_for = final_for_[origin];
   std::erase_if(final_for, [&](const auto& entry) { return !is_provisional(origin, entry.first); });
   for (const auto& [cutoff, final] : theirs.is_final) {
-    if (!final || !is_provisional(origin, cutoff) || !cutoff.has_unbroken_chain(*context_.roster)) continue;
+    if (!final || !is_provisional(origin, cutoff) || !cutoff.can_be_final(*context_.roster)) continue;
     final_for[cutoff].insert(voter);
     if (final_for[cutoff].size() >= context_.roster->weak_quorum())
       memory_.change(now)[origin].is_final[cutoff] = true;
@@ -193,18 +193,14 @@ void CutoffBook::tell_everybody() {
 void CutoffBook::follow_roster(Instant now) {
   final_for_ = {};
   forget_retired(now);
-  reopen_partial(now);
+  reopen_lapsed(now);
 }
 
-// A roster may have turned out void. A member that it left out was not asked, and may hold those blocks.
-void CutoffBook::reopen_partial(Instant now) {
+void CutoffBook::reopen_lapsed(Instant now) {
   for (const auto& [origin, known] : std::map{memory_.latest()}) {
-    const Certificates kept = parse_struct<Certificates>(certificates(origin)).value_or(Certificates{});
     for (const auto& [cutoff, final] : known.is_final) {
-      const auto found = std::ranges::find(kept, cutoff, &Certificate::cutoff);
-      const bool stands = found != kept.end() ? found->is_whole(*context_.roster, origin)
-                                              : cutoff.has_unbroken_chain(*context_.roster);
-      if (final && !stands) memory_.change(now)[origin].is_final[cutoff] = false;
+      if (final && !cutoff.can_be_final(*context_.roster))
+        memory_.change(now)[origin].is_final[cutoff] = false;
     }
   }
 }

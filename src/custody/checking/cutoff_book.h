@@ -58,7 +58,7 @@ class CutoffBook {
   void countersign(MemberId origin, ledger::Incarnation incarnation);
   void tell_everybody();
   void forget_retired(Instant now);
-  void reopen_partial(Instant now);
+  void reopen_lapsed(Instant now);
 
   const Context& context_;
   Outbox& outbox_;

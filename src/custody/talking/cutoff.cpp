@@ -24,10 +24,12 @@ ledger::Digest Cutoff::digest(const ledger::Roster& roster, MemberId origin) con
 }
 
 ledger::Digest Cutoff::digest_to_countersign(const ledger::Roster& roster, MemberId origin) const {
-  return ledger::Hasher{"tallyrun countersignature v1", roster.network}
-      .bytes(digest(roster, origin))
-      .bytes(signature)
-      .finish();
+  ledger::Hasher hasher{"tallyrun countersignature v1", roster.network};
+  hasher.bytes(digest(roster, origin)).bytes(signature);
+  for (const ledger::Roster* step : roster.chain()) {
+    if (step->skips_versions()) hasher.fixed(step->version);
+  }
+  return hasher.finish();
 }
 
 ledger::Digest Withdrawal::digest(const ledger::Roster& roster, MemberId origin) const {
@@ -49,8 +51,9 @@ std::optional<std::uint64_t> Cutoffs::void_after(ledger::Incarnation author, std
 
 std::optional<std::vector<MemberId>> Cutoff::parties(const ledger::Roster& roster) const {
   const ledger::Roster* named = &roster;
-  while (named != nullptr && named->version != roster_version) named = named->parent.roster.get();
-  if (named == nullptr) return std::nullopt;
+  while (named != nullptr && named->version > roster_version && !named->skips_versions())
+    named = named->parent.roster.get();
+  if (named == nullptr || named->version != roster_version) return std::nullopt;
   std::vector<MemberId> members;
   for (const ledger::Member& member : named->members) {
     if (roster.find(member.id) != nullptr) members.push_back(member.id);
@@ -58,28 +61,18 @@ std::optional<std::vector<MemberId>> Cutoff::parties(const ledger::Roster& roste
   return members;
 }
 
-bool Cutoff::has_unbroken_chain(const ledger::Roster& roster) const {
-  const ledger::Roster* named = &roster;
-  while (named != nullptr && named->version > roster_version && !named->skips_versions())
-    named = named->parent.roster.get();
-  return named != nullptr && named->version == roster_version;
-}
-
-bool Certificate::is_whole(const ledger::Roster& roster, MemberId origin) const {
-  const std::optional<std::vector<MemberId>> members = cutoff.parties(roster);
-  return members && std::ranges::all_of(*members, [&](MemberId member) {
-           return member == origin || countersignatures.contains(member);
-         });
-}
-
 bool Certificate::is_valid(const ledger::Roster& roster, MemberId origin) const {
-  if (!is_whole(roster, origin)) return false;
+  const std::optional<std::vector<MemberId>> members = cutoff.parties(roster);
+  if (!members) return false;
   const ledger::Digest digest = cutoff.digest_to_countersign(roster, origin);
-  const std::vector<MemberId> voters = roster.voters(), members = cutoff.parties(roster).value();
+  const auto has_signed = [&](MemberId member) {
+    const auto found = countersignatures.find(member);
+    return found != countersignatures.end() && ledger::verify(roster.keys_of(member), digest, found->second);
+  };
+  const std::vector<MemberId> voters = roster.voters();
   std::size_t votes = 0;
-  for (const MemberId member : members) {
-    if (member != origin && !ledger::verify(roster.keys_of(member), digest, countersignatures.at(member)))
-      return false;
+  for (const MemberId member : *members) {
+    if (member != origin && !has_signed(member)) return false;
     votes += std::ranges::count(voters, member);
   }
   return votes >= std::min(roster.weak_quorum(), roster.members.size());

@@ -23,12 +23,13 @@ struct Cutoff {
     return author < incarnation && at > height;
   }
   ledger::Digest digest(const ledger::Roster& roster, MemberId origin) const;
-  // It covers the signature, so that it lapses with the origin's key, as the members' promises do.
+  // It covers the signature, so that it lapses with the origin's key, as the members' promises do. And each
+  // roster that has set others aside, since a cutoff may name one that its countersigners do not have yet.
   ledger::Digest digest_to_countersign(const ledger::Roster& roster, MemberId origin) const;
-  // The members of its roster who are still there. Nothing if that roster is not in this one's chain.
+  // The members of its roster who are still there. Nothing unless that roster and all since have stood:
+  // one that was set aside may have left a member out, or have freed the members from their promise.
   std::optional<std::vector<MemberId>> parties(const ledger::Roster& roster) const;
-  // Whether its roster and all since have stood. Otherwise only the certificate can tell who was asked.
-  bool has_unbroken_chain(const ledger::Roster& roster) const;
+  bool can_be_final(const ledger::Roster& roster) const { return parties(roster).has_value(); }
   auto operator<=>(const Cutoff&) const = default;
 };
 
@@ -68,10 +69,8 @@ struct Certificate {
   Cutoff cutoff;
   std::map<MemberId, ledger::Signature> countersignatures;
 
-  // Whether it has a signature of each of the cutoff's parties, true or not.
-  bool is_whole(const ledger::Roster& roster, MemberId origin) const;
-  // With the origin they must make a weak quorum, or an origin could name a roster so old that only its
-  // friends are left of it.
+  // Each of the cutoff's parties must have signed. With the origin they must make a weak quorum, or an origin
+  // could name a roster so old that only its friends are left of it.
   [[nodiscard]] bool is_valid(const ledger::Roster& roster, MemberId origin) const;
   bool operator==(const Certificate&) const = default;
 };
