@@ -23,4 +23,7 @@ operator delete the only copy of a batch. It now looks such batches up (`cli/dou
 Nor could it read the segments that a start sets aside when the manifest is lost, since their checksums begin from a salt that was in it. A CRC can be run backwards, so each header implies the salt, and the
 first few vote (`store/orphans`). If no two agree, the command fails, and says to keep the files. The suite `Orphans`, and `test_segments_that_have_lost_their_manifest_are_read_where_the_node_has_left_them`.
 
+Testers of the tools and of this fix found three more. `member format` took a log without its manifest for unused; it now refuses any file of a store, in either directory, before it changes
+anything. `verify` passed a log beside `*.lost-*` files: `test_a_log_that_has_lost_its_manifest_is_not_formatted_…`. And `resubmit` said nothing of damage at the ends of those: `Orphans.DoNotHideThatTheirFirstOrLastBlockIsDamaged`.
+
 **The cost.** Those batches get new sequences, and the producers must wait for the command. One more write of a record for each of the node's floors.

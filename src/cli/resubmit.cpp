@@ -114,6 +114,11 @@ absl::Status run_resubmit(const Options& options) {
   resubmitter.settle_doubts();
   fmt::print("{} intact batches are in the stream, and {} bytes are damaged\n", resubmitter.saved(),
              found->damaged_bytes);
+  if (found->stray_bytes > 0) {
+    fmt::print(
+        "{} more bytes at its ends hold no intact block: if any batch was saved there, it is damaged\n",
+        found->stray_bytes);
+  }
   if (resubmitter.refused() + resubmitter.unknown() + found->unread_bytes == 0) return absl::OkStatus();
   return absl::DataLossError(
       fmt::format("{} batches were refused, {} may be missing, and {} bytes could not be read; keep {}",

@@ -82,6 +82,20 @@ absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const 
   return std::unique_ptr<Archive>{new Archive{std::move(parts)}};
 }
 
+absl::Status Archive::check_unused(FileSystem& files, const Settings& settings) {
+  const auto is_of_store = [](const std::string& name) {
+    return name.starts_with("manifest.") || name.starts_with("record-") || name.find(".segment") != name.npos;
+  };
+  for (const std::string& directory : {settings.origin_directory, settings.replica_directory}) {
+    const absl::StatusOr<std::vector<std::string>> names = files.list(directory);
+    if (absl::IsNotFound(names.status())) continue;
+    TALLYRUN_TRY(names);
+    if (std::ranges::any_of(*names, is_of_store))
+      return absl::FailedPreconditionError(directory + " has been used before");
+  }
+  return absl::OkStatus();
+}
+
 Archive::Archive(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
 Archive::~Archive() = default;
 

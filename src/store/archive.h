@@ -46,6 +46,8 @@ class Archive {
   // FAILED_PRECONDITION if a directory is locked, somebody else's, or of another format.
   // UNAVAILABLE, with nothing changed, if what cannot be read has no twin that can.
   static absl::StatusOr<std::unique_ptr<Archive>> open(FileSystem& files, const Settings& settings);
+  // Fails if either directory has any file of a store, even of one that would begin anew. Changes nothing.
+  static absl::Status check_unused(FileSystem& files, const Settings& settings);
   ~Archive();
 
   const Opening& opening() const;

@@ -6,6 +6,7 @@
 #include "ledger/validity.h"
 #include "store/blocks.h"
 #include "store/opener.h"
+#include "store/orphans.h"
 #include "store/records.h"
 
 namespace tallyrun::store {
@@ -134,6 +135,18 @@ absl::Status audit_records(FileSystem& files, const std::string& directory, Audi
   return absl::OkStatus();
 }
 
+absl::Status look_for_orphans(FileSystem& files, const std::string& directory, Audit& audit) {
+  const absl::StatusOr<std::vector<std::string>> names = files.list(directory);
+  TALLYRUN_TRY(names);
+  const auto is_orphan = [](const std::string& name) { return name.find(kOrphanInfix) != name.npos; };
+  if (std::ranges::none_of(*names, is_orphan)) return absl::OkStatus();
+  audit.problems.push_back(fmt::format(
+      "the segments *{}* may hold batches that the stream lacks; give this directory to `tallyrun "
+      "resubmit`, and delete them once that has succeeded",
+      kOrphanInfix));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, const ledger::Roster& roster) {
@@ -153,6 +166,7 @@ absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, con
     audit.streams += 1;
   }
   TALLYRUN_TRY(audit_records(files, directory, audit));
+  TALLYRUN_TRY(look_for_orphans(files, directory, audit));
   return audit;
 }
 

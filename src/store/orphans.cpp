@@ -39,6 +39,7 @@ absl::Status salvage_orphans(FileSystem& files, const Orphans& orphans, const Sa
   TALLYRUN_TRY(salt);
   ledger::Digest last_hash{};
   std::optional<Offset> reached;
+  std::uint64_t passed_bytes = 0;  // in earlier files, since the last intact block
   for (const auto& [number, path] : orphans) {
     absl::StatusOr<std::unique_ptr<File>> opened = files.open(path, Access::kRead);
     const absl::StatusOr<std::uint64_t> size = opened.ok() ? (*opened)->size() : opened.status();
@@ -48,17 +49,23 @@ absl::Status salvage_orphans(FileSystem& files, const Orphans& orphans, const Sa
     TALLYRUN_TRY(scan);
     for (const Range unread : scan->unread) found.unread_bytes += unread.size();
     if (scan->unread.empty() && !salt->is_sure && !is_one_record(*scan, *size)) found.unread_bytes += *size;
+    std::uint64_t position = 0;
     for (const auto& [entry, previous, hash] : scan->records) {
       const absl::StatusOr<Record> record = file.read_record(entry);
       absl::StatusOr<ledger::Block> block =
           record.ok() ? ledger::parse_block(record->block) : record.status();
       TALLYRUN_TRY(block);
       if (std::exchange(last_hash, hash) != previous) salvager.on_break();
+      if (!reached) found.stray_bytes += passed_bytes + entry.position;
+      passed_bytes = 0;
+      position = entry.position + kRecordHeaderBytes + entry.length;
       found.damaged_bytes += entry.begin.offset - std::min(entry.begin.offset, reached.value_or(UINT64_MAX));
       reached = std::max(reached.value_or(0), entry.end().offset);
       TALLYRUN_TRY(salvager.on_block({*std::move(block), entry.begin.offset, hash}));
     }
+    passed_bytes += file.read_table(*size).value_or(Table{*size}).position - position;
   }
+  found.stray_bytes += passed_bytes;
   salvager.on_break();
   return absl::OkStatus();
 }

@@ -9,6 +9,9 @@ namespace tallyrun::store {
 
 struct Salvage {
   std::uint64_t damaged_bytes = 0;
+  // Before the first intact block of segments without a manifest, or after the last. Nothing says whether
+  // they are damaged blocks, or were never confirmed, or are what a spare held.
+  std::uint64_t stray_bytes = 0;
   std::uint64_t unread_bytes =
       0;  // the disk has refused, or nothing shows how to read them: they may be intact
 };

@@ -68,5 +68,19 @@ TEST_F(Orphans, NeverPassForReadUnlessEveryIntactBlockWasShown) {
   }
 }
 
+TEST_F(Orphans, DoNotHideThatTheirFirstOrLastBlockIsDamaged) {
+  for (int block = 0; block < 3; ++block) ASSERT_OK(archive->append(own.grow(1, 3000)));
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  lose_manifest();
+  heights();
+  EXPECT_EQ(found.stray_bytes, 0);
+  disk.flip_bit(segments("origin").back().path, 8 * (segments("origin").back().size - 1000));
+  EXPECT_THAT(heights(), ElementsAre(1, 2, kBreak));
+  EXPECT_GT(found.stray_bytes, 3000);
+  disk.flip_bit(segments("origin").front().path, 8UL * 1000);
+  EXPECT_THAT(heights(), ElementsAre(kBreak, 2, kBreak));
+  EXPECT_GT(found.stray_bytes, 6000);
+}
+
 }  // namespace
 }  // namespace tallyrun::store

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import unittest
 
@@ -87,6 +88,21 @@ class Verify(unittest.TestCase):
         for file in (*self.data.glob("origin/*.segment"), *self.data.glob("origin/manifest.*")):
             file.unlink()
         self.assertFalse(self.verify(expect=1)["origin"]["intact"])
+
+    def test_a_log_that_has_lost_its_manifest_is_not_formatted_and_is_reported_until_its_segments_are_gone(self):
+        self.member.stop(signal.SIGTERM)
+        shutil.rmtree(self.data / "replicas")
+        for copy in self.data.glob("origin/manifest.*"):
+            copy.unlink()
+        before = self.contents()
+        self.assertIn("used before", run(PROGRAM, "member", "format", "--config", self.member.config, expect=1))
+        self.assertTrue(self.contents() == before)
+        start([self.member])
+        self.member.stop(signal.SIGTERM)
+        self.assertIn("resubmit", self.verify(expect=1)["origin"]["problems"][0])
+        for orphan in self.data.glob("origin/*.lost-*"):
+            orphan.unlink()
+        self.verify(expect=0)
 
     def test_another_networks_roster_does_not_pass(self):
         self.member.stop(signal.SIGTERM)
