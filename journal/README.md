@@ -144,6 +144,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [revoked, then refetched](bug-revoked-then-refetched.md) | A member that had lost its replicas called an honest origin's old block invalid. |
 | [a roster confirmed early](bug-roster-confirmed-early.md) | `roster apply` answered before the roster was on a disk. |
 | [calls that failed](bug-calls-that-failed.md) | Python's first call after a restart failed, and clients without a role could take all slots. |
+| [a stop on a slow disk](bug-stop-on-a-slow-disk.md) | A SIGTERM that was not stored made the next start wait for every member. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

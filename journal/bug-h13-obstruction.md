@@ -21,7 +21,11 @@ One that was silent whenever the operator looked undid five waivers in a row. On
 A fourth word was found by reading: an answer's offset was not checked against its landmark, so a liar could make an origin on an old disk hand out a block that had been replaced. The offset now comes from the origin's own log.
 The fault simulator found a fifth: a waived liar made a start begin again, which then took its own attestation of a moment ago for proof that its disk was old.
 
+**Found afterwards** by a tester of the fix, on real nodes: two of three that had lost their disks took each other for the majority, and were healthy with 6 of an honest origin's 40 batches (P56).
+Where either has lost its disk, a member that is behind itself now does not count while the stream arrives: `Obstruction.IsNotSuspectedBy…`. A `ChainReply` has two more flags for that.
+So if, after lost disks, too few have caught up, a hostile origin can keep the others unready for as long as it sends blocks. It looks just like an honest one on a slow link.
+
 **Tests.** `Obstruction.…` and `ReplacedBlock.IsNotServedByItsOriginOnALiarsWord`.
 
 **Cost.** A holder that has been waived twice in one start, and comes back, no longer stops the origin with its first note, but with its seal, a round trip later. A batch that is saved in between forks the stream.
-A node can be ready while it lacks batches that only a minority holds. No format changed.
+A node can be ready while it lacks batches that only a minority holds.

@@ -34,7 +34,7 @@ The `custody` record now keeps a few kilobytes of room, or a member whose disk i
 | **Every member erased a batch that it had delivered, took another in its place, and halted nothing.** | A hostile origin signed a cutoff with its present key, and withdrew it with an older one. When that key was retired, the members forgot the withdrawal, and it showed the cutoff again. | What an origin signs of its cutoffs covers its retired keys, so all of it lapses together. | `FalseCutoff.DoesNotComeBackWhenTheKeyThatWithdrewItIsRetired` |
 | **Among honest members, a restored peer halted a stream alone, for good.** | Another member had retired a key, so the certificate could not be checked, although all others knew it. | A weak quorum's word makes a cutoff final too. | `LostBlock.IsVoidThoughAKeyThatCountersignedIsRetired` |
 | A thief's forgery kept an origin from ever recovering, also after the key was retired. | The origin had withdrawn a cutoff of the highest incarnation under its present key, and had to outbid that. | As the first. | `Cutoffs.ThatAThiefHasSignedHoldUpNoRecoveryOnceItsKeyIsRetired` |
-| Members erased the end that the governors had named for an expelled origin. | No promise binds the governors, so the members took it. Then an accomplice showed the certificate. | A copy that reaches the named end stays. One that has not reached it yet is still cut, and its readers are told. | `FalseCutoff.TakesNoBlockBackThatTheGovernorsHaveNamed` |
+| Members erased the end that the governors had named for an expelled origin. | No promise binds the governors, so the members took it. Then an accomplice showed the certificate. | A copy that reaches the named end stays, up to there. For others see [below](#what-is-left). | `FalseCutoff.TakesNoBlockBackThatTheGovernorsHaveNamed`, `LateCertificate.…` |
 | A crash could make a delivered block void again. | The block was taken before its withdrawal was stored. | It waits for that. | `FalseCutoff.BindsUntilItsWithdrawalIsStored` |
 | Certificates lay outside the memory limit: 66 kB a recovery among a thousand, held twice. | Nothing bounded their sum. | A node keeps its own, and 2 MB of others'. For the rest it gives its word. | `Cutoffs.AreFinalAtAMemberThatHasNoRoomForTheirCertificates` |
 | A damaged record of certificates was never mended, so `verify` failed for good. (A tester of the core found this one.) | The node wanted only those of cutoffs that were not final. | It empties the record, and fetches them again. | `LostBlock.IsVoidOnACertificateThatWasDamagedAndFetchedAgain` |
@@ -42,6 +42,12 @@ The `custody` record now keeps a few kilobytes of room, or a member whose disk i
 
 The first costs something: a lost block is no longer void once *any* key of its origin has been retired since. Ranking each statement by its key would avoid that, for a field in each and a second order to reason about.
 The last costs the same after any `roster replace` or `overrule`, and a recovery waits for a member that has not got that roster.
+
+## What is left
+
+A copy that has not yet reached the governors' end is still cut by a late certificate, with an alarm, and the node then takes none of those blocks. It needs a hostile origin, an accomplice, and governors who
+name an end on that origin's word. To the node its copy looks like a backup with a lost block, which must be cut. Only the way back from the named end tells them apart, and only the expelled member serves that.
+Sparing every short copy would leave honest nodes on a void history instead. The mend is to go that way back through peers too, before cutting or refusing. It is not built.
 
 ## What cannot be mended
 

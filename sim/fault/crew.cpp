@@ -8,7 +8,7 @@ void Crew::run(Executor executor, custody::Job job) {
   if (stopped_) return;
   auto& workers = executors_.at(static_cast<std::size_t>(executor));
   const bool computes = executor == Executor::kCompute || executor == Executor::kBulk;
-  const bool parallel = computes || executor == Executor::kReads;
+  const bool parallel = computes || executor == Executor::kReads || executor == Executor::kOriginReads;
   Worker& worker = parallel ? dice_.pick(workers) : workers.front();
   worker.jobs.push_back(std::move(job));
   if (!worker.busy) work(worker, computes ? pace_.processor : pace_.disk);

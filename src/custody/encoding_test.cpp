@@ -62,14 +62,15 @@ TEST(Message, SurvivesEncoding) {
   const Subject subject{Subject::Kind::kProposal, kOrigin};
   Bytes all;
   for (const Message& message : std::vector<Message>{
-           query, ChainReply{query, true, {}, 3, 4, 5, 6}, ChainReply{query, false, kFork.one, 3, 4, 5},
-           kFork, FragmentRequest{{}, 1, 2}, RosterDigest{3, {4}}, Fragment{subject, 1, 2, 3, {4, 5}},
-           Confirmations{1, {{kOrigin, 2}}, true}, Endorsement{{1}}, IncarnationQuery{1},
-           IncarnationEnd{1, 2}, CutoffNews{kOrigin, kCutoffs, true, 3}, Countersignature{{1}}}) {
+           query, ChainReply{query, true, {}, 3, 4, 5, 6, 0, true, false},
+           ChainReply{query, false, kFork.one, 3, 4, 5}, kFork, FragmentRequest{{}, 1, 2},
+           RosterDigest{3, {4}}, Fragment{subject, 1, 2, 3, {4, 5}}, Confirmations{1, {{kOrigin, 2}}, true},
+           Endorsement{{1}}, IncarnationQuery{1}, IncarnationEnd{1, 2},
+           CutoffNews{kOrigin, kCutoffs, true, 3}, Countersignature{{1}}}) {
     expect_round_trip_and_no_prefix(message, parse_message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 1836623570980242836U)
+  EXPECT_EQ(fingerprint(all), 4348808867723632366U)
       << "the format has changed, and so must the wire's version";
 }
 

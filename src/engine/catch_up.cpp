@@ -31,6 +31,7 @@ bool CatchUp::may_jump(MemberId origin, Instant now) const {
 void CatchUp::tick(Instant now) {
   constexpr std::size_t kComparisonsMax = 4;  // as many questions as a peer answers in a tick
   if (!started_at_) started_at_ = now;
+  has_lost_copies_ |= parts_.archive->opening().replicas.empty || parts_.keeper.latest().own.recovering;
   const auto is_live = [&](MemberId peer) { return parts_.multicast.is_live(peer, now); };
   if (!heard_majority_at_ &&
       std::cmp_greater_equal(std::ranges::count_if(context_.peers, is_live), context_.majority_peers()))
@@ -64,10 +65,19 @@ void CatchUp::ask_around(MemberId origin, Comparison& comparison) {
   }
 }
 
-void CatchUp::on_chain_reply(MemberId peer, const custody::ChainReply& reply) {
-  const auto found = comparisons_.find(reply.query.origin);
-  if (found != comparisons_.end() && peer != found->first && found->second.turn > 0)
-    found->second.synced.try_emplace(peer, reply.synced);
+void CatchUp::describe(custody::ChainReply& reply, Instant now) const {
+  reply.is_behind = reply.query.origin != context_.self && is_behind(reply.query.origin, now);
+  reply.has_lost_copies = has_lost_copies_;
+}
+
+void CatchUp::on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now) {
+  const MemberId origin = reply.query.origin;
+  const auto found = comparisons_.find(origin);
+  if (found == comparisons_.end() || peer == origin || found->second.turn == 0) return;
+  const bool arrives = now - parts_.replicator.grew_at(origin) < context_.periods.lease() ||
+                       parts_.replicator.is_underway(origin, now);
+  if (arrives && reply.is_behind && (reply.has_lost_copies || has_lost_copies_)) return;
+  found->second.synced.try_emplace(peer, reply.synced);
 }
 
 }  // namespace tallyrun::engine

@@ -1,7 +1,8 @@
 // Which streams a node that has started still has to catch up on, before it calls itself ready.
 //
 // Each origin says how much it has saved, and that may be a lie. So a stream that stays behind is compared
-// with the other members' copies. Whoever holds as much as a majority does has caught up.
+// with the other members' copies. Whoever holds as much as a majority does has caught up. A lost disk
+// spoils that comparison, so then members that are behind themselves do not count while the stream arrives.
 #pragma once
 
 #include "engine/parts.h"
@@ -16,7 +17,8 @@ class CatchUp {
   // Whether this node's copy, empty or old, may lie below a floor that it has had no time to fetch.
   bool may_jump(MemberId origin, Instant now) const;
   void tick(Instant now);
-  void on_chain_reply(MemberId peer, const custody::ChainReply& reply);
+  void describe(custody::ChainReply& reply, Instant now) const;
+  void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
 
  private:
   struct Comparison {
@@ -34,6 +36,7 @@ class CatchUp {
   std::map<MemberId, Comparison> comparisons_;  // by origin
   std::set<MemberId> level_;
   std::optional<Instant> started_at_, heard_majority_at_;
+  bool has_lost_copies_ = false;
 };
 
 }  // namespace tallyrun::engine

@@ -195,7 +195,7 @@ void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
 void Coordinator::serve(multicast::Read read) {
   if (read.origin == context_.self) read.range = read.range.within({0, parts_.startup.vouches_until()});
   context_.run(
-      custody::Executor::kReads,
+      context_.reads_of(read.origin),
       [this, read] { return parts_.archive->read_bytes(read.origin, read.range).value_or(Slice{}); },
       [this, id = read.id](Slice bytes, Instant now) {
         parts_.multicast.on_read(id, std::move(bytes), now);

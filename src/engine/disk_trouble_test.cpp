@@ -117,5 +117,34 @@ TEST(DiskTrouble, AStalledReplicaStoreIsNamedAndStopsNoSaving) {
   network.save(0, 1, "a");
 }
 
+// m2 asks m0 for both streams.
+TEST(DiskTrouble, ReadsOfTheReplicasThatHangKeepNobodyFromTheOriginsOwnStream) {
+  TestNetwork network{3};
+  network.start_all();
+  network.kill(2);
+  const std::string large(2'000'000, 'a');
+  for (const std::size_t origin : {0, 1}) network.save(origin, 1, large);
+  network.run(2s);
+  network.kill(1);
+  network.node(0).slow_executor = custody::Executor::kReads;
+  network.start(2);
+  network.run(20s);
+  EXPECT_EQ(network.state(0), custody::State::kServing);
+  network.save(0, 2, "c");
+  EXPECT_TRUE(network.run_until_read({2}, 0, {large, "c"}));
+}
+
+TEST(DiskTrouble, AStopThatCannotBeStoredIsNoWorseThanACrash) {
+  TestNetwork network{3};
+  network.start_all();
+  network.kill(2);
+  network.node(0).slow_executor = custody::Executor::kSync;
+  network.run(2s);
+  network.stop(0);
+  network.node(0).slow_executor.reset();
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -5,6 +5,7 @@
 namespace tallyrun::engine {
 
 absl::Status format(store::FileSystem& files, const store::Settings& settings) {
+  TALLYRUN_TRY(store::Archive::check_unused(files, settings));
   const absl::StatusOr<std::unique_ptr<store::Archive>> archive = store::Archive::open(files, settings);
   TALLYRUN_TRY(archive);
   return custody::Keeper::format(**archive);
@@ -193,6 +194,10 @@ void Engine::retire(Instant now) {
 bool Engine::retired(Instant now) const {
   return parts_.startup.is_stopped() && parts_.continuity.is_stored() && parts_.states.is_stored() &&
          parts_.multicast.retired(now);
+}
+
+bool Engine::is_storing_stop() const {
+  return parts_.startup.is_stopped() && !parts_.continuity.is_stored() && !parts_.keeper.is_failing();
 }
 
 bool Engine::is_catching_up(Instant now) const { return !coordinator_->catch_up().streams(now).empty(); }

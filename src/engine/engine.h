@@ -126,6 +126,8 @@ class Engine {
   // nothing is left to do.
   void retire(Instant now);
   bool retired(Instant now) const;
+  // If the process ends meanwhile, its next start must hear every member.
+  bool is_storing_stop() const;
 
   custody::State state(Instant now) const;
   // It is still fetching what others had saved when it started, and may once have delivered.

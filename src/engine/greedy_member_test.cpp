@@ -112,7 +112,7 @@ TEST_F(GreedyMember, CannotPileUpLookUpsWithNotesThatNameOldBlocks) {
   network.run(1s);
   network.isolate({0, 4});
   network.run(100ms);
-  network.node(0).slow_executor = Executor::kReads;
+  network.node(0).slow_executor = Executor::kOriginReads;
   const ledger::Incarnation present = network.status(0).incarnation;
   for (std::uint64_t serial = 1'000'000; serial < 1'000'400; ++serial) {
     const ledger::Sequence held = serial % 2 == 0 ? 2 : 0;

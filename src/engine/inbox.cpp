@@ -73,13 +73,7 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
   // Until it has settled, this node cannot vouch for its own log, nor speak for its consumers.
   const bool in_service = service_.has_begun();
   const Overloaded handlers{
-      [&](const ChainQuery& query) {
-        if (in_service && parts_.context.roster->find(query.origin)) parts_.voter.on_chain_query(query);
-        if (in_service || query.origin != parts_.context.self)
-          parts_.fork_detector.on_chain_query(
-              peer, query, in_service ? parts_.voter.spared(query.origin) : 0,
-              parts_.vouching.reservation(query.origin, query.landmark.height));
-      },
+      [&](const ChainQuery& query) { on_chain_query(peer, query, now); },
       [&](const ChainReply& reply) { on_chain_reply(peer, reply, now); },
       [&](const Fork& fork) { on_fork(peer, fork, now); },
       [&](const FragmentRequest& wanted) { serve(peer, wanted); },
@@ -130,6 +124,18 @@ void Inbox::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
   if (const std::optional<Fork> fork = parts_.startup.fork_shown_by(seal)) parts_.hearings.open(*fork, now);
 }
 
+void Inbox::on_chain_query(MemberId peer, const ChainQuery& query, Instant now) {
+  const bool in_service = service_.has_begun();
+  if (!parts_.context.roster->find_present_or_former(query.origin)) return;
+  if (in_service && parts_.context.roster->find(query.origin)) parts_.voter.on_chain_query(query);
+  if (!in_service && query.origin == parts_.context.self) return;
+  ChainReply reply{.query = query,
+                   .spared = in_service ? parts_.voter.spared(query.origin) : 0,
+                   .reservation = parts_.vouching.reservation(query.origin, query.landmark.height)};
+  catch_up_.describe(reply, now);
+  parts_.fork_detector.on_chain_query(peer, reply);
+}
+
 void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   if (!parts_.context.roster->find_present_or_former(origin)) return;
@@ -142,7 +148,7 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.retrieval.on_chain_reply(peer, reply);
   disputes_.on_chain_reply(peer, reply, now);
   parts_.elders_word.on_chain_reply(peer, reply);
-  catch_up_.on_chain_reply(peer, reply);
+  catch_up_.on_chain_reply(peer, reply, now);
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
 }
 

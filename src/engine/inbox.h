@@ -29,6 +29,7 @@ class Inbox {
   void route(MemberId peer, const custody::Message& message, Instant now);
   void on_fork(MemberId peer, const custody::Fork& fork, Instant now);
   void on_seal(MemberId peer, const ledger::Seal& seal, Instant now);
+  void on_chain_query(MemberId peer, const custody::ChainQuery& query, Instant now);
   void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
   void serve(MemberId peer, const custody::FragmentRequest& request);
   void on_fetched(MemberId peer, custody::Subject subject, ByteView document, Instant now);

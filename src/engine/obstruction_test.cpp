@@ -111,5 +111,52 @@ TEST(Obstruction, CastsNoDoubtOnADiskThatIsCurrent) {
   EXPECT_THAT(network.node(0).log, testing::Not(testing::HasSubstr("the disk is empty, old or damaged")));
 }
 
+// The origin is honest, and its stream arrives slowly.
+void expect_no_readiness_while_behind(const Members& wiped) {
+  constexpr std::uint64_t kBatches = 60;
+  TestNetwork network{3};
+  network.start_all();
+  network.kill(2);
+  for (std::uint64_t number = 1; number <= kBatches; ++number)
+    network.save(0, number, std::string(1000, 'a'));
+  for (const std::size_t index : wiped) network.wipe(index);
+  network.run(1s);
+  network.passes = [&, began_at = network.now](std::size_t, std::size_t, ByteView datagram) {
+    const auto allowed = static_cast<Offset>(2000 * ratio(network.now - began_at, 1s));
+    for (Reader in{datagram}; in.left() > 0;) {
+      const multicast::Frame frame = multicast::read_frame(in).value();
+      const auto* chunk = std::get_if<multicast::Chunk>(&frame);
+      if (chunk && chunk->offset > allowed) return false;
+    }
+    return true;
+  };
+  for (const std::size_t index : {1, 2}) network.start(index);
+  network.run(20s);
+  for (const std::size_t index : {1, 2}) {
+    ASSERT_LE(network.status(index).streams[0].next_sequence, kBatches);
+    EXPECT_THAT(network.status(index).catching_up_on, ElementsAre(member_at(0))) << index;
+  }
+}
+
+TEST(Obstruction, IsNotSuspectedByTwoThatHaveLostTheirDisks) { expect_no_readiness_while_behind({1, 2}); }
+TEST(Obstruction, IsNotSuspectedByOneThatHasLostItsDiskAndOneThatWasAway) {
+  expect_no_readiness_while_behind({1});
+}
+
+TEST(Obstruction, ByABareWordDoesNotKeepNodesUnreadyThatHaveLostTheirReplicas) {
+  TestNetwork network{4};
+  network.start_all();
+  answer_claims(network, 3, [](Note& note) { note.saved = 2; });
+  for (const std::size_t index : {0, 1}) {
+    network.kill(index);
+    for (const char* copy : {"0", "1", "2"})
+      network.node(index).disk.lose_file(std::string{"replicas/manifest."} + copy);
+    network.start(index);
+  }
+  network.run(60s);
+  for (const std::size_t index : {0, 1})
+    EXPECT_EQ(network.status(index).catching_up_on, std::vector<MemberId>{});
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -11,33 +11,38 @@ constexpr std::size_t kRepairsAtOnce = 8;
 }  // namespace
 
 std::size_t PeerJobs::backlog(MemberId peer, Purpose purpose) const {
-  const auto queue = queues_.find({peer, purpose});
-  return queue == queues_.end() ? 0 : queue->second.waiting.size() + queue->second.running;
+  const auto jobs_in = [&](bool is_of_origin_log) {
+    const auto queue = queues_.find({{peer, purpose}, is_of_origin_log});
+    return queue == queues_.end() ? 0 : queue->second.waiting.size() + queue->second.running;
+  };
+  return jobs_in(true) + jobs_in(false);
 }
 
 // The serial executors keep their order, and what computes is short.
 void PeerJobs::run(Executor executor, custody::Job job) {
-  if (!client_ || (executor != Executor::kReads && executor != Executor::kBulk))
+  const bool is_of_origin_log = executor == Executor::kOriginReads;
+  if (!client_ || (!is_of_origin_log && executor != Executor::kReads && executor != Executor::kBulk))
     return workers_.run(executor, std::move(job));
-  queues_[*client_].waiting.emplace_back(executor, std::move(job));
-  hand_over(*client_);
+  const Line line{*client_, is_of_origin_log};
+  queues_[line].waiting.emplace_back(executor, std::move(job));
+  hand_over(line);
 }
 
-void PeerJobs::hand_over(Client client) {
-  Queue& queue = queues_[client];
-  const std::size_t running_max = client.second == Purpose::kRepair ? kRepairsAtOnce : 1;
+void PeerJobs::hand_over(Line line) {
+  Queue& queue = queues_[line];
+  const std::size_t running_max = line.first.second == Purpose::kRepair ? kRepairsAtOnce : 1;
   for (; !queue.waiting.empty() && queue.running < running_max; queue.waiting.pop_front()) {
     auto& [executor, job] = queue.waiting.front();
     ++queue.running;
-    workers_.run(executor, [this, client, job = std::move(job)]() mutable -> custody::Completion {
-      return [this, client, completion = job()](Instant now) mutable {
-        --queues_[client].running;
-        hand_over(client);
+    workers_.run(executor, [this, line, job = std::move(job)]() mutable -> custody::Completion {
+      return [this, line, completion = job()](Instant now) mutable {
+        --queues_[line].running;
+        hand_over(line);
         if (completion) completion(now);
       };
     });
   }
-  if (queue.running == 0) queues_.erase(client);
+  if (queue.running == 0) queues_.erase(line);
 }
 
 }  // namespace tallyrun::engine

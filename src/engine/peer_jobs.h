@@ -34,16 +34,18 @@ class PeerJobs final : public custody::Workers {
 
  private:
   using Client = std::pair<MemberId, Purpose>;
+  // Reads of the origin log have queues of their own, so that they never wait for the other disk.
+  using Line = std::pair<Client, bool>;
   struct Queue {
     std::deque<std::pair<custody::Executor, custody::Job>> waiting;
     std::size_t running = 0;
   };
 
-  void hand_over(Client client);
+  void hand_over(Line line);
 
   custody::Workers& workers_;
   std::optional<Client> client_;
-  std::map<Client, Queue> queues_;  // those with a backlog
+  std::map<Line, Queue> queues_;  // those with a backlog
 };
 
 }  // namespace tallyrun::engine

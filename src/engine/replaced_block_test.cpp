@@ -118,7 +118,7 @@ TEST_F(ReplacedBlock, InABackupIsNoForkThoughItIsFoundSeveralTimes) {
   network.rewind(0, *backup);
   network.start(0);
   TestNetwork::Node& slow = network.node(0);
-  slow.slow_executor = custody::Executor::kReads;
+  slow.slow_executor = custody::Executor::kOriginReads;
   network.run(2s);
   slow.slow_executor.reset();
   ASSERT_GT(slow.hanging.size(), 1);

@@ -17,7 +17,9 @@ void Service::poll(Instant now) {
   const bool is_over = parts_.keeper.has_forked(context_.self) || is_removed();
   const bool rests = !term_ && is_over && parts_.startup.has_read_log();
   if (!std::exchange(rests_, rests) && rests) take_up_log();
-  if (retiring_ && parts_.saver.idle() && !parts_.startup.is_stopped()) stop(now);
+  // A stop that is begun and not stored is worse than a crash, since the mark then fits no disk.
+  const bool can_store = !parts_.keeper.is_writing() && !parts_.keeper.is_failing();
+  if (retiring_ && parts_.saver.idle() && can_store && !parts_.startup.is_stopped()) stop(now);
   if (!parts_.startup.settled() || parts_.startup.is_stopped()) return;
   if (!term_) {
     term_ = Term{.began_at = now, .raise_at = now + context_.periods.background()};

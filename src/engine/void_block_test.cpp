@@ -1,6 +1,7 @@
 // A block that a recovery has gone on without, by the word of every member, is void wherever it turns up.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 #include "multicast/wire/train_builder.h"
@@ -551,6 +552,72 @@ class ForgottenCutoff : public FalseCutoff {
 
 TEST_F(ForgottenCutoff, DoesNotComeBackWithTheReplacement) { expect_the_block_to_stay(0); }
 TEST_F(ForgottenCutoff, DoesNotComeBackThoughItNamesTheReplacement) { expect_the_block_to_stay(2); }
+
+// m0 keeps the certificate back, and is expelled. The governors name blocks that it excludes.
+class LateCertificate : public FalseCutoff {
+ protected:
+  void SetUp() override {
+    FalseCutoff::SetUp();
+    say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, false}}}, .proposed = kNew});
+    ASSERT_EQ(certificate.countersignatures.size(), 3);
+    for (ledger::Tip tip; tips.size() < 2; tips.push_back(tip)) {
+      blocks.push_back(ledger::seal_block({network.roster->network, kOrigin, kOld}, tip, {}, test_key(0),
+                                          {.numbers = ledger::SavedNumbers{}.digest()}));
+      tip = blocks.back().tip_after(tip);
+    }
+    network.node(0).on_liar_polled = [this](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.messages) {
+        const custody::Message message = custody::parse_message(text).value();
+        if (const auto* query = std::get_if<custody::TailQuery>(&message)) hand_over(peer, query->end);
+      }
+    };
+    enact(network, [&](ledger::Roster& roster) {
+      roster.former_members = {roster.members.front()};
+      roster.members.erase(roster.members.begin());
+      roster.former_members[0].end = {tips[0]};
+    });
+    ASSERT_TRUE(network.run_until([&] { return held() == tips[0]; }));
+  }
+  void hand_over(MemberId peer, Offset end) {
+    Bytes bytes;
+    for (std::size_t index = 0; index < handed_max && bytes.size() < end; ++index)
+      Writer{bytes}.bytes(blocks[index].bytes.view());
+    network.node(0).liar->send_message(peer, encode(custody::Message{custody::TailPart{{0, end}, bytes}}));
+  }
+  void close_at(const ledger::Tip& tip) {
+    enact(network, [&](ledger::Roster& roster) { roster.former_members[0].end = {tip}; });
+    network.run(20s);
+  }
+  void let_an_accomplice_show_it() {
+    multicast::Multicast& accomplice = network.turn_liar(3);
+    network.node(3).on_liar_polled = [this](const multicast::Actions& actions) { listen(3, actions); };
+    network.run(2s);
+    const custody::Message news = CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, true}}}};
+    accomplice.send_message(member_at(1), encode(news));
+    network.run(10s);
+  }
+  ledger::Tip held() { return network.status(1).streams[0].tip; }
+
+  std::vector<ledger::HashedBlock> blocks;
+  std::vector<ledger::Tip> tips;
+  std::size_t handed_max = 2;
+};
+
+TEST_F(LateCertificate, TakesNothingFromBeforeAnEndThatWasShortened) {
+  close_at(tips[1]);
+  ASSERT_EQ(held(), tips[1]);
+  close_at(tips[0]);
+  let_an_accomplice_show_it();
+  EXPECT_EQ(held(), tips[0]);
+}
+
+TEST_F(LateCertificate, TakesNothingFromACopyThatIsOnItsWayToTheNamedEnd) {
+  handed_max = 1;
+  close_at(tips[1]);
+  ASSERT_EQ(held(), tips[0]);
+  let_an_accomplice_show_it();
+  EXPECTED_TO_FAIL(EXPECT_EQ(held(), tips[0]));
+}
 
 }  // namespace
 }  // namespace tallyrun::engine

@@ -15,6 +15,8 @@ namespace {
 
 // Handing over takes a few round trips. If the peers do not answer, they have stopped relying on us anyway.
 constexpr Duration kRetireTimeMax = 5s;
+// For a slow disk. Both together are less than systemd allows.
+constexpr Duration kStoreTimeMax = 20s;
 
 api::Access access_in(const Config& config) {
   return {{config.tls_certificate, config.tls_key, config.tls_client_ca},
@@ -186,15 +188,20 @@ void Daemon::add_keys(const std::vector<ledger::SigningKey>& keys, Instant now) 
 }
 
 void Daemon::retire() {
-  std::promise<void> promise;
-  const std::future<void> retired = promise.get_future();
-  mailbox_.post([this, promise = std::move(promise)](Instant now) mutable {
-    retiring_ = std::move(promise);
-    engine_->retire(now);
-  });
-  const bool in_time = retired.wait_for(kRetireTimeMax) == std::future_status::ready;
+  mailbox_.post([this](Instant now) { engine_->retire(now); });
+  const bool in_time = await([this](Instant now) { return engine_->retired(now); }, kRetireTimeMax);
   log_.write(LogLevel::kInfo, "stopping",
              in_time ? "relay duty is handed over" : "gave up handing over relay duty");
+  if (!in_time) await([this](Instant) { return !engine_->is_storing_stop(); }, kStoreTimeMax);
+}
+
+bool Daemon::await(std::function<bool(Instant)> holds, Duration patience) {
+  std::promise<void> promise;
+  const std::future<void> done = promise.get_future();
+  mailbox_.post([this, awaited = Awaited{std::move(holds), std::move(promise)}](Instant) mutable {
+    awaited_ = std::move(awaited);
+  });
+  return done.wait_for(patience) == std::future_status::ready;
 }
 
 void Daemon::after_poll(const engine::Output& output, Instant now) {
@@ -202,7 +209,7 @@ void Daemon::after_poll(const engine::Output& output, Instant now) {
   if (output.roster) follow_roster(now);
   follow_traffic(now);
   purger_.watch(budget_.total_bytes, now);
-  if (retiring_ && engine_->retired(now)) std::exchange(retiring_, std::nullopt)->set_value();
+  if (awaited_ && awaited_->holds(now)) std::exchange(awaited_, std::nullopt)->promise.set_value();
 }
 
 void Daemon::follow_traffic(Instant now) {

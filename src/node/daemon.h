@@ -26,12 +26,18 @@ class Daemon {
   void retire();
 
  private:
+  struct Awaited {
+    std::function<bool(Instant)> holds;  // on the engine's thread
+    std::promise<void> promise;
+  };
+
   Daemon(const Config& config, Identity identity, Log& log);
   absl::Status open_engine();
   absl::Status open_transport();
   absl::Status open_api();
 
   // On the engine's thread.
+  bool await(std::function<bool(Instant)> holds, Duration patience);
   void after_poll(const engine::Output& output, Instant now);
   void add_keys(const std::vector<ledger::SigningKey>& keys, Instant now);
   void follow_traffic(Instant now);
@@ -45,7 +51,7 @@ class Daemon {
   Log& log_;
   Identity identity_;
   const std::size_t datagram_overhead_;
-  std::optional<std::promise<void>> retiring_;
+  std::optional<Awaited> awaited_;
 
   Mailbox mailbox_;
   Executors executors_;

@@ -18,12 +18,14 @@ Executors::Executors(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox} 
   pools_.emplace_back("bulk", mailbox, Urgency::kUrgent);
   pools_.emplace_back("replica sync", mailbox, Urgency::kUrgent);
   pools_.emplace_back("replica upkeep", mailbox, Urgency::kRoutine);
+  pools_.emplace_back("origin reads", mailbox, Urgency::kUrgent);
   set_threads(threads);
 }
 
 void Executors::set_threads(std::size_t threads) {
   works_in_place_ = threads == 0;
-  pool_of(custody::Executor::kReads).set_threads(1 + threads / 2);
+  pool_of(custody::Executor::kReads).set_threads(1 + threads / 4);
+  pool_of(custody::Executor::kOriginReads).set_threads(1 + threads / 4);
   pool_of(custody::Executor::kCompute)
       .set_threads(std::max<std::size_t>(2 * threads, 2), works_in_place_ ? 0 : kComputeNiceness);
   pool_of(custody::Executor::kBulk).set_threads(std::max<std::size_t>(2 * threads, 2), kComputeNiceness);

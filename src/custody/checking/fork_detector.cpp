@@ -66,18 +66,13 @@ void ForkDetector::inquire(MemberId origin, MemberId peer, std::optional<std::ui
                                                : Landmark::at(context_.archive.extent(origin).end)});
 }
 
-void ForkDetector::on_chain_query(MemberId peer, const ChainQuery& query, ledger::Sequence spared,
-                                  std::uint64_t reservation) {
-  const MemberId origin = query.origin;
-  if (!context_.roster->find_present_or_former(origin)) return;
-  ChainReply reply{.query = query,
-                   .synced = context_.archive.extent(origin).durable.offset,
-                   .floor = floors_.height(origin),
-                   .promised = memory_.keeper().stored().peer(origin).promised,
-                   .spared = spared,
-                   .reservation = reservation};
+void ForkDetector::on_chain_query(MemberId peer, ChainReply reply) {
+  const MemberId origin = reply.query.origin;
+  reply.synced = context_.archive.extent(origin).durable.offset;
+  reply.floor = floors_.height(origin);
+  reply.promised = memory_.keeper().stored().peer(origin).promised;
   context_.run(
-      Executor::kReads,
+      context_.reads_of(origin),
       [&context = context_, origin, reply,
        oldest = floors_.known(origin).checkpoint.seal]() mutable -> std::optional<ChainReply> {
         const Landmark landmark = reply.query.landmark;
@@ -128,7 +123,7 @@ void ForkDetector::look_for_own_excess(MemberId origin) {
 
 void ForkDetector::look_for_excess(MemberId holder, const ledger::Seal& seal) {
   context_.run(
-      Executor::kReads,
+      context_.reads_of(seal.origin),
       [roster = context_.roster, seal] {
         return std::ranges::any_of(
             roster->find_present_or_former(seal.origin)->retired_keys, [&](const ledger::RetiredKey& it) {
@@ -160,7 +155,7 @@ void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
 
 void ForkDetector::give_up_damaged_end(MemberId origin) {
   context_.run(
-      Executor::kReads,
+      context_.reads_of(origin),
       [&archive = context_.archive, origin] {
         return Findings{.intact_until = before_damaged_end(archive, origin)};
       },
@@ -174,7 +169,7 @@ void ForkDetector::examine(const ledger::Seal& other) {
   if (left_behind.contains(other.origin)) kept.push_back(left_behind.at(other.origin));
 
   context_.run(
-      Executor::kReads,
+      context_.reads_of(other.origin),
       [&archive = context_.archive, roster = context_.roster, other, kept = std::move(kept)]() -> Findings {
         if (!other.signed_by(roster->network, roster->keys_of(other.origin))) return {};
         const ledger::Tip end = archive.extent(other.origin).end;
@@ -194,7 +189,7 @@ void ForkDetector::examine(const ledger::Seal& other) {
 
 void ForkDetector::hear_dissent(MemberId peer, const ledger::Seal& other) {
   context_.run(
-      Executor::kReads,
+      context_.reads_of(other.origin),
       [&archive = context_.archive, roster = context_.roster, other]() -> std::optional<Fork> {
         const ledger::Member& origin = *roster->find_present_or_former(other.origin);
         const std::uint64_t height = std::min(other.height, archive.extent(other.origin).end.height);
@@ -214,7 +209,7 @@ void ForkDetector::hear_dissent(MemberId peer, const ledger::Seal& other) {
 void ForkDetector::on_stray_floor(const ledger::Checkpoint& floor) {
   if (floor.seal.height == 0) return;  // the end of a closed stream has no seal
   context_.run(
-      Executor::kReads,
+      context_.reads_of(floor.origin),
       [&context = context_, origin = floor.origin, tip = floor.tip, other = floor.seal]() -> Findings {
         const ledger::Tip end = context.archive.extent(origin).end;
         const auto held = seal_at(context.archive, context.network, origin, std::min(tip.height, end.height));

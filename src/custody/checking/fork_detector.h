@@ -33,8 +33,8 @@ class ForkDetector {
 
   // Asks about the end of the stream, or for the peer's seal at `height`.
   void inquire(MemberId origin, MemberId peer, std::optional<std::uint64_t> height = std::nullopt);
-  void on_chain_query(MemberId peer, const ChainQuery& query, ledger::Sequence spared,
-                      std::uint64_t reservation);
+  // Completes the reply, which has the query and what other parts know, and sends it.
+  void on_chain_query(MemberId peer, ChainReply reply);
   void on_chain_reply(MemberId peer, const ChainReply& reply);
   // Finds out whether a seal contradicts what this node has of that stream.
   void examine(const ledger::Seal& other);

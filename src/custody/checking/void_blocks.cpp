@@ -23,6 +23,17 @@ absl::StatusOr<std::optional<ledger::Tip>> find_cut(store::Archive& archive, Mem
   return *tip;
 }
 
+// No promise kept this node from taking what the governors have named, so no certificate takes that back.
+absl::StatusOr<std::optional<ledger::Tip>> spare_named(store::Archive& archive, MemberId origin,
+                                                       const ledger::Tip& cut, const ledger::Tip& named) {
+  const ledger::Tip end = archive.extent(origin).end;
+  if (named == end) return std::nullopt;
+  if (named.offset <= cut.offset || named.offset >= end.offset) return cut;
+  const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, named.offset);
+  if (absl::IsUnavailable(held.status())) return held.status();
+  return held.ok() && *held == named ? named : cut;
+}
+
 // The incarnation of the last cutoff that excludes a block which the run has adopted, or will write.
 absl::StatusOr<ledger::Incarnation> find_overridden(store::Archive& archive, MemberId self,
                                                     const Cutoffs& cutoffs, ledger::Incarnation run) {
@@ -68,14 +79,18 @@ void VoidBlocks::examine_replica(MemberId origin) {
   Stream& stream = streams_[origin];
   if (!replicator_.idle(origin) && context_.archive.extent(origin).end.height < *stream.suspect) return;
   stream.is_reading = true;
+  const ledger::StreamEnd* closed = context_.end_of(origin);
   context_.run(
-      Executor::kReads,
-      [&archive = context_.archive, origin, cutoffs = stream.seen, height = *stream.suspect] {
-        return find_cut(archive, origin, cutoffs, height);
+      context_.reads_of(origin),
+      [&archive = context_.archive, origin, cutoffs = stream.seen, height = *stream.suspect,
+       named = closed ? closed->tip : ledger::Tip{}] {
+        const auto cut = find_cut(archive, origin, cutoffs, height);
+        return cut.ok() && *cut ? spare_named(archive, origin, **cut, named) : cut;
       },
-      [this, origin, &stream, taken = replicator_.taken(origin)](const auto& cut, Instant now) {
+      [this, origin, &stream, roster = context_.roster, taken = replicator_.taken(origin)](const auto& cut,
+                                                                                           Instant now) {
         stream.is_reading = false;
-        if (!cut.ok()) return;
+        if (!cut.ok() || roster != context_.roster) return;
         if (!*cut) return stream.suspect.reset();
         const bool is_unchanged =
             replicator_.idle(origin) && replicator_.taken(origin) == taken && book_.of(origin) == stream.seen;
@@ -86,9 +101,6 @@ void VoidBlocks::examine_replica(MemberId origin) {
 void VoidBlocks::give_up(MemberId origin, const ledger::Tip& after, Instant now) {
   const ledger::Tip end = context_.archive.extent(origin).end;
   if (after.offset >= end.offset) return;
-  // No promise kept this node from taking what the governors have named, so the certificate proves nothing.
-  if (const ledger::StreamEnd* closed = context_.end_of(origin); closed && closed->tip == end)
-    return streams_[origin].suspect.reset();
   outbox_.alarm("void",
                 fmt::format("this node holds batches {} to {} of {} that a recovery of that member has "
                             "gone on without, by the word of every member: it gives them up, and a "
@@ -103,7 +115,7 @@ void VoidBlocks::examine_log(ledger::Incarnation run) {
   Stream& stream = streams_[context_.self];
   stream.is_reading = true;
   context_.run(
-      Executor::kReads,
+      Executor::kOriginReads,
       [&context = context_, cutoffs = stream.seen, run] {
         return find_overridden(context.archive, context.self, cutoffs, run);
       },

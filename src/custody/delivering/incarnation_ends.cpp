@@ -57,7 +57,7 @@ void IncarnationEnds::on_reply(MemberId origin, const IncarnationEnd& reply, Ins
 
 void IncarnationEnds::on_query(MemberId peer, const IncarnationQuery& query) {
   context_.run(
-      Executor::kReads,
+      Executor::kOriginReads,
       [&context = context_, query] { return find_end(context.archive, context.self, query.incarnation); },
       [this, peer, query](std::optional<Offset> end, Instant) {
         if (end) outbox_.send(peer, IncarnationEnd{query.incarnation, *end});

@@ -87,7 +87,7 @@ void StreamStates::rebuild(MemberId origin, Checkpoints bases) {
   }
   stream.replaying = true;
   context_.run(
-      Executor::kReads,
+      context_.reads_of(origin),
       [&context = context_, bases = std::move(bases), end = stream.end->offset] {
         return walk_from_any(context, bases, end);
       },

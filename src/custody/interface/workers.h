@@ -12,11 +12,12 @@ enum class Executor {
   kOriginLog,  // serial: seals, appends and syncs this node's own blocks
   kReplicas,   // serial: appends others' blocks, and syncs only after a jump
   kSync,       // serial: the origin log's upkeep: records, syncs in the background, trims, mending
-  kReads,      // parallel: reads for peers
+  kReads,      // parallel: reads of the replicas, mostly for peers
   kCompute,    // parallel: hashes and checks signatures, and touches no disk
   kBulk,  // parallel: the same for floors and blocks of very many batches, which must not hold up the rest
   kReplicaSync,    // serial: the syncs of others' blocks, for which delivery waits
   kReplicaUpkeep,  // serial: as kSync, for the replica store, so that neither disk waits for the other
+  kOriginReads,    // parallel: as kReads, for the origin log, and for the same reason
 };
 
 // Runs on the engine's thread, which then polls.

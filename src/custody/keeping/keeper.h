@@ -23,6 +23,8 @@ class Keeper {
   // Brings forward the write of what has changed, if anything has.
   void hurry(Instant now);
 
+  bool is_writing() const { return writing_since_.has_value(); }
+  bool is_failing() const { return failing_; }
   // How long the last write took or, if that is longer, the one under way has taken.
   Duration write_time(Instant now) const;
 

@@ -12,7 +12,7 @@ constexpr std::size_t kBytesInLeaseMin = 8 * TailPart::kBytesMax;
 void serve_tail(const Context& context, Outbox& outbox, MemberId peer, const TailQuery& query) {
   if (context.roster->find(context.self) != nullptr || query.begin >= query.end) return;
   context.run(
-      Executor::kReads,
+      Executor::kOriginReads,
       [&archive = context.archive, self = context.self, query = query]() mutable {
         if (query.received == 0) {
           const auto first = archive.read_blocks(self, query.begin, 1);

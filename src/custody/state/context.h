@@ -51,6 +51,9 @@ struct Context {
   std::string name_of(MemberId member) const { return roster->name_of(member); }
   std::string names_of(std::span<const MemberId> members) const;
 
+  Executor reads_of(MemberId origin) const {
+    return origin == self ? Executor::kOriginReads : Executor::kReads;
+  }
   // Runs `work()` on an executor, and then `finish(result, now)` on the engine's thread.
   template <typename Work, typename Finish>
   void run(Executor executor, Work work, Finish finish) const {

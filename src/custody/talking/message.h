@@ -28,7 +28,9 @@ struct ChainReply {
   ledger::Incarnation promised = 0;
   ledger::Sequence spared = 0;  // the first that it has not synced, or that its consumers have not passed
   std::uint64_t reservation =
-      0;  // the roster under which it took that block, unless that was surely the latest
+      0;                   // the roster under which it took that block, unless that was surely the latest
+  bool is_behind = false;  // it has not caught up on that stream since its start
+  bool has_lost_copies = false;  // it has started on an empty or old disk
 
   bool operator==(const ChainReply&) const = default;
 };

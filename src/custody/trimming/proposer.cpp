@@ -111,7 +111,7 @@ void Proposer::propose_by_walk(ledger::Sequence goal, Instant now) {
 void Proposer::walk_on(ledger::Checkpoint from, ledger::Sequence goal) {
   const std::uint64_t height = from.tip.height;
   context_.run(
-      Executor::kReads,
+      Executor::kOriginReads,
       [&context = context_, from = std::move(from), goal] {
         return walk(context.archive, context.network, from, {.next_sequence = goal});
       },

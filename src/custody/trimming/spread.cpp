@@ -56,7 +56,7 @@ void Spread::look_up(MemberId peer, const Note& note) {
   if (std::exchange(known.looking_up, true)) return;
   known.overtaken = false;
   context_.run(
-      Executor::kReads, [&context = context_, held = note.held] { return is_on_log(context, held); },
+      Executor::kOriginReads, [&context = context_, held = note.held] { return is_on_log(context, held); },
       [this, peer, note](bool found, Instant now) {
         peers_[peer].looking_up = false;
         if (!peers_[peer].overtaken) credit(peer, note, found, now);
@@ -120,7 +120,7 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, I
   };
   if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))
     return on_match(match(receipt, *saved), now);
-  context_.run(Executor::kReads, read_log, std::move(on_match));
+  context_.run(Executor::kOriginReads, read_log, std::move(on_match));
 }
 
 void Spread::poll(Instant now) {

@@ -152,7 +152,7 @@ void Trimmer::take_back(MemberId origin, const ledger::Tip& floor, Instant now) 
 void Trimmer::jump(const ledger::Checkpoint& floor) {
   ++jobs_;
   context_.run(
-      Executor::kReads,
+      context_.reads_of(floor.origin),
       [&context = context_, origin = floor.origin] {
         return read_seal(context.archive, context.network, origin, context.archive.extent(origin).end.height);
       },

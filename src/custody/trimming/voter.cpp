@@ -57,7 +57,7 @@ void Voter::compare_with_chain(Proposal& proposal) {
   if (proposal.place != Place::kUnknown || !comparing_.insert(checkpoint.origin).second) return;
   proposal.place = Place::kComparing;
   context_.run(
-      Executor::kReads,
+      context_.reads_of(checkpoint.origin),
       [&archive = context_.archive, origin = checkpoint.origin, offset = checkpoint.tip.offset] {
         return archive.tip_at(origin, offset);
       },
@@ -179,7 +179,7 @@ void Voter::on_chain_query(const ChainQuery& query) {
       spared(origin) >= releasable(origin) || !looking_up_.insert(origin).second)
     return;
   context_.run(
-      Executor::kReads,
+      context_.reads_of(origin),
       [&archive = context_.archive, origin, height] {
         const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
         return block.ok() ? block->header.next_sequence() : 0;

@@ -12,6 +12,8 @@ constexpr int kRefusalsTolerated = 50;
 constexpr double kRefusalBytes = 16, kRefusalShare = 0.05;
 constexpr Rate kRefusalsMin{1000};
 constexpr auto kBytesPerHole = static_cast<std::size_t>(kRefusalBytes / kRefusalShare);
+// Whoever has asked has turned to others by then.
+constexpr Duration kReadTimeMax = 3s;
 
 }  // namespace
 
@@ -46,13 +48,15 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   if (request.range.empty()) return;
 
   if (!reassembler_.has_stream(origin)) return outbox_.send(from, Lack{origin, request.range});
+  abandon_stalled_reads(now);
+  if (!abandoned_.empty() && origin != context_.self()) return put_off(from, request);
   int& refusals = clients_[from].refusals;
   // A flood of requests must not buy a flood of answers. Its sender still gets what it has lost.
   const bool floods = now - clients_[from].flooded_at < context_.timing.liveness();
   const std::size_t bytes_max = floods ? kSmallDatagrams * context_.datagram_bytes : kRequestBytesMax;
   if (const std::size_t room = room_for(from); room > 0 && request.range.size() <= bytes_max) {
     refusals = std::max(0, refusals - 2);
-    return serve(from, request, room);
+    return serve(from, request, room, now);
   }
   if (++refusals > kRefusalsTolerated) conduct_.of(from).on_excess_request(now);
   outbox_.send(from, Lack{origin, request.range, /*busy=*/true});
@@ -63,14 +67,14 @@ void RepairServer::put_off(MemberId from, const Request& request) {
 }
 
 // Every byte of the range is answered: from the store, unverified, or with a Lack.
-void RepairServer::serve(MemberId client, const Request& request, std::size_t bytes_max) {
+void RepairServer::serve(MemberId client, const Request& request, std::size_t bytes_max, Instant now) {
   const MemberId origin = request.origin;
   const Range range = request.range.within({0, request.range.begin + bytes_max});
   if (range != request.range)
     outbox_.send(client, Lack{origin, {range.end, request.range.end}, /*busy=*/true});
 
   const Inflow& inflow = reassembler_.stream(origin).inflow;
-  read(client, origin, range.within({0, inflow.accepted()}));
+  read({client, origin, range.within({0, inflow.accepted()}), now});
   Range rest = range.within({inflow.accepted(), range.end});
   if (!request.verified_only) rest.begin = serve_unverified(client, origin, rest);
   if (!rest.empty()) outbox_.send(client, Lack{origin, rest});
@@ -98,21 +102,36 @@ Offset RepairServer::serve_unverified(MemberId client, MemberId origin, Range ra
   return answered;
 }
 
-void RepairServer::read(MemberId client, MemberId origin, Range range) {
+void RepairServer::read(const Reading& reading) {
+  const auto& [client, origin, range, asked_at] = reading;
   if (range.empty()) return;
   account(client, static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
-  readings_.emplace(next_read_, Reading{client, origin, range});
+  readings_.emplace(next_read_, reading);
   outbox_.actions.reads.push_back({next_read_++, origin, range, client});
 }
 
+// A replica disk that hangs would keep all the room, which the node's own stream needs too.
+void RepairServer::abandon_stalled_reads(Instant now) {
+  if (readings_.empty() || now - readings_.begin()->second.asked_at < kReadTimeMax) return;
+  std::erase_if(readings_, [&](const auto& entry) {
+    const auto& [client, origin, range, asked_at] = entry.second;
+    if (origin == context_.self() || now - asked_at < kReadTimeMax) return false;
+    account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
+    put_off(client, {origin, range});
+    abandoned_.insert(entry.first);
+    return true;
+  });
+}
+
 void RepairServer::on_read(std::uint64_t id, Slice bytes) {
+  abandoned_.erase(id);
   auto found = readings_.extract(id);
   if (found.empty()) return;
-  const auto [client, origin, range] = found.mapped();
+  const auto [client, origin, range, asked_at] = found.mapped();
   account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
   if (bytes.empty()) return outbox_.send(client, Lack{origin, range});
   TALLYRUN_CHECK(bytes.size() <= range.size());
-  read(client, origin, {range.begin + bytes.size(), range.end});
+  read({client, origin, {range.begin + bytes.size(), range.end}, asked_at});
   answer(client, {Leg::kRepair, origin, {range.begin, std::move(bytes)}});
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "multicast/assembly/reassembler.h"
 #include "multicast/origin/send_window.h"
@@ -43,13 +44,15 @@ class RepairServer {
     MemberId client{};
     MemberId origin{};
     Range range;
+    Instant asked_at;
   };
 
   std::size_t room_for(MemberId client);
-  void serve(MemberId client, const Request& request, std::size_t bytes_max);
+  void serve(MemberId client, const Request& request, std::size_t bytes_max, Instant now);
   // Returns how far it has answered.
   Offset serve_unverified(MemberId client, MemberId origin, Range range);
-  void read(MemberId client, MemberId origin, Range range);
+  void read(const Reading& reading);
+  void abandon_stalled_reads(Instant now);
   void answer(MemberId to, Answer answer);
   void account(MemberId client, std::ptrdiff_t bytes);
 
@@ -60,6 +63,7 @@ class RepairServer {
   std::map<MemberId, Client> clients_;
   std::deque<MemberId> turns_;  // the clients that have answers waiting
   std::map<std::uint64_t, Reading> readings_;
+  std::set<std::uint64_t> abandoned_;  // reads of the replicas that have still not ended
   std::uint64_t next_read_ = 0;
   std::size_t bytes_ = 0;
   SharedQuota requests_;
