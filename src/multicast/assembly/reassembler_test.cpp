@@ -1,5 +1,6 @@
 #include "multicast/assembly/reassembler.h"
 
+#include "base/known_issue.h"
 #include "multicast/test_context.h"
 
 namespace tallyrun::multicast {
@@ -120,6 +121,21 @@ TEST_F(DrippedBlock, EndsToo) {
   fetch(kBob, kChunkBytes);
   play(1000);
   EXPECT_GT(blocks_of(kBob), 0);
+}
+
+using KnownIssueOfADrippedBlock = DrippedBlock;
+
+TEST_F(KnownIssueOfADrippedBlock, NoOtherStreamWaitsForManySpansAtAStretch) {
+  fetch(kBob, kChunkBytes);
+  int pause = 0, longest = 0;
+  for (int span = 0; span < 1000; ++span) {
+    const Offset before = blocks_of(kCarol);
+    play(1);
+    pause = blocks_of(kCarol) > before ? 0 : pause + 1;
+    longest = std::max(longest, pause);
+  }
+  ASSERT_GT(blocks_of(kCarol), 0);
+  EXPECTED_TO_FAIL(EXPECT_LT(longest, 20));
 }
 
 TEST_F(SmallReassembler, ForgetsAPartOfABlockOnlyOnceItsOriginIsSilent) {

@@ -1,5 +1,6 @@
 #include "multicast/planning/lineup.h"
 
+#include "base/known_issue.h"
 #include "multicast/test_context.h"
 
 namespace tallyrun::multicast {
@@ -94,6 +95,15 @@ TEST_F(LiningUp, WaitsForLiarsOnlyWhileItsBlocksKeepTheirPartOfTheFloor) {
     plan();
   }
   EXPECT_NEAR(ratio(now - kStart, at_fair_rate) / kBlocks, 1, 0.1);
+}
+
+using KnownIssueOfLiningUp = LiningUp;
+
+TEST_F(KnownIssueOfLiningUp, TheFirstBlocksKeepTheirPartOfTheFloorToo) {
+  floor = floor * 10;
+  stand(kBob, 0);
+  stand(kCarol, 0);
+  EXPECTED_TO_FAIL(EXPECT_LT(ratio(time_until_turn({}, kFirst), at_fair_rate), 0.1));
 }
 
 TEST_F(LiningUp, KeepsItsTurnAtTheFloorIfItMakesUpForEachWait) {
