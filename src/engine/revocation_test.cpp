@@ -216,6 +216,18 @@ TEST_F(Revocation, OfBatchesThatWereNotForwardedInTimeWaitsForTheGovernors) {
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
 }
 
+TEST_F(Revocation, IsNoLongerReportedFromTheMomentThatItsBatchesAreRatified) {
+  network.start_all();
+  network.isolate({4});
+  network.save(4, 1, "a");
+  revoke();
+  network.run(kBound);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
+  EXPECT_FALSE(stream_at(0).invalid);
+}
+
 TEST_F(Revocation, IsNoLongerReportedOnceTheGovernorsHaveGivenThoseBatchesUp) {
   network.start_all();
   network.isolate({4});

@@ -19,8 +19,12 @@ void Replicator::follow_roster(Instant now) {
     const ledger::StreamEnd* closed = context_.end_of(origin);
     const Offset end = closed != nullptr ? closed->tip.offset : UINT64_MAX;
     const bool has_roster = stream.awaited_roster != 0 && stream.awaited_roster <= context_.roster->version;
+    // A roster that changes the origin's keys or producers may have mended the flaw.
+    const bool is_amended = stream.flaw && *stream.flawed_under->find_present_or_former(origin) !=
+                                               *context_.roster->find_present_or_former(origin);
+    if (is_amended) set_flaw(origin, std::nullopt);
     // What is held was verified under the last roster.
-    if (stream.known && stream.end == end && !has_roster && !stream.hold) continue;
+    if (stream.known && stream.end == end && !has_roster && !is_amended && !stream.hold) continue;
     stream.awaited_roster = 0;
     stream.open |= !std::exchange(stream.known, true);
     stream.end = end;
@@ -193,6 +197,7 @@ void Replicator::await_roster(MemberId origin, std::uint64_t version) {
 void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
   if (at(origin).flaw.has_value() == flaw.has_value()) return;
   at(origin).flaw = std::move(flaw);
+  at(origin).flawed_under = at(origin).flaw ? context_.roster : nullptr;
   if (!at(origin).flaw) return feed_.set(origin, &Feed::Stream::invalid, std::nullopt);
   const std::string text =
       fmt::format("{} has signed a block that is not valid, and its stream stops before it: {}",

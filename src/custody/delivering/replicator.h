@@ -113,6 +113,7 @@ class Replicator {
     bool last_write_failed = false;
     int failures = 0;  // since a block was last taken
     ledger::BlockFlaw flaw;
+    std::shared_ptr<const ledger::Roster> flawed_under;
     std::uint64_t awaited_roster = 0;  // which its next block names
     Verdict verdict = Verdict::kNone;
     std::optional<Hold> hold;
