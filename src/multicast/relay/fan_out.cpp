@@ -29,7 +29,7 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   sparing_flooded_ = kFewDivisor * flooded <= receivers_.size();
 }
 
-void FanOut::begin_round(std::deque<QueuedChunk>& queue, std::size_t queued_bytes, double bytes) {
+void FanOut::begin_round(RelayQueue& queue, std::size_t queued_bytes, double bytes) {
   std::size_t size = context_.settings.datagram_bytes;
   for (const MemberId id : receivers_) size = std::min(size, context_.datagram_bytes_to(id));
   const std::size_t datagrams = Context::datagrams_for(bytes, size);
@@ -45,7 +45,7 @@ void FanOut::begin_round(std::deque<QueuedChunk>& queue, std::size_t queued_byte
 }
 
 // Moves as much of the queue's head into the round as fits a train of this many datagrams.
-void FanOut::pack(std::deque<QueuedChunk>& queue, TrainBuilder& train, std::size_t datagrams) {
+void FanOut::pack(RelayQueue& queue, TrainBuilder& train, std::size_t datagrams) {
   QueuedChunk& head = queue.front();
   std::size_t added = 0;
   do {

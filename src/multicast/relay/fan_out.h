@@ -6,22 +6,12 @@
 // a gap is a loss, and not a chunk on a slower way.
 #pragma once
 
-#include <deque>
-
 #include "base/random.h"
 #include "multicast/interface/events.h"
+#include "multicast/relay/relay_queue.h"
 #include "multicast/state/context.h"
 
 namespace tallyrun::multicast {
-
-struct QueuedChunk {
-  MemberId origin{};
-  Offset offset = 0;
-  Slice bytes;
-  Instant at;                              // when it left its origin, and later when it left us
-  std::optional<SequenceNumber> sequence;  // to be reported once these bytes are out
-  bool late = false;
-};
 
 class FanOut {
  public:
@@ -32,7 +22,7 @@ class FanOut {
   void choose_receivers(bool meets_everyone, bool losing, Instant now);
 
   // Takes about `bytes` from the queue, which holds `queued_bytes`.
-  void begin_round(std::deque<QueuedChunk>& queue, std::size_t queued_bytes, double bytes);
+  void begin_round(RelayQueue& queue, std::size_t queued_bytes, double bytes);
   bool is_in_round() const { return turn_ < round_.receivers.size(); }
   // For the next receiver in the round. It may be empty.
   Train next_train();
@@ -54,7 +44,7 @@ class FanOut {
     std::vector<MemberId> receivers;
   };
 
-  void pack(std::deque<QueuedChunk>& queue, TrainBuilder& train, std::size_t datagrams);
+  void pack(RelayQueue& queue, TrainBuilder& train, std::size_t datagrams);
   Train pack_for(const Peer& receiver, bool told_only) const;
   void announce(const Sent& sent);
   bool is_told_only(const Peer& receiver);

@@ -55,7 +55,7 @@ std::vector<Offset> Relay::first_unsent() const {
     first = std::min(first, entry.offset);
   };
   std::ranges::for_each(fan_out_.chunks(), note);
-  std::ranges::for_each(queue_, note);
+  queue_.for_each(note);
   return firsts;
 }
 
@@ -91,9 +91,7 @@ void Relay::enqueue(Entry entry, Instant now) {
   if (entry.origin != context_.self())
     entry.at -= std::min(context_.peer(entry.origin).path.round_trip() / 2, context_.timing.one_way());
   if (entry.late) entry.at -= context_.timing.head_start();
-  const auto is_older = [&](const Entry& other) { return other.at <= entry.at; };
-  const auto place = std::partition_point(queue_.begin(), queue_.end(), is_older);
-  queue_.insert(place, std::move(entry));
+  queue_.add(std::move(entry));
 }
 
 void Relay::dequeue(const Entry& entry, Instant now) {
@@ -155,7 +153,7 @@ Instant Relay::next_deadline() const {
 }
 
 void Relay::on_woken(Instant now) {
-  std::erase_if(queue_, [&](const Entry& entry) {
+  queue_.erase_if([&](const Entry& entry) {
     if (entry.origin == context_.self()) return false;
     dequeue(entry, now);
     outbox_.counters.stale_relay_bytes += entry.bytes.size();
@@ -176,10 +174,12 @@ Relay::OwnChunks Relay::on_collapse(std::optional<Instant> dropping, Instant now
     for (Entry& entry : fan_out_.abandon_round()) withdraw(entry, own, now);
   }
   double room = dropping ? 0 : capacity_.bytes_in(context_.timing.relay_queue_target());
-  auto surplus = queue_.begin();
-  for (; surplus != queue_.end() && room > 0; ++surplus) room -= static_cast<double>(surplus->bytes.size());
-  std::for_each(surplus, queue_.end(), [&](Entry& entry) { withdraw(entry, own, now); });
-  queue_.erase(surplus, queue_.end());
+  queue_.erase_if([&](Entry& entry) {
+    const bool is_surplus = room <= 0;
+    room -= static_cast<double>(entry.bytes.size());
+    if (is_surplus) withdraw(entry, own, now);
+    return is_surplus;
+  });
   return own;
 }
 

@@ -3,6 +3,8 @@
 // in time is given back to its origin, which sends it another way.
 #pragma once
 
+#include <deque>
+
 #include "multicast/relay/fan_out.h"
 #include "multicast/relay/policer.h"
 #include "multicast/relay/receive_window.h"
@@ -46,11 +48,13 @@ class Relay {
   std::vector<Offset> first_unsent() const;
   const Policer& policer() const { return policer_; }
   std::size_t memory() const {
-    return queued_bytes_ + gone_bytes_ + (queue_.size() + gone_.size()) * kEntryBytes;
+    return queued_bytes_ + gone_bytes_ + queue_.size() * (kEntryBytes + kNodeBytes) +
+           gone_.size() * kEntryBytes;
   }
 
  private:
   static constexpr std::size_t kEntryBytes = 128;  // what an entry costs besides its bytes
+  static constexpr std::size_t kNodeBytes = 48;    // and its place in the queue
   using Entry = QueuedChunk;
 
   void enqueue(Entry entry, Instant now);
@@ -71,7 +75,7 @@ class Relay {
   Rate capacity_ = kUnlimited;
   bool for_others_ = false;
 
-  std::deque<Entry> queue_;
+  RelayQueue queue_;
   std::size_t queued_bytes_ = 0;
   Duration queue_smoothed_{};
   Instant queue_changed_ = kLongAgo;
