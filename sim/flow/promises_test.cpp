@@ -150,6 +150,22 @@ TEST_F(Promises, HoldForTheOthersWhileOneDownlinkIsBelowTheFloor) {
   EXPECT_GT(static_cast<double>(bytes), network.sites[0].offered.bytes_in(5s) * 0.8);
 }
 
+// One datagram takes longer to go round than a usual round, and a neighbour has it that much sooner.
+TEST_F(Promises, CostHardlyAnyRepairsOnNarrowLinks) {
+  network = scenario::parse(R"(
+      name = "narrow"
+      seed = 1
+      warmup_s = 5
+      measure_s = 5
+      network = { regions = ["a", "b"], rtt_ms = [[10, 150], [150, 10]] }
+      load = { batch_bytes = [256, 837] }
+      sites = [{ count = 12, region = "a", uplink_mbit = 3, downlink_mbit = 10, offered_mb_s = 0.05 },
+               { count = 12, region = "b", uplink_mbit = 3, downlink_mbit = 10, offered_mb_s = 0.05 }])")
+                .value();
+  const Figures figures = play_it();
+  EXPECT_LT(figures["repair_requests"], figures["saved"].get<double>() / 10);
+}
+
 TEST_F(Promises, CostNoRefusalAndNoRepairBelowTheOptimum) {
   lighten_load();
   for (network.seed = 1; network.seed <= 4; ++network.seed) {

@@ -33,11 +33,12 @@ constexpr Duration kDrainTimeMin = 300ms;
 constexpr double kRegain = 1.01;  // growth with each sample, back to our half beside cross traffic
 
 // Reading the capacity off a queue.
-constexpr double kUseOfIdle = 0.25;   // a link that is used less is nearly idle
-constexpr int kHiccupQueues = 15;     // on such a link, up to this many tolerated queues are no overload
-constexpr double kFade = 0.998;       // what a short queue, which proves little, leaves of the old reading
-constexpr double kRefuting = 1.25;    // beyond the error of a reading
-constexpr double kAfterStall = 0.97;  // not all of it: what passed for a stall may have hidden a real queue
+constexpr double kUseOfIdle = 0.25;    // a link that is used less is nearly idle
+constexpr int kHiccupQueues = 15;      // on such a link, up to this many tolerated queues are no overload
+constexpr double kUseWithRoom = 0.85;  // one that is used less is not full
+constexpr double kFade = 0.998;        // what a short queue, which proves little, leaves of the old reading
+constexpr double kRefuting = 1.25;     // beyond the error of a reading
+constexpr double kAfterStall = 0.97;   // not all of it: what passed for a stall may have hidden a real queue
 constexpr double kFallMax = 2, kFallMaxWithLoss = 8;  // in one reaction; a stall loses nothing
 // A collapse: a link shrinks to kShrunk, beyond what draining absorbs, or overflows from below kUseOfQuiet.
 constexpr double kShrunk = 0.78, kUseOfQuiet = 0.6;
@@ -98,10 +99,13 @@ void Capacity::suppose(Rate rate) {
 bool Capacity::was_well_used() const { return detector_.use() > drain_->capacity_before * kUseOfIdle; }
 
 // A short delay on a nearly idle link is a hiccup of some host. If the link had really shrunk to the little
-// that we send, the queue would keep growing.
+// that we send, the queue would keep growing. Likewise, a link that has room is not to blame for a queue
+// that its senders may have.
 bool Capacity::is_hiccup(const Overload& overload, const Tuning& tuning) const {
-  return overload.stretch.rate() < rate_ * kUseOfIdle && overload.loss == 0 &&
-         overload.stretch.queue < kHiccupQueues * tuning.queue_tolerated;
+  const double use = overload.stretch.rate() / rate_;
+  const Duration queue = overload.stretch.queue;
+  return overload.loss == 0 && ((use < kUseOfIdle && queue < kHiccupQueues * tuning.queue_tolerated) ||
+                                (use < kUseWithRoom && queue < tuning.queue_elsewhere));
 }
 
 void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant now) {

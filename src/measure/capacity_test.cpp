@@ -253,5 +253,24 @@ TEST(Capacity, IsNotLoweredByADelayThatComesAndGoesGently) {
   EXPECT_GT(estimate.steady(), kLink * 0.99);
 }
 
+// Every sender's uplink is full, and has a short queue of its own now and then.
+TEST(Capacity, OfADownlinkWithRoomDoesNotFallForItsSendersQueues) {
+  Capacity::Tuning tuning = kTuning;
+  tuning.queue_elsewhere = 30ms;
+  Capacity downlink{kLink};
+  Instant now;
+  const auto carry = [&](Duration span, Duration queue) {
+    for (const Instant end = now + span; now < end; now += kStep)
+      downlink.on_sample({kStep, queue, (kLink * 0.55).bytes_in(kStep), 100}, tuning, now);
+  };
+  for (int spell = 0; spell < 20; ++spell) {
+    carry(1s, 0s);
+    carry(300ms, 20ms);
+  }
+  EXPECT_GT(downlink.steady(), kLink * 0.95);
+  carry(300ms, 60ms);
+  EXPECT_LT(downlink.steady(), kLink * 0.6);
+}
+
 }  // namespace
 }  // namespace tallyrun::measure

@@ -99,6 +99,7 @@ void Controller::survey(Instant now) {
   context.timing.round_trip_max = found.round_trip_max;
   context.timing.heartbeat = found.heartbeat;
   context.timing.lateness_of_hubs = found.lateness_of_hubs;
+  context.timing.step_of_hubs = found.step_of_hubs;
   round_trip_farthest_ = found.round_trip_farthest;
   if (!was_alone || context.neighbours.empty()) return;
   // Among a thousand members, waiting for our turn to tell and to ask would take many seconds.

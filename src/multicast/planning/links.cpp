@@ -50,7 +50,8 @@ measure::Capacity::Tuning Links::downlink_tuning() const {
           .use_to_climb = kDownlinkUseToClimb,
           .startup_gain = kDownlinkStartupGain,
           .bytes_include_lost = false,
-          .jitter_max = uplink_.jitter() * 3 / 2};
+          .jitter_max = uplink_.jitter() * 3 / 2,
+          .queue_elsewhere = context_.timing.senders_queue()};
 }
 
 void Links::on_datagram(Measured& peer, const Arrival& arrival) {

@@ -49,10 +49,12 @@ std::size_t median_datagram_bytes(const Context& context, const std::vector<Memb
   return sizes[sizes.size() / 2];
 }
 
-Duration median_lateness_of_hubs(const Context& context, Instant now) {
-  std::vector<Duration> figures{context.timing.host.lateness};
+template <typename Figure>
+Duration median_of_hubs(const Context& context, Instant now, Duration own, Figure figure) {
+  std::vector<Duration> figures{own};
   for (const Peer& peer : context.peers) {
-    if (peer.report.is_hub() && context.is_live(peer, now)) figures.push_back(peer.report.lateness);
+    if (peer.report.is_hub() && context.is_live(peer, now))
+      figures.push_back(std::invoke(figure, peer.report));
   }
   const auto median = figures.begin() + (std::ssize(figures) - 1) / 2;
   std::ranges::nth_element(figures, median);
@@ -71,7 +73,11 @@ NetworkSurvey survey_network(const Context& context, Instant now) {
   find_neighbours(context, survey, now);
   survey.reaches_few = reaches_few(context, survey.neighbours, now);
   survey.datagram_bytes = median_datagram_bytes(context, survey.neighbours);
-  survey.lateness_of_hubs = median_lateness_of_hubs(context, now);
+  survey.lateness_of_hubs = median_of_hubs(context, now, context.timing.host.lateness, &Report::lateness);
+  const auto step = [&](const Report& report) {
+    return report.uplink.time_for(static_cast<double>(survey.datagram_bytes * context.group.members.size()));
+  };
+  survey.step_of_hubs = median_of_hubs(context, now, step(context.report), step);
   const Duration own = survey.round_trip_farthest;
   // Two members are seldom farther apart than by way of this node.
   const Duration largest =

@@ -10,7 +10,7 @@ struct NetworkSurvey {
   std::vector<MemberId> neighbours;
   bool reaches_few = false;
   std::size_t datagram_bytes = 0;
-  Duration round_trip_farthest{}, round_trip_max{}, heartbeat{}, lateness_of_hubs{};
+  Duration round_trip_farthest{}, round_trip_max{}, heartbeat{}, lateness_of_hubs{}, step_of_hubs{};
 };
 NetworkSurvey survey_network(const Context& context, Instant now);
 

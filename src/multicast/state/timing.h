@@ -28,6 +28,7 @@ struct Timing {
   Duration round_trip_max = 300ms;
   Duration heartbeat = 250ms;
   Duration lateness_of_hubs{};  // the median
+  Duration step_of_hubs{};      // the median time to send one datagram to everybody
   // The jitter of our paths, if they let datagrams overtake each other.
   Duration overtaking{};
   Leeway host;
@@ -42,6 +43,10 @@ struct Timing {
   Duration link_queue_tolerated() const { return std::max<Duration>(trips(1, 36), 5ms); }  // above jitter
   // A path crosses two edges, and may have as much again.
   Duration path_queue_tolerated() const { return 3 * link_queue_tolerated() + host.lateness; }
+  // On a full uplink: what its estimate's probing builds, and what a late host sends ahead.
+  Duration senders_queue() const {
+    return 2 * link_queue_tolerated() + std::min(lateness_of_hubs, trips(1, 4));
+  }
   Duration cut_silence() const { return trips(1, 2); }  // loss after such a silence was a cut, not a queue
   Duration aftermath() const { return trips(2); }  // for which a stall or a queue still shows in the probes
   // Beyond the round trip, until a peer's heartbeat must know of a datagram.
@@ -129,7 +134,10 @@ struct Timing {
   // A part of the heartbeat, which is as short as the links and the number of members can afford.
   Duration have_interval(bool sees_loss) const { return heartbeat / (sees_loss ? 10 : 4); }
   // How much later than a near neighbour we may get a chunk: our turns in a relay's round differ.
-  Duration neighbours_lead() const { return reordering() + fan_out_round() + grace(lateness_of_hubs); }
+  Duration neighbours_lead() const {
+    return reordering() + std::max(fan_out_round(), std::min(step_of_hubs, trips(1))) +
+           grace(lateness_of_hubs);
+  }
   Duration remote() const { return trips(1, 3); }       // from its nearest neighbour: no time to ask twice
   Duration detour() const { return trips(1, 2); }       // of a chunk, compared with its origin's heartbeat
   Duration patience_usual() const { return trips(3); }  // beyond it, relays' queues are in trouble
