@@ -209,8 +209,12 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
   // What has kept arriving without a queue is proof of that much capacity, however far we had climbed.
   const Rate arriving = std::min(detector_.use(), sample.rate());
   if (!tuning.bytes_include_lost && arriving > rate_ * kRipple) rate_ = arriving;
-  // Bytes lost at random count as use, or a lossy link would never seem busy enough to climb.
-  const Rate used = sample.rate() / (tuning.bytes_include_lost ? 1 : 1 - detector_.loss_ambient());
+  // A burst leaves at whatever rate we pace it, and is over before its queue convinces. So only lasting use
+  // takes an uplink above its reading. On a downlink, bytes lost at random count as use, or a lossy one would
+  // never seem busy enough to climb.
+  const Rate used = !tuning.bytes_include_lost ? sample.rate() / (1 - detector_.loss_ambient())
+                    : rate_ > measured_        ? arriving
+                                               : sample.rate();
   // While another link is the bottleneck, this rate could climb far above its own link unnoticed.
   const bool is_past_limit =
       rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;

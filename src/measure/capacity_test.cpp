@@ -253,6 +253,25 @@ TEST(Capacity, IsNotLoweredByADelayThatComesAndGoesGently) {
   EXPECT_GT(estimate.steady(), kLink * 0.99);
 }
 
+// A hub among a thousand is mostly idle, but each of its rounds fills a sample or two.
+TEST(Capacity, OfAnUplinkDoesNotClimbOnBurstsTooShortToShowAQueue) {
+  Capacity::Tuning tuning = kTuning;
+  tuning.bytes_include_lost = true;
+  Capacity uplink{kLink};
+  Instant now;
+  const auto send = [&](int samples, double use) {
+    for (; samples > 0; --samples, now += kStep)
+      uplink.on_sample({kStep, 0s, (uplink.rate() * use).bytes_in(kStep), 100}, tuning, now);
+  };
+  for (int round = 0; round < 200; ++round) {
+    send(20, 0.02);
+    send(2, 1);
+  }
+  EXPECT_LT(uplink.rate() / kLink, 1.01);
+  send(200, 1);
+  EXPECT_GT(uplink.rate() / kLink, 1.5);
+}
+
 // Every sender's uplink is full, and has a short queue of its own now and then.
 TEST(Capacity, OfADownlinkWithRoomDoesNotFallForItsSendersQueues) {
   Capacity::Tuning tuning = kTuning;
