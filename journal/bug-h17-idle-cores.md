@@ -31,13 +31,16 @@ An uplink that is wider than declared is not found out by bursts alone.
 
 The last row also had a stricter rule for an uplink's climb, which did not do what it should, and was left out. In the first of its runs, and in the row before, the machine's host withheld a core.
 
-Later runs were on four more such machines, whose hosts often withheld cores. A star marks a run that the lab called invalid. With the fixes above, at full length, and untraced:
+Later runs were on five more such machines, whose hosts often withheld cores. A star marks a run that the lab called invalid. With the fixes above, at full length, and untraced:
 
 | | share | p99, ms | the largest uplink's use |
 | --- | --- | --- | --- |
 | `two-large-relays`, five runs | 0.855 · 0.893 · 0.894 · 0.855 · 0.886 | 488 · **885** · 453 · 592 · 492 | 0.77 · 0.84 · 0.86 · 0.77 · 0.83 |
 | `five-continents` | 0.937 | 313 | 1.00 |
 | `true-rates` | **0.780** | 578 | 0.52 |
+
+`true-rates` misses there without these fixes too. Shortened and in turn, while the host withheld up to 3.5 cores, it had 0.53 · 0.73 · 0.71 before them and 0.68\* · 0.75 · 0.72 after;
+its p99 was 1,216 · 444 · 451 ms and 1,589 · 422 · 876 ms. On another machine `55816de` had 0.909 and 473 ms, and 0.806 and 1,027 ms in `two-large-relays`.
 
 | `thousand`, none refused | seed, load | p99, ms | at most, ms | idle cores |
 | --- | --- | --- | --- | --- |
@@ -54,17 +57,17 @@ Variants of `two-large-relays` in trial builds. The first three rows are at full
 
 | | share | p99, ms |
 | --- | --- | --- |
-| none | 0.906 · 0.504* | 523 · 1,992 |
+| none | 0.906 · 0.504\* | 523 · 1,992 |
 | no limit on a late host's output | 0.902 | 504 |
 | that limit from 20 ms in place of 5 | 0.855 | 1,027 |
-| none, shortened | 0.503* · 0.640 · 0.515 · 0.854 | 2,521 · 733 · 506 · 607 |
-| sending ahead despite a loss behind a long queue | 0.459* · 0.833 · 0.862 · 0.865 | 1,049 · 799 · 423 · 495 |
-| always sending ahead, and no limit | 0.676* · 0.876 · 0.867* | 1,248 · 1,301 · 1,135 |
+| none, shortened | 0.503\* · 0.640 · 0.515 · 0.854 | 2,521 · 733 · 506 · 607 |
+| sending ahead despite a loss behind a long queue | 0.459\* · 0.833 · 0.862 · 0.865 | 1,049 · 799 · 423 · 495 |
+| always sending ahead, and no limit | 0.676\* · 0.876 · 0.867\* | 1,248 · 1,301 · 1,135 |
 | the fix of the climb | 0.707 · 0.841 · 0.824 | 877 · 556 · 445 |
-| that, and always sending ahead | 0.411* · 0.705 · 0.858 | 3,079 · 417 · 548 |
+| that, and always sending ahead | 0.411\* · 0.705 · 0.858 | 3,079 · 417 · 548 |
 | that, and never sending ahead | 0.848 · 0.782 · 0.666 | 496 · 681 · 584 |
 | that, and at most 2 MB in a turn | 0.751 · 0.768 · 0.763 | 1,197 · 1,031 · 943 |
-| the same, and no limit | 0.806 · 0.769 · 0.500* | 614 · 1,235 · 2,126 |
+| the same, and no limit | 0.806 · 0.769 · 0.500\* | 614 · 1,235 · 2,126 |
 
 ## What is left
 
