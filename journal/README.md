@@ -127,7 +127,6 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H13](bug-h13-obstruction.md) | A member held up a recovery in spite of waivers, and kept a restarted node unready. |
 | [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
 | [H15](bug-h15-withholding-hub.md) | A hostile hub interrupted saving, and under cuts a chain of paths was not found. |
-| [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. |
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. Rival rosters stopped a stream for good. |
 | [H17](bug-h17-idle-cores.md) | Healthy networks missed their optimum, with cores idle. |
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
