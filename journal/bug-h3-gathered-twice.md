@@ -16,6 +16,10 @@ The multicast cannot push a whole block out of its memory, and a hostile origin 
 together hold no more than the largest block and a megabyte. Beyond those bounds a block is dropped as before. So is one that a fence excludes, one that was
 verified under a roster that has since changed, and one that the disk refuses: nothing says that such a block will ever be taken as it is.
 
+**It came back.** On a crowded core, seed 802 still broke in three runs of six. A restarted origin hands out nothing of its tail until enough members have answered it. If two of them asked for the tail before that,
+the round ended at its first read, and counted as having gone round. Everybody then fetched the block from the origin alone, behind the live streams. A round that cannot be read now does not count either.
+Five runs of five [then passed](promise-checks.md#the-seeds-of-issue-31). The test is `Respreading.EndsOnAFailedReadAndThenGoesRoundOnce`.
+
 **Tests.** `AHugeBatch.IsNotGatheredAgainForTheAnswerToOneQuestion`, `HeldBlock.…` and `Respreading.BeginsAgainIfTheStreamWasSoughtMeanwhile`.
 
 **Cost.** No format changes. While a block is held, the other streams have that much less memory. `blocks_fenced` no longer counts blocks that only wait.

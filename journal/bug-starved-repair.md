@@ -14,11 +14,12 @@ After a storm, a member took a minute over the last 1.7 MB of a 16 MiB block, on
 **Fix.** Requests make up for a late turn as far as the uplink does. They had a second budget already, for those in vain; it now follows the host's lateness too, and is the only one that they draw on.
 And a muted member whose backlog does not shrink reports less than it really gets. One that has been cut off is not muted, so [it does not come back with a tiny intake](catching-up.md).
 
-| real nodes, one run each, at a load of 70 to 150 | before | after |
+| real nodes, at a load of 70 to 150 | before | after |
 | --- | --- | --- |
-| the second checker, seed 29003, `steady` and `join`: until the newcomer had a fresh batch of each member | 118 s | 66 s |
+| the second checker, seed 29003, `steady` and `join`: until the newcomer had a fresh batch of each member | 118 s | 66 s; later 47 and 57 s |
 | what the newcomer fetched | 0.6 to 1.1 MB/s | 0.6 to 2.2 MB/s |
-| the audit, seed 802, `storm_around_a_huge_batch`, starved: until all had progressed | 90 s | 46 s |
+
+Seed 802 had [another cause](bug-h3-gathered-twice.md) too.
 
 **Tests.** `LateRequester.…`, `Budget.ReportsWhatItReallyFetchesIfItIsMutedAndFallsFurtherBehind`, and `ACrowdedMachine.…` in the flow simulator, whose `--crowded` makes every turn late.
 

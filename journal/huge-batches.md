@@ -40,3 +40,5 @@ the tail round again: that closes its gate. In nine traced runs, six of them con
 - A round began wherever the second asker happened to be, and nothing before that could ever go round. That is mended, but we cannot show that it was the cause.
 - A request of under four datagrams never starts a round, and a late host asks for as little as two.
 - On a starved host a round goes at the origin's fair rate, which was 100 to 200 kB/s. That alone takes 80 to 160 s.
+
+[Much later](bug-h3-gathered-twice.md) a trace showed an origin that went on saving in just this way: its round had ended on a read that came too soon after its restart.

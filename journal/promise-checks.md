@@ -209,3 +209,21 @@ Each was then shown on the shipped program, twice or more, and passed with its t
 | P18 | Beside a dead member, a node is restarted three times. The peers hear the first of those starts, and not the second. The third finds no voucher, and waits for everyone. |
 | P19, P20, P29, P59 | A replica disk fills before the oldest point that the origin can propose. Nothing is trimmed from then on, even if the retention is shortened. |
 | P18, P54 | With 500 producers that leave gaps, and a member away for 80 s, the `custody` record outgrows 16 MiB. The node says `no_majority` until it is restarted. |
+
+## The seeds of issue 31
+
+Only the episode behind each seed's break was played, with `--only`, and not the whole run of an hour. For 803 that is a guess, since the record says only that a guest had just been added.
+*Starved* is `--starve`. Each figure is the longest wait for progress, of which 120 s are allowed. The load was 70 to 190.
+
+| seed | episode | starved, after [the fix of starved repair](bug-starved-repair.md) | after [H3's second fix](bug-h3-gathered-twice.md) too: starved | not starved |
+| --- | --- | --- | --- | --- |
+| 802 | `storm_around_a_huge_batch` | 46 · 51 · 52 s, and **10 broken** three times | 38 · 58 · 43 · 25 · 27 s | 38 · 17 s |
+| 803 | `guests_come_and_go` | 65 s | 39 s | 30 · 35 s |
+| 807 | `expel_under_load` | 31 s | 21 s | 6 · 7 s |
+| 811 | `wipe_while_a_holder_is_away` | 56 s | **10 broken** | 19 · 28 s |
+
+Before either fix, 802 took 90 s starved. Of the two runs that were not starved, the first came before H3's second fix. These seeds were played again and again on purpose, to trace their stalls, and every run is here.
+
+**811 is open.** The wiped member had caught up with seven streams, but had nothing of the eighth after 120 s, which began with a block of 16 MiB that all the others held. It had that once the load had stopped.
+
+The second checker played `steady`, `join` and `big_then_starved_storm` at seed 29003, twice. Before H3's second fix, the newcomer took 47 s and the storm **159 s**, which broke P2 and P18. After it they took 57 and 36 s. Both runs broke P4, which says little at that load.
