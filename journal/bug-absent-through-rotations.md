@@ -12,7 +12,7 @@ The side with the newer roster calls, since only it knows where the other is. Ke
 
 **Tests.** `Rotating/AbsentMember.GetsTheRostersThoughItKnowsNoPeersKeyAnyMore`, and `Briefing.…` and `Listener.…`.
 
-**Cost.** A new exchange on the port for keys. Whoever knows the network's id can learn a node's roster version and digest, and make it hold and check 32 KiB in each call, and 4 MiB every five seconds.
+**Cost.** A new exchange on the port for keys. Whoever knows the network's id, or has seen its server name in a key exchange, can learn a node's roster version and digest, and make it hold and check 32 KiB in each call, and 4 MiB every five seconds.
 
 ## A fault in the fix
 

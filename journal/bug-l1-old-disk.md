@@ -64,5 +64,5 @@ running and stopped nodes, and no longer excuses a rewind that no witness could 
 | after a planned stop in the same boot | if under half of its peers are there and have known its last run |
 | the first | if half of its elders are absent: one, when three members are founded or two take a third |
 
-A restart in a network of odd size no longer waits a lease for the absent half. Each sync of the origin log costs a write of 104 bytes to memory. A claim has two more numbers, an answer one more
+A restart in a network of odd size no longer waits a lease for the absent half. Each sync of the origin log costs a write of about a hundred bytes to memory. A claim has up to seven more numbers, an answer one more
 byte, and the `custody` record one more section.

@@ -11,6 +11,9 @@
 - A memory limit below 256 MB is refused, where it was 64, and the default is 384 MB. The limit also caps the threads ([S4](bug-s4-clients-exhaust-memory.md)).
 - A large block may wait at its origin, on one disk, for its turn ([H5](bug-h5-large-batches.md)).
 - Trimming pauses after any start, and while two members cannot hear each other ([L12](bug-l12-consumer-skips.md)).
+- After a loss of power, a node doubts its named cursors if too many peers have lost their disks meanwhile: among three, one ([new seeds](bug-found-by-new-seeds.md)).
+- `finish-rotation` needs a majority in reach ([H1](bug-h1-rotation-lock-out.md)), and `roster apply` a disk that takes the roster ([confirmed early](bug-roster-confirmed-early.md)).
+- On a slow disk a stop can take 20 seconds more ([a stop on a slow disk](bug-stop-on-a-slow-disk.md)).
 - An origin refuses once a majority has ceased to store its stream ([L4](bug-l4-receipts-without-replicas.md)).
 - After a lost disk, trimming may wait for an operator to remove `(lost)` ([L10](bug-l10-partial-commit.md), [L11](bug-l11-forgotten-consumers.md)).
 - A node takes at most 511 clients' connections ([S5](bug-s5-idle-connections.md)), and runs of `submit` with one key take turns ([L9](bug-l9-false-outcomes.md)).
@@ -18,6 +21,7 @@
 ## Formats
 
 The wire is at version 7, the disk at 5 and the roster at 4. Older ones are refused, and nothing converts them. A block has at most 16,384 batches. In the API a cursor's `mark` has become its `hash`.
+The port for keys also takes [briefings](bug-absent-through-rotations.md), which tell a stranger the roster's version and digest.
 
 ## Speed
 
@@ -51,9 +55,9 @@ At full length on another idle machine of 32 cores. It made 337,000 to 362,000 s
 
 ## The fault simulator
 
-Under the stricter oracle, `2229f9b` passed 9,998 of the seeds 27010001 to 27020000. Neither failure is traced to its end, and the oracle may be at fault in both.
+Under the stricter oracle, `2229f9b` passed 9,998 of the seeds 27010001 to 27020000. Both failures were traced later.
 
 | seed | rule | what the trace shows |
 | --- | --- | --- |
-| 27010120 | a cursor is kept | A consumer is unknown, after both of two members were rewound. |
-| 27010659 | only synced batches delivered | A member that forges blocks delivers a batch that only it has synced. |
+| 27010120 | a cursor is kept | A consumer is unknown, after both of two members were rewound. [The oracle was at fault](fault-simulator.md#sweeps-after-311cbd6). |
+| 27010659 | only synced batches delivered | A member that forges blocks delivers a batch that only it has synced. That was [a bug, and is mended](bug-found-by-new-seeds.md). |
