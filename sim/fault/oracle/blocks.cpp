@@ -196,8 +196,10 @@ void Oracle::on_sent(const Datagram& datagram) {
                         chunk->origin);
     for (Entry* entry : stream.chain) {
       if (!own || entry->range().within(chunk->range()).empty()) continue;
-      if (chunk->range().end >= entry->tip.offset)
-        entry->sent_at = std::min(entry->sent_at, world_.timeline.now());
+      if (const Offset end = std::min(chunk->range().end, entry->tip.offset); end > entry->sent_until) {
+        entry->sent_until = end;
+        entry->sent_at = world_.timeline.now();
+      }
       if (std::exchange(entry->forwarded, true)) continue;
       const bool clients_left = entry->sealed_in_run != world_.machine(datagram.from).run();
       const bool answered = std::all_of(entry->submissions.begin(), entry->submissions.end(),

@@ -38,7 +38,8 @@ struct Entry {
   std::set<MemberId> synced_by;                  // at any time, whatever became of their disks
   std::map<MemberId, Moment> stored_at;          // when each last wrote it, until it drops it
   bool acknowledged = false, forwarded = false;
-  Moment sent_at = Moment::max();             // when its last byte first left its origin
+  Offset sent_until = 0;                      // by its origin
+  Moment sent_at = Moment::max();             // when it first got that far
   std::optional<Moment> held_by_majority_at;  // as its origin has told a client
   bool trimmed = false;                       // some member has a floor above it
   bool is_decreed = false;                    // the governors have signed a floor after it

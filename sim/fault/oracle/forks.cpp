@@ -78,7 +78,7 @@ bool Oracle::may_stay_forked(MemberId origin) {
   // No recovery makes up for two blocks that one incarnation has signed.
   const auto has_twin = [&](const Entry& entry) {
     return std::ranges::any_of(stream.entries, [&](const Entry& other) {
-      return &other != &entry && other.height() == entry.height() &&
+      return &other != &entry && other.is_signed && other.height() == entry.height() &&
              other.block.header.incarnation == entry.block.header.incarnation;
     });
   };
@@ -180,6 +180,7 @@ bool Oracle::was_never_fenced(MemberId member, const Entry& entry) {
   const Record& origin = record(entry.origin());
   const auto waived = origin.waived_at.find(member), counted = origin.counted_at.find(member);
   return waived != origin.waived_at.end() && waived->second >= entry.sealed_at &&
+         !origin.back_in_time.contains(member) &&
          (counted == origin.counted_at.end() || counted->second <= waived->second) &&
          cannot_ask_origin(member, entry);
 }

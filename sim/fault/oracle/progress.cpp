@@ -91,7 +91,7 @@ const Entry* end_of(World& world, MemberId origin) {
 }
 
 // Until its start ends, a node that may have lost a consumer erases nothing. Its reader has had all that is
-// left.
+// left, and is told so.
 bool spares_closed_stream(World& world, const custody::Status& status, MemberId origin,
                           const Subscriber& reader) {
   const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
@@ -101,7 +101,7 @@ bool spares_closed_stream(World& world, const custody::Status& status, MemberId 
   const custody::StreamStatus told = stream_in(status, origin);
   const ledger::Sequence next = reader.position(origin).next;
   return (has_stand_in || status.state == custody::State::kRecovering) && !told.retained.empty() &&
-         next >= told.tip.next_sequence && next < end->tip.next_sequence;
+         told.incomplete && next >= told.tip.next_sequence && next < end->tip.next_sequence;
 }
 
 std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId origin, ledger::Sequence end) {

@@ -80,11 +80,12 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
   // The hash of a damaged end may be unknown.
   if ((known.begin != told.retained.begin || known.end != told.tip.hash) &&
       (end || told.damaged_bytes == 0)) {
-    const Entry* last = end;
-    while (last != nullptr && last->tip.offset > told.retained.begin) last = last->parent;
-    // Where its copy is damaged, it cannot see that the floor is another history's.
-    const bool is_blind =
-        told.damaged_bytes > 0 && floor != nullptr && floor->tip.offset == told.retained.begin;
+    const Entry *last = end, *first = nullptr;
+    for (; last != nullptr && last->tip.offset > told.retained.begin; last = last->parent) first = last;
+    // If its copy is damaged just there, it cannot see that the floor is another history's.
+    const bool is_blind = told.damaged_bytes > 0 && floor != nullptr &&
+                          floor->tip.offset == told.retained.begin && first != nullptr &&
+                          !world_.machine(member).holds(*first);
     world_.trace.expect(told.retained.begin == 0 || is_blind ||
                             (last != nullptr && last->tip.offset == told.retained.begin && last->trimmed),
                         "no early trim", "{} begins the stream of {} at byte {}, without a floor", member,
