@@ -1,6 +1,7 @@
 // m3 saves a batch or two, and is removed.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_codec.h"
 
@@ -147,6 +148,41 @@ TEST_F(Departure, DamageIsMendedUpToTheEndThoughNobodyHasWhatLayBeyond) {
   EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a"}));
 }
 
+using KnownIssueOfADeparture = Departure;
+
+TEST_F(KnownIssueOfADeparture, DamageAcrossTheEndIsMendedThoughAnIntactBlockFollows) {
+  save(2, "doomed before the end", {0, 1, 2});
+  network.kill(0);
+  network.kill(2);
+  save(3, "doomed after the end", {1});
+  save(4, "intact", {1});
+  network.run(2s);
+  network.kill(1);
+  network.kill(3);
+  store::MemoryFileSystem& disk = network.node(1).disk;
+  for (const auto& [path, size] : disk.files()) {
+    Bytes bytes(size);
+    ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
+    for (const std::string_view doomed : {"doomed before", "doomed after"}) {
+      if (const std::size_t at = as_text(bytes).find(doomed); at != std::string_view::npos)
+        disk.flip_bit(path, 8 * at);
+    }
+  }
+  for (const std::size_t member : {0, 1, 2}) network.start(member);
+  remove();
+  close_at(0);
+  ASSERT_EQ(network.status(0).streams.at(3).tip.height, 2);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed before the end"})));
+
+  // The remedy.
+  network.kill(1);
+  for (const auto& [path, size] : disk.files()) {
+    if (path.starts_with("replicas")) disk.lose_file(path);
+  }
+  network.start(1);
+  EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed before the end"}));
+}
+
 TEST_F(Departure, DamageIsStillMended) {
   remove();
   network.kill(1);
@@ -201,6 +237,25 @@ TEST_F(Departure, TheOperatorCanTrimTheStreamButNotBeforeANamedConsumerHasPassed
   ASSERT_TRUE(
       network[2].enrol("ledger", {{{member_at(3), {2}}}}, custody::Scope::kAllStreams, network.now).ok());
   EXPECT_TRUE(network.run_until_trimmed(2, 3, 2));
+}
+
+TEST_F(Departure, AReaderIsToldThatNoMoreComesOfACopyThatIsKeptForAnotherConsumer) {
+  ASSERT_TRUE(network.commit(2, "idle", {}).ok());
+  network.kill(2);
+  save(2, "b", {0, 1});
+  remove();
+  close_at(0, /*trimmed=*/true);
+  for (const std::size_t member : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(member, 3, 3));
+  network.start(2);
+  ASSERT_TRUE(network.run_until([&] { return !network.read_all(2).faults.empty(); }));
+  EXPECT_EQ(network.read_all(2).faults.front().kind, custody::StreamFault::Kind::kIncomplete);
+  EXPECT_EQ(read(2), Reading(1, kOk));
+
+  ASSERT_TRUE(
+      network[2].enrol("idle", {{{member_at(3), {2}}}}, custody::Scope::kAllStreams, network.now).ok());
+  ASSERT_TRUE(network.run_until_trimmed(2, 3, 3));
+  EXPECT_EQ(read(2, {2}), Reading(0, kOutOfRange));
+  EXPECT_TRUE(network.run_until([&] { return !network.status(2).streams.at(3).incomplete; }));
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ constexpr std::uint64_t kStretchBytes = 1 << 20;
 constexpr std::size_t kTurnsMax = 2;
 // Until the readers are told. Bytes that are on their way prove nothing yet, so they buy only some time.
 constexpr int kLeasesOfSilence = 2, kLeasesOfArrivals = 20;
+// A node that keeps nothing for its consumers has gone on to the floor by then.
+constexpr int kLeasesOfKeeping = 3;
 constexpr std::size_t kBytesThatBuyALease = 64 << 10;
 
 std::vector<ledger::Tip> named_blocks_of(const ledger::Member& member) {
@@ -44,7 +46,7 @@ void Retrieval::follow(MemberId origin, Instant now) {
   const ledger::StreamEnd& closed = *context_.end_of(origin);
   const ledger::Tip& end = closed.tip;
   const ledger::Tip held = context_.archive.extent(origin).end;
-  if (closed.trimmed || (held.offset >= end.offset && held.next_sequence >= end.next_sequence)) {
+  if (held.offset >= end.offset && held.next_sequence >= end.next_sequence) {
     if (searches_.erase(origin) > 0) feed_.set(origin, &Feed::Stream::incomplete, std::nullopt);
     return;
   }
@@ -53,7 +55,9 @@ void Retrieval::follow(MemberId origin, Instant now) {
   const bool is_new =
       std::exchange(search.named, named) != named || search.path.empty() || search.path.front() != end;
   if (is_new) search.path = {end};
-  if (std::exchange(search.held, held) != held || is_new) {
+  const bool was_trimmed = std::exchange(search.is_trimmed, closed.trimmed);
+  if (std::exchange(search.held, held) != held || is_new || was_trimmed != closed.trimmed) {
+    search.begun_at = now;
     search.asked_at.reset();
     search.is_astray = !end.may_follow(held);
     // Usually a member has the rest, and is quicker.
@@ -97,6 +101,14 @@ bool Retrieval::merely_lags(MemberId origin, const Search& search, Instant now) 
 }
 
 std::optional<std::string> Retrieval::complaint(MemberId origin, const Search& search, Instant now) const {
+  if (search.is_trimmed) {
+    if (now - search.begun_at < context_.periods.lease() * kLeasesOfKeeping) return std::nullopt;
+    return fmt::format(
+        "the roster has the stream of {} erased before batch {}, so this node's copy, which ends before "
+        "batch {}, may never grow; it is kept until the node's start has ended and its named consumers have "
+        "passed it",
+        context_.name_of(origin), search.path.front().next_sequence, search.held.next_sequence);
+  }
   const Duration silence = now - std::max(search.asked_at.value_or(now), search.arriving_at);
   if (!search.is_astray && silence < context_.periods.lease() * kLeasesOfSilence) return std::nullopt;
   const std::string name = context_.name_of(origin);
@@ -136,7 +148,8 @@ void Retrieval::begin_transfer(Instant now) {
     const auto& [origin, search] = entry;
     // Also after a write has failed: only the next can show that the disk has room again.
     const bool is_ready = replicator_.can_judge(origin) && replicator_.taken(origin) == search.held;
-    return is_ready && !search.is_astray && !turns_.contains(origin) ? search.ask_at : kNever;
+    const bool is_wanted = !search.is_astray && !search.is_trimmed;
+    return is_ready && is_wanted && !turns_.contains(origin) ? search.ask_at : kNever;
   };
   const auto next = std::ranges::min_element(searches_, {}, due_at);
   if (next == searches_.end() || due_at(*next) > now) return;

@@ -36,12 +36,14 @@ class Retrieval {
     std::vector<ledger::Tip> path;   // from the named end backwards: where proven stretches end
     std::vector<ledger::Tip> named;  // in retiring and ratifying, when the path was begun
     ledger::Tip held;
+    Instant begun_at;  // for this end, from this copy
     Instant ask_at;
     std::optional<Instant> asked_at;        // for the first time since the search last got somewhere
     Instant arriving_at = kLongAgo;         // when bytes were last on their way
     std::map<MemberId, Offset> peers_ends;  // by their own word
     bool is_astray = false;                 // what is held does not lead to the named end
     bool is_unproven = false;               // the last stretch that came
+    bool is_trimmed = false;                // nobody is asked any more
   };
   // A stretch that is being fetched or proven.
   struct Turn {
