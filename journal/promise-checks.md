@@ -220,10 +220,11 @@ Only the episode behind each seed's break was played, with `--only`, and not the
 | 802 | `storm_around_a_huge_batch` | 46 · 51 · 52 s, and **10 broken** three times | 38 · 58 · 43 · 25 · 27 s | 38 · 17 s |
 | 803 | `guests_come_and_go` | 65 s | 39 s | 30 · 35 s |
 | 807 | `expel_under_load` | 31 s | 21 s | 6 · 7 s |
-| 811 | `wipe_while_a_holder_is_away` | 56 s | **10 broken** | 19 · 28 s |
+| 811 | `wipe_while_a_holder_is_away` | 56 s | **10 broken** · 38 · 59 s | 19 · 28 s |
 
 Before either fix, 802 took 90 s starved. Of the two runs that were not starved, the first came before H3's second fix. These seeds were played again and again on purpose, to trace their stalls, and every run is here.
 
 **811 is open.** The wiped member had caught up with seven streams, but had nothing of the eighth after 120 s, which began with a block of 16 MiB that all the others held. It had that once the load had stopped.
+In the two runs that were to trace this, the block had been trimmed in time, so they show nothing.
 
 The second checker played `steady`, `join` and `big_then_starved_storm` at seed 29003, twice. Before H3's second fix, the newcomer took 47 s and the storm **159 s**, which broke P2 and P18. After it they took 57 and 36 s. Both runs broke P4, which says little at that load.
