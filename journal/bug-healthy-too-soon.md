@@ -12,3 +12,11 @@ ended the stream after batch 0. Once signed, that gave up batches which a majori
 **Test.** `OldDisk.IsNeverHealthyBeforeItHasADeadOriginsStream`.
 
 **Cost.** Beside a dead member, or a removed one whose stream is not closed, `/readyz` turns 200 up to a lease later. Saving does not wait.
+
+## A fault in the fix
+
+**Found by** a second reader of the fixes, on real processes.
+
+If the stream was partly trimmed and a member was away, a node with empty replicas was still healthy too soon, and `roster close` there still ended the stream after batch 0.
+Its readers began at batch 1, and got `TRIMMED`. The lease ran out before the floor came, since floors are then fetched only after two. Now that lease begins anew for as long as the copy lies below
+a floor, be it proven or named and not fetched yet. The tests are `BelowAFloor.…`. A member that names a false floor while another is away can put off `/readyz` by two leases.

@@ -9,15 +9,25 @@ std::vector<MemberId> CatchUp::streams(Instant now) const {
 }
 
 // The stream of an origin that is gone may never become current. It counts only while it still grows, or
-// while the others have had no time to say what they hold of it.
+// waits for a floor, or while the others have had no time to say what they hold of it.
 bool CatchUp::is_behind(MemberId origin, Instant now) const {
   const custody::Feed::Stream stream = parts_.feed.stream(origin);
   if (!stream.is_behind() || level_.contains(origin)) return false;
   const bool is_there =
       stream.announced ? !parts_.fences.is_silent(origin, now) : parts_.multicast.is_live(origin, now);
   if (stream.end && stream.offered() == stream.end->next) return false;
-  const Instant since = std::max(parts_.replicator.grew_at(origin), heard_majority_at_.value_or(now));
+  const auto below_floor = below_floor_at_.find(origin);
+  const Instant since = std::max({parts_.replicator.grew_at(origin), heard_majority_at_.value_or(now),
+                                  below_floor == below_floor_at_.end() ? kLongAgo : below_floor->second});
   return is_there || now - since < context_.periods.lease();
+}
+
+// A forked stream does not jump, and nothing follows the floor of one that the governors have trimmed.
+bool CatchUp::is_below_floor(MemberId origin) const {
+  const ledger::StreamEnd* closed = context_.end_of(origin);
+  if (parts_.keeper.has_forked(origin) || (closed != nullptr && closed->trimmed)) return false;
+  return std::max(parts_.floors.height(origin), parts_.floor_fetcher.height_put_off(origin)) >
+         parts_.archive->extent(origin).end.height;
 }
 
 // Readers of all streams wait for this, so no one stream may keep it true, nor may the lack of a majority.
@@ -36,6 +46,9 @@ void CatchUp::tick(Instant now) {
   if (!heard_majority_at_ &&
       std::cmp_greater_equal(std::ranges::count_if(context_.peers, is_live), context_.majority_peers()))
     heard_majority_at_ = now;
+  for (const MemberId origin : context_.origins) {
+    if (is_below_floor(origin)) below_floor_at_[origin] = now;
+  }
   for (const auto& [origin, comparison] : comparisons_) {
     if (is_level(origin, comparison)) level_.insert(origin);
   }

@@ -28,6 +28,7 @@ class CatchUp {
   };
 
   bool is_behind(MemberId origin, Instant now) const;
+  bool is_below_floor(MemberId origin) const;
   bool is_level(MemberId origin, const Comparison& comparison) const;
   void ask_around(MemberId origin, Comparison& comparison);
 
@@ -35,6 +36,7 @@ class CatchUp {
   const custody::Context& context_;
   std::map<MemberId, Comparison> comparisons_;  // by origin
   std::set<MemberId> level_;
+  std::map<MemberId, Instant> below_floor_at_;  // last, by origin
   std::optional<Instant> started_at_, heard_majority_at_;
   bool has_lost_copies_ = false;
 };

@@ -73,5 +73,47 @@ TEST(Newcomer, ThatCannotSaveYetKeepsNobodyFromKnowingWhereItsStreamBegins) {
   EXPECT_FALSE(network.status(0).streams[4].may_jump);
 }
 
+// m3 is dead, and its stream is trimmed up to its last batch. So floors are fetched only after two leases.
+class BelowAFloor : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.set_retention(1s);
+    network.start_all();
+    network.run(10s);
+    ASSERT_TRUE(network.commit(0, "ledger", {{{member_at(3), {1}}}}).ok());
+    network.save(3, 1, "a");
+    network.run(5s);
+    old_disk = network.node(0).disk.snapshot();
+    network.save(3, 2, "b");
+    ASSERT_TRUE(network.commit(0, "ledger", {{{member_at(3), {3}}}}).ok());
+    for (const std::size_t index : {0, 1, 2}) ASSERT_TRUE(network.run_until_trimmed(index, 3, 3));
+    network.kill(2);
+    network.save(3, 3, "c");
+    ASSERT_TRUE(network.run_until_read({0, 1}, 3, {"c"}, {3}));
+    for (const std::size_t index : {0, 3}) network.kill(index);
+  }
+  void expect_the_last_batch_once_caught_up() {
+    for (const std::size_t index : {0, 2}) network.start(index);
+    ASSERT_TRUE(network.run_until(
+        [&] { return std::ranges::count(network.status(0).catching_up_on, member_at(3)) == 0; }));
+    EXPECT_EQ(network[0].delivery().fetch(member_at(3), 3).status(), absl::OkStatus());
+  }
+
+  TestNetwork network{4};
+  std::shared_ptr<const store::MemoryFileSystem::Image> old_disk;
+};
+
+TEST_F(BelowAFloor, EmptyReplicasHaveNotCaughtUp) {
+  for (const auto& [path, size] : network.node(0).disk.files()) {
+    if (path.starts_with("replicas")) network.node(0).disk.lose_file(path);
+  }
+  expect_the_last_batch_once_caught_up();
+}
+
+TEST_F(BelowAFloor, AnOldDiskHasNotCaughtUp) {
+  network.rewind(0, *old_disk);
+  expect_the_last_batch_once_caught_up();
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

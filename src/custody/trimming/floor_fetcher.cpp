@@ -5,7 +5,11 @@ namespace tallyrun::custody {
 void FloorFetcher::on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now) {
   const bool is_wanted = height > floors_.height(origin) ||
                          (height > 0 && height == floors_.height(origin) && is_unproven(origin));
-  if (!is_wanted || !agreement_.is_beyond_doubt(now)) return;
+  if (!is_wanted) return;
+  if (!agreement_.is_beyond_doubt(now)) {
+    put_off_[origin] = std::max(put_off_.of(origin), height);
+    return;
+  }
   if (const auto asked = asked_.find(origin); asked != asked_.end() && asked->second.contains(holder)) return;
   downloads_.fetch({Subject::Kind::kFloor, origin}, holder, floors_.size_max(origin), now);
 }
@@ -78,6 +82,7 @@ void FloorFetcher::follow_roster() {
 }
 
 void FloorFetcher::tick(Instant now) {
+  if (agreement_.is_beyond_doubt(now)) put_off_ = {};
   if (now < ask_again_at_) return;
   ask_again_at_ = now + context_.periods.lease();
   std::erase_if(unproven_, [&](const auto& entry) {

@@ -33,6 +33,8 @@ class FloorFetcher {
   bool awaits_proof(MemberId origin) const {
     return is_unproven(origin) && unproven_.at(origin).shown.height > floors_.height(origin);
   }
+  // The highest that a member has named, and that is not fetched while the roster is in doubt. Or zero.
+  std::uint64_t height_put_off(MemberId origin) const { return put_off_.of(origin); }
 
  private:
   struct Checked {
@@ -62,6 +64,7 @@ class FloorFetcher {
   EldersWord& elders_word_;
   std::map<MemberId, std::set<MemberId>> asked_;  // by origin: who has sent a copy within this lease
   std::map<MemberId, Unproven> unproven_;         // by origin
+  MemberMap<std::uint64_t> put_off_;              // by origin
   Instant ask_again_at_ = kLongAgo;
 };
 
