@@ -14,4 +14,16 @@ since nothing else tells it that its disk is not an old one.
 
 **Tests.** `AllPeersDown.…`, `AwaitingAll.EndsOnlyOnceTheOriginOffersTheBatchToo` and `Removal.AMemberThatRestartsAnswersRetries…`.
 
-**Cost.** A field in the memory and in the mark, which is now also written when a peer has synced more. After a loss of power, what was first offered in the last second waits for a peer.
+**Cost.** A field in the memory and in the mark, which is now also written when a peer has synced more.
+
+## A fault in the fix
+
+**Found by** a second reader of the fix, on real processes.
+
+A removed node on an old disk refused the retry of a saved batch if its producer had been revoked since. It also did if the old log had a lost batch under the same number.
+A log that may be old now only confirms what it has, and all else gets `UNAVAILABLE`. The tests are `Removal.AMemberOnAnOldDisk…`.
+
+## What is left
+
+After a loss of power, what was first offered in the last second waits for a peer. To close that, each delivery of the node's own stream would wait for one more sync of its disk.
+`KnownIssueOfAllPeersDown` shows it.

@@ -87,6 +87,44 @@ TEST_F(Removal, AMemberThatRestartsAnswersRetriesAndRefusesOnlyWhatItsStreamIsKn
   EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kRecovering);
 }
 
+TEST_F(Removal, AMemberOnAnOldDiskDoesNotRefuseASavedBatchWhoseProducerIsRevoked) {
+  const auto image = network.node(3).disk.snapshot();
+  network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_read({0}, 3, {"a", "b"}));
+  network.rewind(3, *image);
+  next.members[3].producers[0].revoked_in = 2;
+  apply_at(0);
+  remove();
+  apply_at(0);
+  network.start(3);
+  network.run(10s);
+  ASSERT_EQ(network.state(3), State::kRemoved);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kRecovering);
+}
+
+// The old disk ends in a block that never left it, and the stream has given its number to another batch.
+TEST_F(Removal, AMemberOnAnOldDiskDoesNotRefuseASavedBatchForItsContent) {
+  network.isolate({3});
+  network.save(3, 2, "lost");
+  network.kill(3);
+  const auto image = network.node(3).disk.snapshot();
+  network.wipe(3);
+  network.run(1s);
+  network.heal();
+  network.start(3);
+  ASSERT_TRUE(network.run_until_serving(3));
+  network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_read({0}, 3, {"a", "b"}));
+  network.rewind(3, *image);
+  remove();
+  apply_at(0);
+  network.run(1s);
+  network.start(3);
+  network.run(10s);
+  ASSERT_EQ(network.state(3), State::kRemoved);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kRecovering);
+}
+
 TEST_F(Removal, AMemberThatHasNotReadItsLogYetDoesNotRefuseASavedBatch) {
   network.kill(3);
   remove();

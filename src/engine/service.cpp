@@ -111,8 +111,7 @@ State Service::state(Instant now) const {
   return term_->was_leased ? State::kNoMajority : State::kStarting;
 }
 
-// A log that may be old can show that a batch is saved, but not that it is not. No peer tells a removed
-// member whether its disk is old; only the end of its stream can.
+// No peer tells a removed member whether its disk is old; only the end of its stream can.
 bool Service::may_lack_batches() const {
   if (parts_.keeper.latest().own.recovering) return true;
   const ledger::StreamEnd* closed = context_.end_of(context_.self);
@@ -127,9 +126,11 @@ custody::Triage::Door Service::door(Instant now) const {
       {State::kDiskFailed, Reason::kDiskFailed}, {State::kStopping, Reason::kStopping},
       {State::kLeaving, Reason::kLeft},          {State::kRemoved, Reason::kLeft},
       {State::kHalted, Reason::kHalted},         {State::kNotReplicated, Reason::kNotReplicated}};
+  const bool may_be_old = rests_ && may_lack_batches();
   return {.recovered = knows_log() && !lacks_own_roster(),
-          .closed = rests_ && may_lack_batches() ? Reason::kRecovering : kClosedFor.at(state(now)),
-          .forked = parts_.keeper.has_forked(context_.self)};
+          .closed = may_be_old ? Reason::kRecovering : kClosedFor.at(state(now)),
+          .forked = parts_.keeper.has_forked(context_.self),
+          .may_be_old = may_be_old};
 }
 
 }  // namespace tallyrun::engine

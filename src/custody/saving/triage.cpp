@@ -40,7 +40,8 @@ void Triage::sort(Submission submission) {
     if (producer_of(submission.batch) == nullptr)
       return refuse(std::move(submission), Reason::kUnknownProducer);
     if (is_taken(submission.number())) return check_retry(std::move(submission));
-    if (!may_submit(submission.batch)) return refuse(std::move(submission), Reason::kUnknownProducer);
+    if (!may_submit(submission.batch) && !door_.may_be_old)
+      return refuse(std::move(submission), Reason::kUnknownProducer);
   }
   // A halted node is about to have read its log.
   if (is_lasting(door_.closed) && (door_.recovered || !door_.forked))
@@ -113,6 +114,7 @@ void Triage::answer_retry(Submission submission) {
   }
   // What this side of a fork has not saved, the other may have.
   if (door_.forked) return refuse(std::move(submission), door_.closed.value_or(Reason::kHalted));
+  if (door_.may_be_old) return refuse(std::move(submission), Reason::kRecovering);
   if (receipt != nullptr) return refuse(std::move(submission), Reason::kConflict);
   // Overtaken only by what is saved, for a write may yet fail.
   if (known == ledger::Known::kNeverSaved && !saver_.is_saving(number) &&

@@ -25,6 +25,8 @@ class Triage {
     std::optional<Reason> closed = Reason::kRecovering;
     // The stream has forked, so nothing can be said of a number that holds for both sides.
     bool forked = false;
+    // The log may be an old one. It can show that a batch is saved, but not that it is not.
+    bool may_be_old = false;
   };
 
   Triage(const Context& context, Outbox& outbox, Random& random, const RetryState& retries, Saver& saver)
