@@ -36,6 +36,7 @@ used to get a new lease too, once its counter had caught up. Now a peer hands ba
 and beside a dead member the node saved nothing more. A claim now names the last five starts since the run, and the last that a peer vouched for, which the disk learns 31 ms after the answer.
 `model/vouchers.pml` shows that this vouches for no start that the rule does not allow, and finds the old bug. The tests are `CrashLoop.…`. It changes the note and the memory,
 and costs a start that waits one more write. A peer still ceases to vouch if it misses five starts in a row, and the one that it heard last is not the last that the disk knows to be vouched for.
+No note has room for more starts, and `KnownIssueOfACrashLoop` shows it.
 
 ## What cannot be mended
 

@@ -14,4 +14,7 @@ block passes, as if the governors had named it.
 
 **Cost.** A tip in the memory for each such stream. Where the voters do not answer, the stream is first traced back from there, and so fetched twice.
 
-**What cannot be mended.** A member that is new, or has lost both stores, has only the origin's word. A thief with both keys would show it just the same, so it must wait for a voter.
+## What cannot be mended
+
+A member that is new, or has lost both stores, has only the origin's word. A thief with both keys would show it just the same, so it must wait for a voter.
+`KnownIssueOfAnEmptyDisk` shows it.

@@ -1,6 +1,7 @@
 // When a start may go on without a member, and when that member may hold what the disk lacks.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -402,6 +403,33 @@ TEST_F(CrashLoop, WithMoreUnheardStartsThanAClaimNamesNeedsOnlyAMajority) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+// The last start that m1 has heard dies before it learns that, and then m1 misses five.
+TEST(KnownIssueOfACrashLoop, NeedsOnlyAMajority) {
+  TestNetwork network{3};
+  network.start_all();
+  network.kill(2);
+  network.kill(0);
+  network.passes = [](std::size_t, std::size_t to, ByteView) { return to != 0; };
+  network.start(0);
+  network.run(1s);
+  network.isolate({0});
+  for (int unheard = 0; unheard < 5; ++unheard) {
+    network.kill(0);
+    network.start(0);
+    network.run(100ms);
+  }
+  network.kill(0);
+  network.run(100ms);
+  network.passes = [](auto...) { return true; };
+  network.heal();
+  network.start(0);
+  const bool serves = network.run_until_serving(0);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(serves));
+
+  ASSERT_TRUE(network[0].waive({member_at(2)}, network.now).ok());
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 // m0 has a batch that all hold, and one that has not left it.
 class AllPeersDown : public testing::Test {
  protected:
@@ -433,6 +461,20 @@ TEST_F(AllPeersDown, ANodeOffersWhatItHadOfferedASecondBeforeItLostPower) {
   network.run(1100ms);
   lose_power(network, 0);
   expect_only_the_first();
+}
+
+class KnownIssueOfAllPeersDown : public AllPeersDown {};
+
+TEST_F(KnownIssueOfAllPeersDown, ANodeOffersWhatItHadOfferedJustBeforeItLostPower) {
+  ASSERT_EQ(network.read(0, 0).value(), Payloads{"a"});
+  lose_power(network, 0);
+  network.start(0);
+  network.run(20s);
+  const Payloads offered = network.read(0, 0).value();
+  EXPECTED_TO_FAIL(EXPECT_EQ(offered, Payloads{"a"}));
+
+  network.start(1);
+  EXPECT_TRUE(network.run_until_read({0}, 0, {"a", "b"}));
 }
 
 TEST(AwaitingAll, EndsOnlyOnceTheOriginOffersTheBatchToo) {

@@ -1,4 +1,5 @@
 // The governors revoke the producer of m4.
+#include "base/known_issue.h"
 #include "engine/test_hostile_origin.h"
 
 namespace tallyrun::engine {
@@ -382,6 +383,27 @@ TEST(LostReplicas, AreFetchedAgainThoughAProducerWasRevokedAndOnlyTheOriginIsThe
   EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].next_sequence == 22; }));
   EXPECT_THAT(network.node(1).log, testing::Not(testing::HasSubstr("not valid")));
   EXPECT_TRUE(network.run_until_serving(0));
+}
+
+// A thief with both of the origin's keys would show it the same.
+TEST(KnownIssueOfAnEmptyDisk, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOriginIsThere) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
+  ledger::Roster next = *network.roster;
+  next.members[0].producers[0].revoked_in = 2;
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.run(25s);
+
+  network.kill(2);
+  network.wipe(1);
+  network.start(1);
+  const bool is_delivered = network.run_until_read({1}, 0, {"a"});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_delivered));
+
+  network.start(2);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
 }
 
 }  // namespace
