@@ -400,3 +400,44 @@ A wrong guess: 60686698 was first blamed on a member in doubt that asked only th
 | 28031491 | A jump to the floor counts as storing a stream. | The member is getting on. |
 | 28067273; 1497 in `disasters` | A paused origin has not been serving, and a peer that has just started counts as storing. | Neither could have known better within the two leases. |
 | | A revoked producer's stop needs such a block, and too few vouchers. `OUT_OF_RANGE` needs a block that was not held already. | Stricter: neither was judged. |
+
+## Seeds from 29,000,000
+
+SWEEPS
+
+Every failure was traced. [Those of the product](bug-found-by-new-seeds.md) begin with 29111289 there. A seed's run mostly stays the same across a small fix, and each passed after its own.
+
+### Still failing
+
+| seeds | what happens |
+| --- | --- |
+| 29055101, *29505094, 29509806, 29509808* | Nothing is stuck, but the 120 s run out. In the first, links of half a megabit lose 19%. In the others the governors ratify after 60 s, and the way back to their block is fetched before the stream itself: with 86 kB of memory, or at about 25 kB/s under 8% loss. |
+
+### Changes to the oracle and the operator
+
+| seeds | change | why |
+| --- | --- | --- |
+| 29010479, 29026661; 29057889, 29058418, 29061129, *1697, 2294*; 29074212 | The governors count on an expelled member's copy; name no block beyond a closed end; and none that nobody has. | They ratified a block at a time, or named what no member could reach. The second was a slip in the first. |
+| 29042129, *29530760*; 29091401, *29520038* | A start that may have lost a consumer puts off erasing a closed stream; the operator removes `(lost)` also at a node that cannot save. | P64. A second reader found that this hid a bug: the reader was told nothing meanwhile. |
+| 29055101 | A liar counts as storing, and a block as lacking only once its origin has sent it all. | But 20; and a slow member that gets on counts. With the product's rule switched off, 24 of 600 seeds still fail. |
+| 29075166 | A closed stream's reader must end on the roster's history. | It was compared with the origin's. |
+| 29098261 | A late datagram may bring a lost block to a member that was waived, and cannot ask its origin. | Nothing tells it that the block was replaced. |
+| 29098349 | A copy that the store has replaced is unsure once the new one is damaged. | The store keeps one place for a block. That is its design, and no necessity. |
+| 29120395 | A node may trim damaged bytes up to a floor of another history. | It cannot compare them. |
+| 29149308 | A fork within one incarnation is never void. | The product says so too. |
+| *29509822* | A reader that has had all before an invalid block may be told of it, whatever its node holds. | Otherwise stricter: a disturbed node was let off. |
+| *29500804, 29520328; 29508684*, 29120232 | A roster that came within the same poll; the origin's own block beyond a retirement. | Slips. |
+| *29515940* | The adversary sends nothing to a member that does not exist. | It crashed the simulator. |
+
+### A second reading of the excuses before
+
+| excuse | verdict |
+| --- | --- |
+| A commit is undone if its node and a witness were rewound (0d6461a) | Too wide, and gone already: the next one replaced it. |
+| All who had acknowledged a commit are false or lost (99927f9, 4a0246e) | Needed. Narrowed: a witness that was rewound, and has acknowledged a later counter since, knows again. A witness still counts as false if it was rewound only after the node's start, and so does any liar. |
+| A start that lacked witnesses; a waiver vouches for a disk (0ddbbf2) | Needed, and narrowed: to a start that heard everybody, since any other has proof; and to a waiver by which an old copy has passed. Any later waiver had excused even a wipe. |
+| A jump counts as storing (07fb871) | Needed, and no wider. |
+| A paused origin; a peer that has just started (d043009) | The shortest pause bought two leases; now only its own length. The peer cannot know of a full disk before it writes. |
+
+Seven earlier fixes had no test at 88358b7. Each was switched off again, and each now fails one: `Replicator::wake`, the seal under a retired key in `Evidence`, the height that `Service` asks a late holder for,
+a node's own retired seal in `ForkDetector`, the gate and the suspension in `Replicator`, and the crumbs in `Reassembler::push_out_for`.
