@@ -23,6 +23,7 @@ Each test was seen to fail without its fix. A seed replays only with the build t
 | 29087377 | A reader that had named no position was told that it came from another history. | The stream was closed below its floor. | It has simply ended. | `Removal.AStreamThatIsClosedBelowItsFloorJustEndsForAReaderOfTheOldest` |
 | 29501783, 29504256 | A reader was told of an invalid block before it had the valid ones before it. | Those were not synced yet. | The fault waits for them. | `Validity.IsReportedToAReaderOnlyAfterTheBatchesBeforeIt` |
 | none | A stream was still called invalid after its origin, or the governors, had gone on without that block. | Only taking a block cleared that. | So does anything that changes which block comes next. | `WaivedHolders.LeaveNoComplaint…`, `Revocation.IsNoLongerReported…` |
+| 29550145 | Or for some seconds after the roster that made the block valid. | It was judged again only after its pause. | At once, if the roster changes that member. | `Revocation.IsNoLongerReportedFromTheMoment…` |
 | none | A dispute was reported for a heartbeat after the roster that ended it. | It was judged only at each tick. | And with each roster. | `Retirement.ThatIsMovedPastADisputedBlock…` |
 | 29073434, 29171029 | A stream was closed at a block that was never saved, and its readers waited for that. | Status gave as the origin's tip a block whose sync had failed. | Its own tip is what is synced. | `Saving.ABlockWhoseSyncHasFailedIsNotTheTipInStatus` |
 | 29028345, 2798 | A large saved block was never sent. | Bytes that nobody could supply kept the allowance of memory for ever. | They give way to it. | `Allowance.…` |

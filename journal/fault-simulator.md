@@ -403,15 +403,34 @@ A wrong guess: 60686698 was first blamed on a member in doubt that asked only th
 
 ## Seeds from 29,000,000
 
-SWEEPS
+Each seed ran once, while the product was being mended. **The goal of a million without a failure was missed:** there was processor time for 247,000, of which 26 failed.
+Another 58,800, from 29500000 on, were forced into one profile, mostly `disasters`; those are in italics below. About 50% of the plain seeds meet a stated limit, and 0.7% are partly unjudged.
 
-Every failure was traced. [Those of the product](bug-found-by-new-seeds.md) begin with 29111289 there. A seed's run mostly stays the same across a small fix, and each passed after its own.
+| commit | seeds from | plain | failed | forced | failed |
+| --- | --- | --- | --- | --- | --- |
+| e1f6ebb | 29000000 | 33,500 | 7 | | |
+| 3194acf, with the oracle of eacedf5 | 29033500 | 28,500 | 6 | 3,000 (from 1) | 3 |
+| 636c0a3 | 29062000 | 15,000 | 3 | | |
+| 861e95e | 29077000 | 30,500 | 4 | 6,000 | 6 |
+| c40ea14 | 29107500 | 20,000 | 3 | 7,000 | 4 |
+| fd84fd4 | 29127500 | 8,500 | 0 | 1,500 | 0 |
+| 216c2bb | 29136000 | 11,500 | 0 | 2,500 | 3 |
+| a10a66c | 29147500 | 9,000 | 1 | 8,000 | 2 |
+| 217474b | 29156500 | 12,500 | 0 | 7,800 | 1 |
+| 494d7f8 | 29169000 | 31,500 | 2 | 8,000 | 0 |
+| b5641ac | 29200500 | 6,500 | 0 | 6,000 | 1 |
+| f8d6972 | 29207000 | 18,500 | 0 | 6,000 | 1 |
+| 7a84e5d | 29225500 | 21,500 | 0 | 6,000 | 0 |
+
+[The product's bugs](bug-found-by-new-seeds.md) begin with 29111289 on their page; 29189699 and *29514703* were mended by 02b5a9b. A run mostly stays the same across a small fix, and each seed passed
+afterwards, but for those that follow.
 
 ### Still failing
 
 | seeds | what happens |
 | --- | --- |
-| 29055101, *29505094, 29509806, 29509808* | Nothing is stuck, but the 120 s run out. In the first, links of half a megabit lose 19%. In the others the governors ratify after 60 s, and the way back to their block is fetched before the stream itself: with 86 kB of memory, or at about 25 kB/s under 8% loss. |
+| 29055101, *29505094, 29509806, 29509808* | Nothing is stuck, but the 120 s run out. In the first, links of half a megabit lose 19%; at ea6760d it breaks the rule on receipts instead, with a block that no honest peer has stored after 54 s, which was not traced. In the others the governors ratify after 60 s, and the way back to their block is fetched before the stream itself: with 86 kB of memory, or at about 25 kB/s on links of a megabit that lose 8%. |
+| *29541482* | A member gathers one block at 2 kB/s for over two leases, while it recovers on a link of 0.9 Mbit/s. It gets on, so receipts rightly continue, but the oracle sees only whole blocks. Why it is so slow was not traced. |
 
 ### Changes to the oracle and the operator
 
