@@ -20,5 +20,8 @@ A consumer of all streams committed them all after a wipe. One `tail --consumer 
 The same befell one that came back through a reader for each stream. Now a consumer that has named every stream again is one of all, and `(lost)` holds newcomers' streams too.
 So one that had listed every member by name holds a newcomer's stream after a wipe. The tests are `ReturningConsumer.…`.
 
+A third reader found that this missed the likeliest case: a running reader that names every stream comes back while the node still recovers, and a newcomer's batch was trimmed unread as before.
+The end of a recovery now applies the same rule, also on an old disk. The test is `ReturningConsumer.ThatNamesEveryStreamWhileTheNodeRecovers…`.
+
 A running `tail --origin` also brought back a consumer that had been removed, as one of all streams, and the others were never trimmed.
 `CommitRequest` has a new field for that, `only_these_streams`. The test is `test_a_tail_of_one_stream_brings_its_removed_consumer_back…`.

@@ -125,6 +125,18 @@ TEST_F(ReturningConsumer, MayBeOneOfAllForAsLongAsItHasAStandIn) {
   EXPECT_TRUE(holds_a_newcomers_stream());
 }
 
+TEST_F(ReturningConsumer, ThatNamesEveryStreamWhileTheNodeRecoversIsOneOfAllAgain) {
+  commit(2, at({{0, 1}, {1, 1}, {2, 1}}));
+  network->run(10s);
+  network->wipe(2);
+  network->start(2);
+  ASSERT_TRUE((*network)[2]
+                  .enrol("ledger", at({{0, 1}, {1, 1}, {2, 1}}), custody::Scope::kNamedStreams, network->now)
+                  .ok());
+  ASSERT_TRUE(network->run_until_serving(2));
+  EXPECT_TRUE(holds_a_newcomers_stream());
+}
+
 TEST_F(Consumer, NorDoesOneThatComesWhileTheNodeRecoversFromAnOldDisk) {
   begin(3);
   commit(2, {});

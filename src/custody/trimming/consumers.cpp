@@ -242,6 +242,9 @@ void Consumers::on_recovered(const std::set<ConsumerTag>& remembered, Instant no
     if (recent.is_new && is_whole && !remembered.contains(tag_of(name))) continue;
     consumer.in_doubt = all_streams();
     for (const MemberId origin : recent.committed) consumer.in_doubt.erase(origin);
+    // It names every stream, so no stand-in would hold those of newcomers.
+    if (consumer.scope == Scope::kNamedStreams && !may_have_had_more(consumer))
+      consumer.scope = Scope::kAllStreams;
   }
   if (memory.lost.empty()) return;
   outbox_.warn(
