@@ -58,3 +58,15 @@ And a roster that added a newcomer could not overrule one that gave it a further
 **Tests.** `Overruling.KeepsTheLaterOfTwoNamedBlocks…`, `Overruling.SettlesANewcomerThatTheLoserGaveAFurtherId`.
 
 **Cost.** To keep the earlier end, the governors must close the stream again, with `--shorten`.
+
+## An end that only the loser had
+
+**Found by** a second reader of the fix, on real processes.
+
+**How it showed.** The loser had removed a member and closed its stream, while it went on saving on the winner's side. After `roster overrule`, nodes hid a batch that a majority had delivered, and said that the stream had ended before it. If the loser had closed it with `--trim`, they erased that batch.
+
+**Fix.** The removal is carried over, but not the end, and `overrule` lists that among what it drops.
+
+**Test.** `Overruling.DoesNotEndAStreamThatMayHaveGoneOn…`.
+
+**Cost.** The governors must close that stream anew.

@@ -144,7 +144,8 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
     carry_producers(ours, theirs->producers, draft.version);
     const Member* const before = shared.find_present_or_former(ours.id);
     carry_later_blocks(ours, *theirs, before != nullptr ? *before : Member{});
-    if (!ours.end) ours.end = theirs->end;
+    // On our side it is still a member, and may have saved beyond their end.
+    if (!ours.end && !draft.find(ours.id)) ours.end = theirs->end;
     if (ours.floor.empty()) ours.floor = theirs->floor;
   }
   draft.members.clear();

@@ -224,6 +224,24 @@ TEST(Overruling, KeepsTheLaterOfTwoNamedBlocksUnlessOnlyTheWinnerHasMovedOne) {
                     kEarly);
 }
 
+TEST(Overruling, DoesNotEndAStreamThatMayHaveGoneOnAtTheWinners) {
+  constexpr MemberId kWest{1};
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+  const Shared founded = enact(first);
+  const Shared ours = edited(founded, [](Roster& it) { return change_member(it, "east", {.weight = 2}); });
+  const Shared removed = edited(founded, [](Roster& it) { return remove_member(it, "west"); });
+  for (const bool trimmed : {false, true}) {
+    const Shared theirs = edited(removed, [&](Roster& it) {
+      return close_stream(it, kWest, {{100, 1, 2, {1}}, trimmed}, /*may_shorten=*/false);
+    });
+    const Shared settled =
+        edited(ours, [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); });
+    EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
+    EXPECT_FALSE(settled->former_members.at(0).end);
+  }
+}
+
 TEST(Overruling, KeepsWhatAVoidRostersProducerHasSignedAndLetsItSignNoMore) {
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
   ASSERT_TRUE(join(first, "east").ok());
