@@ -6,6 +6,7 @@
 
 #include "ledger/roster_file.h"
 #include "net/free_ports.h"
+#include "node/proposal.h"
 #include "node/text_file.h"
 #include "rpc/convert.h"
 #include "tests/under_load.h"
@@ -281,6 +282,39 @@ TEST(Retirement, IsNotNamedByANodeThatCannotStoreTheStreamUnlessTheGovernorsInsi
   EXPECT_TRUE(eventually([&] {
     return network.roster({"retire-keys", "node1", "--shorten", "--node", node0}).exit_code == 0;
   }));
+}
+
+TEST(NamedBlock, IsMovedBackToANodesShorterCopyOnlyIfTheGovernorsInsist) {
+  Network network{3};
+  ASSERT_TRUE(network.start_all());
+  const std::string config = network.member(1).config_file, node0 = network.member(0).config.api_listen;
+  ASSERT_EQ(
+      tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code, 0);
+  ASSERT_EQ(network.enact_proposal().exit_code, 0);
+  ASSERT_EQ(network.edit_roster({"revoke-producer", "node1", "producer"}).exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+  ASSERT_TRUE(eventually([&] {
+    return network.roster({"retire-keys", "node1", "--node", node0}).exit_code == 0;
+  }));
+  ledger::Roster draft = node::read_proposal(network.proposal()).value();
+  ledger::Member& member = draft.members[1];
+  member.retired_keys.at(0).last =
+      member.producers.at(0).ratified = {1000, 1, 2, {1}};  // as if named elsewhere
+  ASSERT_EQ(node::write_proposal(network.proposal(), draft), absl::OkStatus());
+
+  for (std::vector<std::string> words :
+       {std::vector<std::string>{"retire-keys", "node1"}, {"ratify", "node1", "producer"}}) {
+    SCOPED_TRACE(words[0]);
+    words.insert(words.end(), {"--amend", "--node", node0});
+    Ran ran;
+    ASSERT_TRUE(eventually([&] {
+      ran = network.roster(words);
+      return ran.exit_code == 0 || ran.output.find("names block 1 already") != std::string::npos;
+    }));
+    EXPECT_NE(ran.exit_code, 0);
+    words.emplace_back("--shorten");
+    EXPECT_TRUE(eventually([&] { return network.roster(words).exit_code == 0; }));
+  }
 }
 
 // An origin whose key was retired too early is not ready, since nobody stores its stream any more.

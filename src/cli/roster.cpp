@@ -154,6 +154,15 @@ absl::Status check_leads_through(const v1::MemberStatus& stream, ledger::Positio
       stream.name(), held.ok() ? "it is of another history" : std::string{held.status().message()}));
 }
 
+// A node that lags would take back what the governors have let stand.
+absl::Status check_reaches(const ledger::Tip& copy, const ledger::Tip& named, const Options& options) {
+  if (copy.height >= named.height || options.shorten) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the roster names block {} already, but the node's copy ends at block {}; ask another node "
+                  "or, if nobody can supply the rest, give it up with --shorten",
+                  named.height, copy.height));
+}
+
 absl::Status close_at(const v1::MemberStatus& stream, Roster& roster, const Options& options) {
   const absl::StatusOr<ledger::Tip> tip = tip_of(stream);
   TALLYRUN_TRY(tip);
@@ -257,6 +266,11 @@ absl::Status retire_keys(Roster& roster, const Options& options) {
   }
   const absl::StatusOr<ledger::Tip> tip = tip_of(*stream);
   TALLYRUN_TRY(tip);
+  const ledger::Member* const member = roster.find_present_or_former(member_at(stream->id()));
+  if (member != nullptr && member->keys.size() == 1) {
+    for (const ledger::RetiredKey& key : member->retired_keys)
+      TALLYRUN_TRY(check_reaches(*tip, key.last, options));
+  }
   return node::retire_keys(roster, member_at(stream->id()), *tip);
 }
 
@@ -309,6 +323,10 @@ absl::Status ratify(Roster& roster, const Options& options) {
   TALLYRUN_TRY(stream);
   const absl::StatusOr<ledger::Tip> tip = tip_of(**stream);
   TALLYRUN_TRY(tip);
+  if (const ledger::Member* member = roster.find_present_or_former(member_at((*stream)->id()))) {
+    const auto producer = std::ranges::find(member->producers, options.producer, &ledger::Producer::name);
+    if (producer != member->producers.end()) TALLYRUN_TRY(check_reaches(*tip, producer->ratified, options));
+  }
   return node::ratify_producer(roster, member_at((*stream)->id()), options.producer, *tip);
 }
 
@@ -466,7 +484,8 @@ void add_roster(Commands& commands) {
         "retire-keys", "Let a member's older keys stand only for a node's copy", edit<retire_keys>);
     // Lets a stolen key be retired when every disk is full; nothing was measured. Off, since the batches
     // beyond that node's copy then wait for the governors: journal/bug-closing-at-full-disks.md.
-    command.add_flag("--shorten", options.shorten, "Take the word of a node whose replicas are full");
+    command.add_flag("--shorten", options.shorten,
+                     "Take the word of a node whose replicas are full, or that has less than is named");
     options.target.add_flags(command);
   }
   {
@@ -492,6 +511,9 @@ void add_roster(Commands& commands) {
     auto [command, options] =
         offer_for_member("ratify", "Let a revoked producer's batches in a node's copy stand", edit<ratify>);
     command.add_option("producer", options.producer, "The producer's name")->required();
+    // For a named block that is lost; nothing was measured. Off, since the batches beyond that node's copy
+    // then wait for the governors again: journal/bug-named-block-moved-back.md.
+    command.add_flag("--shorten", options.shorten, "Take the word of a node that has less than is ratified");
     options.target.add_flags(command);
   }
   {
