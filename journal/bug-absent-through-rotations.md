@@ -12,7 +12,7 @@ The side with the newer roster calls, since only it knows where the other is. Ke
 
 **Tests.** `Rotating/AbsentMember.GetsTheRostersThoughItKnowsNoPeersKeyAnyMore`, and `Briefing.…` and `Listener.…`.
 
-**Cost.** A new exchange on the port for keys. Whoever knows the network's id, or has seen its server name in a key exchange, can learn a node's roster version and digest, and make it hold and check 32 KiB in each call, and 4 MiB every five seconds.
+**Cost.** A new exchange on the port for keys. Whoever knows the network's id, or has seen its server name in a key exchange, can make a node hold and check 32 KiB in each call, and 4 MiB every five seconds.
 
 ## A fault in the fix
 
@@ -21,6 +21,9 @@ The side with the newer roster calls, since only it knows where the other is. Ke
 At first every briefing took a turn, one in five seconds. A stranger who kept calling took them all, and the member was still locked out after 90 s.
 Now a briefing of up to 32 KiB needs no turn, and a long chain comes in such parts. The test is `Listener.TakesAShortBriefingThoughAnotherCallerHasJustHadItsTurn`.
 A stranger can still delay a single step that is longer, and a long chain for a member on an overruled branch.
+
+At first the listener also told any caller its roster's version and digest, against P45; a reader of the documents found that. Now it salts the digest, and names no version.
+So a dialler that is behind the listener cannot tell, and sends its chain in vain. The test is `Briefing.TellsAStrangerNeitherTheRosterNorWhetherItHasChanged`.
 
 ## What is left
 

@@ -21,7 +21,7 @@
 ## Formats
 
 The wire is at version 7, the disk at 5 and the roster at 4. Older ones are refused, and nothing converts them. A block has at most 16,384 batches. In the API a cursor's `mark` has become its `hash`.
-The port for keys also takes [briefings](bug-absent-through-rotations.md), which tell a stranger the roster's version and digest.
+The port for keys also takes [briefings](bug-absent-through-rotations.md), from anybody.
 
 ## Speed
 

@@ -1,5 +1,7 @@
 #include "net/briefing.h"
 
+#include <openssl/rand.h>
+
 #include "base/codec.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
@@ -9,23 +11,29 @@ namespace {
 
 constexpr std::size_t kBytesMax = 4 << 20;
 
-}  // namespace
-
-Bytes encode_standing(const ledger::Roster& roster) {
-  Bytes standing;
-  Writer writer{standing};
-  writer.fixed(roster.version);
-  writer.bytes(roster.digest());
+Bytes standing_with(ByteView salt, const ledger::NetworkId& network, const ledger::Digest& roster) {
+  Bytes standing{salt.begin(), salt.end()};
+  Writer{standing}.bytes(ledger::Hasher{"tallyrun standing v1", network}.bytes(salt).bytes(roster).finish());
   return standing;
 }
 
+}  // namespace
+
+Bytes encode_standing(const ledger::Roster& roster) {
+  std::array<std::uint8_t, kSaltBytes> salt{};
+  TALLYRUN_CHECK(RAND_bytes(salt.data(), kSaltBytes) == 1);
+  return standing_with(salt, roster.network, roster.digest());
+}
+
 Bytes briefing_for(ByteView standing, const ledger::Roster& roster) {
-  Reader reader{standing};
-  if (reader.fixed<std::uint64_t>() >= roster.version) return {};
-  const ledger::Digest known = reader.array<sizeof known>();
+  const auto is_listeners = [&](const ledger::Digest& digest) {
+    return std::ranges::equal(standing, standing_with(standing.first(kSaltBytes), roster.network, digest));
+  };
+  if (is_listeners(roster.digest())) return {};
   const std::vector<const ledger::Roster*> chain = roster.chain();
-  const auto next = std::ranges::find(chain, known, [](const auto* step) { return step->parent.digest; });
-  // A listener on a branch that was overruled needs all of it.
+  const auto next =
+      std::ranges::find_if(chain, is_listeners, [](const auto* step) { return step->parent.digest; });
+  // A listener on a branch that was overruled needs all of it. One that is ahead looks the same.
   const bool diverges = next == chain.end();
   Bytes steps;
   for (auto step = diverges ? chain.begin() : next; step != chain.end(); ++step) {

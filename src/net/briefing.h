@@ -3,7 +3,7 @@
 //
 //   dialler                                        listener
 //      | -- TLS 1.3; only the listener is known ----- |
-//      | <----- its roster's version:u64 digest ----- |
+//      | <--- salt, and its roster's salted digest -- |
 //      | ------ length:u32 and the next steps ------> |
 #pragma once
 
@@ -11,13 +11,15 @@
 
 namespace tallyrun::net {
 
-inline constexpr std::size_t kStandingBytes = 8 + sizeof(ledger::Digest);
+inline constexpr int kSaltBytes = 8;
+inline constexpr std::size_t kStandingBytes = kSaltBytes + sizeof(ledger::Digest);
 inline constexpr std::size_t kLengthBytes = 4;
 // Every caller may offer so much. Longer briefings take turns, and a stranger could take them all.
 inline constexpr std::size_t kShortBriefingBytes = 32 << 10;
 
+// Says which roster this is only to those who have it.
 Bytes encode_standing(const ledger::Roster& roster);
-// The answer to that, with its length. It is empty if `roster` is no newer.
+// The answer to that, with its length. It is empty if `roster` is the same.
 Bytes briefing_for(ByteView standing, const ledger::Roster& roster);
 // Zero also if it is more than any briefing has.
 std::size_t decode_length(ByteView length);

@@ -63,6 +63,13 @@ TEST(Briefing, BringsNothingThatIsUnsignedOlderOrInConflict) {
   EXPECT_EQ(briefed(second, child(child(first, 2h))), nullptr);
 }
 
+TEST(Briefing, TellsAStrangerNeitherTheRosterNorWhetherItHasChanged) {
+  const Shared roster = child(founded());
+  const Bytes one = encode_standing(*roster), other = encode_standing(*roster);
+  EXPECT_FALSE(std::ranges::equal(ByteView{one}.subspan(kSaltBytes), ByteView{other}.subspan(kSaltBytes)));
+  EXPECT_TRUE(briefing_for(one, *roster).empty());
+}
+
 TEST(Briefing, OfAnyLengthTakesLittleMemory) { EXPECT_EQ(decode_length(Bytes(kLengthBytes, 0xff)), 0); }
 
 class Listener : public testing::Test {
