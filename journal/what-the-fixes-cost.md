@@ -31,6 +31,29 @@ Each disk has its own upkeep, which goes round a disk at rest every two seconds 
 
 All runs are `tallyrun-lab run scenarios/NAME.toml` with seed 1. None had a violation, and the lab was valid in all. Dots part the runs.
 
+### After the later fixes
+
+In turn on a fresh machine of 32 cores, at full length. It made 337,000 to 422,000 signature checks a second. During the first round of `88358b7` the host withheld up to four cores.
+
+| scenario | commit | share | worst origin | p99, ms | nodes' cores |
+| --- | --- | --- | --- | --- | --- |
+| `five-continents` | `88358b7` | 0.936 · 0.937 · 0.936 | 0.929 · 0.929 · 0.930 | 361 · 307 · 309 | 16.0 · 15.0 · 15.0 |
+| | `41b550c` | 0.937 · 0.937 · 0.935 | 0.928 · 0.930 · 0.927 | 314 · 312 · 327 | 16.6 · 16.3 · 16.5 |
+| `true-rates` | `88358b7` | 0.71 · 0.73 · 0.74 | 0.67 · 0.69 · 0.69 | 367 · 383 · 369 | 14.8 · 16.7 · 16.9 |
+| | `41b550c` | 0.78 · 0.77 · 0.76 | 0.75 · 0.73 · 0.72 | **559** · 378 · 378 | 16.6 · 17.0 · 16.6 |
+
+So `five-continents` takes about a tenth more CPU, and `true-rates` misses the fourth promise on that machine with either commit.
+One run each of `697c841` on an idle machine that made 500,000 to 630,000 checks a second, as that of the published figures did:
+
+| scenario | share | worst origin | p99, ms | nodes' cores |
+| --- | --- | --- | --- | --- |
+| `five-continents` | 0.937 | 0.927 | 311 | 13.6 |
+| `true-rates` | 0.955 | 0.940 | 305 | 10.0 |
+| [`two-large-relays`](bug-h17-idle-cores.md) | 0.958 | 0.912 | 345 | 7.8 |
+| `thousand`, none refused | 0.996 | 0.42 | 519 | 24.2 |
+
+### After the first fixes
+
 In turn on a fresh machine of 32 cores, with `--warmup 12 --measure 15`:
 
 | scenario | commit | share | worst origin | p99, ms | nodes' cores |
