@@ -228,3 +228,64 @@ Before either fix, 802 took 90 s starved. Of the two runs that were not starved,
 In the two runs that were to trace this, the block had been trimmed in time, so they show nothing.
 
 The second checker played `steady`, `join` and `big_then_starved_storm` at seed 29003, twice. Before H3's second fix, the newcomer took 47 s and the storm **159 s**, which broke P2 and P18. After it they took 57 and 36 s. Both runs broke P4, which says little at that load.
+
+## After the last fixes
+
+Every run here is of `697c841`, and all ran side by side. No check was changed, and no seed was played twice.
+
+### The second checker
+
+Each run starved its nodes on a core of its own.
+
+| seed | members, round trip | load | receipts, faults | longest stall | P4: share of the optimum, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 29201 | 7, 160 ms | 20 to 25 | 113,385, 194 | **135 s** | kept: 0.93, 1.1 |
+| 29202 | 5, 2 ms | 20 to 67 | 51,174, 213 | 48 s | not checked |
+| 29203 | 6, 80 ms | 20 to 67 | 56,033, 218 | 31 s | kept: 0.93, 1.6 |
+
+| | promises, in the two whole runs, 29202 and 29203 |
+| --- | --- |
+| broken | P25 in 29203, see below. Seed 29202 kept it |
+| broken, as no design can avoid | P1 (But 3). P2 and P5c (But 1): the receipts that went with one disk were all given within 2.0 s |
+| kept | P3, P5a, P5b, P6 to P24, P26, P28, P29, P31 to P35, P41, P50, P55, P56, P60 |
+| not checked | P27, P30, P36 to P40, P42 to P49, P51 to P54, P57 to P59, P61 to P67 |
+
+**P25**: at the end, three nodes did not begin a subscription from the oldest batch. They had been restarted six seconds before, beside a dead member, and were still `catching_up`.
+[That wait](bug-where-reading-begins.md) fits, and the checker asks three times without a pause. It does not record `UNAVAILABLE`, but three nodes that were tried by hand gave that answer for 5.8 s, and for 0.2 s with no member dead.
+`verify` found all six disks intact.
+
+**Seed 29201 ended in an error of the checker,** in its 22nd episode: a disk had no room for a copy of itself. In the fourth, three of eight disks were wiped, and as in 29001 nobody removed `(lost)`.
+So nothing was trimmed any more, and each later wipe had more to fetch, at last over 500 MB.
+
+| | promises, by the record as far as it goes |
+| --- | --- |
+| broken | P2 and P18, by one wait of 135 s after a wipe. P1 (But 3). P2 and P5c (But 1) |
+| kept | P4, P5b, P6 to P11, P13, P14, P16, P17, P22 to P24, P26, P28, P29, P31 to P34, P41, P50, P55, P56, P60 |
+| not checked | P3, P5a, P12, P15, P21 and the rest of P2 and P5c, for which the judge needs a run that has ended: it reports batches of the last second. All others |
+
+### The audit
+
+| part of 14 | seed | members | load | outcome |
+| --- | --- | --- | --- | --- |
+| 14 | 29211 | 8 | 20 to 60 | kept |
+| 1 | 29212 | 5 | 20 to 100 | kept |
+| 2 | 29213 | 6 | 20 to 92 | kept |
+| 3 | 29214 | 7 | 54 to 18 | **57 broken** |
+| 4 | 29215 | 8 | 54 to 75 | kept |
+| 5 | 29216 | 5 | 54 to 80 | kept |
+| 6 | 29217 | 6 | 80 to 41 | kept |
+| 7 | 29218 | 7 | 75 to 35 | kept |
+| 8 | 29219 | 8 | 41 to 14 | kept |
+| 9 | 29220 | 5 | 35 to 10 | kept |
+| 10 | 29221 | 6 | 18 to 7 | kept |
+| 11 | 29222 | 7 | 14 to 6 | kept |
+
+Parts 12 and 13 were not played. Of the audit's promises, these were not tried: 60.
+
+- **57**: among seven, a member was wiped and its holder waived. So too few could say which consumers it had had, and `(lost)` held back trimming, as its log and status said and as
+  [the guarantees](../docs/guarantees.md) have it. `waive_a_holder_that_returns` does not remove that stand-in, and the next episode, `change_the_voters`, demanded trimming. The audit has not been changed.
+
+### The reproductions
+
+At a load of 20 to 60, 79 of 80 scripts showed nothing, and all ran. **One showed: H9 on btrfs.** It allows 55 s until the full disk has caught up, and [that takes three retentions](bug-h9-full-disks.md) of 30 s.
+A copy of the script that waits longer saw it after 92 s.
