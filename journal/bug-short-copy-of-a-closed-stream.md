@@ -14,6 +14,9 @@ Its other readers got to the end of that part, and then heard nothing, for ever 
 
 **Cost.** None that we know of.
 
+At first the report also came while the rest was arriving from a member that had kept it; a reader of the fix found that. Bytes that arrive now put it off, for twenty leases at most.
+The test is `Departure.AReaderIsNotToldSoWhileTheRestIsArriving`.
+
 ## What is left
 
 The same reader found a sibling of `Departure.DamageIsMendedUpToTheEnd…`. One node holds blocks beyond the end that the governors named, which no other member has, and the origin is gone.

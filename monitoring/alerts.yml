@@ -34,6 +34,12 @@ groups:
         annotations:
           summary: "{{ $labels.member }} has signed a block that is not valid; its node may be stolen."
 
+      - alert: TallyrunStreamIncomplete
+        expr: tallyrun_member_incomplete == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Nobody supplies {{ $labels.instance }} with the end of the stream of {{ $labels.member }}; see its log."
+
       - alert: TallyrunRosterConflict
         expr: tallyrun_roster_conflict == 1
         labels: {severity: critical}

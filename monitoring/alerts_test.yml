@@ -42,6 +42,18 @@ tests:
             exp_annotations:
               summary: "oslo is slower than the receiver floor, so a does not wait for it."
 
+  - name: a closed stream whose end does not come is named
+    interval: 1m
+    input_series:
+      - {series: 'tallyrun_member_incomplete{instance="a", member="oslo#4"}', values: 0 1}
+    alert_rule_test:
+      - alertname: TallyrunStreamIncomplete
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, member: "oslo#4"}
+            exp_annotations:
+              summary: "Nobody supplies a with the end of the stream of oslo#4; see its log."
+
   - name: a new roster is announced at once, and a conflict for as long as it lasts
     interval: 1m
     input_series:

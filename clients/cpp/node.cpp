@@ -163,4 +163,10 @@ absl::StatusOr<ledger::Position> Node::position_before(MemberId origin, ledger::
   return absl::DataLossError("the node's answer has a malformed hash");
 }
 
+absl::StatusOr<v1::CompareCopiesResponse> Node::compare_copies(MemberId origin) const {
+  v1::CompareCopiesRequest request;
+  request.set_origin(index_of(origin));
+  return call(channel_, timeout_, &v1::Operation::Stub::CompareCopies, request);
+}
+
 }  // namespace tallyrun::client

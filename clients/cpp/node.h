@@ -47,6 +47,7 @@ class Node {
   absl::StatusOr<v1::GetRosterResponse> roster() const;
   absl::StatusOr<v1::GetCheckpointResponse> checkpoint(MemberId origin, bool at_end) const;
   absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) const;
+  absl::StatusOr<v1::CompareCopiesResponse> compare_copies(MemberId origin) const;
 
   Duration timeout() const { return timeout_; }
   // For the generated stubs. It takes the largest batches, and reconnects within a quarter of a second.

@@ -166,6 +166,9 @@ std::array<Answer, 4> diagnose(const v1::NodeStatus& status) {
   Groups groups;
   for (const v1::MemberStatus& member : status.members())
     groups[condition_of(member, status)].push_back(member.name());
+  for (const v1::MemberStatus& former : status.former_members()) {
+    if (former.forked() || former.invalid()) groups[condition_of(former, status)].push_back(former.name());
+  }
   return {who_is_current(status, groups), what_limits(status), who_is_slow(status, groups),
           why_refused(status)};
 }

@@ -1,7 +1,8 @@
 #include "api/diagnosis.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "api/metrics.h"
 #include "api/wording.h"
 
 namespace tallyrun::api {
@@ -101,6 +102,17 @@ TEST_F(Diagnosis, SuspectsOnlyOnProof) {
   }
   member(2).set_strained(true);
   EXPECT_EQ(answer(2), "Seen to misbehave: lagos. Relaying poorly or asking too much: lima.");
+}
+
+TEST_F(Diagnosis, AndTheMetricsTellOfAFormerMembersStream) {
+  v1::MemberStatus& former = *status_.add_former_members();
+  former.set_id(6);
+  former.set_name("oslo");
+  former.set_invalid(true);
+  EXPECT_EQ(answer(0), "No. Stopped at a block that is not valid: oslo.");
+  former.set_incomplete(true);
+  for (const char* series : {R"(invalid{member="oslo#6"} 1)", R"(incomplete{member="oslo#6"} 1)"})
+    EXPECT_THAT(to_metrics(status_), testing::HasSubstr(series));
 }
 
 TEST(Wording, NeverRoundsIntoAnExponent) {

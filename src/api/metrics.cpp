@@ -102,6 +102,19 @@ void add_stores(Metrics& metrics, const v1::NodeStatus& status) {
               status.has_full_in_seconds() ? status.full_in_seconds() : INFINITY);
 }
 
+void add_stream(Metrics& metrics, const v1::MemberStatus& member, const std::string& label) {
+  const auto add = [&](const std::string& name, std::string_view help, auto value) {
+    metrics.add("member_" + name, help, value, {{"member", label}});
+  };
+  add("forked", "Whether it has signed two histories.", member.forked());
+  add("disputed", "Whether only a retired key stands behind this copy of its stream, and another differs.",
+      member.disputed());
+  add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
+  add("incomplete", "Whether its stream is closed at an end that nobody supplies.", member.incomplete());
+  add("damaged_bytes", "What is being fetched again of its stream.", member.damaged_bytes());
+  add("next_sequence", "The first batch of its stream that is not here.", member.next_sequence());
+}
+
 void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::MemberStatus& member) {
   const auto add = [&](const std::string& name, std::string_view help, auto value) {
     metrics.add("member_" + name, help, value, {{"member", member.name()}});
@@ -109,6 +122,7 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   const auto among = [&](const auto& ids) {
     return std::find(ids.begin(), ids.end(), member.id()) != ids.end();
   };
+  add_stream(metrics, member, member.name());
   add("live", "Whether it was heard from lately.", member.live());
   add("direct", "Whether datagrams pass both ways.", member.direct());
   add("catching_up", "Whether it says that it is catching up.", member.catching_up());
@@ -116,10 +130,6 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("policed", "Whether it has lately handed this relay more than its share.", member.policed());
   add("congested", "Whether the path to it is congested.", member.path_congested());
   add("path_mtu_bytes", "The largest IP packet that this node sends to it.", member.path_mtu());
-  add("forked", "Whether it has signed two histories.", member.forked());
-  add("disputed", "Whether only a retired key stands behind this copy of its stream, and another differs.",
-      member.disputed());
-  add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
   add("awaited", "Whether this node's start waits for it.", among(status.waiting_for()));
   add("pins_log", "Whether it keeps this node from trimming.", among(status.pinned_by()));
   add("overstates_capacity", "Whether it has lately carried less than it claims.",
@@ -137,8 +147,6 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("unheld_bytes", "What it lacks of this node's stream.", member.own_bytes_unheld());
   add("unconsumed_bytes", "What its consumers have not passed of this node's stream.",
       member.own_bytes_unconsumed());
-  add("damaged_bytes", "What is being fetched again of its stream.", member.damaged_bytes());
-  add("next_sequence", "The first batch of its stream that is not here.", member.next_sequence());
   for (const auto& [kind, count] :
        {std::pair{"altered_chunks", member.altered_chunks()},
         std::pair{"withheld_chunks", member.withheld_chunks()},
@@ -158,6 +166,9 @@ std::string to_metrics(const v1::NodeStatus& status) {
   add_admission(metrics, status);
   add_stores(metrics, status);
   for (const v1::MemberStatus& member : status.members()) add_member(metrics, status, member);
+  // A newcomer may have taken the name.
+  for (const v1::MemberStatus& former : status.former_members())
+    add_stream(metrics, former, former.name() + "#" + std::to_string(former.id()));
   return std::move(metrics).text();
 }
 

@@ -86,6 +86,26 @@ void get_position(Backend& backend, Call& call, const v1::GetPositionRequest& re
   Reply{call}(rpc::to_message(ledger::Cursor{{{*origin, *position}}}).positions(0));
 }
 
+v1::CompareCopiesResponse to_message(const custody::Copies& copies) {
+  v1::CompareCopiesResponse response;
+  *response.mutable_tip() = rpc::to_message(copies.tip);
+  for (const MemberId member : copies.ahead) response.add_ahead(index_of(member));
+  for (const MemberId member : copies.astray) response.add_astray(index_of(member));
+  for (const MemberId member : copies.silent) response.add_silent(index_of(member));
+  return response;
+}
+
+void compare_copies(Backend& backend, Call& call, const v1::CompareCopiesRequest& request) {
+  const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
+  if (!origin.ok()) return call.finish(origin.status());
+  backend.ask([origin = *origin, reply = Reply{call}](engine::Engine& engine, Instant now) {
+    const auto on_copies = [reply](const absl::StatusOr<custody::Copies>& copies) {
+      copies.ok() ? reply(to_message(*copies)) : reply(copies.status());
+    };
+    engine.compare_copies(origin, on_copies, now);
+  });
+}
+
 }  // namespace
 
 void add_operation(Router& router, Backend& backend) {
@@ -104,6 +124,9 @@ void add_operation(Router& router, Backend& backend) {
   router.add<v1::GetPositionRequest>(
       {service, "GetPosition", Role::kOperator, ThreadGroup::kDelivery, 4},
       [&](Call& call, const auto& request) { get_position(backend, call, request); });
+  router.add<v1::CompareCopiesRequest>(
+      {service, "CompareCopies", Role::kOperator, ThreadGroup::kCalls, 4},
+      [&](Call& call, const auto& request) { compare_copies(backend, call, request); });
 }
 
 }  // namespace tallyrun::api

@@ -4,7 +4,7 @@
 #include "base/try.h"
 #include "cli/governing.h"
 #include "cli/local_network.h"
-#include "cli/target.h"
+#include "cli/naming.h"
 #include "ledger/governance.h"
 #include "ledger/hex.h"
 #include "ledger/roster_chain.h"
@@ -12,32 +12,26 @@
 #include "node/overruling.h"
 #include "node/roster_edits.h"
 #include "node/text_file.h"
-#include "rpc/convert.h"
 
 namespace tallyrun::cli {
 namespace {
 
 using ledger::Roster;
 
-struct Options {
+struct Options : Naming {
   node::RosterFiles files;
   std::vector<std::string> entries, governors, rivals;
   std::optional<std::uint32_t> quorum, recovery_quorum;
-  std::string member;
-  std::string producer;
   std::optional<std::string> address;
   std::optional<double> weight;
   std::optional<std::string> key;
   Duration retention{};
   std::optional<bool> voter;
-  bool trim = false;
-  bool shorten = false;
   bool at_end = false;
   bool amend = false;
-  Target target;
 };
 
-template <absl::Status (*kChange)(Roster&, const Options&)>
+template <auto kChange>
 absl::Status edit(const Options& options) {
   absl::StatusOr<Roster> draft = node::open_draft(options.files, options.amend);
   TALLYRUN_TRY(draft);
@@ -73,205 +67,6 @@ absl::Status remove(Roster& roster, const Options& options) {
 
 absl::Status leave(Roster& roster, const Options& options) {
   return node::mark_leaving(roster, options.member);
-}
-
-absl::StatusOr<v1::NodeStatus> ask_node(const Options& options) {
-  const absl::StatusOr<client::Node> node = options.target.connect();
-  TALLYRUN_TRY(node);
-  absl::StatusOr<v1::NodeStatus> status = node->status();
-  if (!status.ok()) return options.target.explain(status.status());
-  return status;
-}
-
-// Under an older roster, a stream might still grow unnoticed. Full disks are no obstacle, since the proposal
-// may be what empties them.
-absl::StatusOr<v1::NodeStatus> ask_current_node(const Roster& roster, const Options& options) {
-  absl::StatusOr<v1::NodeStatus> status = ask_node(options);
-  TALLYRUN_TRY(status);
-  const std::uint64_t version = roster.parent.roster ? roster.parent.roster->version : 0;
-  if (status->roster_version() != version)
-    return absl::FailedPreconditionError(
-        fmt::format("the node must have roster {}; apply that first", version));
-  if (!status->ready() && status->state() != "disk_full" && status->state() != "not_replicated")
-    return absl::FailedPreconditionError(fmt::format("the node must be ready, but is {}", status->state()));
-  return status;
-}
-
-// The member's stream, at a node that has all of it that a majority has. It cannot wait for everybody: the
-// machine whose key is to be retired may be gone, and any member could keep silent.
-absl::StatusOr<v1::MemberStatus> ask_about_stream(const Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::NodeStatus> status = ask_current_node(roster, options);
-  TALLYRUN_TRY(status);
-  std::vector<std::string> silent;
-  for (const v1::MemberStatus& other : status->members()) {
-    if (other.id() == status->member() && other.catching_up())
-      return absl::FailedPreconditionError("the node is catching up, so it may not have the whole stream");
-    if (other.id() != status->member() && !other.live()) silent.push_back(other.name());
-  }
-  const std::string names = fmt::format("{}", fmt::join(silent, ", "));
-  if (2 * std::ssize(silent) >= status->members_size())
-    return absl::FailedPreconditionError(
-        fmt::format("the node must hear a majority, but does not hear {}", names));
-  if (!silent.empty()) {
-    fmt::print(
-        "WARNING: the node does not hear {}. What only they hold of the stream is left out; if there is any, "
-        "propose this again, at a node that has it.\n",
-        names);
-  }
-  const absl::StatusOr<const v1::MemberStatus*> member = find_member(*status, options.member);
-  TALLYRUN_TRY(member);
-  if (std::ranges::count(status->catching_up_on(), (*member)->id()) > 0)
-    return absl::FailedPreconditionError("the node is catching up on that stream; try again");
-  if (status->replicas_unwritable() && (*member)->id() != status->member() && !options.shorten) {
-    return absl::FailedPreconditionError(
-        "the node cannot store the others' streams, so it may lack batches that are delivered; ask another "
-        "or, if none can, the one that has the most, with --shorten");
-  }
-  return **member;
-}
-
-// No tip is not the beginning of the stream.
-absl::StatusOr<ledger::Tip> tip_of(const v1::MemberStatus& stream) {
-  if (stream.has_tip()) return rpc::from_message(stream.tip());
-  return absl::FailedPreconditionError(
-      fmt::format("the node does not say where its copy of the stream of {} ends", stream.name()));
-}
-
-absl::StatusOr<ledger::Position> ask_for_position(const v1::MemberStatus& stream, ledger::Sequence next,
-                                                  const Options& options) {
-  const absl::StatusOr<client::Node> node = options.target.connect();
-  TALLYRUN_TRY(node);
-  return node->position_before(member_at(stream.id()), next);
-}
-
-// That a copy is longer is not enough: an old disk may end in blocks that were lost, and replaced since.
-absl::Status check_leads_through(const v1::MemberStatus& stream, ledger::Position named,
-                                 const Options& options) {
-  const absl::StatusOr<ledger::Position> held = ask_for_position(stream, named.next, options);
-  if (held.ok() && *held == named) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "the node's copy does not go on from batch {} of {} as the roster names it: {}", named.next - 1,
-      stream.name(), held.ok() ? "it is of another history" : std::string{held.status().message()}));
-}
-
-// A node that lags would take back what the governors have let stand.
-absl::Status check_reaches(const ledger::Tip& copy, const ledger::Tip& named, const Options& options) {
-  if (copy.height >= named.height || options.shorten) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("the roster names block {} already, but the node's copy ends at block {}; ask another node "
-                  "or, if nobody can supply the rest, give it up with --shorten",
-                  named.height, copy.height));
-}
-
-absl::Status close_at(const v1::MemberStatus& stream, Roster& roster, const Options& options) {
-  const absl::StatusOr<ledger::Tip> tip = tip_of(stream);
-  TALLYRUN_TRY(tip);
-  ledger::StreamEnd end{*tip, options.trim};
-  if (tip->mark != ledger::mark_of(tip->hash)) {
-    const absl::StatusOr<ledger::Position> last = ask_for_position(stream, tip->next_sequence, options);
-    TALLYRUN_TRY(last);
-    end.last_read = last->hash;
-  }
-  return node::close_stream(roster, member_at(stream.id()), end, options.shorten);
-}
-
-// Null unless the roster in force lists it as a present member.
-const ledger::Member* member_in_force(const Roster& draft, const v1::MemberStatus& stream) {
-  return draft.parent.roster->find(member_at(stream.id()));
-}
-
-// A removed member's own node is never ready, and hears nobody. But it may be the only one to have the end.
-absl::StatusOr<v1::MemberStatus> ask_about_end(const Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::NodeStatus> status = ask_node(options);
-  TALLYRUN_TRY(status);
-  const auto own = std::ranges::find(status->former_members(), status->member(), &v1::MemberStatus::id);
-  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
-  if (own == status->former_members().end() || stream.value_or(nullptr) != &*own)
-    return ask_about_stream(roster, options);
-  if (options.trim)
-    return absl::FailedPreconditionError(
-        "--trim would erase what is not handed over yet; ask a member's node");
-  // Its disk may be old or empty, so its word can only add to what the members have.
-  const ledger::Member* const listed = roster.find_present_or_former(member_at(own->id()));
-  if (listed == nullptr || !listed->end || options.shorten) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} may have less than the members have delivered; close the stream at a member's node "
-                    "first, and then move the end on from here, with --amend",
-                    own->name()));
-  }
-  TALLYRUN_TRY(check_leads_through(*own, listed->end->position(), options));
-  fmt::print(
-      "WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
-      "to "
-      "that end will be delivered, as long as its node runs until a member has it.\n",
-      own->name());
-  return *own;
-}
-
-absl::Status close(Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::MemberStatus> stream = ask_about_end(roster, options);
-  TALLYRUN_TRY(stream);
-  if (member_in_force(roster, *stream) != nullptr) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} is still a member, and may still save; apply its removal first, and close its stream "
-                    "in the next proposal",
-                    stream->name()));
-  }
-  return close_at(*stream, roster, options);
-}
-
-absl::Status release(Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::NodeStatus> status = ask_current_node(roster, options);
-  TALLYRUN_TRY(status);
-  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
-  TALLYRUN_TRY(stream);
-  if (!(*stream)->handed_over()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "{} has not handed over its stream to this node yet; apply `roster leave` first, and see its status",
-        options.member));
-  }
-  TALLYRUN_TRY(node::remove_member(roster, options.member));
-  return close_at(**stream, roster, options);
-}
-
-// To move a retirement on, any node will do that has more. If only the origin has, it is not ready, since
-// nobody stores its stream.
-absl::StatusOr<v1::MemberStatus> ask_about_retirement(const Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::NodeStatus> status = ask_node(options);
-  TALLYRUN_TRY(status);
-  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
-  TALLYRUN_TRY(stream);
-  const ledger::Member* const member = roster.find_present_or_former(member_at((*stream)->id()));
-  const auto has_more = [&](const ledger::RetiredKey& it) {
-    return (*stream)->tip().height() > it.last.height;
-  };
-  if (member != nullptr && member->keys.size() == 1 && std::ranges::any_of(member->retired_keys, has_more)) {
-    const ledger::Tip furthest =
-        std::ranges::max(member->retired_keys, {}, [](const auto& it) { return it.last.height; }).last;
-    if (check_leads_through(**stream, ledger::Position::at(furthest), options).ok()) return **stream;
-  }
-  return ask_about_stream(roster, options);
-}
-
-absl::Status retire_keys(Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::MemberStatus> stream = ask_about_retirement(roster, options);
-  TALLYRUN_TRY(stream);
-  const ledger::Member *const before = member_in_force(roster, *stream), *const after = roster.find(
-                                                                             member_at(stream->id()));
-  if (before != nullptr && after != nullptr && before->key() != after->key()) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} still signs with the key that would be retired; apply its new key first, and retire "
-                    "the old one in the next proposal",
-                    stream->name()));
-  }
-  const absl::StatusOr<ledger::Tip> tip = tip_of(*stream);
-  TALLYRUN_TRY(tip);
-  const ledger::Member* const member = roster.find_present_or_former(member_at(stream->id()));
-  if (member != nullptr && member->keys.size() == 1) {
-    for (const ledger::RetiredKey& key : member->retired_keys)
-      TALLYRUN_TRY(check_reaches(*tip, key.last, options));
-  }
-  return node::retire_keys(roster, member_at(stream->id()), *tip);
 }
 
 // Only its number names a former member whose name a newcomer has taken.
@@ -313,21 +108,6 @@ absl::Status add_producer(Roster& roster, const Options& options) {
 
 absl::Status revoke_producer(Roster& roster, const Options& options) {
   return node::revoke_producer(roster, options.member, options.producer);
-}
-
-// The node need not be ready, nor have the latest roster: it is often the only one that has those blocks.
-absl::Status ratify(Roster& roster, const Options& options) {
-  const absl::StatusOr<v1::NodeStatus> status = ask_node(options);
-  TALLYRUN_TRY(status);
-  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, options.member);
-  TALLYRUN_TRY(stream);
-  const absl::StatusOr<ledger::Tip> tip = tip_of(**stream);
-  TALLYRUN_TRY(tip);
-  if (const ledger::Member* member = roster.find_present_or_former(member_at((*stream)->id()))) {
-    const auto producer = std::ranges::find(member->producers, options.producer, &ledger::Producer::name);
-    if (producer != member->producers.end()) TALLYRUN_TRY(check_reaches(*tip, producer->ratified, options));
-  }
-  return node::ratify_producer(roster, member_at((*stream)->id()), options.producer, *tip);
 }
 
 absl::Status declare_key_lost(Roster& roster, const Options& options) {
@@ -467,8 +247,8 @@ void add_roster(Commands& commands) {
   }
   offer_for_member("remove", "Expel a member at once", edit<remove>);
   {
-    auto [command, options] =
-        offer_for_member("close", "End a removed member's stream where a node's copy ends", edit<close>);
+    auto [command, options] = offer_for_member(
+        "close", "End a removed member's stream where a node's copy ends", edit<close_stream>);
     // Frees the disks before the retention is over; by how much was not measured. Off, since a reader without
     // a name may still want the stream. For a member that sent junk: journal/bug-h16-junk-stays.md.
     command.add_flag("--trim", options.trim,
@@ -476,7 +256,7 @@ void add_roster(Commands& commands) {
     // Lets readers end who would wait for ever; nothing was measured. Off, since it gives up saved batches.
     // For a stream that is reported as incomplete, with no copy left: journal/bug-l15-expelled-tail.md.
     command.add_flag("--shorten", options.shorten,
-                     "Give up what lies between there and an end that nobody can supply");
+                     "Give up what other members hold, or the roster names, beyond that copy");
     options.target.add_flags(command);
   }
   {
@@ -485,7 +265,7 @@ void add_roster(Commands& commands) {
     // Lets a stolen key be retired when every disk is full; nothing was measured. Off, since the batches
     // beyond that node's copy then wait for the governors: journal/bug-closing-at-full-disks.md.
     command.add_flag("--shorten", options.shorten,
-                     "Take the word of a node whose replicas are full, or that has less than is named");
+                     "Take the word of a node that has, or may have, less than others or than is named");
     options.target.add_flags(command);
   }
   {
@@ -513,7 +293,9 @@ void add_roster(Commands& commands) {
     command.add_option("producer", options.producer, "The producer's name")->required();
     // For a named block that is lost; nothing was measured. Off, since the batches beyond that node's copy
     // then wait for the governors again: journal/bug-named-block-moved-back.md.
-    command.add_flag("--shorten", options.shorten, "Take the word of a node that has less than is ratified");
+    command.add_flag(
+        "--shorten", options.shorten,
+        "Take the word of a node that has less than is ratified, or more than is to be delivered");
     options.target.add_flags(command);
   }
   {

@@ -258,5 +258,26 @@ TEST_F(Departure, AReaderIsToldThatNoMoreComesOfACopyThatIsKeptForAnotherConsume
   EXPECT_TRUE(network.run_until([&] { return !network.status(2).streams.at(3).incomplete; }));
 }
 
+TEST_F(Departure, AReaderIsNotToldSoWhileTheRestIsArriving) {
+  for (const std::size_t member : {1, 2}) ASSERT_TRUE(network.commit(member, "idle", {}).ok());
+  network.kill(2);
+  const std::string large(300'000, 'b');
+  save(2, large, {0, 1});
+  remove();
+  close_at(0, /*trimmed=*/true);
+  network.passes = [&, open_at = network.now](std::size_t, std::size_t to, ByteView datagram) mutable {
+    if (to != 2 || !carries_chunk(datagram)) return true;
+    if (network.now < open_at) return false;
+    open_at = network.now + 100ms;
+    return true;
+  };
+  network.start(2);
+  network.run(20s);
+  ASSERT_EQ(network.status(2).streams.at(3).tip.height, 1);
+  EXPECT_THAT(network.read_all(2).faults, testing::IsEmpty());
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_read_to_end({2}, 3, {"a", large}));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

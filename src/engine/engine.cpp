@@ -159,6 +159,10 @@ absl::StatusOr<ledger::Checkpoint> Engine::checkpoint(MemberId origin, bool at_e
                  : "this node cannot vouch for the end of that stream now; ask again, or ask another");
 }
 
+void Engine::compare_copies(MemberId origin, custody::OnCopies on_copies, Instant now) {
+  parts_.census.take(origin, std::move(on_copies), now);
+}
+
 absl::Status Engine::set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now) {
   return parts_.rosters.adopt(std::move(roster), now);
 }

@@ -5,6 +5,7 @@
 // it again at next_deadline.
 #pragma once
 
+#include "custody/interface/copies.h"
 #include "custody/interface/delivery.h"
 #include "custody/interface/settings.h"
 #include "custody/interface/slate.h"
@@ -110,6 +111,8 @@ class Engine {
   // For the governors to make a floor of: the one that this node has stored or, if there is none or `at_end`,
   // the end of what it holds. It may read the disk.
   absl::StatusOr<ledger::Checkpoint> checkpoint(MemberId origin, bool at_end) const;
+  // Asks every member what it holds of a stream, which may take a lease. RESOURCE_EXHAUSTED: too many ask.
+  void compare_copies(MemberId origin, custody::OnCopies on_copies, Instant now);
   // Checks every step up to a newer roster, stores it and spreads it. FAILED_PRECONDITION: it is outdated.
   // ABORTED: it conflicts with the one in force.
   absl::Status set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now);

@@ -2,6 +2,7 @@
 // callback.
 #pragma once
 
+#include "custody/checking/census.h"
 #include "custody/checking/dead_ends.h"
 #include "custody/checking/hearings.h"
 #include "custody/checking/mender.h"
@@ -105,6 +106,7 @@ struct Parts {
   custody::ForkDetector fork_detector{context, outbox, random,        keeper, replicator,
                                       fences,  floors, floor_fetcher, feed,   events.on_contradiction};
   custody::DeadEnds dead_ends{context, outbox, replicator};
+  custody::Census census{context, outbox, last_notes};
   custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator, floors};
   custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, replicator, feed};
   custody::Hearings hearings{context, outbox, keeper, cutoffs, void_blocks, events.on_fork};

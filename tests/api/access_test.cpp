@@ -105,7 +105,8 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
                                                    {"Operation/ApplyRoster", "operator"},
                                                    {"Operation/GetRoster", "operator"},
                                                    {"Operation/GetCheckpoint", "operator"},
-                                                   {"Operation/GetPosition", "operator"}};
+                                                   {"Operation/GetPosition", "operator"},
+                                                   {"Operation/CompareCopies", "operator"}};
   for (const std::string name : {"submitter", "reader", "operator", "guest"}) {
     const client::Node node = client_named(name);
     for (const auto& [method, role] : role_of) {

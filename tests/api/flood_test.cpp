@@ -117,15 +117,26 @@ TEST_F(Flood, OfUnfinishedHttpRequestsKeepsNoProbeWaiting) {
 
 TEST_F(Flood, OfCancelledCallsOfEveryKindTakesNoMemory) {
   start_network(1);
-  for (const std::string_view path :
-       {"/tallyrun.v1.Monitoring/GetStatus", "/grpc.health.v1.Health/Check", "/grpc.health.v1.Health/Watch",
-        "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo", "/tallyrun.v1.Submission/Describe",
-        "/tallyrun.v1.Submission/Submit", "/tallyrun.v1.Submission/SubmitStream",
-        "/tallyrun.v1.Submission/Await", "/tallyrun.v1.Delivery/Subscribe", "/tallyrun.v1.Delivery/Fetch",
-        "/tallyrun.v1.Delivery/Commit", "/tallyrun.v1.Delivery/ListConsumers",
-        "/tallyrun.v1.Delivery/RemoveConsumer", "/tallyrun.v1.Operation/WaiveMembers",
-        "/tallyrun.v1.Operation/ApplyRoster", "/tallyrun.v1.Operation/GetRoster",
-        "/tallyrun.v1.Operation/GetCheckpoint", "/tallyrun.v1.Operation/GetPosition", "/no.Such/Method"}) {
+  for (const std::string_view path : {"/tallyrun.v1.Monitoring/GetStatus",
+                                      "/grpc.health.v1.Health/Check",
+                                      "/grpc.health.v1.Health/Watch",
+                                      "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
+                                      "/tallyrun.v1.Submission/Describe",
+                                      "/tallyrun.v1.Submission/Submit",
+                                      "/tallyrun.v1.Submission/SubmitStream",
+                                      "/tallyrun.v1.Submission/Await",
+                                      "/tallyrun.v1.Delivery/Subscribe",
+                                      "/tallyrun.v1.Delivery/Fetch",
+                                      "/tallyrun.v1.Delivery/Commit",
+                                      "/tallyrun.v1.Delivery/ListConsumers",
+                                      "/tallyrun.v1.Delivery/RemoveConsumer",
+                                      "/tallyrun.v1.Operation/WaiveMembers",
+                                      "/tallyrun.v1.Operation/ApplyRoster",
+                                      "/tallyrun.v1.Operation/GetRoster",
+                                      "/tallyrun.v1.Operation/GetCheckpoint",
+                                      "/tallyrun.v1.Operation/GetPosition",
+                                      "/tallyrun.v1.Operation/CompareCopies",
+                                      "/no.Such/Method"}) {
     const RawConnection connection{api()};
     const std::uint32_t streams = path.ends_with("GetStatus") ? 400'000 : 20'000;
     for (std::uint32_t stream = 1; stream < streams;) {

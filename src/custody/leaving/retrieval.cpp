@@ -68,8 +68,9 @@ void Retrieval::follow(MemberId origin, Instant now) {
   if (!replicator_.could_take(origin) || replicator_.flaw(origin) || merely_lags(origin, search, now))
     search.asked_at.reset();
   const std::size_t arrived = turns_.contains(origin) ? turns_.at(origin).bytes : 0;
+  const Instant wanted_since = search.is_trimmed ? search.begun_at : search.asked_at.value_or(now);
   if ((arrived > 0 || replicator_.is_underway(origin, now)) && !feed_.stream(origin).incomplete &&
-      now - search.asked_at.value_or(now) < patience(arrived))
+      now - wanted_since < patience(arrived))
     search.arriving_at = now;
 
   std::optional<std::string> text = complaint(origin, search, now);
@@ -102,7 +103,8 @@ bool Retrieval::merely_lags(MemberId origin, const Search& search, Instant now) 
 
 std::optional<std::string> Retrieval::complaint(MemberId origin, const Search& search, Instant now) const {
   if (search.is_trimmed) {
-    if (now - search.begun_at < context_.periods.lease() * kLeasesOfKeeping) return std::nullopt;
+    const Duration silence = now - std::max(search.begun_at, search.arriving_at);
+    if (silence < context_.periods.lease() * kLeasesOfKeeping) return std::nullopt;
     return fmt::format(
         "the roster has the stream of {} erased before batch {}, so this node's copy, which ends before "
         "batch {}, may never grow; it is kept until the node's start has ended and its named consumers have "

@@ -24,6 +24,7 @@ REQUESTS = {
     "Operation/GetRoster": operation_pb2.GetRosterRequest(),
     "Operation/GetCheckpoint": operation_pb2.GetCheckpointRequest(),
     "Operation/GetPosition": operation_pb2.GetPositionRequest(),
+    "Operation/CompareCopies": operation_pb2.CompareCopiesRequest(),
 }
 
 

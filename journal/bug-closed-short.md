@@ -1,0 +1,23 @@
+# A stream was closed before a batch that a member in reach held
+
+**Found by** a reader of the code, and then shown on real processes.
+
+**How it showed.** A majority held a batch. Its producer was revoked, its origin expelled, and one holder died. A member that had been away could not take the batch on the other holder's word alone,
+and soon called itself caught up. `roster close` there ended the stream before the batch.
+
+**Cause.** The commands judged a copy by what its node knew of itself: ready, not catching up, able to store. [Each](bug-healthy-too-soon.md) [earlier](bug-closing-at-full-disks.md) fix had added one more such sign.
+None of them shows that nobody has more.
+
+**Fix.** `close` and `retire-keys` have the node ask every member, through the method `CompareCopies`. They refuse if one holds another history, or more than the node has got within a lease, and name it.
+A member counts toward the majority that must answer only if it has the node's roster, since otherwise the origin may still be saving with its help.
+
+Three siblings:
+
+- `close`, `ratify` and `retire-keys` compared only lengths with what the roster named already. Now the copy must lead through that block.
+- A block could be ratified, or a key retired, beyond the end of a closed stream, from where no member can trace the way back. Both commands now refuse that; with `--shorten` they name the end.
+- Former members had no metrics, so no alert fired for a closed stream that was incomplete, invalid, disputed, forked or damaged. `status` overlooked an invalid or forked one.
+
+**Tests.** `Naming.…` on real nodes, `Census.…`, and `Diagnosis.AndTheMetricsTellOfAFormerMembersStream`.
+
+**Cost.** One more method for operators. The commands take a heartbeat longer, and a lease if a member stays ahead or does not answer.
+The answers are unsigned, so a liar can make the governors use `--shorten`; so does a stream that has forked. What only silent members hold is still left out, with a warning.

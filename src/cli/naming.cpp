@@ -1,0 +1,278 @@
+#include "cli/naming.h"
+
+#include <fmt/format.h>
+
+#include "base/try.h"
+#include "node/roster_edits.h"
+#include "rpc/convert.h"
+
+namespace tallyrun::cli {
+namespace {
+
+using ledger::Roster;
+
+// What the node says of itself, and of its copy of the stream.
+struct Copy {
+  v1::NodeStatus node;
+  v1::MemberStatus stream;
+  MemberId origin{};
+  ledger::Tip tip;
+
+  bool is_own() const { return stream.id() == node.member(); }
+};
+
+absl::StatusOr<Copy> ask_node(const Naming& naming) {
+  const absl::StatusOr<client::Node> node = naming.target.connect();
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::NodeStatus> status = node->status();
+  if (!status.ok()) return naming.target.explain(status.status());
+  const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, naming.member);
+  TALLYRUN_TRY(stream);
+  // No tip is not the beginning of the stream.
+  if (!(*stream)->has_tip()) {
+    return absl::FailedPreconditionError(
+        fmt::format("the node does not say where its copy of the stream of {} ends", (*stream)->name()));
+  }
+  const absl::StatusOr<ledger::Tip> tip = rpc::from_message((*stream)->tip());
+  TALLYRUN_TRY(tip);
+  return Copy{*status, **stream, member_at((*stream)->id()), *tip};
+}
+
+absl::StatusOr<ledger::Position> ask_for_position(const Copy& copy, ledger::Sequence next,
+                                                  const Naming& naming) {
+  const absl::StatusOr<client::Node> node = naming.target.connect();
+  TALLYRUN_TRY(node);
+  return node->position_before(copy.origin, next);
+}
+
+// Under an older roster, a stream might still grow unnoticed. Full disks are no obstacle, since the proposal
+// may be what empties them.
+absl::Status check_is_current(const v1::NodeStatus& node, const Roster& draft) {
+  const std::uint64_t version = draft.parent.roster ? draft.parent.roster->version : 0;
+  if (node.roster_version() != version)
+    return absl::FailedPreconditionError(
+        fmt::format("the node must have roster {}; apply that first", version));
+  if (!node.ready() && node.state() != "disk_full" && node.state() != "not_replicated")
+    return absl::FailedPreconditionError(fmt::format("the node must be ready, but is {}", node.state()));
+  return absl::OkStatus();
+}
+
+// The others cannot show what none of them has got yet, or could store.
+absl::Status check_keeps_up(const Copy& copy, const Naming& naming) {
+  for (const v1::MemberStatus& member : copy.node.members()) {
+    if (member.id() == copy.node.member() && member.catching_up())
+      return absl::FailedPreconditionError("the node is catching up, so it may not have the whole stream");
+  }
+  if (std::ranges::count(copy.node.catching_up_on(), copy.stream.id()) > 0)
+    return absl::FailedPreconditionError("the node is catching up on that stream; try again");
+  if (copy.node.replicas_unwritable() && !copy.is_own() && !naming.shorten) {
+    return absl::FailedPreconditionError(
+        "the node cannot store the others' streams, so it may lack batches that are delivered; ask another "
+        "or, if none can, the one that has the most, with --shorten");
+  }
+  return absl::OkStatus();
+}
+
+std::string names_of(const auto& members, const Roster& draft) {
+  std::vector<std::string> names;
+  for (const std::uint32_t member : members) names.push_back(draft.name_of(member_at(member)));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+// It cannot wait for everybody: the machine whose key is to be retired may be gone, and any member could keep
+// silent.
+absl::Status check_others(const v1::CompareCopiesResponse& others, const Roster& draft,
+                          const Naming& naming) {
+  const std::string silent = names_of(others.silent(), draft);
+  if (2 * std::ssize(others.silent()) >= std::ssize(draft.parent.roster->members))
+    return absl::FailedPreconditionError(
+        fmt::format("the node must hear a majority that has its roster, but does not hear {}", silent));
+  if (!silent.empty()) {
+    fmt::print(
+        "WARNING: the node does not hear {}. What only they hold of the stream is left out; if there is any, "
+        "propose this again, at a node that has it.\n",
+        silent);
+  }
+  for (const auto& [members, what] :
+       {std::pair{&others.ahead(), "more"}, std::pair{&others.astray(), "another history"}}) {
+    if (members->empty()) continue;
+    const std::string fact =
+        fmt::format("by their own word, these hold {} of the stream: {}", what, names_of(*members, draft));
+    if (!naming.shorten)
+      return absl::FailedPreconditionError(fact + "; ask one of them, or leave that out with --shorten");
+    fmt::print("WARNING: {}. That is left out.\n", fact);
+  }
+  return absl::OkStatus();
+}
+
+// Shows that the node has all that the members in reach have, and brings the copy's tip up to date.
+absl::Status show_whole(Copy& copy, const Roster& draft, const Naming& naming) {
+  constexpr Duration kTimeout = 3min;  // well over a lease of the largest network
+  TALLYRUN_TRY(check_is_current(copy.node, draft));
+  TALLYRUN_TRY(check_keeps_up(copy, naming));
+  const absl::StatusOr<client::Node> node = naming.target.connect(kTimeout);
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::CompareCopiesResponse> others = node->compare_copies(copy.origin);
+  if (!others.ok()) return naming.target.explain(others.status());
+  const absl::StatusOr<ledger::Tip> tip = rpc::from_message(others->tip());
+  TALLYRUN_TRY(tip);
+  copy.tip = *tip;
+  return check_others(*others, draft, naming);
+}
+
+// That a copy is longer is not enough: an old disk may end in blocks that were lost, and replaced since. What
+// is trimmed, every member has had.
+absl::Status check_leads_through(const Copy& copy, ledger::Position named, const Naming& naming) {
+  if (named == ledger::Position::at(copy.tip)) return absl::OkStatus();
+  const absl::StatusOr<ledger::Position> held = ask_for_position(copy, named.next, naming);
+  if (held.ok() ? *held == named : absl::IsOutOfRange(held.status())) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "the node's copy does not go on from batch {} of {} as the roster names it: {}", named.next - 1,
+      copy.stream.name(), held.ok() ? "it is of another history" : std::string{held.status().message()}));
+}
+
+// A node that lags, or has another history, would take back what the governors have let stand.
+absl::Status check_keeps(const Copy& copy, const ledger::Tip& named, const Naming& naming) {
+  if (named == ledger::Tip{}) return absl::OkStatus();
+  if (copy.tip.height >= named.height) return check_leads_through(copy, ledger::Position::at(named), naming);
+  return absl::FailedPreconditionError(
+      fmt::format("the roster names block {} already, but the node's copy ends at block {}; ask another node "
+                  "or, if nobody can supply the rest, give it up with --shorten",
+                  named.height, copy.tip.height));
+}
+
+// What is ratified or retired passes by the way back from the named block. No member takes one beyond the end
+// of its stream, so none could show that way.
+absl::StatusOr<ledger::Tip> tip_within_end(const Copy& copy, const ledger::Member& member,
+                                           const Naming& naming) {
+  if (!member.end || copy.tip.offset <= member.end->tip.offset) return copy.tip;
+  if (!naming.shorten) {
+    return absl::FailedPreconditionError(
+        "the node's copy goes on beyond the stream's end; move the end there first with `roster close`, or "
+        "name only the end with --shorten");
+  }
+  TALLYRUN_TRY(check_leads_through(copy, member.end->position(), naming));
+  return member.end->tip;
+}
+
+absl::StatusOr<const ledger::Member*> origin_of(const Copy& copy, const Roster& draft) {
+  if (const ledger::Member* member = draft.find_present_or_former(copy.origin)) return member;
+  return absl::NotFoundError("the roster has no member " + copy.stream.name());
+}
+
+absl::Status close_at(const Copy& copy, Roster& draft, const Naming& naming) {
+  ledger::StreamEnd end{copy.tip, naming.trim};
+  if (copy.tip.mark != ledger::mark_of(copy.tip.hash)) {
+    const absl::StatusOr<ledger::Position> last = ask_for_position(copy, copy.tip.next_sequence, naming);
+    TALLYRUN_TRY(last);
+    end.last_read = last->hash;
+  }
+  return node::close_stream(draft, copy.origin, end, naming.shorten);
+}
+
+// A removed member's own node is never ready, and hears nobody. But it may be the only one to have the end.
+// Its disk may be old or empty, so its word can only add to what the members have.
+absl::Status close_at_its_own_node(const Copy& copy, const ledger::Member& member, Roster& draft,
+                                   const Naming& naming) {
+  if (naming.trim)
+    return absl::FailedPreconditionError(
+        "--trim would erase what is not handed over yet; ask a member's node");
+  if (!member.end || naming.shorten) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} may have less than the members have delivered; close the stream at a member's node "
+                    "first, and then move the end on from here, with --amend",
+                    member.name));
+  }
+  TALLYRUN_TRY(check_leads_through(copy, member.end->position(), naming));
+  fmt::print(
+      "WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
+      "to that end will be delivered, as long as its node runs until a member has it.\n",
+      member.name);
+  return close_at(copy, draft, naming);
+}
+
+// The first retirement leaves the earlier ones as they are. Repeated, it moves them all. To move them on, any
+// node will do that has more: if only the origin has, it is not ready, since nobody stores its stream.
+absl::Status show_fit_for_retirement(Copy& copy, const ledger::Member& member, const Roster& draft,
+                                     const Naming& naming) {
+  if (member.keys.size() > 1) return show_whole(copy, draft, naming);
+  absl::Status keeps_all;
+  bool moves_on = false;
+  for (const ledger::RetiredKey& key : member.retired_keys) {
+    keeps_all.Update(check_keeps(copy, key.last, naming));
+    moves_on |= copy.tip.height > key.last.height;
+  }
+  if (keeps_all.ok() && moves_on) return absl::OkStatus();
+  TALLYRUN_TRY(show_whole(copy, draft, naming));
+  return naming.shorten ? absl::OkStatus() : keeps_all;
+}
+
+}  // namespace
+
+absl::Status close_stream(Roster& draft, const Naming& naming) {
+  absl::StatusOr<Copy> copy = ask_node(naming);
+  TALLYRUN_TRY(copy);
+  const absl::StatusOr<const ledger::Member*> member = origin_of(*copy, draft);
+  TALLYRUN_TRY(member);
+  if (draft.parent.roster == nullptr || draft.parent.roster->find(copy->origin) != nullptr) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} is still a member, and may still save; apply its removal first, and close its stream "
+                    "in the next proposal",
+                    (*member)->name));
+  }
+  if (copy->is_own()) return close_at_its_own_node(*copy, **member, draft, naming);
+  TALLYRUN_TRY(show_whole(*copy, draft, naming));
+  const std::optional<ledger::StreamEnd>& end = (*member)->end;
+  if (end && copy->tip.offset >= end->tip.offset && !naming.shorten)
+    TALLYRUN_TRY(check_leads_through(*copy, end->position(), naming));
+  return close_at(*copy, draft, naming);
+}
+
+absl::Status release(Roster& draft, const Naming& naming) {
+  const absl::StatusOr<Copy> copy = ask_node(naming);
+  TALLYRUN_TRY(copy);
+  TALLYRUN_TRY(check_is_current(copy->node, draft));
+  if (!copy->stream.handed_over()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} has not handed over its stream to this node yet; apply `roster leave` first, and see its status",
+        naming.member));
+  }
+  TALLYRUN_TRY(node::remove_member(draft, naming.member));
+  return close_at(*copy, draft, naming);
+}
+
+absl::Status retire_keys(Roster& draft, const Naming& naming) {
+  absl::StatusOr<Copy> copy = ask_node(naming);
+  TALLYRUN_TRY(copy);
+  const absl::StatusOr<const ledger::Member*> found = origin_of(*copy, draft);
+  TALLYRUN_TRY(found);
+  const ledger::Member& member = **found;
+  const ledger::Member* const before = draft.parent.roster ? draft.parent.roster->find(member.id) : nullptr;
+  if (before != nullptr && before->key() != member.key()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} still signs with the key that would be retired; apply its new key first, and retire "
+                    "the old one in the next proposal",
+                    member.name));
+  }
+  TALLYRUN_TRY(show_fit_for_retirement(*copy, member, draft, naming));
+  const absl::StatusOr<ledger::Tip> last = tip_within_end(*copy, member, naming);
+  TALLYRUN_TRY(last);
+  return node::retire_keys(draft, member.id, *last);
+}
+
+// The node need not be ready, nor have the latest roster: it is often the only one that has those blocks.
+absl::Status ratify(Roster& draft, const Naming& naming) {
+  const absl::StatusOr<Copy> copy = ask_node(naming);
+  TALLYRUN_TRY(copy);
+  const absl::StatusOr<const ledger::Member*> member = origin_of(*copy, draft);
+  TALLYRUN_TRY(member);
+  for (const ledger::Producer& producer : (*member)->producers) {
+    if (producer.name == naming.producer && !naming.shorten)
+      TALLYRUN_TRY(check_keeps(*copy, producer.ratified, naming));
+  }
+  const absl::StatusOr<ledger::Tip> last = tip_within_end(*copy, **member, naming);
+  TALLYRUN_TRY(last);
+  return node::ratify_producer(draft, copy->origin, naming.producer, *last);
+}
+
+}  // namespace tallyrun::cli

@@ -1,0 +1,66 @@
+#include "custody/checking/census.h"
+
+namespace tallyrun::custody {
+
+void Census::take(MemberId origin, OnCopies on_copies, Instant now) {
+  constexpr std::size_t kCountsMax = 4;
+  if (context_.roster->find_present_or_former(origin) == nullptr)
+    return on_copies(absl::NotFoundError("there is no such member"));
+  if (counts_.size() == kCountsMax)
+    return on_copies(absl::ResourceExhaustedError("too many comparisons are under way; ask again"));
+  const ChainQuery query{origin, Landmark::at(tip_of(origin))};
+  ask(counts_.emplace_back(query, now + context_.periods.lease(), std::move(on_copies)));
+}
+
+// What it has not synced of its own stream may yet be refused.
+ledger::Tip Census::tip_of(MemberId origin) const {
+  const store::Extent extent = context_.archive.extent(origin);
+  return origin == context_.self ? extent.durable : extent.end;
+}
+
+void Census::ask(const Count& count) {
+  for (const MemberId peer : context_.peers) {
+    if (!count.answers.of(peer).is_final) outbox_.send(peer, count.query);
+  }
+}
+
+void Census::on_chain_reply(MemberId peer, const ChainReply& reply) {
+  const Landmark& held = reply.query.landmark;
+  for (Count& count : counts_) {
+    if (reply.query != count.query || count.answers.of(peer).is_final) continue;
+    count.answers[peer] = {.synced = reply.synced,
+                           .is_astray = reply.instead && reply.instead->height == held.height &&
+                                        reply.instead->hash(context_.network) != held.hash,
+                           .is_final = notes_.of(peer).roster_version >= context_.roster->version};
+  }
+}
+
+Copies Census::result_of(const Count& count) const {
+  Copies copies{tip_of(count.query.origin)};
+  for (const MemberId peer : context_.peers) {
+    const Answer& answer = count.answers.of(peer);
+    if (answer.is_astray) {
+      copies.astray.push_back(peer);
+    } else if (answer.synced > copies.tip.offset) {
+      copies.ahead.push_back(peer);
+    } else if (!answer.is_final) {
+      copies.silent.push_back(peer);
+    }
+  }
+  return copies;
+}
+
+void Census::tick(Instant now) {
+  const auto is_live = [&](MemberId peer) { return context_.carrier.is_live(peer, now); };
+  for (auto count = counts_.begin(); count != counts_.end();) {
+    Copies copies = result_of(*count);
+    if (now < count->ends_at && (!copies.ahead.empty() || std::ranges::any_of(copies.silent, is_live))) {
+      ask(*count++);
+      continue;
+    }
+    count->on_copies(std::move(copies));
+    count = counts_.erase(count);
+  }
+}
+
+}  // namespace tallyrun::custody

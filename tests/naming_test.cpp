@@ -1,0 +1,148 @@
+// The commands that name a block of node3's stream in the roster.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "ledger/roster_file.h"
+#include "node/proposal.h"
+#include "rpc/convert.h"
+#include "store/archive.h"
+#include "tests/network.h"
+
+namespace tallyrun::tests {
+namespace {
+
+using testing::HasSubstr;
+
+class Naming : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(network_.start_all()); }
+
+  void submit(const std::string& level, const std::string& payload) {
+    const Ran ran =
+        tallyrun({"submit", "--config", network_.member(3).config_file, "--wait", level, payload});
+    ASSERT_EQ(ran.exit_code, 0) << ran.output;
+  }
+  void change(const std::vector<std::string>& words, std::size_t through = 0) {
+    ASSERT_EQ(network_.edit_roster(words).exit_code, 0);
+    ASSERT_TRUE(network_.publish_roster(through));
+  }
+  // Until it is done or says that, since a node that is catching up refuses for that reason.
+  Ran insist(std::size_t node, std::vector<std::string> words, const std::string& refusal = "\a") {
+    words.insert(words.end(), {"--node", network_.member(node).config.api_listen});
+    Ran ran;
+    EXPECT_TRUE(eventually([&] {
+      ran = network_.roster(words);
+      return ran.exit_code == 0 || ran.output.find(refusal) != std::string::npos;
+    })) << ran.output;
+    return ran;
+  }
+  void expect_refused(std::size_t node, const std::vector<std::string>& words, const std::string& refusal) {
+    const Ran ran = insist(node, words, refusal);
+    EXPECT_NE(ran.exit_code, 0) << ran.output;
+  }
+  void restart_with_edited_roster(std::size_t member) {
+    network_.configure(member, [&](node::Config& config) { config.roster = network_.edited_roster(); });
+    network_.start(member);
+  }
+  ledger::Member proposed() const {
+    return *node::read_proposal(network_.proposal()).value().find_present_or_former(MemberId{3});
+  }
+
+  Network network_{4};
+};
+
+// Of those in reach only node1 has the batch, and its word alone does not get it past the revocation.
+TEST_F(Naming, DoesNotEndAStreamBeforeABatchThatIsBarredAtThatNode) {
+  network_.stop(0, SIGTERM);
+  submit("majority", "confirmed");
+  network_.stop(3, SIGKILL);
+  change({"revoke-producer", "node3", "producer"}, 1);
+  change({"remove", "node3"}, 1);
+  network_.stop(2, SIGKILL);
+  restart_with_edited_roster(0);
+
+  expect_refused(0, {"close", "node3"}, "hold more of the stream: node1");
+  std::filesystem::remove(network_.proposal());
+  EXPECT_THAT(insist(0, {"close", "node3", "--shorten"}).output, HasSubstr("node1. That is left out"));
+  insist(1, {"close", "node3", "--amend"});
+  EXPECT_EQ(proposed().end->tip.next_sequence, 2);
+}
+
+TEST_F(Naming, DoesNotMoveANamedBlockToAnotherHistory) {
+  submit("all", "one");
+  submit("all", "two");
+  network_.stop(3, SIGKILL);
+  change({"revoke-producer", "node3", "producer"});
+  change({"remove", "node3"});
+  const ledger::Tip elsewhere{100, 1, 2, {1}, ledger::mark_of({1})};
+  for (std::vector<std::string> words : {std::vector<std::string>{"close", "node3", "--amend"},
+                                         {"ratify", "node3", "producer", "--amend"},
+                                         {"retire-keys", "node3", "--amend"}}) {
+    SCOPED_TRACE(words[0]);
+    std::filesystem::remove(network_.proposal());
+    ASSERT_EQ(network_.roster({"propose"}).exit_code, 0);
+    ledger::Roster draft = node::read_proposal(network_.proposal()).value();
+    ledger::Member& member = draft.former_members.at(0);
+    if (words[0] == "close") member.end = {elsewhere};
+    member.producers.at(0).ratified = elsewhere;
+    member.retired_keys = {{ledger::SigningKey{ledger::Seed{1}}.public_key(), elsewhere}};
+    ASSERT_EQ(node::write_proposal(network_.proposal(), draft), absl::OkStatus());
+
+    expect_refused(0, words, "it is of another history");
+    words.emplace_back("--shorten");
+    insist(0, words);
+  }
+}
+
+// No member could trace the way back from that block, so the one before it would not pass either.
+TEST_F(Naming, RatifiesNoBlockBeyondTheEnd) {
+  submit("all", "one");
+  network_.stop(0, SIGTERM);
+  submit("majority", "two");
+  for (const std::size_t member : {1, 2}) network_.stop(member, SIGTERM);
+  ASSERT_EQ(network_.edit_roster({"revoke-producer", "node3", "producer"}).exit_code, 0);
+  ASSERT_EQ(network_.edit_roster({"remove", "node3"}).exit_code, 0);
+  ASSERT_TRUE(network_.publish_roster(3));
+  restart_with_edited_roster(0);
+  absl::StatusOr<v1::NodeStatus> status;
+  ASSERT_TRUE(eventually([&] { return (status = network_.api(0).status()).ok(); }));
+  const ledger::Tip end = rpc::from_message(status->former_members(0).tip()).value();
+  ASSERT_EQ(network_.roster({"propose"}).exit_code, 0);
+  ledger::Roster draft = node::read_proposal(network_.proposal()).value();
+  draft.former_members.at(0).end = {end};
+  ASSERT_EQ(node::write_proposal(network_.proposal(), draft), absl::OkStatus());
+
+  expect_refused(3, {"ratify", "node3", "producer", "--amend"}, "beyond the stream's end");
+  insist(3, {"ratify", "node3", "producer", "--amend", "--shorten"});
+  EXPECT_EQ(proposed().producers.at(0).ratified, end);
+}
+
+TEST_F(Naming, NamesTheLastBlockWithBatchesIfAHostileOriginHasSignedOneWithout) {
+  submit("all", "one");
+  network_.stop(3, SIGKILL);
+  change({"remove", "node3"});
+  network_.stop(0, SIGTERM);
+  const ledger::NetworkId id = ledger::read_roster_file(network_.edited_roster())->network;
+  const node::Config& config = network_.member(0).config;
+  auto archive = store::Archive::open(store::posix_file_system(), {.owner = {id, MemberId{0}},
+                                                                   .origin_directory = config.origin_log,
+                                                                   .replica_directory = config.replicas})
+                     .value();
+  const ledger::Tip read = archive->extent(MemberId{3}).end;
+  const ledger::BlockHeader last = archive->read_block(MemberId{3}, read.height)->header;
+  const ledger::SigningKey key = ledger::read_key_file(network_.directory() / "node3" / "member.key").value();
+  ASSERT_EQ(
+      archive->append(ledger::seal_block({id, MemberId{3}, last.incarnation}, read, {}, key, last.terms)),
+      absl::OkStatus());
+  ASSERT_EQ(archive->sync(store::Store::kReplicas), absl::OkStatus());
+  archive.reset();
+  network_.start(0);
+
+  insist(0, {"close", "node3"});
+  EXPECT_EQ(proposed().end->tip.height, read.height + 1);
+  EXPECT_EQ(proposed().end->position(), ledger::Position::at(read));
+}
+
+}  // namespace
+}  // namespace tallyrun::tests
