@@ -9,7 +9,8 @@ void Census::take(MemberId origin, OnCopies on_copies, Instant now) {
   if (counts_.size() == kCountsMax)
     return on_copies(absl::ResourceExhaustedError("too many comparisons are under way; ask again"));
   const ChainQuery query{origin, Landmark::at(tip_of(origin))};
-  ask(counts_.emplace_back(query, now + context_.periods.lease(), std::move(on_copies)));
+  counts_.push_back({query, now + context_.periods.lease(), std::move(on_copies)});
+  ask(counts_.back());
 }
 
 // What it has not synced of its own stream may yet be refused.
