@@ -70,3 +70,28 @@ And a roster that added a newcomer could not overrule one that gave it a further
 **Test.** `Overruling.DoesNotEndAStreamThatMayHaveGoneOn…`.
 
 **Cost.** The governors must close that stream anew.
+
+The same happened the other way round, with an end that only the winner had, and if both sides had removed the member but only one had closed its stream. A reader of the fix found that, and real processes showed the first.
+Now an end that one side lacks stays only if the member was removed before they parted. The test is `Overruling.DoesNotKeepAnEnd…`.
+
+## One id, two names
+
+**Found by** a second reader of the fix, and shown on real processes.
+
+**How it showed.** Rival rosters gave one id to north and to south. South saved a batch, and north's side won. Every node then delivered that batch as north's, without a fault.
+
+**Cause.** The id kept the winner's name, since no roster may rename. The governors cannot know who has saved, for either may do so until the conflict is settled.
+
+**Fix.** The roster that overrules names the id `north-or-south`. A node accepts that only of such a roster, for an id that it removes and gives a further key, and only with the old name in front.
+
+**Tests.** `TwoNewcomers.…`.
+
+**Cost.** It narrows P39. The encoding is the same, but an older node refuses that roster, and logs `"north" must keep its name`. So upgrade every node before such a conflict is overruled.
+
+## What is left
+
+*A void newcomer.* If south's roster is void, north keeps the id and the name: or whoever completes a withdrawn proposal could expel a member. A node that holds a batch of south's
+reports the stream as `DISPUTED`, but still offers it under north's name. The test is `KnownIssueOfTwoNewcomers.…`.
+
+*An old retry of a rival producer* gets `OUT_OF_RANGE`, which saves nothing, in place of `ALREADY_EXISTS`. A checkpoint lists the used numbers by the producer's id, and not by key. So once the batch is trimmed,
+a node that has lost its disk sees the same whichever of the two has saved it, and `ALREADY_EXISTS` would be false for the other. Only another format of checkpoints could tell. The test is `KnownIssueOfRivalProducers.…`.

@@ -111,7 +111,9 @@ absl::Status revoke_producer(Roster& roster, const Options& options) {
 }
 
 absl::Status declare_key_lost(Roster& roster, const Options& options) {
-  const ledger::Member* const member = find_in(roster, options.member);
+  const ledger::Member* member = find_in(roster, options.member);
+  if (member == nullptr && roster.parent.roster)
+    member = find_in(*roster.parent.roster, options.member);  // renamed
   if (member == nullptr) return absl::NotFoundError("the roster has no member " + options.member);
   roster.lost_keys.insert(member->id);
   return absl::OkStatus();

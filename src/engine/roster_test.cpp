@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 
@@ -185,6 +186,28 @@ TEST(RivalRosters, ThatGiveOneIdToTwoProducersLoseNoBatch) {
   EXPECT_EQ(network.refusal(2, retry), std::nullopt);
   network.save(2, 1, "b");
   EXPECT_TRUE(network.run_until_read({0, 1}, 2, {"a", "b"}));
+}
+
+// Once the receipt is forgotten, nothing says which of the two keys has used the number.
+TEST(KnownIssueOfRivalProducers, AnOldRetryIsToldThatItIsSaved) {
+  TestNetwork network{3};
+  network.set_retention(10s);
+  network.start_all();
+  network.save(2, 1, "a");
+  ledger::Roster settled = ledger::child_of(network.roster);
+  ledger::Producer& shared = settled.members[2].producers[0];
+  shared.rival_keys = {test_key(2, 9).public_key()};
+  shared.revoked_in = ++settled.version;
+  for (const auto& key : {test_key(0, kGovernorKey), test_key(2)}) settled.sign(key);
+  ASSERT_EQ(network[2].set_roster(std::make_shared<ledger::Roster>(settled), network.now), absl::OkStatus());
+  ASSERT_TRUE(network.run_until_trimmed(2, 2, 2));
+  network.stop(2);
+  network.start(2);
+  ASSERT_TRUE(network.run_until_serving(2));
+
+  const std::optional<custody::Reason> answer = network.refusal(2, network.batch(2, 1, "a"));
+  ASSERT_THAT(answer, testing::AnyOf(custody::Reason::kAlreadySaved, custody::Reason::kTooOld));
+  EXPECTED_TO_FAIL(EXPECT_EQ(answer, custody::Reason::kAlreadySaved));
 }
 
 TEST(RosterConflictOfOne, IsSoonKnownToAllAndToAMemberThatRestarts) {

@@ -54,6 +54,12 @@ absl::Status check_producers(const Member& before, const Member& after, const Ro
   return absl::OkStatus();
 }
 
+bool keeps_name(const Member& before, const Member& after, const Roster& roster) {
+  const bool is_shared =
+      roster.overrules_all() && !roster.find(after.id) && after.keys_at(0).size() > before.keys_at(0).size();
+  return after.name == before.name || (is_shared && after.name.starts_with(name_for_both(before.name, "")));
+}
+
 absl::Status check_link(const Roster& roster) {
   const Roster* const parent = roster.parent.roster.get();
   if (roster.parent.digest != (parent ? parent->digest() : Digest{}))
@@ -134,6 +140,11 @@ Roster child_of(std::shared_ptr<const Roster> parent) {
   return child;
 }
 
+std::string name_for_both(std::string_view ours, std::string_view theirs) {
+  constexpr std::size_t kLettersOfEach = 30;  // a name has 64
+  return fmt::format("{}-or-{}", ours.substr(0, kLettersOfEach), theirs.substr(0, kLettersOfEach));
+}
+
 absl::Status check_keeps_revocations(const Roster& branch, const Roster& next) {
   for (const Member* before : branch.everybody()) {
     const Member* const after = next.find_present_or_former(before->id);
@@ -167,7 +178,7 @@ absl::Status check_proposal(const Roster& roster) {
   TALLYRUN_TRY(check_keeps_revocations(*parent, roster));
   for (const Member* before : parent->everybody()) {
     const Member& after = *roster.find_present_or_former(before->id);
-    if (after.name != before->name)
+    if (!keeps_name(*before, after, roster))
       return absl::InvalidArgumentError(fmt::format("\"{}\" must keep its name", before->name));
     TALLYRUN_TRY(check_producers(*before, after, roster));
   }

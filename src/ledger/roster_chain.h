@@ -8,8 +8,12 @@ namespace tallyrun::ledger {
 // An unsigned copy with the next version, to be edited.
 Roster child_of(std::shared_ptr<const Roster> parent);
 
+// For an id that rival rosters gave to two newcomers. Its stream may be either's, so it takes neither's name.
+std::string name_for_both(std::string_view ours, std::string_view theirs);
+
 // All that a roster must satisfy, given its parent, apart from its signatures. It is well formed, and takes
-// nothing back: no member is forgotten, renamed or brought back, and no producer's past changes.
+// nothing back: no member is forgotten, brought back or, but for that case, renamed, and no producer's past
+// changes.
 absl::Status check_proposal(const Roster& roster);
 // That, and the signatures. The parent is taken on trust.
 absl::Status check_step(const Roster& roster);

@@ -56,6 +56,13 @@ void carry_later_blocks(Member& ours, const Member& theirs, const Member& shared
   }
 }
 
+// A side that had the member since they parted, and has named no end, may have let it save beyond the
+// other's.
+void carry_end(Member& ours, const Member& theirs, bool was_member_of_both) {
+  if (was_member_of_both && !(ours.end && theirs.end)) return ours.end.reset();
+  if (!ours.end) ours.end = theirs.end;
+}
+
 // What either side took for valid stays so. What either side revoked signs nothing from `version` on, and nor
 // does an id that they gave to different keys.
 void carry_producers(Member& ours, std::span<const ledger::Producer> theirs, std::uint64_t version) {
@@ -132,6 +139,9 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
     // If each branch gave the id to another newcomer, nobody can go on with it. What either has saved stays
     // valid.
     const bool is_another = ours.name != theirs->name;
+    const auto is_ours = [&](const ledger::PublicKey& key) { return ours.has_had(key); };
+    if (is_another && !std::ranges::all_of(theirs->keys_at(0), is_ours))
+      ours.name = ledger::name_for_both(ours.name, theirs->name);
     if (is_another || !rival.find(theirs->id)) former.insert(theirs->id);
     if (has_key_of_another(*theirs, draft)) {
       if (!draft.find_present_or_former(ours.id)) {
@@ -144,8 +154,9 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
     carry_producers(ours, theirs->producers, draft.version);
     const Member* const before = shared.find_present_or_former(ours.id);
     carry_later_blocks(ours, *theirs, before != nullptr ? *before : Member{});
-    // On our side it is still a member, and may have saved beyond their end.
-    if (!ours.end && !draft.find(ours.id)) ours.end = theirs->end;
+    const bool was_member_of_both =
+        draft.find_present_or_former(ours.id) && (!before || shared.find(ours.id));
+    if (shared.version != rival.version) carry_end(ours, *theirs, was_member_of_both);
     if (ours.floor.empty()) ours.floor = theirs->floor;
   }
   draft.members.clear();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
@@ -29,7 +30,7 @@ absl::Status join(Roster& roster, const std::string& name) {
 // The only governor is a recovery quorum, so it need not ask the members.
 Shared enact(Roster roster) {
   for (const std::string& name : ledger::approval_of(roster).members_missing)
-    roster.lost_keys.insert(roster.find_present_or_former(name)->id);
+    roster.lost_keys.insert(roster.parent.roster->find_present_or_former(name)->id);
   roster.sign(key_of("governor"));
   EXPECT_EQ(ledger::check_step(roster), absl::OkStatus());
   return std::make_shared<const Roster>(std::move(roster));
@@ -139,6 +140,51 @@ TEST(Overruling, KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned) {
   }
 }
 
+// Readers know a stream by its member's name.
+class TwoNewcomers : public testing::Test {
+ protected:
+  void SetUp() override {
+    Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+    ASSERT_TRUE(join(first, "east").ok());
+    founded = enact(first);
+    theirs = edited(founded, [](Roster& it) { return join(it, "south"); });
+  }
+  Shared overrule(const Shared& ours) const {
+    return edited(ours, [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); });
+  }
+
+  Shared founded, theirs;
+};
+
+TEST_F(TwoNewcomers, LeaveTheirIdWithBothNames) {
+  const Shared settled = overrule(edited(founded, [](Roster& it) { return join(it, "north"); }));
+  EXPECT_EQ(settled->name_of(MemberId{1}), "north-or-south");
+  EXPECT_EQ(overrule(settled)->name_of(MemberId{1}), "north-or-south");
+}
+
+TEST_F(TwoNewcomers, AreTheOnlyCauseForWhichARosterMayRename) {
+  const Shared ours = edited(founded, [](Roster& it) { return join(it, "north"); });
+  const std::vector<std::function<void(Roster&)>> abuses{
+      [](Roster& it) { it.former_members[0].name = "south"; },
+      [](Roster& it) { it.former_members[0].keys.pop_back(); },
+      [](Roster& it) { it.members.push_back(it.former_members[0]), it.former_members.clear(); },
+      [](Roster& it) { it.replaces = {ledger::Digest{1}}; }};
+  for (const auto& abuse : abuses) {
+    Roster draft = *overrule(ours);
+    abuse(draft);
+    EXPECT_THAT(std::string{ledger::check_proposal(draft).message()}, testing::HasSubstr("keep its name"));
+  }
+}
+
+using KnownIssueOfTwoNewcomers = TwoNewcomers;
+
+TEST_F(KnownIssueOfTwoNewcomers, AVoidOnesBatchesAreNotReadUnderTheOthersName) {
+  const Shared settled =
+      overrule(edited(founded, [&](Roster& it) { return replace(it, *theirs), join(it, "north"); }));
+  ASSERT_TRUE(settled->find_present_or_former(MemberId{1})->has_had(key_of("south").public_key()));
+  EXPECTED_TO_FAIL(EXPECT_NE(settled->name_of(MemberId{1}), "north"));
+}
+
 // The losing side has gone on since its roster was fetched, and east signs with its next key there.
 TEST(Overruling, IsNotFollowedFromARosterWhoseKeyItDrops) {
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
@@ -240,6 +286,31 @@ TEST(Overruling, DoesNotEndAStreamThatMayHaveGoneOnAtTheWinners) {
     EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
     EXPECT_FALSE(settled->former_members.at(0).end);
   }
+}
+
+TEST(Overruling, DoesNotKeepAnEndThatOneSideNamedWhileTheOtherLetTheMemberSave) {
+  constexpr MemberId kWest{1};
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+  const Edit remove = [](Roster& it) { return remove_member(it, "west"); };
+  const Edit weigh = [](Roster& it) { return change_member(it, "east", {.weight = 2}); };
+  const auto end_after = [](const Shared& ours, const Shared& theirs) {
+    return edited(ours, [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); })
+        ->former_members.at(0)
+        .end;
+  };
+  const Shared founded = enact(first), removed = edited(founded, remove), present = edited(founded, weigh);
+  const Shared closed = edited(removed, [&](Roster& it) {
+    return close_stream(it, kWest, {{100, 1, 2, {1}}}, /*may_shorten=*/false);
+  });
+  EXPECT_FALSE(end_after(closed, present));
+  EXPECT_FALSE(end_after(closed, edited(present, remove)));
+  EXPECT_FALSE(end_after(edited(present, remove), closed));
+  // It was removed before they parted.
+  EXPECT_TRUE(end_after(closed, edited(removed, weigh)));
+  EXPECT_TRUE(end_after(edited(removed, weigh), closed));
+  // Of a void roster only the parent is carried over.
+  EXPECT_TRUE(end_after(closed, founded));
 }
 
 TEST(Overruling, KeepsWhatAVoidRostersProducerHasSignedAndLetsItSignNoMore) {
