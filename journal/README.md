@@ -149,6 +149,9 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a roster confirmed early](bug-roster-confirmed-early.md) | `roster apply` answered before the roster was on a disk. |
 | [calls that failed](bug-calls-that-failed.md) | Python's first call after a restart failed, and clients without a role could take all slots. |
 | [a stop on a slow disk](bug-stop-on-a-slow-disk.md) | A SIGTERM that was not stored made the next start wait for every member. |
+| [read, and taken for committed](bug-read-taken-for-committed.md) | After a break, a library's subscriber had its node store what it had only read. |
+| [a tail that lags](bug-tail-that-lags.md) | `tail --consumer` read one block a second, and aborted when a long line could not be written. |
+| [bloated hellos](bug-bloated-hellos.md) | TLS handshakes took a node far beyond its memory. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

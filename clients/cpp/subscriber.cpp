@@ -57,8 +57,8 @@ bool Subscriber::subscribe() {
   if (started_) {
     *request_.mutable_cursor() = rpc::to_message(cursor_);
     request_.set_start(v1::SubscribeRequest::START_BEGINNING);
-    // The cursor says it all, even of a member that joins later. The node's copy may have been lost.
-    if (request_.origins().empty()) request_.clear_consumer();
+    // The cursor says it all. With the name, a node that has lost the consumer would take it for a commit.
+    request_.clear_consumer();
   }
   {
     const std::lock_guard lock{mutex_};

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/put.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -29,9 +30,9 @@ absl::Status run(const Options& options) {
     failures += finding.verdict == Verdict::kFailure ? 1 : 0;
     report.push_back(
         {{"verdict", name_of(finding.verdict)}, {"subject", finding.subject}, {"text", finding.text}});
-    if (!options.json) fmt::print("{:<9}{}: {}\n", name_of(finding.verdict), finding.subject, finding.text);
+    if (!options.json) put("{:<9}{}: {}\n", name_of(finding.verdict), finding.subject, finding.text);
   }
-  if (options.json) fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  if (options.json) put("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   return failures == 0 ? absl::OkStatus()
                        : absl::FailedPreconditionError(fmt::format("{} of the checks failed", failures));
 }

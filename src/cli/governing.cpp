@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "cli/put.h"
 #include "cli/target.h"
 #include "ledger/governance.h"
 #include "ledger/hex.h"
@@ -33,23 +34,22 @@ struct Options {
 
 void print_changes(const Roster& proposal) {
   const Roster* const parent = proposal.parent.roster.get();
-  fmt::print("Version {} of network {}{}:\n", proposal.version, ledger::to_hex(proposal.network),
-             parent ? fmt::format(", after version {} ({:.16})", parent->version,
-                                  ledger::to_hex(proposal.parent.digest))
-                    : "");
-  for (const std::string& change : ledger::describe_changes(proposal)) fmt::print("  {}\n", change);
+  put("Version {} of network {}{}:\n", proposal.version, ledger::to_hex(proposal.network),
+      parent ? fmt::format(", after version {} ({:.16})", parent->version,
+                           ledger::to_hex(proposal.parent.digest))
+             : "");
+  for (const std::string& change : ledger::describe_changes(proposal)) put("  {}\n", change);
   if (const ledger::Approval approval = ledger::approval_of(proposal); !approval.reason.empty())
-    fmt::print("It needs the RECOVERY QUORUM of {}, since {}.\n", approval.quorum, approval.reason);
-  fmt::print("Digest: {}\n", ledger::to_hex(proposal.digest()));
+    put("It needs the RECOVERY QUORUM of {}, since {}.\n", approval.quorum, approval.reason);
+  put("Digest: {}\n", ledger::to_hex(proposal.digest()));
 }
 
 void print_signers(const Roster& proposal) {
   const ledger::Approval approval = ledger::approval_of(proposal);
-  if (!approval.governors_signed.empty())
-    fmt::print("Signed by {}. ", fmt::join(approval.governors_signed, ", "));
-  fmt::print("{}\n", approval.is_complete()
-                         ? "It is ready for `tallyrun roster apply`."
-                         : fmt::format("It still needs the signature of {}.", approval.shortfall()));
+  if (!approval.governors_signed.empty()) put("Signed by {}. ", fmt::join(approval.governors_signed, ", "));
+  put("{}\n", approval.is_complete()
+                  ? "It is ready for `tallyrun roster apply`."
+                  : fmt::format("It still needs the signature of {}.", approval.shortfall()));
 }
 
 absl::Status review(const Options& options) {
@@ -62,7 +62,7 @@ absl::Status review(const Options& options) {
 }
 
 absl::Status ask_for_consent() {
-  fmt::print("Sign this? Type yes: ");
+  put("Sign this? Type yes: ");
   std::fflush(stdout);
   std::string answer;
   std::getline(std::cin, answer);
@@ -143,7 +143,7 @@ absl::Status hand_to_node(const Target& target, const Roster& roster) {
   TALLYRUN_TRY(node);
   if (!roster.replaces.empty()) TALLYRUN_TRY(target.explain(check_replaces_none_in_force(*node, roster)));
   TALLYRUN_TRY(target.explain(node->apply_roster(ledger::to_toml(roster)).status()));
-  fmt::print("The node has roster {}, and passes it on.\n", roster.version);
+  put("The node has roster {}, and passes it on.\n", roster.version);
   return absl::OkStatus();
 }
 
@@ -159,8 +159,7 @@ absl::Status apply(const Options& options) {
   TALLYRUN_TRY(node::update_roster_file(roster_file, *roster));
   if (!std::filesystem::equivalent(proposal_file, roster_file, ignored))
     std::filesystem::remove(proposal_file, ignored);
-  fmt::print("{} has version {}, with {} members.\n", roster_file.string(), roster->version,
-             roster->members.size());
+  put("{} has version {}, with {} members.\n", roster_file.string(), roster->version, roster->members.size());
   return absl::OkStatus();
 }
 
@@ -176,18 +175,17 @@ absl::Status fetch(const Options& options) {
     const absl::StatusOr<Roster> ours = ledger::read_roster_file(options.files.roster);
     const bool has_lost = ours.ok() && ledger::is_void(*roster, *ours);
     TALLYRUN_TRY(node::write_text_file(rival, has_lost ? answer->roster_toml() : answer->rival_toml()));
-    fmt::print("CONFLICT: the node has seen two signed rosters. The other one is now in {}.\n",
-               rival.string());
+    put("CONFLICT: the node has seen two signed rosters. The other one is now in {}.\n", rival.string());
   }
   TALLYRUN_TRY(node::update_roster_file(options.files.roster, *roster));
-  fmt::print("The node has roster {}; {} is up to date.\n", roster->version, options.files.roster.string());
+  put("The node has roster {}; {} is up to date.\n", roster->version, options.files.roster.string());
   return absl::OkStatus();
 }
 
 absl::Status log(const Options& options) {
   const absl::StatusOr<Roster> roster = ledger::read_roster_file(options.files.roster);
   TALLYRUN_TRY(roster);
-  for (const Roster* step : roster->chain()) fmt::print("{}\n", ledger::describe_step(*step));
+  for (const Roster* step : roster->chain()) put("{}\n", ledger::describe_step(*step));
   return absl::OkStatus();
 }
 

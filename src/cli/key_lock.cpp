@@ -1,4 +1,5 @@
 #include "cli/key_lock.h"
+#include "cli/put.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -21,7 +22,7 @@ absl::StatusOr<KeyLock> lock_key(const std::filesystem::path& key_file, Instant 
     const Instant now = Instant::clock::now();
     if (now >= deadline) return absl::UnavailableError(busy + "; give each a producer's key of its own");
     if (now >= tell_at) {
-      fmt::print(stderr, "tallyrun: waiting: {}\n", busy);
+      put(stderr, "tallyrun: waiting: {}\n", busy);
       tell_at = kNever;
     }
     std::this_thread::sleep_for(10ms);

@@ -1,7 +1,6 @@
-#include <fmt/core.h>
-
 #include "base/try.h"
 #include "cli/commands.h"
+#include "cli/put.h"
 #include "ledger/hex.h"
 #include "ledger/keys.h"
 
@@ -15,7 +14,7 @@ struct Options {
 absl::Status run(const Options& options) {
   const auto key = ledger::SigningKey::generate();
   TALLYRUN_TRY(ledger::write_key_file(options.file, key));
-  fmt::print("{}\n", ledger::to_hex(key.public_key()));
+  put("{}\n", ledger::to_hex(key.public_key()));
   return absl::OkStatus();
 }
 

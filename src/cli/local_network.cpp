@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/try.h"
+#include "cli/put.h"
 #include "ledger/roster_changes.h"
 #include "node/units.h"
 
@@ -39,19 +40,18 @@ absl::StatusOr<node::Layout> lay_out(const LocalNetworkOptions& options) {
       node::plan_on_loopback(options.nodes, options.port == 0 ? std::nullopt : std::optional{options.port});
   TALLYRUN_TRY(plans);
   const auto warning = ledger::warning_of_retention(ledger::kDefaultRetention, options.retention);
-  if (warning && !options.json) fmt::print(stderr, "{}.\n", *warning);
+  if (warning && !options.json) put(stderr, "{}.\n", *warning);
   return node::lay_out_network(options.directory, *plans, options.retention);
 }
 
 void print(const node::Layout& layout, const std::vector<int>& process_ids, bool json) {
   nlohmann::json members;
-  if (!json) fmt::print("{:<9}{:<17}{:<25}{}\n", "member", "API", "status page", "directory");
+  if (!json) put("{:<9}{:<17}{:<25}{}\n", "member", "API", "status page", "directory");
   for (const node::LaidOutMember& member : layout.members) {
     const std::filesystem::path home = member.config_file.parent_path();
     const std::string page = fmt::format("http://{}/", member.config.http_listen);
     if (!json)
-      fmt::print("{:<9}{:<17}{:<25}{}\n", home.filename().string(), member.config.api_listen, page,
-                 home.string());
+      put("{:<9}{:<17}{:<25}{}\n", home.filename().string(), member.config.api_listen, page, home.string());
     members.push_back({{"name", home.filename()},
                        {"api", member.config.api_listen},
                        {"http", member.config.http_listen},
@@ -59,7 +59,7 @@ void print(const node::Layout& layout, const std::vector<int>& process_ids, bool
                        {"producer_key", member.producer_key}});
     if (!process_ids.empty()) members.back()["pid"] = process_ids[members.size() - 1];
   }
-  if (json) fmt::print("{}\n", nlohmann::json{{"roster", layout.roster}, {"members", members}}.dump());
+  if (json) put("{}\n", nlohmann::json{{"roster", layout.roster}, {"members", members}}.dump());
   std::fflush(stdout);
 }
 

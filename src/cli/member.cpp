@@ -6,6 +6,7 @@
 
 #include "base/try.h"
 #include "cli/governing.h"
+#include "cli/put.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
 #include "net/address.h"
@@ -46,13 +47,11 @@ absl::Status create(const CreateOptions& options) {
   TALLYRUN_TRY(entry);
   entry->producers = std::move(producers);
   TALLYRUN_TRY(node::write_text_file(home / "entry.toml", ledger::to_toml(*entry)));
-  fmt::print(
-      "Send {} to the network's governors; it holds no secret.\nGive the roster that comes back to `tallyrun "
+  put("Send {} to the network's governors; it holds no secret.\nGive the roster that comes back to `tallyrun "
       "member format --roster`.\n",
       (home / "entry.toml").string());
   if (entry->producers.empty())
-    fmt::print(
-        "It has no producer yet. Run `tallyrun keygen` on the ledger's machine, and `tallyrun roster "
+    put("It has no producer yet. Run `tallyrun keygen` on the ledger's machine, and `tallyrun roster "
         "add-producer`.\n");
   return absl::OkStatus();
 }
@@ -151,8 +150,8 @@ absl::Status finish_rotation(const Options& options) {
   store::FileSystem& files = store::posix_file_system();
   TALLYRUN_TRY(files.rename(next_file, config->key));
   TALLYRUN_TRY(files.sync_directory(std::filesystem::absolute(config->key).parent_path()));
-  fmt::print("{} is now the new key; back it up. Then propose `tallyrun roster retire-keys {}`.\n",
-             config->key.string(), identity->roster->name_of(identity->self));
+  put("{} is now the new key; back it up. Then propose `tallyrun roster retire-keys {}`.\n",
+      config->key.string(), identity->roster->name_of(identity->self));
   return absl::OkStatus();
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/try.h"
+#include "cli/put.h"
 #include "node/roster_edits.h"
 #include "rpc/convert.h"
 
@@ -88,8 +89,7 @@ absl::Status check_others(const v1::CompareCopiesResponse& others, const Roster&
     return absl::FailedPreconditionError(
         fmt::format("the node must hear a majority that has its roster, but does not hear {}", silent));
   if (!silent.empty()) {
-    fmt::print(
-        "WARNING: the node does not hear {}. What only they hold of the stream is left out; if there is any, "
+    put("WARNING: the node does not hear {}. What only they hold of the stream is left out; if there is any, "
         "propose this again, at a node that has it.\n",
         silent);
   }
@@ -100,7 +100,7 @@ absl::Status check_others(const v1::CompareCopiesResponse& others, const Roster&
         fmt::format("by their own word, these hold {} of the stream: {}", what, names_of(*members, draft));
     if (!naming.shorten)
       return absl::FailedPreconditionError(fact + "; ask one of them, or leave that out with --shorten");
-    fmt::print("WARNING: {}. That is left out.\n", fact);
+    put("WARNING: {}. That is left out.\n", fact);
   }
   return absl::OkStatus();
 }
@@ -184,8 +184,7 @@ absl::Status close_at_its_own_node(const Copy& copy, const ledger::Member& membe
                     member.name));
   }
   TALLYRUN_TRY(check_leads_through(copy, member.end->position(), naming));
-  fmt::print(
-      "WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
+  put("WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
       "to that end will be delivered, as long as its node runs until a member has it.\n",
       member.name);
   return close_at(copy, draft, naming);

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/try.h"
+#include "cli/put.h"
 #include "cli/target.h"
 
 namespace tallyrun::cli {
@@ -44,8 +45,8 @@ absl::Status run_list(const Options& options) {
   TALLYRUN_TRY(status);
   for (const auto& [name, cursor] : *consumers) {
     const std::uint64_t unread = batches_unread(cursor, *status);
-    fmt::print("{}\n", options.json ? nlohmann::json{{"name", name}, {"batches_unread", unread}}.dump()
-                                    : fmt::format("{}: {} batches unread", name, unread));
+    put("{}\n", options.json ? nlohmann::json{{"name", name}, {"batches_unread", unread}}.dump()
+                             : fmt::format("{}: {} batches unread", name, unread));
   }
   return absl::OkStatus();
 }

@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/plan_report.h"
+#include "cli/put.h"
 #include "ledger/roster_file.h"
 #include "node/units.h"
 #include "scenario/parse.h"
@@ -90,7 +91,7 @@ absl::Status run_plan(const PlanOptions& options) {
   TALLYRUN_TRY(fill_in("uplink", options.uplinks, &plan::Site::uplink, *network));
   TALLYRUN_TRY(fill_in("downlink", options.downlinks, &plan::Site::downlink, *network));
   TALLYRUN_TRY(fill_in("demand", options.demands, &plan::Site::demand, *network));
-  fmt::print("{}", options.json ? plan_as_json(*network) : plan_as_text(*network));
+  put("{}", options.json ? plan_as_json(*network) : plan_as_text(*network));
   return absl::OkStatus();
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/try.h"
 #include "cli/doubts.h"
+#include "cli/put.h"
 #include "cli/target.h"
 #include "rpc/convert.h"
 #include "store/salvage.h"
@@ -41,8 +42,7 @@ class Resubmitter {
       if (finding == Doubts::Finding::kOther) refuse(old_sequence, "another batch is saved under its number");
       if (finding == Doubts::Finding::kUnknown) {
         ++unknown_;
-        fmt::print("batch {} may be missing: its number is old, and was not found in the stream\n",
-                   old_sequence);
+        put("batch {} may be missing: its number is old, and was not found in the stream\n", old_sequence);
       }
     }
   }
@@ -54,7 +54,7 @@ class Resubmitter {
  private:
   void refuse(ledger::Sequence old_sequence, const std::string& why) {
     ++refused_;
-    fmt::print("batch {} is refused: {}\n", old_sequence, why);
+    put("batch {} is refused: {}\n", old_sequence, why);
   }
 
   static bool may_pass(const grpc::Status& status) {
@@ -86,7 +86,7 @@ class Resubmitter {
     if (status.ok()) {
       ++saved_;
       if (receipt.sequence() != old_sequence)
-        fmt::print("batch {} is now batch {}\n", old_sequence, receipt.sequence());
+        put("batch {} is now batch {}\n", old_sequence, receipt.sequence());
     } else if (status.error_code() == grpc::ALREADY_EXISTS || status.error_code() == grpc::OUT_OF_RANGE) {
       doubts_.add(batch, old_sequence);
     } else {
@@ -112,11 +112,10 @@ absl::Status run_resubmit(const Options& options) {
                       .on_break = [&] { resubmitter.settle_doubts(); }});
   TALLYRUN_TRY(found);
   resubmitter.settle_doubts();
-  fmt::print("{} intact batches are in the stream, and {} bytes are damaged\n", resubmitter.saved(),
-             found->damaged_bytes);
+  put("{} intact batches are in the stream, and {} bytes are damaged\n", resubmitter.saved(),
+      found->damaged_bytes);
   if (found->stray_bytes > 0) {
-    fmt::print(
-        "{} more bytes at its ends hold no intact block: if any batch was saved there, it is damaged\n",
+    put("{} more bytes at its ends hold no intact block: if any batch was saved there, it is damaged\n",
         found->stray_bytes);
   }
   if (resubmitter.refused() + resubmitter.unknown() + found->unread_bytes == 0) return absl::OkStatus();

@@ -5,6 +5,7 @@
 #include "cli/governing.h"
 #include "cli/local_network.h"
 #include "cli/naming.h"
+#include "cli/put.h"
 #include "ledger/governance.h"
 #include "ledger/hex.h"
 #include "ledger/roster_chain.h"
@@ -58,8 +59,7 @@ std::optional<ledger::PublicKey> key_in(const Options& options) {
 
 absl::Status remove(Roster& roster, const Options& options) {
   TALLYRUN_TRY(node::remove_member(roster, options.member));
-  fmt::print(
-      "This expels {}: its last batches are delivered only if `roster close` names them. If it is honest, "
+  put("This expels {}: its last batches are delivered only if `roster close` names them. If it is honest, "
       "use `roster leave`.\n",
       options.member);
   return absl::OkStatus();
@@ -153,7 +153,7 @@ absl::StatusOr<Roster> read_rival(const std::string& file, const Roster& draft) 
 
 void print_dropped(const Roster& draft, const Roster& rival, const std::string& file) {
   for (const std::string& change : node::changes_dropped(draft, rival))
-    fmt::print("DROPPED from {}: {}\n", file, change);
+    put("DROPPED from {}: {}\n", file, change);
 }
 
 // The proposal under way may be among those to be replaced. Then the draft begins afresh.

@@ -8,6 +8,7 @@
 #include "api/page.h"
 #include "api/wording.h"
 #include "base/try.h"
+#include "cli/put.h"
 #include "cli/target.h"
 
 namespace tallyrun::cli {
@@ -96,14 +97,14 @@ std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& stat
     const std::size_t rows =
         terminal ? std::max<std::size_t>(screen.ws_row, kOtherRows + 3) - kOtherRows : SIZE_MAX;
     const absl::StatusOr<v1::NodeStatus> status = node.status();
-    if (terminal) fmt::print("\033[H\033[J");
+    if (terminal) put("\033[H\033[J");
     if (status.ok()) {
-      fmt::print("{}\n",
-                 options.json ? api::to_json(*status) : status_text(before.value_or(*status), *status, rows));
+      put("{}\n",
+          options.json ? api::to_json(*status) : status_text(before.value_or(*status), *status, rows));
       before = *status;
     } else {
       std::fflush(stdout);
-      fmt::print(stderr, "{}\n", std::string{options.target.explain(status.status()).message()});
+      put(stderr, "{}\n", std::string{options.target.explain(status.status()).message()});
     }
     std::fflush(stdout);
   }
@@ -131,12 +132,12 @@ absl::Status run_status(const Options& options) {
   const absl::StatusOr<v1::NodeStatus> before = node->status();
   if (!before.ok()) return options.target.explain(before.status());
   if (options.json) {
-    fmt::print("{}\n", api::to_json(*before));
+    put("{}\n", api::to_json(*before));
     return absl::OkStatus();
   }
   std::this_thread::sleep_for(500ms);  // goodput takes two looks
   const absl::StatusOr<v1::NodeStatus> after = node->status();
-  if (after.ok()) fmt::print("{}", status_text(*before, *after, SIZE_MAX));
+  if (after.ok()) put("{}", status_text(*before, *after, SIZE_MAX));
   return options.target.explain(after.status());
 }
 

@@ -1,5 +1,3 @@
-#include <fmt/core.h>
-
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -9,7 +7,9 @@
 #include "absl/strings/strip.h"
 #include "api/wording.h"
 #include "base/try.h"
+#include "cli/committer.h"
 #include "cli/hand_over.h"
+#include "cli/put.h"
 #include "cli/target.h"
 #include "clients/cpp/subscriber.h"
 #include "rpc/convert.h"
@@ -33,17 +33,15 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Run& 
   const std::string& payload = batch.payload();
   const std::uint64_t sequence = run.first_sequence() + index;
   if (options.raw) {
-    fmt::print("{}\n", payload);
+    put("{}\n", payload);
   } else if (options.json) {
-    fmt::print(
-        "{{\"origin\":{},\"sequence\":{},\"producer\":{},\"producer_sequence\":{},\"payload_base64\":\"{}\"}}"
+    put("{{\"origin\":{},\"sequence\":{},\"producer\":{},\"producer_sequence\":{},\"payload_base64\":\"{}\"}}"
         "\n",
         run.origin(), sequence, batch.producer(), batch.producer_sequence(), absl::Base64Escape(payload));
   } else {
-    fmt::print("{:<12} {:>8} {:>8}  {}{}\n", api::member_name(status, run.origin()), sequence,
-               api::bytes_text(static_cast<double>(payload.size())),
-               absl::CHexEscape(payload.substr(0, kPreviewBytes)),
-               payload.size() > kPreviewBytes ? "..." : "");
+    put("{:<12} {:>8} {:>8}  {}{}\n", api::member_name(status, run.origin()), sequence,
+        api::bytes_text(static_cast<double>(payload.size())),
+        absl::CHexEscape(payload.substr(0, kPreviewBytes)), payload.size() > kPreviewBytes ? "..." : "");
   }
 }
 
@@ -55,11 +53,11 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Strea
   if (options.json) {
     const nlohmann::json line{
         {"origin", fault.origin()}, {"fault", name_of(fault.kind())}, {"message", fault.message()}};
-    fmt::print("{}\n", line.dump());
+    put("{}\n", line.dump());
   }
   std::fflush(stdout);
-  fmt::print(stderr, "tallyrun: FAULT in the stream of {}: {}\n", api::member_name(status, fault.origin()),
-             fault.message());
+  put(stderr, "tallyrun: FAULT in the stream of {}: {}\n", api::member_name(status, fault.origin()),
+      fault.message());
 }
 
 absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v1::NodeStatus& status) {
@@ -88,8 +86,25 @@ absl::Status print(const Options& options, const v1::NodeStatus& status,
       printed.positions[member_at(run.origin())] = rpc::position_after(run, index + 1);
     }
   }
-  return std::fflush(stdout) == 0 ? absl::OkStatus()
-                                  : absl::UnavailableError("cannot write to standard output");
+  const bool is_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
+  return is_written ? absl::OkStatus() : absl::UnavailableError("cannot write to standard output");
+}
+
+absl::Status follow(const Options& options, const v1::NodeStatus& status, client::Subscriber& subscriber,
+                    Committer& committer) {
+  ledger::Cursor printed;
+  for (std::uint64_t left = options.count; left > 0;) {
+    const absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
+    TALLYRUN_TRY(response);
+    const absl::Status written = print(options, status, *response, left, printed);
+    if (!options.consumer.empty()) {
+      // Every stream, since the node may have lost those that have not moved.
+      printed.positions.insert(subscriber.start().positions.begin(), subscriber.start().positions.end());
+      committer.advance_to(printed);
+    }
+    TALLYRUN_TRY(written);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status run_tail(const Options& options) {
@@ -102,8 +117,8 @@ absl::Status run_tail(const Options& options) {
 
   const bool needs_nodes_word = options.from != "beginning" || !options.consumer.empty();
   if (needs_nodes_word && !status->ready() && !status->waiting_for().empty())
-    fmt::print(stderr, "tallyrun: this may have to wait, since the node is {}: {}\n", status->state(),
-               status->detail());
+    put(stderr, "tallyrun: this may have to wait, since the node is {}: {}\n", status->state(),
+        status->detail());
 
   absl::Status outcome;
   client::Subscriber subscriber{*node, *request, [&](const v1::StreamFault& fault) {
@@ -112,24 +127,10 @@ absl::Status run_tail(const Options& options) {
                                 }};
   // A consumer has yet to commit when its reader goes away.
   if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
-  ledger::Cursor printed;
-  bool has_warned = false;
-  for (std::uint64_t left = options.count; left > 0;) {
-    const absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
-    TALLYRUN_TRY(response);
-    const absl::Status written = print(options, *status, *response, left, printed);
-    if (!options.consumer.empty()) {
-      // Every stream, since the node may have lost those that have not moved.
-      printed.positions.insert(subscriber.start().positions.begin(), subscriber.start().positions.end());
-      const absl::Status committed = node->commit(options.consumer, printed, !options.origins.empty());
-      const bool is_late = absl::IsOutOfRange(committed);
-      if (is_late && !std::exchange(has_warned, true))
-        fmt::print(stderr, "tallyrun: {}\n", std::string{committed.message()});
-      // If the node is away just now, the next commit makes up for this one.
-      if (!is_late && (left == 0 || !written.ok())) TALLYRUN_TRY(options.target.explain(committed));
-    }
-    TALLYRUN_TRY(written);
-  }
+  Committer committer{*node, options.consumer, !options.origins.empty()};
+  const absl::Status followed = follow(options, *status, subscriber, committer);
+  TALLYRUN_TRY(options.target.explain(committer.finish()));
+  TALLYRUN_TRY(followed);
   return outcome;
 }
 

@@ -6,6 +6,7 @@
 
 #include "absl/strings/match.h"
 #include "base/try.h"
+#include "cli/put.h"
 #include "node/config.h"
 
 namespace tallyrun::cli {
@@ -42,7 +43,7 @@ absl::StatusOr<v1::NodeStatus> Target::await_status(const client::Node& node, In
     if (!absl::IsUnavailable(status.status()) && !absl::IsDeadlineExceeded(status.status())) return status;
     absl::Status why = explain(status.status());
     if (Instant::clock::now() >= deadline) return why;
-    if (!told) fmt::print(stderr, "tallyrun: waiting: {}\n", std::string{why.message()});
+    if (!told) put(stderr, "tallyrun: waiting: {}\n", std::string{why.message()});
     std::this_thread::sleep_for(100ms);
   }
 }

@@ -5,6 +5,7 @@
 #include "base/try.h"
 #include "cli/commands.h"
 #include "cli/local_network.h"
+#include "cli/put.h"
 #include "clients/cpp/node.h"
 #include "node/process.h"
 #include "node/signals.h"
@@ -76,9 +77,9 @@ absl::Status supervise(const node::Layout& layout, const node::Signals& signals,
     }
   }
   print(layout, nodes.process_ids(), json);
-  fmt::print(stderr, "All {} nodes are ready. Ctrl-C stops them.\n", layout.members.size());
+  put(stderr, "All {} nodes are ready. Ctrl-C stops them.\n", layout.members.size());
   while (signals.wait() == SIGCHLD) {
-    for (const std::string& words : nodes.take_last_words()) fmt::print(stderr, "{}\n", words);
+    for (const std::string& words : nodes.take_last_words()) put(stderr, "{}\n", words);
   }
   return absl::OkStatus();
 }

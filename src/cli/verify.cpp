@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "cli/put.h"
 #include "custody/keeping/keeper.h"
 #include "ledger/roster_file.h"
 #include "node/identity.h"
@@ -70,11 +71,11 @@ void check_own_record(const fs::path& directory, store::Audit& audit) {
 }
 
 void print(const std::string& directory, const store::Audit& audit) {
-  fmt::print("{}: {}; {} streams, {} blocks, {} batches, {:.1f} MB\n", directory,
-             audit.problems.empty() ? "intact" : "FAILED", audit.streams, audit.blocks, audit.batches,
-             static_cast<double>(audit.bytes) / 1e6);
-  for (const std::string& problem : audit.problems) fmt::print("  problem: {}\n", problem);
-  for (const std::string& note : audit.notes) fmt::print("  note: {}\n", note);
+  put("{}: {}; {} streams, {} blocks, {} batches, {:.1f} MB\n", directory,
+      audit.problems.empty() ? "intact" : "FAILED", audit.streams, audit.blocks, audit.batches,
+      static_cast<double>(audit.bytes) / 1e6);
+  for (const std::string& problem : audit.problems) put("  problem: {}\n", problem);
+  for (const std::string& note : audit.notes) put("  note: {}\n", note);
 }
 
 nlohmann::json to_json(const std::string& directory, const store::Audit& audit) {
@@ -102,7 +103,7 @@ absl::Status run_verify(const VerifyOptions& options) {
     failed += !audit.problems.empty();
     options.json ? reports.push_back(to_json(directory, audit)) : print(directory, audit);
   }
-  if (options.json) fmt::print("{}\n", reports.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  if (options.json) put("{}\n", reports.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   if (failed == 0) return absl::OkStatus();
   return absl::DataLossError(fmt::format(
       "{} of {} stores did not pass; a running node mends damage from its peers", failed, stores->size()));

@@ -1,6 +1,8 @@
 #include "net/briefing.h"
 
 #include <gmock/gmock.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 
 #include <csignal>
 #include <future>
@@ -128,6 +130,21 @@ TEST_F(Listener, TakesAShortBriefingThoughAnotherCallerHasJustHadItsTurn) {
   ASSERT_EQ(brief_as_a_stranger(junk), absl::OkStatus());
   ASSERT_EQ(brief_as_a_stranger(next), absl::OkStatus());
   expect_it_to_take(next);
+}
+
+TEST_F(Listener, ParsesNoHelloThatNamesHundredsOfAuthorities) {
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{SSL_CTX_new(TLS_client_method()),
+                                                                  SSL_CTX_free};
+  STACK_OF(X509_NAME)* const names = sk_X509_NAME_new_null();
+  for (int count = 0; count < 500; ++count) sk_X509_NAME_push(names, X509_NAME_new());
+  SSL_CTX_set0_CA_list(context.get(), names);
+  const std::unique_ptr<SSL, decltype(&SSL_free)> ssl{SSL_new(context.get()), SSL_free};
+  BIO* const socket = BIO_new_connect(("127.0.0.1:" + std::to_string(port)).c_str());
+  SSL_set_bio(ssl.get(), socket, socket);
+  ASSERT_NE(SSL_connect(ssl.get()), 1);
+  // Only after parsing would it have found that the hello names no network.
+  EXPECT_EQ(ERR_GET_REASON(ERR_peek_error()), SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER);
+  ERR_clear_error();
 }
 
 using KnownIssueOfAListener = Listener;

@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 
 #include "ledger/hex.h"
+#include "net/hello.h"
 
 namespace tallyrun::net {
 namespace {
@@ -140,6 +141,7 @@ TlsContext::TlsContext(std::shared_ptr<const ledger::Roster> roster, const ledge
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_read_ahead(context, 1);
+  refuse_bloated_hellos(context);
   SSL_CTX_set_max_cert_list(context, kCertificateBytesMax);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, TlsConnection::Callbacks::check_peer, nullptr);

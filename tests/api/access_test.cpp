@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <google/protobuf/descriptor.pb.h>
+#include <openssl/ssl.h>
 
 #include <deque>
 
@@ -128,6 +129,55 @@ TEST_F(Access, WithTlsCarriesBatchesOfEverySizeBothWays) {
   }
   client::Subscriber subscriber{client_named("ledger"), {}};
   EXPECT_TRUE(read_payloads(subscriber, payloads.size()) == payloads);
+}
+
+// A client that is OpenSSL itself, and may say more in its handshakes than gRPC would.
+class Handshakes : public Access {
+ protected:
+  void SetUp() override {
+    start_with_tls([](node::Config&) {});
+    ASSERT_EQ(
+        SSL_CTX_use_certificate_file(context_.get(), (directory() / "guest.crt").c_str(), SSL_FILETYPE_PEM),
+        1);
+    ASSERT_EQ(
+        SSL_CTX_use_PrivateKey_file(context_.get(), (directory() / "guest.key").c_str(), SSL_FILETYPE_PEM),
+        1);
+  }
+  // Keeps the connection. Whether the node has spoken through it.
+  bool connects() {
+    SSL* const ssl = connections_.emplace_back(SSL_new(context_.get()), SSL_free).get();
+    BIO* const socket = BIO_new_connect(member(0).config.api_listen.c_str());
+    SSL_set_bio(ssl, socket, socket);
+    char first = 0;
+    return SSL_connect(ssl) == 1 && SSL_read(ssl, &first, 1) == 1;
+  }
+
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_{SSL_CTX_new(TLS_client_method()),
+                                                                   SSL_CTX_free};
+  std::vector<std::unique_ptr<SSL, decltype(&SSL_free)>> connections_;
+};
+
+TEST_F(Handshakes, MayNameAFewAuthoritiesButNotThousands) {
+  SSL_CTX_set0_CA_list(context_.get(), SSL_load_client_CA_file((directory() / "authority.crt").c_str()));
+  EXPECT_TRUE(connects());
+  STACK_OF(X509_NAME)* const names = sk_X509_NAME_new_null();
+  for (int count = 0; count < 15'000; ++count) sk_X509_NAME_push(names, X509_NAME_new());
+  SSL_CTX_set0_CA_list(context_.get(), names);
+  EXPECT_FALSE(connects());
+}
+
+TEST_F(Handshakes, LeaveNothingOfNeedlessCertificatesBehind) {
+  X509* const junk = X509_dup(SSL_CTX_get0_certificate(context_.get()));
+  for (int count = 0; count < 2500; ++count) {
+    X509_NAME_add_entry_by_txt(X509_get_subject_name(junk), "O", MBSTRING_ASC, as_bytes("x").data(), 1, -1,
+                               0);
+  }
+  ASSERT_GT(X509_sign(junk, SSL_CTX_get0_privatekey(context_.get()), EVP_sha256()), 0);
+  ASSERT_EQ(SSL_CTX_add0_chain_cert(context_.get(), junk), 1);
+  for (int count = 0; count < 200; ++count) ASSERT_TRUE(connects());
+#ifndef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory
+  EXPECT_LT(peak_memory_of(process(0)), 80'000'000);
+#endif
 }
 
 TEST_F(Access, ThroughAUnixSocketAlsoAfterAKill) {

@@ -125,6 +125,22 @@ TEST_F(Client, IsWarnedOfAStolenNodesInventionAndReadsTheOthersOnUnderLoad) {
   }));
 }
 
+TEST_F(Client, DoesNotCommitWhatItHasOnlyReadWhenItsNodeHasLostTheConsumer) {
+  start_network(1);
+  v1::SubscribeRequest request;
+  request.add_origins(0);
+  request.set_consumer("ledger");
+  client::Subscriber subscriber{client(0), request};
+  must(producer(0)->save("read"));
+  ASSERT_THAT(read_payloads(subscriber, 1), testing::ElementsAre("read"));
+  ASSERT_EQ(client(0).remove_consumer("ledger"), absl::OkStatus());
+  network_->stop(0, SIGTERM);
+  start(0);
+  must(producer(0)->save("after the break"));
+  ASSERT_THAT(read_payloads(subscriber, 1), testing::ElementsAre("after the break"));
+  EXPECT_THAT(must(client(0).consumers()), testing::IsEmpty());
+}
+
 // To gRPC, a stopped node looks like a machine without power: silent, with its connection open.
 TEST_F(Client, LeavesANodeThatFallsSilentAndReadsOnWhenItIsBack) {
   start_network(1);

@@ -37,6 +37,33 @@ TEST_F(Command, TailCommitsOnlyWhatItsPipeHasTaken) {
   EXPECT_EQ(command(0, "consumer list").output, "audit: 2 batches unread\n");
 }
 
+TEST_F(Command, TailCommitsAndEndsWithAnErrorWhenALongLineCannotBeWritten) {
+  start_network(1);
+  for (int count = 0; count < 3; ++count) must(producer(0)->save(std::string(200'000, 'x')));
+  const std::string tail =
+      fmt::format("{} tail --raw --config {}", TALLYRUN_PROGRAM, member(0).config_file.string());
+  shell(tail + " --consumer audit 2>/dev/null | head -1");
+  EXPECT_EQ(command(0, "consumer list").output, "audit: 2 batches unread\n");
+  EXPECT_EQ(shell("(" + tail + " >/dev/full)").exit_code, 1);
+}
+
+// Were it to wait for a commit after each, these would take five minutes.
+TEST_F(Command, TailReadsOnWhileItsCommitIsOnItsWay) {
+  start_network(3);
+  const node::Process tail{
+      {TALLYRUN_PROGRAM, "tail", "--raw", "--consumer", "audit", "--config", member(0).config_file},
+      directory() / "tail"};
+  ASSERT_TRUE(eventually([&] { return !must(client(0).consumers()).empty(); }));
+  const auto sender = producer(0);
+  client::Subscriber pace{client(0), {}};
+  for (int block = 1; block <= 300; ++block) {
+    must(sender->save("x"));
+    read_payloads(pace, 1);
+  }
+  EXPECT_TRUE(eventually(
+      [&] { return must(client(0).consumers()).at("audit").positions.at(member(0).id).next == 301; }));
+}
+
 TEST_F(Command, TailSaysThatItsConsumerIsOneTooMany) {
   start_network(1);
   for (int count = 0; count < 64; ++count)

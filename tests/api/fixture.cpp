@@ -16,6 +16,11 @@ Ran shell(const std::string& command) {
   return ran;
 }
 
+long peak_memory_of(const node::Process& process) {
+  const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process.id()));
+  return std::stol(peak.output) * 1024;
+}
+
 std::size_t descriptors_of(const node::Process& process) {
   return std::ranges::distance(std::filesystem::directory_iterator{fmt::format("/proc/{}/fd", process.id())});
 }

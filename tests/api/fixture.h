@@ -19,6 +19,7 @@ Value must(absl::StatusOr<Value> result) {
 
 Ran shell(const std::string& command);
 std::size_t descriptors_of(const node::Process& process);
+long peak_memory_of(const node::Process& process);
 
 class Nodes : public testing::Test {
  protected:

@@ -28,10 +28,7 @@ class Flood : public Nodes {
  protected:
   const std::string& api() const { return member(0).config.api_listen; }
 
-  long peak_memory() {
-    const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process(0).id()));
-    return std::stol(peak.output) * 1024;
-  }
+  long peak_memory() { return peak_memory_of(process(0)); }
   // The rest of the least limit is for what a hostile member can add, and none does here.
   void expect_within_its_memory() {
 #ifndef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory

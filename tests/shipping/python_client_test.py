@@ -164,6 +164,19 @@ class Saving(ClientTest):
         self.producer(other, patience=PATIENCE).submit(b"not for the audit").result(PATIENCE)
         eventually(lambda: other.node.status().members[1].first_sequence > 1, "a trim of the other stream")
 
+    def test_what_was_only_read_is_not_committed_when_the_node_has_lost_the_consumer(self):
+        (member,) = start(lay_out(self, 1))
+        subscriber = self.subscriber(member, origins=[0], consumer="ledger")
+        producer = self.producer(member, patience=PATIENCE)
+        producer.submit(b"read").result(PATIENCE)
+        self.read(subscriber, 1)
+        run(PROGRAM, "consumer", "remove", "ledger", "--config", member.config)
+        member.stop(signal.SIGTERM)
+        start([member])
+        producer.submit(b"after the break").result(PATIENCE)
+        self.read(subscriber, 1)
+        self.assertEqual(run(PROGRAM, "consumer", "list", "--config", member.config), "")
+
     def test_reading_begins_without_a_majority_though_a_stream_is_empty(self):
         member, *_ = lay_out(self, 3)
         member.start()

@@ -130,9 +130,8 @@ class Subscriber:
             self.cursor.update(cursor_from_message(response.start))
             self._request.start = SubscribeRequest.START_BEGINNING
             self._started = True
-            # Nor is the node's copy needed, even for a member that joins later, and it may get lost.
-            if not self._request.origins:
-                self._request.consumer = ""
+            # Nor may the name go with it: a node that has lost the consumer would take what was read for a commit.
+            self._request.consumer = ""
         batches, cursor = [], dict(self.cursor)
         for run in response.runs:
             due = max(1, cursor.get(run.origin, Position(1))[0])

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/try.h"
+#include "net/hello.h"
 #include "rpc/tls.h"
 
 namespace tallyrun::api {
@@ -21,6 +22,14 @@ int choose_http2(SSL*, const unsigned char** chosen, unsigned char* chosen_size,
   return found == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
+// OpenSSL would keep all that the client has sent beside its certificate, parsed into many times its size.
+int verify_and_forget(X509_STORE_CTX* store, void*) {
+  const int verdict = X509_verify_cert(store);
+  STACK_OF(X509)* const sent = X509_STORE_CTX_get0_untrusted(store);
+  while (sk_X509_num(sent) > 1) X509_free(sk_X509_pop(sent));
+  return verdict;
+}
+
 void set_rules(SSL_CTX* context) {
   TALLYRUN_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) &&
                  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20") &&
@@ -34,8 +43,10 @@ void set_rules(SSL_CTX* context) {
                                 SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   // Or one read would last for as long as a client sends key updates.
   SSL_CTX_clear_mode(context, SSL_MODE_AUTO_RETRY);
+  net::refuse_bloated_hellos(context);
   SSL_CTX_set_max_cert_list(context, kChainBytesMax);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(context, verify_and_forget, nullptr);
   SSL_CTX_set_alpn_select_cb(context, choose_http2, nullptr);
   // Nobody is there to type a password.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });

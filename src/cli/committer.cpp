@@ -1,0 +1,47 @@
+#include "cli/committer.h"
+#include "cli/put.h"
+
+#include <utility>
+
+namespace tallyrun::cli {
+
+Committer::Committer(client::Node node, std::string consumer, bool only_these_streams)
+    : node_{std::move(node)},
+      consumer_{std::move(consumer)},
+      only_these_streams_{only_these_streams},
+      thread_{[this](const std::stop_token& stop) { keep_committing(stop); }} {}
+
+void Committer::advance_to(ledger::Cursor cursor) {
+  const std::lock_guard lock{mutex_};
+  due_ = std::move(cursor);
+  changed_.notify_one();
+}
+
+absl::Status Committer::finish() {
+  thread_ = {};
+  return outcome_;
+}
+
+void Committer::keep_committing(const std::stop_token& stop) {
+  std::unique_lock lock{mutex_};
+  while (changed_.wait(lock, stop, [&] { return due_.has_value(); })) {
+    ledger::Cursor cursor = *std::exchange(due_, std::nullopt);
+    lock.unlock();
+    outcome_ = commit(cursor);
+    lock.lock();
+    if (outcome_.ok()) continue;
+    if (stop.stop_requested()) return;
+    if (!due_) due_ = std::move(cursor);
+    changed_.wait_for(lock, stop, 1s, [] { return false; });
+  }
+}
+
+absl::Status Committer::commit(const ledger::Cursor& cursor) {
+  absl::Status outcome = node_.commit(consumer_, cursor, only_these_streams_);
+  if (!absl::IsOutOfRange(outcome)) return outcome;
+  // It came too late to hold back trimming, but is stored all the same.
+  if (!std::exchange(has_warned_, true)) put(stderr, "tallyrun: {}\n", std::string{outcome.message()});
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::cli

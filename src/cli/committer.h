@@ -1,0 +1,38 @@
+// Commits a named consumer's cursor beside its reading. A commit takes a second or two, and a reader that
+// waited for each would fall behind for good.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "clients/cpp/node.h"
+
+namespace tallyrun::cli {
+
+class Committer {
+ public:
+  Committer(client::Node node, std::string consumer, bool only_these_streams);
+
+  // Commits `cursor` soon, or a later one in its place, and tries until the node confirms it.
+  void advance_to(ledger::Cursor cursor);
+  // Waits until the last cursor is confirmed, or one more attempt has failed.
+  absl::Status finish();
+
+ private:
+  void keep_committing(const std::stop_token& stop);
+  absl::Status commit(const ledger::Cursor& cursor);
+
+  const client::Node node_;
+  const std::string consumer_;
+  const bool only_these_streams_;
+  bool has_warned_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::optional<ledger::Cursor> due_;
+  absl::Status outcome_;  // of the last attempt
+  std::jthread thread_;
+};
+
+}  // namespace tallyrun::cli
