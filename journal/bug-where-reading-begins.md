@@ -24,3 +24,11 @@ and kept every member from trimming. And at a node that waited for an absent mem
 | At a node that had heard no majority since its start, one empty stream kept `tail` from printing any. | `test_reading_begins_without_a_majority…` |
 
 A node that takes longer than those leases to get a floor places its readers too early, and they get `TRIMMED`.
+
+## The wait was an error
+
+**Found by** the check of the promises, in seed 29203.
+
+For a lease after a start beside a dead member the call got `UNAVAILABLE`, and a client without our libraries gave up. Now the call waits. `new` is fixed when the call comes, and rises only to a floor,
+so the wait for one stream loses nothing of another. A recovery may last for ever, and still answers `UNAVAILABLE` with its reason.
+The tests are `Delivery.FromNewBatchesWaits…` and `Opening.…`.

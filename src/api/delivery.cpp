@@ -9,6 +9,8 @@ namespace tallyrun::api {
 namespace {
 
 constexpr std::size_t kCursorBytesMax = 256 << 10;
+// Of a subscription that waits to learn where the streams begin. Each look costs the engine a status.
+constexpr Duration kBetweenLooks = 250ms;
 
 // A subscription keeps tables by member. Those of the roster cost the same for everybody, but a cursor may
 // also name members that the node has not heard of yet.
@@ -31,24 +33,11 @@ absl::StatusOr<Budget::Charge> charge_unpacked(const Budget& cursors,
   return cursors.charge(bytes * kUnpackingFactor);
 }
 
-void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::SubscribeRequest& request) {
-  const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
-  if (!unpacked.ok()) return call.finish(unpacked.status());
-  absl::StatusOr<Opening> opening = Opening::of(request);
-  if (!opening.ok()) return call.finish(opening.status());
+using Begin = std::function<void(Call& call, custody::Interest interest, std::size_t extra_bytes)>;
 
-  const Duration linger = std::min<Duration>(std::chrono::milliseconds{request.linger_ms()}, 1s);
-  const auto begin = [&backend, cursors, linger](Call& call, custody::Interest interest,
-                                                 std::size_t extra_bytes) {
-    if (extra_bytes > 0 && cursors.spent())
-      return call.finish(absl::UnavailableError("too many cursors name unknown members; try again"));
-    const auto feed = std::make_shared<Feed>(call, linger, backend.readers());
-    call.keep(feed);
-    call.keep(cursors.charge(extra_bytes));
-    feed->start(backend.delivery(), std::move(interest));
-  };
-  backend.ask([opening = *std::move(opening), begin, unpacked, reply = Reply{call}](engine::Engine& engine,
-                                                                                    Instant now) mutable {
+void open(Backend& backend, Call& call, Opening opening, Begin begin) {
+  backend.ask([&backend, opening = std::move(opening), begin = std::move(begin), reply = Reply{call}](
+                  engine::Engine& engine, Instant now) mutable {
     const Opening::OnOpen on_open = [&engine, begin, reply](absl::StatusOr<custody::Interest> interest) {
       if (!interest.ok()) return reply(interest.status());
       const std::size_t extra_bytes = bytes_for_strangers(*interest, *engine.roster());
@@ -56,8 +45,31 @@ void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::Su
         if (call.open()) begin(call, std::move(interest), extra_bytes);
       });
     };
-    opening.open(engine, on_open, now);
+    if (opening.open(engine, on_open, now)) return;
+    const auto again = [&backend, opening = std::move(opening), begin](Call& call) {
+      if (call.open()) open(backend, call, opening, begin);
+    };
+    reply.post([again](Call& call) { Reply{call}.after(kBetweenLooks, again); });
   });
+}
+
+void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::SubscribeRequest& request) {
+  const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
+  if (!unpacked.ok()) return call.finish(unpacked.status());
+  absl::StatusOr<Opening> opening = Opening::of(request);
+  if (!opening.ok()) return call.finish(opening.status());
+
+  const Duration linger = std::min<Duration>(std::chrono::milliseconds{request.linger_ms()}, 1s);
+  const Begin begin = [&backend, cursors, linger, unpacked](Call& call, custody::Interest interest,
+                                                            std::size_t extra_bytes) {
+    if (extra_bytes > 0 && cursors.spent())
+      return call.finish(absl::UnavailableError("too many cursors name unknown members; try again"));
+    const auto feed = std::make_shared<Feed>(call, linger, backend.readers());
+    call.keep(feed);
+    call.keep(cursors.charge(extra_bytes));
+    feed->start(backend.delivery(), std::move(interest));
+  };
+  open(backend, call, *std::move(opening), begin);
 }
 
 void fetch(Backend& backend, Call& call, const v1::FetchRequest& request) {

@@ -48,7 +48,33 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request) {
   return opening;
 }
 
-void Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
+bool Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
+  const bool is_recovering = engine.state(now) == custody::State::kRecovering;
+  is_placed_ =
+      start_ == v1::SubscribeRequest::START_BEGINNING || (!is_recovering && find_places(engine, now));
+  if (!is_placed_ && !is_recovering && !is_known(engine, consumer_)) return false;
+  begin(engine, on_open, now);
+  return true;
+}
+
+// "New" is fixed at the first look, and rises only to a floor, so that the wait loses no batch.
+bool Opening::find_places(const engine::Engine& engine, Instant now) {
+  const std::vector<MemberId>& origins = interest_.origins;
+  const custody::Status status = engine.status(now).custody;
+  bool has_all = true;
+  for (const custody::StreamStatus& stream : status.streams) {
+    if (!origins.empty() && !std::ranges::binary_search(origins, stream.origin)) continue;
+    if (interest_.cursor.positions.contains(stream.origin)) continue;
+    has_all &= !stream.may_jump;
+    const ledger::Sequence next = is_starting(status.state) ? stream.tip.next_sequence : stream.next_offered;
+    const ledger::Sequence wanted = start_ == v1::SubscribeRequest::START_NEW ? next : stream.first_sequence;
+    ledger::Position& place = places_.positions.try_emplace(stream.origin, wanted).first->second;
+    place.next = std::max(place.next, stream.first_sequence);
+  }
+  return has_all;
+}
+
+void Opening::begin(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   for (const MemberId origin : interest_.origins) {
     if (engine.roster()->find_present_or_former(origin) != nullptr) continue;
     // A node that starts may have lost a newer roster with its disk.
@@ -97,26 +123,11 @@ void Opening::create_consumer(engine::Engine& engine, const OnOpen& on_open, Ins
 }
 
 absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant now) {
-  const std::vector<MemberId>& origins = interest_.origins;
-  if (start_ != v1::SubscribeRequest::START_BEGINNING) {
-    const custody::Status status = engine.status(now).custody;
-    if (status.state == custody::State::kRecovering)
-      return absl::UnavailableError("the node is starting: " + status.detail);
-    for (const custody::StreamStatus& stream : status.streams) {
-      if (!origins.empty() && !std::binary_search(origins.begin(), origins.end(), stream.origin)) continue;
-      if (interest_.cursor.positions.contains(stream.origin)) continue;
-      if (stream.may_jump) {
-        return absl::UnavailableError("the node does not know yet where the stream of " +
-                                      engine.roster()->name_of(stream.origin) + " begins");
-      }
-      const ledger::Sequence next =
-          is_starting(status.state) ? stream.tip.next_sequence : stream.next_offered;
-      interest_.cursor.positions[stream.origin] = {
-          start_ == v1::SubscribeRequest::START_OLDEST ? stream.first_sequence : next};
-    }
-  }
+  if (!is_placed_)
+    return absl::UnavailableError("the node is starting: " + engine.status(now).custody.detail);
+  interest_.cursor.positions.merge(places_.positions);
   // A consumer of some streams holds back those that its cursor names.
-  for (const MemberId origin : origins) interest_.cursor.positions.try_emplace(origin);
+  for (const MemberId origin : interest_.origins) interest_.cursor.positions.try_emplace(origin);
   return absl::OkStatus();
 }
 

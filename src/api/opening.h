@@ -16,10 +16,13 @@ class Opening {
   using OnOpen = std::function<void(absl::StatusOr<custody::Interest>)>;
 
   static absl::StatusOr<Opening> of(const v1::SubscribeRequest& request);
-  void open(engine::Engine& engine, const OnOpen& on_open, Instant now);
+  // False if the node does not know yet where a stream begins: call again. That lasts a few leases at most.
+  [[nodiscard]] bool open(engine::Engine& engine, const OnOpen& on_open, Instant now);
 
  private:
   bool brings_every_position() const;
+  bool find_places(const engine::Engine& engine, Instant now);
+  void begin(engine::Engine& engine, const OnOpen& on_open, Instant now);
   void create_consumer(engine::Engine& engine, const OnOpen& on_open, Instant now);
   absl::Status place_other_streams(const engine::Engine& engine, Instant now);
 
@@ -27,6 +30,8 @@ class Opening {
   std::string consumer_;
   bool brings_cursor_ = false;
   v1::SubscribeRequest::Start start_{};
+  ledger::Cursor places_;  // where `start_` lies in the streams that the request gives no position
+  bool is_placed_ = false;
 };
 
 }  // namespace tallyrun::api

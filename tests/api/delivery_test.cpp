@@ -56,6 +56,25 @@ TEST_F(Delivery, FromTheOldestBatchDoesNotWaitForAnAbsentMember) {
   EXPECT_THAT(command(0, "tail --count 1").output, testing::HasSubstr("b1"));
 }
 
+// Without the client's library, which would call again.
+TEST_F(Delivery, FromNewBatchesWaitsAfterAStartBesideADeadMember) {
+  start_network(4);
+  save(1, {"old"});
+  kill(3);
+  network_->stop(0, SIGTERM);
+  start(0);
+  const client::Node node = client(0);
+  ASSERT_TRUE(eventually([&] { return node.status().ok(); }));
+  v1::SubscribeRequest request;
+  request.set_start(v1::SubscribeRequest::START_NEW);
+  grpc::ClientContext context;
+  const auto call = v1::Delivery::NewStub(node.channel())->Subscribe(&context, request);
+  v1::SubscribeResponse response;
+  ASSERT_TRUE(call->Read(&response)) << call->Finish().error_message();
+  EXPECT_EQ(must(rpc::from_message(response.start())).positions.at(member(1).id).next, 2);
+  context.TryCancel();
+}
+
 TEST_F(Delivery, GivesOnlyTheStreamsAskedFor) {
   start_network(3);
   save(0, {"a1"});
