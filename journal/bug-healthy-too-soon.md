@@ -20,3 +20,27 @@ ended the stream after batch 0. Once signed, that gave up batches which a majori
 If the stream was partly trimmed and a member was away, a node with empty replicas was still healthy too soon, and `roster close` there still ended the stream after batch 0.
 Its readers began at batch 1, and got `TRIMMED`. The lease ran out before the floor came, since floors are then fetched only after two. Now that lease begins anew for as long as the copy lies below
 a floor, be it proven or named and not fetched yet. The tests are `BelowAFloor.…`. A member that names a false floor while another is away can put off `/readyz` by two leases.
+
+## What only a minority holds
+
+**Found by** a second reader of the fixes.
+
+A dead origin's stream still counted as current after a lease without a new block, whoever held more: one large batch on a slow path was enough. And beside a live origin, a node went by the
+majority, which a liar or a laggard could tip. Both break P56.
+
+Now the node first asks every member what it holds (`src/engine/census.h`). A weak quorum's word stands for good. That of fewer stands while bytes of the stream arrive, and for two leases more.
+The tests are `Readiness.…`.
+
+**Cost.** Any member now gets an answer to a `HoldingsQuery`, and not only one that is leaving; no format changes. A member that does not answer, or names more than it supplies, puts off `/readyz`
+by two leases. A hostile origin with an accomplice can put it off for as long as it sends, as it could alone [after lost disks](bug-h13-obstruction.md). So the operator can now waive such a stream: `EndlessOrigin.…`.
+
+## What cannot be mended
+
+An origin says that it has saved a million batches, of which no other member has any, and they come at one a second.
+
+1. It is honest, and its link has collapsed or the other copies were lost. The node has not caught up until the last has come.
+2. It is hostile, and makes each as it goes. The node has caught up all along.
+
+The node sees the same in both. A seal on the last block does not help: a false one shows only when the stream gets there. So one of the two must go wrong, and we choose by what the others say.
+If a majority that is not behind after a lost disk holds no more, and nobody else does, the node is as far as it would be had it never stopped, and is ready: `KnownIssueOfAnOriginsWord`.
+Otherwise it waits, which costs only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Either way it never says that such a batch is missing.

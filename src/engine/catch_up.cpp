@@ -9,17 +9,21 @@ std::vector<MemberId> CatchUp::streams(Instant now) const {
 }
 
 // The stream of an origin that is gone may never become current. It counts only while it still grows, or
-// waits for a floor, or while the others have had no time to say what they hold of it.
+// waits for a floor, or while another member may hold more of it.
 bool CatchUp::is_behind(MemberId origin, Instant now) const {
   const custody::Feed::Stream stream = parts_.feed.stream(origin);
   if (!stream.is_behind() || level_.contains(origin)) return false;
-  const bool is_there =
-      stream.announced ? !parts_.fences.is_silent(origin, now) : parts_.multicast.is_live(origin, now);
   if (stream.end && stream.offered() == stream.end->next) return false;
   const auto below_floor = below_floor_at_.find(origin);
   const Instant since = std::max({parts_.replicator.grew_at(origin), heard_majority_at_.value_or(now),
                                   below_floor == below_floor_at_.end() ? kLongAgo : below_floor->second});
-  return is_there || now - since < context_.periods.lease();
+  const bool awaits_census = !was_ready_ && origin != context_.self && census_.is_open(origin);
+  return is_there(origin, now) || now - since < context_.periods.lease() || awaits_census;
+}
+
+bool CatchUp::is_there(MemberId origin, Instant now) const {
+  return parts_.feed.stream(origin).announced ? !parts_.fences.is_silent(origin, now)
+                                              : parts_.multicast.is_live(origin, now);
 }
 
 // A forked stream does not jump, and nothing follows the floor of one that the governors have trimmed.
@@ -43,24 +47,48 @@ void CatchUp::tick(Instant now) {
   if (!started_at_) started_at_ = now;
   has_lost_copies_ |= parts_.archive->opening().replicas.empty || parts_.keeper.latest().own.recovering;
   const auto is_live = [&](MemberId peer) { return parts_.multicast.is_live(peer, now); };
-  if (!heard_majority_at_ &&
-      std::cmp_greater_equal(std::ranges::count_if(context_.peers, is_live), context_.majority_peers()))
-    heard_majority_at_ = now;
+  const bool hears_majority =
+      std::cmp_greater_equal(std::ranges::count_if(context_.peers, is_live), context_.majority_peers());
+  if (hears_majority && !heard_majority_at_) heard_majority_at_ = now;
   for (const MemberId origin : context_.origins) {
     if (is_below_floor(origin)) below_floor_at_[origin] = now;
   }
   for (const auto& [origin, comparison] : comparisons_) {
-    if (is_level(origin, comparison)) level_.insert(origin);
+    if (is_level(origin, comparison) && !census_.is_open(origin)) level_.insert(origin);
   }
   std::erase_if(comparisons_, [&](const auto& entry) { return !is_behind(entry.first, now); });
   if (!heard_majority_at_) return;
-  for (const MemberId origin : streams(now)) {
+  const std::vector<MemberId> behind = streams(now);
+  was_ready_ |= behind.empty() && parts_.startup.settled();
+  for (const MemberId origin : behind) {
     if (comparisons_.size() < kComparisonsMax) comparisons_.try_emplace(origin, Comparison{now});
   }
   // An honest origin's last block may be on its way to all, so its word stands for a while.
   for (auto& [origin, comparison] : comparisons_) {
     if (now - comparison.since > 2 * context_.periods.lease()) ask_around(origin, comparison);
   }
+  if (hears_majority) take_census(now);
+}
+
+// Not at once: most origins that have not been heard by then are only a moment later than the majority.
+void CatchUp::take_census(Instant now) {
+  if (now - *heard_majority_at_ < context_.periods.lease() / 2) return;
+  for (const MemberId origin : context_.origins) {
+    if (!is_behind(origin, now))
+      census_.forget(origin);
+    else if (!is_there(origin, now) || comparisons_.contains(origin))
+      census_.begin(origin);
+  }
+  census_.tick(now);
+}
+
+bool CatchUp::may_waive(MemberId origin) const {
+  return comparisons_.contains(origin) && comparisons_.at(origin).turn > 0;
+}
+
+void CatchUp::waive(MemberId origin) {
+  comparisons_.at(origin).is_waived = true;
+  census_.waive(origin);
 }
 
 bool CatchUp::is_level(MemberId origin, const Comparison& comparison) const {
@@ -89,7 +117,8 @@ void CatchUp::on_chain_reply(MemberId peer, const custody::ChainReply& reply, In
   if (found == comparisons_.end() || peer == origin || found->second.turn == 0) return;
   const bool arrives = now - parts_.replicator.grew_at(origin) < context_.periods.lease() ||
                        parts_.replicator.is_underway(origin, now);
-  if (arrives && reply.is_behind && (reply.has_lost_copies || has_lost_copies_)) return;
+  const bool is_no_measure = reply.is_behind && (reply.has_lost_copies || has_lost_copies_);
+  if (arrives && is_no_measure && !found->second.is_waived) return;
   found->second.synced.try_emplace(peer, reply.synced);
 }
 

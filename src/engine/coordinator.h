@@ -17,7 +17,7 @@ class Coordinator {
 
   Parts& parts() { return parts_; }
   Service& service() { return service_; }
-  const CatchUp& catch_up() const { return catch_up_; }
+  CatchUp& catch_up() { return catch_up_; }
   custody::Status status(std::span<const MemberId> origins, Instant now) const {
     return status_of(parts_, service_, notes_, catch_up_, origins, now);
   }

@@ -120,8 +120,7 @@ std::vector<custody::Consumer> Engine::consumers() const { return parts_.consume
 
 absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
   const custody::Context& context = parts_.context;
-  if (coordinator_->service().has_begun())
-    return absl::FailedPreconditionError("the node is not waiting for any member");
+  if (coordinator_->service().has_begun()) return waive_streams(members);
   for (const MemberId member : members) {
     if (!context.is_peer(member) && !(member == context.self && state(now) == custody::State::kRecovering)) {
       return absl::InvalidArgumentError(fmt::format("{} is not another member", context.name_of(member)));
@@ -139,6 +138,20 @@ absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
   }
   for (const MemberId member : members) parts_.startup.waive(member, now);
   parts_.outbox.warn("recovery", fmt::format("the operator has waived {}", context.names_of(members)));
+  return absl::OkStatus();
+}
+
+absl::Status Engine::waive_streams(const std::vector<MemberId>& origins) {
+  CatchUp& catch_up = coordinator_->catch_up();
+  const auto may_waive = [&](MemberId origin) { return catch_up.may_waive(origin); };
+  if (origins.empty() || !std::ranges::all_of(origins, may_waive)) {
+    return absl::FailedPreconditionError(
+        "the node is not waiting for any member, unless for a stream that it is still fetching");
+  }
+  for (const MemberId origin : origins) catch_up.waive(origin);
+  parts_.outbox.warn("recovery",
+                     fmt::format("the operator has waived what only a minority holds of the stream of {}",
+                                 parts_.context.names_of(origins)));
   return absl::OkStatus();
 }
 

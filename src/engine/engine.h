@@ -106,7 +106,8 @@ class Engine {
 
   // Lets this start go on without these members. If one holds more of this node's stream than all the
   // others, and is not back before the next batch is saved, the stream forks. The node itself stands for a
-  // past that no member remembers.
+  // past that no member remembers. Once it saves: lets it be ready without what only a minority holds of
+  // their streams.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
   // For the governors to make a floor of: the one that this node has stored or, if there is none or `at_end`,
   // the end of what it holds. It may read the disk.
@@ -141,6 +142,8 @@ class Engine {
 
  private:
   explicit Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured);
+
+  absl::Status waive_streams(const std::vector<MemberId>& origins);
 
   std::unique_ptr<Coordinator> coordinator_;
   Parts& parts_;

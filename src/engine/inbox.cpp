@@ -97,7 +97,10 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       },
       [&](const Countersignature& it) { parts_.startup.on_countersignature(peer, it); },
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
-      [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
+      [&](const Holdings& holdings) {
+        parts_.handover.on_holdings(peer, holdings);
+        catch_up_.on_holdings(peer, holdings, now);
+      },
       [&](const ReleasesQuery& query) {
         if (in_service) parts_.releases.on_query(peer, query);
       },

@@ -24,7 +24,6 @@ void Handover::ask(MemberId peer) {
 }
 
 void Handover::on_query(MemberId peer, const HoldingsQuery& query) {
-  if (!context_.is_leaving(peer)) return;
   Holdings holdings{query.first};
   const std::size_t end = std::min(index_of(query.first) + Holdings::kStreamsMax, context_.id_limit);
   for (std::size_t index = index_of(query.first); index < end; ++index)

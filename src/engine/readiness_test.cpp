@@ -1,0 +1,142 @@
+// m0 starts, and m4's stream has more than m0 holds, or is said to.
+#include "base/known_issue.h"
+#include "engine/test_hostile_origin.h"
+
+namespace tallyrun::engine {
+namespace {
+
+class Readiness : public testing::Test {
+ protected:
+  void SetUp() override { network.start_all(); }
+
+  // Of one batch, which takes the others 40 s to get.
+  void save_with(const Members& holders) {
+    network.isolate(holders);
+    network.save(4, 1, std::string(80'000, 'a'));
+    network.run(500ms);
+    network.passes = [this, began_at = network.now](std::size_t, std::size_t, ByteView datagram) {
+      const auto allowed = static_cast<Offset>(2000 * ratio(network.now - began_at, 1s));
+      for (Reader in{datagram}; in.left() > 0;) {
+        const multicast::Frame frame = multicast::read_frame(in).value();
+        const auto* chunk = std::get_if<multicast::Chunk>(&frame);
+        if (chunk && chunk->offset > allowed) return false;
+      }
+      return true;
+    };
+    network.heal();
+  }
+  void restart() {
+    network.kill(0);
+    network.start(0);
+  }
+  bool is_ready() { return !network[0].is_catching_up(network.now); }
+  bool has_batch() { return network[0].delivery().fetch(member_at(4), 1).ok(); }
+
+  TestNetwork network{5};
+};
+
+TEST_F(Readiness, WaitsForWhatOneMemberHoldsOfADeadOriginsStream) {
+  save_with({3, 4});
+  network.kill(4);
+  restart();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+// It makes no difference whether m1 and m2 lack it, or only say so.
+TEST_F(Readiness, WaitsForWhatOneMemberHoldsThoughAMajoritySaysThatThereIsNoMore) {
+  save_with({3, 4});
+  restart();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+TEST_F(Readiness, WaitsForWhatAWeakQuorumHoldsOfADeadOriginsStreamThoughNothingComes) {
+  save_with({2, 3, 4});
+  network.kill(4);
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  restart();
+  network.run(60s);
+  EXPECT_FALSE(is_ready());
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+TEST_F(Readiness, DoesNotWaitForEverOnOneMembersBareWord) {
+  save_with({3, 4});
+  network.kill(4);
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  restart();
+  EXPECT_TRUE(network.run_until([&] { return is_ready(); }));
+}
+
+TEST_F(Readiness, IsNotLostToANewcomerThatHasNotStarted) {
+  network.run(20s);
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(5));
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  EXPECT_FALSE(network.run_until([&] { return !is_ready(); }));
+}
+
+class KnownIssueOfAnOriginsWord : public Readiness {};
+
+TEST_F(KnownIssueOfAnOriginsWord, ANodeWaitsForWhatOnlyASlowOriginHolds) {
+  save_with({4});
+  restart();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_batch()));
+}
+
+// m4 says that it has saved a million batches, and makes one every two seconds. Three have lost their
+// replicas.
+class EndlessOrigin : public HostileOrigin {
+ protected:
+  void SetUp() override {
+    begin(1h);
+    network.node(4).on_liar_polled = [this](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.notes) {
+        const std::optional<custody::Note> heard = custody::parse_note(text);
+        if (!heard || !heard->claim) continue;
+        network.tell(4, index_of(peer),
+                     {.saved = 1'000'000,
+                      .promised = heard->claim->incarnation,
+                      .answer = custody::Answer{.intact = true}});
+      }
+    };
+    for (const std::size_t index : {0, 1, 2}) {
+      network.kill(index);
+      for (const char* copy : {"0", "1", "2"})
+        network.node(index).disk.lose_file(std::string{"replicas/manifest."} + copy);
+      network.start(index);
+    }
+    send_for(40s);
+    ASSERT_GT(stream_at(0).next_sequence, 10);
+  }
+  void send_for(Duration span) {
+    for (const Instant end = network.now + span; network.now < end; network.run(2s)) {
+      history = extend(history, {"a"});
+      hand(kHonest, history);
+    }
+  }
+
+  History history;
+};
+
+TEST_F(EndlessOrigin, KeepsANodeUnreadyOnlyUntilItIsWaived) {
+  ASSERT_THAT(network.status(0).catching_up_on, testing::ElementsAre(kLiar));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[0].waive({member_at(3)}, network.now)));
+  ASSERT_EQ(network[0].waive({kLiar}, network.now), absl::OkStatus());
+  send_for(4s);
+  EXPECT_FALSE(network[0].is_catching_up(network.now));
+}
+
+class KnownIssueOfAnEndlessOrigin : public EndlessOrigin {};
+
+TEST_F(KnownIssueOfAnEndlessOrigin, ANodeGetsReadyByItself) {
+  send_for(60s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(network[0].is_catching_up(network.now)));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

@@ -1,0 +1,81 @@
+#include "engine/census.h"
+
+namespace tallyrun::engine {
+
+using custody::Holdings;
+
+void Census::begin(MemberId origin) {
+  if (is_open(origin)) counts_[origin].words.resize(context_.id_limit);
+}
+
+void Census::tick(Instant now) {
+  for (auto& [origin, count] : counts_) {
+    count.words.resize(context_.id_limit);
+    count.waited += context_.periods.heartbeat;
+    count.idle = arrives(origin, now) ? Duration{} : count.idle + context_.periods.heartbeat;
+    if (!may_find_more(origin, count, now)) closed_.insert(origin);
+  }
+  std::erase_if(counts_, [&](const auto& entry) { return !is_open(entry.first); });
+  ask_around(now);
+}
+
+// A block that has been turned away is gathered again and again.
+bool Census::arrives(MemberId origin, Instant now) const {
+  const custody::Replicator& replicator = parts_.replicator;
+  const Instant lately = now - context_.periods.exchange();
+  if (replicator.grew_at(origin) > lately || replicator.is_underway(origin, now)) return true;
+  return !replicator.flaw(origin) && !replicator.is_at_gate(origin) &&
+         parts_.multicast.has_gathered(origin, lately);
+}
+
+bool Census::holds_more(const Word& word, MemberId origin) const {
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  const Offset wanted = std::min(word.synced, end != nullptr ? end->tip.offset : UINT64_MAX);
+  return word.heard_at != kLongAgo && wanted > parts_.syncer.synced(origin).offset;
+}
+
+bool Census::may_find_more(MemberId origin, const Count& count, Instant now) const {
+  // What the others hold may be another history.
+  if (parts_.keeper.has_forked(origin) || parts_.feed.stream(origin).disputed) return false;
+  const Duration patience = 2 * context_.periods.lease();
+  std::size_t voters = 0;
+  for (const MemberId peer : context_.peers) {
+    if (peer == origin || parts_.fences.is_silent(peer, now)) continue;
+    const Word& word = count.words[index_of(peer)];
+    if (word.heard_at == kLongAgo && count.waited < patience) return true;
+    if (!holds_more(word, origin)) continue;
+    if (count.idle < patience && !waived_.contains(origin)) return true;
+    if (context_.is_voter(peer)) ++voters;
+  }
+  return voters >= context_.roster->weak_quorum();
+}
+
+// One question for each peer in a tick. Whoever holds more is asked again, since its blocks may be void.
+void Census::ask_around(Instant now) {
+  if (counts_.empty()) return;
+  const auto next = counts_.lower_bound(ask_from_);
+  const auto first = next != counts_.end() ? next : counts_.begin();
+  ask_from_ = member_at(index_of(first->first) + Holdings::kStreamsMax);
+  const std::ranges::subrange covered{first, counts_.lower_bound(ask_from_)};
+  for (const MemberId peer : context_.peers) {
+    const auto is_due = [&](const auto& entry) {
+      const auto& [origin, count] = entry;
+      const Word& word = count.words[index_of(peer)];
+      return peer != origin && (word.heard_at == kLongAgo ||
+                                (holds_more(word, origin) && now - word.heard_at > context_.periods.lease()));
+    };
+    if (parts_.multicast.is_live(peer, now) && std::ranges::any_of(covered, is_due))
+      parts_.outbox.send(peer, custody::HoldingsQuery{first->first});
+  }
+}
+
+void Census::on_holdings(MemberId peer, const Holdings& holdings, Instant now) {
+  for (auto& [origin, count] : std::ranges::subrange{counts_.lower_bound(holdings.first), counts_.end()}) {
+    const std::size_t place = index_of(origin) - index_of(holdings.first);
+    if (place >= holdings.synced.size() || index_of(peer) >= count.words.size()) return;
+    Word& word = count.words[index_of(peer)];
+    word = {std::min(word.synced, holdings.synced[place]), now};
+  }
+}
+
+}  // namespace tallyrun::engine
