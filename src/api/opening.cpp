@@ -68,7 +68,8 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
     has_all &= !stream.may_jump;
     const ledger::Sequence next = is_starting(status.state) ? stream.tip.next_sequence : stream.next_offered;
     const ledger::Sequence wanted = start_ == v1::SubscribeRequest::START_NEW ? next : stream.first_sequence;
-    ledger::Position& place = places_.positions.try_emplace(stream.origin, wanted).first->second;
+    ledger::Position& place =
+        places_.positions.try_emplace(stream.origin, ledger::Position{wanted}).first->second;
     place.next = std::max(place.next, stream.first_sequence);
   }
   return has_all;

@@ -56,7 +56,7 @@ void Census::ask_around(Instant now) {
   const auto next = counts_.lower_bound(ask_from_);
   const auto first = next != counts_.end() ? next : counts_.begin();
   ask_from_ = member_at(index_of(first->first) + Holdings::kStreamsMax);
-  const std::ranges::subrange covered{first, counts_.lower_bound(ask_from_)};
+  const auto last = counts_.lower_bound(ask_from_);
   for (const MemberId peer : context_.peers) {
     const auto is_due = [&](const auto& entry) {
       const auto& [origin, count] = entry;
@@ -64,13 +64,14 @@ void Census::ask_around(Instant now) {
       return peer != origin && (word.heard_at == kLongAgo ||
                                 (holds_more(word, origin) && now - word.heard_at > context_.periods.lease()));
     };
-    if (parts_.multicast.is_live(peer, now) && std::ranges::any_of(covered, is_due))
+    if (parts_.multicast.is_live(peer, now) && std::any_of(first, last, is_due))
       parts_.outbox.send(peer, custody::HoldingsQuery{first->first});
   }
 }
 
 void Census::on_holdings(MemberId peer, const Holdings& holdings, Instant now) {
-  for (auto& [origin, count] : std::ranges::subrange{counts_.lower_bound(holdings.first), counts_.end()}) {
+  for (auto entry = counts_.lower_bound(holdings.first); entry != counts_.end(); ++entry) {
+    auto& [origin, count] = *entry;
     const std::size_t place = index_of(origin) - index_of(holdings.first);
     if (place >= holdings.synced.size() || index_of(peer) >= count.words.size()) return;
     Word& word = count.words[index_of(peer)];
