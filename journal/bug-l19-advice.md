@@ -27,3 +27,6 @@ Testers of the tools and of this fix found three more. `member format` took a lo
 anything. `verify` passed a log beside `*.lost-*` files: `test_a_log_that_has_lost_its_manifest_is_not_formatted_…`. And `resubmit` said nothing of damage at the ends of those: `Orphans.DoNotHideThatTheirFirstOrLastBlockIsDamaged`.
 
 **The cost.** Those batches get new sequences, and the producers must wait for the command. One more write of a record for each of the node's floors.
+
+A second reader found that the files of each loss got a random number, so that `resubmit` offered the batches of several losses in any order, as it did those of one if a crash had interrupted the renaming.
+The numbers now rise: `Orphans.OfSeveralLosses…`.

@@ -81,6 +81,7 @@ class Opener {
     TALLYRUN_TRY(names);
     for (const std::string& name : *names) {
       if (Spares::is_spare(name)) spares_.push_back(name);
+      last_loss_ = std::max(last_loss_, loss_number(name));
       const std::optional<std::uint64_t> number = segment_number(name);
       if (!number) continue;
       segments_[*number] = std::make_shared<Segment>(Segment{.number = *number});
@@ -115,7 +116,7 @@ class Opener {
     log_.directory.salt = files_.entropy();
     if (absl::IsNotFound(reason) && segments_.empty()) return absl::OkStatus();
     const bool keep = options_.store == Store::kOrigin;
-    const std::string suffix = fmt::format("{}{:08x}", kOrphanInfix, files_.entropy());
+    const std::string suffix = fmt::format("{}{:08x}", kOrphanInfix, last_loss_ + 1);
     const std::string fate =
         keep ? fmt::format("kept as *{}, and `tallyrun resubmit {}` saves again what only they hold", suffix,
                            options_.directory)
@@ -276,7 +277,8 @@ class Opener {
   Findings findings_;
   std::map<std::uint64_t, std::shared_ptr<Segment>> segments_;
   std::vector<std::string> spares_;
-  Mirror::Found copies_;  // of the manifest
+  std::uint64_t last_loss_ = 0;  // of which orphans are left
+  Mirror::Found copies_;         // of the manifest
   Manifest manifest_;
   std::vector<Unfinished> unfinished_;
   bool is_tail_unread_ = false;

@@ -1,6 +1,7 @@
 #include "store/orphans.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/try.h"
 #include "store/segment.h"
@@ -32,6 +33,14 @@ bool is_one_record(const Scan& scan, std::uint64_t size) {
 }
 
 }  // namespace
+
+std::uint64_t loss_number(std::string_view name) {
+  const std::size_t infix = name.find(kOrphanInfix);
+  if (infix == std::string_view::npos) return 0;
+  std::uint64_t number = 0;
+  std::from_chars(name.data() + infix + kOrphanInfix.size(), name.data() + name.size(), number, 16);
+  return number;
+}
 
 absl::Status salvage_orphans(FileSystem& files, const Orphans& orphans, const Salvager& salvager,
                              Salvage& found) {

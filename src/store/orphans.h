@@ -8,8 +8,10 @@
 
 namespace tallyrun::store {
 
-// A start appends this to their names, and then a number that tells one loss from another.
+// A start appends this to their names, and then eight hexadecimal digits that rise from one loss to the next.
 inline constexpr std::string_view kOrphanInfix = ".lost-";
+// Zero for any other file.
+std::uint64_t loss_number(std::string_view name);
 
 // The paths of one log's segments, by their numbers.
 using Orphans = std::map<std::uint64_t, std::string>;

@@ -44,6 +44,19 @@ TEST_F(Orphans, AreReadBeforeAndAfterAStartHasSetThemAside) {
   EXPECT_EQ(found.damaged_bytes + found.unread_bytes, 0);
 }
 
+TEST_F(Orphans, OfSeveralLossesAreReadInTheOrderOfThose) {
+  std::vector<std::uint64_t> expected;
+  for (int blocks = 1; blocks <= 12; ++blocks) {
+    own.rewind(0);
+    save(own, blocks);
+    for (int height = 1; height <= blocks; ++height) expected.push_back(height);
+    expected.push_back(kBreak);
+    lose_manifest();
+    reopen();
+  }
+  EXPECT_EQ(heights(), expected);
+}
+
 TEST_F(Orphans, ShowWhereAHistoryWasCutOff) {
   save(own, 3);
   ASSERT_OK(archive->cut(kSelf, own.tips[1]));
