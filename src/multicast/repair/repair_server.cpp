@@ -49,7 +49,7 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
 
   if (!reassembler_.has_stream(origin)) return outbox_.send(from, Lack{origin, request.range});
   abandon_stalled_reads(now);
-  if (!abandoned_.empty() && origin != context_.self()) return put_off(from, request);
+  if (would_hang(origin)) return put_off(from, request);
   int& refusals = clients_[from].refusals;
   // A flood of requests must not buy a flood of answers. Its sender still gets what it has lost.
   const bool floods = now - clients_[from].flooded_at < context_.timing.liveness();
@@ -118,9 +118,16 @@ void RepairServer::abandon_stalled_reads(Instant now) {
     if (origin == context_.self() || now - asked_at < kReadTimeMax) return false;
     account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
     put_off(client, {origin, range});
-    abandoned_.insert(entry.first);
+    abandoned_.emplace(entry.first, origin);
     return true;
   });
+}
+
+// Reads of one stream may hang on one bad spot. If those of two do, it is the whole disk.
+bool RepairServer::would_hang(MemberId origin) const {
+  return origin != context_.self() && std::ranges::any_of(abandoned_, [&](const auto& entry) {
+           return entry.second == origin || entry.second != abandoned_.begin()->second;
+         });
 }
 
 void RepairServer::on_read(std::uint64_t id, Slice bytes) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <map>
 
 #include "multicast/assembly/reassembler.h"
 #include "multicast/origin/send_window.h"
@@ -53,6 +53,7 @@ class RepairServer {
   Offset serve_unverified(MemberId client, MemberId origin, Range range);
   void read(const Reading& reading);
   void abandon_stalled_reads(Instant now);
+  bool would_hang(MemberId origin) const;
   void answer(MemberId to, Answer answer);
   void account(MemberId client, std::ptrdiff_t bytes);
 
@@ -63,7 +64,7 @@ class RepairServer {
   std::map<MemberId, Client> clients_;
   std::deque<MemberId> turns_;  // the clients that have answers waiting
   std::map<std::uint64_t, Reading> readings_;
-  std::set<std::uint64_t> abandoned_;  // reads of the replicas that have still not ended
+  std::map<std::uint64_t, MemberId> abandoned_;  // the streams of reads that have still not ended
   std::uint64_t next_read_ = 0;
   std::size_t bytes_ = 0;
   SharedQuota requests_;

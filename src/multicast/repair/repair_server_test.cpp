@@ -46,6 +46,27 @@ TEST_F(Answers, OfAnothersCrumbsAreNotHeldAgainstWhoAsks) {
   EXPECT_FALSE(context.peer(kBob).misconduct.is_strained(kStart));
 }
 
+TEST_F(Answers, AreBusyForAStreamWhoseReadHangsAndForAllOnceAnothersDoesToo) {
+  constexpr MemberId kDave = member_at(3);
+  TestContext four{4, kAnn};
+  four.allowance_left = [] { return std::size_t{0}; };
+  four.meet(kBob, kStart);
+  Reassembler streams{four, four.outbox, four.conduct};
+  streams.on_group(kStart);
+  RepairServer hanging{four, streams, four.outbox, four.conduct};
+  for (const MemberId origin : {kAnn, kBob, kCarol, kDave}) streams.seek(origin, 1000, true, kStart);
+  const auto reads = [&](MemberId origin, Duration after) {
+    four.outbox.actions.reads.clear();
+    hanging.on_request(kBob, {origin, {0, 100}}, kStart + after);
+    return !four.outbox.actions.reads.empty();
+  };
+  ASSERT_TRUE(reads(kBob, 0s));
+  EXPECT_FALSE(reads(kBob, 5s));
+  EXPECT_TRUE(reads(kCarol, 5s));
+  EXPECT_FALSE(reads(kDave, 10s));
+  EXPECT_TRUE(reads(kAnn, 10s));
+}
+
 TEST_F(Answers, ThatWaitDoNotKeepAVoidedBlockAlive) {
   const Bytes block = block_of(200'000);
   reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, 0, ByteView{block}}, kStart);
