@@ -135,6 +135,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. |
 | [where reading begins](bug-where-reading-begins.md) | `oldest` and `new` meant sequence 1 on a new or wiped node, and were refused while a start waited. |
 | [a widened consumer](bug-widened-consumer.md) | After a wipe, a commit turned a consumer of some streams into one of all. |
+| [removed too soon](bug-removed-too-soon.md) | A consumer that was removed during a recovery came back as `(lost)`. |
 | [slow ends of a producer](bug-slow-ends.md) | A slow link or a slow reader of receipts made saved batches unknown, and the Python producer was slow to return. |
 | [a short copy of a closed stream](bug-short-copy-of-a-closed-stream.md) | Its readers waited in silence while the copy was kept for another consumer. |
 | [the tools](bug-small-faults-of-tools.md) | `verify`, `doctor`, `consumer list` and some roster commands overlooked things. |

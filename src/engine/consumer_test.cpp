@@ -60,6 +60,23 @@ class Consumer : public testing::Test {
   std::unique_ptr<TestNetwork> network;
 };
 
+TEST_F(Consumer, IsNeitherRemovedNorDeniedByANodeThatMayYetRecoverIt) {
+  begin(4);
+  commit(2, at({{0, 1}}));
+  const auto copy = network->node(2).disk.snapshot();
+  network->run(5s);
+  for (const bool is_empty : {false, true}) {
+    is_empty ? network->wipe(2) : network->rewind(2, *copy);
+    network->start(2);
+    std::optional<absl::Status> removed;
+    (*network)[2].remove_consumer(
+        "ledger", [&](absl::Status status) { removed = std::move(status); }, network->now);
+    ASSERT_TRUE(network->run_until([&] { return removed.has_value(); }));
+    EXPECT_TRUE(absl::IsUnavailable(*removed)) << *removed;
+    ASSERT_TRUE(network->run_until_serving(2));
+  }
+}
+
 TEST_F(Consumer, ACommitOfOneStreamDoesNotHideTheLossOfTheOthers) {
   begin(3);
   commit(2, at({{0, 3}, {1, 3}}));

@@ -92,6 +92,7 @@ class Engine {
   // A commit that nobody waits for. It holds back trimming from now on.
   absl::Status enrol(const std::string& consumer, const ledger::Cursor& cursor, custody::Scope scope,
                      Instant now);
+  // UNAVAILABLE until the node knows whether its disk is current, since a recovery would bring it back.
   void remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now);
   // Where a consumer goes on in each stream of interest: at the position that it brings, or else at its last
   // commit, once that is confirmed. NOT_FOUND, at once: it is new. UNAVAILABLE: the node cannot say yet.
