@@ -28,4 +28,4 @@ So if, after lost disks, too few have caught up, a hostile origin can keep the o
 **Tests.** `Obstruction.…` and `ReplacedBlock.IsNotServedByItsOriginOnALiarsWord`.
 
 **Cost.** A holder that has been waived twice in one start, and comes back, no longer stops the origin with its first note, but with its seal, a round trip later. A batch that is saved in between forks the stream.
-A node could be ready while it lacked batches that only a minority held, [until it took a census](bug-healthy-too-soon.md#what-only-a-minority-holds).
+A node could be ready while it lacked batches that only a minority held, [until it asked them all](bug-healthy-too-soon.md#what-only-a-minority-holds).

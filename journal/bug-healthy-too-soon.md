@@ -28,8 +28,11 @@ a floor, be it proven or named and not fetched yet. The tests are `BelowAFloor.�
 A dead origin's stream still counted as current after a lease without a new block, whoever held more: one large batch on a slow path was enough. And beside a live origin, a node went by the
 majority, which a liar or a laggard could tip. Both break P56.
 
-Now the node first asks every member what it holds (`src/engine/census.h`). A weak quorum's word stands for good. That of fewer stands while bytes of the stream arrive, and for two leases more.
+Now the node first asks every member what it holds (`src/engine/roll_call.h`). A weak quorum's word stands for good. That of fewer stands while bytes of the stream arrive, and for two leases more.
 The tests are `Readiness.…`.
+
+The check of the promises found the same where a majority held the batches: an origin that died while starting had fenced them off for longer than the lease. And an origin that crashed every three seconds
+kept them fenced off for good, since a start lets its stream spread only after a lease. One that follows a failed start now does so after an exchange, as far as a peer holds it. The tests are `BesideAFailedStart.…`.
 
 **Cost.** Any member now gets an answer to a `HoldingsQuery`, and not only one that is leaving; no format changes. A member that does not answer, or names more than it supplies, puts off `/readyz`
 by two leases. A hostile origin with an accomplice can put it off for as long as it sends, as it could alone [after lost disks](bug-h13-obstruction.md). So the operator can now waive such a stream: `EndlessOrigin.…`.

@@ -17,8 +17,8 @@ bool CatchUp::is_behind(MemberId origin, Instant now) const {
   const auto below_floor = below_floor_at_.find(origin);
   const Instant since = std::max({parts_.replicator.grew_at(origin), heard_majority_at_.value_or(now),
                                   below_floor == below_floor_at_.end() ? kLongAgo : below_floor->second});
-  const bool awaits_census = !was_ready_ && origin != context_.self && census_.is_open(origin);
-  return is_there(origin, now) || now - since < context_.periods.lease() || awaits_census;
+  const bool awaits_roll_call = !was_ready_ && origin != context_.self && roll_call_.is_open(origin);
+  return is_there(origin, now) || now - since < context_.periods.lease() || awaits_roll_call;
 }
 
 bool CatchUp::is_there(MemberId origin, Instant now) const {
@@ -54,7 +54,7 @@ void CatchUp::tick(Instant now) {
     if (is_below_floor(origin)) below_floor_at_[origin] = now;
   }
   for (const auto& [origin, comparison] : comparisons_) {
-    if (is_level(origin, comparison) && !census_.is_open(origin)) level_.insert(origin);
+    if (is_level(origin, comparison) && !roll_call_.is_open(origin)) level_.insert(origin);
   }
   std::erase_if(comparisons_, [&](const auto& entry) { return !is_behind(entry.first, now); });
   if (!heard_majority_at_) return;
@@ -67,19 +67,19 @@ void CatchUp::tick(Instant now) {
   for (auto& [origin, comparison] : comparisons_) {
     if (now - comparison.since > 2 * context_.periods.lease()) ask_around(origin, comparison);
   }
-  if (hears_majority) take_census(now);
+  if (hears_majority) call_roll(now);
 }
 
 // Not at once: most origins that have not been heard by then are only a moment later than the majority.
-void CatchUp::take_census(Instant now) {
+void CatchUp::call_roll(Instant now) {
   if (now - *heard_majority_at_ < context_.periods.lease() / 2) return;
   for (const MemberId origin : context_.origins) {
     if (!is_behind(origin, now))
-      census_.forget(origin);
+      roll_call_.forget(origin);
     else if (!is_there(origin, now) || comparisons_.contains(origin))
-      census_.begin(origin);
+      roll_call_.begin(origin);
   }
-  census_.tick(now);
+  roll_call_.tick(now);
 }
 
 bool CatchUp::may_waive(MemberId origin) const {
@@ -88,7 +88,7 @@ bool CatchUp::may_waive(MemberId origin) const {
 
 void CatchUp::waive(MemberId origin) {
   comparisons_.at(origin).is_waived = true;
-  census_.waive(origin);
+  roll_call_.waive(origin);
 }
 
 bool CatchUp::is_level(MemberId origin, const Comparison& comparison) const {

@@ -1,12 +1,12 @@
 // Which streams a node that has started still has to catch up on, before it calls itself ready.
 //
 // Each origin says how much it has saved, and that may be a lie. So a stream that stays behind is compared
-// with the other members' copies. Whoever holds as much as a majority does has caught up, unless the census
-// finds more. A lost disk spoils that comparison, so then members that are behind themselves do not count
-// while the stream arrives.
+// with the other members' copies. Whoever holds as much as a majority does has caught up, unless the roll
+// call finds more. A lost disk spoils that comparison, so then members that are behind themselves do not
+// count while the stream arrives.
 #pragma once
 
-#include "engine/census.h"
+#include "engine/roll_call.h"
 
 namespace tallyrun::engine {
 
@@ -25,7 +25,7 @@ class CatchUp {
   void describe(custody::ChainReply& reply, Instant now) const;
   void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
   void on_holdings(MemberId peer, const custody::Holdings& holdings, Instant now) {
-    census_.on_holdings(peer, holdings, now);
+    roll_call_.on_holdings(peer, holdings, now);
   }
 
  private:
@@ -41,11 +41,11 @@ class CatchUp {
   bool is_below_floor(MemberId origin) const;
   bool is_level(MemberId origin, const Comparison& comparison) const;
   void ask_around(MemberId origin, Comparison& comparison);
-  void take_census(Instant now);
+  void call_roll(Instant now);
 
   Parts& parts_;
   const custody::Context& context_;
-  Census census_{parts_};
+  RollCall roll_call_{parts_};
   std::map<MemberId, Comparison> comparisons_;  // by origin
   std::set<MemberId> level_;
   std::map<MemberId, Instant> below_floor_at_;  // last, by origin

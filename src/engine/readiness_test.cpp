@@ -79,6 +79,37 @@ TEST_F(Readiness, IsNotLostToANewcomerThatHasNotStarted) {
   EXPECT_FALSE(network.run_until([&] { return !is_ready(); }));
 }
 
+// m3 is dead, so m4 cannot start after its loss of power. Its claim fences its stream off at m0.
+class BesideAFailedStart : public Readiness {
+ protected:
+  void SetUp() override {
+    Readiness::SetUp();
+    for (const std::size_t index : {0, 3}) network.kill(index);
+    network.save(4, 1, "a");
+    ASSERT_TRUE(network.run_until_read({1, 2}, 4, {"a"}));
+    network.kill(4);
+    network.node(4).slate.clear();
+    for (const std::size_t index : {4, 0}) network.start(index);
+    network.run(3s);
+    network.kill(4);
+    ASSERT_FALSE(has_batch());
+  }
+};
+
+TEST_F(BesideAFailedStart, ANodeIsNotReadyBeforeTheFenceHasGivenWay) {
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+TEST_F(BesideAFailedStart, ACrashLoopKeepsNobodyFromWhatOthersHold) {
+  for (int starts = 0; starts < 5; ++starts) {
+    network.start(4);
+    network.run(3s);
+    network.kill(4);
+  }
+  EXPECT_TRUE(has_batch());
+}
+
 class KnownIssueOfAnOriginsWord : public Readiness {};
 
 TEST_F(KnownIssueOfAnOriginsWord, ANodeWaitsForWhatOnlyASlowOriginHolds) {

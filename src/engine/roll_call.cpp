@@ -1,14 +1,14 @@
-#include "engine/census.h"
+#include "engine/roll_call.h"
 
 namespace tallyrun::engine {
 
 using custody::Holdings;
 
-void Census::begin(MemberId origin) {
+void RollCall::begin(MemberId origin) {
   if (is_open(origin)) counts_[origin].words.resize(context_.id_limit);
 }
 
-void Census::tick(Instant now) {
+void RollCall::tick(Instant now) {
   for (auto& [origin, count] : counts_) {
     count.words.resize(context_.id_limit);
     count.waited += context_.periods.heartbeat;
@@ -19,22 +19,22 @@ void Census::tick(Instant now) {
   ask_around(now);
 }
 
-// A block that has been turned away is gathered again and again.
-bool Census::arrives(MemberId origin, Instant now) const {
+// A block that has been turned away is gathered again and again. One that waits at a fence will pass.
+bool RollCall::arrives(MemberId origin, Instant now) const {
   const custody::Replicator& replicator = parts_.replicator;
   const Instant lately = now - context_.periods.exchange();
   if (replicator.grew_at(origin) > lately || replicator.is_underway(origin, now)) return true;
-  return !replicator.flaw(origin) && !replicator.is_at_gate(origin) &&
-         parts_.multicast.has_gathered(origin, lately);
+  if (replicator.is_at_gate(origin)) return !parts_.keeper.latest().peer(origin).settled;
+  return !replicator.flaw(origin) && parts_.multicast.has_gathered(origin, lately);
 }
 
-bool Census::holds_more(const Word& word, MemberId origin) const {
+bool RollCall::holds_more(const Word& word, MemberId origin) const {
   const ledger::StreamEnd* end = context_.end_of(origin);
   const Offset wanted = std::min(word.synced, end != nullptr ? end->tip.offset : UINT64_MAX);
   return word.heard_at != kLongAgo && wanted > parts_.syncer.synced(origin).offset;
 }
 
-bool Census::may_find_more(MemberId origin, const Count& count, Instant now) const {
+bool RollCall::may_find_more(MemberId origin, const Count& count, Instant now) const {
   // What the others hold may be another history.
   if (parts_.keeper.has_forked(origin) || parts_.feed.stream(origin).disputed) return false;
   const Duration patience = 2 * context_.periods.lease();
@@ -51,7 +51,7 @@ bool Census::may_find_more(MemberId origin, const Count& count, Instant now) con
 }
 
 // One question for each peer in a tick. Whoever holds more is asked again, since its blocks may be void.
-void Census::ask_around(Instant now) {
+void RollCall::ask_around(Instant now) {
   if (counts_.empty()) return;
   const auto next = counts_.lower_bound(ask_from_);
   const auto first = next != counts_.end() ? next : counts_.begin();
@@ -69,7 +69,7 @@ void Census::ask_around(Instant now) {
   }
 }
 
-void Census::on_holdings(MemberId peer, const Holdings& holdings, Instant now) {
+void RollCall::on_holdings(MemberId peer, const Holdings& holdings, Instant now) {
   for (auto entry = counts_.lower_bound(holdings.first); entry != counts_.end(); ++entry) {
     auto& [origin, count] = *entry;
     const std::size_t place = index_of(origin) - index_of(holdings.first);

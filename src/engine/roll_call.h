@@ -8,9 +8,9 @@
 
 namespace tallyrun::engine {
 
-class Census {
+class RollCall {
  public:
-  explicit Census(Parts& parts) : parts_{parts}, context_{parts.context} {}
+  explicit RollCall(Parts& parts) : parts_{parts}, context_{parts.context} {}
 
   void begin(MemberId origin);
   // Until it has shown that nothing more is to be had, and so also before it has begun.

@@ -191,7 +191,9 @@ void Startup::survey(Instant now) {
   // While it waits, its stream need not wait too: what one member holds, all may take.
   const bool overdue = now - began_at_ > context_.periods.lease();
   held_ = overdue && !recovering() ? std::max(tally.held, continuity_.shared()) : 0;
-  if (overdue) adopted_ = std::max(adopted_, held_by_peers(tally));
+  // No start of a crash loop may last that long, and each renews the peers' fences.
+  const bool is_repeated = follows_failed_start_ && now - began_at_ > context_.periods.exchange();
+  if (overdue || is_repeated) adopted_ = std::max(adopted_, held_by_peers(tally));
   vouched_ = recovering() && !may_settle ? tally.end_counted : adopted_;
   if (!replicator_.idle(context_.self)) return;
   inquire(tally, now);

@@ -147,6 +147,7 @@ class Startup {
   Survey survey_{context_};
   Canvass canvass_{context_, cutoffs_};
   Evidence evidence_{context_, memory_.latest()};
+  const bool follows_failed_start_ = incarnation() != continuity_.run();
   ledger::Sequence held_ = 0;
   std::map<MemberId, Presence> presences_;
   std::set<ledger::Incarnation> bids_;
