@@ -26,7 +26,8 @@ A disk at rest is visited half as often, which also halved the pace at which ref
 A tester of this fix found that both disks still shared the threads that read. When reads of the replicas hung, nobody could fetch the node's own stream, and it stopped saving, with the blame on its peers.
 The origin log now has its own readers, and each peer its own queues for them: `DiskTrouble.ReadsOfTheReplicasThatHangKeepNobodyFromTheOriginsOwnStream`. Each disk has half of the threads, and at least one.
 Reads that hung also kept all the room for repairs. After three seconds they now give it back, and until they end the node answers "busy" for that stream or, if reads of two streams hang, for all but its own.
-A second reader found that at first one such read was enough for all: `Answers.AreBusyForAStream…`.
+A second reader found that at first one such read was enough for all: `SlowReads.ThatHang…`. And a tester with a hostile member found that 20,000 requests of one byte passed for a hung disk,
+since the three seconds included the wait in that member's own queue. All were then refused for 48 s, which was [H12](bug-h12-members-occupy-threads.md) again. They now count from when one of that member's reads last ended: `SlowReads.InOneMembersQueue…`.
 A peer's allowance for questions is still one for both disks.
 
 **The cost.** On btrfs, a transaction for each segment that is removed while under 64 MiB are free. That room, one thread, and one `statvfs` for each append. No format changes.

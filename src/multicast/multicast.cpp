@@ -98,9 +98,9 @@ std::uint64_t Multicast::bytes_refetched(MemberId origin, Range range) const {
   return parts_->refetcher.bytes_fetched(origin, range);
 }
 
-void Multicast::on_read(std::uint64_t id, Slice bytes, Instant) {
+void Multicast::on_read(std::uint64_t id, Slice bytes, Instant now) {
   if (id == Respread::kReadId) return parts_->respread.on_read(std::move(bytes));
-  parts_->repair_server.on_read(id, std::move(bytes));
+  parts_->repair_server.on_read(id, std::move(bytes), now);
 }
 
 void Multicast::uphold(const Dispute& dispute, Instant now) { parts_->reassembler.uphold(dispute, now); }

@@ -110,12 +110,16 @@ void RepairServer::read(const Reading& reading) {
   outbox_.actions.reads.push_back({next_read_++, origin, range, client});
 }
 
-// A replica disk that hangs would keep all the room, which the node's own stream needs too.
+// A replica disk that hangs would keep all the room, which the node's own stream needs too. A read that waits
+// while its client's others end is only in a long queue of that client's making.
 void RepairServer::abandon_stalled_reads(Instant now) {
-  if (readings_.empty() || now - readings_.begin()->second.asked_at < kReadTimeMax) return;
+  if (readings_.empty() || now - readings_.begin()->second.asked_at < kReadTimeMax || now < search_at_)
+    return;
+  search_at_ = now + kReadTimeMax / 8;
   std::erase_if(readings_, [&](const auto& entry) {
     const auto& [client, origin, range, asked_at] = entry.second;
-    if (origin == context_.self() || now - asked_at < kReadTimeMax) return false;
+    if (origin == context_.self() || now - std::max(asked_at, clients_[client].read_at) < kReadTimeMax)
+      return false;
     account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
     put_off(client, {origin, range});
     abandoned_.emplace(entry.first, origin);
@@ -130,11 +134,12 @@ bool RepairServer::would_hang(MemberId origin) const {
          });
 }
 
-void RepairServer::on_read(std::uint64_t id, Slice bytes) {
+void RepairServer::on_read(std::uint64_t id, Slice bytes, Instant now) {
   abandoned_.erase(id);
   auto found = readings_.extract(id);
   if (found.empty()) return;
   const auto [client, origin, range, asked_at] = found.mapped();
+  if (origin != context_.self()) clients_[client].read_at = now;
   account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
   if (bytes.empty()) return outbox_.send(client, Lack{origin, range});
   TALLYRUN_CHECK(bytes.size() <= range.size());

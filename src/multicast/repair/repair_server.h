@@ -19,7 +19,7 @@ class RepairServer {
   void on_request(MemberId from, const Request& request, Instant now);
   // Answers "busy": the bytes are coming another way.
   void put_off(MemberId from, const Request& request);
-  void on_read(std::uint64_t id, Slice bytes);
+  void on_read(std::uint64_t id, Slice bytes, Instant now);
 
   bool has_train() const { return !turns_.empty(); }
   Train next_train();
@@ -38,7 +38,8 @@ class RepairServer {
     std::deque<Answer> answers;
     std::size_t bytes = 0;  // being read, or waiting to be sent
     Instant flooded_at = kLongAgo;
-    int refusals = 0;  // less two for each request that was served
+    Instant read_at = kLongAgo;  // when one of its reads of the replicas last ended
+    int refusals = 0;            // less two for each request that was served
   };
   struct Reading {
     MemberId client{};
@@ -65,6 +66,7 @@ class RepairServer {
   std::deque<MemberId> turns_;  // the clients that have answers waiting
   std::map<std::uint64_t, Reading> readings_;
   std::map<std::uint64_t, MemberId> abandoned_;  // the streams of reads that have still not ended
+  Instant search_at_ = kLongAgo;                 // for stalled reads, among what may be thousands
   std::uint64_t next_read_ = 0;
   std::size_t bytes_ = 0;
   SharedQuota requests_;

@@ -46,27 +46,6 @@ TEST_F(Answers, OfAnothersCrumbsAreNotHeldAgainstWhoAsks) {
   EXPECT_FALSE(context.peer(kBob).misconduct.is_strained(kStart));
 }
 
-TEST_F(Answers, AreBusyForAStreamWhoseReadHangsAndForAllOnceAnothersDoesToo) {
-  constexpr MemberId kDave = member_at(3);
-  TestContext four{4, kAnn};
-  four.allowance_left = [] { return std::size_t{0}; };
-  four.meet(kBob, kStart);
-  Reassembler streams{four, four.outbox, four.conduct};
-  streams.on_group(kStart);
-  RepairServer hanging{four, streams, four.outbox, four.conduct};
-  for (const MemberId origin : {kAnn, kBob, kCarol, kDave}) streams.seek(origin, 1000, true, kStart);
-  const auto reads = [&](MemberId origin, Duration after) {
-    four.outbox.actions.reads.clear();
-    hanging.on_request(kBob, {origin, {0, 100}}, kStart + after);
-    return !four.outbox.actions.reads.empty();
-  };
-  ASSERT_TRUE(reads(kBob, 0s));
-  EXPECT_FALSE(reads(kBob, 5s));
-  EXPECT_TRUE(reads(kCarol, 5s));
-  EXPECT_FALSE(reads(kDave, 10s));
-  EXPECT_TRUE(reads(kAnn, 10s));
-}
-
 TEST_F(Answers, ThatWaitDoNotKeepAVoidedBlockAlive) {
   const Bytes block = block_of(200'000);
   reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, 0, ByteView{block}}, kStart);
@@ -78,6 +57,43 @@ TEST_F(Answers, ThatWaitDoNotKeepAVoidedBlockAlive) {
   const_cast<std::uint8_t*>(candidate.data())[100] ^= 1;
   const Train train = server.next_train();
   EXPECT_EQ(frames_in<Chunk>(train).at(0).bytes[0], block[100]);
+}
+
+class SlowReads : public testing::Test {
+ protected:
+  static constexpr MemberId kDave = member_at(3);
+
+  SlowReads() {
+    context.allowance_left = [] { return std::size_t{0}; };
+    for (const MemberId peer : {kBob, kCarol}) context.meet(peer, kStart);
+    reassembler.on_group(kStart);
+    for (const MemberId origin : {kAnn, kBob, kCarol, kDave}) reassembler.seek(origin, 1000, true, kStart);
+  }
+  // Whether the request is taken to the disk.
+  bool reads(MemberId client, MemberId origin, Duration after) {
+    const std::size_t before = context.outbox.actions.reads.size();
+    server.on_request(client, {origin, {0, 1}}, kStart + after);
+    return context.outbox.actions.reads.size() > before;
+  }
+
+  TestContext context{4, kAnn};
+  Reassembler reassembler{context, context.outbox, context.conduct};
+  RepairServer server{context, reassembler, context.outbox, context.conduct};
+};
+
+TEST_F(SlowReads, ThatHangStopTheirStreamAndAllOnceAnothersHangsToo) {
+  ASSERT_TRUE(reads(kBob, kBob, 0s));
+  EXPECT_FALSE(reads(kBob, kBob, 5s));
+  EXPECT_TRUE(reads(kBob, kCarol, 5s));
+  EXPECT_FALSE(reads(kBob, kDave, 10s));
+  EXPECT_TRUE(reads(kBob, kAnn, 10s));
+}
+
+TEST_F(SlowReads, InOneMembersQueueStopNobodyElse) {
+  for (int request = 0; request < 10; ++request) ASSERT_TRUE(reads(kBob, kDave, 0s));
+  for (std::size_t ended = 0; ended < 5; ++ended)
+    server.on_read(context.outbox.actions.reads[ended].id, Slice::copy_of(Bytes(1)), kStart + 1s * ended);
+  EXPECT_TRUE(reads(kCarol, kDave, 5s));
 }
 
 }  // namespace
