@@ -17,11 +17,15 @@ Its other readers got to the end of that part, and then heard nothing, for ever 
 At first the report also came while the rest was arriving from a member that had kept it; a reader of the fix found that. Bytes that arrive now put it off, for twenty leases at most.
 The test is `Departure.AReaderIsNotToldSoWhileTheRestIsArriving`.
 
-## What is left
+## Damage across the end
 
-The same reader found a sibling of `Departure.DamageIsMendedUpToTheEnd…`. One node holds blocks beyond the end that the governors named, which no other member has, and the origin is gone.
-If one stretch of damage there reaches across that end, and an intact block follows, it is never mended, although peers have all up to the end (P25). Readers of that node get `DAMAGED`.
+The same reader found a sibling of `Departure.DamageIsMendedUpToTheEndThoughNobodyHasWhatLayBeyond`. One node holds blocks beyond the end that the governors named, which no other member has, and the origin is gone.
+If one stretch of damage there reached across that end, and an intact block followed, it was never mended, although peers had all up to the end (P25). Readers of that node got `DAMAGED`.
 
-Mending goes backwards from the end of the damage, and nobody has that part. Cutting the copy would erase the last copy of a saved block.
-Mending from the roster's hash could join two histories in one copy, unless all of the stretch is proven first. Neither was tried.
-Moving that node's replicas aside ends the wait. The test is `KnownIssueOfADeparture.DamageAcrossTheEnd…`.
+**Cause.** Mending goes backwards from the end of the damage, and nobody has that part. Cutting the copy would erase the last copy of a saved block.
+
+**Fix.** Such damage is mended backwards from the roster's hash. That could join two histories in one copy. So in a closed stream the store closes a hole only with a block that follows the one before it.
+
+**Tests.** `Departure.DamageAcrossTheEnd…` and `DamagedAcrossANamedTip.…`.
+
+**Cost.** Each step of mending a closed stream reads one more block. The part beyond the end stays damaged, and is reported, until the stream is trimmed.

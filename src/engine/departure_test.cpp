@@ -1,7 +1,6 @@
 // m3 saves a batch or two, and is removed.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_codec.h"
 
@@ -148,9 +147,7 @@ TEST_F(Departure, DamageIsMendedUpToTheEndThoughNobodyHasWhatLayBeyond) {
   EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a"}));
 }
 
-using KnownIssueOfADeparture = Departure;
-
-TEST_F(KnownIssueOfADeparture, DamageAcrossTheEndIsMendedThoughAnIntactBlockFollows) {
+TEST_F(Departure, DamageAcrossTheEndIsMendedThoughAnIntactBlockFollows) {
   save(2, "doomed before the end", {0, 1, 2});
   network.kill(0);
   network.kill(2);
@@ -172,15 +169,8 @@ TEST_F(KnownIssueOfADeparture, DamageAcrossTheEndIsMendedThoughAnIntactBlockFoll
   remove();
   close_at(0);
   ASSERT_EQ(network.status(0).streams.at(3).tip.height, 2);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed before the end"})));
-
-  // The remedy.
-  network.kill(1);
-  for (const auto& [path, size] : disk.files()) {
-    if (path.starts_with("replicas")) disk.lose_file(path);
-  }
-  network.start(1);
   EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed before the end"}));
+  EXPECT_EQ(network.status(1).streams.at(3).tip.height, 4);
 }
 
 TEST_F(Departure, DamageIsStillMended) {

@@ -176,6 +176,46 @@ TEST_F(Damaged, AnotherSignedHistoryMendsNothing) {
   EXPECT_THAT(archive->damage(), ElementsAre(Damage{kSelf, own.range(1, 3)}));
 }
 
+// Blocks 2 to 5 of 6 are lost, and the fourth is named.
+class DamagedAcrossANamedTip : public Damaged {
+ protected:
+  void SetUp() override {
+    Damaged::SetUp();
+    for (const std::size_t blocks : {1, 4, 1}) {
+      save(peer, blocks);
+      reopen();
+    }
+    disk.lose_file(segments("replicas").at(1).path);
+    reopen();
+    ASSERT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(2, 5)}));
+  }
+  absl::Status mend(std::uint64_t first, std::uint64_t last) {
+    const Range range = peer.range(first, last);
+    return archive->mend(kPeer, range.begin, peer.slice(range), peer.tips[4]);
+  }
+};
+
+TEST_F(DamagedAcrossANamedTip, IsMendedBackwardsFromThere) {
+  ASSERT_OK(mend(3, 4));
+  ASSERT_OK(mend(2, 2));
+  reopen();
+  EXPECT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(5, 5)}));
+  ASSERT_OK(mend(5, 5));
+  expect_whole(peer);
+}
+
+TEST_F(DamagedAcrossANamedTip, IsNotJoinedToAnotherHistoryOnEitherSide) {
+  const Slice fifth = peer.slice(peer.range(5, 5));
+  peer.rewind(0);
+  while (peer.blocks.size() < 5) peer.grow();
+  EXPECT_TRUE(absl::IsInvalidArgument(mend(2, 4)));
+  ASSERT_OK(mend(3, 4));
+  EXPECT_TRUE(absl::IsInvalidArgument(mend(2, 2)));
+  EXPECT_TRUE(absl::IsInvalidArgument(archive->mend(kPeer, peer.tips[4].offset, fifth, peer.tips[4])));
+  EXPECT_THAT(archive->damage(),
+              ElementsAre(Damage{kPeer, peer.range(2, 2)}, Damage{kPeer, peer.range(5, 5)}));
+}
+
 TEST_F(Damaged, ARecordWithBothCopiesSpoiledIsReportedAsLost) {
   save_a_little();
   for (const char* path : {"origin/record-state.0", "origin/record-state.1"}) disk.flip_bit(path, 170);

@@ -79,11 +79,10 @@ void VoidBlocks::examine_replica(MemberId origin) {
   Stream& stream = streams_[origin];
   if (!replicator_.idle(origin) && context_.archive.extent(origin).end.height < *stream.suspect) return;
   stream.is_reading = true;
-  const ledger::StreamEnd* closed = context_.end_of(origin);
   context_.run(
       context_.reads_of(origin),
       [&archive = context_.archive, origin, cutoffs = stream.seen, height = *stream.suspect,
-       named = closed ? closed->tip : ledger::Tip{}] {
+       named = context_.last_tip_of(origin)] {
         const auto cut = find_cut(archive, origin, cutoffs, height);
         return cut.ok() && *cut ? spare_named(archive, origin, **cut, named) : cut;
       },

@@ -182,8 +182,8 @@ void Retrieval::mend(streams::Extract bytes) {
   const MemberId origin = bytes.origin;
   context_.run(
       Executor::kReplicaUpkeep,
-      [&archive = context_.archive, bytes = std::move(bytes)] {
-        return archive.mend(bytes.origin, bytes.offset, bytes.bytes);
+      [&archive = context_.archive, bytes = std::move(bytes), named = context_.last_tip_of(origin)] {
+        return archive.mend(bytes.origin, bytes.offset, bytes.bytes, named);
       },
       [this, origin](const absl::Status& status, Instant now) {
         turns_.erase(origin);

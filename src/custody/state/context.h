@@ -34,6 +34,10 @@ struct Context {
   bool is_peer(MemberId member) const { return member != self && roster->find(member) != nullptr; }
   // Null unless the governors have closed that stream.
   const ledger::StreamEnd* end_of(MemberId origin) const;
+  // Where it ends then, and otherwise Tip{}.
+  ledger::Tip last_tip_of(MemberId origin) const {
+    return end_of(origin) != nullptr ? end_of(origin)->tip : ledger::Tip{};
+  }
   // How many peers make a majority together with this node.
   std::size_t majority_peers() const { return (peers.size() + 1) / 2; }
   // How many stayers make a majority of the members that are not leaving, with this node if it is one.
