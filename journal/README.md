@@ -142,6 +142,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [full disks](bug-closing-at-full-disks.md) | A stream could not be closed where it had filled the disks, or was closed too early there. |
 | [moved back](bug-named-block-moved-back.md) | `ratify` or `retire-keys`, repeated at a node that lagged, took back what the governors had let stand. |
 | [closed short](bug-closed-short.md) | `roster close` ended a stream before a batch that a member in reach held. No alert covered a former member's stream. |
+| [an outdated end](bug-outdated-end.md) | A wiped node believed the end of a stream in its old roster. |
 | [full for good](bug-full-for-good.md) | A full replica disk was never trimmed, since no waypoint lay within it. Waypoints outgrew their record. |
 | [no floor past damage](bug-no-floor-past-damage.md) | After a restart, no node could make the governors' floor above a recent damaged block. |
 | [starved repair](bug-starved-repair.md) | A host that was short of CPU hardly fetched, and the origins did not slow down for it. |

@@ -212,6 +212,29 @@ TEST_F(Departure, AnEndThatWasSetTooEarlyIsReportedAndCanBeMoved) {
     EXPECT_TRUE(network.run_until([&] { return read(reader) == Reading(2, kNotFound); }));
 }
 
+TEST_F(Departure, AWipedMemberDoesNotBelieveTheEndInItsOldRoster) {
+  network.isolate({2, 3});
+  save(2, "b", {2});
+  remove();
+  close_at(0);
+  const auto outdated = network.roster;
+  network.heal();
+  network.run(2s);
+  close_at(2);
+  ASSERT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "b"}));
+
+  network.isolate({1});
+  network.roster = outdated;
+  wipe(1);
+  network.run(10s);
+  EXPECT_TRUE(absl::IsUnavailable(network[1].delivery().fetch(member_at(3), 2).status()));
+  const auto subscription = network[1].delivery().subscribe({{member_at(3)}, {{{member_at(3), {3}}}}}, [] {});
+  EXPECT_TRUE(subscription->read(1000).value().empty());
+  EXPECT_EQ(read(1, {2}), Reading(0, kOk));
+  network.heal();
+  EXPECT_TRUE(network.run_until([&] { return absl::IsNotFound(subscription->read(1000).status()); }));
+}
+
 TEST_F(Departure, TheOperatorCanTrimTheStreamButNotBeforeANamedConsumerHasPassedIt) {
   ASSERT_TRUE(network[2].enrol("ledger", {}, custody::Scope::kAllStreams, network.now).ok());
   remove();

@@ -17,6 +17,7 @@ void Service::poll(Instant now) {
   const bool is_over = parts_.keeper.has_forked(context_.self) || is_removed();
   const bool rests = !term_ && is_over && parts_.startup.has_read_log();
   if (!std::exchange(rests_, rests) && rests) take_up_log();
+  if (knows_roster(now)) parts_.feed.trust_ends();
   // A stop that is begun and not stored is worse than a crash, since the mark then fits no disk.
   const bool can_store = !parts_.keeper.is_writing() && !parts_.keeper.is_failing();
   if (retiring_ && parts_.saver.idle() && can_store && !parts_.startup.is_stopped()) stop(now);
@@ -35,6 +36,11 @@ void Service::poll(Instant now) {
     lease_.on_raised(parts_.startup.raise_counter(now), now);
   }
   term_->was_leased |= renewal().at != kLongAgo;
+}
+
+// With its disk it may have lost a roster that only a few others have. A removed member hears no notes.
+bool Service::knows_roster(Instant now) const {
+  return is_removed() || parts_.agreement.is_beyond_doubt(now) || (term_ && parts_.agreement.is_current(now));
 }
 
 // The last rise of the counter confirms the commits that wait.

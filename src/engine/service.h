@@ -38,6 +38,7 @@ class Service {
     bool was_leased = false;
   };
 
+  bool knows_roster(Instant now) const;
   bool is_removed() const { return context_.roster->find(context_.self) == nullptr; }
   bool may_lack_batches() const;
   void take_up_log();

@@ -125,7 +125,7 @@ class Feed::Subscriber final : public Subscription {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
     } else if (stream.end && reader.position().next >= stream.end->next) {
-      reach_end(origin, reader, *stream.end, reading);
+      if (feed_.trusts_ends_) reach_end(origin, reader, *stream.end, reading);
     } else if (forked) {
       stop(origin, absl::DataLossError(fork_text()));
     } else if (stream.invalid) {
@@ -206,8 +206,10 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
   const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
   const Stream known = stream(origin);
   if (sequence < ledger::kFirstSequence || sequence >= known.offered()) {
-    if (known.end && sequence >= known.end->next)
-      return absl::NotFoundError(batch + " lies past the end of its stream");
+    if (known.end && sequence >= known.end->next) {
+      return trusts_ends_ ? absl::NotFoundError(batch + " lies past the end of its stream")
+                          : absl::UnavailableError(batch + ": cannot say yet, the node's roster may be old");
+    }
     if (sequence >= ledger::kFirstSequence && sequence < archive_.extent(origin).end.next_sequence)
       return absl::UnavailableError(batch + " is here, but not offered yet");
     if (!recovered_ || (known.next > 0 && known.is_behind()))
@@ -244,6 +246,14 @@ void Feed::take_back(MemberId origin, ledger::Sequence from) {
 void Feed::on_announced(MemberId origin, ledger::Sequence next) {
   const std::lock_guard lock{mutex_};
   streams_[origin].announced = std::min(streams_[origin].announced.value_or(next), next);
+}
+
+void Feed::trust_ends() {
+  if (trusts_ends_.exchange(true)) return;
+  const std::lock_guard lock{mutex_};
+  for (const auto& [origin, stream] : streams_) {
+    if (stream.end) tell_subscribers(origin);
+  }
 }
 
 void Feed::retry_later(MemberId origin) {

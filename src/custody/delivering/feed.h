@@ -53,6 +53,8 @@ class Feed final : public Delivery {
     tell_subscribers(origin);
   }
   void set_recovered(bool recovered) { recovered_ = recovered; }
+  // Until then nobody is told that a stream has ended: the node may have lost a roster that moves the end.
+  void trust_ends();
   // Subscribers whose read has failed look again: nothing else tells them when a disk works once more.
   void retry_reads();
   // Once for all the changes above, or a subscriber would get a response for each.
@@ -66,7 +68,7 @@ class Feed final : public Delivery {
   void tell_subscribers(MemberId origin);  // needs the lock
 
   store::Archive& archive_;
-  std::atomic<bool> recovered_ = false;
+  std::atomic<bool> recovered_ = false, trusts_ends_ = false;
   mutable std::mutex mutex_;
   MemberMap<Stream> streams_;
   std::vector<Subscriber*> subscribers_;
