@@ -64,5 +64,7 @@ The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHa
   Test: `Retirement.IsMovedOnAtANodeThatIsNotReadyButHasMore`, on real nodes.
 - **The other members' readers were not told** of that stop, nor of one at a block whose key only a void roster had listed. Such a block looks like a relay's garbage. After a lease `dead_ends` asks the origin for its
   seal, and if no key stands for that, readers get `INVALID` and the log names the remedy. That costs a question in a lease for each stream that is stuck. Test: `Retirement.ThatComesTooEarly…`.
+- **They still were not told if the origin was gone** or on an empty disk, as after a lost key; a tester of the operator's tools found that. If the origin leaves the question unanswered for a lease, a peer's block
+  under a retired key now counts. So a member that has stolen that key can have a stream reported as `INVALID`, with its own name, while the origin is away. Test: `Retirement.ThatComesTooEarlyIsToldThoughTheOriginIsGone`.
 - **Only the latest retirement could be moved.** If a member whose key was retired too early rotated again, `retire-keys` changed nothing, and its saved batch reached nobody. Proposed again, it now moves them all.
   Test: `RetiringKeys.AgainMovesThemAll…`.

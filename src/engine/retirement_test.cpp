@@ -312,6 +312,23 @@ TEST_F(Retirement, ThatComesTooEarlyIsToldToTheReadersOfThoseWhoLackTheRest) {
   EXPECT_THAT(network.read_all(0).faults, testing::IsEmpty());
 }
 
+TEST_F(Retirement, ThatComesTooEarlyIsToldThoughTheOriginIsGone) {
+  network.start_all();
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  network.isolate({0, 4});
+  network.save(4, 2, "b");
+  ASSERT_TRUE(network.run_until_read({0}, 4, {"a", "b"}));
+  network.kill(4);
+  retire_at(stream_at(1).tip);
+  network.heal();
+  for (const std::size_t member : {1, 2, 3})
+    ASSERT_TRUE(network.run_until([&] { return stream_at(member).invalid; })) << member;
+
+  retire_at(stream_at(0).tip);
+  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
+}
+
 TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {
   TestNetwork network{2};
   network.start_all();

@@ -1,6 +1,7 @@
 // Finds the streams that go on with a block for which the roster has no key: that key was retired too early,
 // or only a void roster listed it. From a relay such a block looks like garbage, and is fetched again for
 // ever. So the origin is asked, whose word suffices, since it could as well stall its stream.
+// If it does not answer, as when it is gone, a peer's block counts that a retired key has signed.
 #pragma once
 
 #include <map>
@@ -22,10 +23,15 @@ class DeadEnds {
     std::uint64_t height = 0;  // of the block that does not come
     Instant since;
     bool is_asked = false;
+    bool is_origin_mute = false;  // it has left the last question unanswered
   };
 
-  bool is_stalled(MemberId origin) const { return replicator_.stuck(origin) && !replicator_.flaw(origin); }
+  bool is_stalled(MemberId origin) const {
+    return replicator_.stuck(origin) && !replicator_.flaw(origin) && !replicator_.is_complete(origin);
+  }
   std::uint64_t next_height(MemberId origin) const { return replicator_.taken(origin).height + 1; }
+
+  void examine(MemberId holder, const ledger::Seal& seal);
 
   const Context& context_;
   Outbox& outbox_;
