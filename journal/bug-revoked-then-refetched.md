@@ -14,6 +14,11 @@ block passes, as if the governors had named it.
 
 **Cost.** A tip in the memory for each such stream. Where the voters do not answer, the stream is first traced back from there, and so fetched twice.
 
+## Between the last two members
+
+A tester of the operator's tools found that a wiped member of two stopped at such a block of a *former* member, though nobody was away. It waited for the origin's vote, which a former member does not have.
+The other member's word now suffices there, as it does for a retired key. The test is `LastTwoMembers.…`.
+
 ## What cannot be mended
 
 A member that is new, or has lost both stores, has only the origin's word. A thief with both keys would show it just the same, so it must wait for a voter.

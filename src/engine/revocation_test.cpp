@@ -406,5 +406,23 @@ TEST(KnownIssueOfAnEmptyDisk, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOrigi
   EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
 }
 
+TEST(LastTwoMembers, TakeEachOthersWordOnAFormerMembersRevokedProducer) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(2, 1, "a");
+  ASSERT_TRUE(network.run_until_read({0, 1}, 2, {"a"}));
+  network.kill(2);
+  ledger::Roster next = *network.roster;
+  next.members[2].producers[0].revoked_in = 2;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.run(25s);
+
+  network.wipe(1);
+  network.start(1);
+  EXPECT_TRUE(network.run_until_read({1}, 2, {"a"}));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -115,7 +115,8 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
            (appeal.held[voter] >= block && is_appealed(appeal.held[voter]));
   };
   // Between two members, the other's word is all that there is.
-  const std::size_t possible = context_.peers.size() + (appeal.origin_vouches ? 1 : 0);
+  const std::size_t possible =
+      context_.peers.size() + (appeal.origin_vouches && context_.roster->find(origin) ? 1 : 0);
   if (std::cmp_less(std::ranges::count_if(context_.roster->voters(), vouches),
                     std::min(context_.roster->weak_quorum(), possible)))
     return;
