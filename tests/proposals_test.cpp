@@ -41,6 +41,17 @@ TEST_F(Proposals, OneThatIsLeftOverAbsorbsNoCommandUnasked) {
               AllOf(HasSubstr("node1 is removed"), HasSubstr("node2's weight")));
 }
 
+TEST_F(Proposals, TheLostKeyOfAMemberThatJoinsAnewIsItsFormerSelfs) {
+  ASSERT_EQ(network_.edit_roster({"remove", "node3"}).exit_code, 0);
+  ASSERT_EQ(
+      tallyrun({"member", "create", file("anew"), "--name", "node3", "--address", "127.0.0.1:1"}).exit_code,
+      0);
+  run({"add", file("anew") / "entry.toml"});
+  EXPECT_THAT(run({"lost-key", "node3", "--amend"}), HasSubstr("node3#3 is declared"));
+  run({"lost-key", "node3#3", "--amend"});
+  sign(0);
+}
+
 TEST_F(Proposals, OneThatIsAmendedAfterASignatureVoidsWhatWasSigned) {
   run({"set", "node1", "--weight", "2"});
   sign(0);

@@ -8,6 +8,7 @@
 
 #include "absl/strings/ascii.h"
 #include "api/wording.h"
+#include "ledger/roster.h"
 
 namespace tallyrun::api {
 namespace {
@@ -166,9 +167,8 @@ std::string to_metrics(const v1::NodeStatus& status) {
   add_admission(metrics, status);
   add_stores(metrics, status);
   for (const v1::MemberStatus& member : status.members()) add_member(metrics, status, member);
-  // A newcomer may have taken the name.
   for (const v1::MemberStatus& former : status.former_members())
-    add_stream(metrics, former, former.name() + "#" + std::to_string(former.id()));
+    add_stream(metrics, former, ledger::numbered(former.name(), member_at(former.id())));
   return std::move(metrics).text();
 }
 

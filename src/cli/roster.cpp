@@ -69,12 +69,11 @@ absl::Status leave(Roster& roster, const Options& options) {
   return node::mark_leaving(roster, options.member);
 }
 
-// Only its number names a former member whose name a newcomer has taken.
 const ledger::Member* find_in(const Roster& roster, const std::string& name) {
   if (const ledger::Member* named = roster.find_present_or_former(name)) return named;
   const std::vector<const ledger::Member*> all = roster.everybody();
   const auto found =
-      std::ranges::find(all, name, [](const auto* it) { return std::to_string(index_of(it->id)); });
+      std::ranges::find_if(all, [&](const auto* it) { return is_number_of(name, it->name, it->id); });
   return found == all.end() ? nullptr : *found;
 }
 
@@ -110,10 +109,10 @@ absl::Status revoke_producer(Roster& roster, const Options& options) {
   return node::revoke_producer(roster, options.member, options.producer);
 }
 
+// Who must sign is named as in the roster before. In the draft, a newcomer may have that name.
 absl::Status declare_key_lost(Roster& roster, const Options& options) {
-  const ledger::Member* member = find_in(roster, options.member);
-  if (member == nullptr && roster.parent.roster)
-    member = find_in(*roster.parent.roster, options.member);  // renamed
+  const ledger::Member* const member =
+      roster.parent.roster ? find_in(*roster.parent.roster, options.member) : nullptr;
   if (member == nullptr) return absl::NotFoundError("the roster has no member " + options.member);
   roster.lost_keys.insert(member->id);
   return absl::OkStatus();

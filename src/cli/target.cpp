@@ -7,6 +7,7 @@
 #include "absl/strings/match.h"
 #include "base/try.h"
 #include "cli/put.h"
+#include "ledger/roster.h"
 #include "node/config.h"
 
 namespace tallyrun::cli {
@@ -48,10 +49,14 @@ absl::StatusOr<v1::NodeStatus> Target::await_status(const client::Node& node, In
   }
 }
 
+bool is_number_of(std::string_view text, std::string_view name, MemberId id) {
+  return text == std::to_string(index_of(id)) || text == ledger::numbered(name, id);
+}
+
 absl::StatusOr<const v1::MemberStatus*> find_member(const v1::NodeStatus& status, const std::string& name) {
   for (const bool by_number : {false, true}) {
     const auto matches = [&](const auto& member) {
-      return name == (by_number ? std::to_string(member.id()) : member.name());
+      return by_number ? is_number_of(name, member.name(), member_at(member.id())) : name == member.name();
     };
     for (const auto* members : {&status.members(), &status.former_members()}) {
       const auto found = std::find_if(members->rbegin(), members->rend(), matches);

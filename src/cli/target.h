@@ -18,6 +18,8 @@ struct Target {
   absl::StatusOr<v1::NodeStatus> await_status(const client::Node& node, Instant deadline) const;
 };
 
+// Whether `text` is that member's number, alone or as `NAME#NUMBER`.
+bool is_number_of(std::string_view text, std::string_view name, MemberId id);
 // By name or else by number, among the present members and then the former, the latest first.
 absl::StatusOr<const v1::MemberStatus*> find_member(const v1::NodeStatus& status, const std::string& name);
 absl::StatusOr<std::vector<MemberId>> find_members(const v1::NodeStatus& status,

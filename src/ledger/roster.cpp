@@ -153,8 +153,12 @@ std::span<const PublicKey> Roster::keys_of(MemberId id) const {
 
 std::string Roster::name_of(MemberId id) const {
   const Member* member = find_present_or_former(id);
-  return member ? member->name : fmt::format("member {}", index_of(id));
+  if (member == nullptr) return fmt::format("member {}", index_of(id));
+  return find(id) || find_present_or_former(member->name) == member ? member->name
+                                                                    : numbered(member->name, id);
 }
+
+std::string numbered(std::string_view name, MemberId id) { return fmt::format("{}#{}", name, index_of(id)); }
 
 MemberId Roster::next_member_id() const {
   std::size_t next = 0;

@@ -143,7 +143,7 @@ struct Roster {
   std::vector<const Member*> everybody() const;                       // the present, then the former
   // Of a present or former member, without the retired ones; empty for a stranger.
   std::span<const PublicKey> keys_of(MemberId id) const;
-  std::string name_of(MemberId id) const;  // "member 7" for a stranger
+  std::string name_of(MemberId id) const;  // "member 7" for a stranger; numbered, if the name has been taken
   MemberId next_member_id() const;
 
   std::vector<MemberId> voters() const;  // the present members that vote
@@ -166,6 +166,9 @@ struct Roster {
   bool is_signed_by(const PublicKey& key) const { return signatures.contains(key); }
   bool operator==(const Roster&) const = default;
 };
+
+// "oslo#7": for a former member, since a newcomer may take its name.
+std::string numbered(std::string_view name, MemberId id);
 
 struct RosterFlaw {
   const Member* member = nullptr;  // if it is one member's
