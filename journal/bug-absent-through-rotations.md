@@ -25,7 +25,9 @@ A stranger can still delay a single step that is longer, and a long chain for a 
 At first the listener also told any caller its roster's version and digest, against P45; a reader of the documents found that. Now it salts the digest, and names no version.
 So a dialler that is behind the listener cannot tell, and sends its chain in vain. The test is `Briefing.TellsAStrangerNeitherTheRosterNorWhetherItHasChanged`.
 
-## What is left
+## Its own key was retired too
 
-The absent member shows the key of its own roster. If it went away before its own rotation reached it, and that key has been retired since, no peer briefs it:
-a thief of the key would look the same. It matters only if every peer's key has changed too. The newest roster file and a SIGHUP end it.
+The absent member shows the key of its own roster. If it went away before its own rotation reached it, and that key had been retired since, no peer briefed it, because a thief of the key would look the same.
+
+Now a retired key is briefed up to the roster that replaced it, and no further. The member then shows its next key, and gets the rest. A thief at that member's address learns only the rosters
+of the key's own time, and the one after. The tests are `Listener.WhoseKeyIsRetired…` and, on real nodes, `MemberWithARetiredKey.…`.

@@ -487,6 +487,38 @@ TEST_P(AbsentMember, GetsTheRostersThoughItKnowsNoPeersKeyAnyMore) {
   }));
 }
 
+TEST(MemberWithARetiredKey, GetsTheRostersThoughEveryPeerHasAnotherKeyToo) {
+  Network network{3};
+  ASSERT_TRUE(network.start_all());
+  network.stop(2, SIGTERM);
+  network.configure(2, [&](node::Config& config) {
+    config.roster = network.directory() / "outdated.toml";
+    std::filesystem::copy_file(network.edited_roster(), config.roster);
+  });
+  for (const std::size_t member : {2, 0, 1}) {
+    const std::string config = network.member(member).config_file;
+    ASSERT_EQ(
+        tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code,
+        0);
+    ASSERT_EQ(network.enact_proposal().exit_code, 0);
+    ASSERT_TRUE(network.publish_roster(0));
+    ASSERT_TRUE(member == 2 || eventually([&] {
+                  return tallyrun({"member", "finish-rotation", "--config", config}).exit_code == 0;
+                }));
+  }
+  ASSERT_TRUE(eventually([&] {
+    return network.roster({"retire-keys", "node2", "--node", network.member(0).config.api_listen})
+               .exit_code == 0;
+  }));
+  ASSERT_EQ(network.enact_proposal().exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+  network.start(2);
+  EXPECT_TRUE(eventually([&] {
+    const absl::StatusOr<v1::NodeStatus> status = network.api(2).status();
+    return status.ok() && status->roster_version() == 5 && status->ready();
+  }));
+}
+
 TEST(MovedMember, SpreadsItsNewAddressThoughNoPeerCanReachIt) {
   Network network{3};
   ASSERT_TRUE(network.start_all());

@@ -7,7 +7,6 @@
 #include <csignal>
 #include <future>
 
-#include "base/known_issue.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "net/free_ports.h"
@@ -147,15 +146,14 @@ TEST_F(Listener, ParsesNoHelloThatNamesHundredsOfAuthorities) {
   ERR_clear_error();
 }
 
-using KnownIssueOfAListener = Listener;
-
-TEST_F(KnownIssueOfAListener, IsBriefedThoughTheKeyOfItsOwnRosterIsRetired) {
+TEST_F(Listener, WhoseKeyIsRetiredIsBriefedOnlyUpToTheRosterThatReplacesIt) {
   Roster rotated = ledger::child_of(first);
   rotated.members[0].keys = {key_of("next").public_key()};
   rotated.members[0].retired_keys = {{key_of("member").public_key(), {}}};
   const Shared next = signed_by("governor", std::move(rotated));
   ASSERT_EQ(ledger::check_step(*next), absl::OkStatus());
-  EXPECTED_TO_FAIL(EXPECT_EQ(brief_as_a_stranger(next), absl::OkStatus()));
+  ASSERT_EQ(brief_as_a_stranger(child(next)), absl::OkStatus());
+  expect_it_to_take(next);
 }
 
 }  // namespace

@@ -33,9 +33,10 @@ void Handshake::dial(MemberId peer, std::uint8_t key_number) {
 }
 
 void Handshake::brief(MemberId peer, std::shared_ptr<const ledger::Roster> roster) {
-  call(peer, Purpose::kBriefing, [this, roster = std::move(roster)] {
-    hear(kStandingBytes, [this, roster] {
-      Bytes briefing = briefing_for(heard_, *roster);
+  call(peer, Purpose::kBriefing, [this, peer, roster = std::move(roster)] {
+    hear(kStandingBytes, [this, peer, roster] {
+      const ledger::Roster* const open = last_open_to(peer, tls_->peer_key(), *roster);
+      Bytes briefing = open != nullptr ? briefing_for(heard_, *open) : Bytes{};
       if (briefing.empty()) return end(absl::OkStatus());
       say(std::move(briefing), [this] { end(absl::OkStatus()); });
     });

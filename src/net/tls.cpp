@@ -102,12 +102,19 @@ struct TlsConnection::Callbacks {
     return -1;
   }
 
+  // A member that is dialled may have been away since before its key was replaced and retired.
+  static const ledger::Member* holder_of(const ledger::PublicKey& key, const TlsConnection& connection) {
+    const ledger::Roster& roster = connection.context_->roster();
+    const ledger::Member* const dialled = connection.dialled_ ? roster.find(*connection.dialled_) : nullptr;
+    return dialled != nullptr && dialled->has_had(key) ? dialled : roster.find(key);
+  }
+
   // Replaces the check of the chain. TLS itself goes on to check that the peer holds the key.
   static int check_peer(X509_STORE_CTX* store, void*) {
     TlsConnection& connection =
         owner(static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx())));
     const std::optional<ledger::PublicKey> key = key_in(X509_STORE_CTX_get0_cert(store));
-    const ledger::Member* const member = key ? connection.context_->roster().find(*key) : nullptr;
+    const ledger::Member* const member = key ? holder_of(*key, connection) : nullptr;
     const bool is_briefing = connection.purpose_ == Purpose::kBriefing;
     if (is_briefing && !connection.dialled_) return 1;
     if (member == nullptr) {
@@ -119,6 +126,7 @@ struct TlsConnection::Callbacks {
       connection.failure_ = fmt::format("{} answers there; correct the roster's address", member->name);
     } else {
       connection.peer_ = member;
+      connection.peer_key_ = *key;
       return 1;
     }
     X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
