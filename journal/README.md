@@ -154,6 +154,10 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [read, and taken for committed](bug-read-taken-for-committed.md) | After a break, a library's subscriber had its node store what it had only read. |
 | [a tail that lags](bug-tail-that-lags.md) | `tail --consumer` read one block a second, and aborted when a long line could not be written. |
 | [bloated hellos](bug-bloated-hellos.md) | TLS handshakes took a node far beyond its memory. |
+| [costly handshakes](bug-costly-handshakes.md) | One outsider kept every new client out of the API. |
+| [a read on the API's thread](bug-read-on-the-api-thread.md) | A hung disk, or a reader's cursors, froze receipts, status and `/livez`. |
+| [two full members](bug-two-full-members.md) | Each had filled its disk with another stream, and nothing was ever trimmed again. |
+| [awaited again](bug-awaited-again.md) | A C++ producer's `await` failed for ever once an old receipt was trimmed. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

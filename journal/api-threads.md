@@ -23,8 +23,8 @@ so we answer those two protocols ourselves, in about a hundred lines.
 **One loop or two.** Reading for a subscriber may wait for a disk, and a receipt should not wait behind it, so we began
 with a loop for each (until `9cd32e4`). But all of gRPC's queues share one epoll set, and two idle loops keep waking each
 other to take turns at it. With 1,000 batches of 14 kB a second in and out, the API took 0.37 cores with two loops and
-0.24 with one; in a second pair of runs, 0.19 and 0.11. A node on links below 1 Gbit/s now has one loop, and accepts
-that a receipt may wait for one read. Larger nodes keep them apart.
+0.24 with one; in a second pair of runs, 0.19 and 0.11. So a node on links below 1 Gbit/s had one loop, and accepted
+that a receipt may wait for one read. [That was a mistake](bug-read-on-the-api-thread.md), and our own loops share no epoll set: every node now keeps them apart.
 
 **Smaller things.**
 

@@ -33,3 +33,10 @@ once a majority has had it for three leases, and no longer only once all have.
 - A reply about a chain has one more field, and the replicas' store one more record. When a node without a lease first takes a block of a stream, that block waits for the record's two syncs.
 - The grace is shorter by the age of the last renewal, and a node that has no lease grants none. It then asks the voters.
 - A voter that missed a revocation does not count for that stream's later blocks, until those that it took meanwhile are trimmed.
+
+## A fault in the fix
+
+**Found by** a reviewer of the fixes of S1 to S11.
+
+With one voter paused, three ledgers still read a payment that a thief had signed 40 s after the revocation. The voter filled in its reservation when a question came, and looked for the block afterwards, on another thread.
+A block that it took in between was reported as held, without one. The reservation is now filled in last: `Revocation.BindsThoughACutOffVoterTakesABlockBetween…`. That costs nothing.

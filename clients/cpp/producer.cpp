@@ -72,8 +72,8 @@ void Producer::submit(std::string payload, Done done) {
 
 void Producer::remember(const ledger::Receipt& receipt) {
   const std::lock_guard guard{mutex_};
-  ledger::Receipt& last = last_receipts_[receipt.incarnation];
-  if (receipt.sequence >= last.sequence) last = receipt;
+  LastReceipt& last = last_receipts_[receipt.incarnation];
+  if (receipt.sequence >= last.receipt.sequence) last = {receipt};
 }
 
 void Producer::flush() {
@@ -91,12 +91,17 @@ absl::Status Producer::await(v1::Level level) {
   flush();
   const Instant deadline = Instant::clock::now() + node_.timeout();
   std::unique_lock lock{mutex_};
-  const std::map<ledger::Incarnation, ledger::Receipt> receipts = last_receipts_;
+  const std::map<ledger::Incarnation, LastReceipt> receipts = last_receipts_;
   lock.unlock();
-  for (const auto& [incarnation, receipt] : receipts) {
-    const absl::Status spread = node_.await(receipt, level, deadline);
+  for (const auto& [incarnation, asked] : receipts) {
+    // The node could not say so again once the batch is trimmed.
+    if (asked.confirmed >= level) continue;
+    const absl::Status spread = node_.await(asked.receipt, level, deadline);
     if (!spread.ok())
-      return {spread.code(), absl::StrCat("batch ", receipt.sequence, ": ", spread.message())};
+      return {spread.code(), absl::StrCat("batch ", asked.receipt.sequence, ": ", spread.message())};
+    const std::lock_guard guard{mutex_};
+    LastReceipt& last = last_receipts_[incarnation];
+    if (last.receipt == asked.receipt) last.confirmed = std::max(last.confirmed, std::optional{level});
   }
   return absl::OkStatus();
 }

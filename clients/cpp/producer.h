@@ -50,6 +50,11 @@ class Producer {
   std::size_t payload_bytes_max() const { return payload_bytes_max_; }
 
  private:
+  struct LastReceipt {
+    ledger::Receipt receipt;
+    std::optional<v1::Level> confirmed;
+  };
+
   Producer(const Node& node, const ledger::SigningKey& key, const v1::Identity& identity,
            ledger::ProducerId producer, const ProducerOptions& options);
 
@@ -61,7 +66,7 @@ class Producer {
   std::condition_variable answered_;
   std::size_t unanswered_bytes_ = 0;
   // A receipt vouches only for its own incarnation: the next may have begun on another disk.
-  std::map<ledger::Incarnation, ledger::Receipt> last_receipts_;
+  std::map<ledger::Incarnation, LastReceipt> last_receipts_;
   std::unique_ptr<Pipeline> pipeline_;
 };
 

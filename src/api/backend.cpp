@@ -7,7 +7,6 @@ namespace tallyrun::api {
 Backend::Backend(Options options, engine::Engine& engine, custody::Workers& workers)
     : options_{std::move(options)}, engine_{engine}, workers_{workers} {
   latencies_.confirming = options_.http_listen.empty();
-  if (options_.delivery_threads > 0) readers_.emplace(options_.delivery_threads);
 }
 
 void Backend::submit(ledger::Batch batch, Duration patience, std::shared_ptr<const void> kept,

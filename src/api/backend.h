@@ -5,6 +5,7 @@
 
 #include "api/latencies.h"
 #include "api/server.h"
+#include "api/serving/loop.h"
 #include "tallyrun/v1/monitoring.pb.h"
 
 namespace tallyrun::api {
@@ -17,8 +18,10 @@ class Backend : public std::enable_shared_from_this<Backend> {
   const Options& options() const { return options_; }
   custody::Delivery& delivery() const { return engine_.delivery(); }
 
-  // Threads that read ahead for subscribers. Null in a small node.
-  asio::thread_pool* readers() { return readers_ ? &*readers_ : nullptr; }
+  // Serves all calls but those of readers.
+  const std::shared_ptr<Loop>& calls_loop() const { return calls_loop_; }
+  // Threads that read from the stores.
+  asio::thread_pool& readers() { return *readers_; }
   // Before the engine goes.
   void stop_readers() { readers_.reset(); }
 
@@ -43,7 +46,8 @@ class Backend : public std::enable_shared_from_this<Backend> {
   const Instant started_ = Instant::clock::now();
   engine::Engine& engine_;
   custody::Workers& workers_;
-  std::optional<asio::thread_pool> readers_;
+  const std::shared_ptr<Loop> calls_loop_ = std::make_shared<Loop>("rpc");
+  std::optional<asio::thread_pool> readers_{std::in_place, options_.delivery_threads};
   Latencies latencies_;  // of the engine's thread
 };
 

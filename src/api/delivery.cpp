@@ -64,7 +64,7 @@ void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::Su
                                                             std::size_t extra_bytes) {
     if (extra_bytes > 0 && cursors.spent())
       return call.finish(absl::UnavailableError("too many cursors name unknown members; try again"));
-    const auto feed = std::make_shared<Feed>(call, linger, backend.readers());
+    const auto feed = std::make_shared<Feed>(call, linger, backend.readers(), backend.calls_loop().get());
     call.keep(feed);
     call.keep(cursors.charge(extra_bytes));
     feed->start(backend.delivery(), std::move(interest));
@@ -75,13 +75,18 @@ void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::Su
 void fetch(Backend& backend, Call& call, const v1::FetchRequest& request) {
   const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
   if (!origin.ok()) return call.finish(origin.status());
-  const auto read = [&backend, origin = *origin, sequence = request.sequence()](Call& call) {
-    if (!call.open()) return;
-    const absl::StatusOr<custody::Run> run = backend.delivery().fetch(origin, sequence);
+  const auto read = [&backend, origin = *origin, sequence = request.sequence(),
+                     outbox = call.route().outbox] {
+    absl::StatusOr<custody::Run> run = backend.delivery().fetch(origin, sequence);
+    Budget::Charge charge = run.ok() ? outbox.charge(run->block->bytes.size()) : nullptr;
+    return std::pair{std::move(run), std::move(charge)};
+  };
+  const auto answer = [](Call& call, const auto& fetched) {
+    const absl::StatusOr<custody::Run>& run = fetched.first;
     if (run.ok()) call.write(encode_run(*run), [] {});
     call.finish(run.status());
   };
-  read_in_turn(call.route().outbox, call.loop(), call, read);
+  ReadingTurns{call, backend.readers(), backend.calls_loop().get()}.run(call, read, answer);
 }
 
 void commit(Backend& backend, const Budget& cursors, Call& call, const v1::CommitRequest& request) {

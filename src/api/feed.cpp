@@ -30,6 +30,7 @@ void Feed::start(custody::Delivery& delivery, custody::Interest interest) {
 }
 
 void Feed::wake() {
+  woken_ = true;
   if (std::exchange(idle_, false)) read();
 }
 
@@ -53,21 +54,22 @@ void Feed::read() {
   }
   idle_ = reading_ahead_;
   if (idle_) return;
-  read_in_turn(outbox_, call_->loop(), *this, [](Feed& feed) { feed.read_now(); });
+  woken_ = false;
+  turns_.run(
+      *this, [subscription = subscription_, outbox = outbox_] { return Reading::of(*subscription, outbox); },
+      [](Feed& feed, const Reading& reading) { feed.on_read(reading); });
 }
 
-void Feed::read_now() {
-  const Reading reading = Reading::of(*subscription_, outbox_);
+void Feed::on_read(const Reading& reading) {
+  if (woken_ && reading.content.ok() && reading.content->empty()) return read();
   laborious_ = reading.laborious;
   send(reading);
 }
 
 void Feed::read_ahead() {
-  if (readers_ == nullptr || !laborious_ || reading_ahead_ || ahead_.size() >= kAheadMax ||
-      !can_afford_more(outbox_))
-    return;
+  if (!laborious_ || reading_ahead_ || ahead_.size() >= kAheadMax || !can_afford_more(outbox_)) return;
   reading_ahead_ = true;
-  asio::post(*readers_, [subscription = subscription_, outbox = outbox_, handle = handle()] {
+  asio::post(readers_, [subscription = subscription_, outbox = outbox_, handle = handle()] {
     std::optional<Reading> reading;
     if (can_afford_more(outbox)) reading = Reading::of(*subscription, outbox);
     handle.post(

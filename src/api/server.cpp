@@ -37,7 +37,7 @@ struct Server::Parts {
   std::shared_ptr<Backend> backend;
   Router router;
   Hall hall{router,
-            std::make_shared<Loop>("rpc"),
+            backend->calls_loop(),
             {},
             Budget{backend->options().memory_bytes / 8},
             Budget{kLargeFramersMax}};

@@ -27,9 +27,8 @@ struct Options {
   // For the connections of gRPC and HTTP together.
   std::size_t descriptors_max = 256;
   std::size_t payload_bytes_max = custody::Settings{}.payload_bytes_max;
-  // Threads for the connections of subscribers. One more serves all other calls, and with 0 those too: that
-  // takes a third less CPU at low rates, but a receipt may then wait for a subscriber's read from disk.
-  std::size_t delivery_threads = 0;
+  // Threads for the connections of subscribers; at least one. One more serves all other calls.
+  std::size_t delivery_threads = 1;
 
   // Of a bound that the largest batch must pass: so much that one slow client does not spend it alone, if the
   // node can afford that.

@@ -132,9 +132,7 @@ void Inbox::on_chain_query(MemberId peer, const ChainQuery& query, Instant now) 
   if (!parts_.context.roster->find_present_or_former(query.origin)) return;
   if (in_service && parts_.context.roster->find(query.origin)) parts_.voter.on_chain_query(query);
   if (!in_service && query.origin == parts_.context.self) return;
-  ChainReply reply{.query = query,
-                   .spared = in_service ? parts_.voter.spared(query.origin) : 0,
-                   .reservation = parts_.vouching.reservation(query.origin, query.landmark.height)};
+  ChainReply reply{.query = query, .spared = in_service ? parts_.voter.spared(query.origin) : 0};
   catch_up_.describe(reply, now);
   parts_.fork_detector.on_chain_query(peer, reply);
 }

@@ -103,8 +103,17 @@ struct Parts {
       replicator, [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Mender mender{context, outbox, random, feed};
-  custody::ForkDetector fork_detector{context, outbox, random,        keeper, replicator,
-                                      fences,  floors, floor_fetcher, feed,   events.on_contradiction};
+  custody::ForkDetector fork_detector{context,
+                                      outbox,
+                                      random,
+                                      keeper,
+                                      replicator,
+                                      vouching,
+                                      fences,
+                                      floors,
+                                      floor_fetcher,
+                                      feed,
+                                      events.on_contradiction};
   custody::DeadEnds dead_ends{context, outbox, replicator};
   custody::Census census{context, outbox, last_notes};
   custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator, floors};

@@ -123,6 +123,34 @@ TEST_P(CutOffVoter, DoesNotVouchForWhatItTookMeanwhile) {
 }
 INSTANTIATE_TEST_SUITE_P(AlsoAfterARestart, CutOffVoter, testing::Bool());
 
+TEST_F(Revocation, BindsThoughACutOffVoterTakesABlockBetweenAQuestionAndItsAnswer) {
+  begin(24h);
+  network.isolate({1, 4});
+  revoke();
+  network.run(kBound + 5s);
+  const History theft = extend({}, {"pay the thief"});
+  const custody::ChainQuery query{kLiar, custody::Landmark::at(theft.tip)};
+  std::optional<custody::ChainReply> answer;
+  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
+    for (const custody::Message& message : messages_in(datagram)) {
+      const auto* reply = std::get_if<custody::ChainReply>(&message);
+      if (from == 1 && reply != nullptr && reply->query.landmark == query.landmark) answer = *reply;
+    }
+    return true;
+  };
+  TestNetwork::Node& voter = network.node(1);
+  voter.busy_executor = custody::Executor::kReads;
+  liar->send_message(member_at(1), encode(query));
+  network.run(100ms);
+  hand({1}, theft);
+  ASSERT_EQ(stream_at(1).tip, theft.tip);
+  voter.busy_executor.reset();
+  for (custody::Job& job : std::exchange(voter.waiting, {})) voter.completions.push_back(job());
+  ASSERT_TRUE(network.run_until([&] { return answer.has_value(); }));
+  ASSERT_TRUE(answer->agrees);
+  EXPECT_NE(answer->reservation, 0U);
+}
+
 // Nothing that it had meant to write to its other disk gets there.
 TEST_F(Revocation, BindsThoughACutOffVoterCrashesAsItTakesABlock) {
   begin(24h);

@@ -60,6 +60,7 @@ class TestNetwork {
     void run(custody::Executor executor, custody::Job job) override {
       ++jobs;
       bulk_jobs += executor == custody::Executor::kBulk ? 1 : 0;
+      if (executor == busy_executor) return waiting.push_back(std::move(job));
       (executor == slow_executor ? hanging : completions).push_back(job());
     }
     void post(custody::Completion completion) override { completions.push_back(std::move(completion)); }
@@ -73,6 +74,9 @@ class TestNetwork {
     // `completions`.
     std::optional<custody::Executor> slow_executor;
     std::deque<custody::Completion> hanging;
+    // Its jobs do not even begin until the test runs them.
+    std::optional<custody::Executor> busy_executor;
+    std::deque<custody::Job> waiting;
     std::unique_ptr<Engine> engine;
     std::vector<ledger::SigningKey> keys;  // besides its first
     std::string log;

@@ -379,6 +379,39 @@ TEST(AFullMember, GetsRoomByAFloorAtWhatAllHavePassed) {
   EXPECT_TRUE(network.run_until([&] { return network.status(2).streams[0].next_sequence == 31; }));
 }
 
+TEST(TwoFullMembers, CatchUpThoughEachHasFilledItsDiskWithAnotherStream) {
+  constexpr std::uint64_t kBatches = 110;
+  TestNetwork network{5};
+  network.set_retention(1s);
+  network.start_all();
+  network.run(3s);
+  // m3 gets only the stream of m0, and m4 only that of m1.
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    for (Reader in{datagram}; to >= 3 && in.left() > 0;) {
+      const multicast::Frame frame = multicast::read_frame(in).value();
+      const auto* chunk = std::get_if<multicast::Chunk>(&frame);
+      if (chunk != nullptr && chunk->origin != member_at(to - 3)) return false;
+    }
+    return true;
+  };
+  for (const std::size_t member : {3, 4})
+    network.node(member).disk.set_capacity(network.node(member).disk.used_bytes() + 2'000'000);
+  for (std::uint64_t number = 1; number <= kBatches; ++number) {
+    for (const std::size_t origin : {0, 1}) network.save(origin, number, std::string(20'000, 'a'));
+  }
+  ASSERT_TRUE(network.run_until(
+      [&] { return network.status(3).replicas_unwritable && network.status(4).replicas_unwritable; }));
+
+  network.passes = [](auto...) { return true; };
+  const auto has_all = [&](std::size_t member) {
+    const custody::Status status = network.status(member);
+    return status.streams[0].next_sequence > kBatches && status.streams[1].next_sequence > kBatches;
+  };
+  for (const Instant end = network.now + 10min; network.now < end && !(has_all(3) && has_all(4));)
+    network.run(1s);
+  EXPECT_TRUE(has_all(3) && has_all(4));
+}
+
 TEST_F(Trimming, GoesAsFarAsAConsumerHasReadThoughNoWaypointLiesThere) {
   commit(2, 1);
   network.run(5s);

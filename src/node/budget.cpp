@@ -40,8 +40,6 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
   const auto for_uplink = static_cast<std::size_t>(uplink / kRateOfAThread);
   // Its own blocks reach a subscriber only once a peer has them, and reading them again would cost a core.
   const bool fast = shared > kFastMemoryBytes;
-  // The API cannot add a thread later.
-  const bool declares_a_link = std::max(config.uplink, config.downlink) > Rate{};
   return {.total_bytes = total,
           .engine = {.multicast_bytes = percent(engine::kMulticastMemoryPercent),
                      .custody_bytes = percent(22),
@@ -55,7 +53,7 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
           .working_bytes = std::min(shared / 5 * 3, static_cast<std::size_t>(link.bytes_in(
                                                         threads > 0 ? kFastWorkingTime : kWorkingTime))),
           .threads = threads,
-          .delivery_threads = config.threads || declares_a_link ? (threads + 3) / 4 : 1};
+          .delivery_threads = std::max<std::size_t>((threads + 3) / 4, 1)};
 }
 
 Rate undeclared_link_max() {

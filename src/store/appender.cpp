@@ -76,10 +76,20 @@ absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip
 absl::Status Appender::check_free_bytes(std::span<const Outgoing> blocks, bool is_copy) const {
   std::uint64_t needed = is_copy ? directory_.options.segment_bytes / 32
                                  : directory_.bytes_set_aside(catalog_.usage().used_bytes);
+  if (!is_copy) needed += bytes_for_other_streams(blocks.front().block->header.origin);
   for (const Outgoing& outgoing : blocks) needed += kRecordHeaderBytes + outgoing.block->bytes.size();
   const std::string& directory = directory_.options.directory;
   if (directory_.files.free_bytes(directory).value_or(needed) >= needed) return absl::OkStatus();
   return absl::ResourceExhaustedError("no space left for blocks in " + directory);
+}
+
+// A stream is trimmed only as far as every member has it. Two members that had each filled a disk with
+// another stream would wait for each other for ever. So the more a stream has, the more it leaves to the
+// rest.
+std::uint64_t Appender::bytes_for_other_streams(MemberId origin) const {
+  if (directory_.options.store != Store::kReplicas) return 0;
+  const Extent extent = catalog_.extent(origin);
+  return (extent.end.offset - extent.begin.offset) / 16;
 }
 
 // About an eighth of the store keeps the files few, and what trimming leaves behind small. But a segment that

@@ -30,6 +30,7 @@ class Appender {
  private:
   absl::Status write(std::span<const Outgoing> blocks, const ledger::Tip* end);
   absl::Status check_free_bytes(std::span<const Outgoing> blocks, bool is_copy) const;
+  std::uint64_t bytes_for_other_streams(MemberId origin) const;
   bool is_full(const Segment& active) const;
   absl::Status make_room();
 

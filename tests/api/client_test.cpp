@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -123,6 +124,27 @@ TEST_F(Client, IsWarnedOfAStolenNodesInventionAndReadsTheOthersOnUnderLoad) {
     return command(1, "status").output.find("Stopped at a block that is not valid: node2") !=
            std::string::npos;
   }));
+}
+
+TEST_F(Client, DoesNotAwaitAgainWhatWasConfirmedAndHasBeenTrimmedSince) {
+  start_network(1);
+  const auto sender = producer(0);
+  must(sender->save("old"));
+  ASSERT_EQ(sender->await(v1::LEVEL_HELD_BY_MAJORITY), absl::OkStatus());
+  kill(0);
+  start(0);
+  must(sender->save("later"));
+  ASSERT_EQ(sender->await(v1::LEVEL_HELD_BY_MAJORITY), absl::OkStatus());
+  const Ran shortened = shell(fmt::format(
+      "cd {0} && {1} roster set-retention '1 s' && {1} roster sign --yes --key governors/*.key && "
+      "{1} roster apply --config {2}",
+      directory().string(), TALLYRUN_PROGRAM, member(0).config_file.string()));
+  ASSERT_EQ(shortened.exit_code, 0) << shortened.output;
+  ASSERT_TRUE(eventually([&] { return must(client(0).status()).members(0).first_sequence() == 3; }));
+  network_->stop(0, SIGTERM);
+  start(0);
+  must(sender->save("new"));
+  EXPECT_EQ(sender->await(v1::LEVEL_HELD_BY_MAJORITY), absl::OkStatus());
 }
 
 TEST_F(Client, DoesNotCommitWhatItHasOnlyReadWhenItsNodeHasLostTheConsumer) {

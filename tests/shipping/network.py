@@ -52,6 +52,10 @@ class Process:
         with self.log.open("a") as log:
             self._process = subprocess.Popen(self._command, stdout=log, stderr=log)
 
+    @property
+    def id(self) -> int:
+        return self._process.pid
+
     def send(self, number):
         self._process.send_signal(number)
         if number == signal.SIGSTOP:

@@ -269,7 +269,7 @@ Call* Connection::find(std::int32_t id) const {
 
 // Null if it should stay.
 std::shared_ptr<Loop> Connection::better_loop() const {
-  if (hall_.delivery_loops.empty() || calls_.size() != 1) return nullptr;
+  if (calls_.size() != 1) return nullptr;
   const Call& call = *calls_.begin()->second;
   const bool delivers = call.route().threads == ThreadGroup::kDelivery;
   if (call.loop() != nullptr || delivers == (loop_ != hall_.calls_loop)) return nullptr;

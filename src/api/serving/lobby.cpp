@@ -28,7 +28,8 @@ void Lobby::accept(const Socket& listener) {
 }
 
 void Lobby::enter(Accepted accepted) {
-  if (visitors_.size() >= rules_.places) leave(least_deserving());
+  if (waste_.is_excessive(accepted.source, Instant::clock::now())) return;
+  if (visitors_.size() >= rules_.places) send_away(least_deserving());
   const auto place = visitors_.insert(
       visitors_.end(), {std::move(accepted), rules_.visit, Instant::clock::now() + rules_.visit_time_max});
   if (!loop_.watch(place->accepted.socket.descriptor(), [this, place] { advance(place); })) {
@@ -41,14 +42,15 @@ void Lobby::enter(Accepted accepted) {
 
 void Lobby::advance(Place place) {
   using enum Socket::Greeting;
+  const Instant began = Instant::clock::now();
+  if (waste_.is_excessive(place->accepted.source, began)) return send_away(place);
   const Socket::Greeting step = place->visit(place->accepted.socket);
+  place->took += Instant::clock::now() - began;
   if (step == kDone) return rules_.on_done(leave(place));
-  if (step == kFailed) {
-    leave(place);
-  } else if (step != kUnheard) {
-    place->heard = true;
-    loop_.watch_for(place->accepted.socket.descriptor(), step == kWantsToRead, step == kWantsToWrite);
-  }
+  if (step == kFailed) return send_away(place);
+  if (step == kUnheard) return;
+  place->heard = true;
+  loop_.watch_for(place->accepted.socket.descriptor(), step == kWantsToRead, step == kWantsToWrite);
 }
 
 // Of the machine that holds the most places; one that has not been heard, if there is one; the oldest.
@@ -60,6 +62,11 @@ Lobby::Place Lobby::least_deserving() {
   });
 }
 
+void Lobby::send_away(Place place) {
+  waste_.add(place->accepted.source, place->took, Instant::clock::now());
+  leave(place);
+}
+
 Socket Lobby::leave(Place place) {
   Socket socket = std::move(place->accepted.socket);
   loop_.forget(socket.descriptor());
@@ -69,7 +76,7 @@ Socket Lobby::leave(Place place) {
 
 void Lobby::send_late_away() {
   const Instant now = Instant::clock::now();
-  while (!visitors_.empty() && visitors_.front().deadline <= now) leave(visitors_.begin());
+  while (!visitors_.empty() && visitors_.front().deadline <= now) send_away(visitors_.begin());
   timing_ = !visitors_.empty();
   if (timing_) loop_.after(visitors_.front().deadline - now, [this] { send_late_away(); });
 }

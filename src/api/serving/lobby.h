@@ -7,6 +7,7 @@
 
 #include "api/serving/listener.h"
 #include "api/serving/loop.h"
+#include "api/serving/waste.h"
 
 namespace tallyrun::api {
 
@@ -35,6 +36,7 @@ class Lobby {
     Visit visit;
     Instant deadline;
     bool heard = false;  // its first message was whole, and made sense
+    Duration took{};
   };
   using Place = std::list<Visitor>::iterator;
 
@@ -43,6 +45,7 @@ class Lobby {
   void enter(Accepted accepted);
   void advance(Place place);
   Place least_deserving();
+  void send_away(Place place);
   Socket leave(Place place);
   void send_late_away();
 
@@ -50,6 +53,7 @@ class Lobby {
   const std::vector<Socket> listeners_;
   const Rules rules_;
   std::list<Visitor> visitors_;  // the oldest first
+  Waste waste_{rules_.places};
   bool timing_ = false;
 };
 

@@ -98,9 +98,11 @@ void ForkDetector::on_chain_query(MemberId peer, ChainReply reply) {
 }
 
 // Seals under a retired key travel as no proof, so each side of a difference must find it out for itself.
-void ForkDetector::answer(MemberId peer, const ChainReply& reply) {
-  outbox_.send(peer, reply);
+void ForkDetector::answer(MemberId peer, ChainReply reply) {
   const auto& [origin, landmark] = reply.query;
+  // Not before the read, which may have found a block that came meanwhile.
+  reply.reservation = vouching_.reservation(origin, landmark.height);
+  outbox_.send(peer, reply);
   if (!reply.instead || !has_retired_keys(origin)) return;
   if (landmark.hash != ledger::Digest{}) inquire(origin, peer, landmark.height);
   look_for_excess(context_.self, *reply.instead);

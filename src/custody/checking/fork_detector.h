@@ -17,13 +17,14 @@ class ForkDetector {
   using OnContradiction = std::function<void(const Fork& fork, Instant now)>;
 
   ForkDetector(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::forks> memory,
-               Replicator& replicator, const Fences& fences, const Floors& floors,
+               Replicator& replicator, const Vouching& vouching, const Fences& fences, const Floors& floors,
                const FloorFetcher& fetcher, Feed& feed, OnContradiction on_contradiction)
       : context_{context},
         outbox_{outbox},
         random_{random},
         memory_{memory},
         replicator_{replicator},
+        vouching_{vouching},
         fences_{fences},
         floors_{floors},
         fetcher_{fetcher},
@@ -56,7 +57,7 @@ class ForkDetector {
   Fork confess(Fork fork) const;
   bool has_retired_keys(MemberId origin) const;
   void compare_ends(MemberId origin, MemberId peer);
-  void answer(MemberId peer, const ChainReply& reply);
+  void answer(MemberId peer, ChainReply reply);
   void look_for_own_excess(MemberId origin);
   void look_for_excess(MemberId holder, const ledger::Seal& seal);
   void give_up_damaged_end(MemberId origin);
@@ -69,6 +70,7 @@ class ForkDetector {
   Random& random_;
   Kept<&Memory::forks> memory_;
   Replicator& replicator_;
+  const Vouching& vouching_;
   const Fences& fences_;
   const Floors& floors_;
   const FloorFetcher& fetcher_;
