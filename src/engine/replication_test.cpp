@@ -10,6 +10,11 @@ namespace {
 using custody::Reason;
 using custody::State;
 
+Duration lease_of(TestNetwork& network) {
+  const multicast::Status measured = network[0].status(network.now).multicast;
+  return custody::Periods{measured.heartbeat_period, measured.round_trip_max}.lease();
+}
+
 class Receipts : public testing::Test {
  protected:
   void SetUp() override {
@@ -31,9 +36,7 @@ class Receipts : public testing::Test {
   void expect_to_stop_within_a_lease() {
     save_until_refused();
     EXPECT_EQ(refusal, Reason::kNotReplicated);
-    const multicast::Status measured = network[0].status(network.now).multicast;
-    EXPECT_LE(last_receipt_after,
-              (custody::Periods{measured.heartbeat_period, measured.round_trip_max}.lease()));
+    EXPECT_LE(last_receipt_after, lease_of(network));
     EXPECT_EQ(network.state(0), State::kNotReplicated);
   }
 
@@ -96,6 +99,17 @@ TEST_F(Receipts, GoOnWhileAMajorityStores) {
   EXPECT_TRUE(network.status(0).streams[2].not_storing);
 }
 
+// A block is forwarded only once its receipt has left, and that may be waiting for its client.
+TEST_F(Receipts, StopBehindABlockThatIsNotForwarded) {
+  std::optional<custody::Outcome> held;
+  network[0].submit(
+      network.batch(0, ++saved, "a"), network.now + 1s,
+      [&](custody::Outcome outcome) { held = std::move(outcome); }, network.now);
+  save_until_refused();
+  EXPECT_EQ(refusal, Reason::kNetworkBusy);
+  EXPECT_LE(last_receipt_after, lease_of(network));
+}
+
 // m0's key is retired at a block that is then lost. So the peers take the block before it only once one under
 // the present key is built on it.
 TEST_F(Receipts, DoNotWaitForPeersThatWaitForTheNextBlock) {
@@ -146,6 +160,29 @@ TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
   }));
   EXPECT_EQ(network.state(0), State::kServing);
   EXPECT_GT(network.now - began, 20s);
+}
+
+// The small batches fit the origin's rate, but no peer can store them before the block that crawls.
+TEST(AnOrigin, GivesNoReceiptsBehindABlockThatIsUnderwayForOverALease) {
+  TestNetwork network{3};
+  network.start_all();
+  network.run(2s);
+  Instant next_drip = network.now;
+  network.passes = [&](std::size_t, std::size_t, ByteView datagram) {
+    if (as_text(datagram).find("aaaaaaaa") == std::string_view::npos) return true;
+    if (network.now < next_drip) return false;
+    next_drip = network.now + 100ms;
+    return true;
+  };
+  network.save(0, 1, std::string(1'000'000, 'a'));
+  network.run(lease_of(network));
+
+  for (std::uint64_t number = 2; number < 10; ++number)
+    ASSERT_EQ(network.refusal(0, network.batch(0, number, "b")), Reason::kNetworkBusy);
+  ASSERT_FALSE(network[1].delivery().fetch(member_at(0), 1).ok());
+  EXPECT_EQ(network.state(0), State::kServing);
+  network.passes = [](std::size_t, std::size_t, ByteView) { return true; };
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 
 // Every member is in touch, and has room. The streams should get on, if slowly, and no origin should say that

@@ -5,7 +5,7 @@ namespace {
 
 bool is_lasting(std::optional<Reason> reason) {
   return reason && reason != Reason::kRecovering && reason != Reason::kNoMajority &&
-         reason != Reason::kNotReplicated && reason != Reason::kDiskSlow;
+         reason != Reason::kNotReplicated && reason != Reason::kDiskSlow && reason != Reason::kNetworkBusy;
 }
 
 }  // namespace

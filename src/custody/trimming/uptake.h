@@ -5,8 +5,11 @@
 
 namespace tallyrun::custody {
 
-// Whether the peers still store this node's stream. One does if it lacks nothing, or gets on with what it
-// lacks; how far behind it is does not matter. A receipt is of little worth while a majority does not.
+// Whether the peers still store this node's stream. One does if it lacks nothing, or syncs more of it; how
+// far behind it is does not matter. A receipt is of little worth while a majority does not.
+//
+// A block that is underway is stored nowhere yet, and may never be. So it earns no receipts, but only tells a
+// busy network from peers that are at fault.
 class Uptake {
  public:
   enum class Word { kStalled, kUnderway, kStores };
@@ -22,12 +25,15 @@ class Uptake {
       known.stalled_since = std::min(known.stalled_since, now);
       return;
     }
-    known.stored_at = now;
+    known.got_on_at = now;
     known.stalled_since = kNever;
-    if (majority_at_ < now - context_.periods.background()) count();
+    if (word == Word::kStores) known.stored_at = now;
+    const Instant counted_at = word == Word::kStores ? majority_stored_at_ : majority_got_on_at_;
+    if (counted_at < now - context_.periods.background()) count();
   }
 
-  bool has_majority(Instant now) const { return majority_at_ >= now - context_.periods.lease(); }
+  bool majority_stores(Instant now) const { return majority_stored_at_ >= now - context_.periods.lease(); }
+  bool majority_gets_on(Instant now) const { return majority_got_on_at_ >= now - context_.periods.lease(); }
   // By its own notes, and for long enough to tell the operator.
   bool has_stalled(MemberId peer, Instant now) const {
     return peers_.of(peer).stalled_since < now - context_.periods.lease() / 2;
@@ -35,27 +41,31 @@ class Uptake {
   std::vector<MemberId> not_storing(Instant now) const {
     std::vector<MemberId> peers = context_.peers;
     std::erase_if(peers, [&](MemberId peer) {
-      return peers_.of(peer).stored_at >= now - context_.periods.lease() / 2;
+      return peers_.of(peer).got_on_at >= now - context_.periods.lease() / 2;
     });
     return peers;
   }
 
  private:
   struct Peer {
-    Instant stored_at = kLongAgo, stalled_since = kNever, underway_since = kNever;
+    Instant stored_at = kLongAgo, got_on_at = kLongAgo, stalled_since = kNever, underway_since = kNever;
   };
 
-  void count() {
+  Instant of_majority(Instant Peer::*time) const {
     std::vector<Instant> times{kNever};
-    for (const MemberId peer : context_.peers) times.push_back(peers_.of(peer).stored_at);
+    for (const MemberId peer : context_.peers) times.push_back(peers_.of(peer).*time);
     const auto last = times.begin() + static_cast<std::ptrdiff_t>(context_.majority_peers());
     std::ranges::nth_element(times, last, std::greater{});
-    majority_at_ = *last;
+    return *last;
+  }
+  void count() {
+    majority_stored_at_ = of_majority(&Peer::stored_at);
+    majority_got_on_at_ = of_majority(&Peer::got_on_at);
   }
 
   const Context& context_;
   MemberMap<Peer> peers_;
-  Instant majority_at_ = kLongAgo;
+  Instant majority_stored_at_ = kLongAgo, majority_got_on_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::custody
