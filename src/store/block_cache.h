@@ -21,19 +21,15 @@ class BlockCache {
     bytes_max_ = bytes_max;
   }
 
-  // Keeps this one whatever its size, or a large block would be read again for each part that is asked for.
+  // Keeps this one whatever its size, since the newest block is about to be asked for.
   void put(Key key, Record record) {
     const std::lock_guard guard{mutex_};
     const std::size_t size = cost(record);
     if (bytes_max_ == 0 || !records_.emplace(key, std::move(record)).second) return;
-    evict_for(size);
+    for (; bytes_ + size > bytes_max_ && !order_.empty(); order_.pop_front())
+      bytes_ -= cost(records_.extract(order_.front()).mapped());
     bytes_ += size;
     order_.push_back(key);
-  }
-
-  void make_room(std::size_t bytes) {
-    const std::lock_guard guard{mutex_};
-    evict_for(bytes);
   }
 
   std::optional<Record> get(Key key) const {
@@ -44,11 +40,6 @@ class BlockCache {
   }
 
  private:
-  void evict_for(std::size_t bytes) {
-    for (; bytes_ + bytes > bytes_max_ && !order_.empty(); order_.pop_front())
-      bytes_ -= cost(records_.extract(order_.front()).mapped());
-  }
-
   // A smaller block counts as much, or a trickle would fill the cache with minutes that nobody reads again.
   static std::size_t cost(const Record& record) {
     constexpr std::size_t kBytesLeast = 16 << 10;

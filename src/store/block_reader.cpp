@@ -55,13 +55,6 @@ absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& ent
   const BlockCache::Key key{lookup.run->segment->number, entry.position};
   const bool uses_cache = cache == Cache::kUse || cache == Cache::kFill;
   if (std::optional<Record> cached = uses_cache ? cache_.get(key) : std::nullopt) return *std::move(cached);
-  // Large blocks take turns, and their room is made first, so that they are held nowhere but in the cache.
-  std::unique_lock turn{large_fill_mutex_, std::defer_lock};
-  if (cache == Cache::kFill && entry.length > kLargeBlockBytes) {
-    turn.lock();
-    if (std::optional<Record> cached = cache_.get(key)) return *std::move(cached);
-    cache_.make_room(entry.length);
-  }
   absl::StatusOr<Record> record = [&]() -> absl::StatusOr<Record> {
     TALLYRUN_TRY(open_file(lookup));
     if (cache != Cache::kCheckOnly) return lookup.file->read_record(entry);
@@ -72,6 +65,39 @@ absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& ent
   if (lookup.has_refusals) catalog_.on_read(lookup, {entry.begin.offset, entry.end().offset});
   if (cache == Cache::kFill) cache_.put(key, *record);
   return record;
+}
+
+absl::StatusOr<Slice> BlockReader::load_part(Lookup& lookup, const Entry& entry, Range part) {
+  if (entry.length <= kLargeBlockBytes) {
+    const absl::StatusOr<Record> record = load_record(lookup, entry, Cache::kFill);
+    TALLYRUN_TRY(record);
+    return record->block.part(part.begin, part.size());
+  }
+  if (const std::optional<Record> cached = cache_.get({lookup.run->segment->number, entry.position}))
+    return cached->block.part(part.begin, part.size());
+  absl::StatusOr<Slice> bytes = [&]() -> absl::StatusOr<Slice> {
+    TALLYRUN_TRY(open_file(lookup));
+    const auto checksums = load_checksums(lookup, entry);
+    TALLYRUN_TRY(checksums);
+    return lookup.file->read_part(entry, **checksums, part);
+  }();
+  if (!bytes.ok()) return note_failed_read(bytes.status(), lookup, entry.begin, entry.end());
+  return bytes;
+}
+
+absl::StatusOr<std::shared_ptr<const RunningChecksums>> BlockReader::load_checksums(Lookup& lookup,
+                                                                                    const Entry& entry) {
+  const BlockCache::Key key{lookup.run->segment->number, entry.position};
+  if (auto known = checksums_.get(key)) return known;
+  // Or each of the first requests for a block would read all of it.
+  const std::lock_guard turn{summing_mutex_};
+  if (auto known = checksums_.get(key)) return known;
+  absl::StatusOr<RunningChecksums> found = lookup.file->check_record(entry);
+  TALLYRUN_TRY(found);
+  if (lookup.has_refusals) catalog_.on_read(lookup, {entry.begin.offset, entry.end().offset});
+  auto checksums = std::make_shared<const RunningChecksums>(*std::move(found));
+  checksums_.put(key, checksums);
+  return checksums;
 }
 
 absl::Status BlockReader::note_failed_read(const absl::Status& read, const Lookup& lookup, const Place& begin,
@@ -88,6 +114,28 @@ absl::Status BlockReader::note_failed_read(const absl::Status& read, const Looku
 
 absl::Status BlockReader::walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache,
                                const Visit& visit) {
+  return walk_entries(origin, scale, from, [&](Lookup& lookup, const Entry& entry) -> absl::StatusOr<bool> {
+    absl::StatusOr<Record> record = load_record(lookup, entry, cache);
+    TALLYRUN_TRY(record);
+    return visit(entry, *std::move(record));
+  });
+}
+
+absl::StatusOr<std::vector<Slice>> BlockReader::read_parts(MemberId origin, Range range) {
+  std::vector<Slice> parts;
+  const auto take_part = [&](Lookup& lookup, const Entry& entry) -> absl::StatusOr<bool> {
+    const Offset begin = entry.begin.offset;
+    const Range part = range.within({begin, entry.end().offset});
+    absl::StatusOr<Slice> bytes = load_part(lookup, entry, {part.begin - begin, part.end - begin});
+    TALLYRUN_TRY(bytes);
+    parts.push_back(*std::move(bytes));
+    return part.end < range.end;
+  };
+  TALLYRUN_TRY(walk_entries(origin, &Place::offset, range.begin, take_part));
+  return parts;
+}
+
+absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64_t from, const Step& step) {
   std::optional<std::uint64_t> history;  // of the blocks visited so far
   const auto stop = [&](const absl::Status& status) { return history ? absl::OkStatus() : status; };
   while (true) {
@@ -101,9 +149,9 @@ absl::Status BlockReader::walk(MemberId origin, Scale scale, std::uint64_t from,
     for (const Entry& entry : lookup.run->entries) {
       if (!lookup.run->has(entry) || entry.end().*scale <= from) continue;
       if (entry.end().offset > end.offset) return absl::OkStatus();
-      absl::StatusOr<Record> record = load_record(lookup, entry, cache);
-      if (!record.ok()) return stop(record.status());
-      if (!visit(entry, *std::move(record))) return absl::OkStatus();
+      const absl::StatusOr<bool> goes_on = step(lookup, entry);
+      if (!goes_on.ok()) return stop(goes_on.status());
+      if (!*goes_on) return absl::OkStatus();
       history = lookup.history;
       from = entry.end().*scale;
     }

@@ -4,6 +4,7 @@
 #include "store/block_cache.h"
 #include "store/catalog.h"
 #include "store/directory.h"
+#include "store/piece_checksums.h"
 
 namespace tallyrun::store {
 
@@ -18,6 +19,8 @@ class BlockReader {
 
   // Visits blocks from the one that has `from`, for as long as `visit` says so. Fails only if it visits none.
   absl::Status walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache, const Visit& visit);
+  // What each block has of `range`, from its beginning on. Fails as a walk does.
+  absl::StatusOr<std::vector<Slice>> read_parts(MemberId origin, Range range);
   // Reads from the disk the blocks that touch `range`, and says how far it came. A refusal ends it.
   Offset check(MemberId origin, Range range);
   // Tries again all that the disk has refused, and checks the next `bytes`, going round all streams.
@@ -26,18 +29,25 @@ class BlockReader {
  private:
   using Lookup = Catalog::Lookup;
 
+  // Says whether to go on.
+  using Step = std::function<absl::StatusOr<bool>(Lookup&, const Entry&)>;
+
+  absl::Status walk_entries(MemberId origin, Scale scale, std::uint64_t from, const Step& step);
   void retry();
   const ledger::Tip& readable_end(const Extent& extent) const;
   absl::Status open_file(Lookup& lookup) const;
   absl::Status load_entries(Lookup& lookup);
   absl::StatusOr<Record> load_record(Lookup& lookup, const Entry& entry, Cache cache);
+  absl::StatusOr<Slice> load_part(Lookup& lookup, const Entry& entry, Range part);
+  absl::StatusOr<std::shared_ptr<const RunningChecksums>> load_checksums(Lookup& lookup, const Entry& entry);
   absl::Status note_failed_read(const absl::Status& read, const Lookup& lookup, const Place& begin,
                                 const Place& end);
 
   const Directory& directory_;
   Catalog& catalog_;
   BlockCache& cache_;
-  std::mutex large_fill_mutex_;
+  PieceChecksums checksums_;
+  std::mutex summing_mutex_;
   std::mutex scrub_mutex_;
   std::pair<MemberId, Offset> scrubbed_{};
 };

@@ -85,20 +85,15 @@ std::vector<std::size_t> sizes_of_blocks(ByteView bytes) {
 
 absl::StatusOr<Slice> read_bytes(Log& log, MemberId origin, Range range) {
   if (range.empty()) return Slice{};
-  std::vector<Slice> parts;
+  const absl::StatusOr<std::vector<Slice>> parts = log.reader.read_parts(origin, range);
+  TALLYRUN_TRY(parts);
   std::size_t size = 0;
-  TALLYRUN_TRY(log.reader.walk(
-      origin, &Place::offset, range.begin, BlockReader::Cache::kFill, [&](const Entry& entry, Record record) {
-        const Range part = range.within({entry.begin.offset, entry.end().offset});
-        parts.push_back(record.block.part(part.begin - entry.begin.offset, part.size()));
-        size += part.size();
-        return part.end < range.end;
-      }));
-  if (parts.empty()) return Slice{};
+  for (const Slice& part : *parts) size += part.size();
+  if (size == 0) return Slice{};
   // A copy, even of one part: that would keep its whole block alive.
   return Slice::build(size, [&](MutableByteView to) {
     std::uint8_t* next = to.data();
-    for (const Slice& part : parts) next = std::copy_n(part.data(), part.size(), next);
+    for (const Slice& part : *parts) next = std::copy_n(part.data(), part.size(), next);
   });
 }
 

@@ -122,19 +122,38 @@ absl::StatusOr<Record> SegmentFile::read_record(const Entry& entry) const {
   return Record{std::move(block), header->hash};
 }
 
-absl::Status SegmentFile::check_record(const Entry& entry) const {
-  if (entry.length <= kLargeBlockBytes) return read_record(entry).status();
-  Bytes piece(kLargeBlockBytes);
-  TALLYRUN_TRY(file_->read(entry.position, {piece.data(), kRecordHeaderBytes}));
-  const std::optional<Header> header = parse_header(entry.position, piece);
-  std::uint32_t sum = 0;
-  for (std::size_t done = 0; done < entry.length; done += piece.size()) {
-    piece.resize(std::min<std::size_t>(piece.size(), entry.length - done));
-    TALLYRUN_TRY(file_->read(entry.position + kRecordHeaderBytes + done, piece));
-    sum = checksum(piece, sum);
+absl::StatusOr<RunningChecksums> SegmentFile::check_record(const Entry& entry) const {
+  static_assert(kLargeBlockBytes % kPieceBytes == 0);
+  std::optional<Header> header;
+  RunningChecksums checksums{0};
+  Bytes buffer;
+  for (std::size_t done = 0; done < entry.length; done += kLargeBlockBytes) {
+    const std::size_t skipped = done == 0 ? kRecordHeaderBytes : 0;
+    buffer.resize(skipped + std::min<std::size_t>(kLargeBlockBytes, entry.length - done));
+    TALLYRUN_TRY(file_->read(entry.position + kRecordHeaderBytes + done - skipped, buffer));
+    if (done == 0) header = parse_header(entry.position, buffer);
+    for (std::size_t at = skipped; at < buffer.size(); at += kPieceBytes) {
+      const ByteView piece = ByteView{buffer}.subspan(at, std::min(kPieceBytes, buffer.size() - at));
+      checksums.push_back(checksum(piece, checksums.back()));
+    }
   }
-  const bool is_whole = header && header->offset == entry.begin.offset && header->block_checksum == sum;
-  return is_whole ? absl::OkStatus() : absl::DataLossError("a record fails its checksum");
+  if (!header || header->offset != entry.begin.offset || header->block_checksum != checksums.back())
+    return absl::DataLossError("a record fails its checksum");
+  return checksums;
+}
+
+absl::StatusOr<Slice> SegmentFile::read_part(const Entry& entry, const RunningChecksums& checksums,
+                                             Range part) const {
+  const std::size_t first = part.begin / kPieceBytes, beyond = (part.end + kPieceBytes - 1) / kPieceBytes;
+  const Range pieces = Range{first * kPieceBytes, beyond * kPieceBytes}.within({0, entry.length});
+  absl::Status status;
+  const Slice bytes = Slice::build(pieces.size(), [&](MutableByteView to) {
+    status = file_->read(entry.position + kRecordHeaderBytes + pieces.begin, to);
+  });
+  TALLYRUN_TRY(status);
+  if (checksum(bytes.view(), checksums.at(first)) != checksums.at(beyond))
+    return absl::DataLossError("a record fails its checksum");
+  return bytes.part(part.begin - pieces.begin, part.size());
 }
 
 absl::StatusOr<std::vector<Entry>> SegmentFile::read_entries(std::uint64_t position,

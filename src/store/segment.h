@@ -21,6 +21,10 @@ struct Record {
   ledger::Digest hash{};
 };
 
+// Of a block, before each piece of this size and after the last.
+inline constexpr std::size_t kPieceBytes = 64 << 10;
+using RunningChecksums = std::vector<std::uint32_t>;
+
 // A block on its way to a segment. The checksum is taken beforehand, while no lock is held.
 struct Outgoing {
   const ledger::HashedBlock* block = nullptr;
@@ -63,7 +67,9 @@ class SegmentFile {
 
   absl::StatusOr<Record> read_record(const Entry& entry) const;
   // Fails as that would, but never holds much of the block.
-  absl::Status check_record(const Entry& entry) const;
+  absl::StatusOr<RunningChecksums> check_record(const Entry& entry) const;
+  // `part` counts from the beginning of the block.
+  absl::StatusOr<Slice> read_part(const Entry& entry, const RunningChecksums& checksums, Range part) const;
   absl::StatusOr<std::vector<Entry>> read_entries(std::uint64_t position, std::size_t count) const;
   absl::StatusOr<Table> read_table(std::uint64_t file_size) const;
   // Every intact record within these positions, in order, also those behind damage.
