@@ -45,7 +45,11 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
 // The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
 // But a muted member gets only what it asks for, and so changes the load within one round trip.
 measure::Capacity::Tuning Links::downlink_tuning() const {
-  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
+  // On a narrow link, a probe that waits behind so many datagrams has met no standing queue.
+  constexpr double kDatagramsInPassing = 2;
+  const Duration passing =
+      downlink_.steady().time_for(kDatagramsInPassing * static_cast<double>(context_.datagram_bytes));
+  return {.queue_tolerated = std::max(context_.timing.link_queue_tolerated(), passing),
           .reaction = context_.report.muted ? context_.timing.round_trip_max : context_.timing.news_delay(),
           .use_to_climb = kDownlinkUseToClimb,
           .startup_gain = kDownlinkStartupGain,

@@ -25,7 +25,10 @@ class Requester {
   void on_group() { holders_.on_group(); }
   // Answers are late by the queue on our downlink.
   void set_downlink(Rate for_repairs, Duration queue, Instant now) {
-    pacer_.set_rate(for_repairs, context_.timing.request_credit(), now);
+    // Holders probably have as little memory as we do, and would refuse most of what came faster.
+    const Rate servable =
+        Rate::of(static_cast<double>(context_.memory_for_repairs()), context_.timing.receipt_interval());
+    pacer_.set_rate(std::min(for_repairs, servable), context_.timing.request_credit(), now);
     downlink_queue_ = queue;
   }
   // What a late host can afford, and what has lately come twice, both in datagrams.
