@@ -67,14 +67,21 @@ absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& ent
   return record;
 }
 
+// However soon a block leaves the cache, it is read whole only for the first part.
 absl::StatusOr<Slice> BlockReader::load_part(Lookup& lookup, const Entry& entry, Range part) {
-  if (entry.length <= kLargeBlockBytes) {
+  const BlockCache::Key key{lookup.run->segment->number, entry.position};
+  if (const std::optional<Record> cached = cache_.get(key))
+    return cached->block.part(part.begin, part.size());
+  if (entry.length <= kLargeBlockBytes && !checksums_.get(key)) {
     const absl::StatusOr<Record> record = load_record(lookup, entry, Cache::kFill);
     TALLYRUN_TRY(record);
+    if (entry.length > kPieceBytes) {
+      RunningChecksums checksums{0};
+      add_checksums(record->block.view(), checksums);
+      checksums_.put(key, std::make_shared<const RunningChecksums>(std::move(checksums)));
+    }
     return record->block.part(part.begin, part.size());
   }
-  if (const std::optional<Record> cached = cache_.get({lookup.run->segment->number, entry.position}))
-    return cached->block.part(part.begin, part.size());
   absl::StatusOr<Slice> bytes = [&]() -> absl::StatusOr<Slice> {
     TALLYRUN_TRY(open_file(lookup));
     const auto checksums = load_checksums(lookup, entry);

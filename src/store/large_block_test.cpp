@@ -39,6 +39,18 @@ TEST_F(LargeBlocks, AreReadWholeOnlyOnceHoweverTheirPartsAreAskedFor) {
   }
 }
 
+using SmallerBlocks = ArchiveFixture;
+
+TEST_F(SmallerBlocks, AreNotReadWholeAgainOnceTheyHaveLeftTheCache) {
+  ASSERT_OK(archive->append(peer.grow(100, kLargeBlockBytes / 200)));
+  ASSERT_OK(archive->read_bytes(kPeer, {0, kPartBytes}));
+  disk.spoil_sector(segments("replicas").front().path, kRecordHeaderBytes);
+  const Range rest{kPieceBytes + 1, peer.bytes.size()};
+  const absl::StatusOr<Slice> bytes = archive->read_bytes(kPeer, rest);
+  ASSERT_OK(bytes);
+  EXPECT_TRUE(as_text(bytes->view()) == as_text(peer.view(rest)));
+}
+
 TEST_F(LargeBlocks, GiveNoPartIfAnotherIsDamaged) {
   flip_bit_in_first_block(kBlockBytes - 1);
   EXPECT_TRUE(absl::IsDataLoss(archive->read_bytes(kPeer, {0, kPartBytes}).status()));

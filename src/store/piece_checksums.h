@@ -13,7 +13,7 @@
 
 namespace tallyrun::store {
 
-// Of the large blocks that were checked last.
+// Of the blocks that were checked last.
 class PieceChecksums {
  public:
   std::shared_ptr<const RunningChecksums> get(BlockCache::Key key) const {

@@ -122,6 +122,12 @@ absl::StatusOr<Record> SegmentFile::read_record(const Entry& entry) const {
   return Record{std::move(block), header->hash};
 }
 
+void add_checksums(ByteView pieces, RunningChecksums& checksums) {
+  for (std::size_t at = 0; at < pieces.size(); at += kPieceBytes)
+    checksums.push_back(
+        checksum(pieces.subspan(at, std::min(kPieceBytes, pieces.size() - at)), checksums.back()));
+}
+
 absl::StatusOr<RunningChecksums> SegmentFile::check_record(const Entry& entry) const {
   static_assert(kLargeBlockBytes % kPieceBytes == 0);
   std::optional<Header> header;
@@ -132,10 +138,7 @@ absl::StatusOr<RunningChecksums> SegmentFile::check_record(const Entry& entry) c
     buffer.resize(skipped + std::min<std::size_t>(kLargeBlockBytes, entry.length - done));
     TALLYRUN_TRY(file_->read(entry.position + kRecordHeaderBytes + done - skipped, buffer));
     if (done == 0) header = parse_header(entry.position, buffer);
-    for (std::size_t at = skipped; at < buffer.size(); at += kPieceBytes) {
-      const ByteView piece = ByteView{buffer}.subspan(at, std::min(kPieceBytes, buffer.size() - at));
-      checksums.push_back(checksum(piece, checksums.back()));
-    }
+    add_checksums(ByteView{buffer}.subspan(skipped), checksums);
   }
   if (!header || header->offset != entry.begin.offset || header->block_checksum != checksums.back())
     return absl::DataLossError("a record fails its checksum");

@@ -24,6 +24,7 @@ struct Record {
 // Of a block, before each piece of this size and after the last.
 inline constexpr std::size_t kPieceBytes = 64 << 10;
 using RunningChecksums = std::vector<std::uint32_t>;
+void add_checksums(ByteView pieces, RunningChecksums& checksums);
 
 // A block on its way to a segment. The checksum is taken beforehand, while no lock is held.
 struct Outgoing {
