@@ -50,8 +50,27 @@ The tests are `DrippedBlock.…` and `LiningUp.WaitsForLiarsOnlyWhileItsBlocksKe
 
 **Cost.** A receiver that is short of memory may fetch part of a slow honest block again. Near the floor, large blocks keep their order less strictly.
 
-**What is left.** Both bounds hold on average. The lead begins at two blocks, so the first five batches of 16 MB came at 0.67 MB/s. A liar that has sat out its rests earns
-longer terms, up to the minutes that it had before. We did not measure a false demand on top of these lies.
+## What is left
+
+Both bounds hold only on average. Receipts [now stop](bug-l4-receipts-without-replicas.md) while a block is held up. We tried to remove the waits themselves, and failed.
+
+**The lineup.** An origin began with a lead of two blocks, so the first five batches of 16 MB came at 0.67 MB/s. It now begins with none, and liars can put it behind its tenth by one block, where it was three:
+`LiningUp.BeginsWithNoLeadThatLiarsCouldUseUp`. For none at all, it may wait only while its block could still leave in time unaided, and at the floor that is not at all. We built that, and the test passed.
+But an honest slow member then keeps the network far below the floor for good, since all send at once again:
+
+| simulated, one run each, beside one downlink near the floor: share of the optimum | a lead of two blocks | of none, as now | no wait that could make it late |
+| --- | --- | --- | --- |
+| 7 origins, batches of 16 MB | 0.89 | 0.89 | 0.67 |
+| 11 origins, 0.1 to 16 MB | 0.75 | 0.74 | 0.54 |
+
+**The dripped block.** A liar that has sat out its rests earns longer terms, up to the minutes that it had before. We capped the terms. In the test, a cap of 1, 2, 4 or 8 first terms cut the others' longest wait from 52 spans to 3, 7, 13 or 24,
+and the slow block never ended; at 16 it ended, and the wait was 52. An honest origin on a narrow uplink looks just the same, and its stream would stop for ever.
+No order of turns can do better: where two blocks do not fit, none can end while the last part of the slow one comes. A fix needs partial blocks on the disk, or more memory for each member that may lie.
+
+**A node's own block** takes the same allowance while it is being sent. Near the least memory, the node meanwhile asks for others' largest blocks, which cannot end, and drops them: `KnownIssueOfTheAllowance.…`.
+That wastes its link until its own block has left. We did not try to mend it.
+
+We did not measure a false demand on top of these lies.
 
 ## Honest relays were shunned
 

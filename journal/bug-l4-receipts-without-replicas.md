@@ -20,6 +20,13 @@ and the origin refused to save that block. While its log ends in such a block, i
 stood for four seconds, although the rest kept coming, and so streams did stand still. It now forgets nothing that a live origin says it has sent, and any new byte of the block is
 progress, unless it was dropped for memory before. Five blocks of 1 MB then cross links of 1 Mbit/s in 38 s; before, not in 60: `AnOrigin.GoesOnServingOnOverloadedLinksThatDropWithoutQueueing`.
 
+**"Underway" still earned receipts.** The fault simulator's seed 29055101 gave one 54 s after a block that no honest peer had stored. Its peers were gaining a few kilobytes a second, losing them for want of memory,
+or waiting for another stream's turn, and all of that was underway. So was a block that waited behind a liar's, for minutes. No list of such cases would be complete, so the word earns nothing any more. A receipt needs
+a majority that, within a lease, has lacked nothing or has *synced* more. Underway only chooses the refusal: the node stays `serving`, batches wait, and at their deadline they are `network_busy`.
+A peer also counted as lacking nothing while saved blocks were not yet handed to the multicast, for want of memory or behind a receipt that had not left. It is now compared with what is saved.
+The tests are `AnOrigin.GivesNoReceiptsBehindABlockThatIsUnderwayForOverALease` and `Receipts.StopBehindABlockThatIsNotForwarded`.
+The cost: after a block that takes over a lease, the next is admitted only once a majority has synced it and said so. Nothing behind it could have been delivered sooner.
+
 **What is left.** Peers that get on, but more slowly than the origin saves, count as storing. [The receiver floor](the-receiver-floor.md) governs those.
 
 **Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most

@@ -427,6 +427,9 @@ afterwards, but for those that follow.
 
 ### Still failing
 
+That was so at the end of these sweeps. Since [two](bug-slow-when-scarce.md) [fixes](bug-l4-receipts-without-replicas.md), only 29055101 fails, for want of time.
+29509808 and 29541482 had ceased to fail before those, as runs move with any change, and were not traced.
+
 | seeds | what happens |
 | --- | --- |
 | 29055101, *29505094, 29509806, 29509808* | Nothing is stuck, but the 120 s run out. In the first, links of half a megabit lose 19%; at ea6760d it breaks the rule on receipts instead, with a block that no honest peer has stored after 54 s, which was not traced. In the others the governors ratify after 60 s, and the way back to their block is fetched before the stream itself: with 86 kB of memory, or at about 25 kB/s on links of a megabit that lose 8%. |

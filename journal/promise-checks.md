@@ -224,7 +224,7 @@ Only the episode behind each seed's break was played, with `--only`, and not the
 
 Before either fix, 802 took 90 s starved. Of the two runs that were not starved, the first came before H3's second fix. These seeds were played again and again on purpose, to trace their stalls, and every run is here.
 
-**811 is open.** The wiped member had caught up with seven streams, but had nothing of the eighth after 120 s, which began with a block of 16 MiB that all the others held. It had that once the load had stopped.
+**811 was open, and [has since been mended](bug-large-block-read-again.md).** The wiped member had caught up with seven streams, but had nothing of the eighth after 120 s, which began with a block of 16 MiB that all the others held. It had that once the load had stopped.
 In the two runs that were to trace this, the block had been trimmed in time, so they show nothing.
 
 The second checker played `steady`, `join` and `big_then_starved_storm` at seed 29003, twice. Before H3's second fix, the newcomer took 47 s and the storm **159 s**, which broke P2 and P18. After it they took 57 and 36 s. Both runs broke P4, which says little at that load.

@@ -10,7 +10,6 @@
 // its part of the receiver floor, and a receiver still guards its own memory (assembly/reassembler.h).
 #pragma once
 
-#include <cmath>
 #include <span>
 
 #include "multicast/state/context.h"
@@ -70,8 +69,8 @@ class Lineup {
   std::optional<Offset> large_end_;  // of our next block, if that is large
   std::optional<Subject> subject_, given_up_;
   std::optional<Place> own_;
-  double patience_bytes_ = 0;     // that our fair rate may still forgo
-  double lead_bytes_ = HUGE_VAL;  // of our large blocks over our part of the floor
+  double patience_bytes_ = 0;  // that our fair rate may still forgo
+  double lead_bytes_ = 0;      // of our large blocks over our part of the floor
 };
 
 }  // namespace tallyrun::multicast

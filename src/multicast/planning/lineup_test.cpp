@@ -97,6 +97,13 @@ TEST_F(LiningUp, WaitsForLiarsOnlyWhileItsBlocksKeepTheirPartOfTheFloor) {
   EXPECT_NEAR(ratio(now - kStart, at_fair_rate) / kBlocks, 1, 0.1);
 }
 
+TEST_F(LiningUp, BeginsWithNoLeadThatLiarsCouldUseUp) {
+  floor = floor * 10;
+  stand(kBob, 0);
+  stand(kCarol, 0);
+  EXPECT_LT(ratio(time_until_turn({}, kFirst), at_fair_rate), 1.1);
+}
+
 using KnownIssueOfLiningUp = LiningUp;
 
 TEST_F(KnownIssueOfLiningUp, TheFirstBlocksKeepTheirPartOfTheFloorToo) {
