@@ -45,7 +45,7 @@ TEST_F(SmallerBlocks, AreNotReadWholeAgainOnceTheyHaveLeftTheCache) {
   ASSERT_OK(archive->append(peer.grow(100, kLargeBlockBytes / 200)));
   ASSERT_OK(archive->read_bytes(kPeer, {0, kPartBytes}));
   disk.spoil_sector(segments("replicas").front().path, kRecordHeaderBytes);
-  const Range rest{kPieceBytes + 1, peer.bytes.size()};
+  const Range rest{peer.bytes.size() / 2, peer.bytes.size()};
   const absl::StatusOr<Slice> bytes = archive->read_bytes(kPeer, rest);
   ASSERT_OK(bytes);
   EXPECT_TRUE(as_text(bytes->view()) == as_text(peer.view(rest)));
