@@ -23,7 +23,7 @@ a floor, be it proven or named and not fetched yet. The tests are `BelowAFloor.â
 
 ## What only a minority holds
 
-**Found by** a second reader of the fixes.
+**Found by** a second reader of the fixes, and then by a tester of the operator's tools, with batches of 16 MB on 16 Mbit/s.
 
 A dead origin's stream still counted as current after a lease without a new block, whoever held more: one large batch on a slow path was enough. And beside a live origin, a node went by the
 majority, which a liar or a laggard could tip. Both break P56.

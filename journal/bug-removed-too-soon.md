@@ -11,3 +11,6 @@
 **Test.** `Consumer.IsNeitherRemovedNorDenied…`.
 
 **Cost.** A start that waits for an absent member removes no consumer. It could not confirm a removal before either.
+
+A tester of the operator's tools found a sibling. On a disk from before a member had joined, `Commit` called a cursor with that member `INVALID_ARGUMENT`, until a peer had shown the disk to be old.
+It is now `UNAVAILABLE` until a majority has heard the start: `Consumer.ThatNamesAnUnknownMember…`.

@@ -60,6 +60,15 @@ class Consumer : public testing::Test {
   std::unique_ptr<TestNetwork> network;
 };
 
+TEST_F(Consumer, ThatNamesAnUnknownMemberIsNotRefusedByANodeThatMayLackARoster) {
+  begin(4);
+  network->kill(2);
+  network->start(2);
+  EXPECT_TRUE(absl::IsUnavailable(network->commit(2, "ledger", at({{4, 1}}))));
+  ASSERT_TRUE(network->run_until_serving(2));
+  EXPECT_TRUE(absl::IsInvalidArgument(network->commit(2, "ledger", at({{4, 1}}))));
+}
+
 TEST_F(Consumer, IsNeitherRemovedNorDeniedByANodeThatMayYetRecoverIt) {
   begin(4);
   commit(2, at({{0, 1}}));

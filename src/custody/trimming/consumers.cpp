@@ -72,9 +72,8 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
     return absl::InvalidArgumentError(fmt::format("a consumer's name has 1 to {} characters", kNameBytesMax));
   }
   if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit) {
-    // A node that recovers may have lost a newer roster.
-    return {memory_.keeper().latest().own.recovering ? absl::StatusCode::kUnavailable
-                                                     : absl::StatusCode::kInvalidArgument,
+    // Until a majority has heard its start, a node may have lost a newer roster with its disk.
+    return {confirmed_ == 0 ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument,
             "the cursor names a member that is not in the roster"};
   }
   const ConsumerMemory& memory = memory_.latest();
