@@ -283,7 +283,9 @@ So nothing was trimmed any more, and each later wipe had more to fetch, at last 
 Parts 12 and 13 were not played. Of the audit's promises, these were not tried: 60.
 
 - **57**: among seven, a member was wiped and its holder waived. So too few could say which consumers it had had, and `(lost)` held back trimming, as its log and status said and as
-  [the guarantees](../docs/guarantees.md) have it. `waive_a_holder_that_returns` does not remove that stand-in, and the next episode, `change_the_voters`, demanded trimming. The audit has not been changed.
+  [the guarantees](../docs/guarantees.md) have it. `waive_a_holder_that_returns` does not remove that stand-in, and the next episode, `change_the_voters`, demanded trimming. The product is right: with the waived member silent,
+  two liars could have hidden a confirmed consumer, which P32 forbids. The episode was wrong, and now demands that stand-in where it is due, removes it, and then demands trimming at once.
+  The second checker's `wipe_a_minority` likewise has an operator now, who removes `(lost)` only where too few witnesses were left, and only once both consumers are back.
 
 ### The reproductions
 

@@ -3,7 +3,8 @@
 import signal
 import time
 
-from .episodes import LONGER_THAN_A_LEASE_S
+from .episodes import LONGER_THAN_A_LEASE_S, remove_stand_ins
+from .floors import expect_trimming
 
 ATTEMPTS = 5  # On a starved machine, an origin that is cut off may save nothing before its lease ends.
 
@@ -84,9 +85,12 @@ def waive_a_holder_that_returns(stage):
     origin, (holder,) = pick_holders(stage, 1)
     for _ in range(ATTEMPTS):
         with apart(stage, origin, holder):
-            if gets_a_tail(stage, origin, [holder]):
-                return waive_in_vain(stage, origin, holder)
+            if has_tail := gets_a_tail(stage, origin, [holder]):
+                waive_in_vain(stage, origin, holder)
         stage.expect_progress()
+        if has_tail:
+            remove_stand_ins(stage, [origin], waived=[holder])
+            return expect_trimming(stage)
 
 
 def lose_what_was_read(stage):
