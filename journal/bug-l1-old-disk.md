@@ -35,8 +35,12 @@ used to get a new lease too, once its counter had caught up. Now a peer hands ba
 **One unheard start broke the chain.** Found by a tester of the core. A claim named only the start before it. So if a start was heard, and the next died unheard, no peer vouched for the third,
 and beside a dead member the node saved nothing more. A claim now names the last five starts since the run, and the last that a peer vouched for, which the disk learns 31 ms after the answer.
 `model/vouchers.pml` shows that this vouches for no start that the rule does not allow, and finds the old bug. The tests are `CrashLoop.…`. It changes the note and the memory,
-and costs a start that waits one more write. A peer still ceases to vouch if it misses five starts in a row, and the one that it heard last is not the last that the disk knows to be vouched for.
-No note has room for more starts, and `KnownIssueOfACrashLoop` shows it.
+and costs a start that waits one more write.
+
+A peer still ceased to vouch if it missed five starts in a row, and the one that it had heard last was not the last that the disk knew to be vouched for. No note has room for more starts. So 384 earlier ones
+are now kept beside the mark, and after so long a loop a start lets each peer speak first, and names the start that this peer knows: `LongCrashLoop.…`. That costs such a start a heartbeat, or two exchanges if the peer
+has looped too, and then one of the two may still not vouch. A boot forgets those starts, and a page holds no more, which `KnownIssueOfACrashLoop` shows. Two starts from copies of one disk differ only in their random bits,
+so no shorter record than the list can tell a disk's own starts from another's.
 
 ## What cannot be mended
 

@@ -55,6 +55,7 @@ custody::Note Notes::note_for(MemberId peer) const {
   if (!service_.has_begun() || heard.answer || heard.promised != parts_.startup.incarnation() ||
       !parts_.feed.stream(peer).announced)
     note.claim = headline_.claim;
+  if (note.claim) name_last_heard(*note.claim, heard.promised);
   if (service_.has_begun() && (heard.claim || note.final)) note.saved = parts_.saver.saved().next_sequence;
   if (note.tells_previous()) note.previous = parts_.startup.seal().incarnation;
   parts_.fences.describe(peer, note);
@@ -70,9 +71,25 @@ custody::Note Notes::note_for(MemberId peer) const {
   return note;
 }
 
+void Notes::name_last_heard(custody::Claim& claim, ledger::Incarnation promised) const {
+  if (std::ranges::count(parts_.continuity.earlier_attempts(), promised) == 0) return;
+  claim.attempts.resize(std::min(claim.attempts.size(), custody::Claim::kAttemptsMax - 1));
+  claim.attempts.push_back(promised);
+}
+
+// A peer vouches, or does not, at the first claim that it hears. After a long crash loop that must name the
+// start which the peer knows. But the peer may be waiting for the same reason.
+bool Notes::lets_speak_first(MemberId peer) {
+  Correspondent& correspondent = correspondents_[peer];
+  if (correspondent.heard || parts_.continuity.earlier_attempts().empty()) return false;
+  if (parts_.multicast.is_live(peer, polled_at_))
+    correspondent.live_since = std::min(correspondent.live_since, polled_at_);
+  return correspondent.live_since > polled_at_ - 2 * context_.periods.exchange();
+}
+
 // A note without a claim comes from a node in service, so one that has nothing to claim yet says nothing.
 Bytes Notes::write(MemberId peer) {
-  if (!headline_.claim) return {};
+  if (!headline_.claim || lets_speak_first(peer)) return {};
   custody::Note note = note_for(peer);
   // No reason to write before the next heartbeat.
   note.underway = !parts_.syncer.is_waiting(peer) && parts_.replicator.is_underway(peer, polled_at_);

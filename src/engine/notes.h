@@ -41,9 +41,12 @@ class Notes {
     Bytes sent_at_once;        // the last note that was
     bool is_attested = false;  // it has been sent the present attestation
     bool heard = false;
+    Instant live_since = kNever;  // as first seen
   };
 
   custody::Note note_for(MemberId peer) const;
+  void name_last_heard(custody::Claim& claim, ledger::Incarnation promised) const;
+  bool lets_speak_first(MemberId peer);
   Bytes write(MemberId peer);
   void send_if_changed(MemberId peer);
   void update_headline(Instant now);

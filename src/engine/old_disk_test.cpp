@@ -403,9 +403,8 @@ TEST_F(CrashLoop, WithMoreUnheardStartsThanAClaimNamesNeedsOnlyAMajority) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
-// The last start that m1 has heard dies before it learns that, and then m1 misses five.
-TEST(KnownIssueOfACrashLoop, NeedsOnlyAMajority) {
-  TestNetwork network{3};
+// The last start that m1 has heard dies before it learns that, and then m1 misses some.
+void loop_unheard(TestNetwork& network, int starts) {
   network.start_all();
   network.kill(2);
   network.kill(0);
@@ -413,7 +412,7 @@ TEST(KnownIssueOfACrashLoop, NeedsOnlyAMajority) {
   network.start(0);
   network.run(1s);
   network.isolate({0});
-  for (int unheard = 0; unheard < 5; ++unheard) {
+  for (int unheard = 0; unheard < starts; ++unheard) {
     network.kill(0);
     network.start(0);
     network.run(100ms);
@@ -423,6 +422,33 @@ TEST(KnownIssueOfACrashLoop, NeedsOnlyAMajority) {
   network.passes = [](auto...) { return true; };
   network.heal();
   network.start(0);
+}
+
+TEST(LongCrashLoop, NeedsOnlyAMajority) {
+  for (const int starts : {5, 388}) {
+    TestNetwork network{3};
+    loop_unheard(network, starts);
+    EXPECT_TRUE(network.run_until_serving(0)) << starts;
+  }
+}
+
+TEST(LongCrashLoop, OfAllEndsThoughEachLetsTheOthersSpeakFirst) {
+  TestNetwork network{3};
+  network.start_all();
+  for (int starts = 0; starts < 8; ++starts) {
+    for (const std::size_t index : {0, 1, 2}) {
+      network.kill(index);
+      network.start(index);
+    }
+    network.passes = [starts](auto...) { return starts == 7; };
+    network.run(100ms);
+  }
+  for (const std::size_t index : {0, 1, 2}) EXPECT_TRUE(network.run_until_serving(index));
+}
+
+TEST(KnownIssueOfACrashLoop, NeedsOnlyAMajority) {
+  TestNetwork network{3};
+  loop_unheard(network, 400);
   const bool serves = network.run_until_serving(0);
   EXPECTED_TO_FAIL(EXPECT_TRUE(serves));
 

@@ -8,7 +8,9 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <cstddef>
 #include <fstream>
+#include <utility>
 
 #include "base/check.h"
 #include "ledger/hex.h"
@@ -29,7 +31,11 @@ struct Page {
   Birth birth;
   std::uint8_t size = 0;
   std::array<std::uint8_t, 63> bytes{};
+  // What does not fit there, which is seldom anything. Only so much of it is written as is used.
+  std::uint16_t more_size = 0;
+  std::array<std::uint8_t, custody::Slate::kBytesMax> more;
 };
+static_assert(sizeof(Page) <= 4096);
 
 Birth birth_of(int descriptor) {
   Birth birth;
@@ -58,21 +64,30 @@ class SlateFile {
 
   // Nothing of a file that has been restored: as another file, or in place and with its old time.
   Bytes read() const {
-    Page page;
+    Page page{};
     struct stat file {};
-    if (pread(descriptor_, &page, sizeof page, 0) != sizeof page || page.size > page.bytes.size() ||
-        page.birth != birth_ || fstat(descriptor_, &file) != 0 ||
-        file.st_mtim.tv_sec != file.st_ctim.tv_sec || file.st_mtim.tv_nsec != file.st_ctim.tv_nsec)
+    if (std::cmp_less(pread(descriptor_, &page, sizeof page, 0), offsetof(Page, more_size)) ||
+        page.size > page.bytes.size() || page.more_size > page.more.size() || page.birth != birth_ ||
+        fstat(descriptor_, &file) != 0 || file.st_mtim.tv_sec != file.st_ctim.tv_sec ||
+        file.st_mtim.tv_nsec != file.st_ctim.tv_nsec)
       return {};
-    return {page.bytes.begin(), page.bytes.begin() + page.size};
+    Bytes bytes{page.bytes.begin(), page.bytes.begin() + page.size};
+    if (page.size == page.bytes.size())
+      bytes.insert(bytes.end(), page.more.begin(), page.more.begin() + page.more_size);
+    return bytes;
   }
 
   // False if it has been emptied instead.
   bool write(ByteView bytes) const {
-    Page page{birth_, static_cast<std::uint8_t>(bytes.size())};
-    TALLYRUN_CHECK(bytes.size() <= page.bytes.size());
-    std::ranges::copy(bytes, page.bytes.begin());
-    if (pwrite(descriptor_, &page, sizeof page, 0) == sizeof page) return true;
+    TALLYRUN_CHECK(bytes.size() <= custody::Slate::kBytesMax);
+    Page page;
+    page.birth = birth_;
+    page.size = static_cast<std::uint8_t>(std::min(bytes.size(), page.bytes.size()));
+    page.more_size = static_cast<std::uint16_t>(bytes.size() - page.size);
+    std::ranges::copy(bytes.first(page.size), page.bytes.begin());
+    std::ranges::copy(bytes.subspan(page.size), page.more.begin());
+    const std::size_t used = offsetof(Page, more) + page.more_size;
+    if (std::cmp_equal(pwrite(descriptor_, &page, used, 0), used)) return true;
     TALLYRUN_CHECK(ftruncate(descriptor_, 0) == 0);  // or an old disk might fit what is left
     return false;
   }

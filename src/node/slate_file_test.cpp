@@ -24,6 +24,14 @@ TEST_F(SlateFile, HandsItsLastBytesToTheNextProcess) {
   EXPECT_EQ(open_slate(file).value().found, Bytes{4});
 }
 
+TEST_F(SlateFile, TakesAsMuchAsItPromisesAndThenLessAgain) {
+  for (const std::size_t size : {custody::Slate::kBytesMax, 64UL, 63UL, 1UL}) {
+    const Bytes bytes(size, static_cast<std::uint8_t>(size));
+    open_slate(file).value().write(bytes);
+    EXPECT_EQ(open_slate(file).value().found, bytes);
+  }
+}
+
 // As by a backup of the whole machine, which puts the mark back together with the disk.
 TEST_F(SlateFile, IsEmptyIfItIsACopy) {
   open_slate(file).value().write(Bytes{1});

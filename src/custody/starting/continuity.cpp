@@ -7,13 +7,16 @@ namespace tallyrun::custody {
 Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate)
     : context_{context}, memory_{memory}, slate_{std::move(slate)} {
   if (std::exchange(memory_.change(kNever).stopped, false)) proof_ = Proof::kStop;
-  const std::optional<Mark> mark = parse_struct<Mark>(slate_.found);
-  if (!mark) return;
+  Reader reader{slate_.found};
+  const Mark mark = read_struct<Mark>(reader);
+  Overflow overflow = reader.left() > 0 ? read_struct<Overflow>(reader) : Overflow{};
+  if (!reader.done()) return;
   // A later start on this machine shows that the disk is old, though those whom it waived cannot know.
-  if (mark->incarnation > memory_.keeper().stored().own.incarnation) proof_ = Proof::kNone;
-  if (!fits(*mark)) return;
-  proof_ = mark->proof;
-  shared_ = std::max(shared_, mark->shared);
+  if (mark.incarnation > memory_.keeper().stored().own.incarnation) proof_ = Proof::kNone;
+  if (!fits(mark)) return;
+  proof_ = mark.proof;
+  shared_ = std::max(shared_, mark.shared);
+  if (overflow.run == run()) overflow_ = std::move(overflow);
 }
 
 bool Continuity::fits(const Mark& mark) const {
@@ -49,7 +52,12 @@ void Continuity::on_superseded(ledger::Incarnation incarnation) {
   if (incarnation == run()) return;
   std::vector<ledger::Incarnation>& attempts = memory_.change(kNever).attempts;
   attempts.push_back(incarnation);
-  if (attempts.size() == Claim::kAttemptsMax) attempts.erase(attempts.begin());
+  if (attempts.size() < Claim::kAttemptsMax) return;
+  constexpr std::size_t kOverflowMax = 384;  // of up to ten bytes each, on the slate
+  overflow_.run = run();
+  overflow_.attempts.push_back(attempts.front());
+  attempts.erase(attempts.begin());
+  if (overflow_.attempts.size() > kOverflowMax) overflow_.attempts.erase(overflow_.attempts.begin());
 }
 
 // A start that settles at once needs no write for this.
@@ -61,6 +69,7 @@ void Continuity::on_vouched_for(ledger::Incarnation incarnation, Instant now) {
 void Continuity::on_settled(ledger::Incarnation incarnation, Instant now) {
   shared_ = std::min(shared_, context_.archive.extent(context_.self).end.next_sequence);
   memory_.change(now) = {.run = incarnation, .shared = shared_};
+  overflow_ = {};
   is_settling_ = true;
 }
 
@@ -89,7 +98,11 @@ void Continuity::update_mark() {
                   context_.archive.extent(context_.self).durable.offset,
                   proof_,
                   shared_};
-  if (std::exchange(written_, mark) != mark) slate_.write(encode_struct(mark));
+  if (std::exchange(written_, mark) == mark) return;
+  Bytes bytes = encode_struct(mark);
+  Writer writer{bytes};
+  if (!overflow_.attempts.empty()) write_struct(writer, overflow_);
+  slate_.write(bytes);
 }
 
 }  // namespace tallyrun::custody

@@ -19,6 +19,8 @@ class Continuity {
   ledger::Incarnation run() const { return memory_.latest().run; }
   // The starts of this disk since then that a peer may have heard last. Any number may have gone unheard.
   std::vector<ledger::Incarnation> attempts() const;
+  // Those of a long crash loop that the disk, and a claim, have no room for. They are kept beside the mark.
+  const std::vector<ledger::Incarnation>& earlier_attempts() const { return overflow_.attempts; }
   // The first sequence of its own stream that the node has never offered, as far as the disk and the mark
   // say.
   ledger::Sequence shared() const { return shared_; }
@@ -59,6 +61,12 @@ class Continuity {
     bool operator==(const Mark&) const = default;
   };
 
+  // Follows the mark, if there are any.
+  struct Overflow {
+    ledger::Incarnation run = 0;
+    std::vector<ledger::Incarnation> attempts;
+  };
+
   bool fits(const Mark& mark) const;
 
   const Context& context_;
@@ -67,6 +75,7 @@ class Continuity {
   Proof proof_ = Proof::kNone;
   ledger::Sequence shared_ = memory_.latest().shared;
   bool is_settling_ = false, is_stopping_ = false;
+  Overflow overflow_;
   std::optional<Mark> written_;
 };
 
