@@ -13,7 +13,9 @@ On btrfs that was no guarantee: another program, or a compaction, could take the
 `NOCOW` mark on 512 bytes, which live in the metadata; but all fifty with the mark on 4,096 bytes. So the manifest and the records are now kept so (`File::keep_in_place`). And btrfs hands out a removed
 segment's room only after its next transaction, so a store that is short of room forces one. A spare file that is deleted in need was the other way, but whatever filled the disk can take that room too.
 
-That btrfs holds 41 MB, where ext4 holds 110. So 130 MB take it three retentions, since a node keeps each batch for one. A btrfs of 186 MB gets through them within the 55 s that the trial allows, as ext4 does.
+That btrfs holds 41 MB, where ext4 holds 110. So 130 MB took it three retentions, 92 s, since a node counted each batch's retention from when it got in. A node that is full now asks the voters how far the streams reach,
+and counts from when a weak quorum held a batch, still by its own clock (`src/custody/trimming/sightings.h`). The trial now ends within its 55 s: `ASmallDisk.…`. The cost falls on readers without a name at that node:
+while its disk is full, a batch that is older than the retention may stay for only a lease. They then get `TRIMMED`.
 A file system that can overwrite nothing in place, as ZFS, still needs room that is reserved for the store.
 
 **The tests.** `Archives.EmptyACopyOnWriteDiskThatSomethingElseHasFilled`, `Archives.DoSoAlsoIfTheirFilesWereCopiedThere`,

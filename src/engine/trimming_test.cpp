@@ -379,6 +379,42 @@ TEST(AFullMember, GetsRoomByAFloorAtWhatAllHavePassed) {
   EXPECT_TRUE(network.run_until([&] { return network.status(2).streams[0].next_sequence == 31; }));
 }
 
+// m2 has room for under a third of what m0 saves at once.
+class ASmallDisk : public testing::Test {
+ protected:
+  static constexpr Duration kRetention = 60s;
+  static constexpr std::uint64_t kBatches = 60;
+
+  void SetUp() override {
+    network.set_retention(kRetention);
+    network.start_all();
+    network.run(kRetention);  // or m2 would be new
+    store::MemoryFileSystem& disk = network.node(2).disk;
+    disk.set_capacity(disk.used_bytes() + 2'400'000);
+    for (std::uint64_t number = 1; number <= kBatches; ++number)
+      network.save(0, number, std::string(100'000, 'a'));
+    network.run(kRetention - 5s);
+    ASSERT_TRUE(network.status(2).replicas_unwritable);
+    ASSERT_EQ(copy().first_sequence, 1);
+  }
+  custody::StreamStatus copy() { return network.status(2).streams[0]; }
+
+  TestNetwork network{3};
+};
+
+TEST_F(ASmallDisk, WaitsForTheRetentionOnceAndNotForEachDiskful) {
+  network.run(kRetention);
+  EXPECT_EQ(copy().next_sequence, kBatches + 1);
+}
+
+TEST_F(ASmallDisk, KeepsWhatComesForAWholeRetentionOnceItHasRoom) {
+  network.node(2).disk.set_capacity(100'000'000);
+  const ledger::Sequence kept_out = copy().next_sequence;
+  network.run(kRetention - 5s);
+  EXPECT_EQ(copy().next_sequence, kBatches + 1);
+  EXPECT_LE(copy().first_sequence, kept_out);
+}
+
 TEST(TwoFullMembers, CatchUpThoughEachHasFilledItsDiskWithAnotherStream) {
   constexpr std::uint64_t kBatches = 110;
   TestNetwork network{5};
