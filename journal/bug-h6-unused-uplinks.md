@@ -22,3 +22,12 @@ Simulated, once each, over 200 s:
 | fall to 4 for good, under a light load | 1.001, 377 | 1.001, 559 | 1.001, 418 |
 
 The last two columns include [the fix of H14](bug-h14-false-echoes.md).
+
+## A gap in the fix
+
+**Found by** a tester of the core.
+
+An uplink that is not declared had nothing to drift back to after its first fall. After 10 s of heavy loss its estimate stayed at 50 to 100 kB/s on a perfect network.
+And any uplink stuck where repairs and heartbeats used over 60% of it, too much to drift, and under 80%, too little to climb.
+An uplink now drifts whenever it does not climb, an undeclared one to the first guess of 20 Mbit/s: `Capacity.OfAnUnknownUplinkDriftsBack…`. An undeclared uplink that is truly narrower pays as one that was declared too wide.
+The table above was measured before this.

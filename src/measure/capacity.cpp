@@ -20,8 +20,8 @@ constexpr double kRipple = 1.08;  // up to this far above the last reading, a ra
 constexpr Duration kLimitMemory = 20s;
 constexpr double kStrictness = 4;
 constexpr double kFallSuspect = 0.7;  // unless the reading fell below this part, which may have been an error
-// A fallen link that is used less than this drifts back, by this much a second.
-constexpr double kUseOfShunned = 0.6, kDrift = 0.1;
+// A fallen link that is used too little to climb drifts back, by this much a second.
+constexpr double kDrift = 0.1;
 // If it is still narrow that makes some batches late, so it first rests for as long as it has kept falling.
 constexpr Duration kRestMin = 5s, kRestMax = 2min, kSpellGap = 10min;
 
@@ -221,7 +221,7 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
   const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? kStrictness : 1);
   const double seconds = std::min(to_seconds(sample.span), kStepSecondsMax);
   if (used < rate_ * (1 - unused_max)) {
-    if (tuning.is_used_by_choice) drift_back(used, seconds, now);
+    if (tuning.is_used_by_choice) drift_back(seconds, now);
     return;
   }
 
@@ -233,13 +233,14 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
 
 void Capacity::note_fall(Instant now) {
   if (now - std::exchange(fell_at_, now) > kSpellGap) first_fell_at_ = now;
-  if (!drain_->was_starting) fell_from_ = std::max(fell_from_, drain_->capacity_before);
+  // What a start had reached is only a supposition.
+  fell_from_ = std::max(fell_from_, drain_->was_starting ? kFirstGuess : drain_->capacity_before);
 }
 
 // Only use can show that a link is back, and only a higher estimate brings use.
-void Capacity::drift_back(Rate used, double seconds, Instant now) {
+void Capacity::drift_back(double seconds, Instant now) {
   const Duration rest = std::clamp(fell_at_ - first_fell_at_, kRestMin, kRestMax);
-  if (rate_ >= fell_from_ || used > rate_ * kUseOfShunned || now - congested_at_ < rest) return;
+  if (rate_ >= fell_from_ || now - congested_at_ < rest) return;
   rate_ = std::min(rate_ * (1 + kDrift * seconds), fell_from_);
 }
 

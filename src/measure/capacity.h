@@ -70,7 +70,7 @@ class Capacity {
   void end_drain(const Tuning& tuning);
   void climb(const LinkSample& sample, const Tuning& tuning, Instant now);
   void note_fall(Instant now);
-  void drift_back(Rate used, double seconds, Instant now);
+  void drift_back(double seconds, Instant now);
 
   Jitter jitter_;
   OverloadDetector detector_;

@@ -34,13 +34,14 @@ class Bottleneck {
       outcome.queue_mean += sample.queue / steps;
       now_ += kStep;
       if (on_the_way_.size() <= 2) continue;
-      estimate.on_sample(on_the_way_.front(), kTuning, now_);
+      estimate.on_sample(on_the_way_.front(), tuning, now_);
       on_the_way_.pop_front();
     }
     return outcome;
   }
 
   Capacity estimate;
+  Capacity::Tuning tuning = kTuning;
   Rate capacity = kLink;
   Rate demand = kUnlimited;
   Duration buffer = 50ms;
@@ -101,6 +102,18 @@ TEST(Capacity, OfAnUnknownLinkIsFoundInSecondsEvenAfterAStall) {
   }
   link.run(3s);
   EXPECT_GT(link.estimate.steady(), link.capacity * 0.9);
+}
+
+TEST(Capacity, OfAnUnknownUplinkDriftsBackFromItsFirstFallToo) {
+  Bottleneck link{Rate{}};
+  link.tuning.is_used_by_choice = true;
+  link.capacity = Rate::megabits(0.5);
+  link.run(5s);
+  ASSERT_LT(link.estimate.steady(), Rate::megabits(1));
+  link.capacity = kLink;
+  link.demand = link.estimate.rate() * 0.7;  // too little to climb
+  link.run(60s);
+  EXPECT_EQ(link.estimate.steady(), Capacity{Rate{}}.steady());
 }
 
 TEST(Capacity, TakesASuppositionOnlyUntilItHasSeenAQueue) {
