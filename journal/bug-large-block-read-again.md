@@ -18,7 +18,7 @@ A block of over 1 MiB is no longer put into the cache for a peer, so the rule th
 | until the wiped member had a fresh batch of everybody | over 120 s | 30 s |
 | of its requests, timed out | about a quarter | next to none |
 
-With the audit's own retention, at a load near 100, the episode then passed twice, in 74 and 77 s.
+With the audit's own retention, at a load near 100, the episode then passed three times of three, in 74, 77 and 86 s. In the last, which was traced, a backlog of 42 MB shrank steadily, and few requests timed out.
 We first suspected the pace of requests, and let a member that is behind make up for all of a late turn. It then took 115 s, so that change is not kept.
 
 **Tests.** `LargeBlocks.…` and `SmallerBlocks.…`.
