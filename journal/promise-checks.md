@@ -291,3 +291,87 @@ Parts 12 and 13 were not played. Of the audit's promises, these were not tried: 
 
 At a load of 20 to 60, 79 of 80 scripts showed nothing, and all ran. **One showed: H9 on btrfs.** It allows 55 s until the full disk has caught up, and [that takes three retentions](bug-h9-full-disks.md) of 30 s.
 A copy of the script that waits longer saw it after 92 s.
+
+## At 9a8beec
+
+Every run here is of `9a8beec`, so none shows what was mended later. No seed was played twice.
+
+### The second checker
+
+The runs took turns on one core for starving, and their disks had 3 GB. Nobody removed `(lost)`. Seed 30004 also had the added checks that are named below.
+
+| seed | members, round trip | load | receipts, faults | longest stall | P4: share of the optimum, p99 | broken, beyond Buts 1 and 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30001 | 6, 160 ms | 11 to 133 | 59,437, 207 | **125 s** | kept: 0.93, 1.9 | **P2, P18** |
+| 30002 | 7, 2 ms | 11 to 184 | 59,880, 207 | 30 s | not checked | nothing |
+| 30003 | 5, 80 ms | 11 to 74 | 73,724, 206 | **155 s** | kept: 0.92, 1.96 | **P2, P18, P25** |
+| 30004 | 6, 300 ms | about 100 | 59,043, 188 | 40 s | kept: 0.94, 1.3 | **P56** |
+
+| | promises, in all four |
+| --- | --- |
+| broken, as no design can avoid | P1 (But 3; once in 30001 also because a connection broke before the receipt). P2 and P5c (But 1) |
+| kept, unless named above | P3, P5a, P5b, P6 to P26, P28, P29, P31 to P35, P41, P50, P55, P56, P60. In 30004 also P54 |
+| not checked | P27, P30, P36 to P40, P42 to P49, P51 to P54, P57 to P59, P61 to P67 |
+
+- **30001**: all nodes shared one core with twenty busy loops, and [throttled themselves](bug-starved-repair.md). A 16 MiB block came at 0.1 MB/s on idle links, and its origin refused every new batch for 124 s.
+- **30003, P2 and P18**: after two of five were wiped, `(lost)` held back trimming. A newcomer on such a core had 152 MB to fetch, got 0.3 MB/s, and was 220 MB behind two minutes later. Once the loops had ended it got 6 MB/s.
+- **30003, P25**: as in 29203. Four nodes began no subscription from the oldest batch, six seconds after their starts beside a dead member. `verify` found all five disks intact.
+- **30004**: after a storm on that core, five nodes called themselves healthy some 20 s before they had a 16 MiB batch that had been saved before their starts. Its origin was honest and live.
+  [custody.md](../docs/custody.md#a-start) allows that, since they held as much as a majority.
+
+### Added checks
+
+A variant also polls `/readyz`, `/livez` and gRPC's health, and holds them against what was saved before each start (P54, P56). It plays the known issues, and rotations, rosters, joins, full disks and failing reads amid random kills,
+cuts and losses of power. The load was 80 to 210. A promise that is not named for a run was not checked by it.
+
+| seed | members | receipts, faults | broken | kept, besides those below |
+| --- | --- | --- | --- | --- |
+| 30101 | 5 | | **P17**. It ended in an error of the checker, so only its episodes' own checks count | only P18, P23, P25, P57 |
+| 30102 | 5 | 18,786, 115 | **P17, P40, P56**. P2 and P5c (But 1) | P18, P21, P22, P26, P28, P29, P32, P41, P66 |
+| 30103 | 3 | 16,769, 70 | **P18, P22, P26, P27** | P2, P5c, P56 |
+| 30104 | 4 | 23,088, 175 | **P56**. P2 and P5c (But 1) | P18, P21, P22, P26, P28, P29, P32, P40, P41, P66 |
+| 30105 | 3 | | ended in an error of the checker, before its first check | none |
+| 30106 | 3 | 52,253, 1 | nothing. `Await` ended after 600 s | P2, P5c, P18, P21, P22, P26, P28, P29, P32, P56 |
+| 30107 | 5 | 18,261, 6 | nothing. The join of 30003, alone, took 106 s | P2, P5c, P18, P26, P41, P56 |
+| 30108 | 3 | 35,840, 193 | **P2, P18, P56**. P22 (But 14). P2 and P5c (But 1) | P26, P28, P29, P32, P40, P41, P66 |
+
+All six whole runs kept P1, P3, P5a, P5b, P6 to P16, P23 to P25, P31, P34, P35, P50, P54, P55 and P60.
+
+**P56 was new.** An origin that died while it was starting had fenced its stream off at a node that was behind. That node gave up waiting before the fence opened, and was healthy without batches that a majority held.
+Five nodes alone showed it for 0.9, 3.3 and 4.7 s, and not if the origin stayed down. With the origin restarted every 3 s, the node did not get the batch in a minute, although two live peers had it, which breaks P2 and P20.
+These runs also saw nodes healthy without batches that only members out of reach held.
+
+| promises | seed | cause |
+| --- | --- | --- |
+| P17 | 30101, 30102 | the known issue [of the last second](bug-own-stream-unoffered.md#what-is-left). After a mere kill the batch was served |
+| P40 | 30102 | that [of a member that is locked out](bug-absent-through-rotations.md#what-is-left). With its key not retired, in 30104, it got the roster |
+| P18 | 30103 | that [of a crash loop](bug-l1-old-disk.md). With two unheard starts in place of five, the node saved |
+| P22, P26, P27 | 30103 | that [of a revoked producer](bug-revoked-then-refetched.md#what-cannot-be-mended). With every voter there, the wiped member got the stream |
+| P2, P18 | 30108 | a node lost power, and waited for a member that had been added but not started, as the guarantees say. Another, which held everything, stayed `catching_up` for those two minutes |
+
+Two more checks were run on the records of 30001 to 30004 and the six whole runs. No `Fetch` said `NOT_FOUND` of a batch that was saved before its node's start (P24). One in 30003 got `UNAVAILABLE` after *delivered to all* (P8),
+which was the check's fault: that client had not connected again yet, and others were served later batches of the stream there.
+
+### The audit
+
+| seeds | parts of 14 | members | load | outcome |
+| --- | --- | --- | --- | --- |
+| 30011, 30012, 30013 | 12, 13, 14 | 8, 5, 6 | 33 to 204 | kept |
+| 30014 | 3 | 7 | 196 to 88 | **57 broken** |
+| 30015, 30016 | 1, 2 | 8, 5 | 204 to 133 | kept |
+| 30017 to 30024 | 4 to 11 | 6, 7, 8, 5, and so on | 71 to 168 | kept |
+| 30025 to 30030 | 14 down to 9 | 6, 7, 8, 5, 6, 7 | 79 to 102 | kept |
+| 30031 | 8 | 8 | 98 to 88 | **63 broken** |
+| 30032 to 30035 | 7 down to 4 | 5, 6, 7, 8 | 71 to 127 | kept |
+
+They delivered 1,573,117 batches, and the first fourteen tried each of the 56 promises that the audit judges. Both breaks were the audit's own.
+
+- **57**: as in 29214. Status named the member at which `(lost)` stood. The episode has since been mended.
+- **63**: one of four full members stored some more, and so the origins rightly saved for another lease. Batches that had been waiting for two seconds got receipts then. The check asks only whether the copies stood still when an attempt began.
+
+Of what the second checker leaves out, they show P36, P37, P38 to P40, P42 to P44, P48, P49, P51, P52, P54, P58, P61 to P64, P66 and P67 as kept, and parts of P27, P30, P45, P53, P57 and P65, with honest members.
+
+### The reproductions and the guides
+
+At a load of 79 to 105, 79 of 80 scripts showed nothing, and all ran. Those of hostile members are all that tried P46 and P47. **H9 on btrfs showed again**, which breaks P19 within the script's 55 s.
+The documents' commands worked as written (P59); those of `control.md` at a second try, since the simulator was missing from the build at first. The package was not tried.
