@@ -230,8 +230,9 @@ void Coordinator::on_growth(MemberId origin, const ledger::Tip& end) {
 }
 
 // This node holds `fork.one`. If that is its own block on an old disk, the fork need not be a real one.
-void Coordinator::on_contradiction(const custody::Fork& fork, Instant now) {
-  if (fork.one.origin != context_.self || !parts_.startup.yields(fork, now)) parts_.hearings.open(fork, now);
+void Coordinator::on_contradiction(MemberId witness, const custody::Fork& fork, Instant now) {
+  if (fork.one.origin != context_.self || !parts_.startup.yields(fork, now))
+    parts_.hearings.open(witness, fork, now);
 }
 
 void Coordinator::on_fork(const custody::Fork& fork, Instant now) {
@@ -264,7 +265,8 @@ void Coordinator::lift_void_halts(Instant now) {
   parts_.fork_detector.forget(origin, now);
   parts_.feed.set(origin, &custody::Feed::Stream::forked, false);
   if (origin != context_.self) parts_.replicator.set_open(origin, true, now);
-  parts_.hearings.open(fork, now);
+  parts_.hearings.open(context_.self, fork, now);
+  parts_.hearings.tick(now);  // another may have waited for this
 }
 
 }  // namespace tallyrun::engine

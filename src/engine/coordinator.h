@@ -32,7 +32,7 @@ class Coordinator {
   void serve(multicast::Read read);
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void on_growth(MemberId origin, const ledger::Tip& end);
-  void on_contradiction(const custody::Fork& fork, Instant now);
+  void on_contradiction(MemberId witness, const custody::Fork& fork, Instant now);
   void on_fork(const custody::Fork& fork, Instant now);
   void halt(MemberId origin, Instant now);
   void lift_void_halts(Instant now);

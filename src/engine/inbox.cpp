@@ -117,7 +117,7 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
 void Inbox::on_fork(MemberId peer, const Fork& fork, Instant now) {
   if (parts_.keeper.has_forked(fork.one.origin) || !fork.is_proven(*parts_.context.roster)) return;
   if (parts_.cutoffs.dismisses(fork)) parts_.cutoffs.exchange(fork.one.origin, peer);
-  parts_.hearings.open(fork, now);
+  parts_.hearings.open(peer, fork, now);
 }
 
 // That peer holds the block. If it is void, the peer should know.
@@ -125,7 +125,8 @@ void Inbox::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
   if (parts_.cutoffs.is_void(seal)) return parts_.cutoffs.exchange(seal.origin, peer);
   if (seal.origin != parts_.context.self) return;
   parts_.startup.on_seal(peer, seal, now);
-  if (const std::optional<Fork> fork = parts_.startup.fork_shown_by(seal)) parts_.hearings.open(*fork, now);
+  if (const std::optional<Fork> fork = parts_.startup.fork_shown_by(seal))
+    parts_.hearings.open(peer, *fork, now);
 }
 
 void Inbox::on_chain_query(MemberId peer, const ChainQuery& query, Instant now) {

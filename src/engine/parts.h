@@ -96,7 +96,7 @@ struct Parts {
                        downloads,
                        floors,
                        std::bind_front(&Parts::endorse, this),
-                       [this](const ledger::Seal& seal) { fork_detector.examine(seal); }};
+                       [this](const ledger::Seal& seal) { fork_detector.examine(seal.origin, seal); }};
   custody::Trimmer trimmer{context,
                            outbox,
                            keeper,

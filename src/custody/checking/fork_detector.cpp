@@ -141,7 +141,7 @@ void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
   dissent_.on_chain_reply(peer, reply);
   if (reply.instead && reply.instead->origin == origin) {
-    examine(*reply.instead);
+    examine(peer, *reply.instead);
     if (has_retired_keys(origin)) {
       hear_dissent(peer, *reply.instead);
       look_for_excess(peer, *reply.instead);
@@ -161,10 +161,10 @@ void ForkDetector::give_up_damaged_end(MemberId origin) {
       [&archive = context_.archive, origin] {
         return Findings{.intact_until = before_damaged_end(archive, origin)};
       },
-      std::bind_front(&ForkDetector::act_on, this, origin));
+      std::bind_front(&ForkDetector::act_on, this, context_.self, origin));
 }
 
-void ForkDetector::examine(const ledger::Seal& other) {
+void ForkDetector::examine(MemberId witness, const ledger::Seal& other) {
   // Of blocks that it does not hold, a node may still have a seal.
   std::vector<ledger::Seal> kept{floors_.known(other.origin).checkpoint.seal};
   const auto& left_behind = memory_.keeper().latest().left_behind;
@@ -186,7 +186,7 @@ void ForkDetector::examine(const ledger::Seal& other) {
         if (other.height != end.height || other.hash(roster->network) == end.hash) return {};
         return {.intact_until = before_damaged_end(archive, other.origin)};
       },
-      std::bind_front(&ForkDetector::act_on, this, other.origin));
+      std::bind_front(&ForkDetector::act_on, this, witness, other.origin));
 }
 
 void ForkDetector::hear_dissent(MemberId peer, const ledger::Seal& other) {
@@ -204,7 +204,7 @@ void ForkDetector::hear_dissent(MemberId peer, const ledger::Seal& other) {
                                                                     : std::nullopt;
       },
       [this, peer](const std::optional<Fork>& fork, Instant now) {
-        if (fork && dissent_.proves(peer, *fork, now)) on_contradiction_(*fork, now);
+        if (fork && dissent_.proves(peer, *fork, now)) on_contradiction_(peer, *fork, now);
       });
 }
 
@@ -221,11 +221,11 @@ void ForkDetector::on_stray_floor(const ledger::Checkpoint& floor) {
             fork.is_contradiction() || (held->height < tip.height && !tip.may_follow(end));
         return {contradicts ? std::optional{fork} : std::nullopt, std::nullopt};
       },
-      std::bind_front(&ForkDetector::act_on, this, floor.origin));
+      std::bind_front(&ForkDetector::act_on, this, context_.self, floor.origin));
 }
 
-void ForkDetector::act_on(MemberId origin, const Findings& findings, Instant now) {
-  if (findings.fork) return on_contradiction_(*findings.fork, now);
+void ForkDetector::act_on(MemberId witness, MemberId origin, const Findings& findings, Instant now) {
+  if (findings.fork) return on_contradiction_(witness, *findings.fork, now);
   if (!findings.intact_until || origin == context_.self) return;
   outbox_.alarm("damage",
                 fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "

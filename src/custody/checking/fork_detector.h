@@ -13,8 +13,8 @@ namespace tallyrun::custody {
 // at random. That finds forks, and tells what a silent origin cannot. Only signed evidence halts a stream.
 class ForkDetector {
  public:
-  // This node holds `fork.one`, where another member or a floor has `fork.other`.
-  using OnContradiction = std::function<void(const Fork& fork, Instant now)>;
+  // This node holds `fork.one`, where the witness has `fork.other`. For a floor that is this node itself.
+  using OnContradiction = std::function<void(MemberId witness, const Fork& fork, Instant now)>;
 
   ForkDetector(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::forks> memory,
                Replicator& replicator, const Vouching& vouching, const Fences& fences, const Floors& floors,
@@ -38,7 +38,7 @@ class ForkDetector {
   void on_chain_query(MemberId peer, ChainReply reply);
   void on_chain_reply(MemberId peer, const ChainReply& reply);
   // Finds out whether a seal contradicts what this node has of that stream.
-  void examine(const ledger::Seal& other);
+  void examine(MemberId witness, const ledger::Seal& other);
   // A true floor that is not on this node's chain shows a fork, even where two seals cannot prove it to
   // others.
   void on_stray_floor(const ledger::Checkpoint& floor);
@@ -62,7 +62,7 @@ class ForkDetector {
   void look_for_excess(MemberId holder, const ledger::Seal& seal);
   void give_up_damaged_end(MemberId origin);
   void hear_dissent(MemberId peer, const ledger::Seal& other);
-  void act_on(MemberId origin, const Findings& findings, Instant now);
+  void act_on(MemberId witness, MemberId origin, const Findings& findings, Instant now);
   std::optional<MemberId> whom_to_ask(MemberId origin, Instant now);
 
   const Context& context_;

@@ -1,6 +1,12 @@
 // Two seals of different incarnations that contradict each other are a fork, unless one of them is void. This
 // node may not know that, since it is new or its disk is old. So it asks the others before it halts a stream.
+//
+// An origin can make any number of forks that it later shows to be void. So each witness, which is whoever
+// has shown the fork, gets a hearing of its own, and no such decoy takes the place of an honest member's
+// word.
 #pragma once
+
+#include <list>
 
 #include "custody/checking/void_blocks.h"
 
@@ -19,18 +25,23 @@ class Hearings {
         void_blocks_{void_blocks},
         on_fork_{std::move(on_fork)} {}
 
-  void open(const Fork& fork, Instant now);
+  void open(MemberId witness, const Fork& fork, Instant now);
   // After the book has had it.
   void on_news(MemberId peer, const CutoffNews& news, Instant now);
   void tick(Instant now);
 
  private:
   struct Hearing {
+    MemberId witness{};
     Fork fork;
     Instant since;
-    std::set<MemberId> heard;  // those who know of no certificate that would end it
+    std::vector<bool> heard;  // by member: it knows of no certificate that would end it
+
+    MemberId origin() const { return fork.one.origin; }
+    bool has_heard(MemberId peer) const { return index_of(peer) < heard.size() && heard[index_of(peer)]; }
   };
 
+  bool make_room(MemberId witness, MemberId origin);
   std::vector<MemberId> unheard(const Hearing& hearing, Instant now) const;
   // True once it is over.
   bool decide(const Hearing& hearing, Instant now);
@@ -42,8 +53,8 @@ class Hearings {
   CutoffBook& book_;
   VoidBlocks& void_blocks_;
   const OnFork on_fork_;
-  std::map<MemberId, Hearing> hearings_;  // by origin
-  std::set<MemberId> logged_;             // origins
+  std::list<Hearing> hearings_;  // the oldest first
+  std::set<MemberId> logged_;    // origins
 };
 
 }  // namespace tallyrun::custody
