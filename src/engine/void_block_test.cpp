@@ -479,6 +479,56 @@ TEST_F(FalseCutoff, DoesNotComeBackWhenTheKeyThatWithdrewItIsRetired) {
   EXPECT_EQ(network.status(1).streams[0].tip, end);
 }
 
+// m0 has a cutoff countersigned, withdraws it under its first key, and m1 takes a block.
+class EditedKeys : public FalseCutoff {
+ protected:
+  static ledger::PublicKey key(std::size_t number) { return test_key(100 + number).public_key(); }
+  void edit(const std::function<void(ledger::Member&)>& edit) {
+    enact(network, [&](ledger::Roster& roster) { edit(roster.members[0]); });
+  }
+  void take_a_block_after_a_withdrawal() {
+    sign_cutoff(test_key(0, kNextKey));
+    canvass();
+    ASSERT_EQ(certificate.countersignatures.size(), 3);
+    withdraw({1, 2, 3});
+    give(1, kOld);
+    end = network.status(1).streams[0].tip;
+    ASSERT_EQ(end.height, 1);
+  }
+  void expect_the_block_to_stay() {
+    show_certificate();
+    network.run(10s);
+    EXPECT_EQ(network.status(1).streams[0].tip, end);
+  }
+
+  ledger::Tip end;
+};
+
+TEST_F(EditedKeys, ReviveNoCutoffByForgettingARetiredKey) {
+  rotate_key(network, 0);
+  take_a_block_after_a_withdrawal();
+  retire_first_key(network, 0, end);
+  edit([](ledger::Member& it) { it.retired_keys.clear(); });
+  expect_the_block_to_stay();
+}
+
+TEST_F(EditedKeys, ReviveNoCutoffByForgettingTheKeyThatWithdrewIt) {
+  edit([](ledger::Member& it) { it.retired_keys = {{key(1)}}; });
+  rotate_key(network, 0);
+  take_a_block_after_a_withdrawal();
+  edit([](ledger::Member& it) { it.keys.pop_back(); });
+  expect_the_block_to_stay();
+}
+
+TEST_F(EditedKeys, ReviveNoCutoffByAnotherOrderAndBack) {
+  edit([](ledger::Member& it) { it.retired_keys = {{key(1)}, {key(2)}}; });
+  rotate_key(network, 0);
+  take_a_block_after_a_withdrawal();
+  for (int turn = 0; turn < 2; ++turn)
+    edit([](ledger::Member& it) { std::ranges::reverse(it.retired_keys); });
+  expect_the_block_to_stay();
+}
+
 // m0 keeps the certificate back, and is expelled. Then its friend m3 shows it.
 TEST_F(FalseCutoff, TakesNoBlockBackThatTheGovernorsHaveNamed) {
   say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, false}}}, .proposed = kNew});
@@ -522,6 +572,51 @@ TEST_F(FalseCutoff, BindsUntilItsWithdrawalIsStored) {
   std::ranges::move(std::exchange(node.hanging, {}), std::back_inserter(node.completions));
   give(1, kOld);
   EXPECT_EQ(network.status(1).streams[0].tip.height, 1);
+}
+
+// m0 shows m1 a fork far beyond its stream, which it can have made void whenever it likes. While that is
+// being heard, m2 shows a true one, once.
+class Decoy : public FalseCutoff {
+ protected:
+  static constexpr std::uint64_t kFar = 1 << 30;
+
+  void SetUp() override {
+    FalseCutoff::SetUp();
+    certificate.cutoff = {kNew, kFar, network.roster->version};
+    certificate.cutoff.signature = test_key(0).sign(certificate.cutoff.digest(*network.roster, kOrigin));
+    say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, false}}}, .proposed = kNew});
+    ASSERT_EQ(certificate.countersignatures.size(), 3);
+    multicast::Multicast& witness = network.turn_liar(2);
+    network.run(2s);
+    say({1}, fork_at(kFar + 1));
+    witness.send_message(member_at(1), encode(custody::Message{fork_at(1)}));
+    network.run(100ms);
+    ASSERT_FALSE(is_halted());
+  }
+  custody::Fork fork_at(std::uint64_t height) const {
+    custody::Fork fork{block(kOld).seal(), block(kOld + 1).seal()};
+    for (ledger::Seal* seal : {&fork.one, &fork.other}) {
+      seal->height = height;
+      seal->signature = test_key(0).sign(seal->digest(network.roster->network));
+    }
+    return fork;
+  }
+  bool is_halted() { return network.status(1).streams[0].forked; }
+  void expect_the_true_fork_to_stand() {
+    show_certificate();
+    network.run(30s);
+    EXPECT_THAT(network.node(1).log, HasSubstr("it is void"));
+    EXPECT_THAT(network.node(1).log, HasSubstr("two histories, with block 1 of"));
+    EXPECT_TRUE(is_halted());
+  }
+};
+
+TEST_F(Decoy, TakesNoOtherForksHearing) { expect_the_true_fork_to_stand(); }
+
+TEST_F(Decoy, ThatHaltsTheStreamForAWhileTakesNoOtherForkWithIt) {
+  ASSERT_TRUE(network.run_until([&] { return is_halted(); }));
+  network.run(10s);
+  expect_the_true_fork_to_stand();
 }
 
 // Under a void roster that retires m0's older key, the members forget its withdrawal.

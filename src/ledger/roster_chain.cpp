@@ -145,6 +145,13 @@ std::string name_for_both(std::string_view ours, std::string_view theirs) {
   return fmt::format("{}-or-{}", ours.substr(0, kLettersOfEach), theirs.substr(0, kLettersOfEach));
 }
 
+bool has_ever_had(const Roster& roster, MemberId member, const PublicKey& key) {
+  return std::ranges::any_of(roster.chain(), [&](const Roster* step) {
+    const Member* const then = step->find_present_or_former(member);
+    return then != nullptr && then->has_had(key);
+  });
+}
+
 absl::Status check_keeps_revocations(const Roster& branch, const Roster& next) {
   for (const Member* before : branch.everybody()) {
     const Member* const after = next.find_present_or_former(before->id);
@@ -155,7 +162,7 @@ absl::Status check_keeps_revocations(const Roster& branch, const Roster& next) {
                       "back it needs a new id",
                       before->name, index_of(before->id)));
     }
-    if (after->key() != before->key() && before->has_had(after->key()))
+    if (after->key() != before->key() && has_ever_had(branch, before->id, after->key()))
       return absl::InvalidArgumentError(fmt::format("\"{}\" cannot go back to an older key", before->name));
     for (const Producer& was : before->producers) {
       const Producer* const is = after->find(was.id);

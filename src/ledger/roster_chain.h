@@ -35,6 +35,9 @@ bool is_void(const Roster& roster, const Roster& by);
 // The last version that both chains share; null if there is none.
 const Roster* common_ancestor(const Roster& one, const Roster& other);
 
+// In any version of that chain, even if a later one has forgotten the key.
+bool has_ever_had(const Roster& roster, MemberId member, const PublicKey& key);
+
 // Whether `next` leaves in force every removal and revocation of `branch`, which need not be its ancestor.
 absl::Status check_keeps_revocations(const Roster& branch, const Roster& next);
 

@@ -200,6 +200,17 @@ TEST(RosterChain, KeepsEveryIdTakenAndNoMemberComesBack) {
       passes(second, [](Roster& it) { it.members.push_back(std::exchange(it.former_members, {})[0]); }));
 }
 
+TEST(RosterChain, NeverReturnsToAKeyThoughItWasForgotten) {
+  const Signers signers{"a", "b", "c", "next"};
+  const Shared forgotten = child(child(founded(), rotate, {"a", "b", "c", "m0"}),
+                                 [](Roster& it) { it.members[0].keys.pop_back(); });
+  const auto change_to = [](const std::string& key) -> Edit {
+    return [=](Roster& it) { it.members[0].keys = {public_key(key), public_key("next")}; };
+  };
+  EXPECT_TRUE(passes(forgotten, change_to("third"), signers));
+  EXPECT_FALSE(passes(forgotten, change_to("m0"), signers));
+}
+
 TEST(RosterChain, ChangesNothingAboutWhoCouldSignUnderEarlierVersions) {
   using Producers = std::vector<Producer>;
   const Signers signers{"a", "b", "c", "m0"};

@@ -98,7 +98,8 @@ void compare_keys(Lines& lines, const Member& before, const Member& after) {
   }
   for (const PublicKey& key : before.keys_at(0)) {
     if (std::ranges::count(after.keys_at(0), key) == 0)
-      say(lines, "{}'s key {} is forgotten", after.name, to_hex(key));
+      say(lines, "WARNING: {}'s key {} is forgotten, so it stands for none of its blocks", after.name,
+          to_hex(key));
   }
 }
 

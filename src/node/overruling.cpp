@@ -10,8 +10,8 @@ namespace {
 
 using ledger::Member;
 
-void carry_keys(Member& ours, const Member& theirs) {
-  const bool they_rotated = theirs.key() != ours.key() && theirs.has_had(ours.key());
+void carry_keys(Member& ours, const Member& theirs, const ledger::Roster& rival) {
+  const bool they_rotated = theirs.key() != ours.key() && ledger::has_ever_had(rival, ours.id, ours.key());
   for (const ledger::PublicKey& key : theirs.keys) {
     if (!ours.has_had(key))
       ours.keys.insert(they_rotated && key == theirs.key() ? ours.keys.begin() : ours.keys.end(), key);
@@ -150,7 +150,7 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
       }
       carry_keys_as_retired(ours, *theirs);
     }
-    carry_keys(ours, *theirs);
+    carry_keys(ours, *theirs, rival);
     carry_producers(ours, theirs->producers, draft.version);
     const Member* const before = shared.find_present_or_former(ours.id);
     carry_later_blocks(ours, *theirs, before != nullptr ? *before : Member{});

@@ -208,8 +208,7 @@ void CutoffBook::reopen_lapsed(Instant now) {
 // A key that is retired may have been a thief's. All that its owner has said lapses with it.
 void CutoffBook::forget_retired(Instant now) {
   for (const auto& [origin, known] : std::map{memory_.latest()}) {
-    const ledger::Member* member = context_.roster->find_present_or_former(origin);
-    if (member == nullptr || member->retired_keys.empty()) continue;
+    if (!has_given_up_keys(*context_.roster, origin)) continue;
     Cutoffs cutoffs = known;
     if (!is_signed(origin, cutoffs.withdrawal)) cutoffs.withdrawal = {};
     std::erase_if(cutoffs.is_final,

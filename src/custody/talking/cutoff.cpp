@@ -3,17 +3,42 @@
 namespace tallyrun::custody {
 namespace {
 
+// Whether every key is still listed, and the retired ones have only been added to.
+bool only_retires(const ledger::Member& before, const ledger::Member& after) {
+  const auto &was = before.retired_keys, &is = after.retired_keys;
+  constexpr auto kKey = &ledger::RetiredKey::key;
+  return std::ranges::mismatch(was, is, {}, kKey, kKey).in1 == was.end() &&
+         std::ranges::all_of(before.keys, [&](const ledger::PublicKey& key) { return after.has_had(key); });
+}
+
+// The versions in which the member's keys were forgotten or rearranged, which only an edit by hand does.
+std::vector<std::uint64_t> edits_of_keys(const ledger::Roster& roster, MemberId member) {
+  std::vector<std::uint64_t> versions;
+  for (const ledger::Roster* step = &roster; step->parent.roster; step = step->parent.roster.get()) {
+    const ledger::Member* before = step->parent.roster->find_present_or_former(member);
+    if (before == nullptr) break;
+    if (!only_retires(*before, *step->find_present_or_former(member))) versions.push_back(step->version);
+  }
+  return versions;
+}
+
 // A withdrawal under one key may take back a cutoff under another. So all that an origin has said lapses
-// together, when any of its keys is retired.
+// together, when any of its keys is retired or forgotten, and no later roster brings it back.
 ledger::Hasher begin_statement(std::string_view kind, const ledger::Roster& roster, MemberId origin) {
   ledger::Hasher hasher{kind, roster.network};
   hasher.fixed(static_cast<std::uint32_t>(origin));
   for (const ledger::RetiredKey& retired : roster.find_present_or_former(origin)->retired_keys)
     hasher.bytes(retired.key);
+  for (const std::uint64_t version : edits_of_keys(roster, origin)) hasher.fixed(version);
   return hasher;
 }
 
 }  // namespace
+
+bool has_given_up_keys(const ledger::Roster& roster, MemberId origin) {
+  const ledger::Member* member = roster.find_present_or_former(origin);
+  return member != nullptr && !(member->retired_keys.empty() && edits_of_keys(roster, origin).empty());
+}
 
 ledger::Digest Cutoff::digest(const ledger::Roster& roster, MemberId origin) const {
   return begin_statement("tallyrun cutoff v1", roster, origin)

@@ -43,6 +43,9 @@ struct Withdrawal {
   bool operator==(const Withdrawal&) const = default;
 };
 
+// Unless it has, none of its cutoffs and withdrawals has lapsed.
+bool has_given_up_keys(const ledger::Roster& roster, MemberId origin);
+
 // All that a node knows of one origin's.
 struct Cutoffs {
   // As many as fit in a message. An origin withdraws the oldest to make room.
