@@ -15,7 +15,7 @@ One that was silent whenever the operator looked undid five waivers in a row. On
 
 - After one empty word, a start adopts only what it holds itself. Never adopting a word would be simpler, but an origin that cannot fetch its tail would then keep it from all others.
 - A second waiver of a member ends only on proof, a seal or an attestation. A third is final.
-- A stream that is still behind after two leases is compared with the other members' copies (`src/engine/catch_up.h`). A node that holds as much as a majority is ready.
+- A stream that is still behind after two leases is compared with the other members' copies (`src/engine/catch_up.h`). A node that held as much as a majority was then ready.
   It still does not say that a batch of that stream is missing.
 
 A fourth word was found by reading: an answer's offset was not checked against its landmark, so a liar could make an origin on an old disk hand out a block that had been replaced. The offset now comes from the origin's own log.

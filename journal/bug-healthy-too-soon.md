@@ -26,16 +26,17 @@ a floor, be it proven or named and not fetched yet. The tests are `BelowAFloor.�
 **Found by** a second reader of the fixes, and then by a tester of the operator's tools, with batches of 16 MB on 16 Mbit/s.
 
 A dead origin's stream still counted as current after a lease without a new block, whoever held more: one large batch on a slow path was enough. And beside a live origin, a node went by the
-majority, which a liar or a laggard could tip. Both break P56.
+majority, which a liar or a laggard could tip, and which an honest origin on a starved host had not reached: the check of the promises saw five nodes healthy for 20 s without its batch. All that breaks P56.
+It also saw a node that held everything stay unready, since too few were there to make that majority.
 
-Now the node first asks every member what it holds (`src/engine/roll_call.h`). A weak quorum's word stands for good. That of fewer stands while bytes of the stream arrive, and for two leases more.
+Now the node asks every member what it holds (`src/engine/roll_call.h`). A weak quorum's word stands for good. That of fewer, or of the origin, stands while bytes of the stream arrive, and for two leases more.
 The tests are `Readiness.…`.
 
 The check of the promises found the same where a majority held the batches: an origin that died while starting had fenced them off for longer than the lease. And an origin that crashed every three seconds
 kept them fenced off for good, since a start lets its stream spread only after a lease. One that follows a failed start now does so after an exchange, as far as a peer holds it. The tests are `BesideAFailedStart.…`.
 
 **Cost.** Any member now gets an answer to a `HoldingsQuery`, and not only one that is leaving; no format changes. A member that does not answer, or names more than it supplies, puts off `/readyz`
-by two leases. A hostile origin with an accomplice can put it off for as long as it sends, as it could alone [after lost disks](bug-h13-obstruction.md). So the operator can now waive such a stream: `EndlessOrigin.…`.
+by two leases. A hostile origin can put it off for as long as it sends, which before it could only [after lost disks](bug-h13-obstruction.md). So the operator can now waive such a stream: `EndlessOrigin.…`.
 
 ## What cannot be mended
 
@@ -44,6 +45,6 @@ An origin says that it has saved a million batches, of which no other member has
 1. It is honest, and its link has collapsed or the other copies were lost. The node has not caught up until the last has come.
 2. It is hostile, and makes each as it goes. The node has caught up all along.
 
-The node sees the same in both. A seal on the last block does not help: a false one shows only when the stream gets there. So one of the two must go wrong, and we choose by what the others say.
-If a majority that is not behind after a lost disk holds no more, and nobody else does, the node is as far as it would be had it never stopped, and is ready: `KnownIssueOfAnOriginsWord`.
-Otherwise it waits, which costs only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Either way it never says that such a batch is missing.
+The node sees the same in both. A seal on the last block does not help: a false one shows only when the stream gets there. So one of the two must go wrong. Going by the majority gave the first a wrong answer.
+Waiting costs the second only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Likewise, a few honest holders from whom not a byte comes for two leases look like liars, and count as out of reach.
+Either way the node never says that such a batch is missing.

@@ -12,13 +12,14 @@ std::vector<MemberId> CatchUp::streams(Instant now) const {
 // waits for a floor, or while another member may hold more of it.
 bool CatchUp::is_behind(MemberId origin, Instant now) const {
   const custody::Feed::Stream stream = parts_.feed.stream(origin);
-  if (!stream.is_behind() || level_.contains(origin)) return false;
+  if (!stream.is_behind() || roll_call_.is_closed_for_good(origin)) return false;
   if (stream.end && stream.offered() == stream.end->next) return false;
+  if (is_there(origin, now)) return roll_call_.is_open(origin);
   const auto below_floor = below_floor_at_.find(origin);
   const Instant since = std::max({parts_.replicator.grew_at(origin), heard_majority_at_.value_or(now),
                                   below_floor == below_floor_at_.end() ? kLongAgo : below_floor->second});
-  const bool awaits_roll_call = !was_ready_ && origin != context_.self && roll_call_.is_open(origin);
-  return is_there(origin, now) || now - since < context_.periods.lease() || awaits_roll_call;
+  return now - since < context_.periods.lease() ||
+         (!was_ready_ && origin != context_.self && roll_call_.is_open(origin));
 }
 
 bool CatchUp::is_there(MemberId origin, Instant now) const {
@@ -43,7 +44,6 @@ bool CatchUp::may_jump(MemberId origin, Instant now) const {
 }
 
 void CatchUp::tick(Instant now) {
-  constexpr std::size_t kComparisonsMax = 4;  // as many questions as a peer answers in a tick
   if (!started_at_) started_at_ = now;
   has_lost_copies_ |= parts_.archive->opening().replicas.empty || parts_.keeper.latest().own.recovering;
   const auto is_live = [&](MemberId peer) { return parts_.multicast.is_live(peer, now); };
@@ -53,73 +53,28 @@ void CatchUp::tick(Instant now) {
   for (const MemberId origin : context_.origins) {
     if (is_below_floor(origin)) below_floor_at_[origin] = now;
   }
-  for (const auto& [origin, comparison] : comparisons_) {
-    if (is_level(origin, comparison) && !roll_call_.is_open(origin)) level_.insert(origin);
-  }
-  std::erase_if(comparisons_, [&](const auto& entry) { return !is_behind(entry.first, now); });
-  if (!heard_majority_at_) return;
-  const std::vector<MemberId> behind = streams(now);
-  was_ready_ |= behind.empty() && parts_.startup.settled();
-  for (const MemberId origin : behind) {
-    if (comparisons_.size() < kComparisonsMax) comparisons_.try_emplace(origin, Comparison{now});
-  }
-  // An honest origin's last block may be on its way to all, so its word stands for a while.
-  for (auto& [origin, comparison] : comparisons_) {
-    if (now - comparison.since > 2 * context_.periods.lease()) ask_around(origin, comparison);
-  }
-  if (hears_majority) call_roll(now);
+  if (!hears_majority) return;
+  was_ready_ = was_ready_ || (parts_.startup.settled() && streams(now).empty());
+  call_roll(now);
 }
 
 // Not at once: most origins that have not been heard by then are only a moment later than the majority.
 void CatchUp::call_roll(Instant now) {
   if (now - *heard_majority_at_ < context_.periods.lease() / 2) return;
   for (const MemberId origin : context_.origins) {
-    if (!is_behind(origin, now))
+    if (is_behind(origin, now)) {
+      roll_call_.watch(origin, is_there(origin, now), is_below_floor(origin), now);
+    } else {
       roll_call_.forget(origin);
-    else if (!is_there(origin, now) || comparisons_.contains(origin))
-      roll_call_.begin(origin);
+    }
   }
   roll_call_.tick(now);
 }
 
-bool CatchUp::may_waive(MemberId origin) const {
-  return comparisons_.contains(origin) && comparisons_.at(origin).turn > 0;
-}
-
-void CatchUp::waive(MemberId origin) {
-  comparisons_.at(origin).is_waived = true;
-  roll_call_.waive(origin);
-}
-
-bool CatchUp::is_level(MemberId origin, const Comparison& comparison) const {
-  const Offset own = parts_.syncer.synced(origin).offset;
-  const std::size_t level =
-      std::ranges::count_if(comparison.synced, [&](const auto& entry) { return entry.second <= own; });
-  return level >= context_.majority_peers();
-}
-
-void CatchUp::ask_around(MemberId origin, Comparison& comparison) {
-  constexpr std::size_t kQuestionsPerTick = 16;
-  for (std::size_t asked = 0; asked < std::min(kQuestionsPerTick, context_.peers.size()); ++asked) {
-    const MemberId peer = context_.peers[comparison.turn++ % context_.peers.size()];
-    if (peer != origin && !comparison.synced.contains(peer)) parts_.fork_detector.inquire(origin, peer);
-  }
-}
-
+// For peers of earlier builds, which go by a majority of those that are not behind.
 void CatchUp::describe(custody::ChainReply& reply, Instant now) const {
   reply.is_behind = reply.query.origin != context_.self && is_behind(reply.query.origin, now);
   reply.has_lost_copies = has_lost_copies_;
-}
-
-void CatchUp::on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now) {
-  const MemberId origin = reply.query.origin;
-  const auto found = comparisons_.find(origin);
-  if (found == comparisons_.end() || peer == origin || found->second.turn == 0) return;
-  const bool arrives = now - parts_.replicator.grew_at(origin) < context_.periods.lease() ||
-                       parts_.replicator.is_underway(origin, now);
-  const bool is_no_measure = reply.is_behind && (reply.has_lost_copies || has_lost_copies_);
-  if (arrives && is_no_measure && !found->second.is_waived) return;
-  found->second.synced.try_emplace(peer, reply.synced);
 }
 
 }  // namespace tallyrun::engine

@@ -152,7 +152,6 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.retrieval.on_chain_reply(peer, reply);
   disputes_.on_chain_reply(peer, reply, now);
   parts_.elders_word.on_chain_reply(peer, reply);
-  catch_up_.on_chain_reply(peer, reply, now);
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
 }
 

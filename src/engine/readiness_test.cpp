@@ -51,6 +51,22 @@ TEST_F(Readiness, WaitsForWhatOneMemberHoldsThoughAMajoritySaysThatThereIsNoMore
   EXPECT_TRUE(has_batch());
 }
 
+TEST_F(Readiness, WaitsForWhatOnlyASlowOriginHolds) {
+  save_with({4});
+  restart();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+// m4 has lost its power and waits for m2 and m3, so it gives no word.
+TEST_F(Readiness, ComesThoughAnOriginIsStartingAndAllButOneOtherAreGone) {
+  for (const std::size_t index : {2, 3, 4}) network.kill(index);
+  network.node(4).slate.clear();
+  network.start(4);
+  restart();
+  EXPECT_TRUE(network.run_until([&] { return is_ready(); }));
+}
+
 TEST_F(Readiness, WaitsForWhatAWeakQuorumHoldsOfADeadOriginsStreamThoughNothingComes) {
   save_with({2, 3, 4});
   network.kill(4);
@@ -110,17 +126,7 @@ TEST_F(BesideAFailedStart, ACrashLoopKeepsNobodyFromWhatOthersHold) {
   EXPECT_TRUE(has_batch());
 }
 
-class KnownIssueOfAnOriginsWord : public Readiness {};
-
-TEST_F(KnownIssueOfAnOriginsWord, ANodeWaitsForWhatOnlyASlowOriginHolds) {
-  save_with({4});
-  restart();
-  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
-  EXPECTED_TO_FAIL(EXPECT_TRUE(has_batch()));
-}
-
-// m4 says that it has saved a million batches, and makes one every two seconds. Three have lost their
-// replicas.
+// m4 says that it has saved a million batches, and makes one every two seconds.
 class EndlessOrigin : public HostileOrigin {
  protected:
   void SetUp() override {
@@ -135,12 +141,8 @@ class EndlessOrigin : public HostileOrigin {
                       .answer = custody::Answer{.intact = true}});
       }
     };
-    for (const std::size_t index : {0, 1, 2}) {
-      network.kill(index);
-      for (const char* copy : {"0", "1", "2"})
-        network.node(index).disk.lose_file(std::string{"replicas/manifest."} + copy);
-      network.start(index);
-    }
+    network.kill(0);
+    network.start(0);
     send_for(40s);
     ASSERT_GT(stream_at(0).next_sequence, 10);
   }

@@ -4,26 +4,44 @@ namespace tallyrun::engine {
 
 using custody::Holdings;
 
-void RollCall::begin(MemberId origin) {
-  if (is_open(origin)) counts_[origin].words.resize(context_.id_limit);
+void RollCall::watch(MemberId origin, bool is_there, bool is_below_floor, Instant now) {
+  if (!is_open(origin)) return;
+  Count& count = counts_[origin];
+  const Duration step = context_.periods.heartbeat;
+  count.age += step;
+  count.idle = is_below_floor || arrives(origin, now) ? Duration{} : count.idle + step;
+  const bool is_in_doubt =
+      !is_there || !is_announced(origin) || count.idle > context_.periods.lease() || count.is_waived;
+  if (count.words.empty() && !is_in_doubt) return;
+  count.words.resize(context_.id_limit);
+  count.asking += step;
 }
 
 void RollCall::tick(Instant now) {
-  for (auto& [origin, count] : counts_) {
-    count.words.resize(context_.id_limit);
-    count.waited += context_.periods.heartbeat;
-    count.idle = arrives(origin, now) ? Duration{} : count.idle + context_.periods.heartbeat;
-    if (!may_find_more(origin, count, now)) closed_.insert(origin);
+  for (const auto& [origin, count] : counts_) {
+    if (count.words.empty() || may_find_more(origin, count, now)) continue;
+    (is_announced(origin) || count.is_waived ? closed_for_good_ : closed_).insert(origin);
   }
   std::erase_if(counts_, [&](const auto& entry) { return !is_open(entry.first); });
   ask_around(now);
 }
 
-// A block that has been turned away is gathered again and again. One that waits at a fence will pass.
+bool RollCall::is_open(MemberId origin) const {
+  return !is_closed_for_good(origin) && (!closed_.contains(origin) || is_announced(origin));
+}
+
+bool RollCall::has_lasted(MemberId origin) const {
+  return counts_.contains(origin) && counts_.at(origin).age > patience();
+}
+
+// A block that has been turned away is gathered again and again. One that waits at a fence, or for room, will
+// pass.
 bool RollCall::arrives(MemberId origin, Instant now) const {
   const custody::Replicator& replicator = parts_.replicator;
   const Instant lately = now - context_.periods.exchange();
-  if (replicator.grew_at(origin) > lately || replicator.is_underway(origin, now)) return true;
+  if (replicator.grew_at(origin) > lately || replicator.is_underway(origin, now) ||
+      replicator.cannot_store(origin))
+    return true;
   if (replicator.is_at_gate(origin)) return !parts_.keeper.latest().peer(origin).settled;
   return !replicator.flaw(origin) && parts_.multicast.has_gathered(origin, lately);
 }
@@ -37,14 +55,16 @@ bool RollCall::holds_more(const Word& word, MemberId origin) const {
 bool RollCall::may_find_more(MemberId origin, const Count& count, Instant now) const {
   // What the others hold may be another history.
   if (parts_.keeper.has_forked(origin) || parts_.feed.stream(origin).disputed) return false;
-  const Duration patience = 2 * context_.periods.lease();
+  const bool trusts_few = count.idle < patience() && !count.is_waived;
+  if (trusts_few && is_announced(origin) && !parts_.fences.is_silent(origin, now)) return true;
   std::size_t voters = 0;
   for (const MemberId peer : context_.peers) {
-    if (peer == origin || parts_.fences.is_silent(peer, now)) continue;
+    if (parts_.fences.is_silent(peer, now)) continue;
     const Word& word = count.words[index_of(peer)];
-    if (word.heard_at == kLongAgo && count.waited < patience) return true;
+    const bool has_spoken = word.heard_at != kLongAgo || (peer == origin && is_announced(origin));
+    if (!has_spoken && count.asking < patience()) return true;
     if (!holds_more(word, origin)) continue;
-    if (count.idle < patience && !waived_.contains(origin)) return true;
+    if (trusts_few) return true;
     if (context_.is_voter(peer)) ++voters;
   }
   return voters >= context_.roster->weak_quorum();
@@ -60,9 +80,10 @@ void RollCall::ask_around(Instant now) {
   for (const MemberId peer : context_.peers) {
     const auto is_due = [&](const auto& entry) {
       const auto& [origin, count] = entry;
+      if (count.words.empty()) return false;
       const Word& word = count.words[index_of(peer)];
-      return peer != origin && (word.heard_at == kLongAgo ||
-                                (holds_more(word, origin) && now - word.heard_at > context_.periods.lease()));
+      return word.heard_at == kLongAgo ||
+             (holds_more(word, origin) && now - word.heard_at > context_.periods.lease());
     };
     if (parts_.multicast.is_live(peer, now) && std::any_of(first, last, is_due))
       parts_.outbox.send(peer, custody::HoldingsQuery{first->first});
@@ -73,7 +94,8 @@ void RollCall::on_holdings(MemberId peer, const Holdings& holdings, Instant now)
   for (auto entry = counts_.lower_bound(holdings.first); entry != counts_.end(); ++entry) {
     auto& [origin, count] = *entry;
     const std::size_t place = index_of(origin) - index_of(holdings.first);
-    if (place >= holdings.synced.size() || index_of(peer) >= count.words.size()) return;
+    if (place >= holdings.synced.size()) return;
+    if (index_of(peer) >= count.words.size()) continue;
     Word& word = count.words[index_of(peer)];
     word = {std::min(word.synced, holdings.synced[place]), now};
   }
