@@ -134,6 +134,14 @@ TEST(Doctor, PassesAHealthyNetworkAndNamesAPeerThatIsDown) {
               AllOf(ContainsRegex("ok +node1"), ContainsRegex("failed +node2 at [^\n]*start that node")));
 }
 
+TEST(Doctor, WarnsOfAPortThatIsNotTheRosters) {
+  Network network{1};
+  const std::vector<std::string> doctor{"doctor", "--config", network.member(0).config_file};
+  EXPECT_THAT(tallyrun(doctor).output, testing::Not(HasSubstr("peers send to")));
+  network.configure(0, [](node::Config& config) { config.listen = "127.0.0.1:1"; });
+  EXPECT_THAT(tallyrun(doctor).output, HasSubstr("the node listens on port 1;"));
+}
+
 TEST(Doctor, FindsStoresThatAreSwapped) {
   Network network{1};
   network.configure(0, [](node::Config& config) { std::swap(config.origin_log, config.replicas); });

@@ -45,13 +45,14 @@ std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& 
 }  // namespace
 
 KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain,
-                         HeldKeys held_keys, OnBriefed on_briefed)
+                         HeldKeys held_keys, OnBriefed on_briefed, Names::Resolve resolver)
     : self_{self},
       keyring_{keyring},
       counters_{counters},
       complain_{std::move(complain)},
       held_keys_{std::move(held_keys)},
-      on_briefed_{std::move(on_briefed)} {}
+      on_briefed_{std::move(on_briefed)},
+      names_{asio::make_service<Names>(loop_, std::move(resolver))} {}
 
 KeyExchange::~KeyExchange() { loop_.stop(); }
 
@@ -72,6 +73,7 @@ absl::Status KeyExchange::start(const Endpoint& local, std::shared_ptr<const led
 
   adopt(std::move(roster), key);
   accept_next();
+  follow_names(0);
   thread_ = std::jthread{[this] {
     pthread_setname_np(pthread_self(), "key exchange");
     block_broken_pipes();
@@ -196,6 +198,24 @@ void KeyExchange::dial_the_silent() {
 void KeyExchange::after_a_pause(std::function<void()> then) {
   const auto timer = std::make_shared<asio::steady_timer>(loop_, kBriefingPause);
   timer->async_wait([timer, then = std::move(then)](asio::error_code) { then(); });
+}
+
+// A name may follow its member late. The session that was made meanwhile sends to the old address, and opens
+// all that comes, so nothing else would end it. Each turn is for one peer, if keys were exchanged with it.
+void KeyExchange::follow_names(std::size_t turn) {
+  constexpr Duration kRound = 10s;
+  constexpr Duration kPauseMin = 100ms;  // each look-up takes a thread
+  const std::vector<ledger::Member>& members = tls_->roster().members;
+  const ledger::Member& peer = members[turn % members.size()];
+  const absl::StatusOr<Address> address = parse_address(peer.address);
+  if (address.ok() && !address->literal() && addresses_.contains(peer.id)) {
+    const auto on_found = [this, id = peer.id](const Names::Found& found) {
+      if (found.ok()) keyring_.located(id, *found);
+    };
+    names_.look_up(peer.address, {loop_.get_executor(), tls_, on_found});
+  }
+  look_up_pause_.expires_after(std::max(kPauseMin, kRound / std::ssize(members)));
+  look_up_pause_.async_wait([this, turn](asio::error_code) { follow_names(turn + 1); });
 }
 
 void KeyExchange::accept_next() {

@@ -12,6 +12,7 @@
 #include "net/counters.h"
 #include "net/handshake.h"
 #include "net/keyring.h"
+#include "net/names.h"
 
 namespace tallyrun::net {
 
@@ -25,7 +26,7 @@ class KeyExchange {
   using OnBriefed = std::function<void(std::shared_ptr<const ledger::Roster> newer)>;
 
   KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain, HeldKeys held_keys,
-              OnBriefed on_briefed);
+              OnBriefed on_briefed, Names::Resolve resolver = resolve);
   ~KeyExchange();
 
   absl::Status start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
@@ -52,6 +53,7 @@ class KeyExchange {
   void call_back_the_silent();
   void dial_the_silent();
   void after_a_pause(std::function<void()> then);
+  void follow_names(std::size_t turn);
   void accept_next();
   void answer(asio::ip::tcp::socket socket);
   bool make_room_for(const Caller& newcomer);
@@ -67,7 +69,8 @@ class KeyExchange {
 
   asio::io_context loop_{1};
   asio::ip::tcp::acceptor acceptor_{loop_};
-  asio::steady_timer accept_pause_{loop_};
+  asio::steady_timer accept_pause_{loop_}, look_up_pause_{loop_};
+  Names& names_;
   bool reaches_ipv6_ = false;
   std::shared_ptr<const ledger::Roster> roster_;
   std::shared_ptr<const TlsContext> tls_;

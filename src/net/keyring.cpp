@@ -44,6 +44,13 @@ void Keyring::identity_changed(MemberId peer, Instant now) {
   }
 }
 
+void Keyring::located(MemberId peer, const std::vector<Endpoint>& endpoints) {
+  const std::lock_guard lock{mutex_};
+  for (Held& held : entry(peer).sessions) {
+    if (std::ranges::count(endpoints, held.session->endpoint) == 0) held.renew_at = kLongAgo;
+  }
+}
+
 std::shared_ptr<Session> Keyring::for_sealing(MemberId id, Instant now) {
   const std::lock_guard lock{mutex_};
   Peer* const peer = find(id);

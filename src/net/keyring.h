@@ -34,6 +34,8 @@ class Keyring {
   void dismiss(MemberId peer);
   void address_changed(MemberId peer);
   void identity_changed(MemberId peer, Instant now);
+  // Where the peer's name leads now. A session that sends elsewhere is renewed.
+  void located(MemberId peer, const std::vector<Endpoint>& endpoints);
 
   // Null if there is no session yet; one has been asked for then.
   std::shared_ptr<Session> for_sealing(MemberId peer, Instant now);

@@ -90,6 +90,17 @@ TEST_F(KeyringTest, ForgeriesCauseNoDialWhileThePeerIsHeard) {
   EXPECT_EQ(dials_, 1);
 }
 
+TEST_F(KeyringTest, RenewsOnlyASessionThatThePeersNameNoLongerLeadsTo) {
+  const auto session = add(2);
+  const Endpoint elsewhere{asio::ip::address_v4::loopback(), 1};
+  keyring_.located(kPeer, {elsewhere, session->endpoint});
+  EXPECT_EQ(sealing(), session);
+  EXPECT_EQ(dials_, 0);
+  keyring_.located(kPeer, {elsewhere});
+  EXPECT_EQ(sealing(), session);
+  EXPECT_EQ(dials_, 1);
+}
+
 TEST_F(KeyringTest, KeysOfAFormerIdentityExpire) {
   const auto session = add(2);
   keyring_.identity_changed(kPeer, now_);

@@ -41,8 +41,8 @@ struct Transport::Parts {
       : complain{settings.complain},
         socket{std::move(bound)},
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
-        exchange{settings.self,      keyring, counters, settings.complain, settings.held_keys,
-                 settings.on_briefed},
+        exchange{settings.self,       keyring,          counters, settings.complain, settings.held_keys,
+                 settings.on_briefed, settings.resolver},
         sender{settings.self, *socket, counters, settings.complain},
         receiver{settings.wake, *socket, keyring, counters} {}
 

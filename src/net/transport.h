@@ -5,6 +5,7 @@
 #include "base/datagram.h"
 #include "ledger/roster.h"
 #include "net/counters.h"
+#include "net/names.h"
 #include "net/resources.h"
 
 namespace tallyrun::net {
@@ -26,6 +27,7 @@ class Transport {
     std::function<std::vector<ledger::SigningKey>()> held_keys;
     // That thread calls this with a newer roster, checked, from a peer whose key this node does not know.
     std::function<void(std::shared_ptr<const ledger::Roster>)> on_briefed;
+    Names::Resolve resolver = resolve;  // of the peers' names
   };
 
   struct Received {

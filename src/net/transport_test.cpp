@@ -58,7 +58,8 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
     return Transport::open({.self = member_at(member),
                             .resources = {.sealing_threads = GetParam(), .opening_threads = GetParam()},
                             .wake = [] {},
-                            .complain = complain},
+                            .complain = complain,
+                            .resolver = resolver_},
                            roster(), keys_[member]);
   }
   void start(std::size_t member) {
@@ -118,6 +119,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
   std::vector<std::uint16_t> ports_;
   std::vector<ledger::SigningKey> keys_;
   ledger::Roster roster_{.network = ledger::new_network_id()};
+  Names::Resolve resolver_ = resolve;
   int words_ = 0;
   std::mutex mutex_;
   std::string complaints_;
@@ -222,6 +224,19 @@ TEST_P(TransportTest, UsesNamesAndIpv6) {
   roster_.members[2].address = fmt::format("[::1]:{}", ports_[2]);
   start(0), start(2);
   EXPECT_TRUE(reaches(0, 2) && reaches(2, 0));
+}
+
+// Both sides hold a good session, and member 1 can open all that it gets.
+TEST_P(TransportTest, FollowsANameThatMovesOnlyAfterItsMemberHasCalled) {
+  roster_.members[0].address = fmt::format("moving.test:{}", ports_[0]);
+  const auto has_moved = std::make_shared<std::atomic<bool>>(false);
+  resolver_ = [has_moved, before = endpoint(3), after = endpoint(0)](std::string_view) {
+    return std::vector{*has_moved ? after : before};
+  };
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  *has_moved = true;
+  EXPECT_TRUE(reaches(1, 0));
 }
 
 TEST_P(TransportTest, ExchangesKeysWhileAnotherMembersNameServerIsSilent) {

@@ -142,6 +142,16 @@ Finding examine_socket_buffers(std::size_t wanted) {
                       wanted)};
 }
 
+// Only a warning, since a router may forward the one to the other.
+std::optional<Finding> examine_port(const Config& config, const ledger::Member& self) {
+  const auto listened = net::parse_address(config.listen), listed = net::parse_address(self.address);
+  if (!listened.ok() || !listed.ok() || listened->port == listed->port) return std::nullopt;
+  return Finding{Verdict::kWarning, "address",
+                 fmt::format("peers send to {}, but the node listens on port {}; change either, or forward "
+                             "both TCP and UDP",
+                             self.address, listened->port)};
+}
+
 Finding examine_path(const Config& config, const Identity& identity, const ledger::Member& peer) {
   const std::string subject = fmt::format("{} at {}", peer.name, peer.address);
   const ledger::SigningKey* const key = key_in_force(identity.keys, *identity.roster, identity.self);
@@ -193,7 +203,8 @@ std::vector<Finding> examine(const Path& config_file) {
 
   std::vector<std::optional<Finding>> paths(members.size());
   in_parallel(members.size(), [&](std::size_t i) {
-    if (members[i].id != identity->self) paths[i] = examine_path(*config, *identity, members[i]);
+    paths[i] = members[i].id == identity->self ? examine_port(*config, members[i])
+                                               : examine_path(*config, *identity, members[i]);
   });
   for (const std::optional<Finding>& path : paths) {
     if (path) findings.push_back(*path);
