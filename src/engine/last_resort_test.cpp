@@ -65,6 +65,37 @@ TEST_F(LastResort, HelpsIfTheDamagedBlockIsTheLast) {
   expect_floor_to_help();
 }
 
+// The second was made at a node that had neither the first nor as much of the stream.
+TEST_F(LastResort, CallsNoBatchBelowItHeldAfterALowerFloor) {
+  network.start_all();
+  network.save(0, 1, "a");
+  const Bytes low = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
+  network.isolate({2});
+  const ledger::Receipt skipped = network.save(0, 2, "b");
+  const Bytes high = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
+  ASSERT_TRUE(network.commit(0, "keeps the log", {}).ok());
+  network.kill(2);
+  network.heal();
+  ledger::Roster next = *network.roster;
+  for (const Bytes& floor : {high, low}) {
+    next.members[0].floor = floor;
+    network.roster = network.enact(next);
+  }
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 2 || !carries_chunk(datagram);
+  };
+  network.start(2);
+  ASSERT_TRUE(network.run_until_trimmed(2, 0, 3));
+
+  std::optional<absl::Status> answer;
+  network[0].await(
+      skipped, custody::Level::kDeliveredToAll, network.now + 30s, [&](absl::Status it) { answer = it; },
+      network.now);
+  ASSERT_TRUE(network.run_until([&] { return answer.has_value(); }));
+  EXPECT_EQ(*answer, absl::OutOfRangeError("the batch is below the governors' floor"));
+}
+
 // Only the damaged block says which numbers it used, and m1 dies before its next snapshot.
 class KnownIssueOfTheLastResort : public LastResort {};
 

@@ -33,8 +33,14 @@ bool is_on_log(const Context& context, ledger::Reach position) {
 }  // namespace
 
 void Spread::follow_roster() {
-  const Bytes& floor = context_.roster->find_present_or_former(context_.self)->floor;
-  given_up_until_ = ledger::parse_checkpoint(floor).value_or(ledger::Checkpoint{}).tip.next_sequence;
+  // Members go by the highest floor of the chain, whatever came after it.
+  given_up_until_ = 0;
+  for (const ledger::Roster* step : context_.roster->chain()) {
+    const ledger::Member* self = step->find_present_or_former(context_.self);
+    if (self == nullptr || self->floor.empty()) continue;
+    const ledger::Checkpoint floor = ledger::parse_checkpoint(self->floor).value_or(ledger::Checkpoint{});
+    given_up_until_ = std::max(given_up_until_, floor.tip.next_sequence);
+  }
   uptake_.follow_roster();
   examined_.reset();
   changed_ = true;
