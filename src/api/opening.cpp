@@ -71,6 +71,9 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
     ledger::Position& place =
         places_.positions.try_emplace(stream.origin, ledger::Position{wanted}).first->second;
     place.next = std::max(place.next, stream.first_sequence);
+    // The node's copy may lie beyond the end that the governors have set.
+    if (const auto& end = engine.roster()->find_present_or_former(stream.origin)->end)
+      place.next = std::min(place.next, end->tip.next_sequence);
   }
   return has_all;
 }

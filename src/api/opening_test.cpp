@@ -29,5 +29,33 @@ TEST(Opening, OfNewBatchesMissesNoneWhileItWaitsForADeadMembersStream) {
   EXPECT_EQ(opened.value().cursor.positions.at(member_at(1)).next, 2);
 }
 
+// The governors asked a member that was far behind.
+TEST(Opening, PlacesNoReaderBeyondTheEndOfAStream) {
+  engine::TestNetwork network{4};
+  network.set_retention(1s);
+  network.start_all();
+  network.save(3, 1, "a");
+  const ledger::Tip early = network.status(3).streams.at(3).tip;
+  network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_trimmed(0, 3, 3));
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  next.former_members[0].end = {early};
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  network.run(1s);
+
+  for (const auto start : {v1::SubscribeRequest::START_OLDEST, v1::SubscribeRequest::START_NEW}) {
+    v1::SubscribeRequest request;
+    request.add_origins(3);
+    request.set_start(start);
+    absl::StatusOr<custody::Interest> opened;
+    ASSERT_TRUE(Opening::of(request)->open(
+        network[0], [&](auto it) { opened = std::move(it); }, network.now));
+    const auto reader = network[0].delivery().subscribe(opened.value(), [] {});
+    EXPECT_TRUE(absl::IsNotFound(reader->read(SIZE_MAX).status())) << start;
+  }
+}
+
 }  // namespace
 }  // namespace tallyrun::api

@@ -288,7 +288,12 @@ class TestNetwork {
   // All that a new subscriber to every stream gets now.
   custody::Reading read_all(std::size_t reader, const ledger::Cursor& from = {}) {
     const auto subscription = (*this)[reader].delivery().subscribe({.cursor = from}, [] {});
-    return subscription->read(SIZE_MAX).value();
+    for (custody::Reading all;;) {
+      const custody::Reading next = subscription->read(SIZE_MAX).value();
+      if (next.empty()) return all;
+      all.runs.insert(all.runs.end(), next.runs.begin(), next.runs.end());
+      all.faults.insert(all.faults.end(), next.faults.begin(), next.faults.end());
+    }
   }
   [[nodiscard]] bool run_until_read(const Members& readers, std::size_t origin, const Payloads& payloads,
                                     ledger::Position from = {}) {

@@ -149,6 +149,20 @@ TEST_F(Validity, IsReportedToAReaderOnlyAfterTheBatchesBeforeIt) {
   EXPECT_EQ(network.read_all(0).faults.size(), 1);
 }
 
+// A reader looks at the faults first.
+TEST_F(Validity, IsNotReportedTogetherWithTheBatchesBeforeIt) {
+  network.start_all();
+  save(batch(1, "a"));
+  forge({batch(1, "again")});
+  ASSERT_TRUE(network.run_until([&] { return !network.read_all(0).faults.empty(); }));
+
+  const auto reader = network[0].delivery().subscribe({}, [] {});
+  const custody::Reading first = reader->read(SIZE_MAX).value();
+  EXPECT_EQ(first.runs.size(), 1);
+  EXPECT_THAT(first.faults, testing::IsEmpty());
+  EXPECT_EQ(reader->read(SIZE_MAX).value().faults.size(), 1);
+}
+
 TEST_F(Validity, AProducerThatTheRosterDoesNotList) {
   network.start_all();
   forge({second_producers(1, "a")});

@@ -47,7 +47,11 @@ class Feed::Subscriber final : public Subscription {
       const std::optional<std::pair<MemberId, Stream>> changed = dequeue(/*or_sleep=*/reading.empty());
       if (!changed) break;
       if (stopped_.contains(changed->first)) continue;
-      total += read_stream(changed->first, changed->second, bytes - std::min(bytes, total), reading);
+      const auto& [origin, stream] = *changed;
+      const std::size_t bytes_read = read_stream(origin, stream, bytes - std::min(bytes, total), reading);
+      total += bytes_read;
+      // A reader looks at the faults first, and may stop there. So this one waits for the next reading.
+      if (bytes_read > 0 && stream.is_held_up()) break;
     }
     if (!reading.empty()) return reading;
     TALLYRUN_TRY(failure_);
@@ -121,7 +125,7 @@ class Feed::Subscriber final : public Subscription {
       for (const Kind passed : {Kind::kDamaged, Kind::kInvalid, Kind::kIncomplete})
         reported_.erase({origin, passed});
     }
-    if (*bytes_read > 0 && reader.position().next < stream.offered()) {
+    if (*bytes_read > 0 && (reader.position().next < stream.offered() || stream.is_held_up())) {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
     } else if (stream.end && reader.position().next >= stream.end->next) {

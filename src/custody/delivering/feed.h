@@ -31,6 +31,7 @@ class Feed final : public Delivery {
     std::optional<ledger::Position> end;    // by the roster
 
     ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
+    bool is_held_up() const { return invalid || incomplete; }
     bool is_behind() const { return !announced || std::max(next, ledger::kFirstSequence) < *announced; }
   };
 
