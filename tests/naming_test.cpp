@@ -95,6 +95,21 @@ TEST_F(Naming, DoesNotMoveANamedBlockToAnotherHistory) {
   }
 }
 
+// Its members have the same names and numbers, and its roster has the same version.
+TEST_F(Naming, TakesNoBlockFromANodeOfAnotherNetwork) {
+  Network other{4};
+  other.start(0);
+  change({"revoke-producer", "node3", "producer"});
+  for (std::vector<std::string> words : {std::vector<std::string>{"ratify", "node3", "producer"},
+                                         {"close", "node3"},
+                                         {"release", "node3"},
+                                         {"retire-keys", "node3"}}) {
+    ASSERT_TRUE(eventually([&] { return other.api(0).status().ok(); }));
+    words.insert(words.end(), {"--node", other.member(0).config.api_listen});
+    EXPECT_THAT(network_.roster(words).output, HasSubstr("belongs to another network")) << words[0];
+  }
+}
+
 // No member could trace the way back from that block, so the one before it would not pass either.
 TEST_F(Naming, RatifiesNoBlockBeyondTheEnd) {
   submit("all", "one");

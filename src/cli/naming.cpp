@@ -4,6 +4,7 @@
 
 #include "base/try.h"
 #include "cli/put.h"
+#include "ledger/roster_file.h"
 #include "node/roster_edits.h"
 #include "rpc/convert.h"
 
@@ -22,11 +23,22 @@ struct Copy {
   bool is_own() const { return stream.id() == node.member(); }
 };
 
-absl::StatusOr<Copy> ask_node(const Naming& naming) {
+// Another network may have members of the same names and numbers.
+absl::Status check_network(const client::Node& node, const Roster& draft) {
+  const absl::StatusOr<v1::GetRosterResponse> answer = node.roster();
+  TALLYRUN_TRY(answer);
+  const absl::StatusOr<Roster> its = ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
+  TALLYRUN_TRY(its);
+  if (its->network == draft.network) return absl::OkStatus();
+  return absl::FailedPreconditionError("the node belongs to another network");
+}
+
+absl::StatusOr<Copy> ask_node(const Roster& draft, const Naming& naming) {
   const absl::StatusOr<client::Node> node = naming.target.connect();
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = node->status();
   if (!status.ok()) return naming.target.explain(status.status());
+  TALLYRUN_TRY(naming.target.explain(check_network(*node, draft)));
   const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, naming.member);
   TALLYRUN_TRY(stream);
   // No tip is not the beginning of the stream.
@@ -209,7 +221,7 @@ absl::Status show_fit_for_retirement(Copy& copy, const ledger::Member& member, c
 }  // namespace
 
 absl::Status close_stream(Roster& draft, const Naming& naming) {
-  absl::StatusOr<Copy> copy = ask_node(naming);
+  absl::StatusOr<Copy> copy = ask_node(draft, naming);
   TALLYRUN_TRY(copy);
   const absl::StatusOr<const ledger::Member*> member = origin_of(*copy, draft);
   TALLYRUN_TRY(member);
@@ -228,7 +240,7 @@ absl::Status close_stream(Roster& draft, const Naming& naming) {
 }
 
 absl::Status release(Roster& draft, const Naming& naming) {
-  const absl::StatusOr<Copy> copy = ask_node(naming);
+  const absl::StatusOr<Copy> copy = ask_node(draft, naming);
   TALLYRUN_TRY(copy);
   TALLYRUN_TRY(check_is_current(copy->node, draft));
   if (!copy->stream.handed_over()) {
@@ -241,7 +253,7 @@ absl::Status release(Roster& draft, const Naming& naming) {
 }
 
 absl::Status retire_keys(Roster& draft, const Naming& naming) {
-  absl::StatusOr<Copy> copy = ask_node(naming);
+  absl::StatusOr<Copy> copy = ask_node(draft, naming);
   TALLYRUN_TRY(copy);
   const absl::StatusOr<const ledger::Member*> found = origin_of(*copy, draft);
   TALLYRUN_TRY(found);
@@ -261,7 +273,7 @@ absl::Status retire_keys(Roster& draft, const Naming& naming) {
 
 // The node need not be ready, nor have the latest roster: it is often the only one that has those blocks.
 absl::Status ratify(Roster& draft, const Naming& naming) {
-  const absl::StatusOr<Copy> copy = ask_node(naming);
+  const absl::StatusOr<Copy> copy = ask_node(draft, naming);
   TALLYRUN_TRY(copy);
   const absl::StatusOr<const ledger::Member*> member = origin_of(*copy, draft);
   TALLYRUN_TRY(member);
