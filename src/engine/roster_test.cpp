@@ -210,6 +210,43 @@ TEST(KnownIssueOfRivalProducers, AnOldRetryIsToldThatItIsSaved) {
   EXPECTED_TO_FAIL(EXPECT_EQ(answer, custody::Reason::kAlreadySaved));
 }
 
+// Neither side sends its notes to the other.
+class RivalsThatRemoveEachOther : public testing::Test {
+ protected:
+  void part(std::optional<ledger::StreamEnd> end) {
+    network.start_all();
+    network.isolate({0, 1});
+    for (const std::size_t first : {0, 2}) {
+      ledger::Roster child = ledger::child_of(network.roster);
+      child.former_members = {test_member(2 - first), test_member(3 - first)};
+      for (ledger::Member& former : child.former_members) std::erase(child.members, former), former.end = end;
+      child.sign(test_key(0, kGovernorKey));
+      ASSERT_EQ(network[first].set_roster(std::make_shared<ledger::Roster>(child), network.now),
+                absl::OkStatus());
+    }
+    network.run(20s);
+    network.heal();
+  }
+  bool all_report_it() {
+    const auto reports = [&](std::size_t member) { return network.status(member).roster_conflict; };
+    return network.run_until([&] { return std::ranges::all_of(Members{0, 1, 2, 3}, reports); });
+  }
+
+  TestNetwork network{4};
+};
+
+TEST_F(RivalsThatRemoveEachOther, AreReportedOnBothSides) {
+  part(std::nullopt);
+  EXPECT_TRUE(all_report_it());
+}
+
+using KnownIssueOfRivalsThatRemoveEachOther = RivalsThatRemoveEachOther;
+
+TEST_F(KnownIssueOfRivalsThatRemoveEachOther, AreReportedOnceBothHaveClosedThoseStreams) {
+  part(ledger::StreamEnd{});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(all_report_it()));
+}
+
 TEST(RosterConflictOfOne, IsSoonKnownToAllAndToAMemberThatRestarts) {
   constexpr std::size_t kSize = 20;
   TestNetwork network{kSize};

@@ -93,7 +93,10 @@ void carry_void_signers(Member& ours, const ledger::Roster& rival, std::uint64_t
   for (ledger::Producer their : theirs->producers) {
     if (!is_newcomer && their.added_in != rival.version) continue;
     const ledger::Producer* our = ours.find(their.id);
-    their.revoked_in = our && our->has_key(their.key) ? our->revoked_in : rival.version + 1;
+    // Its blocks can only now begin to spread, and the time for that runs from the version that revokes it.
+    their.revoked_in = our == nullptr            ? version
+                       : our->has_key(their.key) ? our->revoked_in
+                                                 : rival.version + 1;
     carry_producers(ours, {&their, 1}, version);
   }
 }
@@ -163,6 +166,11 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
   draft.former_members.clear();
   for (const auto& [id, member] : all)
     (former.contains(id) ? draft.former_members : draft.members).push_back(member);
+  if (draft.members.empty()) {
+    return absl::FailedPreconditionError(
+        "between them the rivals have removed every member, for good; propose a newcomer with `tallyrun "
+        "roster add`, and overrule with --amend");
+  }
   draft.sort();
   draft.fit_voters();
   return ledger::check_keeps_revocations(rival, draft);

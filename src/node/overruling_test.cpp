@@ -107,6 +107,21 @@ TEST(Overruling, TakesNothingFromAVoidRosterButItsIds) {
   EXPECT_EQ(settled->members, founded->members);
 }
 
+TEST(Overruling, NeedsANewcomerIfTheRivalsHaveRemovedAllMembers) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+  const Shared founded = enact(first);
+  const Shared ours = edited(founded, [](Roster& it) { return remove_member(it, "west"); });
+  const Shared theirs = edited(founded, [](Roster& it) { return remove_member(it, "east"); });
+  const Edit overrule = [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); };
+  Roster draft = ledger::child_of(ours);
+  EXPECT_THAT(std::string{overrule(draft).message()}, testing::HasSubstr("tallyrun roster add"));
+
+  const Shared settled =
+      edited(ours, [&](Roster& it) { return join(it, "north").IgnoreError(), overrule(it); });
+  EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
+}
+
 // South may have saved batches under that id, and the members on its side have delivered them.
 TEST(Overruling, KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned) {
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};

@@ -171,11 +171,21 @@ void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
 // this node may be the only one on its side.
 void Rosters::tick(Instant now) {
   store_chain();
+  call_the_expelled(now);
   if (now < tell_at_) return;
   tell_at_ = now + (rival_ ? context_.periods.lease() : context_.periods.background());
   const std::optional<MemberId> drawn = context_.random_live_peer(random_, now);
   for (const MemberId peer : context_.peers) {
     if (rival_ || peer == drawn) outbox_.send(peer, RosterDigest{context_.roster->version, digest_});
+  }
+}
+
+// One of them may follow a rival that has removed this node. Then neither would write to the other.
+void Rosters::call_the_expelled(Instant now) {
+  if (now < call_at_ || context_.roster->find(context_.self) == nullptr) return;
+  call_at_ = now + context_.periods.lease();
+  for (const ledger::Member& former : context_.roster->former_members) {
+    if (!former.end) outbox_.send(former.id, RosterDigest{context_.roster->version, digest_});
   }
 }
 

@@ -63,6 +63,7 @@ class Rosters {
   void fetch(MemberId holder, Instant now);
   void log_changes(const ledger::Roster& before);
   absl::Status report_conflict(Shared rival);
+  void call_the_expelled(Instant now);
   void encode_chain();
   void store_chain();
   void answer_the_waiting();
@@ -75,7 +76,7 @@ class Rosters {
   Shared rival_;
   std::map<MemberId, Holder> holders_;
   std::map<MemberId, Instant> former_told_at_;
-  Instant tell_at_ = kLongAgo;
+  Instant tell_at_ = kLongAgo, call_at_ = kLongAgo;
   std::vector<OnDone> awaiting_;
 
   // Of the roster in force.
