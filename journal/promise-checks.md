@@ -344,7 +344,7 @@ These runs also saw nodes healthy without batches that only members out of reach
 | promises | seed | cause |
 | --- | --- | --- |
 | P17 | 30101, 30102 | the known issue [of the last second](bug-own-stream-unoffered.md#what-is-left). After a mere kill the batch was served |
-| P40 | 30102 | that [of a member that is locked out](bug-absent-through-rotations.md#what-is-left). With its key not retired, in 30104, it got the roster |
+| P40 | 30102 | that [of a member that is locked out](bug-absent-through-rotations.md#its-own-key-was-retired-too). With its key not retired, in 30104, it got the roster |
 | P18 | 30103 | that [of a crash loop](bug-l1-old-disk.md). With two unheard starts in place of five, the node saved |
 | P22, P26, P27 | 30103 | that [of a revoked producer](bug-revoked-then-refetched.md#what-cannot-be-mended). With every voter there, the wiped member got the stream |
 | P2, P18 | 30108 | a node lost power, and waited for a member that had been added but not started, as the guarantees say. Another, which held everything, stayed `catching_up` for those two minutes |
